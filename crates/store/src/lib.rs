@@ -1,0 +1,103 @@
+//! What a replica keeps on disk: its [`Log`] and its [`Table`].
+//!
+//! Protocol logic sees only these traits, so the same code runs on real engines and on a simulated
+//! disk. No call waits for a sync: a write returns a [`Ticket`], and the caller later asks how far
+//! the disk has got. A disk that fails never reaches the ticket, so nothing is acknowledged.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+
+/// Numbers the writes handed to one log or one table, from 1. They become durable in that order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(pub u64);
+
+/// One replica's storage.
+pub struct Disk {
+    /// Its Raft log.
+    pub log: Box<dyn Log>,
+    /// The state that the log has been applied to.
+    pub table: Box<dyn Table>,
+}
+
+/// One entry of a log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LogEntry {
+    /// Its place in the log, from 1.
+    pub index: u64,
+    /// The term of the leader that made it.
+    pub term: u64,
+    /// What to apply; empty in a leader's first entry.
+    pub command: Bytes,
+}
+
+/// A change to a log. A crash keeps all of it or none. Its parts apply in the order listed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LogWrite {
+    /// Drops every entry, after which `entries` may start anywhere.
+    pub clear: bool,
+    /// Consecutive entries. They replace every entry from the first one's index on.
+    pub entries: Vec<LogEntry>,
+    /// Replaces the small record kept beside the entries: term, vote and the like.
+    pub state: Option<Bytes>,
+    /// Entries up to this index are no longer needed.
+    pub discard_through: Option<u64>,
+}
+
+/// What a log held when it was opened.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LogContents {
+    /// The last state written; none on an empty disk.
+    pub state: Option<Bytes>,
+    /// Consecutive entries. Some that were discarded may still be among them.
+    pub entries: Vec<LogEntry>,
+}
+
+/// A durable log, written behind the caller's back and read only at start.
+pub trait Log {
+    /// Hands over what the log held when it was opened, all of it synced. Called once.
+    fn recover(&mut self) -> LogContents;
+    /// Queues a write. Writes that queue up share one sync.
+    fn write(&mut self, write: LogWrite) -> Ticket;
+    /// The last write that is durable.
+    fn synced(&self) -> Ticket;
+}
+
+/// Called with each key and value of a scan, in key order, until it returns `false`.
+pub type Visitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
+
+/// A sorted map. Changes show at once; a crash takes it back to exactly some checkpoint, no older
+/// than the last one synced. It never returns damaged data: it stops the process instead.
+pub trait Table {
+    /// The value of `key`.
+    fn get(&self, key: &[u8]) -> Option<Cow<'_, [u8]>>;
+    /// Visits the pairs from the key `from` upward.
+    fn scan(&self, from: &[u8], visit: Visitor<'_>);
+    /// Sets a key, of 1 to 511 bytes.
+    fn put(&mut self, key: &[u8], value: Vec<u8>);
+    /// Removes a key.
+    fn delete(&mut self, key: &[u8]);
+
+    /// Starts making everything so far durable.
+    fn checkpoint(&mut self) -> Ticket;
+    /// Takes note of the disk's progress, and returns the last ticket that is durable.
+    fn synced(&mut self) -> Ticket;
+    /// Bytes of changes and snapshot pages that are still only in memory. The caller bounds this.
+    fn unsynced_bytes(&self) -> usize;
+
+    /// Freezes a view of the table as it is now.
+    fn snapshot(&mut self) -> Box<dyn Snapshot>;
+    /// Starts building a replacement for the table, and drops any unfinished one.
+    fn begin_replacement(&mut self);
+    /// Adds pairs to the replacement, in key order.
+    fn extend_replacement(&mut self, pairs: Vec<(Bytes, Bytes)>);
+    /// Swaps the replacement in, atomically. It shows from the call of [`Table::synced`] that first
+    /// reaches the ticket; until then the caller must not change the table.
+    fn finish_replacement(&mut self) -> Ticket;
+}
+
+/// A frozen view of a table.
+pub trait Snapshot {
+    /// Visits the pairs from the key `from` upward.
+    fn scan(&self, from: &[u8], visit: Visitor<'_>);
+}

@@ -1,0 +1,118 @@
+//! What routers and operators say to a server on its peer port, and what it tells them.
+//!
+//! Nothing here is sent on behalf of a query, so nothing here counts toward fan-out.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::coordination::{Order, Overview};
+use crate::data::CopyStamp;
+use crate::policy::Outlook;
+use crate::{CellId, KeyHash, Map, RequestId, RouterId, ServerId, Time};
+
+/// From a router or an operator to a server.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Control {
+    /// Asks any server for a [`Notice::Map`], if it has a version above `known_version`.
+    GetMap { known_version: u64 },
+    /// Asks a cell's leader for its [`Notice::Outlook`].
+    GetOutlook,
+    /// Asks a replica for its cell's move feed, for as long as the connection lasts. It resumes
+    /// after the log index `after`, or starts now. A new subscription replaces the last.
+    Subscribe { after: Option<u64> },
+    /// Ends that subscription.
+    Unsubscribe,
+    /// Asks for a page of the displaced items that this cell owns, from the hash `from` upward.
+    GetHints { from: KeyHash },
+    /// Asks a leader to start or extend the router's lease on copies.
+    RenewCopies { router: RouterId, asked_at: Time },
+    /// Confirms that every revocation up to `stamp` has been obeyed.
+    Revoked { router: RouterId, stamp: CopyStamp },
+    /// Asks a leader to move those of `keys` that it owns to `target`.
+    Move { id: RequestId, target: CellId, keys: Vec<Bytes> },
+    /// Asks a leader what its ledger holds for `key`.
+    Explain { id: RequestId, key: Bytes },
+    /// Asks any server about itself.
+    GetStatus { id: RequestId },
+    /// Asks the coordinator's leader what it knows of the cluster.
+    GetOverview { id: RequestId },
+    /// Asks the coordinator's leader to change the cluster.
+    Order { id: RequestId, order: Order },
+}
+
+/// From a server to a router or an operator.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Notice {
+    /// The server's map.
+    Map(Arc<Map>),
+    /// What the coordinator last told this cell about prices and loads.
+    Outlook(Arc<Outlook>),
+    /// Items that `cell` adopted in the log entries `after + 1 ..= through`. If `after` is beyond
+    /// what the router has seen, the rest is lost. A subscription is confirmed by one of these at
+    /// once, and an idle feed repeats one every few seconds.
+    Feed { cell: CellId, map_version: u64, after: u64, through: u64, arrived: Vec<KeyHash> },
+    /// A page of the displaced items that `cell` owns, and where the next page starts.
+    Hints { cell: CellId, owned: Vec<KeyHash>, next: Option<KeyHash> },
+    /// Copies from `cell` hold until `span` after `asked_at`. The span allows for clock drift. A
+    /// router that hasn't obeyed exactly the revocations in `stamp` must first drop them all.
+    CopyLease { cell: CellId, stamp: CopyStamp, asked_at: Time, span: Duration },
+    /// The router must drop these copies. `stamp` counts this revocation.
+    Revoke { cell: CellId, stamp: CopyStamp, items: Vec<KeyHash> },
+    /// How many items a [`Control::Move`] moved, and which keys this cell didn't own.
+    Moved { id: RequestId, count: u32, not_owned: Vec<Bytes> },
+    /// The rent that an item has paid toward other cells, and the price of moving it, in visits.
+    Explained { id: RequestId, rents: Vec<(CellId, f32)>, price: f32 },
+    /// The server's own state.
+    Status { id: RequestId, status: ServerStatus },
+    /// The coordinator's view.
+    Overview { id: RequestId, overview: Overview },
+    /// An order was committed, or refused for the reason given.
+    Ordered { id: RequestId, result: Result<(), String> },
+    /// This server doesn't lead the group that was asked. `id` is the request's, if it had one.
+    NotLeader { id: Option<RequestId>, leader: Option<ServerId> },
+}
+
+/// What a server says of itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ServerStatus {
+    /// Its id.
+    pub id: ServerId,
+    /// The version of its map.
+    pub map_version: u64,
+    /// Its replica of a cell; none for a spare.
+    pub cell: Option<CellStatus>,
+}
+
+/// One replica's view of its cell.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CellStatus {
+    /// The cell.
+    pub id: CellId,
+    /// Whether this replica has caught up and takes part in a cell that can serve.
+    pub ready: bool,
+    /// Whether it leads.
+    pub leads: bool,
+    /// Its Raft term.
+    pub term: u64,
+    /// The last log index that it has applied.
+    pub applied: u64,
+    /// Bytes that count toward capacity, staged ones included.
+    pub bytes: u64,
+    /// The staged part of those.
+    pub staged_bytes: u64,
+    /// The capacity in force.
+    pub capacity_bytes: u64,
+    /// Items that the cell owns, tombstones included.
+    pub items: u64,
+    /// Items that have left the cell, ever.
+    pub moved: u64,
+    /// Moves that have begun here and not ended.
+    pub open_moves: u32,
+    /// Items that this process has served.
+    pub items_served: u64,
+}

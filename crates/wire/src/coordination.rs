@@ -1,0 +1,89 @@
+//! What servers and cells tell the coordinator, and what it tells them.
+//!
+//! Permits are counted in running totals, so that a lost or repeated message changes nothing.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::policy::{Demand, Outlook};
+use crate::{CellId, ServerId, SlotRange};
+
+/// A cell's leader sends this once a second, and sooner when it needs permits. It describes the
+/// cell's applied state.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// The cell.
+    pub cell: CellId,
+    /// The log index that the report describes. One with a lower index than the last is old.
+    pub applied: u64,
+    /// Whether the cell has taken up its founding slots. It does so once the map calls it active.
+    pub founded: bool,
+    /// Bytes that count toward capacity.
+    pub bytes: u64,
+    /// The capacity in force.
+    pub capacity_bytes: u64,
+    /// Items owned, tombstones included.
+    pub items: u64,
+    /// Whether it holds nothing, is home to nothing, has no move open, and has shut itself to new
+    /// ones for good. Only a draining cell does.
+    pub drained: bool,
+    /// Permits spent, ever: one for each item released.
+    pub moved_total: u64,
+    /// Permits given back unspent, ever.
+    pub returned_total: u64,
+    /// Permits wanted now for moves that no ledger chose: operators', tombstones', and growth.
+    pub permits_needed: u32,
+    /// Permits that the ledger wants, and the cell's load.
+    pub demand: Demand,
+    /// The slots that it is home to, each with the number of times that it has changed hands.
+    pub slots: Vec<(SlotRange, u32)>,
+}
+
+/// The coordinator's answer to a report. It describes committed state.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Directive {
+    /// The cell.
+    pub cell: CellId,
+    /// Permits granted to it, ever.
+    pub granted_total: u64,
+    /// Slots that it should hand to another cell, if it is still their home. It may take several
+    /// moves to do so.
+    pub handover: Option<(SlotRange, CellId)>,
+    /// Prices and loads, cluster-wide.
+    pub outlook: Arc<Outlook>,
+}
+
+/// An operator's change to the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    /// Sets the move budget.
+    SetMoveBudget(u64),
+    /// Sets every server's capacity, in bytes.
+    SetCapacity(u64),
+    /// Sets or lifts the read limit.
+    SetReadLimit(Option<u64>),
+    /// Stops or resumes moves.
+    PauseMoves(bool),
+    /// Forms a cell from three spares, and gives it a fair share.
+    AddCell,
+    /// Empties a cell, and then makes spares of its servers.
+    DrainCell(CellId),
+    /// Gives a server's seat to a spare.
+    Replace(ServerId),
+}
+
+/// What the coordinator knows of the cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Overview {
+    /// Items moved, ever, as far as cells have reported.
+    pub moved_total: u64,
+    /// Items moved whose permits can't be used again yet: those of the last minute.
+    pub moved_last_minute: u64,
+    /// Permits granted, and neither spent nor given back.
+    pub permits_outstanding: u64,
+    /// Each cell's latest report.
+    pub reports: Vec<Report>,
+    /// The servers that haven't been heard from lately.
+    pub silent: Vec<ServerId>,
+}

@@ -1,0 +1,212 @@
+//! What a server's data port carries: routers' reads and writes, and the replies to them.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::policy::Summary;
+use crate::{CellId, MoveId, RequestId, RouterId, ServerId};
+
+/// A router's request to one server.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Request {
+    /// Echoed in the reply. A server ignores a write whose id it has passed on that connection.
+    pub id: RequestId,
+    /// The cell that the router takes this server to be in.
+    pub cell: CellId,
+    /// What is asked.
+    pub body: RequestBody,
+}
+
+/// The two kinds of request.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RequestBody {
+    /// One cell's share of a query.
+    Read(Read),
+    /// Writes, applied in order. Only the leader takes them.
+    Write(Vec<Write>),
+}
+
+/// One cell's share of a query.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Read {
+    /// Who asks, in case copies are granted.
+    pub router: RouterId,
+    /// What lets the server answer.
+    pub warrant: Warrant,
+    /// Whether to send values, or only [`Answer::Present`].
+    pub wants_values: bool,
+    /// The keys.
+    pub lookups: Vec<Lookup>,
+    /// Evidence for the ledger. Hedges and repeats leave it out, so that a query counts once.
+    pub summary: Option<Summary>,
+}
+
+/// What lets a server answer a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Warrant {
+    /// Its lease.
+    Lease,
+    /// That it believes it leads. The answer counts only if a witness reports the same term.
+    Quorum,
+    /// Nothing: it only reports its term, with no answers.
+    Witness,
+}
+
+/// One key of a read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lookup {
+    /// The key.
+    pub key: Bytes,
+    /// From a redirect: this move released the key to the cell now asked.
+    pub proof: Option<MoveId>,
+    /// Whether the router would keep a copy. Only a leader grants one.
+    pub wants_copy: bool,
+}
+
+/// One write.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Write {
+    /// The key.
+    pub key: Bytes,
+    /// From a redirect: this move released the key to the cell now asked.
+    pub proof: Option<MoveId>,
+    /// The new value; none deletes.
+    pub value: Option<Bytes>,
+    /// What must hold when the write is applied.
+    pub condition: Condition,
+}
+
+/// What must hold for a write to take effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    /// Nothing.
+    Always,
+    /// The key doesn't exist.
+    Absent,
+    /// The key exists.
+    Present,
+    /// The key has this value.
+    Equals(Bytes),
+}
+
+/// A server's reply.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reply {
+    /// The request's id.
+    pub id: RequestId,
+    /// The server's Raft term; zero while it is coming back.
+    pub term: u64,
+    /// Whom the server takes to lead its cell.
+    pub leader: Option<ServerId>,
+    /// Items a second that this server has lately served.
+    pub load: u32,
+    /// The result.
+    pub body: ReplyBody,
+}
+
+/// The result of a request.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ReplyBody {
+    /// One answer for each lookup, in order.
+    Read {
+        /// The answers.
+        answers: Vec<Answer>,
+        /// Present if any copy was granted.
+        grant: Option<CopyStamp>,
+    },
+    /// One outcome for each write, in order.
+    Write(Vec<Outcome>),
+    /// Nothing was done, and nothing ever will be: the request may be sent again.
+    Refused(Refusal),
+    /// The writes entered the log, and this server can no longer tell what became of them.
+    Unknown,
+}
+
+/// Why a request was refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// Only the leader can do this, or this follower can't just now.
+    NotLeader,
+    /// The server holds no lease, or is coming back.
+    NotReady,
+    /// The server has no seat in that cell: the router's map is old.
+    WrongCell,
+    /// A queue is full.
+    Overloaded,
+    /// The request breaks a limit.
+    Invalid,
+}
+
+/// A cell's answer for one key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    /// This cell owns the key, and here is its latest value.
+    Value {
+        /// The value.
+        value: Bytes,
+        /// Whether the router may keep it.
+        copy: CopyOffer,
+    },
+    /// This cell owns the key, which exists.
+    Present,
+    /// This cell is the key's owner or home, and the key doesn't exist.
+    Absent,
+    /// This cell can't say.
+    Redirect(Redirect),
+    /// The reply is full: ask again for this key.
+    Again,
+}
+
+/// What a cell says about copying one item.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CopyOffer {
+    /// Nothing.
+    None,
+    /// The ledger finds that no one cell claims the item.
+    Advised,
+    /// The router may keep it, under the reply's [`CopyStamp`].
+    Granted,
+}
+
+/// Where to ask next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Redirect {
+    /// The item went to `cell`.
+    Moved {
+        /// Where it went. It may have gone on since.
+        cell: CellId,
+        /// The move that released it, to be shown there.
+        proof: Option<MoveId>,
+    },
+    /// This cell knows nothing of the key, and isn't its home.
+    AskHome,
+    /// This cell was the key's home, and handed the slot to another.
+    HomeMoved(CellId),
+}
+
+/// What became of one write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// It is saved.
+    Applied {
+        /// Whether the key existed before.
+        existed: bool,
+    },
+    /// Its condition didn't hold, and nothing changed.
+    ConditionFailed,
+    /// There is no room, and nothing changed.
+    Full,
+    /// This cell doesn't own the key, and nothing changed.
+    Redirect(Redirect),
+}
+
+/// A point in the life of one router's lease on one cell's copies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CopyStamp {
+    /// The leader's term.
+    pub term: u64,
+    /// Numbers the leases of that term. One that has run out is never renewed, only replaced.
+    pub lease: u64,
+    /// How many revocations the leader had sent under that lease.
+    pub revocations: u64,
+}

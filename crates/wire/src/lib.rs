@@ -1,0 +1,25 @@
+//! The vocabulary of Huddle: ids, time, the cluster map, and every message.
+//!
+//! A server has two ports. Its *data* port carries only routers' reads and writes ([`data`]), so
+//! that a packet capture can count fan-out. Its *peer* port carries everything else: what servers
+//! say to each other ([`peer`]), and what routers and operators say to servers ([`control`]).
+//!
+//! This crate holds no protocol logic and does no I/O.
+
+pub mod control;
+pub mod coordination;
+pub mod data;
+mod ids;
+pub mod limits;
+mod map;
+pub mod moves;
+pub mod peer;
+pub mod planted;
+pub mod policy;
+pub mod probe;
+pub mod replica;
+mod time;
+
+pub use ids::*;
+pub use map::*;
+pub use time::*;

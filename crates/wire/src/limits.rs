@@ -1,0 +1,16 @@
+//! The sizes that users and peers may not exceed.
+
+/// The longest key.
+pub const KEY_BYTES_MAX: usize = 480;
+/// The longest value.
+pub const VALUE_BYTES_MAX: usize = 1 << 20;
+/// The most keys in one request to one server. A router splits larger ones.
+pub const REQUEST_KEYS_MAX: usize = 4096;
+/// A write request holds at most this many bytes of keys and values, or else a single write.
+pub const WRITE_BYTES_MAX: usize = 1 << 20;
+/// A reply stops adding values once it holds this many bytes; the router asks again for the rest.
+pub const REPLY_BYTES_MAX: usize = 4 << 20;
+/// The longest frame on either port.
+pub const FRAME_BYTES_MAX: usize = 16 << 20;
+/// What an item, tombstone or pointer counts toward capacity, beside its key and value.
+pub const RECORD_OVERHEAD_BYTES: u64 = 16;

@@ -1,0 +1,204 @@
+//! The cluster map: which servers there are, which cells they form, and each slot's home.
+//!
+//! The coordinator writes the map, and everybody else holds a version that may be old. An old map
+//! costs time but never an answer, because only a cell's own log says which slots it is home to.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CellId, KeyHash, ServerId, Slot, SlotRange};
+
+/// The whole map. A higher version replaces a lower one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Map {
+    /// Rises with every change.
+    pub version: u64,
+    /// Every server, spares included, sorted by id.
+    pub servers: Vec<ServerEntry>,
+    /// Every cell that there has ever been, indexed by id.
+    pub cells: Vec<CellEntry>,
+    /// The servers that host the coordinator.
+    pub coordinator: Seats,
+    /// Each slot's home.
+    pub homes: Homes,
+    /// What operators may change while the cluster runs.
+    pub settings: Settings,
+}
+
+impl Map {
+    /// Looks a server up.
+    pub fn server(&self, id: ServerId) -> Option<&ServerEntry> {
+        let position = self.servers.binary_search_by_key(&id, |server| server.id).ok()?;
+        Some(&self.servers[position])
+    }
+
+    /// Looks a cell up.
+    pub fn cell(&self, id: CellId) -> Option<&CellEntry> {
+        self.cells.get(usize::from(id.0))
+    }
+
+    /// The cells that haven't been removed.
+    pub fn live_cells(&self) -> impl Iterator<Item = (CellId, &CellEntry)> {
+        let numbered = (0..).map(CellId).zip(&self.cells);
+        numbered.filter(|(_, cell)| cell.stage != CellStage::Removed)
+    }
+
+    /// The cell in which `server` has a seat; none for a spare.
+    pub fn cell_of(&self, server: ServerId) -> Option<CellId> {
+        self.live_cells().find(|(_, cell)| cell.seats.servers.contains(&server)).map(|(id, _)| id)
+    }
+
+    /// The home of a key, as far as this version knows.
+    #[inline]
+    pub fn home(&self, hash: KeyHash) -> CellId {
+        self.homes.of(hash.slot())
+    }
+}
+
+/// Where a server is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerEntry {
+    /// Its id.
+    pub id: ServerId,
+    /// `HOST:PORT` of its data port.
+    pub address: String,
+    /// `HOST:PORT` of its peer port.
+    pub peer_address: String,
+    /// What it may fail together with, such as a rack. A cell's seats avoid sharing one.
+    pub domain: String,
+}
+
+/// One cell.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CellEntry {
+    /// Its three servers.
+    pub seats: Seats,
+    /// Where it is in its life.
+    pub stage: CellStage,
+    /// The slots that it is home to from its first log entry. A cell added later starts with none.
+    pub founding_slots: Option<SlotRange>,
+}
+
+/// Who sits in the three seats of a Raft group. The seats never change, only their holders do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seats {
+    /// Rises each time that a seat changes hands.
+    pub generation: u64,
+    /// The holder of each seat.
+    pub servers: [ServerId; 3],
+}
+
+/// A cell's life, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CellStage {
+    /// It has never held anything, so three empty disks may start it.
+    New,
+    /// It serves.
+    Active,
+    /// It serves, takes nothing in, and gives away its slots and items.
+    Draining,
+    /// It is empty and gone. Its servers are spares.
+    Removed,
+}
+
+/// Each slot's home, as runs of slots.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Homes {
+    /// The first slot of each run and its home, sorted. The first run starts at slot zero.
+    starts: Vec<(Slot, CellId)>,
+}
+
+impl Homes {
+    /// Deals the slots evenly to cells `0..cells`.
+    pub fn even(cells: u16) -> Self {
+        assert!(cells > 0, "slots need a home");
+        let start = |cell: u16| Slot(((u32::from(cell) << 16) / u32::from(cells)) as u16);
+        Self { starts: (0..cells).map(|cell| (start(cell), CellId(cell))).collect() }
+    }
+
+    /// The home of `slot`.
+    #[inline]
+    pub fn of(&self, slot: Slot) -> CellId {
+        let after = self.starts.partition_point(|&(first, _)| first <= slot);
+        self.starts.get(after.wrapping_sub(1)).map_or(CellId(0), |&(_, cell)| cell)
+    }
+
+    /// Every run with its home, in order.
+    pub fn runs(&self) -> impl Iterator<Item = (SlotRange, CellId)> {
+        self.starts.iter().enumerate().map(|(position, &(first, cell))| {
+            let next = self.starts.get(position + 1);
+            let last = Slot(next.map_or(u16::MAX, |(next, _)| next.0.saturating_sub(1)));
+            (SlotRange { first, last }, cell)
+        })
+    }
+
+    /// Makes `cell` the home of `slots`.
+    pub fn assign(&mut self, slots: SlotRange, cell: CellId) {
+        let after = slots.last.0.checked_add(1).map(|slot| (Slot(slot), self.of(Slot(slot))));
+        self.starts.retain(|&(first, _)| !slots.contains(first));
+        self.starts.push((slots.first, cell));
+        self.starts.extend(after);
+        self.starts.sort_unstable();
+        self.starts.dedup_by_key(|&mut (_, cell)| cell);
+    }
+}
+
+/// What operators may change while the cluster runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// Whether the ledgers decide anything.
+    pub placement: Placement,
+    /// Bytes of keys, values and pointers that one server may hold, staged items included.
+    pub capacity_bytes: u64,
+    /// Items that the whole cluster may move in any 60 seconds.
+    pub move_budget: u64,
+    /// Items a second that placement may steer onto one server.
+    pub read_limit: Option<u64>,
+    /// Memory for co-access evidence in one cell.
+    pub evidence_bytes: u64,
+    /// Bytes a second that one cell takes in by moves.
+    pub inbound_bytes_per_second: u64,
+    /// While set, no move begins.
+    pub moves_paused: bool,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            placement: Placement::Adaptive,
+            capacity_bytes: 4 << 30,
+            move_budget: 60_000,
+            read_limit: None,
+            evidence_bytes: 1 << 20,
+            inbound_bytes_per_second: 16 << 20,
+            moves_paused: false,
+        }
+    }
+}
+
+/// How items find their cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Placement {
+    /// Items that are read together move together.
+    Adaptive,
+    /// Items stay at home unless an operator moves them.
+    Hash,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn assigning_slots_changes_exactly_those() {
+        let mut homes = Homes::even(7);
+        let mut expected: Vec<_> = (0..=u16::MAX).map(|slot| homes.of(Slot(slot))).collect();
+        for (first, last, cell) in
+            [(0, 0, 9), (100, 20_000, 8), (9362, 9362, 0), (60_000, 65_535, 1)]
+        {
+            homes.assign(SlotRange { first: Slot(first), last: Slot(last) }, CellId(cell));
+            expected[usize::from(first)..=usize::from(last)].fill(CellId(cell));
+            assert!((0..=u16::MAX).all(|slot| homes.of(Slot(slot)) == expected[usize::from(slot)]));
+        }
+    }
+}

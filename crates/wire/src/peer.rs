@@ -1,0 +1,59 @@
+//! What servers say to each other, and what a server's logic asks its shell to send.
+//!
+//! Any of these messages may be lost, repeated or reordered.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::control::Notice;
+use crate::coordination::{Directive, Report};
+use crate::data::Reply;
+use crate::moves::MoveMessage;
+use crate::policy::Summary;
+use crate::replica::ReplicaMessage;
+use crate::{CellId, ConnectionId, KeyHash, Map, ServerEntry, ServerId};
+
+/// From one server to another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum PeerMessage {
+    /// For the receiver's replica of `cell`.
+    Cell { cell: CellId, message: CellMessage },
+    /// Between the coordinator's replicas.
+    CoordinatorReplica(ReplicaMessage),
+    /// To the coordinator, once a second from every server. The first one registers it.
+    Heartbeat { server: ServerEntry, map_version: u64, ready: bool },
+    /// To the coordinator.
+    Report(Report),
+    /// From a coordinator replica that doesn't lead.
+    CoordinatorIs(Option<ServerId>),
+    /// A newer map than the receiver had.
+    Map(Arc<Map>),
+}
+
+/// For one replica of a cell.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum CellMessage {
+    /// From another replica of the same cell.
+    Replica(ReplicaMessage),
+    /// From `sender`, which leads the cell `from`. A follower passes it to its leader, once.
+    Move { from: CellId, sender: ServerId, message: MoveMessage },
+    /// From a follower to its leader: queries that the follower served, and how many items it has
+    /// served in all since the last such message.
+    Evidence { queries: Vec<(Summary, Vec<KeyHash>)>, items_served: u64 },
+    /// From the coordinator.
+    Directive(Directive),
+}
+
+/// Something for the shell to send.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Output {
+    /// To a server's peer port.
+    Peer(ServerId, PeerMessage),
+    /// Down a connection to this server's data port.
+    Reply(ConnectionId, Reply),
+    /// Down a connection that a router or an operator opened to this server's peer port.
+    Notice(ConnectionId, Notice),
+}

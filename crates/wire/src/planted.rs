@@ -1,0 +1,74 @@
+//! Planted bugs prove that the checks can fail.
+//!
+//! A bug is switched on for one thread by [`plant`], or for a process by naming it in the variable
+//! `HUDDLE_PLANTED_BUG`. In a release build [`is_on`] is the constant `false`, so the faulty
+//! branches aren't in the program.
+
+use std::cell::Cell;
+
+/// The bugs, each of which some check must catch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// A replica counts entries as saved before the disk has synced them.
+    AcknowledgeBeforeSync,
+    /// A replica serves reads after its lease has run out.
+    ReadOnExpiredLease,
+    /// Release ignores that an item was written after it was offered.
+    ReleaseChangedItem,
+    /// A target drops staged items when the outcome is slow to come.
+    DropStagedOnTimeout,
+    /// A restarted replica trusts its disk, and votes without catching up.
+    VoteFromOldDisk,
+    /// The coordinator hands out a spent permit again within the minute.
+    ReusePermitEarly,
+    /// A router answers "absent" for a key that it couldn't reach.
+    OmitKey,
+    /// A router leaves the servers that it was redirected to out of the fan-out.
+    UncountedRedirect,
+    /// A follower serves a key although its log holds a write to it that isn't applied yet.
+    ReadPastPendingWrite,
+    /// A leader applies entries that a lease holder doesn't have.
+    IgnoreLeaseHolders,
+    /// A leader applies a write without waiting for copies to be revoked.
+    SkipRevocation,
+    /// A target stages items that don't fit.
+    StageBeyondCapacity,
+}
+
+impl Bug {
+    /// Every bug.
+    pub const ALL: [Self; 12] = [
+        Self::AcknowledgeBeforeSync,
+        Self::ReadOnExpiredLease,
+        Self::ReleaseChangedItem,
+        Self::DropStagedOnTimeout,
+        Self::VoteFromOldDisk,
+        Self::ReusePermitEarly,
+        Self::OmitKey,
+        Self::UncountedRedirect,
+        Self::ReadPastPendingWrite,
+        Self::IgnoreLeaseHolders,
+        Self::SkipRevocation,
+        Self::StageBeyondCapacity,
+    ];
+
+    fn from_environment() -> Option<Self> {
+        let name = std::env::var("HUDDLE_PLANTED_BUG").ok()?;
+        Self::ALL.into_iter().find(|bug| format!("{bug:?}") == name)
+    }
+}
+
+thread_local! {
+    static PLANTED: Cell<Option<Bug>> = Cell::new(Bug::from_environment());
+}
+
+/// Whether `bug` is switched on.
+#[inline]
+pub fn is_on(bug: Bug) -> bool {
+    cfg!(debug_assertions) && PLANTED.get() == Some(bug)
+}
+
+/// Switches one bug on for this thread, or all of them off. It has no effect in a release build.
+pub fn plant(bug: Option<Bug>) {
+    PLANTED.set(bug);
+}

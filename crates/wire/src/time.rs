@@ -1,0 +1,51 @@
+//! Time, as protocol logic sees it: an argument, never a system call.
+
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// Leases and permits assume that no clock runs more than this much faster than another.
+pub const CLOCK_DRIFT_PERCENT_MAX: u32 = 2;
+
+/// A reading of one process's monotonic clock. Readings of different processes don't compare.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Time {
+    /// Microseconds since an arbitrary origin.
+    pub micros: u64,
+}
+
+impl Time {
+    /// Earlier than every reading.
+    pub const ZERO: Self = Self { micros: 0 };
+    /// Later than every reading.
+    pub const NEVER: Self = Self { micros: u64::MAX };
+}
+
+impl Add<Duration> for Time {
+    type Output = Self;
+
+    fn add(self, span: Duration) -> Self {
+        let micros = u64::try_from(span.as_micros()).unwrap_or(u64::MAX);
+        Self { micros: self.micros.saturating_add(micros) }
+    }
+}
+
+impl Sub for Time {
+    type Output = Duration;
+
+    /// Zero if `earlier` is in fact later.
+    fn sub(self, earlier: Self) -> Duration {
+        Duration::from_micros(self.micros.saturating_sub(earlier.micros))
+    }
+}
+
+/// How long to wait so that `span` has surely passed on every other clock.
+pub fn stretched(span: Duration) -> Duration {
+    span + span * CLOCK_DRIFT_PERCENT_MAX / 100
+}
+
+/// How long one may count on before `span` can have passed on any other clock.
+pub fn shrunk(span: Duration) -> Duration {
+    span - span * CLOCK_DRIFT_PERCENT_MAX / 100
+}
