@@ -1,0 +1,77 @@
+//! What a server is told when it starts, and what it needs from its disk.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_store::Disk;
+use huddle_wire::{CellId, Map, ServerEntry, ServerId, Settings};
+
+/// How one server starts. The same configuration serves for every restart.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// This server.
+    pub server: ServerEntry,
+    /// The servers that hosted the coordinator when the cluster was founded, in the same order on
+    /// every server. A server without a map asks them for one.
+    pub coordinators: [Host; 3],
+    /// The first cells are formed once this many servers have registered. At least three.
+    pub founders: usize,
+    /// The settings of the first map. Later changes are orders.
+    pub settings: Settings,
+    /// The operator's override: rejoin without hearing from both peers. It can lose writes.
+    pub trust_own_disk: bool,
+    /// A server that stays silent this long loses its seats to spares; none never replaces one.
+    pub replace_after: Option<Duration>,
+    /// How many bytes of log one replica keeps.
+    pub log_bytes_max: usize,
+    /// Random, and different in every life of every server: nonces are drawn from it.
+    pub seed: u64,
+}
+
+impl Config {
+    /// A configuration with the default for everything else.
+    pub fn new(server: ServerEntry, coordinators: [Host; 3], founders: usize, seed: u64) -> Self {
+        Self {
+            server,
+            coordinators,
+            founders,
+            settings: Settings::default(),
+            trust_own_disk: false,
+            replace_after: Some(Duration::from_secs(300)),
+            log_bytes_max: 16 << 20,
+            seed,
+        }
+    }
+}
+
+/// A server that hosts the coordinator.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Host {
+    /// Its id.
+    pub id: ServerId,
+    /// `HOST:PORT` of its peer port.
+    pub peer_address: String,
+}
+
+/// A Raft group of which a server may keep a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Group {
+    /// The coordinator.
+    Coordinator,
+    /// A cell.
+    Cell(CellId),
+}
+
+/// A server's data folder. An implementation that can't do as asked stops the process.
+pub trait Storage {
+    /// The groups that have a disk here.
+    fn groups(&self) -> Vec<Group>;
+    /// Opens a group's disk, or makes an empty one. Any earlier [`Disk`] of it has been dropped.
+    fn open(&mut self, group: Group) -> Disk;
+    /// Deletes a group's disk, whose [`Disk`] has been dropped.
+    fn discard(&mut self, group: Group);
+    /// The map saved last, or an older one, or none if it is missing or damaged.
+    fn load_map(&mut self) -> Option<Map>;
+    /// Saves the map. It needn't wait for a sync: losing a map costs only time.
+    fn save_map(&mut self, map: &Arc<Map>);
+}
