@@ -4,9 +4,17 @@
 //! disk. No call waits for a sync: a write returns a [`Ticket`], and the caller later asks how far
 //! the disk has got. A disk that fails never reaches the ticket, so nothing is acknowledged.
 
+mod folder;
+pub mod memory;
+
 use std::borrow::Cow;
 
 use bytes::Bytes;
+
+pub use folder::{DiskError, Options, discard, open};
+
+/// The longest key that a table takes.
+pub const KEY_BYTES_MAX: usize = 511;
 
 /// Numbers the writes handed to one log or one table, from 1. They become durable in that order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,6 +59,29 @@ pub struct LogContents {
     pub state: Option<Bytes>,
     /// Consecutive entries. Some that were discarded may still be among them.
     pub entries: Vec<LogEntry>,
+}
+
+impl LogContents {
+    /// The meaning of a write.
+    fn apply(&mut self, write: LogWrite) {
+        if write.clear {
+            self.entries.clear();
+        }
+        if let Some(first) = write.entries.first() {
+            self.entries.truncate(self.entries.partition_point(|entry| entry.index < first.index));
+            assert!(
+                self.entries.last().is_none_or(|last| last.index + 1 == first.index),
+                "a gap in the log"
+            );
+            self.entries.extend(write.entries);
+        }
+        if write.state.is_some() {
+            self.state = write.state;
+        }
+        if let Some(through) = write.discard_through {
+            self.entries.drain(..self.entries.partition_point(|entry| entry.index <= through));
+        }
+    }
 }
 
 /// A durable log, written behind the caller's back and read only at start.

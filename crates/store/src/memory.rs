@@ -1,0 +1,336 @@
+//! A simulated disk: deterministic, in memory, and under a test's control.
+//!
+//! A [`MemoryDisk`] is the hardware, and outlives the process. [`MemoryDisk::open`] starts a life
+//! of that process. Writes become durable in order, and only when the test says so. Whatever an
+//! earlier life still writes is ignored.
+//!
+//! It leaves out torn and corrupt data: the real disk turns those into an empty or an old disk.
+
+use std::borrow::Cow;
+use std::cell::{RefCell, RefMut};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
+use std::rc::Rc;
+
+use bytes::Bytes;
+
+use crate::{Disk, Log, LogContents, LogWrite, Snapshot, Table, Ticket, Visitor};
+
+/// Shared until written, so that snapshots and images cost nothing to take.
+type Pairs = Rc<BTreeMap<Bytes, Bytes>>;
+
+/// The handle through which a test controls one simulated disk. Clones share the disk.
+#[derive(Clone, Default)]
+pub struct MemoryDisk(Rc<RefCell<Hardware>>);
+
+/// Everything that was durable on a disk at one moment.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Image {
+    log: LogContents,
+    table: Pairs,
+}
+
+/// A number of log writes and of table writes (checkpoints and replacements).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Writes {
+    /// Writes to the log.
+    pub log: usize,
+    /// Writes to the table.
+    pub table: usize,
+}
+
+#[derive(Default)]
+struct Hardware {
+    durable: Image,
+    log_queue: VecDeque<LogWrite>,
+    table_queue: VecDeque<TableWrite>,
+    log_synced: Ticket,
+    table_synced: Ticket,
+    syncs_at_once: bool,
+    life: u64,
+}
+
+enum TableWrite {
+    Changes(Vec<(Bytes, Option<Bytes>)>),
+    Replacement(Pairs),
+}
+
+impl MemoryDisk {
+    /// An empty disk that syncs only when told to.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// An empty disk on which every write is durable at once.
+    pub fn instant() -> Self {
+        let disk = Self::new();
+        disk.set_syncs_at_once(true);
+        disk
+    }
+
+    /// Switches between syncing at once, starting with what is queued, and syncing when told to.
+    pub fn set_syncs_at_once(&self, at_once: bool) {
+        let mut hardware = self.0.borrow_mut();
+        hardware.syncs_at_once = at_once;
+        hardware.sync_if_instant();
+    }
+
+    /// Starts a new life on what is durable. An earlier life ends, losing its unsynced writes.
+    pub fn open(&self) -> Disk {
+        self.crash(Writes::default());
+        let hardware = self.0.borrow();
+        let link = Link { disk: self.clone(), life: hardware.life };
+        let log = MemoryLog {
+            link: link.clone(),
+            recovered: hardware.durable.log.clone(),
+            issued: Ticket(0),
+        };
+        let table = MemoryTable {
+            link,
+            pairs: hardware.durable.table.clone(),
+            changes: Vec::new(),
+            changed_bytes: 0,
+            issued: Ticket(0),
+            synced: Ticket(0),
+            unsynced: VecDeque::new(),
+            replacement: Pairs::default(),
+            swap_at: None,
+        };
+        Disk { log: Box::new(log), table: Box::new(table) }
+    }
+
+    /// The writes that are queued but not durable.
+    pub fn unsynced(&self) -> Writes {
+        let hardware = self.0.borrow();
+        Writes { log: hardware.log_queue.len(), table: hardware.table_queue.len() }
+    }
+
+    /// Makes up to this many of the oldest queued writes durable. Says whether there were any.
+    pub fn sync(&self, writes: Writes) -> bool {
+        self.0.borrow_mut().sync(writes)
+    }
+
+    /// Makes every queued write durable. Says whether there were any.
+    pub fn sync_all(&self) -> bool {
+        self.sync(self.unsynced())
+    }
+
+    /// Cuts the power. Of the queued writes, only the oldest `surviving` reach the disk.
+    pub fn crash(&self, surviving: Writes) {
+        let mut hardware = self.0.borrow_mut();
+        hardware.sync(surviving);
+        hardware.log_queue.clear();
+        hardware.table_queue.clear();
+        hardware.log_synced = Ticket(0);
+        hardware.table_synced = Ticket(0);
+        hardware.life += 1;
+    }
+
+    /// A backup of what is durable now.
+    pub fn image(&self) -> Image {
+        self.0.borrow().durable.clone()
+    }
+
+    /// Crashes, and puts an old image in place of the disk's contents.
+    pub fn restore(&self, image: Image) {
+        self.crash(Writes::default());
+        self.0.borrow_mut().durable = image;
+    }
+
+    /// Crashes, and empties the disk.
+    pub fn wipe(&self) {
+        self.restore(Image::default());
+    }
+}
+
+impl Image {
+    /// The log in this image.
+    pub fn log(&self) -> &LogContents {
+        &self.log
+    }
+
+    /// This image with the log of `other`: a disk on which only one of the two went back in time.
+    pub fn with_log_of(self, other: &Image) -> Image {
+        Image { log: other.log.clone(), table: self.table }
+    }
+}
+
+impl Hardware {
+    fn sync_if_instant(&mut self) {
+        if self.syncs_at_once {
+            self.sync(Writes { log: usize::MAX, table: usize::MAX });
+        }
+    }
+
+    fn sync(&mut self, writes: Writes) -> bool {
+        let log = writes.log.min(self.log_queue.len());
+        let table = writes.table.min(self.table_queue.len());
+        for write in self.log_queue.drain(..log) {
+            self.durable.log.apply(write);
+        }
+        for write in self.table_queue.drain(..table) {
+            write.apply_to(&mut self.durable.table);
+        }
+        self.log_synced.0 += log as u64;
+        self.table_synced.0 += table as u64;
+        log + table > 0
+    }
+}
+
+impl TableWrite {
+    fn apply_to(self, pairs: &mut Pairs) {
+        match self {
+            TableWrite::Replacement(replacement) => *pairs = replacement,
+            TableWrite::Changes(changes) => {
+                for (key, value) in changes {
+                    match value {
+                        Some(value) => Rc::make_mut(pairs).insert(key, value),
+                        None => Rc::make_mut(pairs).remove(&key),
+                    };
+                }
+            }
+        }
+    }
+}
+
+/// One life's connection to the hardware.
+#[derive(Clone)]
+struct Link {
+    disk: MemoryDisk,
+    life: u64,
+}
+
+impl Link {
+    fn hardware(&self) -> Option<RefMut<'_, Hardware>> {
+        Some(self.disk.0.borrow_mut()).filter(|hardware| hardware.life == self.life)
+    }
+}
+
+struct MemoryLog {
+    link: Link,
+    recovered: LogContents,
+    issued: Ticket,
+}
+
+impl Log for MemoryLog {
+    fn recover(&mut self) -> LogContents {
+        std::mem::take(&mut self.recovered)
+    }
+
+    fn write(&mut self, write: LogWrite) -> Ticket {
+        if let Some(mut hardware) = self.link.hardware() {
+            hardware.log_queue.push_back(write);
+            hardware.sync_if_instant();
+        }
+        self.issued.0 += 1;
+        self.issued
+    }
+
+    fn synced(&self) -> Ticket {
+        self.link.hardware().map_or(Ticket(0), |hardware| hardware.log_synced)
+    }
+}
+
+struct MemoryTable {
+    link: Link,
+    pairs: Pairs,
+    changes: Vec<(Bytes, Option<Bytes>)>,
+    changed_bytes: usize,
+    issued: Ticket,
+    synced: Ticket,
+    /// The size of each checkpoint that is not known to be durable.
+    unsynced: VecDeque<(Ticket, usize)>,
+    replacement: Pairs,
+    swap_at: Option<(Ticket, Pairs)>,
+}
+
+impl MemoryTable {
+    fn queue(&mut self, write: TableWrite) -> Ticket {
+        if let Some(mut hardware) = self.link.hardware() {
+            hardware.table_queue.push_back(write);
+            hardware.sync_if_instant();
+        }
+        self.issued.0 += 1;
+        self.unsynced.push_back((self.issued, std::mem::take(&mut self.changed_bytes)));
+        self.issued
+    }
+
+    fn note_change(&mut self, key: Bytes, value: Option<Bytes>) {
+        assert!(self.swap_at.is_none(), "the table changed while it was being replaced");
+        assert!(
+            (1..=crate::KEY_BYTES_MAX).contains(&key.len()),
+            "a table key of {} bytes",
+            key.len()
+        );
+        self.changed_bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
+        self.changes.push((key, value));
+    }
+}
+
+impl Table for MemoryTable {
+    fn get(&self, key: &[u8]) -> Option<Cow<'_, [u8]>> {
+        self.pairs.get(key).map(|value| Cow::Borrowed(&value[..]))
+    }
+
+    fn scan(&self, from: &[u8], visit: Visitor<'_>) {
+        Snapshot::scan(&self.pairs, from, visit);
+    }
+
+    fn put(&mut self, key: &[u8], value: Vec<u8>) {
+        let (key, value) = (Bytes::copy_from_slice(key), Bytes::from(value));
+        self.note_change(key.clone(), Some(value.clone()));
+        Rc::make_mut(&mut self.pairs).insert(key, value);
+    }
+
+    fn delete(&mut self, key: &[u8]) {
+        self.note_change(Bytes::copy_from_slice(key), None);
+        Rc::make_mut(&mut self.pairs).remove(key);
+    }
+
+    fn checkpoint(&mut self) -> Ticket {
+        let changes = std::mem::take(&mut self.changes);
+        self.queue(TableWrite::Changes(changes))
+    }
+
+    fn synced(&mut self) -> Ticket {
+        if let Some(hardware) = self.link.hardware() {
+            self.synced = hardware.table_synced;
+        }
+        while self.unsynced.pop_front_if(|(ticket, _)| *ticket <= self.synced).is_some() {}
+        if let Some((_, pairs)) = self.swap_at.take_if(|(ticket, _)| *ticket <= self.synced) {
+            self.pairs = pairs;
+        }
+        self.synced
+    }
+
+    fn unsynced_bytes(&self) -> usize {
+        self.changed_bytes + self.unsynced.iter().map(|(_, bytes)| bytes).sum::<usize>()
+    }
+
+    fn snapshot(&mut self) -> Box<dyn Snapshot> {
+        Box::new(self.pairs.clone())
+    }
+
+    fn begin_replacement(&mut self) {
+        self.replacement = Pairs::default();
+    }
+
+    fn extend_replacement(&mut self, pairs: Vec<(Bytes, Bytes)>) {
+        Rc::make_mut(&mut self.replacement).extend(pairs);
+    }
+
+    fn finish_replacement(&mut self) -> Ticket {
+        let replacement = std::mem::take(&mut self.replacement);
+        self.changes.clear();
+        let ticket = self.queue(TableWrite::Replacement(replacement.clone()));
+        self.swap_at = Some((ticket, replacement));
+        ticket
+    }
+}
+
+impl Snapshot for Pairs {
+    fn scan(&self, from: &[u8], visit: Visitor<'_>) {
+        self.range::<[u8], _>((Bound::Included(from), Bound::Unbounded))
+            .all(|(key, value)| visit(key, value));
+    }
+}
