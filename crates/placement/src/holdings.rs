@@ -1,0 +1,55 @@
+//! What a ledger may ask about the cell that it serves, and how full that cell may get.
+
+use huddle_wire::policy::{Mark, Reason};
+use huddle_wire::{CellId, KeyHash};
+
+/// A cell's items, as its ledger sees them. None of this is asked while a read is served.
+pub trait Holdings {
+    /// Bytes that count toward capacity, staged ones included.
+    fn bytes(&self) -> u64;
+
+    /// The capacity in force.
+    fn capacity_bytes(&self) -> u64;
+
+    /// An item that the cell owns and could move now. None for a tombstone, or one already moving.
+    fn item(&self, hash: KeyHash) -> Option<Held>;
+
+    /// Up to `count` such items of one kind, in order of hash from `from`, wrapping around once. It
+    /// may stop early to bound its work.
+    fn sample(&self, kind: Kind, from: KeyHash, count: usize) -> Vec<Held>;
+}
+
+/// One item that a cell owns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Held {
+    /// Its key's hash.
+    pub hash: KeyHash,
+    /// What it counts toward capacity.
+    pub bytes: u64,
+    /// What placement remembers of it.
+    pub mark: Mark,
+    /// Its home.
+    pub home: CellId,
+}
+
+/// Whether an item is at home.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// Its home is another cell.
+    Guest,
+    /// It is at home.
+    Native,
+}
+
+/// The fill up to which a cell admits a write (`None`), or stages a move made for that reason.
+///
+/// Gathering stops first, which leaves room for writes. Writes stop short of capacity too, so that
+/// two cells that writes have filled can still swap items.
+pub fn room_bytes(capacity_bytes: u64, reason: Option<Reason>) -> u64 {
+    let reserve = capacity_bytes / 100;
+    match reason {
+        Some(Reason::Gather) => capacity_bytes - 2 * reserve,
+        None => capacity_bytes - reserve,
+        Some(Reason::Evict | Reason::Order | Reason::Homing) => capacity_bytes,
+    }
+}
