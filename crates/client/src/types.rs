@@ -1,0 +1,113 @@
+//! What the client's calls take and return.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_router::Rejected;
+use huddle_wire::control::CellStatus;
+use huddle_wire::coordination::Overview;
+use huddle_wire::{CellId, Map, ServerId};
+
+/// How a client connects and behaves.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Deadlines, replicas, copies, hints and bounds.
+    pub router: huddle_router::Options,
+    /// How long [`Client::connect`](crate::Client::connect) keeps asking the seeds for the map.
+    pub connect_timeout: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { router: huddle_router::Options::default(), connect_timeout: Duration::from_secs(10) }
+    }
+}
+
+/// The answer to a query.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Fetched<T = Option<Bytes>> {
+    /// One for each key, in order.
+    pub values: Vec<T>,
+    /// The distinct servers that were sent a request for the query.
+    pub fanout: u32,
+    /// The least that the query would have cost if no item had ever moved.
+    pub hashed_fanout: u32,
+}
+
+/// Why a call failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The call broke a limit, or the client is overloaded. Nothing was sent.
+    #[error(transparent)]
+    Rejected(#[from] Rejected),
+    /// These keys, and only these, couldn't be reached before the deadline.
+    #[error("couldn't reach {}", name_keys(keys))]
+    Unreachable {
+        /// The keys, each once, in the order given.
+        keys: Vec<Bytes>,
+        /// The distinct servers that were sent a request for the query.
+        fanout: u32,
+    },
+    /// The cluster refused an order or a move, for this reason.
+    #[error("{0}")]
+    Refused(String),
+    /// The servers that were needed didn't answer.
+    #[error("{0}")]
+    Unavailable(String),
+    /// The runtime on which the client was connected has shut down. A write's outcome is unknown.
+    #[error("the client has stopped")]
+    Stopped,
+}
+
+impl Error {
+    /// How many servers the failed query contacted.
+    pub fn fanout(&self) -> u32 {
+        if let Self::Unreachable { fanout, .. } = self { *fanout } else { 0 }
+    }
+}
+
+fn name_keys(keys: &[Bytes]) -> String {
+    keys.iter().map(|key| key.escape_ascii().to_string()).collect::<Vec<_>>().join(" ")
+}
+
+/// Where an item is, and how near it is to moving.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Explanation {
+    /// Whether the key exists.
+    pub exists: bool,
+    /// The cell that owns it.
+    pub cell: CellId,
+    /// The cell that its hash picks.
+    pub home: CellId,
+    /// The rent that it has paid toward other cells, in visits.
+    pub rents: Vec<(CellId, f32)>,
+    /// The rent at which it moves.
+    pub price: f32,
+}
+
+/// The whole cluster, as far as it answered.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ClusterStatus {
+    /// The newest map seen.
+    pub map: Arc<Map>,
+    /// Items moved so far. It never falls from one of a client's calls to the next.
+    pub moves: u64,
+    /// Every server in the map, by id.
+    pub servers: Vec<ServerState>,
+    /// The coordinator's view; none if it didn't answer.
+    pub overview: Option<Overview>,
+}
+
+/// One server.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ServerState {
+    /// Its id.
+    pub id: ServerId,
+    /// Its cell in the map; none for a spare.
+    pub cell: Option<CellId>,
+    /// Whether it answered.
+    pub up: bool,
+    /// What it said of its replica; none for a spare, or if it didn't answer.
+    pub replica: Option<CellStatus>,
+}

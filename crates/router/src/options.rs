@@ -1,0 +1,41 @@
+//! What the user of a router may choose.
+
+use std::time::Duration;
+
+/// How a router behaves.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Options {
+    /// How long a query or a write may take, retries included.
+    pub deadline: Duration,
+    /// Which servers answer reads, and on what grounds.
+    pub reads: Reads,
+    /// How many leased copies to keep. Zero is off, and so are quorum reads' copies.
+    pub copies: usize,
+    /// The most memory for hints. Zero is off: items are then found by pilot look-ups alone.
+    pub hint_bytes_max: usize,
+    /// The most keys in all unfinished queries and writes. Beyond it, new ones are refused.
+    pub keys_in_flight_max: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            deadline: Duration::from_secs(3),
+            reads: Reads::Leader,
+            copies: 0,
+            hint_bytes_max: 256 << 20,
+            keys_in_flight_max: 1 << 20,
+        }
+    }
+}
+
+/// Which servers answer reads. Each way returns the latest saved value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reads {
+    /// Each cell's leader, under its lease.
+    Leader,
+    /// Whichever replica is least loaded, under its lease.
+    AnyReplica,
+    /// The leader and then a witness. It doubles the fan-out, and assumes nothing about clocks.
+    Quorum,
+}

@@ -1,0 +1,184 @@
+//! What goes into a router, and what comes out.
+
+use bytes::Bytes;
+use huddle_wire::control::Control;
+use huddle_wire::data::{Condition, Request};
+use huddle_wire::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
+use huddle_wire::{CellId, ServerId};
+
+/// The most keys in one query or write.
+pub const OPERATION_KEYS_MAX: usize = 1 << 16;
+
+/// Names one query or write. A router numbers them from one, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+/// What a query wants to know of each key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Want {
+    /// Its value. Only these queries are evidence for placement.
+    Values,
+    /// Whether it exists, and which cell says so. Copies are never used.
+    Presence,
+}
+
+/// What a query learned of one key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Found {
+    /// Its latest value.
+    Value(Bytes),
+    /// It exists, and this cell owns it.
+    Present(CellId),
+    /// It doesn't exist, says this cell: its owner or its home.
+    Absent(CellId),
+    /// No cell that could say was reached in time.
+    Unreachable,
+}
+
+/// The end of a query.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Answered {
+    /// The keys, as they were given.
+    pub keys: Vec<Bytes>,
+    /// One for each key, in order.
+    pub found: Vec<Found>,
+    /// The distinct servers that were sent a request for the query.
+    pub fanout: u32,
+    /// The distinct homes of its keys: the least that it would have cost under hashing.
+    pub hashed_fanout: u32,
+}
+
+/// One key's part in a write.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Change {
+    /// The key.
+    pub key: Bytes,
+    /// The new value; none deletes.
+    pub value: Option<Bytes>,
+    /// What must hold when the change is applied.
+    pub condition: Condition,
+}
+
+impl Change {
+    /// Sets `key`, whatever it holds.
+    pub fn set(key: impl Into<Bytes>, value: impl Into<Bytes>) -> Self {
+        Self { key: key.into(), value: Some(value.into()), condition: Condition::Always }
+    }
+
+    /// Deletes `key`, whatever it holds.
+    pub fn delete(key: impl Into<Bytes>) -> Self {
+        Self { key: key.into(), value: None, condition: Condition::Always }
+    }
+
+    /// Makes the change depend on `condition`.
+    #[must_use]
+    pub fn when(self, condition: Condition) -> Self {
+        Self { condition, ..self }
+    }
+}
+
+/// What became of one change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use = "a change may not have been applied"]
+pub enum Written {
+    /// It is saved.
+    Applied {
+        /// Whether the key existed before.
+        existed: bool,
+    },
+    /// Its condition didn't hold, and nothing changed.
+    ConditionFailed,
+    /// There is no room, and nothing changed.
+    Full,
+    /// Its cell couldn't be reached. It was certainly not applied, and never will be.
+    NotApplied,
+    /// It may have been applied, may be applied later, or may never be.
+    Unknown,
+}
+
+/// Why a query or write wasn't begun. Nothing was sent, and nothing changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejected {
+    /// A key breaks the limit.
+    #[error("a key is longer than {KEY_BYTES_MAX} bytes")]
+    KeyTooLong,
+    /// A value breaks the limit.
+    #[error("a value is longer than {VALUE_BYTES_MAX} bytes")]
+    ValueTooLong,
+    /// There are more than [`OPERATION_KEYS_MAX`] keys.
+    #[error("more than {OPERATION_KEYS_MAX} keys at once")]
+    TooManyKeys,
+    /// Too much is in flight already.
+    #[error("overloaded: too many queries and writes are in flight")]
+    Overloaded,
+}
+
+/// Which of a server's ports a connection goes to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Port {
+    /// Requests and replies.
+    Data,
+    /// Controls and notices.
+    Peer,
+}
+
+/// Something for the shell to do.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Output {
+    /// Open a connection, and report `handle_connected` or `handle_closed`. The router gives up
+    /// by itself if neither comes.
+    Connect(ServerId, Port),
+    /// Drop a connection, or the attempt to open it, and report nothing more of it.
+    Close(ServerId, Port),
+    /// Write to an open data connection now, or else report `handle_unsent`.
+    Request(ServerId, Request),
+    /// Write to an open peer connection.
+    Control(ServerId, Control),
+    /// A query has ended. Nothing more will be sent for it.
+    Answered(Ticket, Answered),
+    /// A write has ended, with one result for each change, in order.
+    Written(Ticket, Vec<Written>),
+}
+
+/// Running totals, and a few present sizes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    /// Queries ended, failed ones included.
+    pub queries: u64,
+    /// Queries that left a key unreachable.
+    pub queries_failed: u64,
+    /// Keys asked for.
+    pub keys_read: u64,
+    /// The sum of the queries' fan-outs.
+    pub fanout: u64,
+    /// The sum of what they would have cost under hashing.
+    pub hashed_fanout: u64,
+    /// Changes ended.
+    pub changes: u64,
+    /// Changes that ended as unknown.
+    pub changes_unknown: u64,
+    /// Queries and writes refused for overload.
+    pub overloaded: u64,
+    /// Keys that a cell sent elsewhere.
+    pub redirects: u64,
+    /// Requests that were refused or lost.
+    pub retries: u64,
+    /// Reads repeated at a second server because the first was slow.
+    pub hedges: u64,
+    /// Queries that sent pilot look-ups first.
+    pub pilots: u64,
+    /// Keys answered from a copy.
+    pub copy_hits: u64,
+    /// Copies revoked by their cell.
+    pub copies_revoked: u64,
+    /// Moves heard of through feeds.
+    pub feed_items: u64,
+    /// Copies held now.
+    pub copies: u64,
+    /// Hints held now.
+    pub hints: u64,
+    /// Memory that the hints take now.
+    pub hint_bytes: u64,
+    /// Keys in unfinished queries and writes now.
+    pub keys_in_flight: u64,
+}
