@@ -1,0 +1,236 @@
+//! Reads the text format: in blocks of whole lines, parsed in parallel and joined in order.
+//!
+//! The result never depends on the number of threads. Without a header, items are numbered in the
+//! order of their first appearance. A key repeated within a query counts once.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read};
+use std::path::Path;
+
+use huddle_wire::limits::KEY_BYTES_MAX;
+use indexmap::IndexSet;
+use rayon::prelude::*;
+use rustc_hash::{FxBuildHasher, FxHashSet};
+
+use crate::{Catalogue, Item, Operation, Trace, Workload};
+
+const BLOCK_BYTES: u64 = 4 << 20;
+const BLOCKS_AT_ONCE: usize = 32;
+const XZ_MAGIC: &[u8] = b"\xfd7zXZ\0";
+/// Bounds the memory that a header alone can demand.
+const ITEMS_MAX: u32 = 500_000_000;
+
+/// Why a trace could not be read.
+#[derive(Debug, thiserror::Error)]
+pub enum TraceError {
+    /// The file could not be opened, read or decompressed.
+    #[error("cannot read the trace: {0}")]
+    Io(#[from] io::Error),
+    /// A line is malformed.
+    #[error("trace line {line}: {problem}")]
+    Line {
+        /// Counted from 1.
+        line: usize,
+        /// What is wrong with it.
+        problem: LineError,
+    },
+    /// There is nothing to replay.
+    #[error("the trace has no queries")]
+    NoQueries,
+    /// The name after `builtin:` is not a workload.
+    #[error("{0}")]
+    Builtin(String),
+}
+
+/// What is wrong with one line.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum LineError {
+    #[error("unknown directive `{0}`; the only one is `!set KEY`")]
+    UnknownDirective(String),
+    #[error("`!set` takes exactly one key")]
+    WriteNeedsOneKey,
+    #[error("a key of {0} bytes is over the limit of {KEY_BYTES_MAX}")]
+    KeyTooLong(usize),
+    #[error("`# items=` needs a number from 1 to {ITEMS_MAX}")]
+    BadHeader,
+    #[error("key `{0}` is not in the catalogue that `# items=` declares")]
+    OutsideCatalogue(String),
+}
+
+impl Trace {
+    /// Reads a file, plain or xz, or generates `builtin:NAME[,scale=X][,seed=N]`.
+    pub fn open(source: impl AsRef<Path>) -> Result<Self, TraceError> {
+        let path = source.as_ref();
+        if let Some(name) = path.to_str().and_then(|text| text.strip_prefix("builtin:")) {
+            return Ok(name.parse::<Workload>().map_err(TraceError::Builtin)?.trace());
+        }
+        let named =
+            |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
+        let mut file = BufReader::new(File::open(path).map_err(named)?);
+        if file.fill_buf().map_err(named)?.starts_with(XZ_MAGIC) {
+            Self::read(BufReader::new(liblzma::bufread::XzDecoder::new_multi_decoder(file)))
+        } else {
+            Self::read(file)
+        }
+    }
+
+    /// Parses plain text.
+    pub fn read(mut input: impl BufRead) -> Result<Self, TraceError> {
+        let mut texts = read_blocks(&mut input)?;
+        let declared = header(texts.first().map_or(&[], Vec::as_slice))
+            .map_err(|problem| TraceError::Line { line: 1, problem })?;
+        let mut whole = Joined::default();
+        while !texts.is_empty() {
+            let blocks: Vec<_> =
+                texts.par_iter().map(|text| Block::parse(text, declared)).collect();
+            for block in blocks {
+                whole.append(block)?;
+            }
+            texts = read_blocks(&mut input)?;
+        }
+        whole.finish(declared)
+    }
+}
+
+fn read_blocks(input: &mut impl BufRead) -> io::Result<Vec<Vec<u8>>> {
+    let mut texts = Vec::new();
+    while texts.len() < BLOCKS_AT_ONCE && !input.fill_buf()?.is_empty() {
+        let mut text = Vec::with_capacity(BLOCK_BYTES as usize + 4096);
+        input.by_ref().take(BLOCK_BYTES).read_to_end(&mut text)?;
+        input.read_until(b'\n', &mut text)?;
+        texts.push(text);
+    }
+    Ok(texts)
+}
+
+fn header(text: &[u8]) -> Result<Option<u32>, LineError> {
+    let first_line = text.split(|&byte| byte == b'\n').next().unwrap_or_default();
+    let comment = first_line.strip_prefix(b"#").map(<[u8]>::trim_ascii);
+    let Some(rest) = comment.and_then(|comment| comment.strip_prefix(b"items=")) else {
+        return Ok(None);
+    };
+    let count = rest.split(u8::is_ascii_whitespace).next().and_then(decimal);
+    count.filter(|count| (1..=ITEMS_MAX).contains(count)).map(Some).ok_or(LineError::BadHeader)
+}
+
+/// Only the one spelling of a number counts: `007` is a different key from `7`.
+fn decimal(word: &[u8]) -> Option<u32> {
+    if word.is_empty() || word.len() > 9 || (word[0] == b'0' && word.len() > 1) {
+        return None;
+    }
+    word.iter().try_fold(0, |number, &byte| {
+        byte.is_ascii_digit().then(|| number * 10 + u32::from(byte - b'0'))
+    })
+}
+
+fn printable(word: &[u8]) -> String {
+    word[..word.len().min(40)].escape_ascii().to_string()
+}
+
+/// Some lines of a trace. Without a header, its items are numbers in its own `keys`.
+#[derive(Default)]
+struct Block<'a> {
+    operations: Trace,
+    keys: IndexSet<&'a [u8], FxBuildHasher>,
+    /// Lines parsed, up to and including the one with a problem.
+    lines: usize,
+    problem: Option<LineError>,
+}
+
+impl<'a> Block<'a> {
+    fn parse(text: &'a [u8], declared: Option<u32>) -> Self {
+        let mut block = Self::default();
+        let (mut query, mut seen) = (Vec::new(), FxHashSet::default());
+        for line in text.split_inclusive(|&byte| byte == b'\n') {
+            block.lines += 1;
+            query.clear();
+            seen.clear();
+            block.problem = block.parse_line(line, declared, &mut query, &mut seen).err();
+            if block.problem.is_some() {
+                break;
+            }
+        }
+        block
+    }
+
+    fn parse_line(
+        &mut self,
+        line: &'a [u8],
+        declared: Option<u32>,
+        query: &mut Vec<Item>,
+        seen: &mut FxHashSet<Item>,
+    ) -> Result<(), LineError> {
+        let words = line.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
+        let mut words = words.take_while(|word| word[0] != b'#').peekable();
+        if let Some(directive) = words.next_if(|word| word[0] == b'!') {
+            if directive != b"!set" {
+                return Err(LineError::UnknownDirective(printable(directive)));
+            }
+            let (Some(key), None) = (words.next(), words.next()) else {
+                return Err(LineError::WriteNeedsOneKey);
+            };
+            let item = self.item(key, declared)?;
+            self.operations.push(Operation::Write(item));
+            return Ok(());
+        }
+        for key in words {
+            let item = self.item(key, declared)?;
+            if seen.insert(item) {
+                query.push(item);
+            }
+        }
+        if !query.is_empty() {
+            self.operations.push(Operation::Query(query));
+        }
+        Ok(())
+    }
+
+    fn item(&mut self, key: &'a [u8], declared: Option<u32>) -> Result<Item, LineError> {
+        match declared {
+            Some(count) => decimal(key)
+                .filter(|&item| item < count)
+                .ok_or_else(|| LineError::OutsideCatalogue(printable(key))),
+            None if key.len() > KEY_BYTES_MAX => Err(LineError::KeyTooLong(key.len())),
+            None => Ok(self.keys.insert_full(key).0 as Item),
+        }
+    }
+}
+
+/// The blocks so far.
+#[derive(Default)]
+struct Joined {
+    trace: Trace,
+    keys: IndexSet<Box<[u8]>, FxBuildHasher>,
+    lines: usize,
+}
+
+impl Joined {
+    fn append(&mut self, mut block: Block<'_>) -> Result<(), TraceError> {
+        self.lines += block.lines;
+        if let Some(problem) = block.problem {
+            return Err(TraceError::Line { line: self.lines, problem });
+        }
+        if !block.keys.is_empty() {
+            let numbers: Vec<Item> = block.keys.iter().map(|key| self.number(key)).collect();
+            block.operations.items.iter_mut().for_each(|item| *item = numbers[*item as usize]);
+        }
+        block.operations.operations().for_each(|operation| self.trace.push(operation));
+        Ok(())
+    }
+
+    fn number(&mut self, key: &[u8]) -> Item {
+        self.keys.get_index_of(key).unwrap_or_else(|| self.keys.insert_full(key.into()).0) as Item
+    }
+
+    fn finish(mut self, declared: Option<u32>) -> Result<Trace, TraceError> {
+        if self.trace.query_count() == 0 {
+            return Err(TraceError::NoQueries);
+        }
+        match declared {
+            Some(count) => self.trace.catalogue = Catalogue::numbered(count),
+            None => self.keys.iter().for_each(|key| self.trace.catalogue.push(key)),
+        }
+        Ok(self.trace)
+    }
+}
