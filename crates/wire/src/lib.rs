@@ -6,6 +6,7 @@
 //!
 //! This crate holds no protocol logic and does no I/O.
 
+pub mod codec;
 pub mod control;
 pub mod coordination;
 pub mod data;

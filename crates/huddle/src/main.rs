@@ -1,0 +1,33 @@
+//! The `huddle` program. Each subcommand lives with its own code; this file only lists them.
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+/// A replicated key-value store that moves what is read together onto the same servers.
+#[derive(Parser)]
+#[command(name = "huddle", version)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {}
+
+fn run(command: Command) -> anyhow::Result<()> {
+    huddle_net::raise_open_file_limit();
+    tracing_subscriber::fmt().with_writer(std::io::stderr).init();
+    match command {}
+}
+
+fn main() -> ExitCode {
+    let arguments = CommandLine::try_parse().unwrap_or_else(|error| error.exit());
+    match run(arguments.command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! The clock that leases are counted on.
+//!
+//! It must keep running while the machine is suspended, or a lease could outlive its term. Linux's
+//! `CLOCK_BOOTTIME` does, and so does `CLOCK_MONOTONIC` on macOS.
+
+use std::time::Duration;
+
+use huddle_wire::Time;
+use rustix::time::{ClockId, clock_gettime};
+
+#[cfg(target_os = "linux")]
+const CLOCK: ClockId = ClockId::Boottime;
+#[cfg(not(target_os = "linux"))]
+const CLOCK: ClockId = ClockId::Monotonic;
+
+/// No timer is set further ahead than this, so that [`Time::NEVER`] is a valid deadline.
+const WAIT_MAX: Duration = Duration::from_secs(3600);
+
+/// Reads the clock.
+#[inline]
+pub fn now() -> Time {
+    let reading = clock_gettime(CLOCK);
+    Time { micros: reading.tv_sec as u64 * 1_000_000 + reading.tv_nsec as u64 / 1_000 }
+}
+
+/// A deadline as tokio's timers want it, at most an hour ahead.
+pub fn instant(deadline: Time) -> tokio::time::Instant {
+    let wait = (deadline - now()).min(WAIT_MAX);
+    tokio::time::Instant::now() + wait
+}

@@ -1,0 +1,180 @@
+//! The two halves of a connection. Every operation here may be cancelled and tried again.
+
+use std::future::poll_fn;
+use std::io::{self, IoSlice};
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, ready};
+
+use bytes::{Buf, Bytes, BytesMut};
+use huddle_wire::codec::{LENGTH_BYTES, Message, Outbox};
+use huddle_wire::limits::FRAME_BYTES_MAX;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+
+use crate::Error;
+
+/// The least room offered to one read.
+const READ_BYTES_MIN: usize = 4 << 10;
+/// The most room set aside for bytes that a frame's length only promises.
+const READ_AHEAD_BYTES_MAX: usize = 512 << 10;
+/// The most pieces handed to one write. A typical reply fits.
+const WRITE_PIECES_MAX: usize = 256;
+
+/// An open connection. Its halves may go to different tasks; it closes when both are dropped.
+pub struct Connection {
+    /// What the other end sends.
+    pub reader: FrameReader,
+    /// What this end sends.
+    pub writer: FrameWriter,
+}
+
+impl Connection {
+    /// Frames any pair of byte streams.
+    pub fn new(
+        reader: impl AsyncRead + Send + Unpin + 'static,
+        writer: impl AsyncWrite + Send + Unpin + 'static,
+    ) -> Self {
+        let reader = FrameReader {
+            stream: Box::new(reader),
+            buffer: BytesMut::new(),
+            usual_bytes: 0,
+            frame_bytes_max: FRAME_BYTES_MAX,
+        };
+        Self { reader, writer: FrameWriter { stream: Box::new(writer), outbox: Outbox::default() } }
+    }
+}
+
+/// Reads frames. Its memory grows with the bytes that arrive, not with the length declared, and
+/// it holds none while the connection is idle.
+pub struct FrameReader {
+    stream: Box<dyn AsyncRead + Send + Unpin>,
+    buffer: BytesMut,
+    /// A fading maximum of recent reads, so that the next frame usually takes one system call.
+    usual_bytes: usize,
+    frame_bytes_max: usize,
+}
+
+impl FrameReader {
+    /// Waits for the next message.
+    pub async fn receive<M: Message>(&mut self) -> Result<M, Error> {
+        poll_fn(|context| self.poll_receive(context)).await
+    }
+
+    /// Polls for the next message.
+    pub fn poll_receive<M: Message>(&mut self, context: &mut Context) -> Poll<Result<M, Error>> {
+        let frame = ready!(self.poll_frame(context))?;
+        Poll::Ready(Ok(M::decode(frame)?))
+    }
+
+    /// The next message, if it has already been read from the socket.
+    pub fn buffered<M: Message>(&mut self) -> Result<Option<M>, Error> {
+        Ok(self.take_frame()?.map(M::decode).transpose()?)
+    }
+
+    /// Bytes of memory set aside for frames that haven't been handed over.
+    pub fn held_bytes(&self) -> usize {
+        self.buffer.capacity()
+    }
+
+    /// Refuses frames longer than this from now on.
+    pub fn limit_frames(&mut self, frame_bytes_max: usize) {
+        self.frame_bytes_max = frame_bytes_max;
+    }
+
+    /// Polls for the next frame, undecoded and without its length.
+    pub fn poll_frame(&mut self, context: &mut Context) -> Poll<Result<Bytes, Error>> {
+        loop {
+            if let Some(frame) = self.take_frame()? {
+                return Poll::Ready(Ok(frame));
+            }
+            self.make_room();
+            let read = pin!(self.stream.read_buf(&mut self.buffer)).poll(context)?;
+            match read {
+                Poll::Ready(0) => return Poll::Ready(Err(Error::Closed)),
+                Poll::Ready(_) => {
+                    self.usual_bytes = self.buffer.len().max(self.usual_bytes / 16 * 15);
+                }
+                Poll::Pending => {
+                    if self.buffer.is_empty() {
+                        self.buffer = BytesMut::new();
+                    }
+                    return Poll::Pending;
+                }
+            }
+        }
+    }
+
+    fn declared_bytes(&self) -> Option<usize> {
+        self.buffer.first_chunk().map(|&length| u32::from_le_bytes(length) as usize)
+    }
+
+    fn take_frame(&mut self) -> Result<Option<Bytes>, Error> {
+        let Some(length) = self.declared_bytes() else { return Ok(None) };
+        if length > self.frame_bytes_max {
+            return Err(Error::TooLong(length));
+        }
+        if self.buffer.len() < LENGTH_BYTES + length {
+            return Ok(None);
+        }
+        self.buffer.advance(LENGTH_BYTES);
+        Ok(Some(self.buffer.split_to(length).freeze()))
+    }
+
+    fn make_room(&mut self) {
+        let held = self.buffer.len();
+        let room = self.buffer.capacity() - held;
+        let missing = self.declared_bytes().map(|length| LENGTH_BYTES + length - held);
+        if room >= missing.unwrap_or(usize::MAX).min(READ_BYTES_MIN) {
+            return;
+        }
+        let wanted = missing.unwrap_or(self.usual_bytes + self.usual_bytes / 2);
+        self.buffer.reserve(wanted.min(READ_AHEAD_BYTES_MAX.max(held)) + READ_BYTES_MIN);
+    }
+}
+
+/// Queues frames, and writes many with one system call. The caller bounds the queue.
+pub struct FrameWriter {
+    stream: Box<dyn AsyncWrite + Send + Unpin>,
+    outbox: Outbox,
+}
+
+impl FrameWriter {
+    /// Queues a message. Nothing is written until the next flush.
+    pub fn push(&mut self, message: &impl Message) {
+        self.outbox.push(message);
+    }
+
+    /// Bytes queued and not yet written.
+    pub fn queued_bytes(&self) -> usize {
+        self.outbox.remaining()
+    }
+
+    /// Queues a message and flushes.
+    pub async fn send(&mut self, message: &impl Message) -> Result<(), Error> {
+        self.push(message);
+        self.flush().await
+    }
+
+    /// Writes everything queued.
+    pub async fn flush(&mut self) -> Result<(), Error> {
+        poll_fn(|context| self.poll_flush(context)).await
+    }
+
+    /// Writes as much as the socket takes. Ready once nothing is queued.
+    pub fn poll_flush(&mut self, context: &mut Context) -> Poll<Result<(), Error>> {
+        while self.outbox.has_remaining() {
+            let stream = Pin::new(&mut self.stream);
+            let written = if self.outbox.chunk().len() == self.outbox.remaining() {
+                ready!(stream.poll_write(context, self.outbox.chunk()))?
+            } else {
+                let mut pieces = [IoSlice::new(&[]); WRITE_PIECES_MAX];
+                let count = self.outbox.chunks_vectored(&mut pieces);
+                ready!(stream.poll_write_vectored(context, &pieces[..count]))?
+            };
+            if written == 0 {
+                return Poll::Ready(Err(io::Error::from(io::ErrorKind::WriteZero).into()));
+            }
+            self.outbox.advance(written);
+        }
+        Pin::new(&mut self.stream).poll_flush(context).map_err(Error::from)
+    }
+}

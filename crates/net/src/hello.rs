@@ -1,0 +1,157 @@
+//! The first frame in each direction. Each opens with a magic word and the wire version, in a
+//! layout that never changes, so that any two versions can tell each other apart.
+
+use std::future::poll_fn;
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes, BytesMut};
+use huddle_wire::ServerId;
+use huddle_wire::codec::{Malformed, Message, WIRE_VERSION, from_postcard, put_postcard};
+use huddle_wire::limits::FRAME_BYTES_MAX;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use crate::{Connection, Error, FrameReader, Security};
+
+/// How long either end waits for TCP, TLS and the greetings together.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+const MAGIC: &[u8] = b"huddle";
+const GREETING_BYTES_MAX: usize = 1024;
+
+/// What the caller says first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// The cluster that it means to reach. A router that doesn't know the name yet gives none,
+    /// and from then on gives the one in the [`Welcome`].
+    pub cluster: Option<String>,
+    /// Who calls.
+    pub caller: Caller,
+    /// The port that it means to reach.
+    pub port: Port,
+    /// The server that it means to reach, if it knows.
+    pub server: Option<ServerId>,
+}
+
+/// Who opens a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Caller {
+    /// A router or an operator. It sends `Request`s to a data port, or `Control`s to a peer port.
+    Router,
+    /// A server. It sends `PeerMessage`s to a peer port, and gets nothing back.
+    Server(ServerId),
+}
+
+/// One of a server's two ports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Port {
+    /// Routers' reads and writes.
+    Data,
+    /// Everything else.
+    Peer,
+}
+
+/// Who answered.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Welcome {
+    /// Its cluster's name.
+    pub cluster: String,
+    /// Its id.
+    pub server: ServerId,
+}
+
+/// Calls `HOST:PORT`, and waits up to [`HANDSHAKE_TIMEOUT`] to be welcomed.
+pub async fn connect(
+    address: &str,
+    security: &Security,
+    hello: &Hello,
+) -> Result<(Connection, Welcome), Error> {
+    let handshake = async {
+        let mut connection = security.connect(TcpStream::connect(address).await?).await?;
+        connection.writer.send(&Greeting(hello.clone())).await?;
+        let answer: Result<Welcome, String> = receive_greeting(&mut connection.reader).await?;
+        Ok((connection, answer.map_err(Error::Refused)?))
+    };
+    timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| Error::TimedOut)?
+}
+
+/// Answers a call to `port` of the server `me`. A caller that is refused is told why.
+pub async fn accept(
+    socket: TcpStream,
+    security: &Security,
+    me: &Welcome,
+    port: Port,
+) -> Result<(Connection, Caller), Error> {
+    let handshake = async {
+        let mut connection = security.accept(socket).await?;
+        let verdict = match receive_greeting(&mut connection.reader).await {
+            Ok(hello) => admit(&hello, me, port),
+            Err(Error::Refused(reason)) => Err(reason),
+            Err(error) => return Err(error),
+        };
+        connection.writer.send(&Greeting(verdict.clone().map(|_| me.clone()))).await?;
+        Ok((connection, verdict.map_err(Error::Refused)?))
+    };
+    timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| Error::TimedOut)?
+}
+
+fn admit(hello: &Hello, me: &Welcome, port: Port) -> Result<Caller, String> {
+    let Welcome { cluster, server } = me;
+    if let Some(wanted) = hello.cluster.as_ref().filter(|&wanted| wanted != cluster) {
+        return Err(format!("this server belongs to the cluster {cluster:?}, not {wanted:?}"));
+    }
+    if let Some(wanted) = hello.server.filter(|wanted| wanted != server) {
+        return Err(format!("this is server {server}, not server {wanted}"));
+    }
+    match (port, hello.port, hello.caller) {
+        (Port::Data, Port::Peer, _) => Err("this is a data port, not a peer port".into()),
+        (Port::Peer, Port::Data, _) => Err("this is a peer port, not a data port".into()),
+        (Port::Data, _, Caller::Server(_)) => Err("a data port takes only routers".into()),
+        (_, _, Caller::Server(_)) if hello.cluster.is_none() => {
+            Err("a server must name its cluster".into())
+        }
+        (_, _, caller) => Ok(caller),
+    }
+}
+
+async fn receive_greeting<T: DeserializeOwned>(reader: &mut FrameReader) -> Result<T, Error> {
+    let foreign = || {
+        Error::Refused("the other end isn't a Huddle server or router, or only one uses TLS".into())
+    };
+    reader.limit_frames(GREETING_BYTES_MAX);
+    let frame = match poll_fn(|context| reader.poll_frame(context)).await {
+        Err(Error::TooLong(_)) => return Err(foreign()),
+        frame => frame?,
+    };
+    reader.limit_frames(FRAME_BYTES_MAX);
+    match split_version(&frame).ok_or_else(foreign)? {
+        (WIRE_VERSION, body) => Ok(from_postcard(body)?),
+        (version, _) => Err(Error::Refused(format!(
+            "one end speaks wire version {version}, and the other version {WIRE_VERSION}"
+        ))),
+    }
+}
+
+fn split_version(frame: &[u8]) -> Option<(u16, &[u8])> {
+    let (version, body) = frame.strip_prefix(MAGIC)?.split_first_chunk()?;
+    Some((u16::from_le_bytes(*version), body))
+}
+
+struct Greeting<T>(T);
+
+impl<T: Serialize + DeserializeOwned> Message for Greeting<T> {
+    fn encode_head(&self, head: &mut BytesMut) {
+        head.put_slice(MAGIC);
+        head.put_u16_le(WIRE_VERSION);
+        put_postcard(head, &self.0);
+    }
+
+    fn decode(frame: Bytes) -> Result<Self, Malformed> {
+        match split_version(&frame) {
+            Some((WIRE_VERSION, body)) => from_postcard(body).map(Self),
+            _ => Err(Malformed),
+        }
+    }
+}

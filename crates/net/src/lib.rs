@@ -1,0 +1,51 @@
+//! What every Huddle process needs from the operating system: a clock, and framed connections.
+//!
+//! A connection opens with a [`Hello`] that carries the wire version and the cluster's name, and
+//! then carries frames of [`huddle_wire::codec`]. It is plain TCP or mutual TLS, as [`Security`]
+//! says. This crate doesn't retry or reconnect, and leaves the bound on queued frames to its caller.
+//!
+//! ```no_run
+//! # async fn example() -> Result<(), huddle_net::Error> {
+//! use huddle_net::{Caller, Hello, Port, Security, connect};
+//! use huddle_wire::control::{Control, Notice};
+//!
+//! let hello = Hello { cluster: None, caller: Caller::Router, port: Port::Peer, server: None };
+//! let (mut connection, welcome) = connect("127.0.0.1:7001", &Security::Plain, &hello).await?;
+//! connection.writer.send(&Control::GetMap { known_version: 0 }).await?;
+//! let notice: Notice = connection.reader.receive().await?;
+//! # Ok(()) }
+//! ```
+
+pub mod clock;
+mod frames;
+mod hello;
+mod listen;
+mod security;
+
+pub use frames::{Connection, FrameReader, FrameWriter};
+pub use hello::{Caller, HANDSHAKE_TIMEOUT, Hello, Port, Welcome, accept, connect};
+pub use listen::{is_loopback, listen, raise_open_file_limit};
+pub use security::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, MEMBER_NAME, Security};
+
+/// Why a connection can't be made or used any more.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The operating system or TLS failed.
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    /// The other end closed the connection.
+    #[error("the connection was closed")]
+    Closed,
+    /// The other end didn't finish the handshake in time.
+    #[error("the handshake timed out")]
+    TimedOut,
+    /// The other end declared a frame over the limit.
+    #[error("a frame of {0} bytes is over the limit")]
+    TooLong(usize),
+    /// The other end sent something that isn't a message.
+    #[error(transparent)]
+    Malformed(#[from] huddle_wire::codec::Malformed),
+    /// The two ends don't belong together, for the reason given.
+    #[error("refused: {0}")]
+    Refused(String),
+}

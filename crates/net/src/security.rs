@@ -1,0 +1,111 @@
+//! Plain TCP or mutual TLS.
+//!
+//! Under TLS both ends show a certificate signed by the cluster's own authority, and whoever has
+//! one is a member. Certificates carry one fixed name, so servers can change address freely.
+
+use std::fmt::{self, Display};
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::Connection;
+
+/// In a folder of certificates: the cluster's authority.
+pub const AUTHORITY_FILE: &str = "ca.pem";
+/// In a folder of certificates: what a member shows.
+pub const CERTIFICATE_FILE: &str = "member.pem";
+/// In a folder of certificates: a member's private key.
+pub const KEY_FILE: &str = "member.key";
+/// The name in every member's certificate.
+pub const MEMBER_NAME: &str = "member.huddle.internal";
+
+/// How connections inside the cluster are protected. Cheap to clone.
+#[derive(Clone, Default)]
+pub enum Security {
+    /// Not at all.
+    #[default]
+    Plain,
+    /// By TLS, with a certificate at both ends.
+    Mutual {
+        /// For calls that this process makes.
+        connector: TlsConnector,
+        /// For calls that it takes.
+        acceptor: TlsAcceptor,
+    },
+}
+
+impl Security {
+    /// Mutual TLS with the certificates in `folder`, or plain TCP without one.
+    pub fn load(folder: Option<&Path>) -> io::Result<Self> {
+        let Some(folder) = folder else { return Ok(Self::Plain) };
+        let mut roots = RootCertStore::empty();
+        for authority in certificates(&folder.join(AUTHORITY_FILE))? {
+            roots.add(authority).map_err(unusable(folder))?;
+        }
+        let chain = certificates(&folder.join(CERTIFICATE_FILE))?;
+        let key_path = folder.join(KEY_FILE);
+        let key = PrivateKeyDer::from_pem_file(&key_path).map_err(unusable(&key_path))?;
+
+        let roots = Arc::new(roots);
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let versions = [&rustls::version::TLS13];
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let mut server = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&versions)
+            .map_err(unusable(folder))?
+            .with_client_cert_verifier(verifier.build().map_err(unusable(folder))?)
+            .with_single_cert(chain.clone(), key.clone_key())
+            .map_err(unusable(folder))?;
+        // Every server has the same name, so a ticket would nearly always go to the wrong one.
+        server.send_tls13_tickets = 0;
+        let client = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&versions)
+            .map_err(unusable(folder))?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(chain, key)
+            .map_err(unusable(folder))?;
+        Ok(Self::Mutual { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+    }
+
+    pub(crate) async fn connect(&self, socket: TcpStream) -> io::Result<Connection> {
+        socket.set_nodelay(true)?;
+        let Self::Mutual { connector, .. } = self else { return Ok(plain(socket)) };
+        let name = ServerName::try_from(MEMBER_NAME).expect("the name is well formed");
+        let (reader, writer) = tokio::io::split(connector.connect(name, socket).await?);
+        Ok(Connection::new(reader, writer))
+    }
+
+    pub(crate) async fn accept(&self, socket: TcpStream) -> io::Result<Connection> {
+        socket.set_nodelay(true)?;
+        let Self::Mutual { acceptor, .. } = self else { return Ok(plain(socket)) };
+        let (reader, writer) = tokio::io::split(acceptor.accept(socket).await?);
+        Ok(Connection::new(reader, writer))
+    }
+}
+
+impl fmt::Debug for Security {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(if matches!(self, Self::Plain) { "Plain" } else { "Mutual" })
+    }
+}
+
+fn plain(socket: TcpStream) -> Connection {
+    let (reader, writer) = socket.into_split();
+    Connection::new(reader, writer)
+}
+
+fn certificates(path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
+    CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(unusable(path))
+}
+
+fn unusable<E: Display>(path: &Path) -> impl Fn(E) -> io::Error {
+    move |error| io::Error::other(format!("can't use {} for TLS: {error}", path.display()))
+}

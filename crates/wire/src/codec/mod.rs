@@ -1,0 +1,81 @@
+//! Messages as bytes.
+//!
+//! A frame is a four-byte little-endian length and then that many bytes. Most messages are postcard.
+//! Reads and their replies are the hot path and have a layout of their own, in `reads`: keys and
+//! values are decoded as slices of the frame, and large values are sent from where they lie.
+//!
+//! Decoding never panics, and allocates at most a small multiple of the frame's length. A decoded
+//! key or value of a read keeps its whole frame alive, so whoever stores one should copy it.
+
+mod outbox;
+mod reads;
+
+use bytes::{BufMut, Bytes, BytesMut};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::control::{Control, Notice};
+use crate::peer::PeerMessage;
+pub use outbox::Outbox;
+
+/// Rises with every change to any message. Both ends of a connection must agree on it.
+pub const WIRE_VERSION: u16 = 1;
+
+/// The size of the length that opens each frame.
+pub const LENGTH_BYTES: usize = 4;
+
+/// A frame isn't the message that was expected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed frame")]
+pub struct Malformed;
+
+/// Something that travels in a frame of its own.
+pub trait Message: Sized {
+    /// Writes everything but the attachments.
+    fn encode_head(&self, head: &mut BytesMut);
+
+    /// Bytes that follow the head as they are.
+    fn attachments(&self) -> impl Iterator<Item = &Bytes> {
+        std::iter::empty()
+    }
+
+    /// Reads a frame, given without its length.
+    fn decode(frame: Bytes) -> Result<Self, Malformed>;
+
+    /// The frame in one piece, without its length. Sockets use an [`Outbox`] instead.
+    fn to_bytes(&self) -> Bytes {
+        let mut frame = BytesMut::new();
+        self.encode_head(&mut frame);
+        self.attachments().for_each(|attachment| frame.extend_from_slice(attachment));
+        frame.freeze()
+    }
+}
+
+/// Appends `value` as postcard.
+pub fn put_postcard(head: &mut BytesMut, value: &impl Serialize) {
+    postcard::to_io(value, head.writer()).expect("every message can be written to memory");
+}
+
+/// Reads a postcard value that fills `bytes`.
+pub fn from_postcard<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => Ok(value),
+        _ => Err(Malformed),
+    }
+}
+
+macro_rules! postcard_messages {
+    ($($name:ty),*) => {$(
+        impl Message for $name {
+            fn encode_head(&self, head: &mut BytesMut) {
+                put_postcard(head, self);
+            }
+
+            fn decode(frame: Bytes) -> Result<Self, Malformed> {
+                from_postcard(&frame)
+            }
+        }
+    )*};
+}
+
+postcard_messages!(PeerMessage, Control, Notice);

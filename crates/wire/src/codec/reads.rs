@@ -1,0 +1,192 @@
+//! The data port's frames. The first byte tells a read from anything else, which is postcard.
+//!
+//! ```text
+//! request  1, postcard(id, cell, router, warrant, wants_values, summary), count: u32,
+//!          then for each key: flags: u8, [postcard(proof)], length: u32, the key's bytes
+//! reply    1, postcard(id, term, leader, load, grant), count: u32, bytes of all values: u32,
+//!          then for each answer: kind: u8, and a value's length: u32, or postcard(redirect),
+//!          then all the values, end to end
+//! ```
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use serde::de::DeserializeOwned;
+
+use super::{Malformed, Message, from_postcard, put_postcard};
+use crate::data::{Answer, CopyOffer, Lookup, Read, Reply, ReplyBody, Request, RequestBody};
+
+const POSTCARD: u8 = 0;
+const READ: u8 = 1;
+
+const WANTS_COPY: u8 = 1;
+const HAS_PROOF: u8 = 2;
+
+const VALUE: u8 = 0;
+const VALUE_COPY_ADVISED: u8 = 1;
+const VALUE_COPY_GRANTED: u8 = 2;
+const PRESENT: u8 = 3;
+const ABSENT: u8 = 4;
+const REDIRECT: u8 = 5;
+const AGAIN: u8 = 6;
+
+/// Far above the limit on a request's keys, so that a cell can refuse a long request in words,
+/// and low enough that a frame of empty keys can't make us allocate much.
+const COUNT_MAX: usize = 1 << 16;
+
+impl Message for Request {
+    fn encode_head(&self, head: &mut BytesMut) {
+        let RequestBody::Read(read) = &self.body else {
+            head.put_u8(POSTCARD);
+            return put_postcard(head, self);
+        };
+        let Read { router, warrant, wants_values, lookups, summary } = read;
+        head.reserve(128 + lookups.iter().map(|lookup| 5 + lookup.key.len()).sum::<usize>());
+        head.put_u8(READ);
+        put_postcard(head, &(self.id, self.cell, router, warrant, wants_values, summary));
+        head.put_u32_le(lookups.len() as u32);
+        for Lookup { key, proof, wants_copy } in lookups {
+            head.put_u8(u8::from(*wants_copy) * WANTS_COPY + u8::from(proof.is_some()) * HAS_PROOF);
+            if let Some(proof) = proof {
+                put_postcard(head, proof);
+            }
+            head.put_u32_le(key.len() as u32);
+            head.extend_from_slice(key);
+        }
+    }
+
+    fn decode(frame: Bytes) -> Result<Self, Malformed> {
+        let mut cursor = Cursor(&frame);
+        match cursor.byte()? {
+            POSTCARD => return from_postcard(cursor.0),
+            READ => {}
+            _ => return Err(Malformed),
+        }
+        let (id, cell, router, warrant, wants_values, summary) = cursor.postcard()?;
+        let count = cursor.count()?;
+        let mut lookups = Vec::with_capacity(count);
+        for _ in 0..count {
+            let flags = cursor.byte()?;
+            let proof = if flags & HAS_PROOF == 0 { None } else { Some(cursor.postcard()?) };
+            let length = cursor.length()?;
+            let key = frame.slice_ref(cursor.take(length)?);
+            lookups.push(Lookup { key, proof, wants_copy: flags & WANTS_COPY != 0 });
+        }
+        cursor.finish()?;
+        let read = Read { router, warrant, wants_values, lookups, summary };
+        Ok(Self { id, cell, body: RequestBody::Read(read) })
+    }
+}
+
+impl Message for Reply {
+    fn encode_head(&self, head: &mut BytesMut) {
+        let ReplyBody::Read { answers, grant } = &self.body else {
+            head.put_u8(POSTCARD);
+            return put_postcard(head, self);
+        };
+        head.reserve(128 + 5 * answers.len());
+        head.put_u8(READ);
+        put_postcard(head, &(self.id, self.term, self.leader, self.load, grant));
+        head.put_u32_le(answers.len() as u32);
+        head.put_u32_le(self.attachments().map(Bytes::len).sum::<usize>() as u32);
+        answers.iter().for_each(|answer| put_answer(head, answer));
+    }
+
+    fn attachments(&self) -> impl Iterator<Item = &Bytes> {
+        let answers = match &self.body {
+            ReplyBody::Read { answers, .. } => &answers[..],
+            _ => &[],
+        };
+        answers.iter().filter_map(|answer| match answer {
+            Answer::Value { value, .. } => Some(value),
+            _ => None,
+        })
+    }
+
+    fn decode(frame: Bytes) -> Result<Self, Malformed> {
+        let mut cursor = Cursor(&frame);
+        match cursor.byte()? {
+            POSTCARD => return from_postcard(cursor.0),
+            READ => {}
+            _ => return Err(Malformed),
+        }
+        let (id, term, leader, load, grant) = cursor.postcard()?;
+        let count = cursor.count()?;
+        let value_bytes = cursor.length()?;
+        let head_bytes = cursor.0.len().checked_sub(value_bytes).ok_or(Malformed)?;
+        let mut head = Cursor(cursor.take(head_bytes)?);
+        let mut answers = Vec::with_capacity(count);
+        for _ in 0..count {
+            answers.push(take_answer(&frame, &mut head, &mut cursor)?);
+        }
+        head.finish()?;
+        cursor.finish()?;
+        Ok(Self { id, term, leader, load, body: ReplyBody::Read { answers, grant } })
+    }
+}
+
+fn put_answer(head: &mut BytesMut, answer: &Answer) {
+    match answer {
+        Answer::Value { value, copy } => {
+            head.put_u8(match copy {
+                CopyOffer::None => VALUE,
+                CopyOffer::Advised => VALUE_COPY_ADVISED,
+                CopyOffer::Granted => VALUE_COPY_GRANTED,
+            });
+            head.put_u32_le(value.len() as u32);
+        }
+        Answer::Present => head.put_u8(PRESENT),
+        Answer::Absent => head.put_u8(ABSENT),
+        Answer::Redirect(redirect) => {
+            head.put_u8(REDIRECT);
+            put_postcard(head, redirect);
+        }
+        Answer::Again => head.put_u8(AGAIN),
+    }
+}
+
+#[inline]
+fn take_answer(frame: &Bytes, head: &mut Cursor, values: &mut Cursor) -> Result<Answer, Malformed> {
+    let copy = match head.byte()? {
+        VALUE => CopyOffer::None,
+        VALUE_COPY_ADVISED => CopyOffer::Advised,
+        VALUE_COPY_GRANTED => CopyOffer::Granted,
+        PRESENT => return Ok(Answer::Present),
+        ABSENT => return Ok(Answer::Absent),
+        REDIRECT => return head.postcard().map(Answer::Redirect),
+        AGAIN => return Ok(Answer::Again),
+        _ => return Err(Malformed),
+    };
+    Ok(Answer::Value { value: frame.slice_ref(values.take(head.length()?)?), copy })
+}
+
+/// The part of a frame that hasn't been read yet.
+struct Cursor<'a>(&'a [u8]);
+
+impl<'a> Cursor<'a> {
+    fn byte(&mut self) -> Result<u8, Malformed> {
+        self.0.try_get_u8().map_err(|_| Malformed)
+    }
+
+    fn length(&mut self) -> Result<usize, Malformed> {
+        self.0.try_get_u32_le().map(|length| length as usize).map_err(|_| Malformed)
+    }
+
+    /// A number of entries, each of at least one byte.
+    fn count(&mut self) -> Result<usize, Malformed> {
+        let count = self.length()?;
+        if count <= COUNT_MAX.min(self.0.len()) { Ok(count) } else { Err(Malformed) }
+    }
+
+    fn take(&mut self, length: usize) -> Result<&'a [u8], Malformed> {
+        self.0.split_off(..length).ok_or(Malformed)
+    }
+
+    fn postcard<T: DeserializeOwned>(&mut self) -> Result<T, Malformed> {
+        let (value, rest) = postcard::take_from_bytes(self.0).map_err(|_| Malformed)?;
+        self.0 = rest;
+        Ok(value)
+    }
+
+    fn finish(self) -> Result<(), Malformed> {
+        if self.0.is_empty() { Ok(()) } else { Err(Malformed) }
+    }
+}
