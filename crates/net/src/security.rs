@@ -97,6 +97,19 @@ impl fmt::Debug for Security {
     }
 }
 
+/// TLS for clients outside the cluster, who show no certificate of their own.
+pub fn public_acceptor(certificate: &Path, key: &Path) -> io::Result<TlsAcceptor> {
+    let private_key = PrivateKeyDer::from_pem_file(key).map_err(unusable(key))?;
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let server = ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .map_err(unusable(certificate))?
+        .with_no_client_auth()
+        .with_single_cert(certificates(certificate)?, private_key)
+        .map_err(unusable(certificate))?;
+    Ok(Arc::new(server).into())
+}
+
 fn plain(socket: TcpStream) -> Connection {
     let (reader, writer) = socket.into_split();
     Connection::new(reader, writer)

@@ -1,0 +1,101 @@
+//! Words on a line, quoted as `redis-cli` quotes them.
+//!
+//! Inline commands come in this form, and errors name keys in it, so that any key can be told from
+//! its neighbours. Invariant: [`split_words`] undoes [`push_word`].
+
+use bytes::Bytes;
+
+/// Splits a line at spaces, undoing quotes. Returns none if the quotes don't pair up.
+pub fn split_words(line: &[u8]) -> Option<Vec<Bytes>> {
+    let mut words = Vec::new();
+    let mut rest = line.trim_ascii_start();
+    while let Some(&first) = rest.first() {
+        let (word, after) = if first == b'"' || first == b'\'' {
+            unquote(&rest[1..], first)?
+        } else {
+            let end = rest.iter().position(u8::is_ascii_whitespace).unwrap_or(rest.len());
+            (rest[..end].to_vec(), &rest[end..])
+        };
+        if after.first().is_some_and(|byte| !byte.is_ascii_whitespace()) {
+            return None;
+        }
+        words.push(Bytes::from(word));
+        rest = after.trim_ascii_start();
+    }
+    Some(words)
+}
+
+/// Reads up to the closing `quote`. Returns the word and what follows it.
+fn unquote(mut rest: &[u8], quote: u8) -> Option<(Vec<u8>, &[u8])> {
+    let mut word = Vec::new();
+    loop {
+        let (byte, used) = match *rest {
+            [] => return None,
+            [byte, ..] if byte == quote => return Some((word, &rest[1..])),
+            [b'\\', b'\'', ..] => (b'\'', 2),
+            [b'\\', ..] if quote == b'"' => unescape(&rest[1..])?,
+            [byte, ..] => (byte, 1),
+        };
+        word.push(byte);
+        rest = &rest[used..];
+    }
+}
+
+/// Reads what follows a backslash. Returns the byte meant, and the length of the whole escape.
+fn unescape(rest: &[u8]) -> Option<(u8, usize)> {
+    let digit = |offset: usize| char::from(*rest.get(offset)?).to_digit(16);
+    Some(match (*rest.first()?, digit(1), digit(2)) {
+        (b'x', Some(high), Some(low)) => ((high * 16 + low) as u8, 4),
+        (b'n', ..) => (b'\n', 2),
+        (b'r', ..) => (b'\r', 2),
+        (b't', ..) => (b'\t', 2),
+        (b'b', ..) => (8, 2),
+        (b'a', ..) => (7, 2),
+        (byte, ..) => (byte, 2),
+    })
+}
+
+/// Appends `word` as printable ASCII without spaces. It is quoted if it has to be, or if `forced`.
+pub fn push_word(line: &mut String, word: &[u8], forced: bool) {
+    let is_plain = |byte: u8| byte.is_ascii_graphic() && !b"\"'\\".contains(&byte);
+    if !forced && !word.is_empty() && word.iter().copied().all(is_plain) {
+        line.extend(word.iter().copied().map(char::from));
+        return;
+    }
+    line.push('"');
+    for &byte in word {
+        if is_plain(byte) {
+            line.push(char::from(byte));
+        } else {
+            let digit = |nibble: u8| char::from(b"0123456789abcdef"[usize::from(nibble)]);
+            line.extend(['\\', 'x', digit(byte >> 4), digit(byte & 15)]);
+        }
+    }
+    line.push('"');
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quotes_and_escapes_are_undone() {
+        let words = split_words(br#"  a "b\x41\n\"" 'c\'\n' "#).unwrap();
+        assert_eq!(words, ["a", "bA\n\"", "c'\\n"]);
+        assert_eq!(split_words(br#""a"b"#), None);
+        assert_eq!(split_words(br#""a\"#), None);
+    }
+
+    #[test]
+    fn every_word_survives_a_round_trip() {
+        let every_byte: Vec<u8> = (0..=u8::MAX).collect();
+        let words: [&[u8]; 5] = [b"plain:1", b"", b"a b\r\n", b"'", &every_byte];
+        let mut line = String::new();
+        for word in words {
+            push_word(&mut line, word, false);
+            line.push(' ');
+        }
+        assert!(line.starts_with("plain:1 \"\" "));
+        assert_eq!(split_words(line.as_bytes()).unwrap(), words);
+    }
+}

@@ -1,0 +1,43 @@
+//! A shared secret, read from a file so that it is never on a command line.
+
+use std::path::Path;
+use std::{fmt, fs, io};
+
+use ring::digest::{Digest, SHA256, digest};
+use subtle::ConstantTimeEq;
+
+/// A password that can be checked but not read: only its digest is kept.
+#[derive(Clone)]
+pub struct Password(Digest);
+
+impl Password {
+    /// Reads a password from `path`. A final line ending isn't part of it.
+    pub fn load(path: &Path) -> io::Result<Self> {
+        Ok(Self(digest(&SHA256, &read_password(path)?)))
+    }
+
+    /// Whether `offered` is the password. The time taken says nothing of how close it was.
+    pub fn admits(&self, offered: &[u8]) -> bool {
+        digest(&SHA256, offered).as_ref().ct_eq(self.0.as_ref()).into()
+    }
+}
+
+impl fmt::Debug for Password {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Password")
+    }
+}
+
+/// The password in `path`, for a program that has to offer it.
+pub fn read_password(path: &Path) -> io::Result<Vec<u8>> {
+    let unusable = |reason: &dyn fmt::Display| {
+        io::Error::other(format!("can't use the password file {}: {reason}", path.display()))
+    };
+    let contents = fs::read(path).map_err(|error| unusable(&error))?;
+    let line = contents.strip_suffix(b"\n").unwrap_or(&contents);
+    let line = line.strip_suffix(b"\r").unwrap_or(line);
+    if line.is_empty() || line.contains(&b'\n') {
+        return Err(unusable(&"it must hold one line that isn't empty"));
+    }
+    Ok(line.to_vec())
+}
