@@ -190,7 +190,7 @@ mod tests {
                 outbox.value(value.map(Bytes::from));
             }
             outbox.error("ERR a\nb");
-            let mut written = Vec::new();
+            let mut written: Vec<u8> = Vec::new();
             while outbox.has_remaining() {
                 let mut slices = vec![IoSlice::new(&[]); slice_count];
                 let filled = outbox.chunks_vectored(&mut slices);
