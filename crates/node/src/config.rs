@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use huddle_replica::Timing;
 use huddle_store::Disk;
-use huddle_wire::{CellId, Map, ServerEntry, ServerId, Settings};
+use huddle_wire::{Group, Map, ServerEntry, ServerId, Settings};
 
 /// How one server starts. The same configuration serves for every restart.
 #[derive(Clone, Debug)]
@@ -22,6 +23,8 @@ pub struct Config {
     pub trust_own_disk: bool,
     /// A server that stays silent this long loses its seats to spares; none never replaces one.
     pub replace_after: Option<Duration>,
+    /// The timers of its replicas; the same on every server.
+    pub timing: Timing,
     /// How many bytes of log one replica keeps.
     pub log_bytes_max: usize,
     /// Random, and different in every life of every server: nonces are drawn from it.
@@ -37,7 +40,8 @@ impl Config {
             founders,
             settings: Settings::default(),
             trust_own_disk: false,
-            replace_after: Some(Duration::from_secs(300)),
+            replace_after: Some(Duration::from_secs(5 * 60)),
+            timing: Timing::default(),
             log_bytes_max: 16 << 20,
             seed,
         }
@@ -51,15 +55,6 @@ pub struct Host {
     pub id: ServerId,
     /// `HOST:PORT` of its peer port.
     pub peer_address: String,
-}
-
-/// A Raft group of which a server may keep a replica.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Group {
-    /// The coordinator.
-    Coordinator,
-    /// A cell.
-    Cell(CellId),
 }
 
 /// A server's data folder. An implementation that can't do as asked stops the process.

@@ -5,7 +5,9 @@ mod config;
 
 use std::sync::Arc;
 
-pub use config::{Config, Group, Host, Storage};
+pub use config::{Config, Host, Storage};
+pub use huddle_replica::Timing;
+pub use huddle_wire::Group;
 use huddle_wire::control::{Control, ServerStatus};
 use huddle_wire::data::Request;
 use huddle_wire::peer::{Output, PeerMessage};

@@ -7,7 +7,37 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::policy::{Demand, Outlook};
-use crate::{CellId, ServerId, SlotRange};
+use crate::{CellId, Group, ServerEntry, ServerId, SlotRange};
+
+/// Every server sends this once a second, and sooner when it changes. The first one registers it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The server.
+    pub server: ServerEntry,
+    /// Drawn at random each time that the server starts.
+    pub life: u64,
+    /// The version of its map; zero if it has none.
+    pub map_version: u64,
+    /// The groups in which it has caught up, each with the generation of the seats that it knows.
+    pub ready: Vec<(Group, u64)>,
+    /// The groups of which it keeps a disk, whether or not it still has a seat there.
+    pub disks: Vec<Group>,
+    /// Whether it has done as [`Echo::vacate`] asked.
+    pub vacated: bool,
+}
+
+/// The answer to a heartbeat. Only a leader that holds its lease sends one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Echo {
+    /// The heartbeat's, so that an echo of a former life is ignored.
+    pub life: u64,
+    /// The version of the latest map; zero before the cluster is founded.
+    pub map_version: u64,
+    /// The server is about to lose its seat in a cell, and should first finish its work there.
+    pub vacate: bool,
+    /// Disks that it no longer needs, because the present holders have all caught up.
+    pub discard: Vec<Group>,
+}
 
 /// A cell's leader sends this once a second, and sooner when it needs permits. It describes the
 /// cell's applied state.

@@ -47,6 +47,16 @@ impl Map {
         self.live_cells().find(|(_, cell)| cell.seats.servers.contains(&server)).map(|(id, _)| id)
     }
 
+    /// Who sits in `group`; none if it has been removed, or this version doesn't know it.
+    pub fn seats(&self, group: Group) -> Option<Seats> {
+        match group {
+            Group::Coordinator => Some(self.coordinator),
+            Group::Cell(id) => {
+                self.cell(id).filter(|cell| cell.stage != CellStage::Removed).map(|cell| cell.seats)
+            }
+        }
+    }
+
     /// The home of a key, as far as this version knows.
     #[inline]
     pub fn home(&self, hash: KeyHash) -> CellId {
@@ -76,6 +86,15 @@ pub struct CellEntry {
     pub stage: CellStage,
     /// The slots that it is home to from its first log entry. A cell added later starts with none.
     pub founding_slots: Option<SlotRange>,
+}
+
+/// A Raft group of which a server may keep a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Group {
+    /// The coordinator.
+    Coordinator,
+    /// A cell.
+    Cell(CellId),
 }
 
 /// Who sits in the three seats of a Raft group. The seats never change, only their holders do.
@@ -115,6 +134,13 @@ impl Homes {
         Self { starts: (0..cells).map(|cell| (start(cell), CellId(cell))).collect() }
     }
 
+    /// Builds the runs from the home of every slot, in order.
+    pub fn from_slots(homes: impl IntoIterator<Item = CellId>) -> Self {
+        let mut starts: Vec<_> = (0..=u16::MAX).map(Slot).zip(homes).collect();
+        starts.dedup_by_key(|&mut (_, cell)| cell);
+        Self { starts }
+    }
+
     /// The home of `slot`.
     #[inline]
     pub fn of(&self, slot: Slot) -> CellId {
@@ -124,10 +150,18 @@ impl Homes {
 
     /// Every run with its home, in order.
     pub fn runs(&self) -> impl Iterator<Item = (SlotRange, CellId)> {
-        self.starts.iter().enumerate().map(|(position, &(first, cell))| {
+        self.runs_within(SlotRange { first: Slot(0), last: Slot(u16::MAX) })
+    }
+
+    /// The parts of the runs that lie within `slots`, in order.
+    pub fn runs_within(&self, slots: SlotRange) -> impl Iterator<Item = (SlotRange, CellId)> {
+        let after = self.starts.partition_point(|&(first, _)| first <= slots.first);
+        (after.saturating_sub(1)..self.starts.len()).map_while(move |position| {
+            let (first, cell) = self.starts[position];
             let next = self.starts.get(position + 1);
             let last = Slot(next.map_or(u16::MAX, |(next, _)| next.0.saturating_sub(1)));
-            (SlotRange { first, last }, cell)
+            let part = SlotRange { first: first.max(slots.first), last: last.min(slots.last) };
+            (part.first <= part.last).then_some((part, cell))
         })
     }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::control::Notice;
-use crate::coordination::{Directive, Report};
+use crate::coordination::{Directive, Echo, Heartbeat, Report};
 use crate::data::Reply;
 use crate::moves::MoveMessage;
 use crate::policy::Summary;
@@ -22,12 +22,16 @@ pub enum PeerMessage {
     Cell { cell: CellId, message: CellMessage },
     /// Between the coordinator's replicas.
     CoordinatorReplica(ReplicaMessage),
-    /// To the coordinator, once a second from every server. The first one registers it.
-    Heartbeat { server: ServerEntry, map_version: u64, ready: bool },
+    /// To the coordinator.
+    Heartbeat(Heartbeat),
+    /// From the coordinator.
+    Echo(Echo),
     /// To the coordinator.
     Report(Report),
-    /// From a coordinator replica that doesn't lead.
-    CoordinatorIs(Option<ServerId>),
+    /// The sender has just become the coordinator's leader.
+    CoordinatorLeads,
+    /// Says where the sender is and which map it has, so that whoever is behind can catch up.
+    Greeting { server: ServerEntry, map_version: u64 },
     /// A newer map than the receiver had.
     Map(Arc<Map>),
 }

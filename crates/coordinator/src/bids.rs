@@ -1,0 +1,145 @@
+//! The cells' latest reports, the market that shares permits among them, and their directives.
+//!
+//! A report that wants nothing is answered at once. One that wants permits is answered after the
+//! next round has been committed. Directives repeat running totals, so any of them may be lost.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use huddle_placement::{Bid, Market, Supply};
+use huddle_wire::coordination::{Directive, Report};
+use huddle_wire::peer::{CellMessage, Output, PeerMessage};
+use huddle_wire::policy::Outlook;
+use huddle_wire::{CellId, CellStage, Map, ServerId, Time};
+
+use crate::SILENCE;
+use crate::homes;
+use crate::permits::{Account, Permits, Posting};
+use crate::state::State;
+
+struct Latest {
+    report: Report,
+    from: ServerId,
+    at: Time,
+    /// No round has seen it yet.
+    fresh: bool,
+    /// A grant is on its way through the log.
+    granting: bool,
+    /// The cell is owed a directive once the round is over.
+    waiting: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Bids {
+    latest: BTreeMap<CellId, Latest>,
+    market: Market,
+    outlook: Arc<Outlook>,
+}
+
+pub(crate) fn wants_permits(report: &Report) -> bool {
+    report.permits_needed > 0 || report.demand.permits > 0
+}
+
+impl Bids {
+    pub fn record(&mut self, now: Time, from: ServerId, report: Report) {
+        if self.recent(now, report.cell).is_some_and(|last| last.applied > report.applied) {
+            return;
+        }
+        // A report that crossed a grant asks for the same permits again.
+        let granting = self.latest.get(&report.cell).is_some_and(|last| last.granting);
+        let waiting = granting || wants_permits(&report);
+        let latest = Latest { report, from, at: now, fresh: !granting, granting, waiting };
+        self.latest.insert(latest.report.cell, latest);
+    }
+
+    /// A cell's report, if it came lately.
+    pub fn recent(&self, now: Time, cell: CellId) -> Option<&Report> {
+        let latest = self.latest.get(&cell)?;
+        (now - latest.at < SILENCE).then_some(&latest.report)
+    }
+
+    pub fn reports(&self) -> impl Iterator<Item = &Report> {
+        self.latest.values().map(|latest| &latest.report)
+    }
+
+    /// Books what the cells have reported, then grants what is free at `clock`.
+    pub fn hold_round(&mut self, now: Time, clock: Time, map: &Map, permits: &Permits) -> Posting {
+        let mut posting = Posting { clock, accounts: self.changed_accounts(map, permits) };
+        let mut permits = permits.clone();
+        permits.post(&posting);
+        let settings = &map.settings;
+        let mut free = if settings.moves_paused { 0 } else { permits.free(settings.move_budget) };
+
+        let bids: Vec<_> = self.latest.values().filter_map(|it| it.bid(now, map)).collect();
+        let round = self.market.round(now, Supply { free_permits: free, settings }, &bids);
+        self.outlook = Arc::new(round.outlook);
+        self.latest.values_mut().for_each(|latest| latest.fresh = false);
+        for (cell, count) in round.grants {
+            // The budget is a promise, so it doesn't rest on the market's arithmetic.
+            let count = u64::from(count).min(free);
+            let Some(latest) = self.latest.get_mut(&cell).filter(|_| count > 0) else { continue };
+            free -= count;
+            (latest.granting, latest.waiting) = (true, true);
+            posting.accounts.entry(cell).or_insert(permits.account(cell)).granted += count;
+        }
+        posting
+    }
+
+    fn changed_accounts(&self, map: &Map, permits: &Permits) -> BTreeMap<CellId, Account> {
+        let change = |report: &Report| {
+            // A removed cell can spend nothing more, and will never give anything back.
+            let removed = map.cell(report.cell)?.stage == CellStage::Removed;
+            let returned = if removed { u64::MAX } else { report.returned_total };
+            let before = permits.account(report.cell);
+            let after = before.reported(report.moved_total, returned);
+            (after != before).then_some((report.cell, after))
+        };
+        self.reports().filter_map(change).collect()
+    }
+
+    /// Answers a cell's latest report, unless it must wait for a round.
+    pub fn answer(&self, cell: CellId, state: &State) -> Option<Output> {
+        self.latest.get(&cell).filter(|latest| !latest.waiting)?.directive(state, &self.outlook)
+    }
+
+    /// Answers the reports that waited for the round that is now over.
+    pub fn finish_round(&mut self, state: &State, outputs: &mut impl Extend<Output>) {
+        self.latest.retain(|&cell, _| {
+            let entry = state.map().and_then(|map| map.cell(cell));
+            entry.is_some_and(|entry| entry.stage != CellStage::Removed)
+        });
+        for latest in self.latest.values_mut().filter(|latest| latest.waiting && !latest.fresh) {
+            (latest.granting, latest.waiting) = (false, false);
+            outputs.extend(latest.directive(state, &self.outlook));
+        }
+    }
+}
+
+impl Latest {
+    fn bid(&self, now: Time, map: &Map) -> Option<Bid<'_>> {
+        let report = &self.report;
+        let stage = map.cell(report.cell)?.stage;
+        (stage != CellStage::Removed).then(|| Bid {
+            cell: report.cell,
+            open: stage == CellStage::Active && report.founded && now - self.at < SILENCE,
+            demand: &report.demand,
+            permits_needed: report.permits_needed,
+            fresh: self.fresh,
+            bytes: report.bytes,
+            capacity_bytes: report.capacity_bytes,
+        })
+    }
+
+    fn directive(&self, state: &State, outlook: &Arc<Outlook>) -> Option<Output> {
+        let (cell, layout) = (self.report.cell, state.layout.as_ref()?);
+        let handover = homes::next_handover(&layout.goal, cell, &self.report.slots);
+        let directive = Directive {
+            cell,
+            granted_total: state.permits.account(cell).granted,
+            handover: handover.filter(|_| !layout.map.settings.moves_paused),
+            outlook: Arc::clone(outlook),
+        };
+        let message = CellMessage::Directive(directive);
+        Some(Output::Peer(self.from, PeerMessage::Cell { cell, message }))
+    }
+}

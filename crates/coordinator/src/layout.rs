@@ -1,0 +1,115 @@
+//! The map with what it takes to keep it, and each change that can be made to it.
+//!
+//! A cell only moves forward through its stages. The goal always shares the slots among the cells
+//! that are active or founding. Whether a change is wise is decided in `orders` and `seating`.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use huddle_wire::coordination::Report;
+use huddle_wire::{
+    CellEntry, CellId, CellStage, Group, Homes, Map, Seats, ServerEntry, ServerId, Settings, probe,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::homes::{self, Hands};
+use crate::seating;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Layout {
+    pub map: Arc<Map>,
+    /// Where the slots should be.
+    pub goal: Homes,
+    hands: Hands,
+}
+
+/// A round's layout: the committed one until something changes it.
+pub(crate) type Draft<'a> = Cow<'a, Layout>;
+
+impl Layout {
+    /// The first layout. The `founders` lowest ids of `servers`, which is sorted, form its cells.
+    pub fn found(
+        servers: Vec<ServerEntry>,
+        founders: usize,
+        coordinator: Seats,
+        settings: Settings,
+    ) -> Self {
+        let trios = seating::form_trios(&servers[..founders]);
+        let homes = Homes::even(u16::try_from(trios.len()).expect("the roster is bounded"));
+        let cells = trios.into_iter().zip(homes.runs()).map(|(servers, (slots, _))| CellEntry {
+            seats: Seats { generation: 0, servers },
+            stage: CellStage::New,
+            founding_slots: Some(slots),
+        });
+        let (cells, goal) = (cells.collect(), homes.clone());
+        let map = Map { version: 1, servers, cells, coordinator, homes, settings };
+        Self { map: Arc::new(map), goal, hands: Hands::default() }
+    }
+
+    pub fn map_mut(&mut self) -> &mut Map {
+        Arc::make_mut(&mut self.map)
+    }
+
+    /// Adds a server, or records its new address.
+    pub fn register(&mut self, server: ServerEntry) {
+        let servers = &mut self.map_mut().servers;
+        match servers.binary_search_by_key(&server.id, |known| known.id) {
+            Ok(position) => servers[position] = server,
+            Err(position) => servers.insert(position, server),
+        }
+    }
+
+    pub fn add_cell(&mut self, servers: [ServerId; 3]) {
+        let seats = Seats { generation: 0, servers };
+        self.map_mut().cells.push(CellEntry { seats, stage: CellStage::New, founding_slots: None });
+    }
+
+    pub fn set_stage(&mut self, cell: CellId, stage: CellStage) {
+        let members_before = self.members();
+        self.map_mut().cells[usize::from(cell.0)].stage = stage;
+        let members = self.members();
+        if members != members_before {
+            self.goal = homes::share_out(&self.goal, &members);
+        }
+    }
+
+    /// The cells that should be homes.
+    pub fn members(&self) -> Vec<CellId> {
+        let cells = self.map.live_cells().filter(|(_, cell)| match cell.stage {
+            CellStage::New => cell.founding_slots.is_some(),
+            stage => stage == CellStage::Active,
+        });
+        cells.map(|(id, _)| id).collect()
+    }
+
+    pub fn reseat(&mut self, group: Group, leaver: ServerId, successor: ServerId) {
+        let seats = match group {
+            Group::Coordinator => &mut self.map_mut().coordinator,
+            Group::Cell(cell) => &mut self.map_mut().cells[usize::from(cell.0)].seats,
+        };
+        seats.generation += 1;
+        seats.servers = seats.servers.map(|held| if held == leaver { successor } else { held });
+    }
+}
+
+/// Brings the layout up to date with a cell's report.
+pub(crate) fn follow(draft: &mut Draft<'_>, report: &Report) {
+    for &(slots, count) in &report.slots {
+        for news in draft.hands.below(slots, count) {
+            let layout = draft.to_mut();
+            layout.hands.set(news, count);
+            layout.map_mut().homes.assign(news, report.cell);
+        }
+    }
+    match draft.map.cell(report.cell).map(|cell| cell.stage) {
+        Some(CellStage::New) => draft.to_mut().set_stage(report.cell, CellStage::Active),
+        // Until the map knows its slots' new homes, routers still need this cell's redirects.
+        Some(CellStage::Draining)
+            if report.drained && draft.map.homes.runs().all(|(_, home)| home != report.cell) =>
+        {
+            probe::hit("coordinator: removed a drained cell");
+            draft.to_mut().set_stage(report.cell, CellStage::Removed);
+        }
+        _ => {}
+    }
+}

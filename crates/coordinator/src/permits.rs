@@ -1,0 +1,153 @@
+//! The move budget: no 60 seconds ever see more moves than it allows.
+//!
+//! The budget is a number of permits. Each is *free*, *outstanding* (granted to a cell), or
+//! *cooling* (reported spent, less than a minute ago). An item moves only while its permit is
+//! outstanding, and the minute starts only after the report, so one permit's two moves are always
+//! more than a minute apart, however late a paused cell spends or reports it.
+//!
+//! The minute is measured on a replicated clock. A leader runs it forward from the last committed
+//! reading by the time that it has itself led. The time between leaders is lost, so this clock is
+//! only ever slow: it needs no agreement on the time of day.
+//!
+//! A grant can't be taken back. After the budget is lowered, permits that were already outstanding
+//! may still be spent, and nothing more is granted until the total is under the new budget.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use huddle_wire::planted::{self, Bug};
+use huddle_wire::{CellId, Time, stretched};
+use serde::{Deserialize, Serialize};
+
+const MINUTE: Duration = Duration::from_secs(60);
+/// Cooling time beyond the minute, for observers that learn of a move a little late.
+const SLACK: Duration = Duration::from_millis(500);
+/// Permits spent this close together cool together, which bounds the queue.
+const BATCH_SPAN: Duration = Duration::from_millis(250);
+
+/// One cell's running totals. They only rise, so a lost or repeated message changes nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Account {
+    pub granted: u64,
+    pub moved: u64,
+    pub returned: u64,
+}
+
+impl Account {
+    pub fn outstanding(self) -> u64 {
+        self.granted.saturating_sub(self.moved).saturating_sub(self.returned)
+    }
+
+    /// The account after a report of these totals, which may be old. No report can account for
+    /// more than was granted.
+    pub fn reported(mut self, moved: u64, returned: u64) -> Self {
+        self.moved += moved.saturating_sub(self.moved).min(self.outstanding());
+        self.returned += returned.saturating_sub(self.returned).min(self.outstanding());
+        self
+    }
+}
+
+/// One round's changes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Posting {
+    /// The replicated clock, read after every report in this posting had arrived.
+    pub clock: Time,
+    /// The accounts that changed.
+    pub accounts: BTreeMap<CellId, Account>,
+}
+
+/// Where every permit is.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Permits {
+    clock: Time,
+    accounts: BTreeMap<CellId, Account>,
+    /// Batches of spent permits, each with the clock reading at which it is free again.
+    cooling: VecDeque<(Time, u64)>,
+}
+
+impl Permits {
+    /// The last committed reading of the replicated clock.
+    pub fn clock(&self) -> Time {
+        self.clock
+    }
+
+    pub fn account(&self, cell: CellId) -> Account {
+        self.accounts.get(&cell).copied().unwrap_or_default()
+    }
+
+    pub fn moved_total(&self) -> u64 {
+        self.accounts.values().map(|account| account.moved).sum()
+    }
+
+    pub fn outstanding(&self) -> u64 {
+        self.accounts.values().map(|account| account.outstanding()).sum()
+    }
+
+    pub fn cooling(&self, clock: Time) -> u64 {
+        self.cooling.iter().filter(|&&(free_at, _)| free_at > clock).map(|&(_, count)| count).sum()
+    }
+
+    /// How many permits may be granted at the last committed reading of the clock.
+    pub fn free(&self, budget: u64) -> u64 {
+        let early = if planted::is_on(Bug::ReusePermitEarly) { MINUTE / 2 } else { Duration::ZERO };
+        budget.saturating_sub(self.outstanding()).saturating_sub(self.cooling(self.clock + early))
+    }
+
+    pub fn post(&mut self, posting: &Posting) {
+        self.clock = self.clock.max(posting.clock);
+        while self.cooling.front().is_some_and(|&(free_at, _)| free_at <= self.clock) {
+            self.cooling.pop_front();
+        }
+        let mut spent = 0;
+        for (&cell, &account) in &posting.accounts {
+            let before = self.accounts.insert(cell, account).unwrap_or_default();
+            spent += account.moved.saturating_sub(before.moved);
+        }
+        if spent > 0 {
+            self.cool(spent);
+        }
+    }
+
+    fn cool(&mut self, count: u64) {
+        let earliest = self.clock + stretched(MINUTE) + SLACK;
+        match self.cooling.back_mut() {
+            Some((free_at, batch)) if *free_at >= earliest => *batch += count,
+            _ => self.cooling.push_back((earliest + BATCH_SPAN, count)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn post(permits: &mut Permits, seconds: u64, account: Account) {
+        let clock = Time::ZERO + Duration::from_secs(seconds);
+        permits.post(&Posting { clock, accounts: [(CellId(0), account)].into() });
+    }
+
+    #[test]
+    fn the_minute_starts_at_the_report_not_at_the_grant() {
+        let mut permits = Permits::default();
+        let granted = Account { granted: 100, ..Account::default() };
+        post(&mut permits, 0, granted);
+        post(&mut permits, 500, granted);
+        assert_eq!(permits.free(100), 0);
+
+        let spent = granted.reported(70, 30);
+        post(&mut permits, 500, spent);
+        assert_eq!(permits.free(100), 30);
+        post(&mut permits, 561, spent);
+        assert_eq!(permits.free(100), 30, "a fast clock may show 61 s within a true minute");
+        post(&mut permits, 562, spent);
+        assert_eq!(permits.free(100), 100);
+    }
+
+    #[test]
+    fn old_and_absurd_reports_free_nothing_extra() {
+        let account = Account { granted: 10, moved: 4, returned: 1 };
+        assert_eq!(account.reported(2, 0), account);
+        let absurd = account.reported(u64::MAX, u64::MAX);
+        assert_eq!(absurd, Account { granted: 10, moved: 9, returned: 1 });
+    }
+}

@@ -1,0 +1,88 @@
+//! What the leader has heard from each server. It is never replicated: a new leader starts with
+//! nothing, and so takes no server for ready, nor for silent, before it has had time to hear.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use huddle_wire::coordination::Heartbeat;
+use huddle_wire::{Group, Map, Seats, ServerEntry, ServerId, Time};
+
+use crate::SILENCE;
+
+/// Bounds the map, so that it always fits in a frame.
+const SERVERS_MAX: usize = 16_384;
+/// The longest address or domain.
+const NAME_BYTES_MAX: usize = 256;
+
+pub(crate) struct Roster {
+    listening_since: Time,
+    heard: BTreeMap<ServerId, (Time, Heartbeat)>,
+    /// Servers whose latest entry may not be in the map.
+    unlisted: BTreeSet<ServerId>,
+}
+
+impl Roster {
+    pub fn new(now: Time) -> Self {
+        Self { listening_since: now, heard: BTreeMap::new(), unlisted: BTreeSet::new() }
+    }
+
+    pub fn record(&mut self, now: Time, heartbeat: Heartbeat, map: Option<&Map>) {
+        let server = &heartbeat.server;
+        let listed = map.and_then(|map| map.server(server.id));
+        if listed != Some(server) {
+            let names = [&server.address, &server.peer_address, &server.domain];
+            let count = map.map_or(0, |map| map.servers.len()).max(self.heard.len());
+            let has_room = listed.is_some() || count < SERVERS_MAX;
+            if !has_room || names.iter().any(|name| name.len() > NAME_BYTES_MAX) {
+                return;
+            }
+            self.unlisted.insert(server.id);
+        }
+        self.heard.insert(server.id, (now, heartbeat));
+    }
+
+    pub fn has_unlisted(&self) -> bool {
+        !self.unlisted.is_empty()
+    }
+
+    /// The entries to put into the map. If that fails, the next heartbeats bring them up again.
+    pub fn take_unlisted(&mut self) -> Vec<ServerEntry> {
+        let unlisted = std::mem::take(&mut self.unlisted);
+        unlisted.iter().map(|id| self.heard[id].1.server.clone()).collect()
+    }
+
+    /// Every server's last heartbeat, in order of id.
+    pub fn heartbeats(&self) -> impl Iterator<Item = &Heartbeat> {
+        self.heard.values().map(|(_, heartbeat)| heartbeat)
+    }
+
+    /// A server's last heartbeat, if it came lately.
+    pub fn alive(&self, now: Time, server: ServerId) -> Option<&Heartbeat> {
+        let (at, heartbeat) = self.heard.get(&server)?;
+        (now - *at < SILENCE).then_some(heartbeat)
+    }
+
+    /// Whether a server says that it has caught up in `group`, with these very seats.
+    pub fn is_ready(&self, now: Time, server: ServerId, group: Group, seats: Seats) -> bool {
+        self.alive(now, server).is_some_and(|beat| beat.ready.contains(&(group, seats.generation)))
+    }
+
+    /// The servers that this leader hasn't heard from for at least `span`.
+    pub fn silent(&self, now: Time, map: &Map, span: Duration) -> Vec<ServerId> {
+        let heard_at = |id| self.heard.get(id).map_or(self.listening_since, |&(at, _)| at);
+        let ids = map.servers.iter().map(|server| &server.id);
+        ids.filter(|&id| now - heard_at(id) >= span).copied().collect()
+    }
+
+    /// The disks that a server keeps without a seat, and that nobody can need any more.
+    pub fn needless_disks(&self, now: Time, heartbeat: &Heartbeat, map: &Map) -> Vec<Group> {
+        let needless = |&group: &Group| match (map.seats(group), group) {
+            (Some(seats), _) => seats.servers.iter().all(|&holder| {
+                holder != heartbeat.server.id && self.is_ready(now, holder, group, seats)
+            }),
+            (None, Group::Cell(cell)) => map.cell(cell).is_some(),
+            (None, Group::Coordinator) => false,
+        };
+        heartbeat.disks.iter().copied().filter(needless).collect()
+    }
+}

@@ -1,0 +1,127 @@
+//! Who sits where.
+//!
+//! A group's seats are spread over as many failure domains as the servers at hand allow. A seat
+//! changes hands only while the other two holders are caught up, because its new holder starts
+//! with an empty disk and needs them both. So a group never has two seats changing at once.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use huddle_wire::{CellStage, Group, Map, ServerEntry, ServerId, Time};
+
+use crate::roster::Roster;
+
+/// Forms as many trios as it can from `servers`, which is sorted by id. Where domains leave a
+/// choice, they are taken in order.
+pub(crate) fn form_trios<'a>(
+    servers: impl IntoIterator<Item = &'a ServerEntry>,
+) -> Vec<[ServerId; 3]> {
+    let mut domains = BTreeMap::<&str, VecDeque<ServerId>>::new();
+    for server in servers {
+        domains.entry(&server.domain).or_default().push_back(server.id);
+    }
+    let mut queues: Vec<_> = domains.into_values().collect();
+    let count = queues.iter().map(VecDeque::len).sum::<usize>() / 3;
+    (0..count).map(|_| take_trio(&mut queues)).collect()
+}
+
+/// Drawing from the fullest domains first leaves the most choice for later trios.
+fn take_trio(queues: &mut [VecDeque<ServerId>]) -> [ServerId; 3] {
+    let mut drawn = vec![0; queues.len()];
+    let mut trio = [(); 3].map(|()| {
+        let stocked = (0..queues.len()).filter(|&domain| !queues[domain].is_empty());
+        let rank =
+            |&domain: &usize| (drawn[domain], Reverse(queues[domain].len()), queues[domain][0]);
+        let domain = stocked.min_by_key(rank).expect("three servers are left");
+        drawn[domain] += 1;
+        queues[domain].pop_front().expect("the domain is stocked")
+    });
+    trio.sort_unstable();
+    trio
+}
+
+/// The servers as they are at one instant.
+#[derive(Clone, Copy)]
+pub(crate) struct Seating<'a> {
+    pub now: Time,
+    pub map: &'a Map,
+    pub roster: &'a Roster,
+}
+
+impl<'a> Seating<'a> {
+    /// The groups in which `server` has a seat, its cell first.
+    pub fn groups_of(self, server: ServerId) -> Vec<Group> {
+        let hosts = self.map.coordinator.servers.contains(&server);
+        let cell = self.map.cell_of(server).map(Group::Cell);
+        cell.into_iter().chain(hosts.then_some(Group::Coordinator)).collect()
+    }
+
+    /// The live servers without a seat in a cell, and with no cell's data but perhaps `wanted`'s:
+    /// a second cell's data could take a server past its capacity.
+    pub fn spares(self, wanted: Option<Group>) -> Vec<&'a ServerEntry> {
+        let seated: BTreeSet<_> =
+            self.map.live_cells().flat_map(|(_, cell)| cell.seats.servers).collect();
+        let harmless = |&disk: &Group| disk == Group::Coordinator || Some(disk) == wanted;
+        let is_spare = |server: &&ServerEntry| {
+            let heartbeat = self.roster.alive(self.now, server.id);
+            !seated.contains(&server.id)
+                && heartbeat.is_some_and(|it| it.disks.iter().all(harmless))
+        };
+        self.map.servers.iter().filter(is_spare).collect()
+    }
+
+    /// Who may take `leaver`'s seat in `group` now, or why nobody may.
+    pub fn successor(self, group: Group, leaver: ServerId) -> Result<ServerId, String> {
+        let seats = self.map.seats(group).expect("the leaver sits in the group");
+        let others = || seats.servers.into_iter().filter(|&holder| holder != leaver);
+        let lagging = others().find(|&other| !self.roster.is_ready(self.now, other, group, seats));
+        if let Some(other) = lagging.filter(|_| !self.is_new(group)) {
+            return Err(format!("server {other}, which shares its group, is down or catching up"));
+        }
+        let candidates = match group {
+            Group::Cell(_) => self.spares(Some(group)),
+            Group::Coordinator => (self.map.servers.iter())
+                .filter(|server| self.roster.alive(self.now, server.id).is_some())
+                .filter(|server| !seats.servers.contains(&server.id))
+                .collect(),
+        };
+        let crowding = |candidate: &&ServerEntry| {
+            let holders = others().filter_map(|other| self.map.server(other));
+            holders.filter(|holder| holder.domain == candidate.domain).count()
+        };
+        let best = candidates.into_iter().min_by_key(crowding);
+        best.map(|server| server.id).ok_or_else(|| "there is no spare server".to_owned())
+    }
+
+    /// A new cell holds nothing, and can't become ready at all while one of its servers is dead.
+    /// So an operator, though not a timer, may change its seats regardless.
+    pub fn is_new(self, group: Group) -> bool {
+        let Group::Cell(cell) = group else { return false };
+        self.map.cell(cell).is_some_and(|cell| cell.stage == CellStage::New)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn trios(domains: &str) -> Vec<[u32; 3]> {
+        let entry = |(id, domain): (u32, char)| ServerEntry {
+            id: ServerId(id),
+            address: String::new(),
+            peer_address: String::new(),
+            domain: domain.into(),
+        };
+        let servers: Vec<_> = (0..).zip(domains.chars()).map(entry).collect();
+        form_trios(&servers).into_iter().map(|trio| trio.map(|server| server.0)).collect()
+    }
+
+    #[test]
+    fn servers_are_taken_in_order_unless_domains_say_otherwise() {
+        assert_eq!(trios("aaaaaaa"), [[0, 1, 2], [3, 4, 5]]);
+        assert_eq!(trios("fedcba"), [[0, 1, 2], [3, 4, 5]]);
+        assert_eq!(trios("abcabc"), [[0, 1, 2], [3, 4, 5]]);
+        assert_eq!(trios("aabbcc"), [[0, 2, 4], [1, 3, 5]]);
+        assert_eq!(trios("abcdee"), [[0, 1, 4], [2, 3, 5]]);
+    }
+}

@@ -1,0 +1,75 @@
+//! The replicated state, and the one kind of log entry that changes it.
+//!
+//! An entry holds the leader's decisions, not the inputs that led to them, so applying it takes no
+//! judgement. The table mirrors the state under two keys.
+
+use std::sync::Arc;
+
+use huddle_store::Table;
+use huddle_wire::Map;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::layout::Layout;
+use crate::permits::{Permits, Posting};
+
+const LAYOUT_KEY: &[u8] = b"layout";
+const PERMITS_KEY: &[u8] = b"permits";
+
+/// Everything that outlives a leader.
+pub(crate) struct State {
+    /// None until the cluster is founded.
+    pub layout: Option<Layout>,
+    pub permits: Permits,
+}
+
+/// One log entry: all that one round decided.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Round {
+    pub posting: Posting,
+    /// The new layout, if it changed.
+    pub layout: Option<Layout>,
+}
+
+impl Round {
+    pub fn encode(&self) -> Vec<u8> {
+        encode(self)
+    }
+}
+
+impl State {
+    pub fn load(table: &dyn Table) -> Self {
+        Self {
+            layout: table.get(LAYOUT_KEY).map(|bytes| decode_own(&bytes)),
+            permits: table.get(PERMITS_KEY).map(|bytes| decode_own(&bytes)).unwrap_or_default(),
+        }
+    }
+
+    pub fn map(&self) -> Option<&Arc<Map>> {
+        self.layout.as_ref().map(|layout| &layout.map)
+    }
+
+    pub fn map_version(&self) -> u64 {
+        self.map().map_or(0, |map| map.version)
+    }
+
+    pub fn apply(&mut self, command: &[u8], table: &mut dyn Table) {
+        // A leader's first entry is empty. Every replica skips the same entries.
+        let Ok(round) = postcard::from_bytes::<Round>(command) else { return };
+        self.permits.post(&round.posting);
+        table.put(PERMITS_KEY, encode(&self.permits));
+        if let Some(layout) = round.layout {
+            table.put(LAYOUT_KEY, encode(&layout));
+            self.layout = Some(layout);
+        }
+    }
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data always encodes")
+}
+
+/// Starting afresh would forget the permits in use, so an unreadable table stops the process.
+fn decode_own<T: DeserializeOwned>(bytes: &[u8]) -> T {
+    postcard::from_bytes(bytes).expect("the table returns what was put into it")
+}
