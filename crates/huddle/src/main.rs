@@ -13,12 +13,17 @@ struct CommandLine {
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    /// Replay a query log on a modelled cluster, to see what Huddle would save.
+    Simulate(huddle_replay::Args),
+}
 
 fn run(command: Command) -> anyhow::Result<()> {
     huddle_net::raise_open_file_limit();
     tracing_subscriber::fmt().with_writer(std::io::stderr).init();
-    match command {}
+    match command {
+        Command::Simulate(args) => huddle_replay::run(args),
+    }
 }
 
 fn main() -> ExitCode {

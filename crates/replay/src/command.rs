@@ -1,0 +1,68 @@
+//! The command line: options in, progress and figures out.
+
+use std::io::Write;
+use std::time::{Duration, Instant};
+
+use huddle_trace::Trace;
+
+use crate::{Config, Outcome, Sample, replay};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Replays a query log on a modelled cluster, to show what Huddle would save.
+#[derive(Debug, clap::Args)]
+#[command(after_help = "Examples:
+  huddle simulate queries.trace --servers 120
+  huddle simulate queries.trace --servers 120 --policy hash --json
+  huddle simulate builtin:tallow --servers 399 --read-limit 200 --copies 2000")]
+pub struct Args {
+    /// A file with one query a line, plain or .xz; or a workload such as builtin:tallow,scale=0.1.
+    trace: String,
+    #[command(flatten)]
+    config: Config,
+    /// Print one JSON object.
+    #[arg(long)]
+    json: bool,
+}
+
+/// Runs `huddle simulate`.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    args.config.check()?;
+    let trace = Trace::open(&args.trace)?;
+    let started = Instant::now();
+    let mut shown = started;
+    let outcome = replay(&trace, &args.config, |done, sample| {
+        if shown.elapsed() >= PROGRESS_INTERVAL {
+            shown = Instant::now();
+            show_progress(done, sample);
+        }
+    })?;
+    let pace = outcome.queries as f64 / started.elapsed().as_secs_f64();
+    eprintln!("replayed {} queries, {pace:.0} a second", outcome.queries);
+    let text = if args.json { serde_json::to_string(&outcome)? } else { describe(&outcome) };
+    Ok(writeln!(std::io::stdout(), "{text}")?)
+}
+
+fn show_progress(done: f64, sample: Sample) {
+    let Sample { seconds, fanout, moves_per_query, .. } = sample;
+    let percent = done * 100.0;
+    eprintln!(
+        "{percent:3.0}%  at {seconds:.0} s: fan-out {fanout:.2}, {moves_per_query:.3} moves a query"
+    );
+}
+
+fn describe(outcome: &Outcome) -> String {
+    let Outcome { fanout, fanout_p99, moves_per_query, fanout_whole, moves, .. } = outcome;
+    let Outcome { busiest_server_reads, mean_server_reads, peak_moves_per_minute, .. } = outcome;
+    let (peak_percent, most_moves) = (outcome.peak_fill * 100.0, outcome.most_moves_of_one_item);
+    format!(
+        "Second half of the queries
+  fan-out         {fanout:.2} servers a query (p99 {fanout_p99})
+  moves           {moves_per_query:.4} items a query
+  busiest server  {busiest_server_reads:.0} items a second (mean {mean_server_reads:.0})
+Whole run
+  fan-out         {fanout_whole:.2} servers a query
+  moves           {moves} items, at most {peak_moves_per_minute} in a minute and {most_moves} of one item
+  fullest cell    {peak_percent:.1}% of capacity"
+    )
+}

@@ -1,0 +1,75 @@
+//! What a replay is asked to model.
+
+use anyhow::ensure;
+use clap::Parser;
+use huddle_wire::Settings;
+
+use crate::PolicyName;
+
+/// The modelled cluster, and how the trace is played to it.
+#[derive(Clone, Debug, Parser)]
+pub struct Config {
+    /// Servers in the cluster. Each three form a cell; any left over are spares.
+    #[arg(long)]
+    pub servers: u32,
+    /// What decides where items go.
+    #[arg(long, value_enum, default_value_t = PolicyName::Adaptive)]
+    pub policy: PolicyName,
+    /// Queries a second.
+    #[arg(long, default_value_t = 300.0)]
+    pub rate: f64,
+    /// Items that the whole cluster may move in any 60 seconds.
+    #[arg(long, default_value_t = 3000)]
+    pub move_budget: u64,
+    /// Capacity above the mean holding, or the fullest cell under hashing if that is more.
+    #[arg(long, default_value_t = 0.25)]
+    pub slack: f64,
+    /// Items a second that placement may steer onto one server [default: no limit].
+    #[arg(long)]
+    pub read_limit: Option<u64>,
+    /// Leased copies that one router may keep; 0 is off.
+    #[arg(long, default_value_t = 0)]
+    pub copies: usize,
+    /// Memory for co-access evidence in one cell.
+    #[arg(long, default_value_t = Settings::default().evidence_bytes)]
+    pub evidence_bytes: u64,
+    /// Replay the trace this often, shuffled [default: once, in order].
+    #[arg(long)]
+    pub passes: Option<u32>,
+    /// Routers, each with its own hints and copies. Each operation goes to one at random.
+    #[arg(long, default_value_t = 8)]
+    pub routers: usize,
+    /// The size of every value.
+    #[arg(long, default_value_t = 2048)]
+    pub value_bytes: u64,
+    /// Seeds the shuffles and the choice of routers.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+}
+
+impl Config {
+    /// The command line's defaults, on that many servers.
+    pub fn new(servers: u32) -> Self {
+        Self::parse_from(["simulate", "--servers", &servers.to_string()])
+    }
+
+    pub(crate) fn cells(&self) -> usize {
+        self.servers as usize / 3
+    }
+
+    pub(crate) fn check(&self) -> anyhow::Result<()> {
+        ensure!((3..=30_000).contains(&self.servers), "--servers must be from 3 to 30000");
+        ensure!((0.01..=1e9).contains(&self.rate), "--rate must be from 0.01 to 1000000000");
+        ensure!((0.0..=1e6).contains(&self.slack), "--slack must be from 0 to 1000000");
+        ensure!((1..=4096).contains(&self.routers), "--routers must be from 1 to 4096");
+        ensure!(self.passes != Some(0), "--passes must be at least 1");
+        ensure!(self.read_limit != Some(0), "--read-limit must be at least 1");
+        ensure!(self.evidence_bytes <= 1 << 30, "--evidence-bytes must be at most 1 GiB");
+        let value_bytes_max = huddle_wire::limits::VALUE_BYTES_MAX as u64;
+        ensure!(
+            self.value_bytes <= value_bytes_max,
+            "--value-bytes must be at most {value_bytes_max}"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,23 @@
+//! `huddle simulate`: replays a trace through the placement policy, on a modelled cluster.
+//!
+//! The planners, ledgers, market, copy choosers and hint tables are the production ones. What is
+//! modelled is the rest: moves take time and can be declined, permits come in rounds, each router
+//! hears of a move late and pays for the redirects meanwhile, and writes revoke copies. The model
+//! enforces capacity and the budget by itself, whatever a policy asks for.
+//!
+//! It leaves out faults, queueing and the size of values: all are alike. A run is deterministic.
+
+mod budget;
+mod cluster;
+mod command;
+mod config;
+mod outcome;
+mod policies;
+mod replay;
+mod routers;
+
+pub use command::{Args, run};
+pub use config::Config;
+pub use outcome::{Outcome, Sample};
+pub use policies::PolicyName;
+pub use replay::replay;

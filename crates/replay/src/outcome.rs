@@ -1,0 +1,157 @@
+//! The figures of one replay, and how they are counted.
+
+use hdrhistogram::Histogram;
+use huddle_wire::Time;
+use serde::Serialize;
+
+use crate::cluster::Cluster;
+use crate::{Config, PolicyName};
+
+/// The timeline has about this many samples.
+const SAMPLES: u64 = 240;
+
+/// What a replay measured.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Outcome {
+    /// The policy replayed.
+    pub policy: PolicyName,
+    /// Queries replayed.
+    pub queries: u64,
+    /// Mean servers touched by a query, over the second half of the queries.
+    pub fanout: f64,
+    /// Its 99th percentile, over the second half.
+    pub fanout_p99: u64,
+    /// Items moved for each query, over the second half.
+    pub moves_per_query: f64,
+    /// Items a second served by the busiest server, over the second half.
+    pub busiest_server_reads: f64,
+    /// Items a second served by the mean server, over the second half.
+    pub mean_server_reads: f64,
+    /// Mean servers touched by a query, over all of them.
+    pub fanout_whole: f64,
+    /// Items moved in all.
+    pub moves: u64,
+    /// The most items moved in any 60 seconds.
+    pub peak_moves_per_minute: u64,
+    /// The most that any cell held; 1.0 is its capacity.
+    pub peak_fill: f64,
+    /// How often the most moved item moved.
+    pub most_moves_of_one_item: u32,
+    /// The run in equal stretches, in order.
+    #[serde(skip)]
+    pub timeline: Vec<Sample>,
+}
+
+/// The figures of one stretch of a replay.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Sample {
+    /// When it ended, in the trace's time.
+    pub seconds: f64,
+    /// Mean servers touched by a query.
+    pub fanout: f64,
+    /// Items moved for each query.
+    pub moves_per_query: f64,
+    /// Items a second served by the busiest server.
+    pub busiest_server_reads: f64,
+    /// Items a second served by the mean server.
+    pub mean_server_reads: f64,
+}
+
+/// Running totals at one moment.
+#[derive(Clone, Debug, Default)]
+struct Totals {
+    queries: u64,
+    visits: u64,
+    moves: u64,
+    served: Vec<u64>,
+}
+
+impl Totals {
+    fn since(&self, start: &Self, rate: f64) -> Sample {
+        let queries = (self.queries - start.queries).max(1) as f64;
+        let reads_per_second = |items: u64| items as f64 * rate / queries;
+        let earlier = start.served.iter().chain(std::iter::repeat(&0));
+        let served = self.served.iter().zip(earlier).map(|(now, then)| now - then);
+        Sample {
+            seconds: self.queries as f64 / rate,
+            fanout: (self.visits - start.visits) as f64 / queries,
+            moves_per_query: (self.moves - start.moves) as f64 / queries,
+            busiest_server_reads: reads_per_second(served.clone().max().unwrap_or(0)),
+            mean_server_reads: reads_per_second(served.sum()) / self.served.len() as f64,
+        }
+    }
+}
+
+/// Counts queries as they are replayed.
+pub(crate) struct Tally {
+    rate: f64,
+    queries_in_all: u64,
+    current: Totals,
+    at_half: Totals,
+    at_sample: Totals,
+    fanouts: Histogram<u64>,
+    timeline: Vec<Sample>,
+}
+
+impl Tally {
+    pub fn new(rate: f64, queries_in_all: u64) -> Self {
+        Self {
+            rate,
+            queries_in_all,
+            current: Totals::default(),
+            at_half: Totals::default(),
+            at_sample: Totals::default(),
+            fanouts: Histogram::new_with_max(30_000, 3).expect("the bounds are valid"),
+            timeline: Vec::new(),
+        }
+    }
+
+    /// The trace's time: queries come evenly.
+    pub fn now(&self) -> Time {
+        Time { micros: (self.current.queries as f64 * 1e6 / self.rate) as u64 }
+    }
+
+    /// Counts one query. At the end of a stretch, it returns the part of the run that is done.
+    pub fn count(&mut self, fanout: usize, moves: u64, served: &[u64]) -> Option<(f64, Sample)> {
+        let half = self.queries_in_all / 2;
+        if self.current.queries >= half {
+            self.fanouts.saturating_record(fanout as u64);
+        }
+        self.current.queries += 1;
+        self.current.visits += fanout as u64;
+        let queries = self.current.queries;
+        let stretch_ends = queries == self.queries_in_all
+            || queries - self.at_sample.queries >= self.queries_in_all.div_ceil(SAMPLES);
+        if queries == half || stretch_ends {
+            (self.current.moves, self.current.served) = (moves, served.to_vec());
+        }
+        if queries == half {
+            self.at_half = self.current.clone();
+        }
+        stretch_ends.then(|| {
+            let sample = self.current.since(&self.at_sample, self.rate);
+            self.at_sample = self.current.clone();
+            self.timeline.push(sample);
+            (queries as f64 / self.queries_in_all as f64, sample)
+        })
+    }
+
+    pub fn finish(self, config: &Config, cluster: &Cluster) -> Outcome {
+        let second_half = self.current.since(&self.at_half, self.rate);
+        Outcome {
+            policy: config.policy,
+            queries: self.current.queries,
+            fanout: second_half.fanout,
+            fanout_p99: self.fanouts.value_at_quantile(0.99),
+            moves_per_query: second_half.moves_per_query,
+            busiest_server_reads: second_half.busiest_server_reads,
+            mean_server_reads: second_half.mean_server_reads,
+            fanout_whole: self.current.since(&Totals::default(), self.rate).fanout,
+            moves: cluster.moves(),
+            peak_moves_per_minute: cluster.budget.peak_per_minute(),
+            peak_fill: cluster.peak_fill(),
+            most_moves_of_one_item: cluster.most_moves_of_one_item(),
+            timeline: self.timeline,
+        }
+    }
+}

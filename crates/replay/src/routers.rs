@@ -1,0 +1,189 @@
+//! The modelled routers: their hints and copies, and the servers that each query reaches.
+//!
+//! A query goes where the hints say. Wrong hints cost redirects, as they do live. It asks one
+//! replica of each cell: the least loaded, or the leader if it wants a copy there.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use huddle_placement::CopyChooser;
+use huddle_router::Options;
+use huddle_trace::Item;
+use huddle_wire::{CellId, KeyHash, Time};
+use rustc_hash::FxHashSet;
+
+use crate::Config;
+use crate::cluster::{Cluster, Move, Place};
+use crate::policies::{Policy, Query, Visit};
+
+/// From a Release until routers have it from the target's move feed.
+const FEED_DELAY: Duration = Duration::from_millis(100);
+
+struct Hints(rustc_hash::FxHashMap<KeyHash, CellId>);
+
+impl Hints {
+    fn new(_bytes_max: usize) -> Self {
+        Self(Default::default())
+    }
+    fn get(&self, hash: KeyHash) -> Option<CellId> {
+        self.0.get(&hash).copied()
+    }
+    fn insert(&mut self, hash: KeyHash, cell: CellId) {
+        self.0.insert(hash, cell);
+    }
+    fn remove(&mut self, hash: KeyHash) {
+        self.0.remove(&hash);
+    }
+}
+
+struct Router {
+    hints: Hints,
+    chooser: CopyChooser,
+    copies: FxHashSet<KeyHash>,
+}
+
+impl Router {
+    fn learn(&mut self, place: Place, cell: CellId) {
+        if cell == place.home {
+            self.hints.remove(place.hash);
+        } else {
+            self.hints.insert(place.hash, cell);
+        }
+    }
+}
+
+/// Every router, and the load that they put on servers.
+pub struct Routers {
+    routers: Vec<Router>,
+    keeps_copies: bool,
+    feed: VecDeque<(Time, Place)>,
+    /// Items served by each server, ever. A cell's first server leads it.
+    served: Vec<[u64; 3]>,
+    /// The current query, and its visit to each cell.
+    asked: Vec<(KeyHash, CellId)>,
+    touched: Vec<CellId>,
+    visits: Vec<Visit>,
+}
+
+impl Routers {
+    pub fn new(config: &Config) -> Self {
+        let router = |_| Router {
+            hints: Hints::new(Options::default().hint_bytes_max),
+            chooser: CopyChooser::new(config.copies),
+            copies: FxHashSet::default(),
+        };
+        Self {
+            routers: (0..config.routers).map(router).collect(),
+            keeps_copies: config.copies > 0,
+            feed: VecDeque::new(),
+            served: vec![[0; 3]; config.cells()],
+            asked: Vec::new(),
+            touched: Vec::new(),
+            visits: vec![Visit::default(); config.cells()],
+        }
+    }
+
+    /// Items served by each server, ever.
+    pub fn served(&self) -> &[u64] {
+        self.served.as_flattened()
+    }
+
+    /// Runs one query through one router, and returns its fan-out.
+    pub fn query(
+        &mut self,
+        now: Time,
+        router: usize,
+        items: &[Item],
+        cluster: &Cluster,
+        policy: &mut dyn Policy,
+    ) -> usize {
+        for &item in items {
+            let place = cluster.place(item);
+            if !self.keeps_copies || !self.read_copy(now, router, place, policy) {
+                self.read(router, place);
+            }
+        }
+        let (asked, touched, visits) = (&self.asked, &self.touched, &self.visits);
+        policy.query(now, &Query { router, asked, touched, visits });
+
+        let fanout = self.touched.len();
+        for cell in self.touched.drain(..) {
+            let visit = &mut self.visits[usize::from(cell.0)];
+            let servers = &mut self.served[usize::from(cell.0)];
+            let choices = if visit.wants_leader { 1 } else { servers.len() };
+            if let Some(server) = servers[..choices].iter_mut().min() {
+                *server += visit.served;
+            }
+            visit.clear();
+        }
+        self.asked.clear();
+        fanout
+    }
+
+    /// Serves an item from a copy if there is one. If not, it may get one for next time.
+    fn read_copy(&mut self, now: Time, router: usize, place: Place, policy: &dyn Policy) -> bool {
+        let Router { chooser, copies, .. } = &mut self.routers[router];
+        if copies.contains(&place.hash) {
+            chooser.hit(now, place.hash);
+            return true;
+        }
+        if chooser.wants(now, place.hash) {
+            copies.insert(place.hash);
+            if let Some(evicted) = chooser.granted(now, place.hash) {
+                copies.remove(&evicted);
+            }
+            self.visit(place.owner).wants_leader = true;
+        } else if policy.is_shared(place.owner, place.hash) {
+            chooser.advised(now, place.hash);
+        }
+        false
+    }
+
+    fn read(&mut self, router: usize, place: Place) {
+        let hinted = self.routers[router].hints.get(place.hash).unwrap_or(place.home);
+        self.asked.push((place.hash, hinted));
+        let visit = self.visit(place.owner);
+        visit.served += 1;
+        if hinted == place.owner {
+            return visit.observed.push(place.hash);
+        }
+        self.visit(hinted);
+        if hinted != place.former {
+            self.visit(place.home);
+        }
+        self.routers[router].learn(place, place.owner);
+    }
+
+    #[inline]
+    fn visit(&mut self, cell: CellId) -> &mut Visit {
+        let visit = &mut self.visits[usize::from(cell.0)];
+        if !std::mem::replace(&mut visit.made, true) {
+            self.touched.push(cell);
+        }
+        visit
+    }
+
+    /// A write or a Release revokes every copy of the item.
+    pub fn revoke(&mut self, now: Time, hash: KeyHash) {
+        for router in &mut self.routers {
+            if router.copies.remove(&hash) {
+                router.chooser.revoked(now, hash);
+            }
+        }
+    }
+
+    pub fn released(&mut self, now: Time, released: &Move, cluster: &Cluster) {
+        for &(item, _) in &released.items {
+            let place = cluster.place(item);
+            self.revoke(now, place.hash);
+            self.feed.push_back((now + FEED_DELAY, place));
+        }
+    }
+
+    /// Delivers the move feeds.
+    pub fn advance(&mut self, now: Time) {
+        while let Some((_, place)) = self.feed.pop_front_if(|(heard_at, _)| *heard_at <= now) {
+            self.routers.iter_mut().for_each(|router| router.learn(place, place.owner));
+        }
+    }
+}
