@@ -7,7 +7,6 @@
 mod folder;
 pub mod memory;
 
-use std::borrow::Cow;
 
 use bytes::Bytes;
 
@@ -101,7 +100,7 @@ pub type Visitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
 /// than the last one synced. It never returns damaged data: it stops the process instead.
 pub trait Table {
     /// The value of `key`.
-    fn get(&self, key: &[u8]) -> Option<Cow<'_, [u8]>>;
+    fn get(&self, key: &[u8]) -> Option<&[u8]>;
     /// Visits the pairs from the key `from` upward.
     fn scan(&self, from: &[u8], visit: Visitor<'_>);
     /// Sets a key, of 1 to 511 bytes.

@@ -6,7 +6,6 @@
 //!
 //! It leaves out torn and corrupt data: the real disk turns those into an empty or an old disk.
 
-use std::borrow::Cow;
 use std::cell::{RefCell, RefMut};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
@@ -268,8 +267,8 @@ impl MemoryTable {
 }
 
 impl Table for MemoryTable {
-    fn get(&self, key: &[u8]) -> Option<Cow<'_, [u8]>> {
-        self.pairs.get(key).map(|value| Cow::Borrowed(&value[..]))
+    fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        self.pairs.get(key).map(|value| &value[..])
     }
 
     fn scan(&self, from: &[u8], visit: Visitor<'_>) {

@@ -71,6 +71,8 @@ pub enum Verdict {
 pub struct Directory {
     /// The slots.
     pub slots: SlotRange,
+    /// How often they will have changed hands.
+    pub hands: u32,
     /// No dropped key of theirs had a higher epoch.
     pub epoch_floor: u64,
     /// Where each of their keys is.

@@ -1,0 +1,101 @@
+//! The move feed: it tells routers which items have arrived in this cell.
+//!
+//! Its positions are log indexes, so a router can resume it at any replica. It only ever yields
+//! hints, so it keeps a bounded tail, and a router that falls behind is simply told of the gap.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use huddle_wire::control::Notice;
+use huddle_wire::{ConnectionId, KeyHash, Time};
+
+use crate::base::Base;
+use crate::state::{Section, scan_keys};
+
+/// Arrivals wait at most this long, to share a message.
+const BATCH_INTERVAL: Duration = Duration::from_millis(40);
+/// A quiet feed shows this often that it is alive.
+const IDLE_INTERVAL: Duration = Duration::from_secs(3);
+const TAIL_ITEMS_MAX: usize = 16_384;
+const PAGE_ITEMS_MAX: usize = 4096;
+
+#[derive(Debug, Default)]
+pub(crate) struct Feed {
+    subscribers: BTreeSet<ConnectionId>,
+    /// Every arrival after the entry `tail_after`, with its index.
+    tail: VecDeque<(u64, KeyHash)>,
+    tail_after: u64,
+    sent_through: u64,
+    sent_map_version: u64,
+    sent_at: Time,
+    has_news: bool,
+}
+
+impl Feed {
+    pub fn new(applied: u64) -> Self {
+        Self { tail_after: applied, sent_through: applied, ..Self::default() }
+    }
+
+    /// The table has jumped to `applied`, and what arrived meanwhile is unknown.
+    pub fn restart(&mut self, applied: u64) {
+        *self = Self { subscribers: std::mem::take(&mut self.subscribers), ..Self::new(applied) };
+    }
+
+    pub fn subscribe(&mut self, base: &mut Base, connection: ConnectionId, after: Option<u64>) {
+        self.subscribers.insert(connection);
+        let notice = self.notice(base, after.unwrap_or(u64::MAX));
+        base.notify(connection, notice);
+    }
+
+    pub fn unsubscribe(&mut self, connection: ConnectionId) {
+        self.subscribers.remove(&connection);
+    }
+
+    pub fn record(&mut self, index: u64, arrived: &[KeyHash]) {
+        self.has_news |= !arrived.is_empty();
+        self.tail.extend(arrived.iter().map(|&hash| (index, hash)));
+        while self.tail.len() > TAIL_ITEMS_MAX {
+            (self.tail_after, _) = self.tail.pop_front().expect("the tail is long");
+        }
+    }
+
+    pub fn advance(&mut self, now: Time, base: &mut Base) {
+        self.has_news |= self.sent_map_version != base.map.version;
+        if now < self.poll_timeout() {
+            return;
+        }
+        let notice = self.notice(base, self.sent_through);
+        for &connection in &self.subscribers {
+            base.notify(connection, notice.clone());
+        }
+        (self.sent_through, self.sent_map_version) = (base.replica.applied(), base.map.version);
+        (self.sent_at, self.has_news) = (now, false);
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        match (self.has_news, self.subscribers.is_empty()) {
+            (true, _) => self.sent_at + BATCH_INTERVAL,
+            (false, false) => self.sent_at + IDLE_INTERVAL,
+            (false, true) => Time::NEVER,
+        }
+    }
+
+    fn notice(&self, base: &Base, after: u64) -> Notice {
+        let through = base.replica.applied();
+        let after = after.max(self.tail_after).min(through);
+        let first = self.tail.partition_point(|&(index, _)| index <= after);
+        let arrived = self.tail.range(first..).map(|&(_, hash)| hash).collect();
+        Notice::Feed { cell: base.state.id, map_version: base.map.version, after, through, arrived }
+    }
+}
+
+/// A page of the displaced items that the cell owns.
+pub(crate) fn hints(base: &Base, from: KeyHash) -> Notice {
+    let mut owned = Vec::new();
+    scan_keys(base.replica.table(), Section::Displaced, from, |key, _| {
+        owned.push(key.hash);
+        owned.len() <= PAGE_ITEMS_MAX
+    });
+    let next = if owned.len() > PAGE_ITEMS_MAX { owned.pop() } else { None };
+    Notice::Hints { cell: base.state.id, owned, next }
+}

@@ -1,0 +1,139 @@
+//! Sends things where the map wants them: slots to their new homes, and then items after them.
+//!
+//! Tombstones go home to be dropped. Items of slots that were handed over follow them. A draining
+//! cell sends everything, and to any cell if a home has no room.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_wire::moves::Verdict;
+use huddle_wire::policy::Reason;
+use huddle_wire::{CellId, CellStage, KeyHash, Time};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
+
+use super::{Errand, Leader, may_begin};
+use crate::base::Base;
+use crate::state::{Command, Load, Outgoing, Record, Section, State, plan_handover, scan_keys};
+
+/// At most this many items are on their way at once, so that homing never floods a target.
+const IN_FLIGHT_ITEMS_MAX: usize = 512;
+const REST_FIRST: Duration = Duration::from_millis(200);
+const REST_MAX: Duration = Duration::from_secs(5);
+
+#[derive(Debug)]
+pub(super) struct Homing {
+    /// Where the sweep has got to. It goes round, so that one full home doesn't block the rest.
+    sweep: KeyHash,
+    items: Backoff,
+    slots: Backoff,
+    pub handover_proposed: bool,
+    random: SmallRng,
+}
+
+#[derive(Debug, Default)]
+struct Backoff {
+    failures: u32,
+    until: Time,
+}
+
+impl Homing {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            sweep: KeyHash(0),
+            items: Backoff::default(),
+            slots: Backoff::default(),
+            handover_proposed: false,
+            random: SmallRng::seed_from_u64(seed),
+        }
+    }
+
+    /// How many more items should set out now, beside the `moving` ones.
+    pub fn items_waiting(&self, now: Time, base: &Base, moving: usize) -> u64 {
+        let totals = &base.state.totals;
+        let has_slots = base.state.slots.held().next().is_some();
+        let listed = if base.is_draining() && !has_slots { totals.items } else { totals.homing };
+        if now < self.items.until || base.map.settings.moves_paused {
+            return 0;
+        }
+        listed.min(IN_FLIGHT_ITEMS_MAX as u64).saturating_sub(moving as u64)
+    }
+
+    pub fn ended(&mut self, now: Time, outgoing: &Outgoing) {
+        let backoff = match outgoing.load {
+            Load::Items(_) => &mut self.items,
+            Load::Slots { .. } => &mut self.slots,
+        };
+        if outgoing.verdict == Some(Verdict::Items(Vec::new())) {
+            backoff.until = now + (REST_FIRST * (1 << backoff.failures.min(5))).min(REST_MAX);
+            backoff.failures += 1;
+        } else {
+            *backoff = Backoff::default();
+        }
+    }
+
+    fn target(&mut self, base: &Base, hash: KeyHash) -> Option<CellId> {
+        let is_open =
+            |cell| cell != base.state.id && base.stage_of(cell) == Some(CellStage::Active);
+        let home = Some(base.home(hash)).filter(|&home| is_open(home));
+        if base.is_draining() && (home.is_none() || self.items.failures % 2 == 1) {
+            let open = base.map.live_cells().map(|(cell, _)| cell).filter(|&cell| is_open(cell));
+            return open.choose(&mut self.random);
+        }
+        home
+    }
+}
+
+impl Leader {
+    pub(super) fn spend_on_homing(&mut self, now: Time, base: &mut Base) {
+        let waiting = self.homing.items_waiting(now, base, self.moving.len());
+        let mut wanted = self.allowance(base).min(waiting as usize);
+        if wanted == 0 {
+            return;
+        }
+        let index = if base.is_draining() { Section::Displaced } else { Section::Homing };
+        let table = base.replica.table();
+        let mut moves: BTreeMap<CellId, Vec<_>> = BTreeMap::new();
+        scan_keys(table, index, std::mem::take(&mut self.homing.sweep), |key, _| {
+            if wanted == 0 {
+                self.homing.sweep = key.hash;
+                return false;
+            }
+            if self.moving.contains(&key.hash) {
+                return true;
+            }
+            wanted -= 1;
+            let item = State::record(table, key).and_then(Record::owned).expect("it is listed");
+            if let Some(target) = self.homing.target(base, key.hash) {
+                moves
+                    .entry(target)
+                    .or_default()
+                    .push((Bytes::copy_from_slice(key.bytes), item.mark));
+            }
+            true
+        });
+        for (target, items) in moves {
+            self.begin(now, base, (target, Reason::Homing, None), items);
+        }
+    }
+
+    /// Hands over the next of the slots that the coordinator asked for, one move at a time.
+    pub(super) fn hand_over(&mut self, now: Time, base: &mut Base) {
+        let Some((wanted, target)) = self.handover else { return };
+        let is_handover = |open: &Outgoing| matches!(open.load, Load::Slots { .. });
+        let is_busy =
+            self.homing.handover_proposed || base.state.outgoing.values().any(is_handover);
+        if is_busy || now < self.homing.slots.until || target == base.state.id || !may_begin(base) {
+            return;
+        }
+        let Some((slots, reserve_bytes)) = plan_handover(&base.state, base.replica.table(), wanted)
+        else {
+            self.handover = None;
+            return;
+        };
+        let command = Command::BeginHandover { target, slots, reserve_bytes };
+        self.homing.handover_proposed = base.propose_errand(&command, Errand::BeginHandover);
+    }
+}

@@ -1,0 +1,304 @@
+//! What only a cell's leader does: it starts moves, drives them, takes others' moves in, and deals
+//! with the coordinator.
+//!
+//! Permits go first to operators' `orders`, then to items that are `homing`, then to the ledger.
+//! Nothing here is durable or trusted: every entry proposed is judged again when it is applied.
+
+mod homing;
+mod intake;
+mod mover;
+mod orders;
+mod placing;
+mod repointing;
+mod upkeep;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_placement::Ledger;
+use huddle_wire::control::Notice;
+use huddle_wire::coordination::{Directive, Report};
+use huddle_wire::moves::MoveMessage;
+use huddle_wire::policy::{Mark, Outlook, Reason};
+use huddle_wire::{CellId, KeyHash, MoveId, RequestId, SlotRange, Time};
+use rustc_hash::FxHashSet;
+
+use crate::base::{Asker, Base};
+use crate::state::{Applied, Command, ItemKey, Record, State, charge_bytes};
+use homing::Homing;
+use intake::Intake;
+use mover::Mover;
+use orders::Orders;
+use upkeep::Upkeep;
+
+const MOVE_ITEMS_MAX: usize = 1024;
+/// A move stops growing at this size, so that applying its entries doesn't hold up reads.
+const MOVE_BYTES: u64 = 256 << 10;
+/// While some cell is down, moves that need it pile up. At this many, no more begin.
+const OPEN_MOVES_MAX: usize = 1024;
+/// Moves give way to writes: none begins or is staged while this many entries are waiting.
+const BACKLOG_ENTRIES_MAX: usize = 256;
+/// How often permits are spent while there are any, and something to spend them on.
+const SPEND_INTERVAL: Duration = Duration::from_millis(50);
+
+/// What the leader must do once an entry of its own is applied.
+#[derive(Debug)]
+pub(crate) enum Errand {
+    Begin(Departure),
+    BeginHandover,
+    Decide,
+    Close,
+    Stage(MoveId),
+    Settle(MoveId),
+    Repoint(CellId),
+    Upkeep,
+}
+
+/// Items that set out together.
+#[derive(Debug)]
+pub(crate) struct Departure {
+    target: CellId,
+    reason: Reason,
+    items: Vec<KeyHash>,
+    /// The operator who waits for them.
+    order: Option<Asker>,
+}
+
+pub(crate) struct Leader {
+    pub term: u64,
+    pub ledger: Ledger,
+    outlook: Arc<Outlook>,
+    granted_total: u64,
+    handover: Option<(SlotRange, CellId)>,
+    /// Items in moves that have no verdict yet.
+    moving: FxHashSet<KeyHash>,
+    /// Permits for Begin entries that aren't applied yet.
+    permits_proposed: u64,
+    spend_at: Time,
+    wants_to_spend: bool,
+    mover: Mover,
+    intake: Intake,
+    orders: Orders,
+    homing: Homing,
+    upkeep: Upkeep,
+}
+
+impl Leader {
+    pub fn new(now: Time, term: u64, base: &Base) -> Self {
+        let undecided = base.state.outgoing.values().filter(|open| open.verdict.is_none());
+        let moving = undecided.flat_map(|open| open.items()).map(|item| KeyHash::of(&item.key));
+        Self {
+            term,
+            ledger: Ledger::new(base.state.id, &base.map.settings, now),
+            outlook: Arc::default(),
+            granted_total: 0,
+            handover: None,
+            moving: moving.collect(),
+            permits_proposed: 0,
+            spend_at: now,
+            wants_to_spend: false,
+            mover: Mover::resume(now, base),
+            intake: Intake::default(),
+            orders: Orders::default(),
+            homing: Homing::new(base.config.seed),
+            upkeep: Upkeep::new(now),
+        }
+    }
+
+    pub fn map_changed(&mut self, base: &Base) {
+        self.ledger.set_settings(&base.map.settings);
+    }
+
+    pub fn outlook(&self) -> Arc<Outlook> {
+        self.outlook.clone()
+    }
+
+    pub fn take_report(&mut self) -> Option<Report> {
+        self.upkeep.report.take()
+    }
+
+    pub fn direct(&mut self, now: Time, directive: Directive) {
+        if directive.granted_total > self.granted_total {
+            self.granted_total = directive.granted_total;
+            self.spend_at = now;
+            self.upkeep.permits_touched_at = now;
+        }
+        self.handover = directive.handover;
+        self.outlook = directive.outlook;
+        self.ledger.set_outlook(self.outlook.clone());
+    }
+
+    pub fn explain(&self, id: RequestId, key: &[u8]) -> Notice {
+        let explanation = self.ledger.explain(KeyHash::of(key));
+        Notice::Explained { id, rents: explanation.rents, price: explanation.price }
+    }
+
+    pub fn handle_move(&mut self, now: Time, base: &mut Base, from: CellId, message: MoveMessage) {
+        match message {
+            MoveMessage::Offer { id, reason, cargo } => self.consider(now, base, id, reason, cargo),
+            MoveMessage::Settle { id, verdict, oldest_open } => {
+                self.intake.settle(base, id, verdict, oldest_open);
+            }
+            MoveMessage::Repoint { pointers } => intake::repoint(base, from, pointers),
+            MoveMessage::Staged { id, positions } => self.mover.staged(base, id, &positions),
+            MoveMessage::Declined { id } => self.mover.declined(base, id),
+            MoveMessage::Settled { id } => self.mover.settled(base, id),
+            MoveMessage::Repointed { keys } => self.mover.repointing.confirmed(keys),
+            MoveMessage::HomesMoved { homes } => self.mover.repointing.homes_moved(&homes),
+        }
+    }
+
+    /// Follows up an entry of this leader's, which has just been applied at `index`.
+    pub fn conclude(
+        &mut self,
+        now: Time,
+        base: &mut Base,
+        index: u64,
+        errand: Errand,
+        did: Applied,
+    ) {
+        match (errand, did) {
+            (Errand::Begin(departure), _) => self.begun(now, base, index, departure),
+            (Errand::BeginHandover, _) => {
+                self.homing.handover_proposed = false;
+                self.mover.begun(now, base, index, None);
+            }
+            (Errand::Decide, Applied::Decided(index)) => self.decided(now, base, index),
+            (Errand::Stage(id), did) => self.intake.staged(base, id, did),
+            (Errand::Settle(id), _) => self.intake.settled(base, id),
+            (Errand::Repoint(source), did) => intake::repointed(base, source, did),
+            (Errand::Upkeep, _) => self.upkeep.is_proposing = false,
+            (Errand::Decide | Errand::Close, _) => {}
+        }
+    }
+
+    pub fn advance(&mut self, now: Time, base: &mut Base) {
+        self.mover.advance(now, base);
+        for asker in self.mover.take_orders_settled() {
+            self.orders.move_ended(asker);
+        }
+        let has_work = self.permits_needed(now, base) > 0 || self.ledger.wants_permits();
+        self.wants_to_spend = has_work && self.free_permits(base) > 0;
+        if self.wants_to_spend && now >= self.spend_at {
+            self.spend_at = now + SPEND_INTERVAL;
+            self.spend_on_orders(now, base);
+            self.spend_on_homing(now, base);
+            self.spend_on_ledger(now, base);
+        }
+        self.orders.answer(now, base);
+        self.hand_over(now, base);
+        self.keep_up(now, base, has_work);
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        let spend_at = if self.wants_to_spend { self.spend_at } else { Time::NEVER };
+        let timeouts = [self.mover.poll_timeout(), self.orders.poll_timeout(), spend_at];
+        timeouts.into_iter().fold(self.upkeep.poll_timeout(), Time::min)
+    }
+
+    /// Permits wanted for moves that the ledger didn't choose.
+    fn permits_needed(&self, now: Time, base: &Base) -> u64 {
+        self.orders.items_waiting() + self.homing.items_waiting(now, base, self.moving.len())
+    }
+
+    fn free_permits(&self, base: &Base) -> u64 {
+        base.state.totals.permits.free(self.granted_total).saturating_sub(self.permits_proposed)
+    }
+
+    /// How many items may set out now.
+    fn allowance(&self, base: &Base) -> usize {
+        if may_begin(base) { self.free_permits(base) as usize } else { 0 }
+    }
+
+    /// Begins as many moves as `items` need, and returns how many it began. The items are owned,
+    /// not moving, and within the allowance.
+    fn begin(
+        &mut self,
+        now: Time,
+        base: &mut Base,
+        (target, reason, order): (CellId, Reason, Option<Asker>),
+        items: Vec<(Bytes, Mark)>,
+    ) -> u32 {
+        let mut begun = 0;
+        for items in split(base, items) {
+            let hashes: Vec<_> = items.iter().map(|(key, _)| KeyHash::of(key)).collect();
+            let command =
+                Command::Begin { target, reason, items, granted_total: self.granted_total };
+            let departure = Departure { target, reason, items: hashes.clone(), order };
+            if target != base.state.id && base.propose_errand(&command, Errand::Begin(departure)) {
+                self.permits_proposed += hashes.len() as u64;
+                self.moving.extend(hashes);
+                self.upkeep.permits_touched_at = now;
+                begun += 1;
+            } else {
+                self.stayed(now, target, reason, &hashes);
+            }
+        }
+        begun
+    }
+
+    fn begun(&mut self, now: Time, base: &mut Base, index: u64, departure: Departure) {
+        let Departure { target, reason, mut items, order } = departure;
+        self.permits_proposed -= items.len() as u64;
+        if let Some(outgoing) = base.state.outgoing.get(&index) {
+            let taken: FxHashSet<_> =
+                outgoing.items().iter().map(|at| KeyHash::of(&at.key)).collect();
+            items.retain(|hash| !taken.contains(hash));
+            self.mover.begun(now, base, index, order);
+        } else if let Some(asker) = order {
+            self.orders.move_ended(asker);
+        }
+        self.stayed(now, target, reason, &items);
+    }
+
+    fn decided(&mut self, now: Time, base: &mut Base, index: u64) {
+        let outgoing = &base.state.outgoing[&index];
+        let released: FxHashSet<_> = outgoing.released().map(|(key, _)| KeyHash::of(key)).collect();
+        let (left, stayed): (Vec<_>, Vec<_>) = (outgoing.items().iter())
+            .map(|item| KeyHash::of(&item.key))
+            .partition(|hash| released.contains(hash));
+        for hash in &left {
+            self.moving.remove(hash);
+            self.ledger.departed(now, *hash);
+        }
+        self.stayed(now, outgoing.target, outgoing.reason, &stayed);
+        if outgoing.reason == Reason::Homing {
+            self.homing.ended(now, outgoing);
+        }
+        if let Some(asker) = self.mover.decided(now, base, index) {
+            self.orders.count_moved(asker, left.len() as u32);
+        }
+    }
+
+    fn stayed(&mut self, now: Time, target: CellId, reason: Reason, items: &[KeyHash]) {
+        for hash in items {
+            self.moving.remove(hash);
+        }
+        if !items.is_empty() && matches!(reason, Reason::Gather | Reason::Evict) {
+            self.ledger.move_failed(now, target, items);
+        }
+    }
+}
+
+fn may_begin(base: &Base) -> bool {
+    !base.map.settings.moves_paused
+        && base.state.outgoing.len() < OPEN_MOVES_MAX
+        && base.proposals.len() < BACKLOG_ENTRIES_MAX
+}
+
+/// Cuts items into moves of bounded size.
+fn split(base: &Base, items: Vec<(Bytes, Mark)>) -> Vec<Vec<(Bytes, Mark)>> {
+    let mut moves: Vec<Vec<_>> = Vec::new();
+    let mut bytes = 0;
+    for (key, mark) in items {
+        if bytes >= MOVE_BYTES || moves.last().is_none_or(|last| last.len() >= MOVE_ITEMS_MAX) {
+            moves.push(Vec::new());
+            bytes = 0;
+        }
+        let record = State::record(base.replica.table(), ItemKey::new(&key));
+        bytes += charge_bytes(&key, record.and_then(Record::value));
+        moves.last_mut().expect("pushed just above").push((key, mark));
+    }
+    moves
+}

@@ -1,0 +1,127 @@
+//! Operators' moves. They wait a little for permits, and are answered with how many items went.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_wire::control::Notice;
+use huddle_wire::limits::KEY_BYTES_MAX;
+use huddle_wire::policy::Reason;
+use huddle_wire::{CellId, CellStage, Time};
+
+use super::Leader;
+use crate::base::{Asker, Base};
+use crate::state::{ItemKey, Record, State};
+
+/// Long enough for a few rounds with the coordinator. What has no permit by then stays.
+const PERMIT_WAIT: Duration = Duration::from_millis(1200);
+const ORDERS_MAX: usize = 256;
+
+#[derive(Debug, Default)]
+pub(super) struct Orders {
+    queue: VecDeque<Order>,
+}
+
+#[derive(Debug)]
+struct Order {
+    asker: Asker,
+    target: CellId,
+    waiting: Vec<Bytes>,
+    until: Time,
+    open_moves: u32,
+    moved: u32,
+    not_owned: Vec<Bytes>,
+}
+
+impl Leader {
+    pub fn order(
+        &mut self,
+        now: Time,
+        base: &mut Base,
+        asker: Asker,
+        target: CellId,
+        keys: Vec<Bytes>,
+    ) {
+        let (mut waiting, not_owned): (Vec<_>, _) =
+            BTreeSet::from_iter(keys).into_iter().partition(|key| is_live(base, key));
+        let is_open = target != base.state.id && base.stage_of(target) == Some(CellStage::Active);
+        if !is_open || base.map.settings.moves_paused || self.orders.queue.len() >= ORDERS_MAX {
+            waiting.clear();
+        }
+        if waiting.is_empty() {
+            return base
+                .notify(asker.connection, Notice::Moved { id: asker.id, count: 0, not_owned });
+        }
+        let until = now + PERMIT_WAIT;
+        let order = Order { asker, target, waiting, until, open_moves: 0, moved: 0, not_owned };
+        self.orders.queue.push_back(order);
+    }
+
+    pub(super) fn spend_on_orders(&mut self, now: Time, base: &mut Base) {
+        for position in 0..self.orders.queue.len() {
+            let allowance = self.allowance(base);
+            let order = &mut self.orders.queue[position];
+            let mut items = Vec::new();
+            for key in std::mem::take(&mut order.waiting) {
+                let item_key = ItemKey::new(&key);
+                match State::record(base.replica.table(), item_key).and_then(Record::owned) {
+                    None => order.not_owned.push(key),
+                    Some(item)
+                        if items.len() < allowance && !self.moving.contains(&item_key.hash) =>
+                    {
+                        items.push((key, item.mark));
+                    }
+                    Some(_) => order.waiting.push(key),
+                }
+            }
+            let route = (order.target, Reason::Order, Some(order.asker));
+            self.orders.queue[position].open_moves += self.begin(now, base, route, items);
+        }
+    }
+}
+
+impl Orders {
+    pub fn items_waiting(&self) -> u64 {
+        self.queue.iter().map(|order| order.waiting.len() as u64).sum()
+    }
+
+    pub fn count_moved(&mut self, asker: Asker, items: u32) {
+        if let Some(order) = self.queue.iter_mut().find(|order| order.asker == asker) {
+            order.moved += items;
+        }
+    }
+
+    pub fn move_ended(&mut self, asker: Asker) {
+        let mut open = self.queue.iter_mut().filter(|order| order.open_moves > 0);
+        if let Some(order) = open.find(|order| order.asker == asker) {
+            order.open_moves -= 1;
+        }
+    }
+
+    pub fn answer(&mut self, now: Time, base: &mut Base) {
+        self.queue.retain_mut(|order| {
+            if now >= order.until {
+                order.waiting.clear();
+            }
+            let is_open = order.open_moves > 0 || !order.waiting.is_empty();
+            if !is_open {
+                let (id, not_owned) = (order.asker.id, std::mem::take(&mut order.not_owned));
+                base.notify(
+                    order.asker.connection,
+                    Notice::Moved { id, count: order.moved, not_owned },
+                );
+            }
+            is_open
+        });
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        let first_waiting = self.queue.iter().find(|order| !order.waiting.is_empty());
+        first_waiting.map_or(Time::NEVER, |order| order.until)
+    }
+}
+
+fn is_live(base: &Base, key: &[u8]) -> bool {
+    key.len() <= KEY_BYTES_MAX
+        && State::record(base.replica.table(), ItemKey::new(key)).and_then(Record::value).is_some()
+}

@@ -1,0 +1,106 @@
+//! Joins the ledger to the cell: it shows the ledger what the cell holds, and begins its plans.
+
+use bytes::Bytes;
+use huddle_placement::{Held, Holdings, Kind, Offer};
+use huddle_wire::moves::Parcel;
+use huddle_wire::policy::{Demand, Reason};
+use huddle_wire::{KeyHash, Time};
+use rustc_hash::FxHashSet;
+
+use super::Leader;
+use crate::base::Base;
+use crate::state::{Item, ItemKey, Record, Section, State, charge_bytes, scan_keys};
+
+/// A sample looks at no more than this many records for each item asked for.
+const SAMPLE_EFFORT: usize = 8;
+
+struct View<'a> {
+    base: &'a Base,
+    moving: &'a FxHashSet<KeyHash>,
+}
+
+impl View<'_> {
+    fn held(&self, key: ItemKey<'_>, item: Item<'_>) -> Option<Held> {
+        let bytes = charge_bytes(key.bytes, Some(item.value?));
+        let held = Held { hash: key.hash, bytes, mark: item.mark, home: self.base.home(key.hash) };
+        (!self.moving.contains(&key.hash)).then_some(held)
+    }
+}
+
+impl Holdings for View<'_> {
+    fn bytes(&self) -> u64 {
+        self.base.state.totals.bytes
+    }
+
+    fn capacity_bytes(&self) -> u64 {
+        self.base.state.totals.capacity_bytes
+    }
+
+    fn item(&self, hash: KeyHash) -> Option<Held> {
+        State::with_owned(self.base.replica.table(), hash, |key, item| self.held(key, item))?
+    }
+
+    fn sample(&self, kind: Kind, from: KeyHash, count: usize) -> Vec<Held> {
+        let table = self.base.replica.table();
+        let section = if kind == Kind::Guest { Section::Displaced } else { Section::Records };
+        let (mut sample, mut effort) = (Vec::new(), count * SAMPLE_EFFORT + 64);
+        for (start, end) in [(from, None), (KeyHash(0), Some(from))] {
+            scan_keys(table, section, start, |key, _| {
+                if sample.len() >= count || effort == 0 || end.is_some_and(|end| key.hash >= end) {
+                    return false;
+                }
+                effort -= 1;
+                let item = State::record(table, key).and_then(Record::owned);
+                let held = item.and_then(|item| self.held(key, item));
+                let is_native = |held: &Held| held.home == self.base.state.id;
+                sample.extend(held.filter(|held| is_native(held) == (kind == Kind::Native)));
+                true
+            });
+        }
+        sample
+    }
+}
+
+impl Leader {
+    /// Tells the ledger of items that an entry has just adopted.
+    pub fn welcome(&mut self, now: Time, base: &Base, arrived: &[KeyHash]) {
+        for &hash in arrived {
+            if let Some(mark) = State::with_owned(base.replica.table(), hash, |_, item| item.mark) {
+                self.ledger.arrived(now, hash, mark);
+            }
+        }
+    }
+
+    pub(super) fn spend_on_ledger(&mut self, now: Time, base: &mut Base) {
+        let permits = u32::try_from(self.allowance(base)).unwrap_or(u32::MAX);
+        if permits == 0 {
+            return;
+        }
+        for plan in self.ledger.plan(now, permits, &View { base, moving: &self.moving }) {
+            let key_of = |hash| {
+                let copy = |key: ItemKey<'_>, _: Item<'_>| Bytes::copy_from_slice(key.bytes);
+                State::with_owned(base.replica.table(), hash, copy)
+            };
+            let items = plan.items.iter().filter_map(|&(hash, mark)| Some((key_of(hash)?, mark)));
+            let items = items.collect();
+            self.begin(now, base, (plan.target, plan.reason, None), items);
+        }
+    }
+
+    pub(super) fn demand(&mut self, now: Time, base: &Base) -> Demand {
+        self.ledger.demand(now, &View { base, moving: &self.moving })
+    }
+
+    pub(super) fn admits(
+        &mut self,
+        now: Time,
+        base: &Base,
+        reason: Reason,
+        parcels: &[Parcel],
+        bytes: u64,
+    ) -> bool {
+        let marks: Vec<_> = parcels.iter().map(|parcel| parcel.mark).collect();
+        let offer = Offer { reason, marks: &marks, bytes };
+        self.ledger.admits(now, offer, &View { base, moving: &self.moving })
+    }
+}

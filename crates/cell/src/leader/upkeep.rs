@@ -1,0 +1,109 @@
+//! Keeps the cell's log in step with the map, and the coordinator in step with the cell.
+
+use std::time::Duration;
+
+use huddle_wire::coordination::Report;
+use huddle_wire::moves::Verdict;
+use huddle_wire::planted::{self, Bug};
+use huddle_wire::{CellStage, Time};
+
+use super::{Errand, Leader};
+use crate::base::Base;
+use crate::state::{Command, Life, Slots};
+
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// The least time between reports, when the cell lacks permits or has news for the map.
+const URGENT_REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// Permits that lie unused for this long go back, for other cells to use.
+const PERMITS_IDLE_MAX: Duration = Duration::from_millis(1500);
+
+#[derive(Debug)]
+pub(super) struct Upkeep {
+    pub report: Option<Report>,
+    pub permits_touched_at: Time,
+    pub is_proposing: bool,
+    report_at: Time,
+    urgent_report_at: Time,
+    reported: (Life, Slots),
+}
+
+impl Upkeep {
+    pub fn new(now: Time) -> Self {
+        Self {
+            report: None,
+            permits_touched_at: now,
+            is_proposing: false,
+            report_at: now,
+            urgent_report_at: now,
+            reported: Default::default(),
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.report_at
+    }
+}
+
+impl Leader {
+    pub(super) fn keep_up(&mut self, now: Time, base: &mut Base, has_work: bool) {
+        if !self.upkeep.is_proposing
+            && let Some(command) = self.chore(now, base)
+        {
+            self.upkeep.is_proposing = base.propose_errand(&command, Errand::Upkeep);
+        }
+        let (life, slots) = (base.state.totals.life, &base.state.slots);
+        let has_news = life != self.upkeep.reported.0 || *slots != self.upkeep.reported.1;
+        if has_news || (has_work && self.free_permits(base) == 0) {
+            self.upkeep.report_at = self.upkeep.report_at.min(self.upkeep.urgent_report_at);
+        }
+        if now >= self.upkeep.report_at {
+            self.upkeep.report = Some(self.report(now, base));
+            self.upkeep.reported = (life, slots.clone());
+            self.upkeep.report_at = now + REPORT_INTERVAL;
+            self.upkeep.urgent_report_at = now + URGENT_REPORT_INTERVAL;
+            if planted::is_on(Bug::DropStagedOnTimeout) {
+                for id in Vec::from_iter(base.state.incoming.keys().copied()) {
+                    self.intake.settle(base, id, Verdict::Items(Vec::new()), 0);
+                }
+            }
+        }
+    }
+
+    fn chore(&self, now: Time, base: &Base) -> Option<Command> {
+        let (totals, entry) = (&base.state.totals, base.map.cell(base.state.id)?);
+        let capacity_bytes = base.map.settings.capacity_bytes;
+        let are_permits_idle = now - self.upkeep.permits_touched_at >= PERMITS_IDLE_MAX;
+        if totals.life == Life::Unfounded {
+            // Until the coordinator knows that the cell has begun, three empty disks could begin it
+            // afresh. So until then it must be home to nothing.
+            let found = Command::Found { slots: entry.founding_slots, capacity_bytes };
+            (entry.stage != CellStage::New).then_some(found)
+        } else if totals.capacity_bytes != capacity_bytes && totals.bytes <= capacity_bytes {
+            Some(Command::SetCapacity(capacity_bytes))
+        } else if are_permits_idle && self.free_permits(base) > 0 {
+            Some(Command::ReturnPermits { granted_total: self.granted_total })
+        } else {
+            let is_drained = entry.stage == CellStage::Draining && base.state.is_empty();
+            (is_drained && totals.life == Life::Founded).then_some(Command::Seal)
+        }
+    }
+
+    fn report(&mut self, now: Time, base: &Base) -> Report {
+        let totals = &base.state.totals;
+        let lacking = self.permits_needed(now, base).saturating_sub(self.free_permits(base));
+        Report {
+            cell: base.state.id,
+            applied: base.replica.applied(),
+            founded: totals.life != Life::Unfounded,
+            bytes: totals.bytes,
+            capacity_bytes: totals.capacity_bytes,
+            items: totals.items,
+            drained: totals.life == Life::Sealed,
+            moved_total: totals.permits.moved_total,
+            returned_total: totals.permits.returned_total,
+            permits_needed: u32::try_from(lacking).unwrap_or(u32::MAX),
+            demand: self.demand(now, base),
+            slots: base.state.slots.held().collect(),
+        }
+    }
+}

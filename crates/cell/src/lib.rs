@@ -1,0 +1,298 @@
+//! One replica of a cell, without I/O.
+//!
+//! Every replica applies the log to the cell's `state`, serves reads while it holds a lease, and
+//! feeds routers the items that arrive. The `leader` also takes writes, drives moves, keeps the
+//! ledger and reports to the coordinator. Only `state` is durable: a new leader works out the rest
+//! from it.
+//!
+//! One thread owns a [`Cell`], so nothing changes during a call. The caller must read its clock
+//! *after* it received the input that it hands in: a lease that holds at `now` then shows that the
+//! state was current at an instant when the request was already waiting.
+
+mod base;
+mod contacts;
+mod copies;
+mod evidence;
+mod feed;
+mod inspect;
+mod leader;
+mod pending;
+mod reading;
+mod state;
+mod writing;
+
+use std::sync::Arc;
+
+use huddle_replica::{Event, Replica};
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::coordination::Report;
+use huddle_wire::data::{Refusal, ReplyBody, Request, RequestBody};
+use huddle_wire::peer::{CellMessage, Output};
+use huddle_wire::{CellId, ConnectionId, Map, ServerId, Time};
+
+use base::{Asker, Base, Purpose};
+use copies::Copies;
+use evidence::Evidence;
+use feed::Feed;
+pub use inspect::{Inspection, MoveStep, OpenMove};
+use leader::Leader;
+use pending::Pending;
+use state::{Applied, Command, State, Touched};
+
+/// Applying stops after this much in one turn, so that a backlog doesn't hold up reads.
+const APPLY_BYTES_PER_TURN: usize = 1 << 20;
+
+/// Which replica this is.
+#[derive(Clone, Copy, Debug)]
+pub struct CellConfig {
+    /// The cell.
+    pub id: CellId,
+    /// This server.
+    pub me: ServerId,
+    /// For choices that only need to be spread out.
+    pub seed: u64,
+}
+
+/// One replica of a cell. Hand it a batch of inputs, call [`Cell::advance`], and drain
+/// [`Cell::poll_output`] and [`Cell::poll_report`].
+pub struct Cell {
+    base: Base,
+    pending: Pending,
+    parked: reading::Parked,
+    last_writes: writing::LastWrites,
+    copies: Copies,
+    feed: Feed,
+    evidence: Evidence,
+    leader: Option<Leader>,
+    /// Whether the last turn left entries that could have been applied.
+    has_backlog: bool,
+}
+
+impl Cell {
+    /// Starts from whatever the replica's table holds.
+    pub fn new(config: CellConfig, replica: Replica, map: Arc<Map>, now: Time) -> Self {
+        let mut cell = Self {
+            feed: Feed::new(replica.applied()),
+            base: Base::new(config, replica, map.clone()),
+            pending: Pending::default(),
+            parked: reading::Parked::default(),
+            last_writes: writing::LastWrites::default(),
+            copies: Copies::default(),
+            evidence: Evidence::new(now),
+            leader: None,
+            has_backlog: false,
+        };
+        cell.set_map(map);
+        cell
+    }
+
+    /// Takes a newer map.
+    pub fn set_map(&mut self, map: Arc<Map>) {
+        if let Some(entry) = map.cell(self.base.state.id) {
+            self.base.replica.set_seats(entry.seats);
+        }
+        self.base.map = map;
+        if let Some(leader) = &mut self.leader {
+            leader.map_changed(&self.base);
+        }
+    }
+
+    /// Takes a message from another server.
+    pub fn handle_message(&mut self, now: Time, from: ServerId, message: CellMessage) {
+        let base = &mut self.base;
+        match (message, &mut self.leader) {
+            (CellMessage::Replica(message), _) => base.replica.handle_message(now, from, message),
+            (CellMessage::Move { from: cell, sender, message }, Some(leader)) => {
+                base.contacts.heard(cell, sender);
+                leader.handle_move(now, base, cell, message);
+            }
+            (message @ CellMessage::Move { sender, .. }, None) if sender == from => {
+                base.send_to_leader(message);
+            }
+            (CellMessage::Evidence { queries, items_served }, Some(leader)) => {
+                leader.ledger.served(now, items_served);
+                for (summary, items) in &queries {
+                    leader.ledger.observe(now, summary, items);
+                }
+            }
+            (CellMessage::Directive(directive), Some(leader)) => leader.direct(now, directive),
+            (_, None) => {}
+        }
+    }
+
+    /// Takes a request from the data port.
+    pub fn handle_request(&mut self, now: Time, connection: ConnectionId, request: Request) {
+        let asker = Asker { connection, id: request.id };
+        match request.body {
+            _ if request.cell != self.base.state.id => self.base.refuse(asker, Refusal::WrongCell),
+            RequestBody::Read(read) => self.read(now, asker, read),
+            RequestBody::Write(writes) => self.write(now, asker, writes),
+        }
+    }
+
+    /// Takes a router's or an operator's message that concerns the cell.
+    pub fn handle_control(&mut self, now: Time, connection: ConnectionId, control: Control) {
+        let base = &mut self.base;
+        match (control, &mut self.leader) {
+            (Control::Subscribe { after }, _) => self.feed.subscribe(base, connection, after),
+            (Control::Unsubscribe, _) => self.feed.unsubscribe(connection),
+            (Control::GetHints { from }, _) => base.notify(connection, feed::hints(base, from)),
+            (Control::Revoked { router, stamp }, _) => self.copies.confirm(router, stamp),
+            (Control::RenewCopies { router, asked_at }, Some(_)) => {
+                self.copies.renew(now, base, connection, router, asked_at);
+            }
+            (Control::GetOutlook, Some(leader)) => {
+                base.notify(connection, Notice::Outlook(leader.outlook()));
+            }
+            (Control::Move { id, target, keys }, Some(leader)) => {
+                leader.order(now, base, Asker { connection, id }, target, keys);
+            }
+            (Control::Explain { id, key }, Some(leader)) => {
+                base.notify(connection, leader.explain(id, &key));
+            }
+            (Control::Move { id, .. } | Control::Explain { id, .. }, None) => {
+                base.notify_not_leader(connection, Some(id));
+            }
+            _ => base.notify_not_leader(connection, None),
+        }
+    }
+
+    /// Forgets a connection to either port.
+    pub fn handle_closed(&mut self, connection: ConnectionId) {
+        self.feed.unsubscribe(connection);
+        self.last_writes.forget(connection);
+    }
+
+    /// Does whatever is due. Call it after each batch of inputs, at [`Cell::poll_timeout`], and
+    /// when the disk has made progress.
+    pub fn advance(&mut self, now: Time) {
+        self.advance_replica(now);
+        let applied_any = self.apply_entries(now);
+        self.follow_role(now);
+        if let Some(leader) = &mut self.leader {
+            leader.advance(now, &mut self.base);
+        }
+        if applied_any || std::mem::take(&mut self.base.has_proposed) {
+            self.advance_replica(now);
+        }
+        self.resume_reads(now);
+        self.feed.advance(now, &mut self.base);
+        self.evidence.advance(now, &mut self.base);
+    }
+
+    /// The next thing to send.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.base.outputs.pop_front()
+    }
+
+    /// The next report for the coordinator.
+    pub fn poll_report(&mut self) -> Option<Report> {
+        self.leader.as_mut()?.take_report()
+    }
+
+    /// When [`Cell::advance`] is next due.
+    pub fn poll_timeout(&self) -> Time {
+        if self.has_backlog {
+            return Time::ZERO;
+        }
+        (self.base.replica.poll_timeout())
+            .min(self.leader.as_ref().map_or(Time::NEVER, Leader::poll_timeout))
+            .min(self.parked.poll_timeout())
+            .min(self.copies.poll_timeout())
+            .min(self.feed.poll_timeout())
+            .min(self.evidence.poll_timeout())
+    }
+
+    /// The replica that the cell runs on.
+    pub fn replica(&self) -> &Replica {
+        &self.base.replica
+    }
+
+    /// The same, to let it bootstrap or resign.
+    pub fn replica_mut(&mut self) -> &mut Replica {
+        &mut self.base.replica
+    }
+
+    /// Lets the replica work, and takes note of new entries before anybody can hear of them from
+    /// this server: an acknowledgement promises that reads of their keys will wait.
+    fn advance_replica(&mut self, now: Time) {
+        self.base.replica.advance(now);
+        while let Some(event) = self.base.replica.poll_event() {
+            match event {
+                Event::Send(to, message) => self.base.send(to, CellMessage::Replica(message)),
+                Event::Truncated => self.pending = Pending::default(),
+                Event::TableReplaced => self.reload(),
+            }
+        }
+        for (index, touched) in self.pending.track(&self.base.replica) {
+            if let Touched::Items(items) = touched {
+                self.copies.revoke(now, &mut self.base, index, &items);
+            }
+        }
+    }
+
+    fn reload(&mut self) {
+        self.base.state = State::load(self.base.state.id, self.base.replica.table());
+        self.pending = Pending::default();
+        self.leader = None;
+        self.feed.restart(self.base.replica.applied());
+        for (_, purpose) in std::mem::take(&mut self.base.proposals) {
+            if let Purpose::Write(asker) = purpose {
+                self.base.reply(asker, ReplyBody::Unknown);
+            }
+        }
+    }
+
+    fn apply_entries(&mut self, now: Time) -> bool {
+        let limit_index = self.pending.tracked_through().min(self.copies.apply_limit(now));
+        let (mut applied_any, mut bytes, mut arrived) = (false, 0, Vec::new());
+        while bytes < APPLY_BYTES_PER_TURN
+            && let Some(entry) = self.base.replica.next_to_apply(now, limit_index)
+        {
+            let Base { state, replica, .. } = &mut self.base;
+            let applied = Command::decode(&entry.command).map_or(Applied::Done, |command| {
+                state.apply(replica.table_mut(), entry.index, command, &mut arrived)
+            });
+            self.pending.applied(entry.index);
+            self.feed.record(entry.index, &arrived);
+            if let Some(leader) = &mut self.leader {
+                leader.welcome(now, &self.base, &arrived);
+            }
+            self.conclude(now, entry.term, entry.index, applied);
+            arrived.clear();
+            applied_any = true;
+            bytes += entry.command.len();
+        }
+        self.has_backlog = bytes >= APPLY_BYTES_PER_TURN;
+        applied_any
+    }
+
+    /// Tells whoever proposed the entry just applied what it did.
+    fn conclude(&mut self, now: Time, term: u64, index: u64, applied: Applied) {
+        // Terms never fall along a log, so what an earlier term proposed and is still waiting for
+        // will never be applied.
+        while let Some((_, purpose)) = self.base.proposals.pop_front_if(|(at, _)| at.term < term) {
+            if let Purpose::Write(asker) = purpose {
+                self.base.refuse(asker, Refusal::NotLeader);
+            }
+        }
+        let own = self.base.proposals.pop_front_if(|(at, _)| (at.term, at.index) == (term, index));
+        match (own, applied, &mut self.leader) {
+            (Some((_, Purpose::Write(asker))), Applied::Written(outcomes), _) => {
+                self.base.reply(asker, ReplyBody::Write(outcomes));
+            }
+            (Some((_, Purpose::Leader(errand))), applied, Some(leader)) if leader.term == term => {
+                leader.conclude(now, &mut self.base, index, errand, applied);
+            }
+            _ => {}
+        }
+    }
+
+    fn follow_role(&mut self, now: Time) {
+        let replica = &self.base.replica;
+        let term = replica.leads().then(|| replica.term());
+        if self.leader.as_ref().map(|leader| leader.term) != term {
+            self.leader = term.map(|term| Leader::new(now, term, &self.base));
+        }
+    }
+}

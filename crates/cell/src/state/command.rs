@@ -1,0 +1,125 @@
+//! The entries of a cell's log, and what applying one tells the leader that proposed it.
+
+use bytes::Bytes;
+use huddle_wire::data::{Outcome, Write};
+use huddle_wire::moves::{Cargo, Pointer, Verdict};
+use huddle_wire::policy::{Mark, Reason};
+use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
+use serde::{Deserialize, Serialize};
+
+/// One log entry. `room_bytes` is the fill up to which placement admits the entry's bytes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// Takes up the first slots, once the coordinator knows that the cell is no longer new.
+    Found {
+        slots: Option<SlotRange>,
+        capacity_bytes: u64,
+    },
+    /// Changes the capacity, unless the cell holds more.
+    SetCapacity(u64),
+    Write {
+        writes: Vec<Write>,
+        room_bytes: u64,
+    },
+    /// Opens a move of those items that are owned and have a permit.
+    Begin {
+        target: CellId,
+        reason: Reason,
+        items: Vec<(Bytes, Mark)>,
+        granted_total: u64,
+    },
+    /// Opens a move of slots.
+    BeginHandover {
+        target: CellId,
+        slots: SlotRange,
+        reserve_bytes: u64,
+    },
+    /// Holds as much of another cell's cargo as fits.
+    Stage {
+        id: MoveId,
+        cargo: Cargo,
+        room_bytes: u64,
+    },
+    /// Gives up those of the staged items that are unchanged. With none, it cancels any move.
+    Release {
+        index: u64,
+        items: Vec<(u32, KeyHash)>,
+    },
+    /// Stops being home to a handover's slots.
+    ReleaseSlots {
+        index: u64,
+    },
+    /// Adopts what another cell released, and drops the rest of its cargo.
+    Settle {
+        id: MoveId,
+        verdict: Verdict,
+        oldest_open: u64,
+    },
+    /// Brings this home's pointers up to date.
+    Repoint {
+        pointers: Vec<(Bytes, Pointer)>,
+    },
+    /// Forgets moves that the target and the homes have confirmed.
+    Close {
+        indexes: Vec<u64>,
+    },
+    /// Gives back every free permit.
+    ReturnPermits {
+        granted_total: u64,
+    },
+    /// Shuts an empty cell for good.
+    Seal,
+}
+
+/// The answers that an entry may turn from right to wrong.
+pub(crate) enum Touched {
+    Items(Vec<KeyHash>),
+    /// Any answer of "absent".
+    Slots,
+}
+
+impl Command {
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("encoding to memory can't fail").into()
+    }
+
+    /// None for a leader's empty first entry.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        // Skipping an entry that other replicas understand would part this one from them.
+        (!bytes.is_empty()).then(|| postcard::from_bytes(bytes).expect("a log entry is a command"))
+    }
+
+    /// The other commands make an answer out of date only by turning a redirect into a better
+    /// redirect, or into a value. That costs time, so nobody waits for them.
+    pub fn touched(&self) -> Option<Touched> {
+        match self {
+            Self::Write { writes, .. } => {
+                Some(Touched::Items(writes.iter().map(|write| KeyHash::of(&write.key)).collect()))
+            }
+            Self::Release { items, .. } => {
+                Some(Touched::Items(items.iter().map(|&(_, hash)| hash).collect()))
+            }
+            Self::ReleaseSlots { .. } => Some(Touched::Slots),
+            _ => None,
+        }
+    }
+}
+
+/// What an entry did.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Applied {
+    Done,
+    Written(Vec<Outcome>),
+    /// The entry opened a move.
+    Begun,
+    /// The move with this index now has its verdict.
+    Decided(u64),
+    /// The cargo at these positions is staged.
+    Staged(Vec<u32>),
+    /// The keys that this cell is home to, with the epochs that they point at least as far as; and
+    /// the new homes of those that it once was.
+    Repointed {
+        keys: Vec<(Bytes, u64)>,
+        homes: Vec<(KeyHash, CellId)>,
+    },
+}

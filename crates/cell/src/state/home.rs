@@ -1,0 +1,176 @@
+//! A home's entries: keeping its pointers up to date, and handing slots to another cell.
+//!
+//! A handover carries only the slots' directory. Their items stay where they are, and those that
+//! the old home owned follow by ordinary moves, within the budget. Between the old home's Release
+//! and the new home's Settle the slots have no home, so nobody says "absent" for them.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use huddle_store::Table;
+use huddle_wire::moves::{Directory, Pointer, Verdict};
+use huddle_wire::policy::Reason;
+use huddle_wire::{CellId, KeyHash, Slot, SlotRange, probe};
+
+use super::layout::{self, ItemKey, Record, Section, charge_bytes, scan_keys};
+use super::slots::Tenure;
+use super::{Applied, Change, Load, Outgoing, State};
+
+/// A handover stops at the first slot's end after this many keys, to keep its entries short.
+const HANDOVER_KEYS: usize = 2048;
+/// Room for keys that are created while a handover is offered. If more are, it is cancelled.
+const HANDOVER_SLACK_BYTES_MIN: u64 = 256;
+
+/// The first of `wanted` that one handover can carry, and the room that their directory needs.
+pub(crate) fn plan_handover(
+    state: &State,
+    table: &dyn Table,
+    wanted: SlotRange,
+) -> Option<(SlotRange, u64)> {
+    let overlaps = |run: &SlotRange| run.first <= wanted.last && wanted.first <= run.last;
+    let run = state.slots.held().map(|(run, _)| run).find(overlaps)?;
+    let mut slots =
+        SlotRange { first: run.first.max(wanted.first), last: run.last.min(wanted.last) };
+    let (mut keys, mut bytes) = (0, 0);
+    scan_keys(table, Section::Records, first_hash(slots.first), |key, _| {
+        let inside = slots.contains(key.hash.slot());
+        if inside {
+            keys += 1;
+            bytes += charge_bytes(key.bytes, None);
+            if keys == HANDOVER_KEYS {
+                slots.last = key.hash.slot();
+            }
+        }
+        inside
+    });
+    Some((slots, bytes + bytes / 8 + HANDOVER_SLACK_BYTES_MIN))
+}
+
+fn first_hash(slot: Slot) -> KeyHash {
+    KeyHash(u64::from(slot.0) << 48)
+}
+
+impl Change<'_> {
+    /// Only ever replaces a pointer of a lower epoch: anything else here is newer than the news.
+    pub(super) fn repoint(&mut self, pointers: Vec<(Bytes, Pointer)>) -> Applied {
+        let (mut keys, mut homes) = (Vec::new(), Vec::new());
+        for (name, new) in pointers {
+            let key = ItemKey::new(&name);
+            match self.state.slots.tenure(key.hash.slot()) {
+                Some(Tenure::Home { .. }) => {
+                    match State::record(self.table, key) {
+                        Some(Record::Pointer(old)) if old.epoch < new.epoch => {
+                            self.replace(key, Some(Record::Pointer(new)));
+                        }
+                        _ => probe::hit("cell: a home ignored old news"),
+                    }
+                    keys.push((name, new.epoch));
+                }
+                Some(Tenure::GoneTo(cell)) => homes.push((key.hash, cell)),
+                None => {}
+            }
+        }
+        Applied::Repointed { keys, homes }
+    }
+
+    pub(super) fn begin_handover(
+        &mut self,
+        target: CellId,
+        slots: SlotRange,
+        reserve_bytes: u64,
+    ) -> Applied {
+        let load = Load::Slots { slots, reserve_bytes };
+        self.open(Outgoing { target, reason: Reason::Homing, load, verdict: None })
+    }
+
+    pub(super) fn release_slots(&mut self, index: u64) -> Applied {
+        self.decide(index, |change, outgoing| {
+            let Load::Slots { slots, reserve_bytes } = outgoing.load else {
+                unreachable!("the mover releases slots only for a handover")
+            };
+            let pointers = change.directory(slots);
+            let bytes: u64 = pointers.iter().map(|(key, _)| charge_bytes(key, None)).sum();
+            let Some(hands) = change.state.slots.hands(slots).filter(|_| bytes <= reserve_bytes)
+            else {
+                probe::hit("cell: a handover was cancelled at its Release");
+                return Verdict::Items(Vec::new());
+            };
+            change.set_tenure(slots, Tenure::GoneTo(outgoing.target));
+            for (key, _) in &pointers {
+                change.stop_being_home(ItemKey::new(key));
+            }
+            let epoch_floor = change.state.totals.epoch_floor;
+            Verdict::Slots(Directory { slots, hands: hands + 1, epoch_floor, pointers })
+        })
+    }
+
+    fn stop_being_home(&mut self, key: ItemKey<'_>) {
+        if State::record(self.table, key).and_then(Record::owned).is_some() {
+            self.set_displaced(key, true);
+            self.set_homing(key, true);
+        } else {
+            self.replace(key, None);
+        }
+    }
+
+    /// Becomes the home of a directory's slots. Its own records are newer than the directory where
+    /// it owns the item, or has released it since the old home last heard.
+    pub(super) fn install(&mut self, directory: Directory) {
+        probe::hit("cell: slots changed hands");
+        let totals = &mut self.state.totals;
+        totals.epoch_floor = totals.epoch_floor.max(directory.epoch_floor);
+        self.set_tenure(directory.slots, Tenure::Home { hands: directory.hands });
+        let known: BTreeSet<_> = directory.pointers.iter().map(|(key, _)| key).collect();
+        for (key, _) in self.directory(directory.slots) {
+            if !known.contains(&key) {
+                probe::hit("cell: a new home dropped a pointer to a deleted key");
+                self.replace(ItemKey::new(&key), None);
+            }
+        }
+        for (key, pointer) in &directory.pointers {
+            let key = ItemKey::new(key);
+            match State::record(self.table, key) {
+                Some(Record::Owned(item)) => {
+                    let tombstone = item.value.is_none().then_some(layout::Item {
+                        epoch: item.epoch,
+                        version: item.version,
+                        mark: item.mark,
+                        value: None,
+                    });
+                    self.set_displaced(key, false);
+                    self.set_homing(key, false);
+                    if let Some(tombstone) = tombstone {
+                        // Writing a tombstone at its home drops it.
+                        self.replace(key, Some(Record::Owned(tombstone)));
+                    }
+                }
+                Some(own) if own.epoch() >= pointer.epoch => {}
+                _ => self.replace(key, Some(Record::Pointer(*pointer))),
+            }
+        }
+    }
+
+    /// Where this cell takes each key of `slots` to be.
+    fn directory(&self, slots: SlotRange) -> Vec<(Bytes, Pointer)> {
+        let mut pointers = Vec::new();
+        scan_keys(self.table, Section::Records, first_hash(slots.first), |key, stored| {
+            let inside = slots.contains(key.hash.slot());
+            if inside {
+                let pointer = match Record::decode(stored) {
+                    Record::Pointer(pointer) => pointer,
+                    Record::Owned(item) => {
+                        Pointer { cell: self.state.id, epoch: item.epoch, proof: None }
+                    }
+                };
+                pointers.push((Bytes::copy_from_slice(key.bytes), pointer));
+            }
+            inside
+        });
+        pointers
+    }
+
+    pub(super) fn set_tenure(&mut self, slots: SlotRange, tenure: Tenure) {
+        self.state.slots.set(slots, tenure);
+        layout::save(self.table, Section::Slots, (), &self.state.slots);
+    }
+}

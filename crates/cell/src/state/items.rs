@@ -1,0 +1,131 @@
+//! Finding an item, and replacing its record while keeping the totals and indexes true.
+
+use huddle_store::Table;
+use huddle_wire::data::Redirect;
+use huddle_wire::{KeyHash, MoveId};
+
+use super::layout::{Item, ItemKey, Record, Section, charge_bytes, scan_keys};
+use super::slots::Tenure;
+use super::{Change, State};
+
+/// What a cell can say about a key.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Found<'a> {
+    /// It owns the item.
+    Owned(Item<'a>),
+    /// It owns the item, as the proof shows, but still holds it as staged by this move.
+    Released(MoveId, Item<'a>),
+    /// It is the home, and the key doesn't exist.
+    Absent,
+    Elsewhere(Redirect),
+}
+
+impl State {
+    #[inline]
+    pub fn record<'t>(table: &'t dyn Table, key: ItemKey<'_>) -> Option<Record<'t>> {
+        key.within(Section::Records, |name| table.get(name)).map(Record::decode)
+    }
+
+    pub fn staged<'t>(table: &'t dyn Table, id: MoveId, key: ItemKey<'_>) -> Option<Item<'t>> {
+        Record::decode(key.staged_by(id, |name| table.get(name))?).owned()
+    }
+
+    /// Calls `then` with an owned item that has this hash, if there is one.
+    pub fn with_owned<T>(
+        table: &dyn Table,
+        hash: KeyHash,
+        then: impl Fn(ItemKey<'_>, Item<'_>) -> T,
+    ) -> Option<T> {
+        let mut result = None;
+        scan_keys(table, Section::Records, hash, |key, stored| {
+            if key.hash == hash {
+                result = Record::decode(stored).owned().map(|item| then(key, item));
+            }
+            key.hash == hash && result.is_none()
+        });
+        result
+    }
+
+    /// Looks a key up. `proof` is a move that is known to have released it to this cell.
+    #[inline]
+    pub fn find<'t>(
+        &self,
+        table: &'t dyn Table,
+        key: ItemKey<'_>,
+        proof: Option<MoveId>,
+    ) -> Found<'t> {
+        let pointer = match Self::record(table, key) {
+            Some(Record::Owned(item)) => return Found::Owned(item),
+            Some(Record::Pointer(pointer)) => Some(pointer),
+            None => None,
+        };
+        // A new home may have been handed a pointer to itself, for an item that it has only staged.
+        let own_proof = pointer.filter(|pointer| pointer.cell == self.id).and_then(|p| p.proof);
+        for id in proof.into_iter().chain(own_proof) {
+            if let Some(item) = Self::staged(table, id, key) {
+                return Found::Released(id, item);
+            }
+        }
+        Found::Elsewhere(match (pointer, self.slots.tenure(key.hash.slot())) {
+            (Some(pointer), _) => Redirect::Moved { cell: pointer.cell, proof: pointer.proof },
+            (None, Some(Tenure::Home { .. })) => return Found::Absent,
+            (None, Some(Tenure::GoneTo(cell))) => Redirect::HomeMoved(cell),
+            (None, None) => Redirect::AskHome,
+        })
+    }
+}
+
+impl Change<'_> {
+    /// Replaces whatever the cell holds under `key`. The caller has checked that it fits.
+    pub(super) fn replace(&mut self, key: ItemKey<'_>, new: Option<Record<'_>>) {
+        let at_home = self.state.slots.is_home(key.hash.slot());
+        let totals = &mut self.state.totals;
+        // A tombstone exists only to stop a home's pointer from dangling.
+        let dropped = new.and_then(Record::owned).filter(|item| at_home && item.value.is_none());
+        if let Some(item) = dropped {
+            totals.epoch_floor = totals.epoch_floor.max(item.epoch);
+        }
+        let new = new.filter(|_| dropped.is_none());
+
+        let old = State::record(self.table, key);
+        let charge = |record: Option<Record<'_>>| {
+            record.map_or(0, |record| charge_bytes(key.bytes, record.value()))
+        };
+        totals.bytes = totals.bytes - charge(old) + charge(new);
+        let is_live = |record: Option<Record<'_>>| Some(record?.owned()?.value.is_some());
+        let (was_live, now_live) = (is_live(old), is_live(new));
+        totals.items = totals.items - u64::from(was_live.is_some()) + u64::from(now_live.is_some());
+
+        key.within(Section::Records, |name| match new {
+            Some(record) => self.table.put(name, record.encode()),
+            None => self.table.delete(name),
+        });
+        if !at_home && was_live != now_live {
+            self.set_displaced(key, now_live.is_some());
+            self.set_homing(key, now_live == Some(false));
+        }
+    }
+
+    pub(super) fn set_displaced(&mut self, key: ItemKey<'_>, listed: bool) {
+        self.set_listed(Section::Displaced, key, listed);
+    }
+
+    pub(super) fn set_homing(&mut self, key: ItemKey<'_>, listed: bool) {
+        let was_listed = self.set_listed(Section::Homing, key, listed);
+        let homing = &mut self.state.totals.homing;
+        *homing = *homing - u64::from(was_listed) + u64::from(listed);
+    }
+
+    /// Returns whether the key was listed before.
+    fn set_listed(&mut self, index: Section, key: ItemKey<'_>, listed: bool) -> bool {
+        key.within(index, |name| {
+            let was_listed = self.table.get(name).is_some();
+            match (was_listed, listed) {
+                (false, true) => self.table.put(name, Vec::new()),
+                (true, false) => self.table.delete(name),
+                _ => {}
+            }
+            was_listed
+        })
+    }
+}

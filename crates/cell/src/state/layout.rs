@@ -1,0 +1,210 @@
+//! How a cell's state is laid out in its table. This is a disk format.
+//!
+//! A table key is a section byte and then a name. An item's name is its key's hash, big-endian,
+//! and then the key: so a slot's items lie together, and an item can be found by its hash alone.
+
+use std::collections::BTreeMap;
+
+use huddle_store::Table;
+use huddle_wire::limits::{KEY_BYTES_MAX, RECORD_OVERHEAD_BYTES};
+use huddle_wire::moves::Pointer;
+use huddle_wire::policy::Mark;
+use huddle_wire::{KeyHash, MoveId};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// The first byte of a table key. Zero belongs to the replica.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Section {
+    Totals = 1,
+    Slots = 2,
+    Outgoing = 3,
+    Incoming = 4,
+    Finished = 5,
+    /// Staged items, by move and key.
+    Staged = 6,
+    /// An index of the owned items whose home is another cell.
+    Displaced = 7,
+    /// An index of the owned items that should go home: tombstones, and items of slots given away.
+    Homing = 8,
+    /// Items and pointers.
+    Records = 9,
+}
+
+/// A key with its hash.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ItemKey<'a> {
+    pub hash: KeyHash,
+    pub bytes: &'a [u8],
+}
+
+impl<'a> ItemKey<'a> {
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self { hash: KeyHash::of(bytes), bytes }
+    }
+
+    /// Calls `then` with this item's table key in `section`.
+    pub fn within<T>(self, section: Section, then: impl FnOnce(&[u8]) -> T) -> T {
+        joined(&[&[section as u8], &self.hash.0.to_be_bytes(), self.bytes], then)
+    }
+
+    /// Calls `then` with the table key under which the move `id` stages this item.
+    pub fn staged_by<T>(self, id: MoveId, then: impl FnOnce(&[u8]) -> T) -> T {
+        let (source, index) = (id.source.0.to_be_bytes(), id.index.to_be_bytes());
+        joined(&[&[Section::Staged as u8], &source, &index, self.bytes], then)
+    }
+}
+
+/// Joins parts on the stack, because every key of every read comes through here.
+#[inline]
+fn joined<T>(parts: &[&[u8]], then: impl FnOnce(&[u8]) -> T) -> T {
+    let mut buffer = [0; KEY_BYTES_MAX + 11];
+    let mut length = 0;
+    for part in parts {
+        buffer[length..length + part.len()].copy_from_slice(part);
+        length += part.len();
+    }
+    then(&buffer[..length])
+}
+
+/// What a cell holds under a key.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Record<'a> {
+    Owned(Item<'a>),
+    Pointer(Pointer),
+}
+
+/// An owned or staged item.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Item<'a> {
+    pub epoch: u64,
+    /// The index of the entry that last wrote or adopted it.
+    pub version: u64,
+    pub mark: Mark,
+    /// None for a tombstone.
+    pub value: Option<&'a [u8]>,
+}
+
+const TAG_VALUE: u8 = 0;
+const TAG_TOMBSTONE: u8 = 1;
+const TAG_POINTER: u8 = 2;
+const ITEM_HEADER_BYTES: usize = 21;
+
+impl<'a> Record<'a> {
+    /// The table checks what it returns, so a record that doesn't parse is our own bug.
+    #[inline]
+    pub fn decode(bytes: &'a [u8]) -> Self {
+        if bytes[0] == TAG_POINTER {
+            return Self::Pointer(postcard::from_bytes(&bytes[1..]).expect("a stored pointer"));
+        }
+        let (header, value) = bytes.split_at(ITEM_HEADER_BYTES);
+        let whole = "the header holds each field whole";
+        Self::Owned(Item {
+            epoch: u64::from_le_bytes(header[1..9].try_into().expect(whole)),
+            version: u64::from_le_bytes(header[9..17].try_into().expect(whole)),
+            mark: Mark(u32::from_le_bytes(header[17..].try_into().expect(whole))),
+            value: (header[0] == TAG_VALUE).then_some(value),
+        })
+    }
+
+    pub fn encode(self) -> Vec<u8> {
+        match self {
+            Self::Pointer(pointer) => {
+                postcard::to_stdvec(&(TAG_POINTER, pointer)).expect("encoding can't fail")
+            }
+            Self::Owned(item) => [
+                &[if item.value.is_some() { TAG_VALUE } else { TAG_TOMBSTONE }][..],
+                &item.epoch.to_le_bytes(),
+                &item.version.to_le_bytes(),
+                &item.mark.0.to_le_bytes(),
+                item.value.unwrap_or_default(),
+            ]
+            .concat(),
+        }
+    }
+
+    pub fn owned(self) -> Option<Item<'a>> {
+        match self {
+            Self::Owned(item) => Some(item),
+            Self::Pointer(_) => None,
+        }
+    }
+
+    pub fn value(self) -> Option<&'a [u8]> {
+        self.owned()?.value
+    }
+
+    pub fn epoch(self) -> u64 {
+        match self {
+            Self::Owned(item) => item.epoch,
+            Self::Pointer(pointer) => pointer.epoch,
+        }
+    }
+}
+
+/// What a record counts toward capacity. A pointer or a tombstone never counts more than the item
+/// that it replaces, so a Release or a delete always fits.
+pub(crate) fn charge_bytes(key: &[u8], value: Option<&[u8]>) -> u64 {
+    (key.len() + value.map_or(0, <[u8]>::len)) as u64 + RECORD_OVERHEAD_BYTES
+}
+
+/// Visits the keys of an item section, from the hash `from` upward, until `visit` returns false.
+pub(crate) fn scan_keys(
+    table: &dyn Table,
+    section: Section,
+    from: KeyHash,
+    mut visit: impl FnMut(ItemKey<'_>, &[u8]) -> bool,
+) {
+    ItemKey { hash: from, bytes: &[] }.within(section, |start| {
+        table.scan(start, &mut |name, stored| {
+            if name[0] != section as u8 {
+                return false;
+            }
+            let (hash, bytes) = name[1..].split_first_chunk().expect("a name starts with a hash");
+            visit(ItemKey { hash: KeyHash(u64::from_be_bytes(*hash)), bytes }, stored)
+        });
+    });
+}
+
+fn table_key(section: Section, name: impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(&(section as u8, name)).expect("encoding can't fail")
+}
+
+/// Stores one of the small parts of the state.
+pub(super) fn save(
+    table: &mut dyn Table,
+    section: Section,
+    name: impl Serialize,
+    value: &impl Serialize,
+) {
+    table.put(&table_key(section, name), postcard::to_stdvec(value).expect("encoding can't fail"));
+}
+
+pub(super) fn remove(table: &mut dyn Table, section: Section, name: impl Serialize) {
+    table.delete(&table_key(section, name));
+}
+
+pub(super) fn load<V: DeserializeOwned>(
+    table: &dyn Table,
+    section: Section,
+    name: impl Serialize,
+) -> Option<V> {
+    let stored = table.get(&table_key(section, name))?;
+    Some(postcard::from_bytes(stored).expect("what `save` stored"))
+}
+
+pub(super) fn load_all<N: DeserializeOwned + Ord, V: DeserializeOwned>(
+    table: &dyn Table,
+    section: Section,
+) -> BTreeMap<N, V> {
+    let mut all = BTreeMap::new();
+    table.scan(&[section as u8], &mut |name, stored| {
+        let inside = name[0] == section as u8;
+        if inside {
+            let name = postcard::from_bytes(&name[1..]).expect("what `save` named");
+            all.insert(name, postcard::from_bytes(stored).expect("what `save` stored"));
+        }
+        inside
+    });
+    all
+}

@@ -1,0 +1,203 @@
+//! A cell's replicated state, and what each log entry does to it.
+//!
+//! Ownership, versions, conditions, permits and capacity are all checked here, when an entry is
+//! *applied*, because other entries may have landed since it was proposed. Every command may be
+//! applied twice, or late, without harm.
+//!
+//! Invariants: `bytes` never exceeds the capacity; a key of a slot that this cell is home to has a
+//! record here if it exists anywhere; permits spent, returned and in use never exceed those granted.
+//!
+//! All of it lives in the table. [`State`] only caches the small parts. Nothing here knows about
+//! time, leadership or other servers.
+
+mod command;
+mod home;
+mod items;
+mod layout;
+mod slots;
+mod source;
+mod target;
+mod write;
+
+use std::collections::BTreeMap;
+
+use huddle_store::Table;
+use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use command::{Applied, Command, Touched};
+pub(crate) use home::plan_handover;
+pub(crate) use items::Found;
+pub(crate) use layout::{Item, ItemKey, Record, Section, charge_bytes, scan_keys};
+pub(crate) use slots::{Slots, Tenure};
+pub(crate) use source::{Load, Outgoing};
+use target::{Finished, Incoming};
+
+/// The parts of the table that are kept in memory as well.
+#[derive(Debug)]
+pub(crate) struct State {
+    pub id: CellId,
+    pub totals: Totals,
+    pub slots: Slots,
+    /// Moves from this cell that haven't closed, by the index of their Begin.
+    pub outgoing: BTreeMap<u64, Outgoing>,
+    /// Moves to this cell that are staged and haven't settled.
+    pub incoming: BTreeMap<MoveId, Incoming>,
+    finished: BTreeMap<CellId, Finished>,
+}
+
+/// The cell's running totals.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Totals {
+    pub life: Life,
+    pub capacity_bytes: u64,
+    /// Everything that counts toward capacity.
+    pub bytes: u64,
+    /// The part of `bytes` that is staged.
+    pub staged_bytes: u64,
+    /// Items owned, tombstones included.
+    pub items: u64,
+    /// Items that are waiting to go home.
+    pub homing: u64,
+    /// No key dropped from this cell's slots had a higher epoch, so a new key starts above it.
+    pub epoch_floor: u64,
+    pub permits: Permits,
+}
+
+/// A cell's life, as its own log records it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Life {
+    /// It has no slots and no capacity yet.
+    #[default]
+    Unfounded,
+    Founded,
+    /// It was drained, and takes nothing in ever again.
+    Sealed,
+}
+
+/// What became of the permits that the coordinator has granted to this cell.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Permits {
+    pub granted_total: u64,
+    pub moved_total: u64,
+    pub returned_total: u64,
+    /// Held by moves that have no verdict yet.
+    pub in_use: u64,
+}
+
+impl Permits {
+    /// How many are free, if the coordinator has granted at least `granted_total`.
+    pub fn free(&self, granted_total: u64) -> u64 {
+        self.granted_total.max(granted_total) - self.moved_total - self.returned_total - self.in_use
+    }
+}
+
+impl State {
+    /// Reads the state from a table, which may be empty.
+    pub fn load(id: CellId, table: &dyn Table) -> Self {
+        Self {
+            id,
+            totals: layout::load(table, Section::Totals, ()).unwrap_or_default(),
+            slots: layout::load(table, Section::Slots, ()).unwrap_or_default(),
+            outgoing: layout::load_all(table, Section::Outgoing),
+            incoming: layout::load_all(table, Section::Incoming),
+            finished: layout::load_all(table, Section::Finished),
+        }
+    }
+
+    /// Applies the entry at `index`, and adds the items that it adopts to `arrived`.
+    pub fn apply(
+        &mut self,
+        table: &mut dyn Table,
+        index: u64,
+        command: Command,
+        arrived: &mut Vec<KeyHash>,
+    ) -> Applied {
+        let before = self.totals.clone();
+        let applied = Change { state: self, table, index, arrived }.run(command);
+        if self.totals != before {
+            layout::save(table, Section::Totals, (), &self.totals);
+        }
+        assert!(self.totals.staged_bytes <= self.totals.bytes, "staged bytes are counted");
+        applied
+    }
+
+    /// Whether the cell has nothing left to answer for.
+    pub fn is_empty(&self) -> bool {
+        self.totals.bytes == 0
+            && self.slots.held().next().is_none()
+            && self.outgoing.is_empty()
+            && self.incoming.is_empty()
+    }
+}
+
+/// One entry being applied.
+struct Change<'a> {
+    state: &'a mut State,
+    table: &'a mut dyn Table,
+    index: u64,
+    arrived: &'a mut Vec<KeyHash>,
+}
+
+impl Change<'_> {
+    fn run(&mut self, command: Command) -> Applied {
+        match command {
+            Command::Write { writes, room_bytes } => {
+                let outcomes = writes.into_iter().map(|write| self.write(write, room_bytes));
+                return Applied::Written(outcomes.collect());
+            }
+            Command::Begin { target, reason, items, granted_total } => {
+                return self.begin(target, reason, items, granted_total);
+            }
+            Command::BeginHandover { target, slots, reserve_bytes } => {
+                return self.begin_handover(target, slots, reserve_bytes);
+            }
+            Command::Stage { id, cargo, room_bytes } => return self.stage(id, cargo, room_bytes),
+            Command::Release { index, items } => return self.release(index, &items),
+            Command::Repoint { pointers } => return self.repoint(pointers),
+            Command::ReleaseSlots { index } => return self.release_slots(index),
+            Command::Settle { id, verdict, oldest_open } => self.settle(id, verdict, oldest_open),
+            Command::Close { indexes } => indexes.into_iter().for_each(|index| self.close(index)),
+            Command::ReturnPermits { granted_total } => self.return_permits(granted_total),
+            Command::Found { slots, capacity_bytes } => self.found(slots, capacity_bytes),
+            Command::SetCapacity(capacity_bytes) => self.set_capacity(capacity_bytes),
+            Command::Seal => self.seal(),
+        }
+        Applied::Done
+    }
+
+    fn found(&mut self, slots: Option<SlotRange>, capacity_bytes: u64) {
+        if self.state.totals.life != Life::Unfounded {
+            return;
+        }
+        self.state.totals.life = Life::Founded;
+        self.set_capacity(capacity_bytes);
+        if let Some(slots) = slots {
+            self.set_tenure(slots, Tenure::Home { hands: 0 });
+        }
+    }
+
+    fn set_capacity(&mut self, capacity_bytes: u64) {
+        if self.state.totals.bytes <= capacity_bytes {
+            self.state.totals.capacity_bytes = capacity_bytes;
+        }
+    }
+
+    fn return_permits(&mut self, granted_total: u64) {
+        let permits = &mut self.state.totals.permits;
+        permits.granted_total = permits.granted_total.max(granted_total);
+        permits.returned_total += permits.free(granted_total);
+    }
+
+    fn seal(&mut self) {
+        if self.state.is_empty() {
+            self.state.totals.life = Life::Sealed;
+        }
+    }
+
+    /// Whether `extra_bytes` more would stay within `room_bytes`, and within the capacity.
+    fn fits(&self, extra_bytes: u64, room_bytes: u64) -> bool {
+        let totals = &self.state.totals;
+        totals.bytes.saturating_add(extra_bytes) <= room_bytes.min(totals.capacity_bytes)
+    }
+}

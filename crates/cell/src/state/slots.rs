@@ -1,0 +1,65 @@
+//! The slots that a cell is home to, and where those that it gave away went.
+
+use huddle_wire::{CellId, Slot, SlotRange};
+use serde::{Deserialize, Serialize};
+
+/// A cell's tie to a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Tenure {
+    /// It is the home. The slot has changed hands this often.
+    Home { hands: u32 },
+    /// It was the home, and handed the slot to this cell.
+    GoneTo(CellId),
+}
+
+/// Sorted runs of slots that don't overlap.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Slots {
+    runs: Vec<(SlotRange, Tenure)>,
+}
+
+impl Slots {
+    pub fn tenure(&self, slot: Slot) -> Option<Tenure> {
+        let position = self.runs.partition_point(|(run, _)| run.last < slot);
+        self.runs.get(position).filter(|(run, _)| run.contains(slot)).map(|&(_, tenure)| tenure)
+    }
+
+    pub fn is_home(&self, slot: Slot) -> bool {
+        matches!(self.tenure(slot), Some(Tenure::Home { .. }))
+    }
+
+    /// The runs that this cell is home to, with how often each has changed hands.
+    pub fn held(&self) -> impl Iterator<Item = (SlotRange, u32)> {
+        self.runs.iter().filter_map(|&(run, tenure)| match tenure {
+            Tenure::Home { hands } => Some((run, hands)),
+            Tenure::GoneTo(_) => None,
+        })
+    }
+
+    /// How often `slots` have changed hands, if they lie within one run that this cell is home to.
+    pub fn hands(&self, slots: SlotRange) -> Option<u32> {
+        let within = |run: SlotRange| run.contains(slots.first) && run.contains(slots.last);
+        self.held().find(|&(run, _)| within(run)).map(|(_, hands)| hands)
+    }
+
+    pub(super) fn set(&mut self, slots: SlotRange, tenure: Tenure) {
+        let mut runs = vec![(slots, tenure)];
+        for &(run, old) in &self.runs {
+            if run.first < slots.first {
+                runs.push((SlotRange { last: run.last.min(Slot(slots.first.0 - 1)), ..run }, old));
+            }
+            if run.last > slots.last {
+                runs.push((SlotRange { first: run.first.max(Slot(slots.last.0 + 1)), ..run }, old));
+            }
+        }
+        runs.sort_unstable_by_key(|&(run, _)| run);
+        runs.dedup_by(|(next, next_tenure), (run, tenure)| {
+            let joins = tenure == next_tenure && run.last.0 + 1 == next.first.0;
+            if joins {
+                run.last = next.last;
+            }
+            joins
+        });
+        self.runs = runs;
+    }
+}

@@ -1,0 +1,85 @@
+//! Taking a router's writes into the log. They are judged, and answered, when they are applied.
+
+use huddle_placement::room_bytes;
+use huddle_replica::ProposeError;
+use huddle_wire::data::{Condition, Refusal, Write};
+use huddle_wire::limits::{KEY_BYTES_MAX, REQUEST_KEYS_MAX, VALUE_BYTES_MAX, WRITE_BYTES_MAX};
+use huddle_wire::{ConnectionId, KeyHash, RequestId, Time, probe};
+use rustc_hash::FxHashMap;
+
+use crate::Cell;
+use crate::base::{Asker, Purpose};
+use crate::state::{Command, Life};
+
+/// The last write seen on each open connection. A repeated write could undo a later one.
+#[derive(Debug, Default)]
+pub(crate) struct LastWrites(FxHashMap<ConnectionId, RequestId>);
+
+impl LastWrites {
+    fn is_new(&mut self, asker: Asker) -> bool {
+        let is_new = self.0.get(&asker.connection).is_none_or(|&last| last < asker.id);
+        if is_new {
+            self.0.insert(asker.connection, asker.id);
+        }
+        is_new
+    }
+
+    pub fn forget(&mut self, connection: ConnectionId) {
+        self.0.remove(&connection);
+    }
+}
+
+impl Cell {
+    pub(crate) fn write(&mut self, now: Time, asker: Asker, writes: Vec<Write>) {
+        if !self.last_writes.is_new(asker) {
+            // Even a refusal would be wrong: the first copy may have been applied.
+            return probe::hit("cell: a repeated write was ignored");
+        }
+        if let Err(refusal) = self.propose_writes(now, asker, writes) {
+            self.base.refuse(asker, refusal);
+        }
+    }
+
+    fn propose_writes(
+        &mut self,
+        now: Time,
+        asker: Asker,
+        writes: Vec<Write>,
+    ) -> Result<(), Refusal> {
+        if !is_within_limits(&writes) {
+            return Err(Refusal::Invalid);
+        }
+        let leader = self.leader.as_mut().ok_or(Refusal::NotLeader)?;
+        let totals = &self.base.state.totals;
+        // A leader without a lease is probably cut off. Refusing leaves the writer sure of the
+        // outcome, where proposing would leave it unknown.
+        if totals.life == Life::Unfounded || !self.base.replica.may_read(now) {
+            return Err(Refusal::NotReady);
+        }
+        for write in &writes {
+            leader.ledger.written(now, KeyHash::of(&write.key));
+        }
+        let command =
+            Command::Write { writes, room_bytes: room_bytes(totals.capacity_bytes, None) };
+        self.base.propose(&command, Purpose::Write(asker)).map_err(|error| match error {
+            ProposeError::NotLeader => Refusal::NotLeader,
+            ProposeError::Busy => Refusal::Overloaded,
+        })
+    }
+}
+
+fn is_within_limits(writes: &[Write]) -> bool {
+    let mut total_bytes = 0;
+    for write in writes {
+        let value_bytes = write.value.as_ref().map_or(0, |value| value.len());
+        let expected_bytes = match &write.condition {
+            Condition::Equals(expected) => expected.len(),
+            _ => 0,
+        };
+        if write.key.len() > KEY_BYTES_MAX || value_bytes.max(expected_bytes) > VALUE_BYTES_MAX {
+            return false;
+        }
+        total_bytes += write.key.len() + value_bytes.max(expected_bytes);
+    }
+    writes.len() == 1 || (writes.len() <= REQUEST_KEYS_MAX && total_bytes <= WRITE_BYTES_MAX)
+}
