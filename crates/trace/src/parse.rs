@@ -59,7 +59,7 @@ pub enum LineError {
 }
 
 impl Trace {
-    /// Reads a file, plain or xz, or generates `builtin:NAME[,scale=X][,seed=N]`.
+    /// Reads a file, plain or xz, or generates `builtin:NAME[,scale=X][,seed=N][,hours=N]`.
     pub fn open(source: impl AsRef<Path>) -> Result<Self, TraceError> {
         let path = source.as_ref();
         if let Some(name) = path.to_str().and_then(|text| text.strip_prefix("builtin:")) {

@@ -36,7 +36,7 @@ pub enum Mix {
     Random,
 }
 
-/// A recipe for a trace. As text: `NAME[,scale=X][,seed=N]`.
+/// A recipe for a trace. As text: `NAME[,scale=X][,seed=N][,hours=N]`.
 #[derive(Clone, Copy, Debug, PartialEq, clap::Args)]
 pub struct Workload {
     /// The kind of traffic.
@@ -48,11 +48,19 @@ pub struct Workload {
     /// Chooses among traces with the same statistics.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// How long the shop is open. A set that drifts lives for about one of these hours.
+    #[arg(long, default_value_t = HOURS, value_parser = parse_hours)]
+    pub hours: usize,
 }
 
 fn parse_scale(text: &str) -> Result<f64, String> {
     let scale = text.parse().ok().filter(|scale| (0.001..=100.0).contains(scale));
     scale.ok_or_else(|| format!("scale `{text}` is not a number from 0.001 to 100"))
+}
+
+fn parse_hours(text: &str) -> Result<usize, String> {
+    let hours = text.parse().ok().filter(|hours| (1..=24).contains(hours));
+    hours.ok_or_else(|| format!("hours `{text}` is not a number from 1 to 24"))
 }
 
 impl FromStr for Workload {
@@ -64,14 +72,15 @@ impl FromStr for Workload {
         let mix = Mix::from_str(name, false).map_err(|_| {
             format!("no workload `{name}`; there are steady, drift, popular, tallow and random")
         })?;
-        let mut workload = Self { mix, scale: 1.0, seed: 1 };
+        let mut workload = Self { mix, scale: 1.0, seed: 1, hours: HOURS };
         for part in parts {
             match part.split_once('=') {
                 Some(("scale", scale)) => workload.scale = parse_scale(scale)?,
+                Some(("hours", hours)) => workload.hours = parse_hours(hours)?,
                 Some(("seed", seed)) => {
                     workload.seed = seed.parse().map_err(|_| format!("bad seed `{seed}`"))?;
                 }
-                _ => return Err(format!("`{part}` is neither scale=X nor seed=N")),
+                _ => return Err(format!("`{part}` is not scale=X, seed=N or hours=N")),
             }
         }
         Ok(workload)
@@ -105,7 +114,7 @@ impl Workload {
         let death_odds =
             if drifts { shop.sets.len() as f64 / queries_per_hour as f64 } else { 0.0 };
         let mut query = Vec::new();
-        for _ in 0..HOURS * queries_per_hour {
+        for _ in 0..self.hours * queries_per_hour {
             if shop.random.random_bool(death_odds) {
                 shop.replace_a_set();
             }

@@ -1,0 +1,147 @@
+//! The options of `huddle bench`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::builder::RangedU64ValueParser;
+use clap::{ArgGroup, ValueEnum};
+use huddle_wire::limits::VALUE_BYTES_MAX;
+
+use crate::Part;
+use crate::checker::VALUE_BYTES_MIN;
+
+const EXAMPLES: &str = "\
+Examples:
+  huddle bench builtin:tallow,scale=0.1 --gateway 127.0.0.1:7000 --rate 2000 --warmup 30
+  huddle bench queries.trace.xz --gateway 127.0.0.1:7000 --direct --find-peak --json
+  huddle bench builtin:steady --redis 127.0.0.1:6379,127.0.0.1:6380 --pre-placed --load read
+
+It overwrites the trace's keys: never point it at data that you need.";
+
+/// Replays a trace from many independent clients, and checks every answer.
+#[derive(Clone, Debug, clap::Args)]
+#[command(after_help = EXAMPLES)]
+#[command(group(ArgGroup::new("target").required(true).args(["gateway", "redis", "bare_socket"])))]
+#[allow(missing_docs, reason = "the comments are the help text")]
+pub struct Args {
+    /// A trace file, plain or xz, or builtin:NAME[,scale=X][,seed=N][,hours=N].
+    pub trace: PathBuf,
+    /// Huddle's gateways. The clients are dealt out among them.
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    pub gateway: Vec<String>,
+    /// Give each client its own router, asking the gateway only where the cluster is.
+    #[arg(long, conflicts_with_all = ["redis", "bare_socket"])]
+    pub direct: bool,
+    /// Leased copies that each of those routers may keep [default: as many as the gateway].
+    #[arg(long, value_name = "N", requires = "direct")]
+    pub copies: Option<usize>,
+    /// Which servers those routers read from [default: the library's choice].
+    #[arg(long, requires = "direct")]
+    pub reads: Option<ReadsFrom>,
+    /// A file with the password for the gateways or the Redis servers.
+    #[arg(long, value_name = "FILE")]
+    pub password_file: Option<PathBuf>,
+    /// Measure these Redis servers instead, with the keys hashed among them.
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    pub redis: Vec<String>,
+    /// Put each of the trace's sets whole on one Redis server.
+    #[arg(long, conflicts_with_all = ["gateway", "bare_socket"])]
+    pub pre_placed: bool,
+    /// Measure a bare socket that sends as many bytes, with no store and no checks.
+    #[arg(long)]
+    pub bare_socket: bool,
+
+    /// Queries a second, with waits counted from the scheduled send [default: a closed loop].
+    #[arg(long, value_name = "N", value_parser = positive)]
+    pub rate: Option<f64>,
+    /// Seconds of load before measuring.
+    #[arg(long, value_name = "S", default_value = "5", value_parser = seconds)]
+    pub warmup: Duration,
+    /// Seconds to measure; with --find-peak, for each rate that is tried.
+    #[arg(long, value_name = "S", default_value = "10", value_parser = positive_seconds)]
+    pub seconds: Duration,
+    /// Before the warm-up, run closed-loop until the fan-out stops falling, for at most this long.
+    #[arg(long, value_name = "S", default_value = "0", value_parser = seconds)]
+    pub settle: Duration,
+    /// After a closed-loop run, search for the highest rate within the p99 limit and with no error.
+    #[arg(long, conflicts_with = "rate")]
+    pub find_peak: bool,
+    /// The limit for --find-peak.
+    #[arg(long, value_name = "MS", default_value_t = 10.0, value_parser = positive)]
+    pub p99_limit_ms: f64,
+    /// How many clients there are, each with its own thread and connections.
+    #[arg(long, value_name = "N", default_value_t = 32, value_parser = between(1, 4096))]
+    pub clients: usize,
+
+    /// Which items to write before the run.
+    #[arg(long, default_value = "all")]
+    pub load: Load,
+    /// Stop after loading.
+    #[arg(long)]
+    pub load_only: bool,
+    /// The size of every value.
+    #[arg(long, value_name = "BYTES", default_value_t = 2048)]
+    #[arg(value_parser = between(VALUE_BYTES_MIN, VALUE_BYTES_MAX))]
+    pub value_bytes: usize,
+    /// Use only the trace's first N queries.
+    #[arg(long, value_name = "N", value_parser = between(1, usize::MAX))]
+    pub queries: Option<usize>,
+    /// Start at this query, such as an earlier run's next_query.
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = between(0, 1 << 40))]
+    pub from: usize,
+    /// Load and play one share of the trace, so that several machines can play it together.
+    #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
+    pub part: Part,
+    /// At the end, read back every item that this run wrote.
+    #[arg(long)]
+    pub read_back: bool,
+
+    /// Keep setting the cluster's move budget to this many moves for each query offered.
+    #[arg(long, value_name = "X", value_parser = positive, conflicts_with_all = ["redis", "bare_socket"])]
+    pub moves_per_query: Option<f64>,
+    /// Order this many items a second to move, as whole sets, while the clients run.
+    #[arg(long, value_name = "N", value_parser = positive, conflicts_with_all = ["redis", "bare_socket"])]
+    pub force_moves: Option<f64>,
+    /// Print one JSON object.
+    #[arg(long)]
+    pub json: bool,
+}
+
+/// Which items to write before the run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Load {
+    /// The whole catalogue.
+    All,
+    /// Only those that some query reads.
+    Read,
+    /// None: an earlier run has loaded them, with values of the same size.
+    None,
+}
+
+/// Which servers answer reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum ReadsFrom {
+    /// Each cell's leader, under its lease.
+    Leader,
+    /// Any replica, under its lease.
+    Any,
+    /// The leader and a witness, with no lease.
+    Quorum,
+}
+
+fn between(least: usize, most: usize) -> RangedU64ValueParser<usize> {
+    RangedU64ValueParser::new().range(least as u64..=most as u64)
+}
+
+fn positive(text: &str) -> Result<f64, &'static str> {
+    let number = text.parse().ok().filter(|number| (1e-3..=1e8).contains(number));
+    number.ok_or("expected a number from 0.001 to 100000000")
+}
+
+fn positive_seconds(text: &str) -> Result<Duration, &'static str> {
+    positive(text).map(Duration::from_secs_f64)
+}
+
+fn seconds(text: &str) -> Result<Duration, &'static str> {
+    if text.parse() == Ok(0.0) { Ok(Duration::ZERO) } else { positive_seconds(text) }
+}
