@@ -143,6 +143,11 @@ impl FrameWriter {
         self.outbox.push(message);
     }
 
+    /// Queues every frame of `frames`, and leaves it empty.
+    pub fn append(&mut self, frames: &mut Outbox) {
+        self.outbox.append(frames);
+    }
+
     /// Bytes queued and not yet written.
     pub fn queued_bytes(&self) -> usize {
         self.outbox.remaining()

@@ -20,13 +20,13 @@ pub mod clock;
 mod frames;
 mod hello;
 pub mod http;
-mod listen;
+mod sockets;
 mod password;
 mod security;
 
 pub use frames::{Connection, FrameReader, FrameWriter};
 pub use hello::{Caller, HANDSHAKE_TIMEOUT, Hello, Port, Welcome, accept, connect};
-pub use listen::{is_loopback, listen, raise_open_file_limit};
+pub use sockets::{is_loopback, listen, raise_open_file_limit};
 pub use password::{Password, read_password};
 pub use security::{
     AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, MEMBER_NAME, Security, public_acceptor,

@@ -16,6 +16,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::Connection;
+use crate::sockets::tune;
 
 /// In a folder of certificates: the cluster's authority.
 pub const AUTHORITY_FILE: &str = "ca.pem";
@@ -76,7 +77,7 @@ impl Security {
     }
 
     pub(crate) async fn connect(&self, socket: TcpStream) -> io::Result<Connection> {
-        socket.set_nodelay(true)?;
+        tune(&socket)?;
         let Self::Mutual { connector, .. } = self else { return Ok(plain(socket)) };
         let name = ServerName::try_from(MEMBER_NAME).expect("the name is well formed");
         let (reader, writer) = tokio::io::split(connector.connect(name, socket).await?);
@@ -84,7 +85,7 @@ impl Security {
     }
 
     pub(crate) async fn accept(&self, socket: TcpStream) -> io::Result<Connection> {
-        socket.set_nodelay(true)?;
+        tune(&socket)?;
         let Self::Mutual { acceptor, .. } = self else { return Ok(plain(socket)) };
         let (reader, writer) = tokio::io::split(acceptor.accept(socket).await?);
         Ok(Connection::new(reader, writer))

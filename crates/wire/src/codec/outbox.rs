@@ -38,6 +38,26 @@ impl Outbox {
         message.attachments().for_each(|attachment| self.attach(attachment));
     }
 
+    /// Moves every frame of `other` to the end of this queue.
+    pub fn append(&mut self, other: &mut Self) {
+        if self.is_empty() {
+            return std::mem::swap(self, other);
+        }
+        let Self { pieces, tail, queued_bytes, .. } = std::mem::take(other);
+        self.queued_bytes += queued_bytes;
+        pieces.iter().chain([&tail.freeze()]).for_each(|piece| self.attach(piece));
+    }
+
+    /// Bytes queued.
+    pub fn len(&self) -> usize {
+        self.queued_bytes
+    }
+
+    /// Whether nothing is queued.
+    pub fn is_empty(&self) -> bool {
+        self.queued_bytes == 0
+    }
+
     fn attach(&mut self, attachment: &Bytes) {
         if attachment.len() < SHARED_BYTES_MIN {
             self.tail.extend_from_slice(attachment);

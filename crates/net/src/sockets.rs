@@ -1,13 +1,32 @@
-//! Listening sockets.
+//! Sockets and their options.
 
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::time::Duration;
 
+use rustix::net::sockopt;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 /// Room for every server of a large cluster to call at once.
 const BACKLOG: u32 = 4096;
+
+/// An idle connection is probed after this long, so that one to a vanished machine is closed.
+const KEEPALIVE: Duration = Duration::from_secs(60);
+/// A connection is closed once its bytes have gone unacknowledged this long. Left to itself, TCP
+/// backs off for up to two minutes, and would stay silent long after a partition had healed.
+#[cfg(target_os = "linux")]
+const UNACKNOWLEDGED_MILLIS_MAX: u32 = 4_000;
+
+pub(crate) fn tune(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    // A system that lacks these options only notices a dead peer later.
+    let _ = sockopt::set_socket_keepalive(socket, true);
+    let _ = sockopt::set_tcp_keepidle(socket, KEEPALIVE);
+    #[cfg(target_os = "linux")]
+    let _ = sockopt::set_tcp_user_timeout(socket, UNACKNOWLEDGED_MILLIS_MAX);
+    Ok(())
+}
 
 /// Listens on `HOST:PORT`. The error names the address. Needs a tokio runtime.
 pub fn listen(address: &str) -> io::Result<TcpListener> {

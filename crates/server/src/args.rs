@@ -1,0 +1,214 @@
+//! The options of `huddle server`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use huddle_node::{Config, Host};
+use huddle_wire::{Placement, ServerEntry, ServerId, Settings};
+
+const EXAMPLES: &str = "\
+Examples:
+  One of three servers on three machines:
+    huddle server --id 0 --dir /var/lib/huddle --certs /etc/huddle/certs \\
+        --listen a.example:7400 --peer-listen a.example:7401 \\
+        --coordinators 0=a.example:7401,1=b.example:7401,2=c.example:7401";
+
+/// The options of `huddle server`. Restarts use the same ones.
+#[derive(Clone, Debug, clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// This server's number, different on every server of the cluster
+    #[arg(long)]
+    pub id: u32,
+    /// This server's data folder; it is created if need be
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// The cluster's name; servers of different clusters refuse each other
+    #[arg(long, default_value = "huddle", value_parser = parse_name, value_name = "NAME")]
+    pub cluster: String,
+    /// The three servers that first hosted the coordinator, the same on every server
+    #[arg(long, required = true, value_delimiter = ',', value_parser = parse_host)]
+    #[arg(value_name = "ID=HOST:PEER_PORT")]
+    pub coordinators: Vec<Host>,
+    /// How many servers must be up before the first cells are formed
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(3..))]
+    pub founders: u32,
+    /// What this server may fail together with, such as a rack; a cell avoids sharing one
+    #[arg(long, value_parser = parse_name, value_name = "NAME")]
+    pub domain: Option<String>,
+
+    /// Where to listen for routers' reads and writes
+    #[arg(long, default_value = "127.0.0.1:7400", value_parser = parse_address)]
+    #[arg(value_name = "HOST:PORT")]
+    pub listen: String,
+    /// Where to listen for everything else: Raft, moves, feeds and operators
+    #[arg(long, default_value = "127.0.0.1:7401", value_parser = parse_address)]
+    #[arg(value_name = "HOST:PORT")]
+    pub peer_listen: String,
+    /// How others reach --listen, if not at that address
+    #[arg(long, value_parser = parse_address, value_name = "HOST:PORT")]
+    pub advertise: Option<String>,
+    /// How others reach --peer-listen, if not at that address
+    #[arg(long, value_parser = parse_address, value_name = "HOST:PORT")]
+    pub peer_advertise: Option<String>,
+    /// Use mutual TLS, with the certificates that `huddle certs` put in this folder
+    #[arg(long, value_name = "DIR")]
+    pub certs: Option<PathBuf>,
+    /// Listen beyond loopback without TLS: whoever reaches the ports can read and change anything
+    #[arg(long)]
+    pub insecure: bool,
+
+    /// A spare takes the seat of a server that is silent this long; 0 is never
+    #[arg(long, default_value_t = 300, value_name = "SECONDS")]
+    pub replace_after: u64,
+    /// Come back without hearing from both peers. If this disk is old, saved writes are lost
+    #[arg(long)]
+    pub trust_own_disk: bool,
+
+    #[command(flatten)]
+    #[allow(missing_docs, reason = "a comment here would replace the command's own help")]
+    pub settings: SettingsArgs,
+}
+
+/// The settings that a cluster is founded with. `huddle set` changes them later.
+#[derive(Clone, Debug, Default, PartialEq, clap::Args, serde::Serialize, serde::Deserialize)]
+#[command(next_help_heading = "Settings of a new cluster", about = None, long_about = None)]
+pub struct SettingsArgs {
+    /// Whether items that are read together move together [default: adaptive]
+    #[arg(long, value_parser = parse_placement, value_name = "adaptive|hash")]
+    pub placement: Option<Placement>,
+    /// Bytes of keys, values and pointers that one server may hold [default: 4GiB]
+    #[arg(long, value_parser = parse_bytes, value_name = "BYTES")]
+    pub capacity: Option<u64>,
+    /// Items that the whole cluster may move in any 60 seconds [default: 60000]
+    #[arg(long, value_name = "N")]
+    pub move_budget: Option<u64>,
+    /// Items a second that placement may steer onto one server [default: no limit]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    pub read_limit: Option<u64>,
+    /// Memory for co-access evidence in one cell [default: 1MiB]
+    #[arg(long, value_parser = parse_bytes, value_name = "BYTES")]
+    pub evidence_bytes: Option<u64>,
+    /// Bytes a second that one cell takes in by moves [default: 16MiB]
+    #[arg(long, value_parser = parse_bytes, value_name = "BYTES")]
+    pub inbound_rate: Option<u64>,
+}
+
+impl SettingsArgs {
+    /// The settings, with defaults for those not given.
+    pub fn settings(&self) -> Settings {
+        let usual = Settings::default();
+        Settings {
+            placement: self.placement.unwrap_or(usual.placement),
+            capacity_bytes: self.capacity.unwrap_or(usual.capacity_bytes),
+            move_budget: self.move_budget.unwrap_or(usual.move_budget),
+            read_limit: self.read_limit.or(usual.read_limit),
+            evidence_bytes: self.evidence_bytes.unwrap_or(usual.evidence_bytes),
+            inbound_bytes_per_second: self.inbound_rate.unwrap_or(usual.inbound_bytes_per_second),
+            ..usual
+        }
+    }
+
+    /// The words of a command line that gives these settings.
+    pub fn to_words(&self) -> Vec<String> {
+        let placement = self.placement.map(|placement| match placement {
+            Placement::Adaptive => "adaptive".to_owned(),
+            Placement::Hash => "hash".to_owned(),
+        });
+        let text = |number: Option<u64>| number.map(|number| number.to_string());
+        let options = [
+            ("--placement", placement),
+            ("--capacity", text(self.capacity)),
+            ("--move-budget", text(self.move_budget)),
+            ("--read-limit", text(self.read_limit)),
+            ("--evidence-bytes", text(self.evidence_bytes)),
+            ("--inbound-rate", text(self.inbound_rate)),
+        ];
+        let given = options.into_iter().filter_map(|(name, value)| Some([name.to_owned(), value?]));
+        given.flatten().collect()
+    }
+}
+
+impl Args {
+    /// Checks the options against each other, and says how the node is to start.
+    pub(crate) fn config(&self, seed: u64) -> anyhow::Result<Config> {
+        for address in [&self.listen, &self.peer_listen] {
+            ensure!(
+                huddle_net::is_loopback(address)? || self.certs.is_some() || self.insecure,
+                "other machines could reach {address}: give --certs, or --insecure if every one \
+                 of them is trusted"
+            );
+        }
+        let coordinators = <[Host; 3]>::try_from(self.coordinators.clone())
+            .ok()
+            .filter(|[a, b, c]| a.id != b.id && b.id != c.id && a.id != c.id)
+            .context("--coordinators must name three different servers")?;
+        let server = ServerEntry {
+            id: ServerId(self.id),
+            address: advertised(&self.advertise, &self.listen, "--advertise")?,
+            peer_address: advertised(&self.peer_advertise, &self.peer_listen, "--peer-advertise")?,
+            domain: self.domain.clone().unwrap_or_default(),
+        };
+        let mut config = Config::new(server, coordinators, self.founders as usize, seed);
+        config.settings = self.settings.settings();
+        config.trust_own_disk = self.trust_own_disk;
+        config.replace_after =
+            (self.replace_after > 0).then(|| Duration::from_secs(self.replace_after));
+        Ok(config)
+    }
+}
+
+fn advertised(given: &Option<String>, listen: &str, option: &str) -> anyhow::Result<String> {
+    let address = given.as_deref().unwrap_or(listen);
+    let everywhere = address.parse().is_ok_and(|at: std::net::SocketAddr| at.ip().is_unspecified());
+    ensure!(!everywhere, "others can't call {address}: give this machine's name with {option}");
+    Ok(address.to_owned())
+}
+
+fn parse_name(text: &str) -> Result<String, &'static str> {
+    let plain = text.bytes().all(|byte| byte.is_ascii_graphic()) && (1..=64).contains(&text.len());
+    plain.then(|| text.to_owned()).ok_or("expected 1 to 64 ASCII characters, without spaces")
+}
+
+fn parse_address(text: &str) -> Result<String, &'static str> {
+    match text.rsplit_once(':').map(|(host, port)| (host.len(), port.parse::<u16>())) {
+        Some((1..=255, Ok(1..))) => Ok(text.to_owned()),
+        _ => Err("expected HOST:PORT"),
+    }
+}
+
+fn parse_host(text: &str) -> Result<Host, &'static str> {
+    let host = text.split_once('=').and_then(|(id, address)| {
+        Some(Host { id: ServerId(id.parse().ok()?), peer_address: parse_address(address).ok()? })
+    });
+    host.ok_or("expected ID=HOST:PORT")
+}
+
+fn parse_placement(text: &str) -> Result<Placement, &'static str> {
+    match text {
+        "adaptive" => Ok(Placement::Adaptive),
+        "hash" => Ok(Placement::Hash),
+        _ => Err("expected adaptive or hash"),
+    }
+}
+
+/// Reads a positive number of bytes, such as `65536`, `500MB` or `4GiB`.
+pub fn parse_bytes(text: &str) -> Result<u64, &'static str> {
+    const EXPECTED: &str = "expected a positive number of bytes, such as 65536, 500MB or 4GiB";
+    let (digits, unit) = text.split_at(text.bytes().take_while(u8::is_ascii_digit).count());
+    let factor: u64 = match unit.to_ascii_lowercase().as_str() {
+        "" | "b" => 1,
+        "kb" => 1_000,
+        "mb" => 1_000_000,
+        "gb" => 1_000_000_000,
+        "tb" => 1_000_000_000_000,
+        "kib" => 1 << 10,
+        "mib" => 1 << 20,
+        "gib" => 1 << 30,
+        "tib" => 1 << 40,
+        _ => return Err(EXPECTED),
+    };
+    let bytes = digits.parse().ok().and_then(|number: u64| number.checked_mul(factor));
+    bytes.filter(|&bytes| bytes > 0).ok_or(EXPECTED)
+}

@@ -1,0 +1,135 @@
+//! The sending side of every connection that was opened to this server, and the memory they hold.
+//!
+//! A caller that doesn't read its replies is first no longer read from, and then cut off. When all
+//! callers together hold too much, the one that holds most is cut off. Routers treat a closed
+//! connection as a loss of whatever was in flight, so cutting one off never costs an answer.
+
+use std::task::{Context, Poll, Waker};
+
+use huddle_net::FrameWriter;
+use huddle_wire::ConnectionId;
+use huddle_wire::codec::Message;
+use rustc_hash::FxHashMap;
+
+/// A caller with this much unsent isn't read from.
+const BACKLOG_BYTES: usize = 2 << 20;
+/// A caller with this much unsent is cut off.
+const QUEUED_BYTES_MAX: usize = 64 << 20;
+/// What all callers together may hold, in unsent frames and in frames partly received.
+const TOTAL_BYTES_MAX: usize = 256 << 20;
+
+struct Caller {
+    writer: FrameWriter,
+    /// Wakes the task that reads this connection. It also finishes writes that would block.
+    task: Waker,
+    receiving_bytes: usize,
+}
+
+impl Caller {
+    fn held_bytes(&self) -> usize {
+        self.receiving_bytes + self.writer.queued_bytes()
+    }
+}
+
+/// Every open connection to either port.
+#[derive(Default)]
+pub struct Callers {
+    open: FxHashMap<ConnectionId, Caller>,
+    /// Those whose queue was empty at the last flush, and isn't now.
+    unflushed: Vec<ConnectionId>,
+    last_id: u64,
+    total_bytes: usize,
+    cut_off: u64,
+}
+
+impl Callers {
+    /// Adds a connection that `task` reads.
+    pub fn add(&mut self, writer: FrameWriter, task: Waker) -> ConnectionId {
+        self.last_id += 1;
+        let id = ConnectionId(self.last_id);
+        self.open.insert(id, Caller { writer, task, receiving_bytes: 0 });
+        id
+    }
+
+    /// Drops a connection's queue, and wakes its task so that it ends.
+    pub fn remove(&mut self, id: ConnectionId) {
+        if let Some(caller) = self.open.remove(&id) {
+            self.total_bytes -= caller.held_bytes();
+            caller.task.wake();
+        }
+    }
+
+    /// How many are open.
+    pub fn count(&self) -> usize {
+        self.open.len()
+    }
+
+    /// Whether everything queued has been written.
+    pub fn is_flushed(&self) -> bool {
+        self.open.values().all(|caller| caller.writer.queued_bytes() == 0)
+    }
+
+    /// Whether more may be read from a connection; none if it has been closed.
+    pub fn has_room(&self, id: ConnectionId) -> Option<bool> {
+        self.open.get(&id).map(|caller| caller.writer.queued_bytes() < BACKLOG_BYTES)
+    }
+
+    /// Notes the memory that a connection holds for a frame still arriving.
+    pub fn set_receiving(&mut self, id: ConnectionId, bytes: usize) {
+        let Some(caller) = self.open.get_mut(&id) else { return };
+        self.total_bytes = self.total_bytes - caller.receiving_bytes + bytes;
+        caller.receiving_bytes = bytes;
+        self.shed();
+    }
+
+    /// Queues a message, unless the connection has been closed.
+    pub fn push(&mut self, id: ConnectionId, message: &impl Message) {
+        let Some(caller) = self.open.get_mut(&id) else { return };
+        let before = caller.writer.queued_bytes();
+        if before > QUEUED_BYTES_MAX {
+            return self.cut_off(id);
+        }
+        if before == 0 {
+            self.unflushed.push(id);
+        }
+        caller.writer.push(message);
+        self.total_bytes += caller.writer.queued_bytes() - before;
+        self.shed();
+    }
+
+    /// Writes what each socket will take of the messages queued since the last call.
+    pub fn flush_all(&mut self) {
+        while let Some(id) = self.unflushed.pop() {
+            self.flush(id);
+        }
+    }
+
+    /// Writes what one socket will take. Its task is woken when it will take more.
+    pub fn flush(&mut self, id: ConnectionId) {
+        let Some(caller) = self.open.get_mut(&id) else { return };
+        let before = caller.writer.queued_bytes();
+        let flushed = caller.writer.poll_flush(&mut Context::from_waker(&caller.task));
+        self.total_bytes -= before - caller.writer.queued_bytes();
+        if let Poll::Ready(Err(_)) = flushed {
+            self.remove(id);
+        } else if before >= BACKLOG_BYTES && caller.writer.queued_bytes() < BACKLOG_BYTES {
+            caller.task.wake_by_ref();
+        }
+    }
+
+    fn shed(&mut self) {
+        while self.total_bytes > TOTAL_BYTES_MAX {
+            let largest = self.open.iter().max_by_key(|(_, caller)| caller.held_bytes());
+            let (&id, _) = largest.expect("somebody holds those bytes");
+            self.cut_off(id);
+        }
+    }
+
+    fn cut_off(&mut self, id: ConnectionId) {
+        self.cut_off += 1;
+        if self.cut_off.is_power_of_two() {
+            tracing::warn!(so_far = self.cut_off, "cut off a caller that held too much memory");
+        }
+        self.remove(id);
+    }
+}

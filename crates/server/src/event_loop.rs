@@ -1,0 +1,160 @@
+//! The one thread of logic: it feeds the node its inputs, and sends what the node says.
+//!
+//! Each connection has a task that hands the node its frames ([`Server::poll_input`]). One more
+//! task ([`drive`]) runs after all that were ready, and advances the node once for the whole batch.
+//! All share one thread, so nothing is locked and no message crosses a channel.
+//!
+//! The clock is read *after* a frame has left the socket, and the node's state can't change during
+//! a call. So a lease that holds at that reading covers the read, however long we then stall.
+
+use std::cell::RefCell;
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use huddle_net::{Caller, Error, FrameReader, Port, clock};
+use huddle_node::Node;
+use huddle_wire::codec::Message;
+use huddle_wire::peer::Output;
+use huddle_wire::{ConnectionId, Time};
+use tokio::sync::Notify;
+use tokio::time::sleep_until;
+
+use crate::callers::Callers;
+use crate::links::Links;
+
+/// The most frames taken from one connection before the others get a turn.
+const TURN_FRAMES_MAX: usize = 64;
+/// A link is closed after one to two of these without a message.
+const LINK_IDLE: Duration = Duration::from_secs(30);
+
+/// The server, as its tasks share it.
+pub type Shared = Rc<RefCell<Server>>;
+
+/// A node and its sockets.
+pub struct Server {
+    /// The logic.
+    pub node: Node,
+    /// Connections to us.
+    pub callers: Callers,
+    /// Connections to other servers.
+    pub links: Links,
+    /// Asks for the node to be advanced.
+    pub wake: Arc<Notify>,
+}
+
+/// One connection, as its reading task knows it.
+#[derive(Clone, Copy)]
+pub struct Source {
+    /// Its number.
+    pub id: ConnectionId,
+    /// The port that it reached.
+    pub port: Port,
+    /// Who opened it.
+    pub caller: Caller,
+}
+
+impl Server {
+    /// Does what can be done for one connection. Ready once the connection is finished.
+    pub fn poll_input(
+        &mut self,
+        context: &mut Context,
+        source: Source,
+        reader: &mut FrameReader,
+    ) -> Poll<Result<(), Error>> {
+        self.callers.flush(source.id);
+        let result = self.take_frames(context, source, reader);
+        self.callers.set_receiving(source.id, reader.held_bytes());
+        self.callers.flush_all();
+        result
+    }
+
+    fn take_frames(
+        &mut self,
+        context: &mut Context,
+        Source { id, port, caller }: Source,
+        reader: &mut FrameReader,
+    ) -> Poll<Result<(), Error>> {
+        for _ in 0..TURN_FRAMES_MAX {
+            if !self.callers.has_room(id).ok_or(Error::Closed)? {
+                return Poll::Pending;
+            }
+            let frame = ready!(reader.poll_frame(context))?;
+            let now = clock::now();
+            match (port, caller) {
+                (Port::Data, _) => self.node.handle_request(now, id, Message::decode(frame)?),
+                (_, Caller::Router) => self.node.handle_control(now, id, Message::decode(frame)?),
+                (_, Caller::Server(from)) => {
+                    self.node.handle_peer(now, from, Message::decode(frame)?);
+                }
+            }
+            self.queue_outputs();
+            self.wake.notify_one();
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    }
+
+    /// Forgets a connection that has ended.
+    pub fn handle_closed(&mut self, id: ConnectionId) {
+        self.callers.remove(id);
+        self.node.handle_closed(id);
+        self.wake.notify_one();
+    }
+
+    fn advance(&mut self, now: Time) {
+        self.node.advance(now);
+        self.queue_outputs();
+        self.callers.flush_all();
+    }
+
+    fn queue_outputs(&mut self) {
+        while let Some(output) = self.node.poll_output() {
+            match output {
+                Output::Reply(to, reply) => self.callers.push(to, &reply),
+                Output::Notice(to, notice) => self.callers.push(to, &notice),
+                Output::Peer(to, message) => {
+                    if let Some(address) = self.node.peer_address(to) {
+                        self.links.push(to, address, &message);
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// Advances the node after every batch of inputs, when a disk has made progress, and when its
+/// timeout is due. It never returns.
+pub async fn drive(server: Shared) {
+    let wake = server.borrow().wake.clone();
+    let mut sweep_at = clock::now() + LINK_IDLE;
+    let mut timer_at = Time::NEVER;
+    let mut timer = pin!(sleep_until(clock::instant(timer_at)));
+    loop {
+        let now = clock::now();
+        let due = {
+            let mut server = server.borrow_mut();
+            server.advance(now);
+            if now >= sweep_at {
+                server.links.close_idle();
+                sweep_at = now + LINK_IDLE;
+            }
+            server.node.poll_timeout().min(sweep_at)
+        };
+        if due <= now {
+            tokio::task::yield_now().await;
+            continue;
+        }
+        if due != timer_at {
+            timer.as_mut().reset(clock::instant(due));
+            timer_at = due;
+        }
+        tokio::select! {
+            biased;
+            () = wake.notified() => {}
+            () = &mut timer => timer_at = Time::NEVER,
+        }
+    }
+}

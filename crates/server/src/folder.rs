@@ -1,0 +1,215 @@
+//! A server's data folder.
+//!
+//! ```text
+//! identity       whose folder this is, and its format
+//! map            the last cluster map
+//! cell-N/        a replica's disk, as the store lays it out
+//! coordinator/   likewise
+//! damaged/       disks found without a readable identity, kept for a person to look at
+//! ```
+//!
+//! The folder is locked while a server uses it. One that is refused is left exactly as it was.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use huddle_node::Group;
+use huddle_wire::codec::{WIRE_VERSION, from_postcard};
+use huddle_wire::{CellId, Map, ServerId};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Rises with every change to what a folder holds.
+const FORMAT: u32 = 1;
+const IDENTITY_FILE: &str = "identity";
+const MAP_FILE: &str = "map";
+const DAMAGED_FOLDER: &str = "damaged";
+/// A file ends with a line of sixteen hexadecimal digits, between two newlines.
+const CHECKSUM_BYTES: usize = 18;
+
+/// Another process has the folder.
+#[derive(Debug)]
+pub struct Locked;
+
+impl std::fmt::Display for Locked {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("it is locked: another server is using it")
+    }
+}
+
+impl std::error::Error for Locked {}
+
+#[derive(Serialize, Deserialize)]
+struct Identity {
+    format: u32,
+    cluster: String,
+    server: ServerId,
+}
+
+/// A folder that this process has locked, and found to be its own.
+pub struct Folder {
+    path: PathBuf,
+    lock: File,
+}
+
+impl Folder {
+    /// Opens or creates the folder of `server` in `cluster`.
+    pub fn claim(path: &Path, cluster: &str, server: ServerId) -> anyhow::Result<Self> {
+        let claim = || {
+            fs::create_dir_all(path)?;
+            let folder = Self { path: path.to_owned(), lock: File::open(path)? };
+            match folder.lock.try_lock() {
+                Ok(()) => {}
+                Err(TryLockError::WouldBlock) => bail!(Locked),
+                Err(TryLockError::Error(error)) => bail!(error),
+            }
+            let me = Identity { format: FORMAT, cluster: cluster.to_owned(), server };
+            match folder.read(IDENTITY_FILE)? {
+                Some(found) => check_identity(&found, &me)?,
+                None => folder.adopt(&me)?,
+            }
+            Ok(folder)
+        };
+        claim().with_context(|| format!("can't use the data folder {}", path.display()))
+    }
+
+    /// Where a group's disk is.
+    pub fn disk_path(&self, group: Group) -> PathBuf {
+        self.path.join(disk_name(group))
+    }
+
+    /// The groups that have a disk here.
+    pub fn groups(&self) -> io::Result<Vec<Group>> {
+        let mut groups = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let name = entry?.file_name();
+            let name = name.to_string_lossy();
+            let cell = name.strip_prefix("cell-").and_then(|number| number.parse().ok());
+            let group = cell.map_or(Group::Coordinator, |cell| Group::Cell(CellId(cell)));
+            groups.extend((disk_name(group) == name).then_some(group));
+        }
+        groups.sort_unstable();
+        Ok(groups)
+    }
+
+    /// The saved map, unless it is missing, damaged or of another version.
+    pub fn load_map(&self) -> Option<Map> {
+        let bytes = self.read(MAP_FILE).ok()??;
+        from_postcard(bytes.strip_prefix(&WIRE_VERSION.to_le_bytes())?).ok()
+    }
+
+    /// Saves the map, without waiting for a sync.
+    pub fn save_map(&self, map: &Map) -> anyhow::Result<()> {
+        let bytes = postcard::to_extend(map, WIRE_VERSION.to_le_bytes().to_vec())?;
+        self.write(MAP_FILE, &bytes)?;
+        Ok(())
+    }
+
+    /// Makes a folder without an identity ours. Disks in it could be anybody's, so none is used.
+    fn adopt(&self, me: &Identity) -> anyhow::Result<()> {
+        for group in self.groups()? {
+            let aside = self.path.join(DAMAGED_FOLDER).join(disk_name(group));
+            tracing::warn!(to = %aside.display(), "the identity is lost: setting a disk aside");
+            fs::create_dir_all(self.path.join(DAMAGED_FOLDER))?;
+            or_missing(fs::remove_dir_all(&aside))?;
+            fs::rename(self.disk_path(group), aside)?;
+        }
+        or_missing(fs::remove_file(self.path.join(MAP_FILE)))?;
+        self.write(IDENTITY_FILE, &serde_json::to_vec(me)?)?.sync_all()?;
+        self.lock.sync_all()?;
+        // The folder may be new too. A parent that we can't read wasn't made by us.
+        if let Ok(parent) = File::open(self.path.join("..")) {
+            parent.sync_all()?;
+        }
+        Ok(())
+    }
+
+    /// A file's contents; none if it is missing or fails its checksum.
+    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        Ok(or_missing(fs::read(self.path.join(name)))?.and_then(|mut bytes| {
+            let found = bytes.split_off(bytes.len().checked_sub(CHECKSUM_BYTES)?);
+            (found == checksum(&bytes).as_bytes()).then_some(bytes)
+        }))
+    }
+
+    fn write(&self, name: &str, contents: &[u8]) -> io::Result<File> {
+        let draft = self.path.join(name).with_extension("new");
+        let mut file = File::create(&draft)?;
+        file.write_all(&[contents, checksum(contents).as_bytes()].concat())?;
+        fs::rename(draft, self.path.join(name))?;
+        Ok(file)
+    }
+}
+
+fn check_identity(found: &[u8], me: &Identity) -> anyhow::Result<()> {
+    let found: serde_json::Value = serde_json::from_slice(found)?;
+    let format = &found["format"];
+    ensure!(*format == FORMAT, "it is in format {format}, and this version reads format {FORMAT}");
+    let Identity { cluster, server, .. } = serde_json::from_value(found)?;
+    ensure!(cluster == me.cluster, "it belongs to another cluster, {cluster:?}, not {:?}", me.cluster);
+    ensure!(server == me.server, "it belongs to server {server}, not server {}", me.server);
+    Ok(())
+}
+
+fn checksum(contents: &[u8]) -> String {
+    format!("\n{:016x}\n", xxh3_64(contents))
+}
+
+fn disk_name(group: Group) -> String {
+    match group {
+        Group::Coordinator => "coordinator".to_owned(),
+        Group::Cell(cell) => format!("cell-{cell}"),
+    }
+}
+
+/// Turns "no such file" into none.
+pub fn or_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn refusal(path: &Path, cluster: &str, server: u32) -> String {
+        let before = fs::read(path.join(IDENTITY_FILE)).unwrap();
+        let error = Folder::claim(path, cluster, ServerId(server)).err().expect("a refusal");
+        assert_eq!(fs::read(path.join(IDENTITY_FILE)).unwrap(), before);
+        format!("{error:#}")
+    }
+
+    #[test]
+    fn a_folder_is_refused_to_everyone_but_its_owner() {
+        let scratch = tempfile::tempdir().unwrap();
+        let path = scratch.path();
+        let folder = Folder::claim(path, "shop", ServerId(1)).unwrap();
+        assert!(refusal(path, "shop", 1).contains("locked"));
+        drop(folder);
+        assert!(refusal(path, "bank", 1).contains("another cluster"));
+        assert!(refusal(path, "shop", 2).contains("belongs to server 1"));
+
+        let folder = Folder::claim(path, "shop", ServerId(1)).unwrap();
+        folder.write(IDENTITY_FILE, br#"{"format": 2, "owner": "who knows"}"#).unwrap();
+        drop(folder);
+        assert!(refusal(path, "shop", 1).contains("format 2"));
+    }
+
+    #[test]
+    fn disks_beside_a_damaged_identity_are_set_aside() {
+        let scratch = tempfile::tempdir().unwrap();
+        let path = scratch.path();
+        drop(Folder::claim(path, "shop", ServerId(1)).unwrap());
+        fs::create_dir(path.join("cell-7")).unwrap();
+        let identity = fs::read_to_string(path.join(IDENTITY_FILE)).unwrap();
+        fs::write(path.join(IDENTITY_FILE), identity.replace("shop", "shoq")).unwrap();
+
+        let folder = Folder::claim(path, "shop", ServerId(1)).unwrap();
+        assert_eq!(folder.groups().unwrap(), []);
+        assert!(path.join("damaged/cell-7").exists());
+    }
+}

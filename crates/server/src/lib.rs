@@ -1,0 +1,130 @@
+//! `huddle server`: sockets, timers and a data folder around one [`huddle_node::Node`].
+//!
+//! Everything runs on one thread, except the store's syncs. Nothing here decides anything about
+//! items, votes or leases, so whatever the fault simulation shows of the node holds for the server.
+
+mod args;
+mod callers;
+mod disks;
+mod event_loop;
+mod folder;
+mod links;
+mod ports;
+
+use std::cell::RefCell;
+use std::io::{self, ErrorKind};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use args::{Args, SettingsArgs, parse_bytes};
+use huddle_net::{Port, Security, Welcome, clock};
+use huddle_node::Node;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::Notify;
+use tokio::task::spawn_local;
+use tokio::time::{Instant, sleep};
+
+use crate::callers::Callers;
+use crate::disks::Disks;
+use crate::event_loop::{Server, Shared};
+use crate::folder::{Folder, Locked};
+use crate::links::Links;
+use crate::ports::Door;
+
+/// A process that was just killed may hold its ports and its folder for a moment longer.
+const PREDECESSOR_WAIT: Duration = Duration::from_secs(1);
+/// A server that can't hand over in this time stops anyway, which is as safe as a crash.
+const HANDOVER_WAIT: Duration = Duration::from_secs(5);
+const FLUSH_WAIT: Duration = Duration::from_millis(500);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Runs a server until SIGTERM or SIGINT.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.enable_all().build_local(Default::default())?;
+    let result = runtime.block_on(serve(args));
+    // Whatever was acknowledged is synced already, so a slow disk needn't hold up the exit.
+    std::mem::forget(runtime);
+    result
+}
+
+async fn serve(args: Args) -> anyhow::Result<()> {
+    let seed = getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?;
+    let config = args.config(seed)?;
+    let security = Security::load(args.certs.as_deref())?;
+    let me = Welcome { cluster: args.cluster.clone(), server: config.server.id };
+
+    let data_port = once_free(|| Ok(huddle_net::listen(&args.listen)?)).await?;
+    let peer_port = once_free(|| Ok(huddle_net::listen(&args.peer_listen)?)).await?;
+    let folder = once_free(|| Folder::claim(&args.dir, &me.cluster, me.server)).await?;
+    tracing::info!(server = args.id, cluster = args.cluster, listen = args.listen, "starting");
+    if args.trust_own_disk {
+        tracing::warn!("--trust-own-disk can lose saved writes: remove it once the cell serves");
+    }
+
+    let wake = Arc::new(Notify::new());
+    let capacity_bytes = config.settings.capacity_bytes;
+    let disks = Disks { folder, capacity_bytes, wake: wake.clone() };
+    let node = Node::new(config, Box::new(disks), clock::now());
+    let links = Links::new(me.clone(), security.clone());
+    let server = Rc::new(RefCell::new(Server { node, callers: Callers::default(), links, wake }));
+
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let open_files_max = usize::try_from(huddle_net::raise_open_file_limit()).unwrap_or(usize::MAX);
+    let door = Rc::new(Door { server: server.clone(), me, security, open_files_max });
+    spawn_local(ports::serve(door.clone(), data_port, Port::Data));
+    spawn_local(ports::serve(door, peer_port, Port::Peer));
+    spawn_local(event_loop::drive(server.clone()));
+
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    tokio::select! {
+        () = hand_over(&server) => {}
+        _ = interrupt.recv() => {}
+    }
+    Ok(())
+}
+
+/// Gives up leadership, answers what was taken on, and sends the last messages.
+async fn hand_over(server: &Shared) {
+    tracing::info!("handing over");
+    server.borrow_mut().node.resign(clock::now());
+    server.borrow().wake.notify_one();
+    let clean = wait_for(HANDOVER_WAIT, || server.borrow().node.may_exit(clock::now())).await;
+    wait_for(FLUSH_WAIT, || {
+        let server = server.borrow();
+        server.callers.is_flushed() && server.links.is_flushed()
+    })
+    .await;
+    tracing::info!(clean, "stopped");
+}
+
+async fn wait_for(limit: Duration, condition: impl Fn() -> bool) -> bool {
+    let deadline = Instant::now() + limit;
+    while Instant::now() < deadline {
+        sleep(POLL_INTERVAL).await;
+        if condition() {
+            return true;
+        }
+    }
+    false
+}
+
+/// Takes a port or a folder, waiting a moment for an earlier holder to let go.
+async fn once_free<T>(take: impl Fn() -> anyhow::Result<T>) -> anyhow::Result<T> {
+    let deadline = Instant::now() + PREDECESSOR_WAIT;
+    let is_held = |error: &anyhow::Error| {
+        let kind = error.downcast_ref().map(io::Error::kind);
+        error.is::<Locked>() || kind == Some(ErrorKind::AddrInUse)
+    };
+    loop {
+        match take() {
+            Err(error) if is_held(&error) && Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+            result => return result,
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! Connections to other servers. Each carries messages one way.
+//!
+//! A link is opened by the first message for a server, and closed once it has been idle for a
+//! while. Protocol logic repeats whatever matters, so a link drops messages freely: when its queue
+//! is full, when it can't connect, and when it breaks.
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use huddle_net::{Caller, Connection, Error, Hello, Port, Security, Welcome};
+use huddle_wire::ServerId;
+use huddle_wire::codec::Outbox;
+use huddle_wire::peer::PeerMessage;
+use rustc_hash::FxHashMap;
+use tokio::task::{JoinHandle, spawn_local};
+use tokio::time::{sleep, timeout};
+
+/// Messages for a server that has this much unsent are dropped.
+const QUEUED_BYTES_MAX: usize = 16 << 20;
+/// Short, because TCP's own retries grow further and further apart.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_MIN: Duration = Duration::from_millis(10);
+const RETRY_MAX: Duration = Duration::from_millis(160);
+
+/// What the event loop and a link's task share.
+#[derive(Default)]
+struct Queue {
+    frames: Outbox,
+    /// Bytes that the task has taken and not yet written.
+    writing_bytes: usize,
+    task: Option<Waker>,
+}
+
+impl Queue {
+    fn unsent_bytes(&self) -> usize {
+        self.frames.len() + self.writing_bytes
+    }
+}
+
+struct Link {
+    address: String,
+    queue: Rc<RefCell<Queue>>,
+    task: JoinHandle<()>,
+    used: bool,
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+/// This server's links.
+pub struct Links {
+    me: Welcome,
+    security: Security,
+    open: FxHashMap<ServerId, Link>,
+    /// Messages handed over, ever.
+    pub sent: u64,
+    /// Those of them that found a full queue.
+    pub dropped: u64,
+}
+
+impl Links {
+    /// No links yet, for the server `me`.
+    pub fn new(me: Welcome, security: Security) -> Self {
+        Self { me, security, open: FxHashMap::default(), sent: 0, dropped: 0 }
+    }
+
+    /// Queues a message. It is written once the caller yields, with any others queued by then.
+    pub fn push(&mut self, to: ServerId, address: &str, message: &PeerMessage) {
+        if self.open.get(&to).is_none_or(|link| link.address != address) {
+            self.open.insert(to, self.start(to, address));
+        }
+        let link = self.open.get_mut(&to).expect("the link was just opened");
+        link.used = true;
+        self.sent += 1;
+        let mut queue = link.queue.borrow_mut();
+        if queue.unsent_bytes() > QUEUED_BYTES_MAX {
+            self.dropped += 1;
+            return;
+        }
+        queue.frames.push(message);
+        if let Some(task) = queue.task.take() {
+            task.wake();
+        }
+    }
+
+    /// Closes the links that have had no message since the last call.
+    pub fn close_idle(&mut self) {
+        self.open.retain(|_, link| std::mem::take(&mut link.used));
+    }
+
+    /// Whether everything queued has been written or dropped.
+    pub fn is_flushed(&self) -> bool {
+        self.open.values().all(|link| link.queue.borrow().unsent_bytes() == 0)
+    }
+
+    fn start(&self, to: ServerId, address: &str) -> Link {
+        let hello = Hello {
+            cluster: Some(self.me.cluster.clone()),
+            caller: Caller::Server(self.me.server),
+            port: Port::Peer,
+            server: Some(to),
+        };
+        let queue = Rc::<RefCell<Queue>>::default();
+        let task = spawn_local(run(address.to_owned(), self.security.clone(), hello, queue.clone()));
+        Link { address: address.to_owned(), queue, task, used: false }
+    }
+}
+
+async fn run(address: String, security: Security, hello: Hello, queue: Rc<RefCell<Queue>>) {
+    let mut retry = RETRY_MIN;
+    let mut complained = false;
+    loop {
+        has_frames(&queue).await;
+        let call = timeout(CONNECT_TIMEOUT, huddle_net::connect(&address, &security, &hello));
+        match call.await.unwrap_or(Err(Error::TimedOut)) {
+            Ok((connection, _)) => {
+                (retry, complained) = (RETRY_MIN, false);
+                let error = carry(connection, &queue).await;
+                tracing::debug!(address, %error, "a link broke");
+                queue.borrow_mut().writing_bytes = 0;
+            }
+            Err(error) => {
+                // A server that is merely down is no news at first; one that refuses us is.
+                let lasting = retry == RETRY_MAX || matches!(error, Error::Refused(_));
+                if lasting && !std::mem::replace(&mut complained, true) {
+                    tracing::warn!(address, %error, "can't reach a server");
+                }
+                queue.take();
+            }
+        }
+        sleep(retry).await;
+        retry = RETRY_MAX.min(retry * 2);
+    }
+}
+
+async fn has_frames(queue: &RefCell<Queue>) {
+    poll_fn(|context| {
+        let mut queue = queue.borrow_mut();
+        queue.task = Some(context.waker().clone());
+        if queue.frames.is_empty() { Poll::Pending } else { Poll::Ready(()) }
+    })
+    .await;
+}
+
+/// Writes whatever is queued until the connection fails.
+async fn carry(mut connection: Connection, queue: &RefCell<Queue>) -> Error {
+    // Nothing ever comes back. We read only to learn at once that the other end has gone.
+    connection.reader.limit_frames(0);
+    poll_fn(|context| {
+        if let Poll::Ready(result) = connection.reader.poll_frame(context) {
+            return Poll::Ready(result.err().unwrap_or(Error::Closed));
+        }
+        let mut queue = queue.borrow_mut();
+        queue.task = Some(context.waker().clone());
+        connection.writer.append(&mut queue.frames);
+        let flushed = connection.writer.poll_flush(context);
+        queue.writing_bytes = connection.writer.queued_bytes();
+        match flushed {
+            Poll::Ready(Err(error)) => Poll::Ready(error),
+            _ => Poll::Pending,
+        }
+    })
+    .await
+}

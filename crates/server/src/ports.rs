@@ -1,0 +1,82 @@
+//! Takes calls on the data port and the peer port.
+//!
+//! Calls that haven't said hello are few, and the oldest gives way to the newest, so a flood of
+//! silent ones can't keep members out. Routers can't take the last connections from servers.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
+
+use huddle_net::{Caller, Connection, Error, Port, Security, Welcome};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::{JoinHandle, spawn_local};
+
+use crate::event_loop::{Shared, Source};
+
+const CONNECTIONS_MAX: usize = 32_768;
+const HANDSHAKES_MAX: usize = 1024;
+/// How long to wait when the system can't give us a socket.
+const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+
+/// What a port needs in order to admit a caller.
+pub struct Door {
+    /// Whom the callers reach.
+    pub server: Shared,
+    /// What they are told.
+    pub me: Welcome,
+    /// How they prove themselves.
+    pub security: Security,
+    /// How many files this process may have open.
+    pub open_files_max: usize,
+}
+
+impl Door {
+    /// Half of the open files are for callers, and the rest for handshakes, links and disks.
+    fn has_room_for(&self, caller: Caller) -> bool {
+        let most = CONNECTIONS_MAX.min(self.open_files_max / 2);
+        let most = if caller == Caller::Router { most - most / 8 } else { most };
+        self.server.borrow().callers.count() < most
+    }
+}
+
+/// Takes calls for ever.
+pub async fn serve(door: Rc<Door>, listener: TcpListener, port: Port) {
+    let mut handshakes = VecDeque::<JoinHandle<()>>::new();
+    let handshakes_max = HANDSHAKES_MAX.min(door.open_files_max / 8).max(1);
+    loop {
+        let Ok((socket, _)) = listener.accept().await else {
+            tokio::time::sleep(ACCEPT_RETRY).await;
+            continue;
+        };
+        handshakes.retain(|handshake| !handshake.is_finished());
+        if handshakes.len() >= handshakes_max {
+            handshakes.pop_front().inspect(|oldest| oldest.abort());
+        }
+        handshakes.push_back(spawn_local(greet(door.clone(), socket, port)));
+    }
+}
+
+async fn greet(door: Rc<Door>, socket: TcpStream, port: Port) {
+    match huddle_net::accept(socket, &door.security, &door.me, port).await {
+        Ok((connection, caller)) if door.has_room_for(caller) => {
+            spawn_local(read(door.server.clone(), connection, port, caller));
+        }
+        Ok(_) => tracing::debug!(?port, "too many connections"),
+        // The caller is told why, and logs it. Logging here would let strangers fill the disk.
+        Err(error) => tracing::debug!(?port, %error, "a call was refused"),
+    }
+}
+
+async fn read(server: Shared, connection: Connection, port: Port, caller: Caller) {
+    let Connection { mut reader, writer } = connection;
+    let task = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
+    let id = server.borrow_mut().callers.add(writer, task);
+    let source = Source { id, port, caller };
+    let ended = poll_fn(|context| server.borrow_mut().poll_input(context, source, &mut reader));
+    if let Err(error @ (Error::Malformed(_) | Error::TooLong(_))) = ended.await {
+        tracing::debug!(?port, ?caller, %error, "closing a connection");
+    }
+    server.borrow_mut().handle_closed(id);
+}
