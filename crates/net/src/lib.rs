@@ -29,7 +29,7 @@ pub use hello::{Caller, HANDSHAKE_TIMEOUT, Hello, Port, Welcome, accept, connect
 pub use sockets::{is_loopback, listen, raise_open_file_limit};
 pub use password::{Password, read_password};
 pub use security::{
-    AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, MEMBER_NAME, Security, public_acceptor,
+    AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, MEMBER_NAME, Security, public_acceptor, public_client,
 };
 
 /// Why a connection can't be made or used any more.

@@ -8,6 +8,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
@@ -46,17 +47,12 @@ impl Security {
     /// Mutual TLS with the certificates in `folder`, or plain TCP without one.
     pub fn load(folder: Option<&Path>) -> io::Result<Self> {
         let Some(folder) = folder else { return Ok(Self::Plain) };
-        let mut roots = RootCertStore::empty();
-        for authority in certificates(&folder.join(AUTHORITY_FILE))? {
-            roots.add(authority).map_err(unusable(folder))?;
-        }
+        let roots = roots(&folder.join(AUTHORITY_FILE))?;
         let chain = certificates(&folder.join(CERTIFICATE_FILE))?;
         let key_path = folder.join(KEY_FILE);
         let key = PrivateKeyDer::from_pem_file(&key_path).map_err(unusable(&key_path))?;
 
-        let roots = Arc::new(roots);
-        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let provider = provider();
         let versions = [&rustls::version::TLS13];
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
         let mut server = ServerConfig::builder_with_provider(provider.clone())
@@ -101,14 +97,36 @@ impl fmt::Debug for Security {
 /// TLS for clients outside the cluster, who show no certificate of their own.
 pub fn public_acceptor(certificate: &Path, key: &Path) -> io::Result<TlsAcceptor> {
     let private_key = PrivateKeyDer::from_pem_file(key).map_err(unusable(key))?;
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let server = ServerConfig::builder_with_provider(provider)
+    let server = ServerConfig::builder_with_provider(provider())
         .with_safe_default_protocol_versions()
         .map_err(unusable(certificate))?
         .with_no_client_auth()
         .with_single_cert(certificates(certificate)?, private_key)
         .map_err(unusable(certificate))?;
     Ok(Arc::new(server).into())
+}
+
+/// TLS for a program that calls a gateway, and trusts the authority in this file.
+pub fn public_client(authority: &Path) -> io::Result<Arc<ClientConfig>> {
+    let client = ClientConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()
+        .map_err(unusable(authority))?
+        .with_root_certificates(roots(authority)?)
+        .with_no_client_auth();
+    Ok(Arc::new(client))
+}
+
+#[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn roots(path: &Path) -> io::Result<Arc<RootCertStore>> {
+    let mut roots = RootCertStore::empty();
+    for authority in certificates(path)? {
+        roots.add(authority).map_err(unusable(path))?;
+    }
+    Ok(Arc::new(roots))
 }
 
 fn plain(socket: TcpStream) -> Connection {

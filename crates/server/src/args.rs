@@ -52,6 +52,12 @@ pub struct Args {
     /// How others reach --peer-listen, if not at that address
     #[arg(long, value_parser = parse_address, value_name = "HOST:PORT")]
     pub peer_advertise: Option<String>,
+    /// Serve /metrics, /health and /ready here
+    #[arg(long, value_parser = parse_address, value_name = "HOST:PORT")]
+    pub http: Option<String>,
+    /// A file with the bearer token that /metrics asks for
+    #[arg(long, value_name = "FILE")]
+    pub password_file: Option<PathBuf>,
     /// Use mutual TLS, with the certificates that `huddle certs` put in this folder
     #[arg(long, value_name = "DIR")]
     pub certs: Option<PathBuf>,
@@ -138,6 +144,12 @@ impl Args {
                 huddle_net::is_loopback(address)? || self.certs.is_some() || self.insecure,
                 "other machines could reach {address}: give --certs, or --insecure if every one \
                  of them is trusted"
+            );
+        }
+        if let Some(address) = &self.http {
+            ensure!(
+                huddle_net::is_loopback(address)? || self.password_file.is_some() || self.insecure,
+                "other machines could reach {address}: give --password-file, or --insecure"
             );
         }
         let coordinators = <[Host; 3]>::try_from(self.coordinators.clone())

@@ -39,7 +39,8 @@ pub struct Callers {
     unflushed: Vec<ConnectionId>,
     last_id: u64,
     total_bytes: usize,
-    cut_off: u64,
+    /// Callers cut off, ever.
+    pub cut_off: u64,
 }
 
 impl Callers {
@@ -63,6 +64,11 @@ impl Callers {
     pub fn count(&self) -> usize {
         self.open.len()
     }
+
+    /// The memory that they hold.
+    pub fn total_bytes(&self) -> usize {
+ self.total_bytes
+}
 
     /// Whether everything queued has been written.
     pub fn is_flushed(&self) -> bool {

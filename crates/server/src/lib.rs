@@ -9,6 +9,7 @@ mod disks;
 mod event_loop;
 mod folder;
 mod links;
+mod metrics;
 mod ports;
 
 use std::cell::RefCell;
@@ -18,14 +19,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use args::{Args, SettingsArgs, parse_bytes};
-use huddle_net::{Port, Security, Welcome, clock};
+use huddle_net::{Password, Port, Security, Welcome, clock};
 use huddle_node::Node;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
-use crate::callers::Callers;
 use crate::disks::Disks;
 use crate::event_loop::{Server, Shared};
 use crate::folder::{Folder, Locked};
@@ -39,7 +39,7 @@ const HANDOVER_WAIT: Duration = Duration::from_secs(5);
 const FLUSH_WAIT: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Runs a server until SIGTERM or SIGINT.
+/// Runs a server. SIGTERM makes it hand over and stop; SIGINT stops it at once.
 pub fn run(args: Args) -> anyhow::Result<()> {
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let runtime = builder.enable_all().build_local(Default::default())?;
@@ -53,10 +53,12 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let seed = getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?;
     let config = args.config(seed)?;
     let security = Security::load(args.certs.as_deref())?;
+    let password = args.password_file.as_deref().map(Password::load).transpose()?;
     let me = Welcome { cluster: args.cluster.clone(), server: config.server.id };
 
     let data_port = once_free(|| Ok(huddle_net::listen(&args.listen)?)).await?;
     let peer_port = once_free(|| Ok(huddle_net::listen(&args.peer_listen)?)).await?;
+    let http_port = once_free(|| Ok(args.http.as_deref().map(huddle_net::listen).transpose()?)).await?;
     let folder = once_free(|| Folder::claim(&args.dir, &me.cluster, me.server)).await?;
     tracing::info!(server = args.id, cluster = args.cluster, listen = args.listen, "starting");
     if args.trust_own_disk {
@@ -68,7 +70,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let disks = Disks { folder, capacity_bytes, wake: wake.clone() };
     let node = Node::new(config, Box::new(disks), clock::now());
     let links = Links::new(me.clone(), security.clone());
-    let server = Rc::new(RefCell::new(Server { node, callers: Callers::default(), links, wake }));
+    let server = Rc::new(RefCell::new(Server::new(node, links, wake)));
 
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
@@ -76,14 +78,15 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let door = Rc::new(Door { server: server.clone(), me, security, open_files_max });
     spawn_local(ports::serve(door.clone(), data_port, Port::Data));
     spawn_local(ports::serve(door, peer_port, Port::Peer));
+    if let Some(http_port) = http_port { spawn_local(metrics::serve(server.clone(), http_port, password)); }
     spawn_local(event_loop::drive(server.clone()));
 
+    let stop_gently = async {
+        terminate.recv().await;
+        hand_over(&server).await;
+    };
     tokio::select! {
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
-    }
-    tokio::select! {
-        () = hand_over(&server) => {}
+        () = stop_gently => {}
         _ = interrupt.recv() => {}
     }
     Ok(())

@@ -94,6 +94,11 @@ impl Links {
         self.open.retain(|_, link| std::mem::take(&mut link.used));
     }
 
+    /// How many are open, or being opened.
+    pub fn count(&self) -> usize {
+ self.open.len()
+}
+
     /// Whether everything queued has been written or dropped.
     pub fn is_flushed(&self) -> bool {
         self.open.values().all(|link| link.queue.borrow().unsent_bytes() == 0)

@@ -1,0 +1,108 @@
+//! Just enough of a Redis client, and of an HTTP one, to ask a gateway about its cluster.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpStream, ToSocketAddrs};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use rustls::pki_types::ServerName;
+use rustls::{ClientConnection, StreamOwned};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
+const REPLY_BYTES_MAX: u64 = 64 << 20;
+
+trait Stream: Read + Write + Send {}
+impl<T: Read + Write + Send> Stream for T {}
+
+/// A blocking connection to a gateway, for commands whose reply is one string or number.
+pub struct Gateway {
+    stream: BufReader<Box<dyn Stream>>,
+}
+
+impl Gateway {
+    /// Connects, over TLS if given the authority to trust, and logs in if given a password file.
+    pub fn connect(
+        address: &str,
+        password_file: Option<&Path>,
+        authority: Option<&Path>,
+    ) -> anyhow::Result<Self> {
+        let password = password_file.map(huddle_net::read_password).transpose()?;
+        let socket = call(address).with_context(|| format!("can't reach a gateway at {address}"))?;
+        let stream: Box<dyn Stream> = match authority {
+            None => Box::new(socket),
+            Some(authority) => {
+                let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+                let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned())?;
+                let session = ClientConnection::new(huddle_net::public_client(authority)?, name)?;
+                Box::new(StreamOwned::new(session, socket))
+            }
+        };
+        let mut gateway = Self { stream: BufReader::new(stream) };
+        if let Some(password) = password {
+            gateway.call(&[b"AUTH".as_slice(), &password])?;
+        }
+        Ok(gateway)
+    }
+
+    /// Sends a command. A nil reply is empty, and an error reply is an error.
+    pub fn call(&mut self, words: &[impl AsRef<[u8]>]) -> anyhow::Result<String> {
+        let mut command = format!("*{}\r\n", words.len()).into_bytes();
+        for word in words.iter().map(AsRef::as_ref) {
+            write!(command, "${}\r\n", word.len())?;
+            command.extend([word, b"\r\n"].concat());
+        }
+        self.stream.get_mut().write_all(&command)?;
+
+        let mut reply = (&mut self.stream).take(REPLY_BYTES_MAX);
+        let mut line = String::new();
+        reply.read_line(&mut line).context("the gateway didn't answer")?;
+        match line.trim_end().split_at_checked(1) {
+            Some(("+" | ":", text)) => Ok(text.to_owned()),
+            Some(("-", error)) => bail!("{}", error.strip_prefix("ERR ").unwrap_or(error)),
+            Some(("$", "-1")) => Ok(String::new()),
+            Some(("$", length)) => {
+                let length: u64 = length.parse()?;
+                let mut text = Vec::new();
+                reply.take(length.saturating_add(2)).read_to_end(&mut text)?;
+                ensure!(text.len() as u64 == length.saturating_add(2), "the reply was cut short");
+                Ok(String::from_utf8_lossy(&text[..text.len() - 2]).into_owned())
+            }
+            _ => bail!("that isn't a gateway's Redis port, or it expects TLS"),
+        }
+    }
+
+    /// Sends a command whose reply is JSON.
+    pub fn json(&mut self, words: &[impl AsRef<[u8]>]) -> anyhow::Result<serde_json::Value> {
+        serde_json::from_str(&self.call(words)?).context("the gateway's reply isn't JSON")
+    }
+}
+
+/// Fetches a path over plain HTTP, and returns the status code and the body.
+pub fn http_get(address: &str, path: &str, token: Option<&str>) -> anyhow::Result<(u16, String)> {
+    let mut socket = call(address)?;
+    socket.set_read_timeout(Some(CONNECT_TIMEOUT))?;
+    let bearer = token.map(|token| format!("Authorization: Bearer {token}\r\n")).unwrap_or_default();
+    socket.write_all(format!("GET {path} HTTP/1.0\r\n{bearer}\r\n").as_bytes())?;
+    let mut response = String::new();
+    socket.take(REPLY_BYTES_MAX).read_to_string(&mut response)?;
+    let parsed = response.split_once("\r\n\r\n").and_then(|(head, body)| {
+        Some((head.split(' ').nth(1)?.parse().ok()?, body.to_owned()))
+    });
+    parsed.context("the response isn't HTTP")
+}
+
+fn call(address: &str) -> anyhow::Result<TcpStream> {
+    let mut failure = anyhow!("the name has no address");
+    for candidate in address.to_socket_addrs()? {
+        match TcpStream::connect_timeout(&candidate, CONNECT_TIMEOUT) {
+            Ok(socket) => {
+                socket.set_read_timeout(Some(REPLY_TIMEOUT))?;
+                return Ok(socket);
+            }
+            Err(error) => failure = error.into(),
+        }
+    }
+    Err(failure)
+}

@@ -1,0 +1,73 @@
+//! The options of `huddle up`.
+
+use std::path::PathBuf;
+
+use clap::value_parser;
+use huddle_server::SettingsArgs;
+
+const EXAMPLES: &str = "\
+Examples:
+  huddle up --servers 9 --dir shop --port 6400
+  redis-cli -p 6400 set colour green
+
+The same command resumes the cluster later. DIR/cluster.json lists every process, with the command
+that restarts it, and DIR/logs has their logs.";
+
+/// What cluster to run.
+#[derive(Clone, Debug, clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Options {
+    /// How many servers; every three make a cell, and the rest are spares
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(3..=5_000))]
+    pub servers: u32,
+    /// The cluster's folder; a cluster that is already there is resumed
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// The first gateway's port; the others follow it. 0 picks free ones
+    #[arg(long, value_name = "P", default_value_t = 6400)]
+    pub port: u16,
+    /// How many gateways
+    #[arg(long, value_name = "G", default_value_t = 1)]
+    #[arg(value_parser = value_parser!(u16).range(1..=1_000))]
+    pub gateways: u16,
+    /// Leased copies that one router may keep; 0 is off
+    #[arg(long, value_name = "N")]
+    pub copies: Option<u64>,
+    /// A file with the password for clients, operator commands and HTTP
+    #[arg(long, value_name = "FILE")]
+    pub password_file: Option<PathBuf>,
+    /// Use mutual TLS inside the cluster, with the certificates of `huddle certs`
+    #[arg(long, value_name = "DIR")]
+    pub certs: Option<PathBuf>,
+    /// One more word for every server's command line, such as --server-arg=--replace-after=30
+    #[arg(long = "server-arg", value_name = "WORD", allow_hyphen_values = true)]
+    pub server_args: Vec<String>,
+    /// One more word for every gateway's command line, such as --gateway-arg=--reads=quorum
+    #[arg(long = "gateway-arg", value_name = "WORD", allow_hyphen_values = true)]
+    pub gateway_args: Vec<String>,
+    #[command(flatten)]
+    #[allow(missing_docs, reason = "a comment here would replace the command's own help")]
+    pub settings: SettingsArgs,
+    /// The `huddle` program, if it isn't the one that is running.
+    #[arg(skip)]
+    pub program: Option<PathBuf>,
+}
+
+impl Options {
+    /// A cluster with one gateway, on free ports.
+    pub fn new(servers: u32, dir: impl Into<PathBuf>) -> Self {
+        Self {
+            servers,
+            dir: dir.into(),
+            port: 0,
+            gateways: 1,
+            copies: None,
+            password_file: None,
+            certs: None,
+            server_args: Vec::new(),
+            gateway_args: Vec::new(),
+            settings: SettingsArgs::default(),
+            program: None,
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! The server's HTTP port: `/metrics`, `/health` and `/ready`.
+//!
+//! Figures are read from the event loop when they are asked for, so they cost a request nothing.
+//! A health check is answered by that loop too: a server that is stuck doesn't pass one.
+
+use huddle_net::http::{self, Request, Response};
+use huddle_net::{Password, clock};
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::event_loop::{Server, Shared};
+
+/// Answers requests for ever. Only `/metrics` needs the password, if there is one.
+pub async fn serve(server: Shared, listener: TcpListener, password: Option<Password>) {
+    let (ask, mut asked) = mpsc::channel(http::CONNECTIONS_MAX);
+    tokio::spawn(http::serve(listener, None, move |request| {
+        let ask = ask.clone();
+        async move {
+            let (reply, response) = oneshot::channel();
+            let _ = ask.send((request, reply)).await;
+            response.await.unwrap_or_else(|_| Response::text(503, "stopping"))
+        }
+    }));
+    while let Some((request, reply)) = asked.recv().await {
+        let _ = reply.send(answer(&server.borrow(), &request, password.as_ref()));
+    }
+}
+
+fn answer(server: &Server, request: &Request, password: Option<&Password>) -> Response {
+    let admitted = password.is_none_or(|password| request.bears(password));
+    match request.path.as_str() {
+        "/health" => Response::text(200, "ok"),
+        "/ready" if server.node.is_ready(clock::now()) => Response::text(200, "ready"),
+        "/ready" => Response::text(503, "not ready"),
+        "/metrics" if admitted => Response::metrics(&measure(server)),
+        "/metrics" => Response::unauthorized(),
+        _ => Response::text(404, "try /metrics, /health or /ready"),
+    }
+}
+
+fn measure(server: &Server) -> Registry {
+    let Server { node, callers, links, .. } = server;
+    let now = clock::now();
+    let status = node.status(now);
+    let mut gauges = vec![
+        ("ready", "Whether it is a spare or a caught-up replica", node.is_ready(now).into()),
+        ("map_version", "The version of its cluster map", status.map_version),
+        ("connections", "Connections that others have opened to it", callers.count() as u64),
+        ("links", "Connections that it keeps to other servers", links.count() as u64),
+        ("buffered_bytes", "Memory held for callers' frames", callers.total_bytes() as u64),
+    ];
+    let mut counters = vec![
+        ("requests", "Reads and writes received from routers", server.requests),
+        ("controls", "Other messages received from routers and operators", server.controls),
+        ("peer_messages_sent", "Messages for other servers", links.sent),
+        ("peer_messages_dropped", "Messages for other servers that found no room", links.dropped),
+        ("callers_cut_off", "Connections closed for holding too much memory", callers.cut_off),
+    ];
+    if let Some(cell) = status.cell {
+        gauges.extend([
+            ("cell", "The cell in which it has a seat", cell.id.0.into()),
+            ("leads", "Whether it leads its cell", cell.leads.into()),
+            ("term", "Its Raft term", cell.term),
+            ("applied_index", "The last log index that it has applied", cell.applied),
+            ("held_bytes", "What counts toward capacity", cell.bytes),
+            ("staged_bytes", "The part of that which is on its way in", cell.staged_bytes),
+            ("capacity_bytes", "The capacity in force", cell.capacity_bytes),
+            ("items", "Items that its cell owns", cell.items),
+            ("open_moves", "Moves that have begun here and not ended", cell.open_moves.into()),
+        ]);
+        counters.extend([
+            ("items_served", "Items that it has served", cell.items_served),
+            ("items_moved", "Items that have left its cell", cell.moved),
+        ]);
+    }
+    let mut registry = Registry::with_prefix("huddle_server");
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    for (name, help, value) in counters {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    registry
+}
