@@ -14,6 +14,10 @@ struct CommandLine {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a whole cluster on this machine.
+    Up(huddle_launch::Options),
+    /// Run one server.
+    Server(huddle_server::Args),
     /// Replay a query log on a modelled cluster, to see what Huddle would save.
     Simulate(huddle_replay::Args),
 }
@@ -22,6 +26,8 @@ fn run(command: Command) -> anyhow::Result<()> {
     huddle_net::raise_open_file_limit();
     tracing_subscriber::fmt().with_writer(std::io::stderr).init();
     match command {
+        Command::Up(options) => huddle_launch::run(options),
+        Command::Server(args) => huddle_server::run(args),
         Command::Simulate(args) => huddle_replay::run(args),
     }
 }

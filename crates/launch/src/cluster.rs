@@ -205,7 +205,11 @@ impl Cluster {
         let log = fs::read_to_string(&path).unwrap_or_default();
         let last = log.lines().rev().find(|line| line.to_lowercase().contains("error"));
         let last = last.or(log.lines().last()).unwrap_or("it said nothing");
-        bail!("{process} has stopped: {} (see {})", last.trim_start_matches("error: "), path.display())
+        bail!(
+            "{process} has stopped: {} (see {})",
+            last.trim_start_matches("error: "),
+            path.display()
+        )
     }
 }
 
@@ -213,7 +217,8 @@ fn lock(dir: &Path) -> anyhow::Result<File> {
     let folder = fs::create_dir_all(dir).and_then(|()| File::open(dir));
     let folder = folder.with_context(|| format!("can't use the folder {}", dir.display()))?;
     // A process that was just killed, or a child between fork and exec, holds on for a moment.
-    let locked = (0..20).any(|_| folder.try_lock().inspect_err(|_| std::thread::sleep(POLL_INTERVAL)).is_ok());
+    let locked = (0..20)
+        .any(|_| folder.try_lock().inspect_err(|_| std::thread::sleep(POLL_INTERVAL)).is_ok());
     ensure!(locked, "the folder {} is locked: a cluster is running there", dir.display());
     Ok(folder)
 }

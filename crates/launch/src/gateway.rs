@@ -29,7 +29,8 @@ impl Gateway {
         authority: Option<&Path>,
     ) -> anyhow::Result<Self> {
         let password = password_file.map(huddle_net::read_password).transpose()?;
-        let socket = call(address).with_context(|| format!("can't reach a gateway at {address}"))?;
+        let socket =
+            call(address).with_context(|| format!("can't reach a gateway at {address}"))?;
         let stream: Box<dyn Stream> = match authority {
             None => Box::new(socket),
             Some(authority) => {
@@ -83,13 +84,14 @@ impl Gateway {
 pub fn http_get(address: &str, path: &str, token: Option<&str>) -> anyhow::Result<(u16, String)> {
     let mut socket = call(address)?;
     socket.set_read_timeout(Some(CONNECT_TIMEOUT))?;
-    let bearer = token.map(|token| format!("Authorization: Bearer {token}\r\n")).unwrap_or_default();
+    let bearer =
+        token.map(|token| format!("Authorization: Bearer {token}\r\n")).unwrap_or_default();
     socket.write_all(format!("GET {path} HTTP/1.0\r\n{bearer}\r\n").as_bytes())?;
     let mut response = String::new();
     socket.take(REPLY_BYTES_MAX).read_to_string(&mut response)?;
-    let parsed = response.split_once("\r\n\r\n").and_then(|(head, body)| {
-        Some((head.split(' ').nth(1)?.parse().ok()?, body.to_owned()))
-    });
+    let parsed = response
+        .split_once("\r\n\r\n")
+        .and_then(|(head, body)| Some((head.split(' ').nth(1)?.parse().ok()?, body.to_owned())));
     parsed.context("the response isn't HTTP")
 }
 

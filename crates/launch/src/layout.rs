@@ -137,7 +137,9 @@ impl Layout {
         let unreadable = || format!("can't read {}", path.display());
         let layout: Self = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            text => serde_json::from_slice(&text.with_context(unreadable)?).with_context(unreadable)?,
+            text => {
+                serde_json::from_slice(&text.with_context(unreadable)?).with_context(unreadable)?
+            }
         };
         let Self { format, founders, .. } = layout;
         let (dir, servers) = (options.dir.display(), layout.servers.len());

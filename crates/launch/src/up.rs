@@ -33,7 +33,9 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     writeln!(
         std::io::stdout(),
         "ready: {} servers; Redis clients connect to {}; the dashboard is at http://{}/",
-        options.servers, gateway.address, gateway.http
+        options.servers,
+        gateway.address,
+        gateway.http
     )?;
     while stop.recv_timeout(REAP_INTERVAL) == Err(RecvTimeoutError::Timeout) {
         for (process, status) in cluster.reap() {

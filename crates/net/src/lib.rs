@@ -20,17 +20,18 @@ pub mod clock;
 mod frames;
 mod hello;
 pub mod http;
-mod sockets;
 mod password;
 mod security;
+mod sockets;
 
 pub use frames::{Connection, FrameReader, FrameWriter};
 pub use hello::{Caller, HANDSHAKE_TIMEOUT, Hello, Port, Welcome, accept, connect};
-pub use sockets::{is_loopback, listen, raise_open_file_limit};
 pub use password::{Password, read_password};
 pub use security::{
-    AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, MEMBER_NAME, Security, public_acceptor, public_client,
+    AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, MEMBER_NAME, Security, public_acceptor,
+    public_client,
 };
+pub use sockets::{is_loopback, listen, raise_open_file_limit};
 
 /// Why a connection can't be made or used any more.
 #[derive(Debug, thiserror::Error)]

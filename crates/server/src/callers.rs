@@ -67,8 +67,8 @@ impl Callers {
 
     /// The memory that they hold.
     pub fn total_bytes(&self) -> usize {
- self.total_bytes
-}
+        self.total_bytes
+    }
 
     /// Whether everything queued has been written.
     pub fn is_flushed(&self) -> bool {

@@ -44,9 +44,9 @@ pub struct Server {
     /// Asks for the node to be advanced.
     pub wake: Arc<Notify>,
     /// Frames taken on the data port, ever.
- pub requests: u64,
- /// Frames taken from routers on the peer port, ever.
- pub controls: u64,
+    pub requests: u64,
+    /// Frames taken from routers on the peer port, ever.
+    pub controls: u64,
 }
 
 /// One connection, as its reading task knows it.
@@ -61,10 +61,10 @@ pub struct Source {
 }
 
 impl Server {
-/// A server without connections. The node's disks must notify `wake`.
-pub fn new(node: Node, links: Links, wake: Arc<Notify>) -> Self {
-Self { node, callers: Callers::default(), links, wake, requests: 0, controls: 0 }
-}
+    /// A server without connections. The node's disks must notify `wake`.
+    pub fn new(node: Node, links: Links, wake: Arc<Notify>) -> Self {
+        Self { node, callers: Callers::default(), links, wake, requests: 0, controls: 0 }
+    }
 
     /// Does what can be done for one connection. Ready once the connection is finished.
     pub fn poll_input(
@@ -93,8 +93,14 @@ Self { node, callers: Callers::default(), links, wake, requests: 0, controls: 0 
             let frame = ready!(reader.poll_frame(context))?;
             let now = clock::now();
             match (port, caller) {
-                (Port::Data, _) => { self.requests += 1; self.node.handle_request(now, id, Message::decode(frame)?); }
-                (_, Caller::Router) => { self.controls += 1; self.node.handle_control(now, id, Message::decode(frame)?); }
+                (Port::Data, _) => {
+                    self.requests += 1;
+                    self.node.handle_request(now, id, Message::decode(frame)?);
+                }
+                (_, Caller::Router) => {
+                    self.controls += 1;
+                    self.node.handle_control(now, id, Message::decode(frame)?);
+                }
                 (_, Caller::Server(from)) => {
                     self.node.handle_peer(now, from, Message::decode(frame)?);
                 }

@@ -148,7 +148,11 @@ fn check_identity(found: &[u8], me: &Identity) -> anyhow::Result<()> {
     let format = &found["format"];
     ensure!(*format == FORMAT, "it is in format {format}, and this version reads format {FORMAT}");
     let Identity { cluster, server, .. } = serde_json::from_value(found)?;
-    ensure!(cluster == me.cluster, "it belongs to another cluster, {cluster:?}, not {:?}", me.cluster);
+    ensure!(
+        cluster == me.cluster,
+        "it belongs to another cluster, {cluster:?}, not {:?}",
+        me.cluster
+    );
     ensure!(server == me.server, "it belongs to server {server}, not server {}", me.server);
     Ok(())
 }

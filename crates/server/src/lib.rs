@@ -58,7 +58,8 @@ async fn serve(args: Args) -> anyhow::Result<()> {
 
     let data_port = once_free(|| Ok(huddle_net::listen(&args.listen)?)).await?;
     let peer_port = once_free(|| Ok(huddle_net::listen(&args.peer_listen)?)).await?;
-    let http_port = once_free(|| Ok(args.http.as_deref().map(huddle_net::listen).transpose()?)).await?;
+    let http_port =
+        once_free(|| Ok(args.http.as_deref().map(huddle_net::listen).transpose()?)).await?;
     let folder = once_free(|| Folder::claim(&args.dir, &me.cluster, me.server)).await?;
     tracing::info!(server = args.id, cluster = args.cluster, listen = args.listen, "starting");
     if args.trust_own_disk {
@@ -78,7 +79,9 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let door = Rc::new(Door { server: server.clone(), me, security, open_files_max });
     spawn_local(ports::serve(door.clone(), data_port, Port::Data));
     spawn_local(ports::serve(door, peer_port, Port::Peer));
-    if let Some(http_port) = http_port { spawn_local(metrics::serve(server.clone(), http_port, password)); }
+    if let Some(http_port) = http_port {
+        spawn_local(metrics::serve(server.clone(), http_port, password));
+    }
     spawn_local(event_loop::drive(server.clone()));
 
     let stop_gently = async {
@@ -126,7 +129,9 @@ async fn once_free<T>(take: impl Fn() -> anyhow::Result<T>) -> anyhow::Result<T>
     };
     loop {
         match take() {
-            Err(error) if is_held(&error) && Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+            Err(error) if is_held(&error) && Instant::now() < deadline => {
+                sleep(POLL_INTERVAL).await
+            }
             result => return result,
         }
     }

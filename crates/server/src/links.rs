@@ -96,8 +96,8 @@ impl Links {
 
     /// How many are open, or being opened.
     pub fn count(&self) -> usize {
- self.open.len()
-}
+        self.open.len()
+    }
 
     /// Whether everything queued has been written or dropped.
     pub fn is_flushed(&self) -> bool {
@@ -112,7 +112,8 @@ impl Links {
             server: Some(to),
         };
         let queue = Rc::<RefCell<Queue>>::default();
-        let task = spawn_local(run(address.to_owned(), self.security.clone(), hello, queue.clone()));
+        let task =
+            spawn_local(run(address.to_owned(), self.security.clone(), hello, queue.clone()));
         Link { address: address.to_owned(), queue, task, used: false }
     }
 }
