@@ -9,7 +9,7 @@ pub struct Options {
     pub deadline: Duration,
     /// Which servers answer reads, and on what grounds.
     pub reads: Reads,
-    /// How many leased copies to keep. Zero is off, and so are quorum reads' copies.
+    /// How many leased copies to keep. Zero is off. Quorum reads keep none.
     pub copies: usize,
     /// The most memory for hints. Zero is off: items are then found by pilot look-ups alone.
     pub hint_bytes_max: usize,
@@ -23,8 +23,8 @@ impl Default for Options {
             deadline: Duration::from_secs(3),
             reads: Reads::Leader,
             copies: 0,
-            hint_bytes_max: 256 << 20,
-            keys_in_flight_max: 1 << 20,
+            hint_bytes_max: 64 << 20,
+            keys_in_flight_max: 1 << 18,
         }
     }
 }

@@ -1,0 +1,170 @@
+//! What a router does between queries, all on peer ports: it keeps its map, outlook, hints and
+//! leases fresh. None of it counts toward fan-out.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::{CellId, KeyHash, Map, Placement, ServerId, Time, probe};
+
+use crate::Output;
+use crate::shared::Shared;
+use crate::snapshots::Snapshots;
+use crate::watches::Watches;
+
+const OUTLOOK_INTERVAL: Duration = Duration::from_secs(1);
+const MAP_INTERVAL_MIN: Duration = Duration::from_millis(50);
+/// With so few cells, a pilot could save less than it costs.
+const PILOT_CELLS_MIN: usize = 5;
+
+#[derive(Default)]
+pub(crate) struct Background {
+    pub watches: Watches,
+    snapshots: Snapshots,
+    live_cells: usize,
+    outlook_at: Time,
+    map_at: Time,
+}
+
+impl Background {
+    pub fn new(now: Time, shared: &mut Shared) -> Self {
+        let mut background = Self::default();
+        background.follow_map(now, shared);
+        background
+    }
+
+    /// Whether an item without a hint may well be away from home.
+    pub fn hints_are_lacking(&self, shared: &Shared) -> bool {
+        shared.cluster.map().settings.placement == Placement::Adaptive
+            && self.live_cells >= PILOT_CELLS_MIN
+            && (shared.hints.has_overflowed() || !self.snapshots.cover(self.live_cells))
+    }
+
+    pub fn due(&self, shared: &Shared) -> Time {
+        let map_at = if shared.cluster.map_is_old { self.map_at } else { Time::NEVER };
+        let timers = [self.watches.due(), self.snapshots.due(), shared.copies.due(), map_at];
+        timers.into_iter().fold(self.outlook_at, Time::min)
+    }
+
+    pub fn advance(&mut self, now: Time, shared: &mut Shared) {
+        let Shared { cluster, copies, .. } = shared;
+        self.watches.advance(now, cluster);
+        let watches = &self.watches;
+        self.snapshots
+            .advance(now, |cell, from| watches.send(cell, Control::GetHints { from }, cluster));
+        if copies.due() <= now {
+            for cell in copies.leases_to_renew(now) {
+                let renewal = Control::RenewCopies { router: shared.id, asked_at: now };
+                watches.send(cell, renewal, cluster);
+            }
+        }
+        if self.outlook_at <= now {
+            self.outlook_at = now + OUTLOOK_INTERVAL;
+            if let Some(cell) = watches.any_open(cluster) {
+                watches.send(cell, Control::GetOutlook, cluster);
+            }
+            // Asking costs nothing if the map is the newest, since there is then no answer.
+            cluster.map_is_old = true;
+        }
+        if cluster.map_is_old && self.map_at <= now {
+            (cluster.map_is_old, self.map_at) = (false, now + MAP_INTERVAL_MIN);
+            if let Some(cell) = watches.any_open(cluster) {
+                let known_version = cluster.map().version;
+                watches.send(cell, Control::GetMap { known_version }, cluster);
+            }
+        }
+    }
+
+    pub fn handle_notice(
+        &mut self,
+        now: Time,
+        from: ServerId,
+        notice: Notice,
+        shared: &mut Shared,
+    ) {
+        let Some(watched) = self.watches.cell_at(from) else { return };
+        shared.cluster.server(from).spoke();
+        match notice {
+            Notice::Map(map) => self.handle_map(now, map, shared),
+            Notice::Outlook(outlook) => shared.planner.set_outlook(outlook),
+            Notice::Status { status, .. } => {
+                self.watches.handle_status(now, watched, status.cell, &mut shared.cluster);
+            }
+            Notice::NotLeader { leader, .. } => {
+                self.watches.handle_not_leader(now, watched, leader, &mut shared.cluster);
+            }
+            Notice::Feed { cell, map_version, after, through, arrived } if cell == watched => {
+                shared.cluster.map_is_old |= map_version > shared.cluster.map().version;
+                if self.watches.handle_feed(now, cell, after, through) {
+                    self.begin_snapshot(cell, shared);
+                }
+                shared.counters.feed_items += arrived.len() as u64;
+                shared.hints.prefetch(arrived.iter().copied());
+                arrived.into_iter().for_each(|hash| shared.learn_place(hash, cell));
+            }
+            Notice::Hints { cell, owned, next } => self.handle_page(now, cell, owned, next, shared),
+            Notice::CopyLease { cell, stamp, asked_at, span } => {
+                if asked_at <= now && shared.copies.handle_lease(now, cell, stamp, asked_at + span)
+                {
+                    let obeyed = Control::Revoked { router: shared.id, stamp };
+                    shared.cluster.outputs.push_back(Output::Control(from, obeyed));
+                }
+            }
+            Notice::Revoke { cell, stamp, items } => {
+                shared.counters.copies_revoked += shared.copies.revoke(now, cell, stamp, &items);
+                let obeyed = Control::Revoked { router: shared.id, stamp };
+                shared.cluster.outputs.push_back(Output::Control(from, obeyed));
+            }
+            // The rest answer questions that a router doesn't ask.
+            _ => {}
+        }
+    }
+
+    fn begin_snapshot(&mut self, cell: CellId, shared: &Shared) {
+        if !shared.hints.has_overflowed() {
+            self.snapshots.begin(cell);
+        }
+    }
+
+    fn handle_page(
+        &mut self,
+        now: Time,
+        cell: CellId,
+        owned: Vec<KeyHash>,
+        next: Option<KeyHash>,
+        shared: &mut Shared,
+    ) {
+        shared.hints.prefetch(owned.iter().copied());
+        owned.into_iter().for_each(|hash| shared.hints.offer(hash, cell));
+        self.snapshots.handle_page(now, cell, next);
+        // What room there is goes to the items that are being read.
+        if shared.hints.has_overflowed() {
+            self.snapshots.retain(|_| false);
+        }
+    }
+
+    fn handle_map(&mut self, now: Time, map: Arc<Map>, shared: &mut Shared) {
+        let old = Arc::clone(shared.cluster.map());
+        if map.version <= old.version {
+            return;
+        }
+        probe::hit("router: took a newer map");
+        // A slot's items stay put when it changes hands, so they are displaced without a move.
+        for (slots, home) in map.homes.runs() {
+            for former in [slots.first, slots.last].map(|slot| old.homes.of(slot)) {
+                if former != home {
+                    self.begin_snapshot(former, shared);
+                }
+            }
+        }
+        shared.cluster.set_map(map);
+        self.follow_map(now, shared);
+    }
+
+    fn follow_map(&mut self, now: Time, shared: &mut Shared) {
+        self.live_cells = shared.cluster.map().live_cells().count();
+        shared.planner.set_cells(self.live_cells);
+        self.watches.follow_map(now, &mut shared.cluster);
+        self.snapshots.retain(|cell| shared.cluster.seats(cell).is_some());
+    }
+}

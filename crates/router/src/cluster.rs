@@ -1,0 +1,185 @@
+//! What a router believes of the cluster: the map, who leads each cell, and how each server has
+//! behaved lately. From that it picks a server for each request.
+//!
+//! Every belief may be wrong, at the cost of a refusal. A request is only ever given to an open
+//! connection, so none can leave after its query has ended.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_wire::{CellId, CellStage, KeyHash, Map, ServerId, Slot, Time};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rustc_hash::FxHashMap;
+
+use crate::server::{Link, Server};
+use crate::{Output, Port};
+
+/// Homes are remembered for runs of this many slots: few enough runs to stay in the cache.
+const SLOTS_PER_RUN: u16 = 16;
+/// A leader that refused, or is slow to accept a connection, is passed over after or for this long.
+const LEADER_PATIENCE: Duration = Duration::from_millis(50);
+
+/// Which replica a request needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Need {
+    /// The leader, or else whoever may know where it is.
+    Leader,
+    /// Any that holds a lease.
+    Any,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Leadership {
+    term: u64,
+    leader: Option<ServerId>,
+}
+
+pub(crate) struct Cluster {
+    map: Arc<Map>,
+    /// The home of each run of slots; none where a run has several.
+    homes: Vec<Option<CellId>>,
+    leaderships: Vec<Leadership>,
+    servers: FxHashMap<ServerId, Server>,
+    pub random: SmallRng,
+    /// Cells whose leader should be looked for again.
+    pub doubted: Vec<CellId>,
+    /// Whether something has shown that the map is old.
+    pub map_is_old: bool,
+    pub outputs: VecDeque<Output>,
+}
+
+impl Cluster {
+    pub fn new(map: Arc<Map>, seed: u64) -> Self {
+        let mut cluster = Self {
+            map: Arc::clone(&map),
+            homes: Vec::new(),
+            leaderships: Vec::new(),
+            servers: FxHashMap::default(),
+            random: SmallRng::seed_from_u64(seed),
+            doubted: Vec::new(),
+            map_is_old: false,
+            outputs: VecDeque::new(),
+        };
+        cluster.set_map(map);
+        cluster
+    }
+
+    pub fn map(&self) -> &Arc<Map> {
+        &self.map
+    }
+
+    pub fn set_map(&mut self, map: Arc<Map>) {
+        self.homes = vec![None; (1 << 16) / usize::from(SLOTS_PER_RUN)];
+        for (slots, cell) in map.homes.runs() {
+            let first = usize::from(slots.first.0.div_ceil(SLOTS_PER_RUN));
+            let end = (usize::from(slots.last.0) + 1) / usize::from(SLOTS_PER_RUN);
+            self.homes[first..end.max(first)].fill(Some(cell));
+        }
+        self.leaderships.resize(map.cells.len(), Leadership::default());
+        self.map = map;
+    }
+
+    #[inline]
+    pub fn home(&self, hash: KeyHash) -> CellId {
+        let Slot(slot) = hash.slot();
+        self.homes[usize::from(slot / SLOTS_PER_RUN)].unwrap_or_else(|| self.map.home(hash))
+    }
+
+    /// None for a cell that is gone, or newer than the map.
+    pub fn seats(&self, cell: CellId) -> Option<[ServerId; 3]> {
+        let entry = self.map.cell(cell).filter(|entry| entry.stage != CellStage::Removed)?;
+        Some(entry.seats.servers)
+    }
+
+    pub fn server(&mut self, id: ServerId) -> &mut Server {
+        self.servers.entry(id).or_default()
+    }
+
+    pub fn leader(&self, cell: CellId) -> Option<ServerId> {
+        let leader = self.leaderships.get(usize::from(cell.0))?.leader?;
+        self.seats(cell)?.contains(&leader).then_some(leader)
+    }
+
+    pub fn doubt(&mut self, cell: CellId) {
+        if !self.doubted.contains(&cell) {
+            self.doubted.push(cell);
+        }
+    }
+
+    /// `speaker` is in `term`, and takes `leader` to lead. Says whether that was news.
+    pub fn learn_leader(
+        &mut self,
+        cell: CellId,
+        speaker: ServerId,
+        term: u64,
+        leader: Option<ServerId>,
+    ) -> bool {
+        let Some(known) = self.leaderships.get_mut(usize::from(cell.0)) else { return false };
+        let credible = term > known.term
+            || (term == known.term && leader.is_some())
+            || known.leader == Some(speaker);
+        if !credible {
+            return false;
+        }
+        known.term = known.term.max(term);
+        self.set_leader(cell, leader)
+    }
+
+    /// Says whether that was news.
+    pub fn set_leader(&mut self, cell: CellId, leader: Option<ServerId>) -> bool {
+        let Some(known) = self.leaderships.get_mut(usize::from(cell.0)) else { return false };
+        if std::mem::replace(&mut known.leader, leader) == leader {
+            return false;
+        }
+        match (leader, self.leader(cell)) {
+            (_, Some(leader)) => self.server(leader).forgive(),
+            (Some(_), None) => self.map_is_old = true,
+            (None, None) => {}
+        }
+        true
+    }
+
+    /// The server to send to now, if any is fit. It opens the connections that it finds missing.
+    pub fn pick(
+        &mut self,
+        now: Time,
+        cell: CellId,
+        need: Need,
+        except: Option<ServerId>,
+    ) -> Option<ServerId> {
+        let seats = self.seats(cell)?;
+        if need == Need::Leader
+            && let Some(leader) = self.leader(cell).filter(|&leader| Some(leader) != except)
+        {
+            let server = self.connect(now, leader);
+            if !server.is_stalled(now) && !server.refused_within(now, LEADER_PATIENCE) {
+                match server.link {
+                    Link::Open => return Some(leader),
+                    Link::Opening { since } if now - since < LEADER_PATIENCE * 4 => return None,
+                    Link::Opening { .. } | Link::Closed { .. } => {}
+                }
+            }
+        }
+        let candidates = seats.into_iter().filter(|&id| Some(id) != except);
+        let ranked = candidates.filter_map(|id| {
+            let chance = self.random.random();
+            Some((self.connect(now, id).rank(now, need, chance)?, id))
+        });
+        ranked.min().map(|(_, id)| id)
+    }
+
+    fn connect(&mut self, now: Time, id: ServerId) -> &Server {
+        let server = self.servers.entry(id).or_default();
+        if server.opening_is_overdue(now) {
+            self.outputs.push_back(Output::Close(id, Port::Data));
+            server.closed(now);
+        }
+        if matches!(server.link, Link::Closed { retry_at } if retry_at <= now) {
+            self.outputs.push_back(Output::Connect(id, Port::Data));
+            server.link = Link::Opening { since: now };
+        }
+        server
+    }
+}

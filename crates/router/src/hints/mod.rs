@@ -1,0 +1,178 @@
+//! Hints: which cell each displaced item was last heard to be in, at about four bytes each.
+//!
+//! The table keeps fingerprints, not keys, so about one key in 8,000 matches another's entry when
+//! the table is full, and fewer in proportion before that. A match that proves false is overruled
+//! by an exact *exception*, so that the two keys don't fight over one entry. A full table drops
+//! the entries that haven't been used lately. Nothing here is trusted: a wrong hint costs a redirect.
+
+mod page;
+
+use std::collections::VecDeque;
+
+use huddle_wire::{CellId, KeyHash};
+use rustc_hash::FxHashMap;
+
+use page::{BUCKET_BITS, FINGERPRINT_BITS, Page, Spot};
+
+/// More would make false matches commoner, and insertions slower. Fewer would need more pages.
+const PAGE_ENTRIES_MAX: usize = 4096;
+/// There is room for one exception for each this many entries.
+const ENTRIES_PER_EXCEPTION: usize = 512;
+/// What an exception takes at worst, with the unused room of its two containers.
+const EXCEPTION_BYTES: usize = 64;
+
+/// A table of hints that grows up to a fixed size.
+#[derive(Clone, Debug)]
+pub struct Hints {
+    pages: Vec<Page>,
+    page_entries_max: usize,
+    entries: usize,
+    entry_bytes: usize,
+    /// Exact answers that overrule the pages. None means "at home".
+    exceptions: FxHashMap<KeyHash, Option<CellId>>,
+    exceptions_by_age: VecDeque<KeyHash>,
+    exceptions_max: usize,
+    overflowed: bool,
+}
+
+impl Hints {
+    /// An empty table that will never take more than `bytes_max`.
+    pub fn new(bytes_max: usize) -> Self {
+        let exceptions_max = bytes_max / size_of::<u32>() / ENTRIES_PER_EXCEPTION;
+        let bytes = bytes_max - exceptions_max * EXCEPTION_BYTES;
+        let pages = bytes.div_ceil(PAGE_ENTRIES_MAX * size_of::<u32>()).max(1);
+        Self {
+            pages: vec![Page::default(); pages],
+            page_entries_max: (bytes / pages).saturating_sub(size_of::<Page>()) / size_of::<u32>(),
+            entries: 0,
+            entry_bytes: 0,
+            exceptions: FxHashMap::default(),
+            exceptions_by_age: VecDeque::new(),
+            exceptions_max,
+            overflowed: false,
+        }
+    }
+
+    /// How many hints it holds.
+    pub fn len(&self) -> usize {
+        self.entries
+    }
+
+    /// Whether it holds none.
+    pub fn is_empty(&self) -> bool {
+        self.entries == 0
+    }
+
+    /// The memory that it takes now.
+    pub fn bytes(&self) -> usize {
+        let exception_bytes = self.exceptions_by_age.len() * EXCEPTION_BYTES;
+        self.pages.len() * size_of::<Page>() + self.entry_bytes + exception_bytes
+    }
+
+    /// Whether a hint has ever been lost for lack of room. If so, no hint doesn't mean "at home".
+    pub fn has_overflowed(&self) -> bool {
+        self.overflowed || self.page_entries_max == 0
+    }
+
+    /// Loads the memory that looking these keys up will need. The loads overlap, which those of
+    /// one [`Self::get`] after another can't.
+    pub fn prefetch(&self, hashes: impl Iterator<Item = KeyHash>) {
+        let touched = hashes.map(|hash| self.locate(hash));
+        let sum = touched.fold(0, |sum, (page, spot)| sum ^ self.pages[page].touch(spot));
+        std::hint::black_box(sum);
+    }
+
+    /// Where the item was last heard to be, if not at home.
+    #[inline]
+    pub fn get(&mut self, hash: KeyHash) -> Option<CellId> {
+        if let Some(&exception) = self.exceptions.get(&hash) {
+            return exception;
+        }
+        let (page, spot) = self.locate(hash);
+        let page = &mut self.pages[page];
+        page.search(spot).ok().map(|position| page.use_entry(position))
+    }
+
+    /// The item is in `cell`, which isn't its home. Another hint may be dropped to make room.
+    pub fn insert(&mut self, hash: KeyHash, cell: CellId) {
+        self.put(hash, cell, true);
+    }
+
+    /// Like [`Self::insert`], but only if there is room.
+    pub fn offer(&mut self, hash: KeyHash, cell: CellId) {
+        self.put(hash, cell, false);
+    }
+
+    /// The item has gone home.
+    pub fn remove(&mut self, hash: KeyHash) {
+        if let Some(exception) = self.exceptions.get_mut(&hash) {
+            *exception = None;
+            return;
+        }
+        let (page, spot) = self.locate(hash);
+        if let Ok(position) = self.pages[page].search(spot) {
+            self.change(page, |page| page.remove(position));
+        }
+    }
+
+    /// The hinted cell knew nothing of this key, so the entry may be another key's. The item is
+    /// really in `cell`, or at home if that is none.
+    pub fn overrule(&mut self, hash: KeyHash, cell: Option<CellId>) {
+        if self.exceptions.insert(hash, cell).is_none() {
+            self.exceptions_by_age.push_back(hash);
+        }
+        let allowed = (self.entries / ENTRIES_PER_EXCEPTION).max(256).min(self.exceptions_max);
+        if self.exceptions_by_age.len() > allowed
+            && let Some(oldest) = self.exceptions_by_age.pop_front()
+        {
+            // Most exceptions overrule an entry that is merely old, so this usually settles it.
+            match self.exceptions.remove(&oldest).flatten() {
+                Some(cell) => self.insert(oldest, cell),
+                None => self.remove(oldest),
+            }
+        }
+    }
+
+    fn put(&mut self, hash: KeyHash, cell: CellId, may_evict: bool) {
+        if let Some(exception) = self.exceptions.get_mut(&hash) {
+            *exception = Some(cell);
+            return;
+        }
+        if !page::can_name(cell) {
+            self.overflowed = true;
+            return self.remove(hash);
+        }
+        let (page, spot) = self.locate(hash);
+        let mut position = match self.pages[page].search(spot) {
+            Ok(position) => return self.pages[page].replace(position, cell),
+            Err(position) => position,
+        };
+        let entries_max = self.page_entries_max;
+        if self.pages[page].len() == entries_max {
+            self.overflowed = true;
+            if !may_evict || entries_max == 0 {
+                return;
+            }
+            self.change(page, Page::evict);
+            position = self.pages[page].search(spot).unwrap_or_else(|position| position);
+        }
+        self.change(page, |page| page.insert(position, spot, cell, entries_max));
+    }
+
+    fn change(&mut self, page: usize, change: impl FnOnce(&mut Page)) {
+        let page = &mut self.pages[page];
+        self.entries -= page.len();
+        self.entry_bytes -= page.heap_bytes();
+        change(page);
+        self.entries += page.len();
+        self.entry_bytes += page.heap_bytes();
+    }
+
+    /// The hash's high bits pick the page, so a snapshot, which is sorted, fills pages in turn.
+    #[inline]
+    fn locate(&self, hash: KeyHash) -> (usize, Spot) {
+        let page = (u128::from(hash.0) * self.pages.len() as u128) >> 64;
+        let bucket = (hash.0 >> FINGERPRINT_BITS) as usize % (1 << BUCKET_BITS);
+        (page as usize, Spot { bucket, fingerprint: hash.0 as u32 % (1 << FINGERPRINT_BITS) })
+    }
+}

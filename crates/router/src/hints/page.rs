@@ -1,0 +1,120 @@
+//! One page of the hint table: sixteen sorted buckets, packed end to end.
+//!
+//! A page grows in small steps and by itself, so the table never holds much unused room, and never
+//! needs a key again in order to grow.
+
+use huddle_wire::CellId;
+
+pub(super) const BUCKET_BITS: u32 = 4;
+pub(super) const FINGERPRINT_BITS: u32 = 21;
+const BUCKETS: usize = 1 << BUCKET_BITS;
+const CELL_BITS: u32 = 10;
+const CELL_MASK: u32 = (1 << CELL_BITS) - 1;
+const USED: u32 = 1 << CELL_BITS;
+const FINGERPRINT_SHIFT: u32 = CELL_BITS + 1;
+
+/// Whether an entry has room to name `cell`.
+pub(super) fn can_name(cell: CellId) -> bool {
+    u32::from(cell.0) <= CELL_MASK
+}
+
+/// Where a key belongs within its page.
+#[derive(Clone, Copy)]
+pub(super) struct Spot {
+    pub bucket: usize,
+    pub fingerprint: u32,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Page {
+    /// Each is a fingerprint, a bit that says "used lately", and a cell.
+    entries: Vec<u32>,
+    /// Where each bucket ends in `entries`.
+    ends: [u16; BUCKETS],
+    /// Where the search for an entry to drop goes on from.
+    hand: u16,
+}
+
+impl Page {
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.entries.capacity() * size_of::<u32>()
+    }
+
+    /// The bucket's bounds, and where in it an even spread would put the fingerprint.
+    #[inline]
+    fn estimate(&self, spot: Spot) -> (usize, usize, usize) {
+        let start = spot.bucket.checked_sub(1).map_or(0, |before| usize::from(self.ends[before]));
+        let end = usize::from(self.ends[spot.bucket]);
+        let offset = ((end - start) as u64 * u64::from(spot.fingerprint)) >> FINGERPRINT_BITS;
+        (start, start + offset as usize, end)
+    }
+
+    /// Reads the memory that a search would start at.
+    #[inline]
+    pub fn touch(&self, spot: Spot) -> u32 {
+        self.entries.get(self.estimate(spot).1).copied().unwrap_or(0)
+    }
+
+    /// The entry's position, or else where it would go.
+    #[inline]
+    pub fn search(&self, spot: Spot) -> Result<usize, usize> {
+        let fingerprint = |position: usize| self.entries[position] >> FINGERPRINT_SHIFT;
+        let (start, mut position, end) = self.estimate(spot);
+        while position > start && fingerprint(position - 1) >= spot.fingerprint {
+            position -= 1;
+        }
+        while position < end && fingerprint(position) < spot.fingerprint {
+            position += 1;
+        }
+        let found = position < end && fingerprint(position) == spot.fingerprint;
+        if found { Ok(position) } else { Err(position) }
+    }
+
+    /// The cell at `position`, which now counts as used.
+    #[inline]
+    pub fn use_entry(&mut self, position: usize) -> CellId {
+        let entry = &mut self.entries[position];
+        // Not writing keeps the cache line clean.
+        if *entry & USED == 0 {
+            *entry |= USED;
+        }
+        CellId((*entry & CELL_MASK) as u16)
+    }
+
+    pub fn replace(&mut self, position: usize, cell: CellId) {
+        self.entries[position] = self.entries[position] & !CELL_MASK | u32::from(cell.0);
+    }
+
+    pub fn insert(&mut self, position: usize, spot: Spot, cell: CellId, entries_max: usize) {
+        let length = self.len();
+        assert!(length < entries_max, "a full page must drop an entry first");
+        if length == self.entries.capacity() {
+            self.entries.reserve_exact((length / 16).max(4).min(entries_max - length));
+        }
+        self.entries.insert(position, spot.fingerprint << FINGERPRINT_SHIFT | u32::from(cell.0));
+        self.ends[spot.bucket..].iter_mut().for_each(|end| *end += 1);
+    }
+
+    pub fn remove(&mut self, position: usize) {
+        self.entries.remove(position);
+        self.ends.iter_mut().filter(|end| usize::from(**end) > position).for_each(|end| *end -= 1);
+        if self.entries.capacity() > self.len() + self.len() / 6 + 8 {
+            self.entries.shrink_to(self.len() + self.len() / 16);
+        }
+    }
+
+    /// Drops an entry that hasn't been used since the hand last passed it.
+    pub fn evict(&mut self) {
+        let mut position = usize::from(self.hand) % self.len();
+        while self.entries[position] & USED != 0 {
+            self.entries[position] &= !USED;
+            position = (position + 1) % self.len();
+        }
+        self.hand = position as u16 + 1;
+        self.remove(position);
+    }
+}

@@ -1,0 +1,155 @@
+//! One write: a batch of changes, each with its own result.
+//!
+//! A change is in at most one request at a time, and is sent again only when a server has said
+//! that it did nothing with it, or it never left this process. Otherwise it ends as unknown: a
+//! repeat could undo somebody's later write. A change to a key that comes twice waits for the
+//! earlier one, and is dropped if that one ends as unknown, since it could be overtaken by it.
+
+use huddle_wire::data::{Condition, Outcome, Reply, ReplyBody, RequestBody, Write};
+use huddle_wire::limits::{REQUEST_KEYS_MAX, WRITE_BYTES_MAX};
+use huddle_wire::{CellId, RequestId, Time, probe};
+
+use super::Failure;
+use super::search::{Search, Share};
+use super::trail::{Basis, Stage, Trail};
+use crate::cluster::Need;
+use crate::flights::{Errand, Flight};
+use crate::shared::Shared;
+use crate::{Change, Output, Ticket, Written};
+
+pub(crate) struct Batch {
+    search: Search,
+    changes: Vec<Change>,
+    written: Vec<Written>,
+    /// For each change, the position of the next one to the same key.
+    successors: Vec<Option<u32>>,
+    unfinished: usize,
+}
+
+impl Batch {
+    pub fn new(now: Time, ticket: Ticket, changes: Vec<Change>, shared: &mut Shared) -> Self {
+        let count = changes.len();
+        let mut search = Search::new(now, ticket, count, |position| &changes[position].key, shared);
+        search.consult_hints(shared);
+        let mut successors = vec![None; count];
+        for (position, trail) in (0..).zip(&search.trails) {
+            if let Stage::Behind(earlier) = trail.stage {
+                successors[earlier as usize] = Some(position);
+            }
+        }
+        let written = vec![Written::NotApplied; count];
+        Self { search, changes, written, successors, unfinished: count }
+    }
+
+    pub fn len(&self) -> usize {
+        self.changes.len()
+    }
+
+    pub fn has_ended(&self, now: Time) -> bool {
+        self.unfinished == 0 || self.search.deadline <= now
+    }
+
+    /// Sends whatever can be sent.
+    pub fn advance(&mut self, now: Time, shared: &mut Shared) {
+        // A last-moment try would more likely turn "not applied" into "unknown" than succeed.
+        if self.search.deadline - now < shared.options.deadline / 20 {
+            return;
+        }
+        self.search.detour(now, |trail| matches!(trail.stage, Stage::Ready(_)), shared);
+        let ready = self.search.ready(now, shared);
+        for mut keys in ready.chunk_by(|left, right| left.0 == right.0) {
+            let cell = keys[0].0;
+            let Some(server) = shared.cluster.pick(now, cell, Need::Leader, None) else { continue };
+            while !keys.is_empty() {
+                let (request, rest) = keys.split_at(self.fitting(keys));
+                keys = rest;
+                let positions: Vec<u32> = request.iter().map(|&(_, position)| position).collect();
+                let writes = positions.iter().map(|&position| self.write(position)).collect();
+                let share = Share { cell, server, positions };
+                self.search.send(now, share, Errand::Write, RequestBody::Write(writes), shared);
+            }
+        }
+    }
+
+    /// How many of `keys` fit in one request.
+    fn fitting(&self, keys: &[(CellId, u32)]) -> usize {
+        let mut bytes = 0;
+        let fitting = keys.iter().take(REQUEST_KEYS_MAX).take_while(|&&(_, position)| {
+            let Change { key, value, condition } = &self.changes[position as usize];
+            bytes += key.len() + value.as_ref().map_or(0, |value| value.len());
+            if let Condition::Equals(expected) = condition {
+                bytes += expected.len();
+            }
+            bytes <= WRITE_BYTES_MAX
+        });
+        fitting.count().max(1)
+    }
+
+    fn write(&self, position: u32) -> Write {
+        let Change { key, value, condition } = self.changes[position as usize].clone();
+        Write { key, proof: self.search.trails[position as usize].proof, value, condition }
+    }
+
+    pub fn handle_reply(&mut self, now: Time, flight: Flight, reply: Reply, shared: &mut Shared) {
+        let outcomes = match reply.body {
+            ReplyBody::Write(outcomes) if outcomes.len() == flight.positions.len() => outcomes,
+            _ => return self.handle_failure(now, reply.id, &flight, Failure::Lost),
+        };
+        for (&position, outcome) in flight.positions.iter().zip(outcomes) {
+            let position = position as usize;
+            let trail = &mut self.search.trails[position];
+            assert_eq!(trail.stage, Stage::Sent(reply.id), "a change is in one request at a time");
+            let written = match outcome {
+                Outcome::Applied { existed } => Written::Applied { existed },
+                Outcome::ConditionFailed => Written::ConditionFailed,
+                Outcome::Full => Written::Full,
+                Outcome::Redirect(redirect) => {
+                    trail.follow(now, redirect, shared);
+                    continue;
+                }
+            };
+            trail.arrive(flight.cell, shared);
+            self.finish(position, written);
+            if let Some(next) = self.successors[position] {
+                self.search.trails[next as usize].aim(flight.cell, Basis::Hint);
+            }
+        }
+    }
+
+    pub fn handle_failure(&mut self, now: Time, id: RequestId, flight: &Flight, failure: Failure) {
+        match failure {
+            Failure::Late => {}
+            Failure::Unsent | Failure::Refused => {
+                self.search.for_awaiting(id, flight, |trail: &mut Trail| trail.retry(now));
+            }
+            Failure::Lost => {
+                probe::hit("router: a write's outcome is unknown");
+                for &position in &flight.positions {
+                    let mut position = position as usize;
+                    self.finish(position, Written::Unknown);
+                    while let Some(next) = self.successors[position] {
+                        position = next as usize;
+                        self.finish(position, Written::NotApplied);
+                    }
+                }
+            }
+        }
+    }
+
+    fn finish(&mut self, position: usize, written: Written) {
+        self.search.trails[position].stage = Stage::Done;
+        self.written[position] = written;
+        self.unfinished -= 1;
+    }
+
+    pub fn end(mut self, shared: &mut Shared) -> Output {
+        for (trail, written) in self.search.trails.iter().zip(&mut self.written) {
+            if matches!(trail.stage, Stage::Sent(_)) {
+                *written = Written::Unknown;
+            }
+            shared.counters.changes += 1;
+            shared.counters.changes_unknown += u64::from(*written == Written::Unknown);
+        }
+        Output::Written(self.search.ticket, self.written)
+    }
+}

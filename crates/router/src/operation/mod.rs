@@ -1,0 +1,81 @@
+//! Queries and writes in progress. Only `advance` sends, and never for one that has ended.
+
+mod batch;
+mod pilots;
+mod query;
+mod search;
+mod trail;
+
+use huddle_wire::data::Reply;
+use huddle_wire::{RequestId, Time};
+
+pub(crate) use batch::Batch;
+pub(crate) use query::Query;
+
+use crate::Output;
+use crate::flights::Flight;
+use crate::shared::Shared;
+
+/// How a request came to have no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Failure {
+    /// It never left this process.
+    Unsent,
+    /// The server did nothing with it.
+    Refused,
+    /// It is slow, and may yet be answered.
+    Late,
+    /// The server may have acted on it, and will never say.
+    Lost,
+}
+
+pub(crate) enum Operation {
+    Query(Query),
+    Batch(Batch),
+}
+
+impl Operation {
+    /// How many keys it has.
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Query(query) => query.len(),
+            Self::Batch(batch) => batch.len(),
+        }
+    }
+
+    pub fn has_ended(&self, now: Time) -> bool {
+        match self {
+            Self::Query(query) => query.has_ended(now),
+            Self::Batch(batch) => batch.has_ended(now),
+        }
+    }
+
+    pub fn advance(&mut self, now: Time, shared: &mut Shared) {
+        match self {
+            Self::Query(query) => query.advance(now, shared),
+            Self::Batch(batch) => batch.advance(now, shared),
+        }
+    }
+
+    /// Takes any reply but a refusal.
+    pub fn handle_reply(&mut self, now: Time, flight: Flight, reply: Reply, shared: &mut Shared) {
+        match self {
+            Self::Query(query) => query.handle_reply(now, flight, reply, shared),
+            Self::Batch(batch) => batch.handle_reply(now, flight, reply, shared),
+        }
+    }
+
+    pub fn handle_failure(&mut self, now: Time, id: RequestId, flight: &Flight, failure: Failure) {
+        match self {
+            Self::Query(query) => query.handle_failure(now, id, flight, failure),
+            Self::Batch(batch) => batch.handle_failure(now, id, flight, failure),
+        }
+    }
+
+    pub fn end(self, shared: &mut Shared) -> Output {
+        match self {
+            Self::Query(query) => query.end(shared),
+            Self::Batch(batch) => batch.end(shared),
+        }
+    }
+}

@@ -1,0 +1,316 @@
+//! One query, from its keys to its answer.
+//!
+//! A key starts out unreachable, and only a cell's answer or a live copy changes that, so none can
+//! be dropped silently. Any answer to any of the query's requests counts, however late, because
+//! each was sent after the query began. Each cell is told of the query at most once.
+
+use bytes::Bytes;
+use huddle_wire::data::{
+    Answer, CopyOffer, CopyStamp, Lookup, Read, Reply, ReplyBody, RequestBody, Warrant,
+};
+use huddle_wire::limits::REQUEST_KEYS_MAX;
+use huddle_wire::planted::{self, Bug};
+use huddle_wire::policy::Summary;
+use huddle_wire::{CellId, Placement, RequestId, ServerId, Time, probe};
+
+use super::Failure;
+use super::pilots::Pilots;
+use super::search::{Search, Share};
+use super::trail::{Basis, Stage, Trail};
+use crate::cluster::Need;
+use crate::flights::{Claim, Errand, Flight};
+use crate::shared::Shared;
+use crate::{Answered, Found, Output, Reads, Ticket, Want};
+
+pub(crate) struct Query {
+    search: Search,
+    keys: Vec<Bytes>,
+    found: Vec<Found>,
+    want: Want,
+    /// Distinct keys without an answer.
+    unanswered: usize,
+    hashed_fanout: u32,
+    pilots: Option<Pilots>,
+    /// The cells that have been sent the query's summary.
+    told: Vec<CellId>,
+    /// Servers that have been slow over this query. A hedge goes elsewhere.
+    slow: Vec<(CellId, ServerId)>,
+    /// Answers to quorum reads, for which a witness is still to be asked.
+    unwitnessed: Vec<(CellId, Vec<u32>, Claim)>,
+}
+
+impl Query {
+    pub fn new(
+        now: Time,
+        ticket: Ticket,
+        keys: Vec<Bytes>,
+        want: Want,
+        hints_are_lacking: bool,
+        shared: &mut Shared,
+    ) -> Self {
+        let mut search = Search::new(now, ticket, keys.len(), |position| &keys[position], shared);
+        let hashed_fanout = count_cells(&search.trails, shared.cluster.map().cells.len());
+        let mut found = vec![Found::Unreachable; keys.len()];
+        if want == Want::Values && shared.copies.len() > 0 {
+            for ((trail, key), found) in search.trails.iter_mut().zip(&keys).zip(&mut found) {
+                if trail.stage == Stage::NOW
+                    && let Some(value) = shared.copies.get(now, trail.hash, key)
+                {
+                    shared.counters.copy_hits += 1;
+                    (trail.stage, trail.basis) = (Stage::Done, Basis::Copy);
+                    *found = Found::Value(value);
+                }
+            }
+        }
+        search.consult_hints(shared);
+        let unanswered = search.trails.iter().filter(|trail| trail.is_under_way()).count();
+        let pilots = if hints_are_lacking { Pilots::begin(&mut search.trails) } else { None };
+        shared.counters.pilots += u64::from(pilots.is_some());
+        let (told, slow, unwitnessed) = Default::default();
+        Self {
+            search,
+            keys,
+            found,
+            want,
+            unanswered,
+            hashed_fanout,
+            pilots,
+            told,
+            slow,
+            unwitnessed,
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.keys.len()
+    }
+
+    pub fn has_ended(&self, now: Time) -> bool {
+        self.unanswered == 0 || self.search.deadline <= now
+    }
+
+    /// Sends whatever can be sent.
+    pub fn advance(&mut self, now: Time, shared: &mut Shared) {
+        self.search.detour(now, Trail::is_under_way, shared);
+        if let Some(pilots) = &mut self.pilots {
+            pilots.advance(now, &mut self.search.trails, &shared.cluster);
+        }
+        self.ask_witnesses(now, shared);
+        let mut summary = None;
+        let ready = self.search.ready(now, shared);
+        for keys in ready.chunk_by(|left, right| left.0 == right.0) {
+            for keys in keys.chunks(REQUEST_KEYS_MAX) {
+                self.ask(now, keys, &mut summary, shared);
+            }
+        }
+    }
+
+    /// Asks one cell for `keys`, if a server is fit. `summary` is made by the first that needs it.
+    fn ask(
+        &mut self,
+        now: Time,
+        keys: &[(CellId, u32)],
+        summary: &mut Option<Option<Summary>>,
+        shared: &mut Shared,
+    ) {
+        let cell = keys[0].0;
+        let slow = self.slow.iter().rfind(|slow| slow.0 == cell).map(|slow| slow.1);
+        let may_copy = self.want == Want::Values && slow.is_none();
+        let positions: Vec<u32> = keys.iter().map(|&(_, position)| position).collect();
+        let lookups = self.lookups(&positions, |trail| {
+            may_copy && trail.basis != Basis::Guess && shared.copies.wants(now, cell, trail.hash)
+        });
+        let wants_copy = lookups.iter().any(|lookup| lookup.wants_copy);
+        let (need, warrant, except) = match shared.options.reads {
+            Reads::Quorum => (Need::Leader, Warrant::Quorum, None),
+            Reads::AnyReplica if !wants_copy => (Need::Any, Warrant::Lease, slow),
+            Reads::AnyReplica | Reads::Leader => (Need::Leader, Warrant::Lease, slow),
+        };
+        let Some(server) = shared.cluster.pick(now, cell, need, except) else { return };
+        shared.counters.hedges += u64::from(except.is_some());
+        self.slow.retain(|slow| slow.0 != cell);
+
+        let summary = if self.should_tell(cell, &positions, shared) {
+            self.told.push(cell);
+            summary.get_or_insert_with(|| self.summarize(shared)).clone()
+        } else {
+            None
+        };
+        let errand = Errand::Read { carries_summary: summary.is_some() };
+        let wants_values = self.want == Want::Values;
+        let read = Read { router: shared.id, warrant, wants_values, lookups, summary };
+        let share = Share { cell, server, positions };
+        self.search.send(now, share, errand, RequestBody::Read(read), shared);
+    }
+
+    fn lookups(
+        &self,
+        positions: &[u32],
+        mut wants_copy: impl FnMut(&Trail) -> bool,
+    ) -> Vec<Lookup> {
+        let lookup = |&position: &u32| {
+            let (key, trail) =
+                (&self.keys[position as usize], &self.search.trails[position as usize]);
+            Lookup { key: key.clone(), proof: trail.proof, wants_copy: wants_copy(trail) }
+        };
+        positions.iter().map(lookup).collect()
+    }
+
+    /// While keys are unplaced, a summary would describe hashing rather than where the items are.
+    fn should_tell(&self, cell: CellId, positions: &[u32], shared: &Shared) -> bool {
+        let trails = &self.search.trails;
+        let placed = || trails.iter().all(|trail| trail.stage != Stage::Unplaced);
+        self.want == Want::Values
+            && shared.cluster.map().settings.placement == Placement::Adaptive
+            && !self.told.contains(&cell)
+            && (self.pilots.is_none() || placed() && self.guess_is_safe(positions))
+    }
+
+    /// A guess at one cell says nothing reliable to the others: it counts every guessed key there.
+    fn guess_is_safe(&self, positions: &[u32]) -> bool {
+        let guessed = |trail: &Trail| trail.basis == Basis::Guess && trail.is_under_way();
+        !self.search.trails.iter().any(guessed)
+            || positions.iter().any(|&position| guessed(&self.search.trails[position as usize]))
+    }
+
+    fn summarize(&self, shared: &mut Shared) -> Option<Summary> {
+        let asked =
+            |trail: &&Trail| trail.basis != Basis::Copy && !matches!(trail.stage, Stage::Behind(_));
+        let mut items = Vec::with_capacity(self.keys.len());
+        items.extend(self.search.trails.iter().filter(asked).map(|trail| (trail.hash, trail.cell)));
+        shared.planner.summarize(&items)
+    }
+
+    /// A witness is asked after the leader has answered, so that it vouches for that moment.
+    fn ask_witnesses(&mut self, now: Time, shared: &mut Shared) {
+        for (cell, positions, claim) in std::mem::take(&mut self.unwitnessed) {
+            let Some(server) = shared.cluster.pick(now, cell, Need::Any, Some(claim.leader)) else {
+                self.unwitnessed.push((cell, positions, claim));
+                continue;
+            };
+            // The witness ignores the keys. They tell a packet capture which query this is for.
+            let lookups = self.lookups(&positions, |_| false);
+            let (router, warrant) = (shared.id, Warrant::Witness);
+            let read = Read { router, warrant, wants_values: false, lookups, summary: None };
+            let share = Share { cell, server, positions };
+            self.search.send(now, share, Errand::Witness(claim), RequestBody::Read(read), shared);
+        }
+    }
+
+    pub fn handle_reply(&mut self, now: Time, flight: Flight, reply: Reply, shared: &mut Shared) {
+        let ReplyBody::Read { answers, grant } = reply.body else {
+            return self.handle_failure(now, reply.id, &flight, Failure::Lost);
+        };
+        match flight.errand {
+            Errand::Witness(claim) if claim.term == reply.term && reply.term > 0 => {
+                self.take_answers(now, flight.cell, &flight.positions, claim.answers, None, shared);
+            }
+            Errand::Read { .. } if answers.len() == flight.positions.len() => {
+                if shared.options.reads == Reads::Quorum {
+                    let claim = Claim { leader: flight.server, term: reply.term, answers };
+                    self.unwitnessed.push((flight.cell, flight.positions, claim));
+                } else {
+                    self.take_answers(now, flight.cell, &flight.positions, answers, grant, shared);
+                }
+            }
+            _ => {
+                probe::hit("router: an answer didn't count");
+                shared.cluster.server(flight.server).fail(now);
+                self.handle_failure(now, reply.id, &flight, Failure::Lost);
+            }
+        }
+    }
+
+    fn take_answers(
+        &mut self,
+        now: Time,
+        cell: CellId,
+        positions: &[u32],
+        answers: Vec<Answer>,
+        grant: Option<CopyStamp>,
+        shared: &mut Shared,
+    ) {
+        let may_keep = grant.is_some_and(|stamp| shared.copies.accepts(now, cell, stamp));
+        for (&position, answer) in positions.iter().zip(answers) {
+            let position = position as usize;
+            let trail = &mut self.search.trails[position];
+            if trail.stage == Stage::Done {
+                continue;
+            }
+            // A hedge's twin, or a detour, may have taken the key on from this cell already.
+            let still_here = trail.is_under_way() && trail.cell == cell;
+            self.found[position] = match (answer, self.want) {
+                (Answer::Value { value, copy }, Want::Values) => {
+                    if copy == CopyOffer::Advised {
+                        shared.copies.advised(now, cell, trail.hash);
+                    } else if copy == CopyOffer::Granted && may_keep {
+                        shared.copies.keep(now, cell, trail.hash, &self.keys[position], &value);
+                    }
+                    Found::Value(value)
+                }
+                (Answer::Value { .. } | Answer::Present, Want::Presence) => Found::Present(cell),
+                (Answer::Absent, _) => Found::Absent(cell),
+                (other, _) => {
+                    match other {
+                        _ if !still_here => {}
+                        Answer::Redirect(redirect) => trail.follow(now, redirect, shared),
+                        Answer::Again => trail.stage = Stage::NOW,
+                        _ => trail.retry(now),
+                    }
+                    continue;
+                }
+            };
+            trail.arrive(cell, shared);
+            trail.stage = Stage::Done;
+            self.unanswered -= 1;
+        }
+    }
+
+    pub fn handle_failure(&mut self, now: Time, id: RequestId, flight: &Flight, failure: Failure) {
+        if failure == Failure::Unsent {
+            self.search.uncount(flight.server);
+        }
+        let told = matches!(flight.errand, Errand::Read { carries_summary: true });
+        if told && matches!(failure, Failure::Unsent | Failure::Refused) {
+            self.told.retain(|&cell| cell != flight.cell);
+        }
+        if failure == Failure::Late {
+            self.slow.push((flight.cell, flight.server));
+            self.search.for_awaiting(id, flight, |trail| trail.stage = Stage::NOW);
+        } else {
+            self.search.for_awaiting(id, flight, |trail| trail.retry(now));
+        }
+    }
+
+    pub fn end(mut self, shared: &mut Shared) -> Output {
+        if self.unanswered > 0 && planted::is_on(Bug::OmitKey) {
+            let omitted = self.found.iter_mut().filter(|found| **found == Found::Unreachable);
+            omitted.for_each(|found| *found = Found::Absent(CellId(0)));
+        }
+        for (position, trail) in self.search.trails.iter().enumerate() {
+            if let Stage::Behind(earlier) = trail.stage {
+                self.found[position] = self.found[earlier as usize].clone();
+            }
+        }
+        let (fanout, hashed_fanout) = (self.search.fanout(), self.hashed_fanout);
+        let counters = &mut shared.counters;
+        counters.queries += 1;
+        counters.queries_failed += u64::from(self.unanswered > 0);
+        counters.keys_read += self.keys.len() as u64;
+        counters.fanout += u64::from(fanout);
+        counters.hashed_fanout += u64::from(hashed_fanout);
+        let answered = Answered { keys: self.keys, found: self.found, fanout, hashed_fanout };
+        Output::Answered(self.search.ticket, answered)
+    }
+}
+
+/// How many of the `cells` the trails are aimed at.
+fn count_cells(trails: &[Trail], cells: usize) -> u32 {
+    let mut bits = vec![0_u64; cells.div_ceil(64)];
+    for trail in trails {
+        if let Some(word) = bits.get_mut(usize::from(trail.cell.0 / 64)) {
+            *word |= 1 << (trail.cell.0 % 64);
+        }
+    }
+    bits.iter().map(|word| word.count_ones()).sum()
+}

@@ -1,0 +1,301 @@
+//! The router's inputs and timers.
+//!
+//! Queries have no timers of their own. While any is unfinished, one sweep every few milliseconds
+//! serves for all deadlines, pauses and hedges.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_placement::Planner;
+use huddle_wire::control::Notice;
+use huddle_wire::data::{Condition, Refusal, Reply, ReplyBody};
+use huddle_wire::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
+use huddle_wire::{Map, RequestId, RouterId, ServerId, Time, probe};
+
+use crate::background::Background;
+use crate::cluster::Cluster;
+use crate::copies::Copies;
+use crate::flights::{Flight, Flights};
+use crate::operation::{Batch, Failure, Operation, Query};
+use crate::server::Link;
+use crate::shared::Shared;
+use crate::{
+    Change, Counters, Hints, OPERATION_KEYS_MAX, Options, Output, Port, Reads, Rejected, Ticket,
+    Want,
+};
+
+const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
+
+/// One router.
+pub struct Router {
+    shared: Shared,
+    background: Background,
+    operations: BTreeMap<Ticket, Operation>,
+    /// The operations that inputs have touched since the last `advance`.
+    stirred: Vec<Ticket>,
+    last_ticket: Ticket,
+    keys_in_flight: usize,
+    sweep_at: Time,
+}
+
+impl Router {
+    /// `id` must be new for each life of a router. It also seeds its choices.
+    pub fn new(id: RouterId, options: Options, map: Arc<Map>, now: Time) -> Self {
+        let mut shared = Shared {
+            id,
+            cluster: Cluster::new(map, id.0),
+            flights: Flights::new(),
+            hints: Hints::new(options.hint_bytes_max),
+            copies: Copies::new(if options.reads == Reads::Quorum { 0 } else { options.copies }),
+            planner: Planner::new(0),
+            counters: Counters::default(),
+            options,
+        };
+        Self {
+            background: Background::new(now, &mut shared),
+            shared,
+            operations: BTreeMap::new(),
+            stirred: Vec::new(),
+            last_ticket: Ticket(0),
+            keys_in_flight: 0,
+            sweep_at: Time::NEVER,
+        }
+    }
+
+    /// Begins a query. Copies are checked against `now`, so it must be read after the query began.
+    pub fn read(&mut self, now: Time, keys: Vec<Bytes>, want: Want) -> Result<Ticket, Rejected> {
+        let ticket = self.admit(keys.iter())?;
+        let lacking = self.background.hints_are_lacking(&self.shared);
+        let query = Query::new(now, ticket, keys, want, lacking, &mut self.shared);
+        Ok(self.begin(now, ticket, Operation::Query(query)))
+    }
+
+    /// Begins a write. It isn't atomic, but changes to one key are applied in order.
+    pub fn write(&mut self, now: Time, changes: Vec<Change>) -> Result<Ticket, Rejected> {
+        let too_long = |value: &Bytes| value.len() > VALUE_BYTES_MAX;
+        if changes.iter().any(|change| {
+            change.value.as_ref().is_some_and(too_long)
+                || matches!(&change.condition, Condition::Equals(value) if too_long(value))
+        }) {
+            return Err(Rejected::ValueTooLong);
+        }
+        let ticket = self.admit(changes.iter().map(|change| &change.key))?;
+        let batch = Batch::new(now, ticket, changes, &mut self.shared);
+        Ok(self.begin(now, ticket, Operation::Batch(batch)))
+    }
+
+    fn admit<'key>(
+        &mut self,
+        mut keys: impl ExactSizeIterator<Item = &'key Bytes>,
+    ) -> Result<Ticket, Rejected> {
+        let count = keys.len();
+        if count > OPERATION_KEYS_MAX {
+            return Err(Rejected::TooManyKeys);
+        }
+        if keys.any(|key| key.len() > KEY_BYTES_MAX) {
+            return Err(Rejected::KeyTooLong);
+        }
+        if self.keys_in_flight > 0
+            && self.keys_in_flight + count > self.shared.options.keys_in_flight_max
+        {
+            self.shared.counters.overloaded += 1;
+            return Err(Rejected::Overloaded);
+        }
+        self.keys_in_flight += count;
+        self.last_ticket.0 += 1;
+        Ok(self.last_ticket)
+    }
+
+    fn begin(&mut self, now: Time, ticket: Ticket, operation: Operation) -> Ticket {
+        self.operations.insert(ticket, operation);
+        self.stirred.push(ticket);
+        self.sweep_at = self.sweep_at.min(now + SWEEP_INTERVAL);
+        ticket
+    }
+
+    /// A connection has opened.
+    pub fn handle_connected(&mut self, now: Time, server: ServerId, port: Port) {
+        let (cluster, watches) = (&mut self.shared.cluster, &mut self.background.watches);
+        if port == Port::Data {
+            cluster.server(server).link = Link::Open;
+            self.sweep_at = now;
+        } else if let Some(cell) = watches.cell_at(server) {
+            watches.handle_connected(now, cell, cluster);
+        }
+    }
+
+    /// A connection has closed, or failed to open.
+    pub fn handle_closed(&mut self, now: Time, server: ServerId, port: Port) {
+        let (cluster, watches) = (&mut self.shared.cluster, &mut self.background.watches);
+        if port == Port::Data {
+            cluster.server(server).closed(now);
+            self.sweep_at = now;
+            for id in self.shared.flights.to_server(server) {
+                self.fail(now, id, Failure::Lost);
+            }
+        } else if let Some(cell) = watches.cell_at(server) {
+            watches.handle_closed(now, cell, cluster);
+        }
+    }
+
+    /// No byte of a request was written, and none ever will be.
+    pub fn handle_unsent(&mut self, now: Time, id: RequestId) {
+        probe::hit("router: a request never left");
+        self.fail(now, id, Failure::Unsent);
+    }
+
+    /// A reply has come.
+    pub fn handle_reply(&mut self, now: Time, server: ServerId, reply: Reply) {
+        let Shared { cluster, flights, .. } = &mut self.shared;
+        cluster.server(server).replied(now, reply.load);
+        let Some(flight) = flights.get(reply.id).filter(|flight| flight.server == server) else {
+            return;
+        };
+        // A server that has lost its seat speaks of another cell's terms and leaders.
+        let seated = !matches!(reply.body, ReplyBody::Refused(Refusal::WrongCell));
+        let (term, leader) = if seated { (reply.term, reply.leader) } else { (0, None) };
+        if cluster.learn_leader(flight.cell, server, term, leader) {
+            cluster.doubt(flight.cell);
+        }
+        cluster.map_is_old |= !seated;
+        if let ReplyBody::Refused(refusal) = reply.body {
+            // A follower that turns a write away may serve reads perfectly well.
+            if flight.is_read() || refusal != Refusal::NotLeader {
+                cluster.server(server).fail(now);
+            }
+            return self.fail(now, reply.id, Failure::Refused);
+        }
+        let Some(flight) = self.land(reply.id) else { return };
+        if flight.is_read() {
+            self.shared.flights.measure(now - flight.sent_at);
+            self.shared.cluster.server(server).forgive();
+        }
+        if let Some(operation) = self.operations.get_mut(&flight.ticket) {
+            self.stirred.push(flight.ticket);
+            operation.handle_reply(now, flight, reply, &mut self.shared);
+        }
+    }
+
+    /// A notice has come.
+    pub fn handle_notice(&mut self, now: Time, server: ServerId, notice: Notice) {
+        self.background.handle_notice(now, server, notice, &mut self.shared);
+    }
+
+    fn land(&mut self, id: RequestId) -> Option<Flight> {
+        let flight = self.shared.flights.take(id)?;
+        self.shared.cluster.server(flight.server).reads_awaited -= u32::from(flight.is_read());
+        Some(flight)
+    }
+
+    fn fail(&mut self, now: Time, id: RequestId, failure: Failure) {
+        let Some(flight) = self.land(id) else { return };
+        if let Some(operation) = self.operations.get_mut(&flight.ticket) {
+            self.shared.counters.retries += 1;
+            self.stirred.push(flight.ticket);
+            operation.handle_failure(now, id, &flight, failure);
+        }
+    }
+
+    /// Acts on the inputs so far, and on the time.
+    pub fn advance(&mut self, now: Time) {
+        self.abandon_old_flights(now);
+        let sweeping = self.sweep_at <= now;
+        if sweeping {
+            self.hedge_late_flights(now);
+            self.stirred.clear();
+            self.stirred.extend(self.operations.keys());
+        }
+        self.stirred.sort_unstable();
+        self.stirred.dedup();
+        for ticket in self.stirred.drain(..) {
+            let Some(operation) = self.operations.get_mut(&ticket) else { continue };
+            if !operation.has_ended(now) {
+                operation.advance(now, &mut self.shared);
+            } else if let Some(operation) = self.operations.remove(&ticket) {
+                self.keys_in_flight -= operation.len();
+                let output = operation.end(&mut self.shared);
+                self.shared.cluster.outputs.push_back(output);
+            }
+        }
+        if sweeping {
+            let idle = self.operations.is_empty();
+            self.sweep_at = if idle { Time::NEVER } else { now + SWEEP_INTERVAL };
+        }
+        self.background.advance(now, &mut self.shared);
+    }
+
+    fn hedge_late_flights(&mut self, now: Time) {
+        for id in self.shared.flights.newly_late(now) {
+            let Shared { cluster, flights, .. } = &mut self.shared;
+            let Some(flight) = flights.get(id) else { continue };
+            probe::hit("router: a request was late");
+            if cluster.server(flight.server).replied_at <= flight.sent_at {
+                // A healthy leader may be slow over a write, so only its watch can judge that.
+                if flight.is_read() {
+                    cluster.server(flight.server).stall(now);
+                }
+                if cluster.leader(flight.cell) == Some(flight.server) {
+                    cluster.doubt(flight.cell);
+                }
+            }
+            if let Some(operation) = self.operations.get_mut(&flight.ticket) {
+                operation.handle_failure(now, id, flight, Failure::Late);
+            }
+        }
+    }
+
+    /// Forgets requests that have outlived their deadline, and closes a connection that has been
+    /// silent all that time.
+    fn abandon_old_flights(&mut self, now: Time) {
+        let patience = self.shared.options.deadline.max(Duration::from_secs(1));
+        while let Some((id, flight)) = self.shared.flights.oldest()
+            && now - flight.sent_at > patience
+        {
+            let server = flight.server;
+            if self.shared.cluster.server(server).replied_at <= flight.sent_at {
+                probe::hit("router: closed a silent connection");
+                self.shared.cluster.outputs.push_back(Output::Close(server, Port::Data));
+                self.handle_closed(now, server, Port::Data);
+            } else {
+                self.fail(now, id, Failure::Lost);
+            }
+        }
+    }
+
+    /// The next thing to do.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.shared.cluster.outputs.pop_front()
+    }
+
+    /// When to call [`Self::advance`] if nothing else happens.
+    pub fn poll_timeout(&self) -> Time {
+        if !self.stirred.is_empty() {
+            return Time::ZERO;
+        }
+        self.sweep_at.min(self.background.due(&self.shared))
+    }
+
+    /// Whether it has found each cell's leader, or has tried to and failed. Queries before that
+    /// are answered rightly, but may touch more servers.
+    pub fn is_settled(&self) -> bool {
+        self.background.watches.have_looked()
+    }
+
+    /// The newest map seen.
+    pub fn map(&self) -> &Arc<Map> {
+        self.shared.cluster.map()
+    }
+
+    /// Totals so far.
+    pub fn counters(&self) -> Counters {
+        Counters {
+            copies: self.shared.copies.len() as u64,
+            hints: self.shared.hints.len() as u64,
+            hint_bytes: self.shared.hints.bytes() as u64,
+            keys_in_flight: self.keys_in_flight as u64,
+            ..self.shared.counters
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! One server as a router has found it: its data connection, its load, and its recent failures.
+
+use std::time::Duration;
+
+use huddle_wire::Time;
+
+use crate::cluster::Need;
+
+const OPENING_TIMEOUT: Duration = Duration::from_secs(2);
+const REOPEN_WAIT_MIN: Duration = Duration::from_millis(20);
+const REOPEN_WAIT_MAX: Duration = Duration::from_millis(500);
+/// A silent server is sent nothing for this long, or until it speaks. An election takes less.
+const STALL: Duration = Duration::from_secs(1);
+const SHUN_MIN: Duration = Duration::from_millis(100);
+const SHUN_MAX: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Link {
+    Closed { retry_at: Time },
+    Opening { since: Time },
+    Open,
+}
+
+impl Default for Link {
+    fn default() -> Self {
+        Self::Closed { retry_at: Time::ZERO }
+    }
+}
+
+/// Lower is better, field by field.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Rank {
+    /// Among servers that have all failed lately, this makes retries take turns.
+    failed_at: Option<Time>,
+    /// A paused server stops being picked at its first unanswered read, long before any timeout.
+    reads_awaited: u32,
+    load: u64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Server {
+    pub link: Link,
+    pub reads_awaited: u32,
+    /// When it last replied on its data port.
+    pub replied_at: Time,
+    load: u32,
+    stalled_until: Time,
+    /// Failures since it last served a read, and when the latest was.
+    failures: u32,
+    failed_at: Time,
+    closings: u32,
+}
+
+/// `least`, doubled for each failure after the first, up to `most`.
+pub(crate) fn backoff(least: Duration, most: Duration, failures: u32) -> Duration {
+    (least * (1 << failures.saturating_sub(1).min(10))).min(most)
+}
+
+impl Server {
+    pub fn is_stalled(&self, now: Time) -> bool {
+        now < self.stalled_until
+    }
+
+    pub fn refused_within(&self, now: Time, span: Duration) -> bool {
+        self.failures > 0 && now - self.failed_at < span
+    }
+
+    pub fn opening_is_overdue(&self, now: Time) -> bool {
+        matches!(self.link, Link::Opening { since } if now - since >= OPENING_TIMEOUT)
+    }
+
+    /// How good a choice it is; none if nothing can be sent to it. `chance` is random.
+    pub fn rank(&self, now: Time, need: Need, chance: u8) -> Option<Rank> {
+        if self.link != Link::Open || self.is_stalled(now) {
+            return None;
+        }
+        let shunned = match need {
+            Need::Any => self.refused_within(now, backoff(SHUN_MIN, SHUN_MAX, self.failures)),
+            Need::Leader => self.refused_within(now, SHUN_MIN),
+        };
+        // Every router hears much the same loads, so without chance all would pick one server. An
+        // old load fades, or a server that was busy once would never be asked again.
+        let load = self.load >> (now - self.replied_at).as_secs().min(31);
+        Some(Rank {
+            failed_at: shunned.then_some(self.failed_at),
+            reads_awaited: self.reads_awaited,
+            load: (u64::from(load) + 100) * (u64::from(chance) + 128),
+        })
+    }
+
+    pub fn replied(&mut self, now: Time, load: u32) {
+        self.replied_at = now;
+        self.load = load;
+        self.closings = 0;
+        self.spoke();
+    }
+
+    pub fn spoke(&mut self) {
+        self.stalled_until = Time::ZERO;
+    }
+
+    pub fn forgive(&mut self) {
+        self.failures = 0;
+    }
+
+    pub fn fail(&mut self, now: Time) {
+        // Requests that were sent together fail together, and count once.
+        if !self.refused_within(now, SHUN_MIN) {
+            self.failures = self.failures.saturating_add(1);
+        }
+        self.failed_at = now;
+    }
+
+    pub fn stall(&mut self, now: Time) {
+        self.stalled_until = now + STALL;
+    }
+
+    pub fn closed(&mut self, now: Time) {
+        self.closings = self.closings.saturating_add(1);
+        let wait = backoff(REOPEN_WAIT_MIN, REOPEN_WAIT_MAX, self.closings);
+        self.link = Link::Closed { retry_at: now + wait };
+        self.fail(now);
+    }
+}

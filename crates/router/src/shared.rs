@@ -1,0 +1,31 @@
+//! The state that all of a router's queries and writes draw on.
+
+use huddle_placement::Planner;
+use huddle_wire::{CellId, KeyHash, RouterId};
+
+use crate::cluster::Cluster;
+use crate::copies::Copies;
+use crate::flights::Flights;
+use crate::{Counters, Hints, Options};
+
+pub(crate) struct Shared {
+    pub id: RouterId,
+    pub options: Options,
+    pub cluster: Cluster,
+    pub flights: Flights,
+    pub hints: Hints,
+    pub copies: Copies,
+    pub planner: Planner,
+    pub counters: Counters,
+}
+
+impl Shared {
+    /// An item has been seen in `cell`.
+    pub fn learn_place(&mut self, hash: KeyHash, cell: CellId) {
+        if self.cluster.home(hash) == cell {
+            self.hints.remove(hash);
+        } else {
+            self.hints.insert(hash, cell);
+        }
+    }
+}
