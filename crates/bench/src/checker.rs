@@ -78,7 +78,8 @@ impl Checker {
     pub fn new(catalogue: &Catalogue, value_bytes: usize) -> Self {
         assert!(value_bytes >= VALUE_BYTES_MIN);
         // Keys that live for ever can be handed to every client with no copy and no shared count.
-        let mut rest: &'static [u8] = catalogue.keys().flatten().copied().collect::<Vec<_>>().leak();
+        let mut rest: &'static [u8] =
+            catalogue.keys().flatten().copied().collect::<Vec<_>>().leak();
         let entries = catalogue.keys().map(|key| {
             let key = rest.split_off(..key.len()).expect("every key was copied");
             Entry { key, key_hash: xxh3_64(key), floor: AtomicU64::new(0) }
@@ -104,7 +105,8 @@ impl Checker {
     }
 
     pub fn check(&self, expected: &Expected, value: Option<&[u8]>) -> Result<(), Flaw> {
-        let (version, body) = value.ok_or(Flaw::Absent)?.split_first_chunk().ok_or(Flaw::Garbled)?;
+        let (version, body) =
+            value.ok_or(Flaw::Absent)?.split_first_chunk().ok_or(Flaw::Garbled)?;
         let version = u64::from_le_bytes(*version);
         if !is_stamped(body, &self.noise, stamp(expected.key_hash, version)) {
             return Err(Flaw::Garbled);
@@ -158,7 +160,9 @@ impl Checker {
         output.reserve(self.value_bytes());
         output.extend_from_slice(&draft.version.to_le_bytes());
         let (words, tail) = self.noise.as_chunks::<WORD_BYTES>();
-        output.extend(words.iter().flat_map(|word| (u64::from_le_bytes(*word) ^ stamp).to_le_bytes()));
+        output.extend(
+            words.iter().flat_map(|word| (u64::from_le_bytes(*word) ^ stamp).to_le_bytes()),
+        );
         output.extend_from_slice(tail);
     }
 

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use huddle_client::{Options, Reads};
 use huddle_trace::Trace;
 use serde::Serialize;
@@ -66,8 +66,12 @@ pub fn measure(args: &Args) -> anyhow::Result<Option<Outcome>> {
     run.settle()?;
     let mover = run.gateway.as_ref().zip(args.force_moves);
     let mover = mover.map(|(gateway, rate)| Mover::start(gateway, script, rate)).transpose()?;
-    let mut outcome =
-        Outcome { report: run.main_phase()?, peak: None, probes: Vec::new(), read_back_errors: None };
+    let mut outcome = Outcome {
+        report: run.main_phase()?,
+        peak: None,
+        probes: Vec::new(),
+        read_back_errors: None,
+    };
     if args.find_peak {
         run.find_peak(&mut outcome)?;
     }
@@ -79,12 +83,9 @@ pub fn measure(args: &Args) -> anyhow::Result<Option<Outcome>> {
 }
 
 fn choose_target(args: &Args, trace: &Trace) -> anyhow::Result<Target> {
-    let password = args.password_file.as_ref().map(|path| {
-        let text = std::fs::read_to_string(path);
-        text.with_context(|| format!("cannot read {}", path.display()))
-    });
-    let password = password.transpose()?.map(|text| text.trim_end_matches(['\r', '\n']).to_owned());
-    let endpoint = |address: &String| Endpoint { address: address.clone(), password: password.clone() };
+    let password = args.password_file.as_deref().map(huddle_net::read_password).transpose()?;
+    let endpoint =
+        |address: &String| Endpoint { address: address.clone(), password: password.clone() };
     if args.bare_socket {
         Ok(Target::BareSocket)
     } else if !args.redis.is_empty() {
@@ -150,7 +151,9 @@ impl Run<'_> {
         if self.args.moves_per_query.is_some() {
             let rate = match self.args.rate {
                 Some(rate) => rate,
-                None => self.play_quietly(Phase::new(Pace::Closed, SETTLE_STEP))?.queries_per_second,
+                None => {
+                    self.play_quietly(Phase::new(Pace::Closed, SETTLE_STEP))?.queries_per_second
+                }
             };
             self.fit_budget_to(rate)?;
         }
@@ -160,7 +163,8 @@ impl Run<'_> {
 
     fn find_peak(&mut self, outcome: &mut Outcome) -> anyhow::Result<()> {
         let p99_limit = Some(Duration::from_secs_f64(self.args.p99_limit_ms / 1000.0));
-        let mut search = Search::new(outcome.report.queries_per_second * FIRST_GUESS_OF_CLOSED_LOOP);
+        let mut search =
+            Search::new(outcome.report.queries_per_second * FIRST_GUESS_OF_CLOSED_LOOP);
         while let Some(rate) = search.next_rate() {
             self.fit_budget_to(rate)?;
             let phase = Phase { p99_limit, ..Phase::new(Pace::Open(rate), self.args.seconds) };

@@ -18,7 +18,7 @@ pub struct Endpoint {
     /// `HOST:PORT`.
     pub address: String,
     /// Sent with `AUTH` on every connection.
-    pub password: Option<String>,
+    pub password: Option<Vec<u8>>,
 }
 
 /// A cluster's running totals.
@@ -71,7 +71,7 @@ impl Endpoint {
             stream.set_nodelay(true)?;
             stream.set_read_timeout(Some(TIMEOUT))?;
             if let Some(password) = &self.password {
-                call(&mut stream, &[b"AUTH", password.as_bytes()])?;
+                call(&mut stream, &[b"AUTH", password])?;
             }
             anyhow::Ok(stream)
         };
@@ -96,7 +96,7 @@ impl Endpoint {
 
     pub(crate) fn set_move_budget(&self, items_per_minute: u64) -> anyhow::Result<()> {
         let budget = items_per_minute.to_string();
-        call(&mut self.open()?, &[b"HUDDLE.ADMIN", b"MOVE-BUDGET", budget.as_bytes()]).map(drop)
+        call(&mut self.open()?, &[b"HUDDLE.ADMIN", b"BUDGET", budget.as_bytes()]).map(drop)
     }
 
     /// How many keys a Redis server has found.

@@ -1,11 +1,20 @@
-//! Processor time used so far, where `/proc` tells.
+//! Processor time, where `/proc` tells. Only the difference between two readings means anything.
 
 use std::fs::read_to_string;
+use std::sync::LazyLock;
+use std::time::Instant;
 
 /// Seconds that all of this machine's cores have been busy, whatever for.
+///
+/// It is worked out from idle time, which the kernel measures. Busy time is only sampled on ticks,
+/// and misses much of a load that comes in short bursts.
 pub fn machine_seconds() -> Option<f64> {
-    // After the label: user, nice, system, idle, waiting for disks, interrupts, soft interrupts.
-    sum_ticks(read_to_string("/proc/stat").ok()?.lines().next()?, &[1, 2, 3, 6, 7])
+    static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let text = read_to_string("/proc/stat").ok()?;
+    let cores = text.lines().skip(1).filter(|line| line.starts_with("cpu")).count();
+    // These columns are idle time, and idle time spent waiting for a disk.
+    let idle_seconds = sum_ticks(text.lines().next()?, &[4, 5])?;
+    Some(EPOCH.elapsed().as_secs_f64() * cores as f64 - idle_seconds)
 }
 
 /// Seconds that this process has used.

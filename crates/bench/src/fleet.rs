@@ -6,10 +6,9 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use huddle_trace::Item;
 use huddle_wire::KeyHash;
-use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::sync::mpsc::{Receiver, Sender, channel};
 
 use crate::checker::Checker;
@@ -52,7 +51,9 @@ impl Fleet {
         client_count: usize,
         value_bytes: usize,
     ) -> anyhow::Result<Self> {
-        allow_open_files(client_count * (target.sockets_per_client() + 8) + 100)?;
+        let needed = (client_count * (target.sockets_per_client() + 8) + 100) as u64;
+        let allowed = huddle_net::raise_open_file_limit();
+        ensure!(needed <= allowed, "these clients need {needed} open files; {allowed} are allowed");
         let checker = Arc::new(Checker::new(script.trace().catalogue(), value_bytes));
         let (results, tallies) = mpsc::sync_channel(client_count);
         let (mut jobs, mut threads) = (Vec::new(), Vec::new());
@@ -62,7 +63,14 @@ impl Fleet {
             let (target, results) = (target.clone(), results.clone());
             let connect = async move || {
                 let connection = target.connect(index).await?;
-                Ok(Driver { index, client_count, script, checker, connection, timer: Timer::new()? })
+                Ok(Driver {
+                    index,
+                    client_count,
+                    script,
+                    checker,
+                    connection,
+                    timer: Timer::new()?,
+                })
             };
             let thread = thread::Builder::new().name(format!("client-{index}"));
             threads.push(thread.spawn(move || {
@@ -228,18 +236,5 @@ fn progress_printer(cue: &Cue) -> impl FnMut() {
         let stage = if seconds <= cue.phase.warmup.as_secs_f64() { "warm-up" } else { "measuring" };
         let mean = visits as f64 / count.max(1) as f64;
         eprintln!("{stage:>9} {seconds:4} s {count:8} queries/s   fan-out {mean:.2}");
-    }
-}
-
-/// Raises the soft limit to the hard one, and says so clearly if even that is too low.
-fn allow_open_files(needed: usize) -> anyhow::Result<()> {
-    let mut limit = getrlimit(Resource::Nofile);
-    limit.current = limit.maximum.or(Some(10_240.max(needed as u64)));
-    _ = setrlimit(Resource::Nofile, limit);
-    match getrlimit(Resource::Nofile).current {
-        Some(allowed) if allowed < needed as u64 => {
-            bail!("these clients need {needed} open files and {allowed} are allowed; use fewer")
-        }
-        _ => Ok(()),
     }
 }

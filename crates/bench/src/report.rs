@@ -101,11 +101,13 @@ impl Report {
         let seconds = tally.last_answer.saturating_sub(tally.warmup).max(cue.phase.measured);
         let seconds = seconds.as_secs_f64();
         let answered = queries.answered().max(1) as f64;
-        let cpu_us = |before: Option<f64>, after: Option<f64>| Some((after? - before?) * 1e6 / answered);
+        let cpu_us =
+            |before: Option<f64>, after: Option<f64>| Some((after? - before?) * 1e6 / answered);
         let usage = before.usage.as_ref().zip(after.usage.as_ref());
         let usage = usage.map(|(before, after)| after.since(before));
         let served = usage.as_ref().map(|usage| &usage.items_served).filter(|map| !map.is_empty());
-        let started = (SystemTime::now() - cue.start.elapsed()).duration_since(SystemTime::UNIX_EPOCH);
+        let started =
+            (SystemTime::now() - cue.start.elapsed()).duration_since(SystemTime::UNIX_EPOCH);
         Self {
             rate: if let Pace::Open(rate) = cue.phase.pace { Some(rate) } else { None },
             seconds,
@@ -150,14 +152,23 @@ impl fmt::Display for Report {
             writeln!(output, "moves     {moves:.3} a query")?;
         }
         if let Some((busiest, mean)) = self.busiest_server_reads.zip(self.mean_server_reads) {
-            writeln!(output, "load      {busiest:.0} items a second at most, {mean:.0} on average")?;
+            writeln!(
+                output,
+                "load      {busiest:.0} items a second at most, {mean:.0} on average"
+            )?;
         }
         if self.writes > 0 {
             let Self { writes, write_p50_ms, write_p99_ms, .. } = self;
-            writeln!(output, "writes    {writes}: p50 {write_p50_ms:.2} ms, p99 {write_p99_ms:.2} ms")?;
+            writeln!(
+                output,
+                "writes    {writes}: p50 {write_p50_ms:.2} ms, p99 {write_p99_ms:.2} ms"
+            )?;
         }
         if let Some((all, own)) = self.machine_cpu_us_per_query.zip(self.client_cpu_us_per_query) {
-            writeln!(output, "CPU       {all:.0} µs a query on this machine, {own:.0} in the clients")?;
+            writeln!(
+                output,
+                "CPU       {all:.0} µs a query on this machine, {own:.0} in the clients"
+            )?;
         }
         write!(output, "failures  {} errors, {} wrong answers", self.errors, self.wrong_answers)
     }

@@ -56,7 +56,8 @@ impl Script {
     }
 
     pub(crate) fn query(&self, step: u64) -> &[Item] {
-        match self.trace.operation(self.position(step as usize * self.part.count + self.part.index)) {
+        match self.trace.operation(self.position(step as usize * self.part.count + self.part.index))
+        {
             Operation::Query(items) => items,
             Operation::Write(_) => unreachable!("only queries' positions are listed"),
         }

@@ -22,7 +22,8 @@ mod imp {
         pub fn new() -> io::Result<Self> {
             let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
             let timer = timerfd_create(TimerfdClockId::Monotonic, flags)?;
-            Ok(Self(AsyncFd::with_interest(timer, Interest::READABLE)?))
+            // SAFETY: an `OwnedFd` stays open and the same for as long as the `AsyncFd` owns it.
+            Ok(Self(unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?))
         }
 
         pub async fn sleep_until(&self, deadline: Instant) {

@@ -20,6 +20,10 @@ enum Command {
     Server(huddle_server::Args),
     /// Replay a query log on a modelled cluster, to see what Huddle would save.
     Simulate(huddle_replay::Args),
+    /// Replay a trace against a running cluster, or against Redis, and check every answer.
+    Bench(huddle_bench::Args),
+    /// Write one of the reference workloads as a trace, to standard output.
+    Workload(huddle_trace::command::Args),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -29,6 +33,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Up(options) => huddle_launch::run(options),
         Command::Server(args) => huddle_server::run(args),
         Command::Simulate(args) => huddle_replay::run(args),
+        Command::Bench(args) => huddle_bench::run(args),
+        Command::Workload(args) => huddle_trace::command::run(args),
     }
 }
 

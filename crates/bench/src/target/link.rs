@@ -90,7 +90,8 @@ impl<R: Reply> Shared<R> {
         loop {
             let flusher = spawn_local(Rc::clone(&self).flush());
             let mut partial = Vec::new();
-            let error = poll_fn(|context| self.poll_replies(context, &mut reader, &mut partial)).await;
+            let error =
+                poll_fn(|context| self.poll_replies(context, &mut reader, &mut partial)).await;
             eprintln!("lost the connection to {}: {error}", endpoint.address);
             flusher.abort();
             self.writer.take();

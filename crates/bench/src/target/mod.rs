@@ -97,9 +97,15 @@ impl Target {
 /// One client's way to the target.
 pub enum Connection {
     /// Replies come in order, so writes have their own link: a read must not wait for a disk.
-    Gateway { reads: Link<Awaited>, writes: Link<Awaited> },
+    Gateway {
+        reads: Link<Awaited>,
+        writes: Link<Awaited>,
+    },
     Direct(Client),
-    Redis { links: Vec<Link<Awaited>>, placement: Arc<[u16]> },
+    Redis {
+        links: Vec<Link<Awaited>>,
+        placement: Arc<[u16]>,
+    },
     Bare(Link<bare::Awaited>),
 }
 
@@ -109,7 +115,8 @@ impl Connection {
             Self::Gateway { reads, .. } => resp::fetch(reads, Rc::new(query)),
             Self::Direct(client) => direct::read(client, query),
             Self::Redis { links, placement } => {
-                let shares = split(&mut query.expected, |expected| placement[expected.item as usize]);
+                let shares =
+                    split(&mut query.expected, |expected| placement[expected.item as usize]);
                 query.fanout.set(shares.len() as u32);
                 let query = Rc::new(query);
                 for (server, positions) in shares {

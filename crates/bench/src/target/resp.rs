@@ -35,7 +35,9 @@ pub fn next_token(input: &[u8]) -> io::Result<Option<(Token<'_>, &[u8])>> {
         [b'$', digits @ .., b'\r'] => {
             let length = Some(number(digits)? as usize).filter(|&it| it <= FRAME_BYTES_MAX);
             return match rest.split_at_checked(length.ok_or_else(malformed)?) {
-                Some((value, [b'\r', b'\n', rest @ ..])) => Ok(Some((Token::Bulk(Some(value)), rest))),
+                Some((value, [b'\r', b'\n', rest @ ..])) => {
+                    Ok(Some((Token::Bulk(Some(value)), rest)))
+                }
                 Some((_, [_, _, ..])) => Err(malformed()),
                 _ => Ok(None),
             };
