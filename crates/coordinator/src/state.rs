@@ -40,8 +40,8 @@ impl Round {
 impl State {
     pub fn load(table: &dyn Table) -> Self {
         Self {
-            layout: table.get(LAYOUT_KEY).map(|bytes| decode_own(&bytes)),
-            permits: table.get(PERMITS_KEY).map(|bytes| decode_own(&bytes)).unwrap_or_default(),
+            layout: table.get(LAYOUT_KEY).map(decode_own),
+            permits: table.get(PERMITS_KEY).map(decode_own).unwrap_or_default(),
         }
     }
 

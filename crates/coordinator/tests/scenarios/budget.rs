@@ -1,0 +1,117 @@
+//! The move budget holds in every sliding minute, and is still put to use.
+
+use std::time::Duration;
+
+use huddle_wire::coordination::Order;
+use huddle_wire::planted::{self, Bug};
+
+use crate::world::{World, seconds};
+
+fn greedy() -> World {
+    let mut world = World::founded(9, 9, 1000);
+    (0..3).for_each(|cell| world.cell(cell).wants = 50);
+    world
+}
+
+#[test]
+fn greedy_cells_use_nearly_the_whole_budget_and_no_more() {
+    let mut world = greedy();
+    world.run(seconds(600));
+    println!("moved {} of 10000", world.moved());
+    assert!(world.busiest_minute() <= 1000);
+    assert!(world.moved() >= 9000, "only {} items moved", world.moved());
+}
+
+#[test]
+fn reusing_a_permit_early_is_caught() {
+    planted::plant(Some(Bug::ReusePermitEarly));
+    let mut world = greedy();
+    world.run(seconds(120));
+    assert_eq!(world.busiest_minute() > 1000, planted::is_on(Bug::ReusePermitEarly));
+}
+
+#[test]
+fn a_permit_held_by_a_frozen_cell_is_not_granted_again() {
+    let mut world = World::founded(9, 9, 1000);
+    world.cell(0).wants = 1000;
+    while world.cell(0).directive.as_ref().is_none_or(|it| it.granted_total == 0) {
+        world.run(Duration::from_millis(10));
+    }
+    world.cell(0).frozen = true;
+    world.cell(1).wants = 1000;
+    world.run(seconds(200));
+
+    world.cell(0).frozen = false;
+    world.run(seconds(200));
+    assert!(world.busiest_minute() <= 1000);
+    assert!(world.moved() >= 3000);
+}
+
+#[test]
+fn the_budget_holds_through_restarts_wipes_pauses_and_fast_clocks() {
+    let mut world = greedy();
+    world.hosts.iter_mut().zip([1020, 1020, 1000]).for_each(|(host, rate)| host.rate = rate);
+    for fault in 0..40 {
+        world.run(seconds(9));
+        let leader = world.leader().expect("there is a leader again");
+        match fault % 4 {
+            0 => world.start(leader),
+            1 => {
+                world.hosts[leader].disk.wipe();
+                world.start(leader);
+            }
+            2 => {
+                world.hosts[leader].paused = true;
+                world.run(seconds(20));
+                world.hosts[leader].paused = false;
+            }
+            _ => (0..3).for_each(|host| world.start(host)),
+        }
+    }
+    println!("moved {} in {:?}", world.moved(), world.elapsed);
+    assert!(world.busiest_minute() <= 1000);
+    assert!(world.moved() >= 5000, "only {} items moved", world.moved());
+}
+
+#[test]
+fn an_operator_can_pause_moves_and_change_the_budget() {
+    let mut world = World::founded(9, 9, 1000);
+    world.order(Order::PauseMoves(true)).unwrap();
+    world.cell(0).wants = 50;
+    world.run(seconds(30));
+    assert_eq!(world.moved(), 0);
+
+    world.order(Order::SetMoveBudget(200)).unwrap();
+    world.order(Order::PauseMoves(false)).unwrap();
+    world.run(seconds(59));
+    assert_eq!(world.moved(), 200);
+}
+
+#[test]
+fn a_quiet_cluster_logs_nothing() {
+    let mut world = greedy();
+    world.run(seconds(5));
+    (0..3).for_each(|cell| world.cell(cell).wants = 0);
+    world.run(seconds(70));
+    let length = world.log_length();
+    world.run(seconds(120));
+    assert_eq!(world.log_length(), length);
+}
+
+/// Counts the coordinator's logic on all three replicas, without sockets or disks.
+#[test]
+#[ignore = "a measurement: see journal/permits.md"]
+fn cost_at_a_thousand_servers() {
+    let mut world = World::founded(1000, 1000, 3_000_000);
+    for wants in [0, 30] {
+        (0..333).for_each(|cell| world.cell(cell).wants = wants);
+        let (busy, length, moved) = (world.busy, world.log_length(), world.moved());
+        world.run(seconds(120));
+        println!(
+            "each cell wants {wants}: {:.2}% of a core, {:.1} entries and {} moves a second",
+            (world.busy - busy).as_secs_f64() / 1.2,
+            (world.log_length() - length) as f64 / 120.0,
+            (world.moved() - moved) / 120,
+        );
+    }
+}

@@ -1,0 +1,5 @@
+//! Scripts played against three real coordinator replicas.
+
+mod budget;
+mod membership;
+mod world;

@@ -1,0 +1,312 @@
+//! Three real coordinator replicas in virtual time, among scripted servers and cells.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_coordinator::{Config, Coordinator};
+use huddle_replica::Replica;
+use huddle_store::memory::MemoryDisk;
+use huddle_wire::control::Notice;
+use huddle_wire::coordination::{Directive, Echo, Heartbeat, Order, Report};
+use huddle_wire::peer::{CellMessage, Output, PeerMessage};
+use huddle_wire::policy::Demand;
+use huddle_wire::{
+    CellId, CellStage, ConnectionId, Group, Map, RequestId, Seats, ServerEntry, ServerId, Settings,
+    SlotRange, Time,
+};
+
+const STEP: Duration = Duration::from_millis(10);
+const HOSTS: Seats = Seats { generation: 0, servers: [ServerId(0), ServerId(1), ServerId(2)] };
+pub const REPLACE_AFTER: Duration = Duration::from_secs(30);
+
+pub fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+pub struct Host {
+    pub coordinator: Option<Coordinator>,
+    pub disk: MemoryDisk,
+    pub paused: bool,
+    /// How fast its clock runs, in thousandths.
+    pub rate: u64,
+    clock: Time,
+}
+
+/// A cell that does as its script says.
+#[derive(Default)]
+pub struct Puppet {
+    /// Permits that it asks for in every report.
+    pub wants: u32,
+    /// While set, it keeps its permits unspent, and says nothing.
+    pub frozen: bool,
+    pub bytes: u64,
+    pub drained: bool,
+    pub slots: Vec<(SlotRange, u32)>,
+    pub directive: Option<Directive>,
+    pub moved: u64,
+    applied: u64,
+}
+
+pub struct World {
+    pub elapsed: Duration,
+    pub hosts: [Host; 3],
+    pub servers: u32,
+    /// Servers that send no heartbeat.
+    pub silent: BTreeSet<u32>,
+    /// Servers that say that they haven't caught up.
+    pub lagging: BTreeSet<u32>,
+    /// The disks that each server has had.
+    pub disks: BTreeMap<u32, BTreeSet<Group>>,
+    pub echoes: BTreeMap<u32, Echo>,
+    pub cells: BTreeMap<CellId, Puppet>,
+    /// When items moved, by the true clock, and how many.
+    pub moves: Vec<(Duration, u64)>,
+    pub map: Option<Arc<Map>>,
+    /// The time that the coordinator's own code has taken.
+    pub busy: Duration,
+    founders: usize,
+    settings: Settings,
+    notices: Vec<Notice>,
+    lives: u64,
+}
+
+impl World {
+    /// A world in which nothing has happened yet.
+    pub fn new(servers: u32, founders: usize, move_budget: u64) -> Self {
+        let host = |()| {
+            let disk = MemoryDisk::instant();
+            Host { coordinator: None, disk, paused: false, rate: 1000, clock: Time::ZERO }
+        };
+        let mut world = Self {
+            elapsed: Duration::ZERO,
+            hosts: [(); 3].map(host),
+            servers,
+            silent: BTreeSet::new(),
+            lagging: BTreeSet::new(),
+            disks: BTreeMap::new(),
+            echoes: BTreeMap::new(),
+            cells: BTreeMap::new(),
+            moves: Vec::new(),
+            map: None,
+            busy: Duration::ZERO,
+            founders,
+            settings: Settings { move_budget, ..Settings::default() },
+            notices: Vec::new(),
+            lives: 0,
+        };
+        (0..3).for_each(|host| world.start(host));
+        world
+    }
+
+    /// A world whose cells are all active.
+    pub fn founded(servers: u32, founders: usize, move_budget: u64) -> Self {
+        let mut world = Self::new(servers, founders, move_budget);
+        world.run(seconds(8));
+        assert!(world.map().cells.iter().all(|cell| cell.stage == CellStage::Active));
+        world
+    }
+
+    /// Starts or restarts a host. Its clock begins anywhere, as a real one does.
+    pub fn start(&mut self, host: usize) {
+        self.lives += 1;
+        let me = HOSTS.servers[host];
+        let host = &mut self.hosts[host];
+        host.coordinator = None;
+        host.clock = Time::ZERO + seconds(self.lives * 7919 % 1000);
+        let mut config = huddle_replica::Config::new(me, HOSTS, self.lives);
+        config.may_bootstrap = true;
+        let replica = Replica::new(config, host.disk.open(), host.clock);
+        let (founders, settings) = (self.founders, self.settings.clone());
+        let config = Config { me, founders, settings, replace_after: Some(REPLACE_AFTER) };
+        host.coordinator = Some(Coordinator::new(config, replica));
+    }
+
+    pub fn map(&self) -> &Map {
+        self.map.as_ref().expect("the cluster is founded")
+    }
+
+    pub fn holders(&self, cell: usize) -> [u32; 3] {
+        self.map().cells[cell].seats.servers.map(|server| server.0)
+    }
+
+    pub fn cell(&mut self, cell: u16) -> &mut Puppet {
+        self.cells.get_mut(&CellId(cell)).expect("the cell exists")
+    }
+
+    pub fn leader(&self) -> Option<usize> {
+        let leads = |host: &Host| host.coordinator.as_ref().is_some_and(Coordinator::leads);
+        self.hosts.iter().position(|host| !host.paused && leads(host))
+    }
+
+    pub fn log_length(&self) -> u64 {
+        let coordinators = self.hosts.iter().filter_map(|host| host.coordinator.as_ref());
+        coordinators.map(|it| it.replica().last_index()).max().unwrap_or(0)
+    }
+
+    pub fn moved(&self) -> u64 {
+        self.moves.iter().map(|&(_, count)| count).sum()
+    }
+
+    /// The most items that moved in any 60 seconds.
+    pub fn busiest_minute(&self) -> u64 {
+        let minute_from = |&(start, _): &(Duration, u64)| {
+            let within =
+                self.moves.iter().filter(|&&(at, _)| start <= at && at <= start + seconds(60));
+            within.map(|&(_, count)| count).sum()
+        };
+        self.moves.iter().map(minute_from).max().unwrap_or(0)
+    }
+
+    pub fn order(&mut self, order: Order) -> Result<(), String> {
+        let host = &mut self.hosts[self.leader().expect("there is a leader")];
+        let coordinator = host.coordinator.as_mut().expect("the leader runs");
+        coordinator.handle_order(host.clock, ConnectionId(1), RequestId(1), order);
+        for _ in 0..1000 {
+            self.step();
+            match self.notices.pop() {
+                Some(Notice::Ordered { result, .. }) => return result,
+                Some(other) => panic!("the order got {other:?}"),
+                None => {}
+            }
+        }
+        panic!("the order got no answer");
+    }
+
+    pub fn run(&mut self, span: Duration) {
+        let end = self.elapsed + span;
+        while self.elapsed < end {
+            self.step();
+        }
+    }
+
+    fn step(&mut self) {
+        self.elapsed += STEP;
+        self.hosts
+            .iter_mut()
+            .for_each(|host| host.clock = host.clock + STEP * host.rate as u32 / 1000);
+        let tick = (self.elapsed.as_millis() / STEP.as_millis()) as u32;
+        let due = (tick % 100..self.servers).step_by(100);
+        let mut inputs: Vec<_> = due.filter_map(|server| self.heartbeat(server)).collect();
+        inputs.extend(self.reports(tick));
+        let to_all = |(from, message): &(ServerId, PeerMessage)| {
+            HOSTS.servers.map(|to| (*from, to, message.clone()))
+        };
+        let mut network: VecDeque<_> = inputs.iter().flat_map(to_all).collect();
+        loop {
+            (0..3).for_each(|host| self.advance(host, &mut network));
+            if network.is_empty() {
+                return;
+            }
+            network.drain(..).for_each(|(from, to, message)| self.deliver(from, to, message));
+        }
+    }
+
+    fn heartbeat(&mut self, server: u32) -> Option<(ServerId, PeerMessage)> {
+        if self.silent.contains(&server) {
+            return None;
+        }
+        let id = ServerId(server);
+        let groups = self.map.iter().flat_map(|map| {
+            let groups = map.cell_of(id).map(Group::Cell).into_iter().chain([Group::Coordinator]);
+            groups.filter_map(|group| Some((group, map.seats(group)?)))
+        });
+        let seated = groups.filter(|(_, seats)| seats.servers.contains(&id));
+        let mut ready: Vec<_> = seated.map(|(group, seats)| (group, seats.generation)).collect();
+        let disks = self.disks.entry(server).or_default();
+        disks.extend(ready.iter().map(|&(group, _)| group));
+        ready.retain(|_| !self.lagging.contains(&server));
+        let (address, peer_address) = (format!("host{server}:1"), format!("host{server}:2"));
+        let heartbeat = Heartbeat {
+            server: ServerEntry { id, address, peer_address, domain: String::new() },
+            life: 1,
+            map_version: self.map.as_ref().map_or(0, |map| map.version),
+            ready,
+            disks: disks.iter().copied().collect(),
+            vacated: self.echoes.get(&server).is_some_and(|echo| echo.vacate),
+        };
+        Some((id, PeerMessage::Heartbeat(heartbeat)))
+    }
+
+    /// Each cell spends what it holds and reports: once a second, or five times if it wants more.
+    fn reports(&mut self, tick: u32) -> Vec<(ServerId, PeerMessage)> {
+        let Some(map) = self.map.clone() else { return Vec::new() };
+        let mut reports = Vec::new();
+        for (cell, entry) in map.live_cells() {
+            let slots = || entry.founding_slots.map(|slots| (slots, 0)).into_iter().collect();
+            let puppet = (self.cells.entry(cell))
+                .or_insert_with(|| Puppet { slots: slots(), ..Puppet::default() });
+            let period = if puppet.wants > 0 { 20 } else { 100 };
+            if puppet.frozen || tick % period != u32::from(cell.0) % period {
+                continue;
+            }
+            let granted = puppet.directive.as_ref().map_or(0, |it| it.granted_total);
+            if granted > puppet.moved {
+                self.moves.push((self.elapsed, granted - puppet.moved));
+                puppet.moved = granted;
+            }
+            puppet.applied += 1;
+            let report = Report {
+                cell,
+                applied: puppet.applied,
+                founded: entry.stage != CellStage::New,
+                bytes: puppet.bytes,
+                capacity_bytes: map.settings.capacity_bytes,
+                items: 0,
+                drained: puppet.drained,
+                moved_total: puppet.moved,
+                returned_total: 0,
+                permits_needed: puppet.wants,
+                demand: Demand::default(),
+                slots: puppet.slots.clone(),
+            };
+            reports.push((entry.seats.servers[0], PeerMessage::Report(report)));
+        }
+        reports
+    }
+
+    fn advance(&mut self, index: usize, network: &mut VecDeque<(ServerId, ServerId, PeerMessage)>) {
+        let host = &mut self.hosts[index];
+        let Some(coordinator) = host.coordinator.as_mut().filter(|_| !host.paused) else { return };
+        let started = std::time::Instant::now();
+        coordinator.advance(host.clock);
+        self.busy += started.elapsed();
+        while let Some(output) = coordinator.poll_output() {
+            match output {
+                Output::Peer(to, message) => network.push_back((HOSTS.servers[index], to, message)),
+                Output::Notice(_, notice) => self.notices.push(notice),
+                Output::Reply(..) => panic!("the coordinator serves no data"),
+            }
+        }
+        let version = |map: Option<&Arc<Map>>| map.map(|map| map.version);
+        if version(coordinator.map()) > version(self.map.as_ref()) {
+            self.map = coordinator.map().cloned();
+        }
+    }
+
+    fn deliver(&mut self, from: ServerId, to: ServerId, message: PeerMessage) {
+        match message {
+            PeerMessage::Cell { cell, message: CellMessage::Directive(directive) } => {
+                self.cell(cell.0).directive = Some(directive);
+            }
+            PeerMessage::Echo(echo) => {
+                self.disks.entry(to.0).or_default().retain(|disk| !echo.discard.contains(disk));
+                self.echoes.insert(to.0, echo);
+            }
+            message => {
+                let Some(host) = self.hosts.get_mut(to.0 as usize) else { return };
+                let Some(it) = host.coordinator.as_mut().filter(|_| !host.paused) else { return };
+                let started = std::time::Instant::now();
+                match message {
+                    PeerMessage::CoordinatorReplica(message) => {
+                        it.handle_message(host.clock, from, message);
+                    }
+                    PeerMessage::Heartbeat(heartbeat) => it.handle_heartbeat(host.clock, heartbeat),
+                    PeerMessage::Report(report) => it.handle_report(host.clock, from, report),
+                    _ => {}
+                }
+                self.busy += started.elapsed();
+            }
+        }
+    }
+}

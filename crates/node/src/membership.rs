@@ -1,0 +1,168 @@
+//! What a server knows of the cluster: its map, where other servers are, and who coordinates.
+//!
+//! Maps spread by comparison. Every heartbeat and greeting names its sender's version, and whoever
+//! has the later one sends it. Heartbeats go to the coordinator, and greetings to the other two
+//! servers of the cell, so even a wiped server is found while the coordinator is down.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_coordinator::HEARTBEAT_INTERVAL;
+use huddle_wire::coordination::Echo;
+use huddle_wire::peer::PeerMessage;
+use huddle_wire::{CellId, CellStage, Map, Seats, ServerEntry, ServerId, Time};
+
+use crate::Config;
+
+/// The least time between heartbeats.
+const HEARTBEAT_GAP: Duration = Duration::from_millis(50);
+/// How often a server that has neither a map nor an answer asks again.
+const SEARCH_INTERVAL: Duration = Duration::from_millis(250);
+const ADDRESSES_MAX: usize = 16_384;
+
+pub(crate) struct Membership {
+    me: ServerEntry,
+    life: u64,
+    map: Option<Arc<Map>>,
+    founding_hosts: Seats,
+    /// Peer addresses that the map lacks or may have wrong, until the next map.
+    addresses: BTreeMap<ServerId, String>,
+    /// The coordinator's leader, if it has been heard since the last heartbeat but one.
+    leader: Option<ServerId>,
+    awaiting_echo: bool,
+    /// The first map version that the coordinator's leader called the latest during this life.
+    confirmed_version: Option<u64>,
+    last_heartbeat: Time,
+    next_heartbeat: Time,
+}
+
+impl Membership {
+    pub fn new(config: &Config, map: Option<Map>, life: u64, now: Time) -> Self {
+        let hosts = &config.coordinators;
+        Self {
+            me: config.server.clone(),
+            life,
+            map: map.map(Arc::new),
+            founding_hosts: Seats { generation: 0, servers: hosts.each_ref().map(|host| host.id) },
+            addresses: hosts.iter().map(|host| (host.id, host.peer_address.clone())).collect(),
+            leader: None,
+            awaiting_echo: false,
+            confirmed_version: None,
+            last_heartbeat: now,
+            next_heartbeat: now,
+        }
+    }
+
+    pub fn me(&self) -> &ServerEntry {
+        &self.me
+    }
+
+    pub fn life(&self) -> u64 {
+        self.life
+    }
+
+    pub fn map(&self) -> Option<&Arc<Map>> {
+        self.map.as_ref()
+    }
+
+    pub fn map_version(&self) -> u64 {
+        self.map.as_ref().map_or(0, |map| map.version)
+    }
+
+    /// Takes the map if it is later than the one held, and says whether it was.
+    pub fn adopt(&mut self, map: &Arc<Map>) -> bool {
+        let is_later = map.version > self.map_version();
+        if is_later {
+            self.map = Some(Arc::clone(map));
+            self.addresses.clear();
+        }
+        is_later
+    }
+
+    pub fn hosts(&self) -> Seats {
+        self.map.as_ref().map_or(self.founding_hosts, |map| map.coordinator)
+    }
+
+    pub fn peer_address(&self, server: ServerId) -> Option<&str> {
+        self.addresses.get(&server).map(String::as_str).or_else(|| self.mapped_address(server))
+    }
+
+    fn mapped_address(&self, server: ServerId) -> Option<&str> {
+        Some(&self.map.as_ref()?.server(server)?.peer_address)
+    }
+
+    /// Notes where a server is, and returns what to send it if one of the two maps is behind.
+    pub fn meet(&mut self, server: &ServerEntry, map_version: u64) -> Option<PeerMessage> {
+        if self.mapped_address(server.id) == Some(&server.peer_address) {
+            self.addresses.remove(&server.id);
+        } else if self.addresses.len() < ADDRESSES_MAX {
+            self.addresses.insert(server.id, server.peer_address.clone());
+        }
+        match &self.map {
+            Some(map) if map.version > map_version => Some(PeerMessage::Map(Arc::clone(map))),
+            _ => (self.map_version() < map_version).then(|| self.greeting()),
+        }
+    }
+
+    pub fn greeting(&self) -> PeerMessage {
+        PeerMessage::Greeting { server: self.me.clone(), map_version: self.map_version() }
+    }
+
+    /// An old map may call a cell new that has long held data. A map at least as late as one that
+    /// the leader vouched for in this life can't: stages only go forward.
+    pub fn may_bootstrap(&self, cell: CellId) -> bool {
+        let confirmed = self.confirmed_version.is_some_and(|version| version <= self.map_version());
+        let entry = self.map.as_ref().and_then(|map| map.cell(cell));
+        confirmed && entry.is_some_and(|entry| entry.stage == CellStage::New)
+    }
+
+    pub fn leader(&self) -> Option<ServerId> {
+        self.leader
+    }
+
+    /// Where heartbeats and reports go: to the leader, or failing that to every host.
+    pub fn coordinators(&self) -> Vec<ServerId> {
+        self.leader.map_or_else(|| self.hosts().servers.to_vec(), |leader| vec![leader])
+    }
+
+    pub fn handle_new_leader(&mut self, leader: ServerId) {
+        (self.leader, self.awaiting_echo) = (Some(leader), false);
+        self.hurry();
+    }
+
+    /// Returns whether the echo is meant for this life.
+    pub fn handle_echo(&mut self, from: ServerId, echo: &Echo) -> bool {
+        if echo.life != self.life || (echo.map_version == 0 && self.map.is_some()) {
+            return false;
+        }
+        (self.leader, self.awaiting_echo) = (Some(from), false);
+        if echo.map_version > 0 {
+            self.confirmed_version.get_or_insert(echo.map_version);
+        }
+        true
+    }
+
+    /// Brings the next heartbeat forward, because it has news.
+    pub fn hurry(&mut self) {
+        self.next_heartbeat = self.next_heartbeat.min(self.last_heartbeat + HEARTBEAT_GAP);
+    }
+
+    pub fn next_heartbeat(&self) -> Time {
+        self.next_heartbeat
+    }
+
+    /// Whether a heartbeat is due. If so, the caller sends one.
+    pub fn take_heartbeat(&mut self, now: Time) -> bool {
+        if now < self.next_heartbeat {
+            return false;
+        }
+        if std::mem::replace(&mut self.awaiting_echo, true) {
+            self.leader = None;
+        }
+        let searching = self.map.is_none() && self.leader.is_none();
+        self.last_heartbeat = now;
+        self.next_heartbeat = now + if searching { SEARCH_INTERVAL } else { HEARTBEAT_INTERVAL };
+        true
+    }
+}

@@ -1,0 +1,196 @@
+//! The replicas that a server runs, and the disks under them.
+//!
+//! They follow the map: a seat gained opens a replica, and a seat lost closes it. Its disk stays
+//! until the coordinator lets it go, so the group's data is never down to two copies by choice.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use huddle_cell::{Cell, CellConfig};
+use huddle_coordinator::Coordinator;
+use huddle_replica::Replica;
+use huddle_wire::coordination::Heartbeat;
+use huddle_wire::peer::Output;
+use huddle_wire::{CellId, Group, Seats, Time, probe};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::membership::Membership;
+use crate::{Config, Storage};
+
+/// A server that vacated its seat, and still has it after this long, takes it up again.
+const VACANCY_MAX: Duration = Duration::from_secs(10);
+
+/// The server's seat in a cell.
+pub(crate) struct Seat {
+    pub id: CellId,
+    pub cell: Cell,
+    vacating_since: Option<Time>,
+}
+
+/// The part of a heartbeat that the coordinator should hear of as soon as it changes.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Standing {
+    ready: [Option<(Group, u64)>; 2],
+    vacated: bool,
+    disk_count: usize,
+}
+
+pub(crate) struct Replicas {
+    pub seat: Option<Seat>,
+    pub coordinator: Option<Coordinator>,
+    pub storage: Box<dyn Storage>,
+    config: Config,
+    disks: BTreeSet<Group>,
+    random: SmallRng,
+}
+
+impl Replicas {
+    pub fn new(config: Config, storage: Box<dyn Storage>) -> Self {
+        let disks = storage.groups().into_iter().collect();
+        let random = SmallRng::seed_from_u64(config.seed);
+        Self { seat: None, coordinator: None, storage, config, disks, random }
+    }
+
+    /// Runs exactly the replicas that the map calls for, and tells them what it says.
+    pub fn follow_map(&mut self, now: Time, membership: &Membership) {
+        self.follow_hosts(now, membership);
+        let Some(map) = membership.map() else { return };
+        let seated = map.cell_of(self.config.server.id);
+        if self.seat.take_if(|seat| Some(seat.id) != seated).is_some() {
+            probe::hit("node: lost a seat in a cell");
+        }
+        let Some(id) = seated else { return };
+        if let Some(seat) = &mut self.seat {
+            seat.cell.set_map(map.clone());
+        } else {
+            let replica = self.open(now, Group::Cell(id), map.cells[usize::from(id.0)].seats);
+            let config = CellConfig { id, me: self.config.server.id, seed: self.random.random() };
+            let cell = Cell::new(config, replica, map.clone(), now);
+            self.seat = Some(Seat { id, cell, vacating_since: None });
+        }
+        self.review_bootstrap(membership);
+    }
+
+    fn follow_hosts(&mut self, now: Time, membership: &Membership) {
+        let (me, hosts) = (self.config.server.id, membership.hosts());
+        if !hosts.servers.contains(&me) {
+            self.coordinator = None;
+            return;
+        }
+        let mut coordinator = self.coordinator.take().unwrap_or_else(|| {
+            let config = huddle_coordinator::Config {
+                me,
+                founders: self.config.founders,
+                settings: self.config.settings.clone(),
+                replace_after: self.config.replace_after,
+            };
+            Coordinator::new(config, self.open(now, Group::Coordinator, hosts))
+        });
+        coordinator.replica_mut().set_seats(hosts);
+        // Any map proves that the coordinator has run before.
+        coordinator.replica_mut().allow_bootstrap(membership.map().is_none());
+        self.coordinator = Some(coordinator);
+    }
+
+    pub fn review_bootstrap(&mut self, membership: &Membership) {
+        if let Some(seat) = &mut self.seat {
+            seat.cell.replica_mut().allow_bootstrap(membership.may_bootstrap(seat.id));
+        }
+    }
+
+    fn open(&mut self, now: Time, group: Group, seats: Seats) -> Replica {
+        let config = huddle_replica::Config {
+            trust_own_disk: self.config.trust_own_disk,
+            timing: self.config.timing,
+            log_bytes_max: self.config.log_bytes_max,
+            ..huddle_replica::Config::new(self.config.server.id, seats, self.random.random())
+        };
+        self.disks.insert(group);
+        Replica::new(config, self.storage.open(group), now)
+    }
+
+    /// Deletes a disk, unless a replica runs on it.
+    pub fn discard(&mut self, group: Group) {
+        let in_use = self.each().any(|(running, _)| running == group);
+        if !in_use && self.disks.remove(&group) {
+            probe::hit("node: discarded a disk");
+            self.storage.discard(group);
+        }
+    }
+
+    /// Winds up the server's work in its cell, whose seat is about to go to another.
+    pub fn vacate(&mut self, now: Time) {
+        if let Some(seat) = self.seat.as_mut().filter(|seat| seat.vacating_since.is_none()) {
+            seat.vacating_since = Some(now);
+            seat.cell.replica_mut().resign(now);
+        }
+    }
+
+    /// A resignation lasts for a replica's life, so an order that came to nothing costs a new one.
+    pub fn reclaim_seat(&mut self, now: Time, membership: &Membership) {
+        let since = self.seat.as_ref().and_then(|seat| seat.vacating_since);
+        if since.is_some_and(|since| now - since >= VACANCY_MAX) {
+            probe::hit("node: took up a vacated seat again");
+            self.seat = None;
+            self.follow_map(now, membership);
+        }
+    }
+
+    pub fn resign(&mut self, now: Time) {
+        if let Some(seat) = &mut self.seat {
+            seat.cell.replica_mut().resign(now);
+        }
+        if let Some(coordinator) = &mut self.coordinator {
+            coordinator.replica_mut().resign(now);
+        }
+    }
+
+    /// Whether every replica that was told to resign has done so, and owes no answer.
+    pub fn have_resigned(&self) -> bool {
+        self.seat.as_ref().is_none_or(Seat::has_resigned)
+            && self.coordinator.as_ref().is_none_or(|it| it.replica().has_resigned())
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        let from_cell = self.seat.as_mut().and_then(|seat| seat.cell.poll_output());
+        from_cell.or_else(|| self.coordinator.as_mut()?.poll_output())
+    }
+
+    fn each(&self) -> impl Iterator<Item = (Group, &Replica)> {
+        let cell = self.seat.iter().map(|seat| (Group::Cell(seat.id), seat.cell.replica()));
+        cell.chain(self.coordinator.iter().map(|it| (Group::Coordinator, it.replica())))
+    }
+
+    pub fn standing(&self) -> Standing {
+        let caught_up = self.each().filter(|(_, it)| it.joined() && it.leader().is_some());
+        let mut ready = caught_up.map(|(group, replica)| (group, replica.seats().generation));
+        Standing {
+            ready: [ready.next(), ready.next()],
+            vacated: self.seat.as_ref().is_some_and(Seat::is_vacated),
+            disk_count: self.disks.len(),
+        }
+    }
+
+    pub fn heartbeat(&self, membership: &Membership) -> Heartbeat {
+        let standing = self.standing();
+        Heartbeat {
+            server: membership.me().clone(),
+            life: membership.life(),
+            map_version: membership.map_version(),
+            ready: standing.ready.into_iter().flatten().collect(),
+            disks: self.disks.iter().copied().collect(),
+            vacated: standing.vacated,
+        }
+    }
+}
+
+impl Seat {
+    fn is_vacated(&self) -> bool {
+        self.vacating_since.is_some() && self.has_resigned()
+    }
+
+    fn has_resigned(&self) -> bool {
+        self.cell.replica().has_resigned() && !self.cell.owes_answers()
+    }
+}

@@ -1,0 +1,270 @@
+//! Real nodes and a real router in virtual time, on a network that takes a millisecond.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_node::{Config, Group, Host, Node, Storage};
+use huddle_router::{Options, Port, Router, Ticket};
+use huddle_store::Disk;
+use huddle_store::memory::MemoryDisk;
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::data::{Reply, Request};
+use huddle_wire::peer::{Output, PeerMessage};
+use huddle_wire::{ConnectionId, Map, RouterId, ServerEntry, ServerId, Settings, Time};
+
+const STEP: Duration = Duration::from_millis(1);
+const OPERATOR: ConnectionId = ConnectionId(0);
+pub const REPLACE_AFTER: Duration = Duration::from_secs(30);
+
+/// A server's data folder.
+#[derive(Default)]
+pub struct Folder {
+    pub disks: BTreeMap<Group, MemoryDisk>,
+    pub map: Option<Map>,
+}
+
+struct Shared(Rc<RefCell<Folder>>);
+
+impl Storage for Shared {
+    fn groups(&self) -> Vec<Group> {
+        self.0.borrow().disks.keys().copied().collect()
+    }
+
+    fn open(&mut self, group: Group) -> Disk {
+        self.0.borrow_mut().disks.entry(group).or_insert_with(MemoryDisk::instant).open()
+    }
+
+    fn discard(&mut self, group: Group) {
+        self.0.borrow_mut().disks.remove(&group);
+    }
+
+    fn load_map(&mut self) -> Option<Map> {
+        self.0.borrow().map.clone()
+    }
+
+    fn save_map(&mut self, map: &Arc<Map>) {
+        self.0.borrow_mut().map = Some(Map::clone(map));
+    }
+}
+
+#[derive(Default)]
+pub struct Server {
+    pub node: Option<Node>,
+    pub folder: Rc<RefCell<Folder>>,
+}
+
+enum Packet {
+    Peer { from: ServerId, to: ServerId, message: PeerMessage },
+    Request(ConnectionId, Request),
+    Control(ConnectionId, Control),
+    Reply(ConnectionId, Reply),
+    Notice(ConnectionId, Notice),
+}
+
+pub struct Cluster {
+    pub now: Time,
+    pub servers: Vec<Server>,
+    /// What has come back to the operator.
+    pub notices: Vec<Notice>,
+    /// The router's finished queries and writes.
+    pub finished: BTreeMap<Ticket, huddle_router::Output>,
+    router: Option<Router>,
+    founders: usize,
+    settings: Settings,
+    network: VecDeque<Packet>,
+    connections: BTreeMap<ConnectionId, (ServerId, Port)>,
+    /// Numbers lives and connections.
+    counter: u64,
+}
+
+impl Cluster {
+    /// Starts `servers`, of which the first `founders` form cells, and waits until they serve.
+    pub fn new(servers: u32, founders: u32, settings: Settings) -> Self {
+        let mut cluster = Self {
+            now: Time::ZERO,
+            servers: (0..servers).map(|_| Server::default()).collect(),
+            notices: Vec::new(),
+            finished: BTreeMap::new(),
+            router: None,
+            founders: founders as usize,
+            settings,
+            network: VecDeque::new(),
+            connections: BTreeMap::new(),
+            counter: 0,
+        };
+        (0..servers).for_each(|server| cluster.start(server));
+        cluster.wait_until_ready();
+        cluster.router =
+            Some(Router::new(RouterId(1), Options::default(), cluster.map(), cluster.now));
+        cluster
+    }
+
+    pub fn start(&mut self, server: u32) {
+        self.counter += 1;
+        let host = |id| Host { id: ServerId(id), peer_address: format!("host{id}:2") };
+        let Host { id, peer_address } = host(server);
+        let address = format!("host{id}:1");
+        let entry = ServerEntry { id, address, peer_address, domain: String::new() };
+        let mut config = Config::new(entry, [0, 1, 2].map(host), self.founders, self.counter);
+        config.settings = self.settings.clone();
+        config.replace_after = Some(REPLACE_AFTER);
+        let server = &mut self.servers[server as usize];
+        assert!(server.node.is_none(), "server {id} is running");
+        server.node = Some(Node::new(config, Box::new(Shared(server.folder.clone())), self.now));
+    }
+
+    pub fn kill(&mut self, server: u32) {
+        self.servers[server as usize].node = None;
+        // What it has already sent still arrives, before the connections close.
+        self.step();
+        let closed = self.connections.extract_if(.., |_, (to, _)| to.0 == server);
+        for (_, (server, port)) in closed.collect::<Vec<_>>() {
+            let now = self.now;
+            self.router().handle_closed(now, server, port);
+        }
+    }
+
+    pub fn wipe(&mut self, server: u32) {
+        self.kill(server);
+        self.servers[server as usize].folder.take();
+    }
+
+    pub fn node(&mut self, server: u32) -> &mut Node {
+        self.servers[server as usize].node.as_mut().expect("the server runs")
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = (u32, &Node)> {
+        (0..).zip(&self.servers).filter_map(|(id, server)| Some((id, server.node.as_ref()?)))
+    }
+
+    pub fn router(&mut self) -> &mut Router {
+        self.router.as_mut().expect("the cluster has started")
+    }
+
+    /// The latest map that any running server has.
+    pub fn map(&self) -> Arc<Map> {
+        let maps = self.nodes().filter_map(|(_, node)| node.map());
+        maps.max_by_key(|map| map.version).expect("the cluster is founded").clone()
+    }
+
+    /// Says something to a server as an operator. The answer joins `notices`.
+    pub fn tell(&mut self, server: u32, control: Control) {
+        let now = self.now;
+        self.node(server).handle_control(now, OPERATOR, control);
+    }
+
+    pub fn run(&mut self, span: Duration) {
+        let end = self.now + span;
+        while self.now < end {
+            self.step();
+        }
+    }
+
+    pub fn wait_until(&mut self, what: &str, mut holds: impl FnMut(&mut Self) -> bool) {
+        let deadline = self.now + Duration::from_secs(120);
+        while !holds(self) {
+            assert!(self.now < deadline, "waited in vain until {what}: {}", self.describe());
+            self.step();
+        }
+    }
+
+    pub fn wait_until_ready(&mut self) {
+        self.wait_until("every running server is ready", |cluster| {
+            cluster.nodes().all(|(_, node)| node.is_ready(cluster.now))
+                && cluster.nodes().all(|(_, node)| node.map() == Some(&cluster.map()))
+        });
+    }
+
+    pub fn describe(&self) -> String {
+        self.nodes().map(|(_, node)| format!("\n{:?}", node.status(self.now))).collect()
+    }
+
+    pub fn step(&mut self) {
+        self.now = self.now + STEP;
+        for packet in std::mem::take(&mut self.network) {
+            self.deliver(packet);
+        }
+        for (from, server) in (0..).map(ServerId).zip(&mut self.servers) {
+            let Some(node) = &mut server.node else { continue };
+            node.advance(self.now);
+            while let Some(output) = node.poll_output() {
+                self.network.push_back(match output {
+                    Output::Peer(to, _) if node.peer_address(to).is_none() => continue,
+                    Output::Peer(to, message) => Packet::Peer { from, to, message },
+                    Output::Reply(connection, reply) => Packet::Reply(connection, reply),
+                    Output::Notice(connection, notice) => Packet::Notice(connection, notice),
+                });
+            }
+        }
+        self.drive_router();
+    }
+
+    fn deliver(&mut self, packet: Packet) -> Option<()> {
+        let now = self.now;
+        let server_of = |connection| self.connections.get(&connection).map(|&(server, _)| server);
+        match packet {
+            Packet::Peer { from, to, message } => self.running(to)?.handle_peer(now, from, message),
+            Packet::Request(connection, request) => {
+                self.running(server_of(connection)?)?.handle_request(now, connection, request);
+            }
+            Packet::Control(connection, control) => {
+                self.running(server_of(connection)?)?.handle_control(now, connection, control);
+            }
+            Packet::Reply(connection, reply) => {
+                let server = server_of(connection)?;
+                self.router().handle_reply(now, server, reply);
+            }
+            Packet::Notice(OPERATOR, notice) => self.notices.push(notice),
+            Packet::Notice(connection, notice) => {
+                let server = server_of(connection)?;
+                self.router().handle_notice(now, server, notice);
+            }
+        }
+        Some(())
+    }
+
+    fn running(&mut self, server: ServerId) -> Option<&mut Node> {
+        self.servers[server.0 as usize].node.as_mut()
+    }
+
+    fn drive_router(&mut self) {
+        use huddle_router::Output::{Answered, Close, Connect, Control, Request, Written};
+        let now = self.now;
+        self.router.iter_mut().for_each(|router| router.advance(now));
+        while let Some(output) = self.router.as_mut().and_then(Router::poll_output) {
+            match output {
+                Connect(server, port) if self.running(server).is_some() => {
+                    self.counter += 1;
+                    self.connections.insert(ConnectionId(self.counter), (server, port));
+                    self.router().handle_connected(now, server, port);
+                }
+                Connect(server, port) => self.router().handle_closed(now, server, port),
+                Close(server, port) => {
+                    let Some(connection) = self.connection(server, port) else { continue };
+                    self.connections.remove(&connection);
+                    self.running(server).into_iter().for_each(|it| it.handle_closed(connection));
+                }
+                Request(server, request) => match self.connection(server, Port::Data) {
+                    Some(connection) => {
+                        self.network.push_back(Packet::Request(connection, request))
+                    }
+                    None => self.router().handle_unsent(now, request.id),
+                },
+                Control(server, control) => {
+                    let connection = self.connection(server, Port::Peer);
+                    self.network.extend(connection.map(|it| Packet::Control(it, control)));
+                }
+                Answered(ticket, _) | Written(ticket, _) => {
+                    self.finished.insert(ticket, output);
+                }
+            }
+        }
+    }
+
+    fn connection(&self, server: ServerId, port: Port) -> Option<ConnectionId> {
+        self.connections.iter().find(|&(_, &end)| end == (server, port)).map(|(&id, _)| id)
+    }
+}

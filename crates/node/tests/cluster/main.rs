@@ -1,0 +1,226 @@
+//! Scripts played against a whole cluster in memory: real nodes and a real router, in virtual time.
+//!
+//! These show that the parts fit together. Random faults are the fault simulation's job.
+
+mod harness;
+mod shop;
+
+use std::time::Duration;
+
+use huddle_node::Group;
+use huddle_router::{Found, Want};
+use huddle_wire::coordination::Order;
+use huddle_wire::{CellId, CellStage, KeyHash, ServerId, Settings};
+
+use crate::harness::REPLACE_AFTER;
+use crate::shop::{ITEMS, Shop, key};
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+fn share_of_slots(shop: &Shop, cell: CellId) -> usize {
+    let map = shop.map();
+    let runs = map.homes.runs().filter(|&(_, home)| home == cell);
+    runs.map(|(slots, _)| usize::from(slots.last.0 - slots.first.0) + 1).sum()
+}
+
+fn all_at_home(shop: &mut Shop) -> bool {
+    let map = shop.map();
+    ITEMS.zip(shop.locate(ITEMS)).all(|(item, cell)| cell == map.home(KeyHash::of(&key(item))))
+}
+
+fn stop_gracefully(shop: &mut Shop, server: u32) {
+    let now = shop.now;
+    shop.node(server).resign(now);
+    shop.trade_until("it may exit", |shop| {
+        let now = shop.now;
+        shop.node(server).may_exit(now)
+    });
+    shop.kill(server);
+}
+
+#[test]
+fn items_are_written_moved_deleted_and_written_again() {
+    let mut shop = Shop::open(9, 9);
+    assert_eq!(shop.read(ITEMS), 3);
+
+    let away = shop.locate(0..50).into_iter().filter(|&cell| cell != CellId(1)).count() as u32;
+    assert_eq!(shop.gather(0..50, CellId(1)), away);
+    assert_eq!(shop.locate(0..50), [CellId(1); 50]);
+    assert_eq!(shop.read(0..50), 1);
+    shop.settle();
+    assert_eq!(shop.overview().unwrap().moved_total, u64::from(away));
+
+    shop.gather(0..50, CellId(2));
+    shop.write(10..30);
+    shop.delete(20..50);
+    shop.read(ITEMS);
+    shop.settle();
+    shop.write(40..60);
+    shop.read(ITEMS);
+}
+
+#[test]
+fn items_that_are_read_together_gather_by_themselves() {
+    let mut shop = Shop::open_with(12, 12, Settings::default());
+    let deadline = shop.now + seconds(40);
+    while shop.read(0..40) > 1 {
+        assert!(shop.now < deadline, "the items never gathered");
+        shop.run(Duration::from_millis(20));
+    }
+    shop.read(ITEMS);
+    shop.settle();
+}
+
+#[test]
+fn a_new_cell_takes_a_fair_share_of_homes_and_items() {
+    let mut shop = Shop::open(9, 6);
+    shop.order(Order::AddCell).unwrap();
+    shop.trade_until("it has a third of the slots", |shop| {
+        share_of_slots(shop, CellId(2)) == 21_845
+    });
+    shop.trade_until("the items are at home", all_at_home);
+    shop.settle();
+}
+
+#[test]
+fn a_drained_cell_leaves_spares_that_can_form_another() {
+    let mut shop = Shop::open(9, 9);
+    shop.gather(0..50, CellId(1));
+    shop.gather(50..100, CellId(2));
+    shop.order(Order::DrainCell(CellId(1))).unwrap();
+    shop.trade_until("it is gone", |shop| shop.map().cells[1].stage == CellStage::Removed);
+    shop.trade_until("its disks are gone", |shop| shop.servers[3].folder.borrow().disks.is_empty());
+    assert!(!shop.locate(ITEMS).contains(&CellId(1)));
+
+    shop.order(Order::AddCell).unwrap();
+    assert_eq!(shop.map().cell_of(ServerId(3)), Some(CellId(3)));
+    shop.trade_until("it has a third of the slots", |shop| {
+        share_of_slots(shop, CellId(3)) == 21_845
+    });
+    shop.settle();
+    shop.read(ITEMS);
+}
+
+#[test]
+fn a_cell_can_be_drained_while_it_is_still_being_filled() {
+    let mut shop = Shop::open(9, 6);
+    shop.order(Order::AddCell).unwrap();
+    shop.trade_until("it has some slots", |shop| share_of_slots(shop, CellId(2)) > 0);
+    shop.order(Order::DrainCell(CellId(2))).unwrap();
+    shop.trade_until("it is gone", |shop| shop.map().cells[2].stage == CellStage::Removed);
+    shop.settle();
+    shop.read(ITEMS);
+}
+
+#[test]
+fn replacing_a_leader_at_work_fails_no_request() {
+    let mut shop = Shop::open(7, 6);
+    let leader = shop.leader_of(CellId(1)).unwrap();
+    shop.order(Order::Replace(ServerId(leader))).unwrap();
+    assert_eq!(shop.map().cell_of(ServerId(6)), Some(CellId(1)));
+    let folder = shop.servers[leader as usize].folder.clone();
+    shop.trade_until("the old disk is gone", |_| folder.borrow().disks.is_empty());
+    assert!(shop.nodes().all(|(_, node)| node.is_ready(shop.now)));
+}
+
+#[test]
+fn every_founding_host_can_be_replaced_and_come_back_wiped_as_a_spare() {
+    let mut shop = Shop::open(6, 3);
+    for host in 0..3 {
+        shop.order(Order::Replace(ServerId(host))).unwrap();
+        shop.wipe(host);
+        shop.wait_until_ready();
+    }
+    assert!(shop.map().coordinator.servers.iter().all(|host| host.0 >= 3));
+    shop.read(ITEMS);
+
+    shop.start(0);
+    shop.wait_until_ready();
+    assert!(shop.node(0).coordinator().is_none() && shop.node(0).cell().is_none());
+    shop.order(Order::SetMoveBudget(5)).unwrap();
+}
+
+#[test]
+fn a_spare_takes_the_seats_of_a_server_that_stays_dead() {
+    let mut shop = Shop::open(7, 6);
+    shop.kill(1);
+    shop.run(REPLACE_AFTER - seconds(5));
+    assert_eq!(shop.map().cell_of(ServerId(1)), Some(CellId(0)));
+    shop.trade_until("it is replaced", |shop| shop.map().cell_of(ServerId(6)) == Some(CellId(0)));
+    shop.wait_until_ready();
+    assert!(!shop.map().coordinator.servers.contains(&ServerId(1)));
+
+    // Both groups can now lose another of their first servers.
+    shop.kill(0);
+    shop.run(seconds(2));
+    shop.order(Order::SetMoveBudget(5)).unwrap();
+
+    shop.start(0);
+    shop.start(1);
+    shop.trade_until("its disks are gone", |shop| shop.servers[1].folder.borrow().disks.is_empty());
+}
+
+#[test]
+fn a_rolling_restart_fails_no_request() {
+    let mut shop = Shop::open(6, 6);
+    for server in 0..6 {
+        stop_gracefully(&mut shop, server);
+        shop.trade_for(seconds(1));
+        shop.start(server);
+        shop.trade_until("it is back", |shop| shop.nodes().all(|(_, it)| it.is_ready(shop.now)));
+    }
+}
+
+#[test]
+fn without_a_coordinator_cells_serve_and_a_wiped_server_rejoins() {
+    let mut shop = Shop::open(6, 6);
+    shop.gather(ITEMS, CellId(1));
+    shop.read(ITEMS);
+    (0..3).for_each(|host| shop.kill(host));
+    shop.run(seconds(300));
+    shop.write(ITEMS);
+
+    shop.wipe(4);
+    shop.start(4);
+    shop.wait_until_ready();
+    shop.kill(3);
+    shop.run(seconds(2));
+    shop.write(0..100);
+    shop.read(ITEMS);
+}
+
+#[test]
+fn the_whole_cluster_restarts_from_its_disks() {
+    let mut shop = Shop::open(6, 6);
+    shop.gather(0..50, CellId(1));
+    (0..6).for_each(|server| shop.kill(server));
+    (0..6).for_each(|server| shop.start(server));
+    shop.wait_until_ready();
+    shop.read(ITEMS);
+    assert!(shop.gather(0..50, CellId(0)) == 50);
+    shop.settle();
+}
+
+#[test]
+fn an_old_map_never_lets_a_cell_start_again_empty() {
+    let mut shop = Shop::open(6, 6);
+    let mut old = (*shop.map()).clone();
+    old.version = 1;
+    old.cells[1].stage = CellStage::New;
+    (0..3).for_each(|host| shop.kill(host));
+    for server in 3..6 {
+        shop.wipe(server);
+        shop.servers[server as usize].folder.borrow_mut().map = Some(old.clone());
+    }
+    (3..6).for_each(|server| shop.start(server));
+    shop.run(seconds(10));
+    (0..3).for_each(|host| shop.start(host));
+    shop.run(seconds(10));
+
+    assert!(shop.servers[3].folder.borrow().disks.contains_key(&Group::Cell(CellId(1))));
+    assert_eq!(shop.leader_of(CellId(1)), None);
+    let found = shop.query(ITEMS, Want::Values).found;
+    assert!(found.iter().all(|found| matches!(found, Found::Value(_) | Found::Unreachable)));
+}

@@ -1,0 +1,186 @@
+//! A client and an operator. The client remembers what it wrote, checks every answer against that,
+//! and accepts no error.
+
+use std::collections::BTreeMap;
+use std::ops::{Deref, DerefMut, Range};
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_router::{Change, Found, Output, Ticket, Want, Written};
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::coordination::{Order, Overview};
+use huddle_wire::{CellId, RequestId, Settings};
+
+use crate::harness::Cluster;
+
+pub const ITEMS: Range<u32> = 0..200;
+const ID: RequestId = RequestId(1);
+
+pub fn key(item: u32) -> Bytes {
+    format!("item:{item}").into()
+}
+
+pub struct Shop {
+    cluster: Cluster,
+    stock: BTreeMap<u32, Bytes>,
+    writes: u32,
+}
+
+impl Deref for Shop {
+    type Target = Cluster;
+
+    fn deref(&self) -> &Cluster {
+        &self.cluster
+    }
+}
+
+impl DerefMut for Shop {
+    fn deref_mut(&mut self) -> &mut Cluster {
+        &mut self.cluster
+    }
+}
+
+impl Shop {
+    /// A cluster that holds every item, and moves one only when told to.
+    pub fn open(servers: u32, founders: u32) -> Self {
+        let settings = Settings { placement: huddle_wire::Placement::Hash, ..Settings::default() };
+        Self::open_with(servers, founders, settings)
+    }
+
+    pub fn open_with(servers: u32, founders: u32, settings: Settings) -> Self {
+        let cluster = Cluster::new(servers, founders, settings);
+        let mut shop = Self { cluster, stock: BTreeMap::new(), writes: 0 };
+        shop.write(ITEMS);
+        shop
+    }
+
+    pub fn write(&mut self, items: Range<u32>) {
+        self.writes += 1;
+        let value = Bytes::from(format!("write {}", self.writes));
+        self.stock.extend(items.clone().map(|item| (item, value.clone())));
+        self.change(items.map(|item| Change::set(key(item), value.clone())).collect());
+    }
+
+    pub fn delete(&mut self, items: Range<u32>) {
+        self.stock.retain(|item, _| !items.contains(item));
+        self.change(items.map(|item| Change::delete(key(item))).collect());
+    }
+
+    fn change(&mut self, changes: Vec<Change>) {
+        let now = self.now;
+        let ticket = self.router().write(now, changes).unwrap();
+        let Output::Written(_, results) = self.finish(ticket) else { unreachable!() };
+        let applied = results.iter().all(|result| matches!(result, Written::Applied { .. }));
+        assert!(applied, "a write failed: {results:?}{}", self.describe());
+    }
+
+    /// Reads the items, checks them, and returns the fan-out.
+    pub fn read(&mut self, items: Range<u32>) -> u32 {
+        let answered = self.query(items.clone(), Want::Values);
+        for (item, found) in items.zip(answered.found) {
+            match (self.stock.get(&item), &found) {
+                (Some(expected), Found::Value(value)) if expected == value => {}
+                (None, Found::Absent(_)) => {}
+                (expected, _) => panic!("{item} is {found:?}, not {expected:?}{}", self.describe()),
+            }
+        }
+        answered.fanout
+    }
+
+    /// The cell that answers for each item.
+    pub fn locate(&mut self, items: Range<u32>) -> Vec<CellId> {
+        let cell = |found| match found {
+            Found::Present(cell) | Found::Absent(cell) => cell,
+            other => panic!("an item is {other:?}"),
+        };
+        self.query(items, Want::Presence).found.into_iter().map(cell).collect()
+    }
+
+    pub fn query(&mut self, items: Range<u32>, want: Want) -> huddle_router::Answered {
+        let now = self.now;
+        let ticket = self.router().read(now, items.map(key).collect(), want).unwrap();
+        let Output::Answered(_, answered) = self.finish(ticket) else { unreachable!() };
+        answered
+    }
+
+    fn finish(&mut self, ticket: Ticket) -> Output {
+        self.wait_until("the router has finished", |cluster| {
+            cluster.finished.contains_key(&ticket)
+        });
+        self.finished.remove(&ticket).expect("it has finished")
+    }
+
+    /// Writes, deletes and reads without a break until `holds`, and then reads everything.
+    pub fn trade_until(&mut self, what: &str, mut holds: impl FnMut(&mut Self) -> bool) {
+        let deadline = self.now + Duration::from_secs(120);
+        while !holds(self) {
+            assert!(self.now < deadline, "traded in vain until {what}: {}", self.describe());
+            let first = self.writes * 7 % (ITEMS.end - 10);
+            self.write(first..first + 8);
+            self.delete(first + 7..first + 9);
+            self.read(first..first + 10);
+        }
+        self.read(ITEMS);
+    }
+
+    pub fn trade_for(&mut self, span: Duration) {
+        let end = self.now + span;
+        self.trade_until("time is up", |shop| shop.now >= end);
+    }
+
+    pub fn leader_of(&self, cell: CellId) -> Option<u32> {
+        let statuses =
+            self.nodes().filter_map(|(id, node)| Some((id, node.status(self.now).cell?)));
+        statuses.filter(|(_, status)| status.id == cell && status.leads).map(|(id, _)| id).next()
+    }
+
+    pub fn coordinator_leader(&self) -> Option<u32> {
+        let mut hosts = self.nodes().filter_map(|(id, node)| Some((id, node.coordinator()?)));
+        hosts.find(|(_, coordinator)| coordinator.leads()).map(|(id, _)| id)
+    }
+
+    pub fn overview(&self) -> Option<Overview> {
+        self.nodes().find_map(|(_, node)| node.coordinator()?.overview(self.now))
+    }
+
+    /// Gives an order, and trades until it is answered.
+    pub fn order(&mut self, order: Order) -> Result<(), String> {
+        self.trade_until("the coordinator leads", |shop| shop.coordinator_leader().is_some());
+        let leader = self.coordinator_leader().expect("it leads");
+        self.tell(leader, Control::Order { id: ID, order });
+        self.trade_until("the order is answered", |shop| !shop.notices.is_empty());
+        match self.notices.remove(0) {
+            Notice::Ordered { result, .. } => result,
+            other => panic!("the order got {other:?}"),
+        }
+    }
+
+    /// Asks every other cell to move the items to `target`, and returns how many moved.
+    pub fn gather(&mut self, items: Range<u32>, target: CellId) -> u32 {
+        let map = self.map();
+        let sources = map.live_cells().map(|(cell, _)| cell).filter(|&cell| cell != target);
+        let move_from = |source| {
+            let leader = self.leader_of(source).expect("the cell has a leader");
+            let keys = items.clone().map(key).collect();
+            self.tell(leader, Control::Move { id: ID, target, keys });
+            self.wait_until("the move is answered", |cluster| !cluster.notices.is_empty());
+            match self.notices.remove(0) {
+                Notice::Moved { count, .. } => count,
+                other => panic!("the move got {other:?}"),
+            }
+        };
+        sources.map(move_from).sum()
+    }
+
+    /// Stops trading, and waits until no move is open and every permit is accounted for.
+    pub fn settle(&mut self) {
+        self.run(Duration::from_secs(3));
+        self.wait_until("every move has ended", |cluster| {
+            let mut cells = cluster.nodes().filter_map(|(_, node)| node.status(cluster.now).cell);
+            let mut overviews =
+                cluster.nodes().filter_map(|(_, node)| node.coordinator()?.overview(cluster.now));
+            cells.all(|cell| cell.open_moves == 0 && cell.staged_bytes == 0)
+                && overviews.next().is_some_and(|overview| overview.permits_outstanding == 0)
+        });
+    }
+}
