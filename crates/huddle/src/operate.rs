@@ -1,0 +1,90 @@
+//! An operator's commands. Each is one `HUDDLE.ADMIN` command to a gateway.
+
+use std::path::PathBuf;
+
+use huddle_launch::Gateway;
+use huddle_server::parse_bytes;
+
+const EXAMPLES: &str = "\
+Examples:
+  huddle admin move-budget 120000
+  huddle admin capacity 30GiB --gateway shop.example:6400 --password-file operator.txt
+  huddle admin drain 4";
+
+/// How to reach a gateway.
+#[derive(clap::Args)]
+#[command(about = None, long_about = None)]
+pub struct Target {
+    /// Any gateway of the cluster
+    #[arg(long, global = true, env = "HUDDLE_GATEWAY", default_value = "127.0.0.1:6400")]
+    #[arg(value_name = "HOST:PORT")]
+    gateway: String,
+    /// A file with the password, if the gateway asks for one
+    #[arg(long, global = true, env = "HUDDLE_PASSWORD_FILE", value_name = "FILE")]
+    password_file: Option<PathBuf>,
+    /// Use TLS, and trust the authority in this file
+    #[arg(long, global = true, env = "HUDDLE_CA", value_name = "FILE")]
+    ca: Option<PathBuf>,
+}
+
+impl Target {
+    /// Connects and logs in.
+    pub fn connect(&self) -> anyhow::Result<Gateway> {
+        Gateway::connect(&self.gateway, self.password_file.as_deref(), self.ca.as_deref())
+    }
+}
+
+/// The options of `huddle admin`.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    #[command(subcommand)]
+    order: Order,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Subcommand)]
+enum Order {
+    /// Set how many items the cluster may move in any 60 seconds
+    MoveBudget { items: u64 },
+    /// Set what one server may hold; less than a server holds now is refused
+    Capacity {
+        #[arg(value_parser = parse_bytes)]
+        bytes: u64,
+    },
+    /// Set how many items a second placement may steer onto one server, or "off"
+    ReadLimit {
+        #[arg(value_name = "ITEMS|off")]
+        limit: String,
+    },
+    /// Begin no more moves
+    Pause,
+    /// Let moves begin again
+    Resume,
+    /// Form a cell from three spares, and give it a fair share
+    AddCell,
+    /// Empty a cell, and then make spares of its servers
+    Drain { cell: u16 },
+    /// Give a server's seat to a spare
+    Replace { server: u32 },
+}
+
+/// Gives the order, and returns once the coordinator has committed it.
+pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
+    const UNDER_WAY: &str = "under way; `huddle status` shows how far it has got";
+    let (name, value, outcome) = match order {
+        Order::MoveBudget { items } => ("BUDGET", Some(items.to_string()), "done"),
+        Order::Capacity { bytes } => ("CAPACITY", Some(bytes.to_string()), "done"),
+        Order::ReadLimit { limit } => ("READ-LIMIT", Some(limit), "done"),
+        Order::Pause => ("PAUSE", None, "done"),
+        Order::Resume => ("RESUME", None, "done"),
+        Order::AddCell => ("ADD-CELL", None, UNDER_WAY),
+        Order::Drain { cell } => ("DRAIN", Some(cell.to_string()), UNDER_WAY),
+        Order::Replace { server } => ("REPLACE", Some(server.to_string()), UNDER_WAY),
+    };
+    let words: Vec<_> = ["HUDDLE.ADMIN", name].into_iter().chain(value.as_deref()).collect();
+    target.connect()?.call(&words)?;
+    println!("{outcome}");
+    Ok(())
+}

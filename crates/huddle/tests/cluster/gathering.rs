@@ -1,0 +1,53 @@
+//! Items that are read together move together, unless placement is off.
+
+use huddle_wire::Placement;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+
+use crate::support::{TestCluster, fetch, fill, keys, wait_until};
+
+/// Reads random parts of each set, and returns the mean fan-out.
+fn read_sets(redis: &mut redis::Connection, sets: &[Vec<String>], random: &mut SmallRng) -> f64 {
+    let fanouts = sets.iter().cycle().take(50).map(|set| {
+        fetch(redis, &set.choose_multiple(random, 70).cloned().collect::<Vec<_>>())
+    });
+    f64::from(fanouts.sum::<u32>()) / 50.0
+}
+
+fn filled_sets(redis: &mut redis::Connection) -> Vec<Vec<String>> {
+    let sets: Vec<_> = (0..5).map(|set| keys(&format!("set-{set}"), 100)).collect();
+    sets.iter().for_each(|set| fill(redis, set));
+    sets
+}
+
+#[test]
+fn sets_that_are_read_together_gather() {
+    let cluster = TestCluster::start(12);
+    let (mut redis, mut random) = (cluster.redis(), SmallRng::seed_from_u64(1));
+    let sets = filled_sets(&mut redis);
+    assert!(fetch(&mut redis, &sets[0]) >= 4, "hashing spreads a set over every cell");
+
+    wait_until("the sets have gathered", || read_sets(&mut redis, &sets, &mut random) <= 1.2);
+    wait_until("status counts the moves", || cluster.status()["moves"].as_u64() >= Some(300));
+}
+
+#[test]
+fn under_hash_placement_items_move_only_when_told() {
+    let cluster = TestCluster::start_with(6, |options, _| {
+        options.settings.placement = Some(Placement::Hash);
+    });
+    let (mut redis, mut random) = (cluster.redis(), SmallRng::seed_from_u64(1));
+    let sets = filled_sets(&mut redis);
+    for _ in 0..20 {
+        assert!(read_sets(&mut redis, &sets, &mut random) >= 2.0);
+    }
+    assert_eq!(cluster.status()["moves"], 0);
+
+    wait_until("the set is in cell 1", || {
+        redis::cmd("HUDDLE.MOVE").arg(1).arg(&sets[0]).query::<u32>(&mut redis).unwrap();
+        let cells: Vec<u16> = redis::cmd("HUDDLE.LOCATE").arg(&sets[0]).query(&mut redis).unwrap();
+        cells == [1; 100]
+    });
+    wait_until("one server answers for it", || fetch(&mut redis, &sets[0]) == 1);
+}

@@ -1,0 +1,123 @@
+//! Starting, stopping, crashing and coming back.
+
+use std::fs;
+use std::net::TcpStream;
+use std::process::{Command, Stdio};
+
+use huddle_launch::{Process, Signal, http_get};
+use rustix::process::{Pid, kill_process, test_kill_process};
+
+use crate::load::Load;
+use crate::support::*;
+
+fn pid(number: u32) -> Pid {
+    Pid::from_raw(number as i32).unwrap()
+}
+
+#[test]
+fn up_describes_its_cluster_stops_it_and_resumes_it() {
+    let (_turn, scratch, keys) = (Turn::take(), tempfile::tempdir().unwrap(), keys("item", 200));
+    let mut up = Up::start(scratch.path(), "--servers 7 --gateways 2");
+    let first = up.manifest.clone();
+    let cells: Vec<_> = first.servers.iter().map(|server| server.cell).collect();
+    assert_eq!(cells, [Some(0), Some(0), Some(0), Some(1), Some(1), Some(1), None]);
+    fill(&mut redis(&first.gateways[0].address), &keys);
+    fetch(&mut redis(&first.gateways[1].address), &keys);
+
+    assert!(up.stop(Signal::INT).success());
+    let pids = first.servers.iter().map(|server| server.pid);
+    for number in pids.chain(first.gateways.iter().map(|gateway| gateway.pid)) {
+        assert!(test_kill_process(pid(number)).is_err(), "process {number} is still there");
+    }
+
+    let mut up = Up::start(scratch.path(), "--servers 7 --gateways 2 --capacity 1GiB");
+    assert_eq!(up.manifest.servers[5].address, first.servers[5].address);
+    let address = &up.manifest.gateways[0].address;
+    fetch(&mut redis(address), &keys);
+    wait_until("the new capacity is in force", || {
+        succeeds(huddle(&format!("status --json --gateway {address}"))).contains("1073741824")
+    });
+    assert!(up.stop(Signal::TERM).success());
+}
+
+#[test]
+fn a_servers_command_brings_it_back_even_with_an_empty_folder() {
+    let (_turn, scratch, keys) = (Turn::take(), tempfile::tempdir().unwrap(), keys("item", 200));
+    let up = Up::start(scratch.path(), "--servers 3");
+    let mut redis = redis(&up.manifest.gateways[0].address);
+    fill(&mut redis, &keys);
+
+    let server = &up.manifest.servers[0];
+    kill_process(pid(server.pid), Signal::KILL).unwrap();
+    wait_until("the server has gone", || test_kill_process(pid(server.pid)).is_err());
+    assert!(TcpStream::connect(&server.address).is_err(), "up doesn't restart it");
+    fs::remove_dir_all(&server.dir).unwrap();
+
+    let mut command = Command::new(&server.command[0]);
+    let mut again = command.args(&server.command[1..]).stderr(Stdio::null()).spawn().unwrap();
+    let outcome = std::panic::catch_unwind(|| {
+        wait_until("it is back", || matches!(http_get(&server.http, "/ready", None), Ok((200, _))));
+    });
+    again.kill().unwrap();
+    again.wait().unwrap();
+    outcome.unwrap();
+    wait_until("the items can be read", || try_fetch(&mut redis, &keys).is_ok());
+}
+
+#[test]
+fn leaders_killed_under_load_lose_nothing_and_rejoin() {
+    let mut cluster = TestCluster::start(6);
+    let load = Load::start(cluster.address());
+    for cell in [0, 1, 0] {
+        let leader = cluster.leader(cell);
+        cluster.kill(leader);
+        load.keep_going();
+        cluster.restart(leader).unwrap();
+        cluster.wait_ready().unwrap();
+    }
+    load.finish();
+}
+
+#[test]
+fn every_server_killed_at_once_loses_nothing() {
+    let mut cluster = TestCluster::start(6);
+    let load = Load::start(cluster.address());
+    let servers = (0..6).map(Process::Server);
+    servers.clone().for_each(|server| cluster.signal(server, Signal::KILL));
+    servers.for_each(|server| cluster.restart(server).unwrap());
+    cluster.wait_ready().unwrap();
+    load.finish();
+}
+
+#[test]
+fn servers_with_damaged_files_come_back_by_themselves() {
+    let mut cluster = TestCluster::start(3);
+    let keys = keys("item", 500);
+    fill(&mut cluster.redis(), &keys);
+    // By the end, no disk that took the writes is left.
+    for (id, spared) in [(0, "nothing"), (1, "identity"), (2, "identity")] {
+        cluster.kill(Process::Server(id));
+        for path in files(&cluster.manifest.servers[id as usize].dir) {
+            if !path.ends_with(spared) {
+                let mut bytes = fs::read(&path).unwrap();
+                bytes.iter_mut().step_by(97).for_each(|byte| *byte ^= 0x55);
+                fs::write(path, bytes).unwrap();
+            }
+        }
+        cluster.restart(Process::Server(id)).unwrap();
+        cluster.wait_ready().unwrap();
+    }
+    wait_until("the items can be read", || try_fetch(&mut cluster.redis(), &keys).is_ok());
+}
+
+#[test]
+fn clusters_that_start_together_never_share_a_port() {
+    let take = || {
+        let mut ports = huddle_launch::Ports::default();
+        ((0..150).map(|_| ports.any().unwrap()).collect::<Vec<_>>(), ports)
+    };
+    let clusters: Vec<_> = (0..4).map(|_| std::thread::spawn(take)).collect();
+    let clusters: Vec<_> = clusters.into_iter().map(|cluster| cluster.join().unwrap()).collect();
+    let all: std::collections::BTreeSet<_> = clusters.iter().flat_map(|(ports, _)| ports).collect();
+    assert!(all.len() == 600 || !cfg!(target_os = "linux"));
+}

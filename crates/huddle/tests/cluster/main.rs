@@ -1,0 +1,10 @@
+//! Tests of the `huddle` program as users run it: real processes, sockets and disks, driven by an
+//! ordinary Redis client. They are one test program so that they share one build and `support`.
+
+mod bad_input;
+mod gathering;
+mod lifecycle;
+mod load;
+mod operating;
+mod security;
+mod support;

@@ -1,0 +1,79 @@
+//! Passwords and TLS keep strangers out, and let members work.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use huddle_launch::http_get;
+use huddle_net::{Caller, Hello, Port, Security};
+use redis::Commands;
+
+use crate::support::*;
+
+const PASSWORD: &str = "correct-horse-battery";
+
+fn make_certificates(dir: PathBuf) -> PathBuf {
+    succeeds(huddle(&format!("certs --dir {}", dir.display())));
+    dir
+}
+
+fn is_admitted(address: &str, port: Port, certificates: Option<&Path>) -> bool {
+    let security = Security::load(certificates).unwrap();
+    let hello = Hello { cluster: None, caller: Caller::Router, port, server: None };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(huddle_net::connect(address, &security, &hello)).is_ok()
+}
+
+#[test]
+fn under_mutual_tls_only_members_get_in() {
+    let cluster = TestCluster::start_with(6, |options, scratch| {
+        options.certs = Some(make_certificates(scratch.join("ours")));
+    });
+    let (mut redis, keys) = (cluster.redis(), keys("item", 100));
+    fill(&mut redis, &keys);
+    wait_until("the items gather", || fetch(&mut redis, &keys) == 1);
+
+    let scratch = cluster.scratch.path();
+    let ours = scratch.join("ours");
+    // Both trust our authority. One shows another's certificate, and one shows a gateway's own.
+    let stranger = make_certificates(scratch.join("stranger"));
+    let impostor = make_certificates(scratch.join("impostor"));
+    fs::copy(ours.join("ca.pem"), stranger.join("ca.pem")).unwrap();
+    for (from, to) in [("ca.pem", "ca.pem"), ("gateway.pem", "member.pem"), ("gateway.key", "member.key")] {
+        fs::copy(ours.join(from), impostor.join(to)).unwrap();
+    }
+    let server = &cluster.manifest.servers[0];
+    for (address, port) in [(&server.address, Port::Data), (&server.peer_address, Port::Peer)] {
+        assert!(is_admitted(address, port, Some(&ours)));
+        assert!(!is_admitted(address, port, Some(&stranger)));
+        assert!(!is_admitted(address, port, Some(&impostor)));
+        assert!(!is_admitted(address, port, None));
+    }
+    fails_saying(huddle(&format!("certs --dir {}", ours.display())), "exists already");
+}
+
+#[test]
+fn one_password_guards_clients_operators_and_http_and_is_never_shown() {
+    let cluster = TestCluster::start_with(3, |options, scratch| {
+        fs::write(scratch.join("password"), format!("{PASSWORD}\n")).unwrap();
+        options.password_file = Some(scratch.join("password"));
+        options.server_args.push("--log-level=debug".into());
+        options.gateway_args.push("--log-level=debug".into());
+    });
+    assert!(cluster.redis().set::<_, _, ()>("colour", "green").is_err());
+    let mut member = redis(&format!(":{PASSWORD}@{}", cluster.address()));
+    member.set::<_, _, ()>("colour", "green").unwrap();
+
+    fails_saying(cluster.command("admin pause"), "NOAUTH");
+    let file = cluster.scratch.path().join("password");
+    succeeds(cluster.command(&format!("admin pause --password-file {}", file.display())));
+
+    for http in [&cluster.manifest.servers[0].http, &cluster.manifest.gateways[0].http] {
+        assert_eq!(http_get(http, "/metrics", Some("guess")).unwrap().0, 401);
+        assert_eq!(http_get(http, "/metrics", Some(PASSWORD)).unwrap().0, 200);
+    }
+    // The folder has every command line and every log.
+    for path in files(&cluster.scratch.path().join("cluster")) {
+        let bytes = fs::read(&path).unwrap_or_default();
+        assert!(!String::from_utf8_lossy(&bytes).contains(PASSWORD), "{}", path.display());
+    }
+}
