@@ -1,0 +1,66 @@
+//! Handshakes and frames, over real sockets and over pipes that deliver a few bytes at a time.
+
+use std::time::Duration;
+
+use huddle_net::{Caller, Connection, Error, Hello, Port, Security, Welcome};
+use huddle_wire::control::Control;
+use huddle_wire::limits::FRAME_BYTES_MAX;
+use huddle_wire::{RequestId, ServerId};
+use tokio::io::{AsyncWriteExt, duplex, empty, sink};
+
+/// Calls the peer port of server 4 of the cluster "shop".
+async fn call(cluster: Option<&str>, caller: Caller, port: Port, server: u32) -> Result<(), Error> {
+    let listener = huddle_net::listen("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let me = Welcome { cluster: "shop".into(), server: ServerId(4) };
+    let hello = Hello { cluster: cluster.map(Into::into), caller, port, server: Some(ServerId(server)) };
+    let answer = async {
+        let (socket, _) = listener.accept().await.unwrap();
+        huddle_net::accept(socket, &Security::Plain, &me, Port::Peer).await
+    };
+    let (called, answered) = tokio::join!(huddle_net::connect(&address, &Security::Plain, &hello), answer);
+    assert_eq!(answered.ok().map(|(_, caller)| caller), called.is_ok().then_some(caller));
+    called.map(|(_, welcome)| assert_eq!(welcome, me))
+}
+
+#[tokio::test]
+async fn a_caller_that_has_the_wrong_party_is_told_why() {
+    let peer = Caller::Server(ServerId(1));
+    call(Some("shop"), peer, Port::Peer, 4).await.unwrap();
+    call(None, Caller::Router, Port::Peer, 4).await.unwrap();
+    for (result, reason) in [
+        (call(Some("bank"), peer, Port::Peer, 4).await, "belongs to the cluster \"shop\""),
+        (call(None, peer, Port::Peer, 4).await, "must name its cluster"),
+        (call(Some("shop"), peer, Port::Peer, 5).await, "this is server 4"),
+        (call(None, Caller::Router, Port::Data, 4).await, "this is a peer port"),
+    ] {
+        assert!(result.unwrap_err().to_string().contains(reason), "{reason}");
+    }
+}
+
+#[tokio::test]
+async fn frames_of_every_size_survive_a_narrow_pipe() {
+    let message = |length| Control::Explain { id: RequestId(1), key: vec![7; length].into() };
+    let lengths = [0, 1, 4089, 4096, 5, 700_000, 3, 2_000_000, 20];
+    let (near, far) = duplex(333);
+    let (mut sender, mut receiver) = (Connection::new(empty(), near), Connection::new(far, sink()));
+    lengths.iter().for_each(|&length| sender.writer.push(&message(length)));
+    tokio::spawn(async move { sender.writer.flush().await });
+    for length in lengths {
+        assert!(receiver.reader.receive::<Control>().await.unwrap() == message(length));
+    }
+    assert!(matches!(receiver.reader.receive::<Control>().await, Err(Error::Closed)));
+}
+
+#[tokio::test]
+async fn a_declared_length_costs_little_until_its_bytes_arrive() {
+    for declared in [FRAME_BYTES_MAX, FRAME_BYTES_MAX + 1] {
+        let (mut near, far) = duplex(64);
+        let mut reader = Connection::new(far, sink()).reader;
+        near.write_u32_le(declared as u32).await.unwrap();
+        let received = tokio::time::timeout(Duration::from_millis(50), reader.receive::<Control>());
+        let refused = matches!(received.await, Ok(Err(Error::TooLong(_))));
+        assert_eq!(refused, declared > FRAME_BYTES_MAX);
+        assert!(reader.held_bytes() < 1 << 20);
+    }
+}

@@ -1,0 +1,91 @@
+//! Frames decode to what was encoded, without copying values, and damaged ones never panic.
+
+use std::fmt::Debug;
+
+use bytes::{Buf, Bytes};
+use huddle_wire::codec::{LENGTH_BYTES, Message, Outbox};
+use huddle_wire::data::*;
+use huddle_wire::{CellId, MoveId, RequestId, RouterId, ServerId};
+
+const PROOF: Option<MoveId> = Some(MoveId { source: CellId(300), index: 1 << 40 });
+
+fn read_request() -> Request {
+    let lookups = vec![
+        Lookup { key: "colour".into(), proof: None, wants_copy: true },
+        Lookup { key: "".into(), proof: PROOF, wants_copy: false },
+    ];
+    let (router, summary) = (RouterId(u64::MAX), Some(Default::default()));
+    let read = Read { router, warrant: Warrant::Lease, wants_values: true, lookups, summary };
+    Request { id: RequestId(7), cell: CellId(2), body: RequestBody::Read(read) }
+}
+
+fn reply(body: ReplyBody) -> Reply {
+    Reply { id: RequestId(7), term: 3, leader: Some(ServerId(5)), load: 900, body }
+}
+
+fn read_reply() -> Reply {
+    let value = |length, copy| Answer::Value { value: vec![length as u8; length].into(), copy };
+    let answers = vec![
+        value(2050, CopyOffer::None),
+        Answer::Absent,
+        value(0, CopyOffer::Advised),
+        value(9, CopyOffer::Granted),
+        Answer::Redirect(Redirect::Moved { cell: CellId(4), proof: PROOF }),
+        value(1500, CopyOffer::None),
+        Answer::Present,
+        Answer::Again,
+    ];
+    reply(ReplyBody::Read { answers, grant: Some(CopyStamp { term: 3, lease: 1, revocations: 8 }) })
+}
+
+fn check<M: Message + Debug + PartialEq>(message: M) {
+    let frame = message.to_bytes();
+    assert_eq!(M::decode(frame.clone()), Ok(message));
+    assert!(M::decode([&frame[..], b"\0"].concat().into()).is_err());
+    for position in 0..frame.len() {
+        assert!(M::decode(frame.slice(..position)).is_err());
+        for byte in [0, 1, 0x7f, 0xff] {
+            let mut damaged = frame.to_vec();
+            damaged[position] = byte;
+            let _ = M::decode(damaged.into());
+        }
+    }
+}
+
+#[test]
+fn data_frames_round_trip_and_reject_any_other_length() {
+    let (key, value) = ("colour".into(), Some("green".into()));
+    let write = Write { key, proof: PROOF, value, condition: Condition::Absent };
+    check(Request { body: RequestBody::Write(vec![write]), ..read_request() });
+    check(read_request());
+    check(read_reply());
+    check(reply(ReplyBody::Refused(Refusal::NotLeader)));
+}
+
+#[test]
+fn a_decoded_value_is_a_slice_of_its_frame() {
+    let frame = read_reply().to_bytes();
+    let decoded = Reply::decode(frame.clone()).unwrap();
+    assert!(frame.as_ptr_range().contains(&decoded.attachments().next().unwrap().as_ptr()));
+}
+
+#[test]
+fn an_outbox_yields_its_frames_in_order_however_it_is_drained() {
+    for step in [1, 7, 1024, 100_000] {
+        let (mut outbox, mut other) = (Outbox::default(), Outbox::default());
+        outbox.push(&read_reply());
+        let mut written = outbox.copy_to_bytes(30).to_vec();
+        other.push(&read_request());
+        other.push(&read_reply());
+        outbox.append(&mut other);
+        while outbox.has_remaining() {
+            written.extend(outbox.copy_to_bytes(step.min(outbox.len())));
+        }
+        let mut written = Bytes::from(written);
+        for frame in [read_reply().to_bytes(), read_request().to_bytes(), read_reply().to_bytes()] {
+            assert_eq!(written.split_to(LENGTH_BYTES).get_u32_le() as usize, frame.len());
+            assert_eq!(written.split_to(frame.len()), frame);
+        }
+        assert!(written.is_empty() && other.is_empty());
+    }
+}
