@@ -1,39 +1,121 @@
 //! The async client library for Huddle.
+//!
+//! ```no_run
+//! use huddle_client::{Change, Client, Options, Written};
+//!
+//! # async fn example() -> Result<(), huddle_client::Error> {
+//! let client = Client::connect(&["127.0.0.1:7001"], Options::default()).await?;
+//!
+//! let written = client.write(vec![Change::set("tea", "4.50"), Change::set("pot", "19")]).await?;
+//! assert!(written.iter().all(|written| matches!(written, Written::Applied { .. })));
+//!
+//! let fetched = client.fetch(vec!["tea".into(), "pot".into(), "cup".into()]).await?;
+//! assert_eq!(fetched.values, [Some("4.50".into()), Some("19".into()), None]);
+//! println!("read from {} servers", fetched.fanout);
+//! # Ok(()) }
+//! ```
+//!
+//! # What it promises
+//!
+//! - Each key is linearizable. A query is not a snapshot, and a write of many keys is not atomic.
+//! - A query answers for every key, or fails naming those that it couldn't reach.
+//! - A change whose outcome is unknown is reported as [`Written::Unknown`], and never sent again.
+//!   Dropping a call's future doesn't withdraw it: its outcome is then unknown too.
+//! - Calls that overlap may take effect in any order.
+//!
+//! # Speed
+//!
+//! A client is one task, on the runtime that connected it. The fastest arrangement is one client
+//! for each thread, on a current-thread runtime: a query then never leaves its thread. Values are
+//! slices of the reply that brought them, so copy any that you keep for long.
 
-#![allow(unused_variables)]
-
+mod console;
+mod dialer;
+mod driver;
+mod links;
+mod operating;
 mod types;
 
-use std::sync::Arc;
+use std::collections::HashSet;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, SystemTime};
+
+use huddle_net::clock;
+use huddle_router::{Answered, Found, Router, Want};
+use huddle_wire::RouterId;
+use tokio::sync::{mpsc, oneshot};
 
 pub use bytes::Bytes;
+pub use huddle_net::Security;
 pub use huddle_router::{Change, Counters, Options as RouterOptions, Reads, Rejected, Written};
 pub use huddle_wire::coordination::Order;
 pub use huddle_wire::data::Condition;
 pub use huddle_wire::{CellId, Map, ServerId};
 pub use types::*;
 
-/// A handle on one router. Clones share it. It runs as a task on the runtime that connected it.
+use console::Console;
+use dialer::Dialer;
+use driver::{Call, Caller, Driver, Published};
+use links::Links;
+use operating::MoveTally;
+
+/// Calls that the client's task hasn't taken yet. Further callers wait their turn.
+const CALLS_QUEUED_MAX: usize = 1024;
+/// How long a new client looks for leaders before it takes calls regardless.
+const SETTLE_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// A handle on one router. Clones are cheap, and share it. It stops when the last is dropped.
 #[derive(Clone)]
-pub struct Client {}
+pub struct Client {
+    inner: Arc<Inner>,
+}
+
+struct Inner {
+    calls: mpsc::Sender<Call>,
+    published: Arc<Mutex<Published>>,
+    console: Console,
+    moves: Mutex<MoveTally>,
+    deadline: Duration,
+}
 
 impl Client {
     /// Gets the map from any of `seeds`: the `HOST:PORT` of servers' peer ports.
     pub async fn connect(seeds: &[impl AsRef<str>], options: Options) -> Result<Self, Error> {
-        Err(Error::Stopped)
+        let seeds: Vec<String> = seeds.iter().map(|seed| seed.as_ref().to_owned()).collect();
+        let (dialer, map) = Dialer::discover(&seeds, &options).await?;
+        let deadline = options.router.deadline;
+        let id = RouterId(RandomState::new().hash_one(SystemTime::now()));
+        let router = Router::new(id, options.router, Arc::clone(&map), clock::now());
+
+        let published = Arc::new(Mutex::new(Published { map, counters: Counters::default() }));
+        let (calls, queue) = mpsc::channel(CALLS_QUEUED_MAX);
+        let (settling, settled) = oneshot::channel();
+        Driver::spawn(router, Links::new(dialer.clone()), queue, Arc::clone(&published), settling);
+        drop(tokio::time::timeout(SETTLE_TIMEOUT, settled).await);
+
+        let (console, moves) = (Console::new(dialer), Mutex::default());
+        Ok(Self { inner: Arc::new(Inner { calls, published, console, moves, deadline }) })
     }
+
     /// The latest value of each key; none where it is known to be absent.
     pub async fn fetch(&self, keys: Vec<Bytes>) -> Result<Fetched, Error> {
-        Err(Error::Stopped)
+        let value = |found| if let Found::Value(value) = found { Some(value) } else { None };
+        Ok(fetched(self.read(keys, Want::Values).await?, value))
     }
+
     /// Whether each key exists.
     pub async fn exists(&self, keys: Vec<Bytes>) -> Result<Fetched<bool>, Error> {
-        Err(Error::Stopped)
+        let exists = |found| matches!(found, Found::Present(_));
+        Ok(fetched(self.read(keys, Want::Presence).await?, exists))
     }
-    /// The cell that owns each key, confirmed by that cell. An absent key gives the cell that said so.
+
+    /// The cell that owns each key, confirmed by that cell. For an absent key it is the cell that
+    /// would own it if it were set now.
     pub async fn locate(&self, keys: Vec<Bytes>) -> Result<Fetched<CellId>, Error> {
-        Err(Error::Stopped)
+        Ok(fetched(self.read(keys, Want::Presence).await?, |found| answering_cell(&found)))
     }
+
     /// Sets one key if `condition` holds.
     pub async fn set(
         &self,
@@ -41,38 +123,78 @@ impl Client {
         value: Bytes,
         condition: Condition,
     ) -> Result<Written, Error> {
-        Err(Error::Stopped)
+        Ok(self.write(vec![Change::set(key, value).when(condition)]).await?[0])
     }
+
     /// Deletes one key.
     pub async fn delete(&self, key: Bytes) -> Result<Written, Error> {
-        Err(Error::Stopped)
+        Ok(self.write(vec![Change::delete(key)]).await?[0])
     }
-    /// Makes many changes, not atomically. Changes to one key are applied in order.
+
+    /// Makes many changes, not atomically, and gives each one's result. Changes to one key are
+    /// applied in order.
     pub async fn write(&self, changes: Vec<Change>) -> Result<Vec<Written>, Error> {
-        Err(Error::Stopped)
+        self.call(|caller| Call::Write(changes, caller)).await
     }
-    /// Moves keys to `target`, and says how many moved.
-    pub async fn move_to(&self, target: CellId, keys: Vec<Bytes>) -> Result<u64, Error> {
-        Err(Error::Stopped)
-    }
-    /// Says where an item is, and the rent for moving it.
-    pub async fn explain(&self, key: Bytes) -> Result<Explanation, Error> {
-        Err(Error::Stopped)
-    }
-    /// Asks every server and the coordinator. It takes about a second if any is silent.
-    pub async fn status(&self) -> ClusterStatus {
-        ClusterStatus { map: self.map(), moves: 0, servers: Vec::new(), overview: None }
-    }
-    /// Has the coordinator change the cluster.
-    pub async fn order(&self, order: Order) -> Result<(), Error> {
-        Err(Error::Stopped)
-    }
+
     /// The newest map seen.
     pub fn map(&self) -> Arc<Map> {
-        unreachable!("no client can be made yet")
+        Arc::clone(&lock(&self.inner.published).map)
     }
+
+    /// The cluster's name.
+    pub fn cluster(&self) -> &str {
+        &self.inner.console.dialer.cluster
+    }
+
     /// The router's totals so far.
     pub fn counters(&self) -> Counters {
-        Counters::default()
+        lock(&self.inner.published).counters
     }
+
+    /// A query in which every key was reached.
+    async fn read(&self, keys: Vec<Bytes>, want: Want) -> Result<Answered, Error> {
+        let answered = self.call(|caller| Call::Read(keys, want, caller)).await?;
+        let fanout = answered.fanout;
+        if answered.too_large {
+            return Err(Error::TooLarge { fanout });
+        }
+        if answered.found.iter().any(|found| matches!(found, Found::Unreachable)) {
+            let keys = distinct_keys(&answered, |found| matches!(found, Found::Unreachable));
+            let absent = distinct_keys(&answered, |found| matches!(found, Found::Absent(_)));
+            return Err(Error::Unreachable { keys, absent, fanout });
+        }
+        Ok(answered)
+    }
+
+    async fn call<T>(&self, call: impl FnOnce(Caller<T>) -> Call) -> Result<T, Error> {
+        let (caller, result) = oneshot::channel();
+        self.inner.calls.send(call(caller)).await.map_err(|_| Error::Stopped)?;
+        Ok(result.await.map_err(|_| Error::Stopped)??)
+    }
+}
+
+fn fetched<T>(answered: Answered, value: impl Fn(Found) -> T) -> Fetched<T> {
+    let Answered { found, fanout, hashed_fanout, .. } = answered;
+    Fetched { values: found.into_iter().map(value).collect(), fanout, hashed_fanout }
+}
+
+fn answering_cell(found: &Found) -> CellId {
+    match found {
+        Found::Present(cell) | Found::Absent(cell) => *cell,
+        Found::Value(_) | Found::Unreachable => unreachable!("presence was asked, and answered"),
+    }
+}
+
+fn distinct_keys(answered: &Answered, wanted: impl Fn(&Found) -> bool) -> Vec<Bytes> {
+    let mut seen = HashSet::new();
+    let keys = answered.keys.iter().zip(&answered.found);
+    keys.filter(|&(key, found)| wanted(found) && seen.insert(key))
+        .map(|(key, _)| key.clone())
+        .collect()
+}
+
+/// Nothing is ever left half done under these locks, so a panic elsewhere doesn't spoil them.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_net::Security;
 use huddle_router::Rejected;
 use huddle_wire::control::CellStatus;
 use huddle_wire::coordination::Overview;
@@ -12,6 +13,10 @@ use huddle_wire::{CellId, Map, ServerId};
 /// How a client connects and behaves.
 #[derive(Clone, Debug)]
 pub struct Options {
+    /// Plain TCP, or the cluster's mutual TLS.
+    pub security: Security,
+    /// The name that the cluster must have. Without one, whichever the seeds belong to will do.
+    pub cluster: Option<String>,
     /// Deadlines, replicas, copies, hints and bounds.
     pub router: huddle_router::Options,
     /// How long [`Client::connect`](crate::Client::connect) keeps asking the seeds for the map.
@@ -20,7 +25,12 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { router: huddle_router::Options::default(), connect_timeout: Duration::from_secs(10) }
+        Self {
+            security: Security::Plain,
+            cluster: None,
+            router: huddle_router::Options::default(),
+            connect_timeout: Duration::from_secs(10),
+        }
     }
 }
 
@@ -46,6 +56,14 @@ pub enum Error {
     Unreachable {
         /// The keys, each once, in the order given.
         keys: Vec<Bytes>,
+        /// The other keys that were found not to exist, likewise.
+        absent: Vec<Bytes>,
+        /// The distinct servers that were sent a request for the query.
+        fanout: u32,
+    },
+    /// This query, with the others in flight, held more bytes of values than the client allows.
+    #[error("overloaded: the values of the queries in flight are too large")]
+    TooLarge {
         /// The distinct servers that were sent a request for the query.
         fanout: u32,
     },
@@ -63,7 +81,10 @@ pub enum Error {
 impl Error {
     /// How many servers the failed query contacted.
     pub fn fanout(&self) -> u32 {
-        if let Self::Unreachable { fanout, .. } = self { *fanout } else { 0 }
+        match self {
+            Self::Unreachable { fanout, .. } | Self::TooLarge { fanout } => *fanout,
+            _ => 0,
+        }
     }
 }
 

@@ -153,6 +153,11 @@ impl FrameWriter {
         self.outbox.remaining()
     }
 
+    /// Takes back the last `count` bytes queued, which must be whole frames.
+    pub fn retract(&mut self, count: usize) {
+        self.outbox.retract(count);
+    }
+
     /// Queues a message and flushes.
     pub async fn send(&mut self, message: &impl Message) -> Result<(), Error> {
         self.push(message);

@@ -104,8 +104,8 @@ impl Background {
             }
             Notice::Hints { cell, owned, next } => self.handle_page(now, cell, owned, next, shared),
             Notice::CopyLease { cell, stamp, asked_at, span } => {
-                if asked_at <= now && shared.copies.handle_lease(now, cell, stamp, asked_at + span)
-                {
+                let until = asked_at.min(now) + span;
+                if shared.copies.handle_lease(now, cell, stamp, until) {
                     let obeyed = Control::Revoked { router: shared.id, stamp };
                     shared.cluster.outputs.push_back(Output::Control(from, obeyed));
                 }

@@ -15,6 +15,8 @@ pub struct Options {
     pub hint_bytes_max: usize,
     /// The most keys in all unfinished queries and writes. Beyond it, new ones are refused.
     pub keys_in_flight_max: usize,
+    /// The most bytes of values that unfinished queries may hold. A query that passes it fails.
+    pub value_bytes_max: usize,
 }
 
 impl Default for Options {
@@ -25,6 +27,7 @@ impl Default for Options {
             copies: 0,
             hint_bytes_max: 64 << 20,
             keys_in_flight_max: 1 << 18,
+            value_bytes_max: 512 << 20,
         }
     }
 }

@@ -38,6 +38,8 @@ pub struct Router {
     last_ticket: Ticket,
     keys_in_flight: usize,
     sweep_at: Time,
+    /// Whether the last sweep came late, and so left hedging to the next.
+    overslept: bool,
 }
 
 impl Router {
@@ -51,6 +53,7 @@ impl Router {
             copies: Copies::new(if options.reads == Reads::Quorum { 0 } else { options.copies }),
             planner: Planner::new(0),
             counters: Counters::default(),
+            value_bytes: 0,
             options,
         };
         Self {
@@ -61,6 +64,7 @@ impl Router {
             last_ticket: Ticket(0),
             keys_in_flight: 0,
             sweep_at: Time::NEVER,
+            overslept: false,
         }
     }
 
@@ -203,7 +207,11 @@ impl Router {
         self.abandon_old_flights(now);
         let sweeping = self.sweep_at <= now;
         if sweeping {
-            self.hedge_late_flights(now);
+            // A router that was kept from running may not have read replies that came long ago.
+            self.overslept = !self.overslept && now - self.sweep_at > SWEEP_INTERVAL / 2;
+            if !self.overslept {
+                self.hedge_late_flights(now);
+            }
             self.stirred.clear();
             self.stirred.extend(self.operations.keys());
         }

@@ -17,6 +17,8 @@ pub(crate) struct Shared {
     pub copies: Copies,
     pub planner: Planner,
     pub counters: Counters,
+    /// Bytes of values that unfinished queries hold.
+    pub value_bytes: usize,
 }
 
 impl Shared {

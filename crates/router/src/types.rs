@@ -46,6 +46,8 @@ pub struct Answered {
     pub fanout: u32,
     /// The distinct homes of its keys: the least that it would have cost under hashing.
     pub hashed_fanout: u32,
+    /// Whether it was cut short because queries held too many bytes of values.
+    pub too_large: bool,
 }
 
 /// One key's part in a write.

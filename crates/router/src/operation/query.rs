@@ -30,6 +30,8 @@ pub(crate) struct Query {
     /// Distinct keys without an answer.
     unanswered: usize,
     hashed_fanout: u32,
+    value_bytes: usize,
+    too_large: bool,
     pilots: Option<Pilots>,
     /// The cells that have been sent the query's summary.
     told: Vec<CellId>,
@@ -74,6 +76,8 @@ impl Query {
             want,
             unanswered,
             hashed_fanout,
+            value_bytes: 0,
+            too_large: false,
             pilots,
             told,
             slow,
@@ -86,7 +90,7 @@ impl Query {
     }
 
     pub fn has_ended(&self, now: Time) -> bool {
-        self.unanswered == 0 || self.search.deadline <= now
+        self.unanswered == 0 || self.too_large || self.search.deadline <= now
     }
 
     /// Sends whatever can be sent.
@@ -246,6 +250,8 @@ impl Query {
                     } else if copy == CopyOffer::Granted && may_keep {
                         shared.copies.keep(now, cell, trail.hash, &self.keys[position], &value);
                     }
+                    self.value_bytes += value.len();
+                    shared.value_bytes += value.len();
                     Found::Value(value)
                 }
                 (Answer::Value { .. } | Answer::Present, Want::Presence) => Found::Present(cell),
@@ -264,6 +270,7 @@ impl Query {
             trail.stage = Stage::Done;
             self.unanswered -= 1;
         }
+        self.too_large = self.unanswered > 0 && shared.value_bytes > shared.options.value_bytes_max;
     }
 
     pub fn handle_failure(&mut self, now: Time, id: RequestId, flight: &Flight, failure: Failure) {
@@ -293,13 +300,20 @@ impl Query {
             }
         }
         let (fanout, hashed_fanout) = (self.search.fanout(), self.hashed_fanout);
+        shared.value_bytes -= self.value_bytes;
         let counters = &mut shared.counters;
         counters.queries += 1;
         counters.queries_failed += u64::from(self.unanswered > 0);
         counters.keys_read += self.keys.len() as u64;
         counters.fanout += u64::from(fanout);
         counters.hashed_fanout += u64::from(hashed_fanout);
-        let answered = Answered { keys: self.keys, found: self.found, fanout, hashed_fanout };
+        let answered = Answered {
+            keys: self.keys,
+            found: self.found,
+            fanout,
+            hashed_fanout,
+            too_large: self.too_large,
+        };
         Output::Answered(self.search.ticket, answered)
     }
 }

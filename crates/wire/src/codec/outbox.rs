@@ -48,6 +48,20 @@ impl Outbox {
         pieces.iter().chain([&tail.freeze()]).for_each(|piece| self.attach(piece));
     }
 
+    /// Takes back the last `count` bytes queued.
+    pub fn retract(&mut self, mut count: usize) {
+        self.queued_bytes -= count;
+        let from_tail = count.min(self.tail.len());
+        self.tail.truncate(self.tail.len() - from_tail);
+        count -= from_tail;
+        while let Some(piece) = self.pieces.pop_back_if(|piece| piece.len() <= count) {
+            count -= piece.len();
+        }
+        if let Some(piece) = self.pieces.back_mut() {
+            piece.truncate(piece.len() - count);
+        }
+    }
+
     /// Bytes queued.
     pub fn len(&self) -> usize {
         self.queued_bytes

@@ -1,0 +1,79 @@
+//! Opening connections to one cluster, and getting its map for the first time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_net::{Caller, Connection, Hello, Port, Security};
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::{Map, ServerEntry};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{Error, Options};
+
+/// Seeds are tried this far apart, without waiting for the last one to fail.
+const SEED_INTERVAL: Duration = Duration::from_millis(100);
+const SEED_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Connects only to servers of the cluster whose map was taken.
+#[derive(Clone)]
+pub(crate) struct Dialer {
+    security: Security,
+    pub cluster: Arc<str>,
+}
+
+impl Dialer {
+    /// Asks the seeds in turn, over and over, until one has a map or the time is up.
+    pub async fn discover(seeds: &[String], options: &Options) -> Result<(Self, Arc<Map>), Error> {
+        let deadline = Instant::now() + options.connect_timeout;
+        let mut problem = String::from("no seed answered");
+        let mut attempts = JoinSet::new();
+        for seed in seeds.iter().cycle() {
+            attempts.spawn(ask_seed(seed.clone(), options.clone()));
+            let mut pause = std::pin::pin!(sleep(SEED_INTERVAL));
+            loop {
+                tokio::select! {
+                    Some(Ok(attempt)) = attempts.join_next() => match attempt {
+                        Ok(found) => return Ok(found),
+                        Err(reason) => problem = reason,
+                    },
+                    () = &mut pause => break,
+                }
+            }
+            if Instant::now() >= deadline {
+                break;
+            }
+        }
+        Err(Error::Unavailable(format!("couldn't get the cluster map: {problem}")))
+    }
+
+    pub async fn dial(
+        self,
+        server: ServerEntry,
+        port: Port,
+    ) -> Result<Connection, huddle_net::Error> {
+        let address = if port == Port::Data { &server.address } else { &server.peer_address };
+        let cluster = Some(self.cluster.to_string());
+        let hello = Hello { cluster, caller: Caller::Router, port, server: Some(server.id) };
+        Ok(huddle_net::connect(address, &self.security, &hello).await?.0)
+    }
+}
+
+async fn ask_seed(seed: String, options: Options) -> Result<(Dialer, Arc<Map>), String> {
+    let Options { security, cluster, .. } = options;
+    let asking = async {
+        let hello = Hello { cluster, caller: Caller::Router, port: Port::Peer, server: None };
+        let (mut connection, welcome) = huddle_net::connect(&seed, &security, &hello).await?;
+        let dialer = Dialer { security, cluster: welcome.cluster.into() };
+        connection.writer.send(&Control::GetMap { known_version: 0 }).await?;
+        loop {
+            if let Notice::Map(map) = connection.reader.receive().await? {
+                return Ok::<_, huddle_net::Error>((dialer, map));
+            }
+        }
+    };
+    match timeout(SEED_TIMEOUT, asking).await {
+        Ok(result) => result.map_err(|error| format!("{seed}: {error}")),
+        Err(_) => Err(format!("{seed} is silent, or its cluster hasn't formed yet")),
+    }
+}

@@ -1,0 +1,168 @@
+//! The task that owns a router and its connections. It ends with the last [`Client`](crate::Client).
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use huddle_net::clock;
+use huddle_router::{Answered, Change, Counters, Output, Rejected, Router, Ticket, Want, Written};
+use huddle_wire::{Map, Time};
+use rustc_hash::FxHashMap;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Sleep, sleep_until};
+
+use crate::links::Links;
+use crate::lock;
+
+/// The most calls taken before the connections have a turn.
+const CALLS_PER_TURN_MAX: usize = 256;
+
+pub(crate) type Caller<T> = oneshot::Sender<Result<T, Rejected>>;
+
+pub(crate) enum Call {
+    Read(Vec<Bytes>, Want, Caller<Answered>),
+    Write(Vec<Change>, Caller<Vec<Written>>),
+}
+
+/// What the task shows to clients without being asked.
+pub(crate) struct Published {
+    pub map: Arc<Map>,
+    pub counters: Counters,
+}
+
+pub(crate) struct Driver {
+    router: Router,
+    links: Links,
+    calls: mpsc::Receiver<Call>,
+    taken: Vec<Call>,
+    readers: FxHashMap<Ticket, Caller<Answered>>,
+    writers: FxHashMap<Ticket, Caller<Vec<Written>>>,
+    published: Arc<Mutex<Published>>,
+    /// Dropped once the router has found the leaders.
+    settling: Option<oneshot::Sender<()>>,
+    timer: Pin<Box<Sleep>>,
+    timer_at: Time,
+}
+
+impl Driver {
+    pub fn spawn(
+        router: Router,
+        links: Links,
+        calls: mpsc::Receiver<Call>,
+        published: Arc<Mutex<Published>>,
+        settling: oneshot::Sender<()>,
+    ) {
+        let mut driver = Self {
+            router,
+            links,
+            calls,
+            taken: Vec::new(),
+            readers: FxHashMap::default(),
+            writers: FxHashMap::default(),
+            published,
+            settling: Some(settling),
+            timer: Box::pin(sleep_until(clock::instant(Time::NEVER))),
+            timer_at: Time::NEVER,
+        };
+        // Each turn is bounded already. Tokio's own budget would make a free socket look full.
+        tokio::spawn(tokio::task::coop::unconstrained(poll_fn(move |context| {
+            driver.turn(context)
+        })));
+    }
+
+    fn turn(&mut self, context: &mut Context) -> Poll<()> {
+        while self.taken.len() < CALLS_PER_TURN_MAX {
+            match self.calls.poll_recv(context) {
+                Poll::Ready(Some(call)) => self.taken.push(call),
+                Poll::Ready(None) => return Poll::Ready(()),
+                Poll::Pending => break,
+            }
+        }
+        if self.taken.len() == CALLS_PER_TURN_MAX {
+            context.waker().wake_by_ref();
+        }
+        // Read after the calls were taken, so that no copy is used past its lease.
+        let now = clock::now();
+        self.links.poll(now, context.waker(), &mut self.router);
+        self.begin_calls(now);
+        loop {
+            self.router.advance(now);
+            self.publish();
+            self.carry_out();
+            if !self.links.flush(now, &mut self.router) {
+                break;
+            }
+        }
+        self.set_timer(context);
+        Poll::Pending
+    }
+
+    fn begin_calls(&mut self, now: Time) {
+        for call in self.taken.drain(..) {
+            match call {
+                Call::Read(keys, want, caller) => {
+                    enrol(self.router.read(now, keys, want), caller, &mut self.readers);
+                }
+                Call::Write(changes, caller) => {
+                    enrol(self.router.write(now, changes), caller, &mut self.writers);
+                }
+            }
+        }
+    }
+
+    fn publish(&mut self) {
+        let mut published = lock(&self.published);
+        published.counters = self.router.counters();
+        if !Arc::ptr_eq(&published.map, self.router.map()) {
+            published.map = Arc::clone(self.router.map());
+        }
+        self.settling.take_if(|_| self.router.is_settled());
+    }
+
+    fn carry_out(&mut self) {
+        while let Some(output) = self.router.poll_output() {
+            match output {
+                Output::Connect(server, port) => self.links.open((server, port), &self.router),
+                Output::Close(server, port) => self.links.close((server, port)),
+                Output::Request(server, request) => self.links.queue_request(server, &request),
+                Output::Control(server, control) => self.links.queue_control(server, &control),
+                Output::Answered(ticket, answered) => {
+                    answer(self.readers.remove(&ticket), answered)
+                }
+                Output::Written(ticket, written) => answer(self.writers.remove(&ticket), written),
+            }
+        }
+    }
+
+    /// The timer is only ever brought forward. Waking early costs less than setting it each time.
+    fn set_timer(&mut self, context: &mut Context) {
+        let due = self.router.poll_timeout();
+        if due < self.timer_at || self.timer.is_elapsed() {
+            self.timer_at = due;
+            self.timer.as_mut().reset(clock::instant(due));
+            if self.timer.as_mut().poll(context).is_ready() {
+                context.waker().wake_by_ref();
+            }
+        }
+    }
+}
+
+fn enrol<T>(
+    begun: Result<Ticket, Rejected>,
+    caller: Caller<T>,
+    callers: &mut FxHashMap<Ticket, Caller<T>>,
+) {
+    match begun {
+        Ok(ticket) => drop(callers.insert(ticket, caller)),
+        Err(rejected) => drop(caller.send(Err(rejected))),
+    }
+}
+
+/// A caller that has stopped waiting misses nothing that it wants.
+fn answer<T>(caller: Option<Caller<T>>, result: T) {
+    if let Some(caller) = caller {
+        drop(caller.send(Ok(result)));
+    }
+}

@@ -1,0 +1,209 @@
+//! The router's connections, all driven by one task.
+//!
+//! Each has a waker of its own that only notes its name, so a wake-up costs the same with five
+//! connections as with five hundred. A request is written at once or reported as unsent: only the
+//! rest of one that has been begun is ever left waiting for the socket.
+
+use std::pin::Pin;
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, Wake, Waker};
+
+use huddle_net::Connection;
+use huddle_router::{Port, Router};
+use huddle_wire::control::Control;
+use huddle_wire::data::Request;
+use huddle_wire::{RequestId, ServerId, Time};
+use rustc_hash::FxHashMap;
+
+use crate::dialer::Dialer;
+use crate::lock;
+
+/// The most messages taken from one connection before the others have a turn.
+const MESSAGES_PER_TURN_MAX: usize = 64;
+/// A peer connection with this much unwritten is as good as dead.
+const CONTROL_BYTES_MAX: usize = 1 << 20;
+
+type Name = (ServerId, Port);
+type Opening = Pin<Box<dyn Future<Output = Result<Connection, huddle_net::Error>> + Send>>;
+
+/// The connections that have something to do, and the task that will do it.
+#[derive(Default)]
+struct Woken {
+    names: Vec<Name>,
+    task: Option<Waker>,
+}
+
+struct LinkWaker {
+    name: Name,
+    woken: Arc<Mutex<Woken>>,
+}
+
+impl Wake for LinkWaker {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        let mut woken = lock(&self.woken);
+        woken.names.push(self.name);
+        if let Some(task) = woken.task.take() {
+            task.wake();
+        }
+    }
+}
+
+enum State {
+    Opening(Opening),
+    Open(Connection),
+}
+
+struct Link {
+    state: State,
+    waker: Waker,
+    /// The requests queued since the last flush, and each one's length.
+    queued: Vec<(RequestId, usize)>,
+    /// Whether the last flush left something behind.
+    blocked: bool,
+}
+
+impl Link {
+    /// Reads and writes what it can, and tells the router.
+    fn poll(
+        &mut self,
+        now: Time,
+        name: Name,
+        router: &mut Router,
+    ) -> Result<(), huddle_net::Error> {
+        let (server, port) = name;
+        let context = &mut Context::from_waker(&self.waker);
+        if let State::Opening(opening) = &mut self.state
+            && let Poll::Ready(connection) = opening.as_mut().poll(context)?
+        {
+            self.state = State::Open(connection);
+            router.handle_connected(now, server, port);
+        }
+        let State::Open(Connection { reader, writer }) = &mut self.state else { return Ok(()) };
+        for _ in 0..MESSAGES_PER_TURN_MAX {
+            let received = match port {
+                Port::Data => reader
+                    .poll_receive(context)?
+                    .map(|reply| router.handle_reply(now, server, reply)),
+                Port::Peer => (reader.poll_receive(context)?)
+                    .map(|notice| router.handle_notice(now, server, notice)),
+            };
+            if received.is_pending() {
+                self.blocked = self.blocked && writer.poll_flush(context)?.is_pending();
+                return Ok(());
+            }
+        }
+        self.waker.wake_by_ref();
+        Ok(())
+    }
+
+    /// Writes what is queued, and takes back the requests of which nothing was written. Says
+    /// whether the connection is still of use.
+    fn flush(&mut self, unsent: &mut Vec<RequestId>) -> bool {
+        let State::Open(Connection { writer, .. }) = &mut self.state else { return true };
+        let flushed = writer.poll_flush(&mut Context::from_waker(&self.waker));
+        self.blocked = flushed.is_pending();
+        let is_control = self.queued.is_empty();
+        while let Some((id, bytes)) = self.queued.pop_if(|last| last.1 <= writer.queued_bytes()) {
+            writer.retract(bytes);
+            unsent.push(id);
+        }
+        self.queued.clear();
+        let clogged = is_control && writer.queued_bytes() > CONTROL_BYTES_MAX;
+        !clogged && !matches!(flushed, Poll::Ready(Err(_)))
+    }
+}
+
+pub(crate) struct Links {
+    dialer: Dialer,
+    links: FxHashMap<Name, Link>,
+    woken: Arc<Mutex<Woken>>,
+    /// Swapped with the woken names, so that neither list is allocated again.
+    turn: Vec<Name>,
+    unflushed: Vec<Name>,
+    unsent: Vec<RequestId>,
+}
+
+impl Links {
+    pub fn new(dialer: Dialer) -> Self {
+        let (links, woken, turn, unflushed, unsent) = Default::default();
+        Self { dialer, links, woken, turn, unflushed, unsent }
+    }
+
+    pub fn open(&mut self, name: Name, router: &Router) {
+        let server = router.map().server(name.0).cloned();
+        let dialer = self.dialer.clone();
+        let port = match name.1 {
+            Port::Data => huddle_net::Port::Data,
+            Port::Peer => huddle_net::Port::Peer,
+        };
+        let opening =
+            async move { dialer.dial(server.ok_or(huddle_net::Error::Closed)?, port).await };
+        let waker = Waker::from(Arc::new(LinkWaker { name, woken: Arc::clone(&self.woken) }));
+        waker.wake_by_ref();
+        let state = State::Opening(Box::pin(opening));
+        self.links.insert(name, Link { state, waker, queued: Vec::new(), blocked: false });
+    }
+
+    pub fn close(&mut self, name: Name) {
+        if let Some(link) = self.links.remove(&name) {
+            self.unsent.extend(link.queued.iter().map(|&(id, _)| id));
+        }
+    }
+
+    pub fn queue_request(&mut self, server: ServerId, request: &Request) {
+        let name = (server, Port::Data);
+        let Some(Link { state: State::Open(connection), queued, blocked: false, .. }) =
+            self.links.get_mut(&name)
+        else {
+            return self.unsent.push(request.id);
+        };
+        if queued.is_empty() {
+            self.unflushed.push(name);
+        }
+        let before = connection.writer.queued_bytes();
+        connection.writer.push(request);
+        queued.push((request.id, connection.writer.queued_bytes() - before));
+    }
+
+    pub fn queue_control(&mut self, server: ServerId, control: &Control) {
+        let name = (server, Port::Peer);
+        if let Some(Link { state: State::Open(connection), .. }) = self.links.get_mut(&name) {
+            connection.writer.push(control);
+            self.unflushed.push(name);
+        }
+    }
+
+    /// Writes everything queued, with one system call for each connection. Says whether it had
+    /// any failure to tell the router of.
+    pub fn flush(&mut self, now: Time, router: &mut Router) -> bool {
+        self.unflushed.dedup();
+        self.unflushed.retain(|name| {
+            let broken = self.links.get_mut(name).is_some_and(|link| !link.flush(&mut self.unsent));
+            broken && self.links.remove(name).is_some()
+        });
+        let failed = !self.unsent.is_empty() || !self.unflushed.is_empty();
+        self.unsent.drain(..).for_each(|id| router.handle_unsent(now, id));
+        self.unflushed.drain(..).for_each(|(server, port)| router.handle_closed(now, server, port));
+        failed
+    }
+
+    /// Gives a turn to each connection that has been woken. `task` is woken for the next.
+    pub fn poll(&mut self, now: Time, task: &Waker, router: &mut Router) {
+        let mut woken = lock(&self.woken);
+        std::mem::swap(&mut woken.names, &mut self.turn);
+        woken.task.get_or_insert_with(|| task.clone());
+        drop(woken);
+        for name @ (server, port) in self.turn.drain(..) {
+            let Some(link) = self.links.get_mut(&name) else { continue };
+            if let Err(error) = link.poll(now, name, router) {
+                tracing::debug!(%server, ?port, %error, "lost a connection");
+                self.links.remove(&name);
+                router.handle_closed(now, server, port);
+            }
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! The calls for operators: status, orders, explanations and moves.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_router::{Found, Want};
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::coordination::{Order, Overview};
+use huddle_wire::limits::REQUEST_KEYS_MAX;
+use huddle_wire::{CellId, CellStage, KeyHash, ServerEntry};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
+
+use crate::console::{ANSWER_TIMEOUT, ID, Silence};
+use crate::{Client, ClusterStatus, Error, Explanation, ServerState, lock};
+
+/// How long an order or a move may take once a leader has it.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(15);
+/// How often items are looked for again when they have moved on by themselves meanwhile.
+const MOVE_ROUNDS_MAX: usize = 3;
+
+/// The highest counts of moved items that have been heard. A replica that lags, or a cell that is
+/// down, can then never make the total fall.
+#[derive(Default)]
+pub(crate) struct MoveTally {
+    by_cell: BTreeMap<CellId, u64>,
+    total: u64,
+}
+
+impl MoveTally {
+    fn update(&mut self, servers: &[ServerState], overview: Option<&Overview>) -> u64 {
+        let replicas = servers.iter().flat_map(|server| &server.replica);
+        let reports = overview.iter().flat_map(|overview| &overview.reports);
+        let counts = (replicas.map(|replica| (replica.id, replica.moved)))
+            .chain(reports.map(|report| (report.cell, report.moved_total)));
+        for (cell, moved) in counts {
+            let highest = self.by_cell.entry(cell).or_default();
+            *highest = moved.max(*highest);
+        }
+        let coordinated = overview.map_or(0, |overview| overview.moved_total);
+        self.total = self.total.max(coordinated).max(self.by_cell.values().sum());
+        self.total
+    }
+}
+
+impl Client {
+    /// Asks every server and the coordinator. It takes a second or two if any is silent.
+    pub async fn status(&self) -> ClusterStatus {
+        let map = self.map();
+        let mut asking = JoinSet::new();
+        for server in &map.servers {
+            asking.spawn(self.clone().server_state(server.clone(), map.cell_of(server.id)));
+        }
+        let (overview, mut servers) = tokio::join!(self.overview(), asking.join_all());
+        servers.sort_unstable_by_key(|server| server.id);
+        let moves = lock(&self.inner.moves).update(&servers, overview.as_ref());
+        ClusterStatus { map, moves, servers, overview }
+    }
+
+    async fn server_state(self, server: ServerEntry, cell: Option<CellId>) -> ServerState {
+        let question = Control::GetStatus { id: ID };
+        let (up, replica) = match self.inner.console.ask(&server, &question, ANSWER_TIMEOUT).await {
+            Ok(Notice::Status { status, .. }) => (true, status.cell),
+            _ => (false, None),
+        };
+        ServerState { id: server.id, cell, up, replica }
+    }
+
+    /// What the coordinator knows of the cluster; none if it has no leader that answers.
+    pub async fn overview(&self) -> Option<Overview> {
+        let (map, question) = (self.map(), Control::GetOverview { id: ID });
+        let console = &self.inner.console;
+        let asking =
+            console.ask_leader(&map, map.coordinator, &question, ANSWER_TIMEOUT, Instant::now());
+        match timeout(ANSWER_TIMEOUT * 2, asking).await {
+            Ok(Ok(Notice::Overview { overview, .. })) => Some(overview),
+            _ => None,
+        }
+    }
+
+    /// Has the coordinator change the cluster.
+    pub async fn order(&self, order: Order) -> Result<(), Error> {
+        let (map, order) = (self.map(), Control::Order { id: ID, order });
+        let deadline = Instant::now() + self.inner.deadline;
+        let console = &self.inner.console;
+        match console.ask_leader(&map, map.coordinator, &order, CHANGE_TIMEOUT, deadline).await {
+            Ok(Notice::Ordered { result, .. }) => result.map_err(Error::Refused),
+            other => Err(unanswered("the coordinator", other)),
+        }
+    }
+
+    /// Says where an item is, and the rent for moving it.
+    pub async fn explain(&self, key: Bytes) -> Result<Explanation, Error> {
+        let found = self.read(vec![key.clone()], Want::Presence).await?.found.remove(0);
+        let (exists, cell) = (matches!(found, Found::Present(_)), crate::answering_cell(&found));
+        let home = self.map().home(KeyHash::of(&key));
+        match self.ask_cell(cell, &Control::Explain { id: ID, key }, ANSWER_TIMEOUT).await {
+            Ok(Notice::Explained { rents, price, .. }) => {
+                Ok(Explanation { exists, cell, home, rents, price })
+            }
+            other => Err(unanswered(&format!("cell {cell}"), other)),
+        }
+    }
+
+    /// Moves keys to `target` by the usual protocol, and says how many moved. A key stays if it is
+    /// absent or there already, if it is written meanwhile, or if the budget or the room runs out.
+    pub async fn move_to(&self, target: CellId, keys: Vec<Bytes>) -> Result<u64, Error> {
+        if !self.map().cell(target).is_some_and(|cell| cell.stage == CellStage::Active) {
+            return Err(Error::Refused(format!("there is no cell {target} that takes items")));
+        }
+        let mut keys: Vec<Bytes> = BTreeSet::from_iter(keys).into_iter().collect();
+        let mut moved = 0;
+        for _ in 0..MOVE_ROUNDS_MAX {
+            let mut moving = JoinSet::new();
+            for (source, keys) in self.by_owner(std::mem::take(&mut keys)).await? {
+                if source != target {
+                    moving.spawn(self.clone().move_from(source, target, keys));
+                }
+            }
+            for result in moving.join_all().await {
+                let (count, not_owned) = result?;
+                moved += count;
+                keys.extend(not_owned);
+            }
+        }
+        Ok(moved)
+    }
+
+    async fn by_owner(&self, keys: Vec<Bytes>) -> Result<BTreeMap<CellId, Vec<Bytes>>, Error> {
+        let mut by_owner = BTreeMap::<_, Vec<_>>::new();
+        if !keys.is_empty() {
+            let answered = self.read(keys, Want::Presence).await?;
+            for (key, found) in answered.keys.into_iter().zip(answered.found) {
+                if let Found::Present(cell) = found {
+                    by_owner.entry(cell).or_default().push(key);
+                }
+            }
+        }
+        Ok(by_owner)
+    }
+
+    /// How many of `keys` moved, and which of them `source` didn't own.
+    async fn move_from(
+        self,
+        source: CellId,
+        target: CellId,
+        keys: Vec<Bytes>,
+    ) -> Result<(u64, Vec<Bytes>), Error> {
+        let (mut moved, mut elsewhere) = (0, Vec::new());
+        for keys in keys.chunks(REQUEST_KEYS_MAX) {
+            let order = Control::Move { id: ID, target, keys: keys.to_vec() };
+            match self.ask_cell(source, &order, CHANGE_TIMEOUT).await {
+                Ok(Notice::Moved { count, not_owned, .. }) => {
+                    moved += u64::from(count);
+                    elsewhere.extend(not_owned);
+                }
+                other => return Err(unanswered(&format!("cell {source}"), other)),
+            }
+        }
+        Ok((moved, elsewhere))
+    }
+
+    async fn ask_cell(
+        &self,
+        cell: CellId,
+        control: &Control,
+        patience: Duration,
+    ) -> Result<Notice, Silence> {
+        let map = self.map();
+        let seats = map.cell(cell).ok_or(Silence::NotAsked)?.seats;
+        let deadline = Instant::now() + self.inner.deadline;
+        self.inner.console.ask_leader(&map, seats, control, patience, deadline).await
+    }
+}
+
+fn unanswered(whom: &str, result: Result<Notice, Silence>) -> Error {
+    Error::Unavailable(match result {
+        Err(Silence::NotAsked) => format!("{whom} has no leader that can be reached"),
+        _ => format!("{whom} didn't answer, and may or may not have done what was asked"),
+    })
+}
