@@ -14,6 +14,8 @@ struct CommandLine {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Watch a local cluster learn what a shop reads together, for about a minute.
+    Demo(huddle_demo::Args),
     /// Run a whole cluster on this machine.
     Up(huddle_launch::Options),
     /// Run one server.
@@ -30,6 +32,7 @@ fn run(command: Command) -> anyhow::Result<()> {
     huddle_net::raise_open_file_limit();
     tracing_subscriber::fmt().with_writer(std::io::stderr).init();
     match command {
+        Command::Demo(args) => huddle_demo::run(args),
         Command::Up(options) => huddle_launch::run(options),
         Command::Server(args) => huddle_server::run(args),
         Command::Simulate(args) => huddle_replay::run(args),

@@ -29,4 +29,4 @@ pub use options::Options;
 pub use ports::Ports;
 pub use processes::Process;
 pub use rustix::process::Signal;
-pub use up::run;
+pub use up::{run, stop_signals};

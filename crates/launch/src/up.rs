@@ -46,7 +46,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
 }
 
 /// Catches the signals from now on, and reports the first.
-fn stop_signals() -> anyhow::Result<Receiver<()>> {
+pub fn stop_signals() -> anyhow::Result<Receiver<()>> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
     let (mut interrupt, mut terminate) = {
         let _inside = runtime.enter();

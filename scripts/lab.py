@@ -1,0 +1,218 @@
+"""What the measuring scripts share: local clusters that clean up, and runs of `huddle bench`.
+
+Only the standard library is needed. Only processes started here are ever signalled.
+"""
+
+import json
+import os
+import random
+import resource
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+PROGRAM = str(Path(__file__).resolve().parent.parent / "target" / "release" / "huddle")
+STARTED = time.monotonic()
+
+
+def prepare():
+    """Allows many sockets, and makes SIGTERM clean up as Ctrl-C does."""
+    hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard, 1 << 20) if hard > 0 else 10240, hard))
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
+
+
+def note(text):
+    print(f"[{time.monotonic() - STARTED:5.0f} s] {text}", file=sys.stderr, flush=True)
+
+
+def wait_until(condition, what, seconds=120):
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"gave up waiting for {what}")
+        time.sleep(0.1)
+
+
+def call(address, *words):
+    """Sends one Redis command whose reply is a string or a number."""
+    host, port = address.rsplit(":", 1)
+    words = [str(word).encode() for word in words]
+    with socket.create_connection((host, int(port)), timeout=30) as connection:
+        bulks = b"".join(b"$%d\r\n%s\r\n" % (len(word), word) for word in words)
+        connection.sendall(b"*%d\r\n" % len(words) + bulks)
+        reply = connection.makefile("rb")
+        line = reply.readline().decode().rstrip()
+        if line[:1] not in ("+", ":", "$"):
+            raise ConnectionError(line)
+        return reply.read(int(line[1:])).decode() if line[0] == "$" else line[1:]
+
+
+def bench(program, *options, on_line=None):
+    """Runs `huddle bench` and returns its JSON. `on_line` sees each line of its progress."""
+    command = [program, "bench", *map(str, options), "--json"]
+    with tempfile.TemporaryFile() as output:
+        with subprocess.Popen(command, stdout=output, stderr=subprocess.PIPE, text=True) as process:
+            try:
+                for line in process.stderr:
+                    if os.environ.get("VERBOSE") or line.startswith(("error", "wrong", "a ", "lo")):
+                        note("  " + line.rstrip())
+                    if on_line:
+                        on_line(line)
+            except BaseException:
+                process.kill()
+                raise
+        if output.tell() == 0:
+            raise RuntimeError(f"this failed: {' '.join(command)[:300]}")
+        output.seek(0)
+        return json.load(output)
+
+
+def at_second(second, action):
+    """An `on_line` that acts just after that second of a run has begun."""
+
+    def on_line(line):
+        if line.split()[:2] == ["measuring", str(second)]:
+            time.sleep(0.05)
+            action()
+
+    return on_line
+
+
+class Huddle:
+    """A cluster from `huddle up`, in a folder that is removed afterwards."""
+
+    def __init__(self, program, servers, *options):
+        self.program = program
+        self.folder = tempfile.mkdtemp(prefix="huddle-lab-")
+        self.command = [program, "up", "--servers", servers, "--dir", self.folder, "--port", 0, *options]
+        self.restarted, self.servers, self.gateways = {}, {}, []
+
+    def __enter__(self):
+        self.up = subprocess.Popen([str(word) for word in self.command], stdout=subprocess.PIPE)
+        try:
+            if not self.up.stdout.readline().startswith(b"ready"):
+                raise RuntimeError("huddle up failed")
+        except BaseException:
+            self.__exit__()
+            raise
+        manifest = json.loads(Path(self.folder, "cluster.json").read_text())
+        self.servers = {server["id"]: server for server in manifest["servers"]}
+        self.gateways = manifest["gateways"]
+        self.addresses = ",".join(gateway["address"] for gateway in self.gateways)
+        return self
+
+    def __exit__(self, *_):
+        for process in self.restarted.values():
+            process.kill()
+            process.wait()
+        self.up.terminate()
+        self.up.wait()
+        shutil.rmtree(self.folder, ignore_errors=True)
+
+    def call(self, *words):
+        return call(self.gateways[0]["address"], *words)
+
+    def status(self):
+        return json.loads(self.call("HUDDLE.STATUS"))
+
+    def is_whole(self):
+        """Whether every seated server is ready, and every cell has a leader."""
+        seated = [server for server in self.status()["servers"] if server["cell"] is not None]
+        leaders = sum(bool(server.get("leads")) for server in seated)
+        return all(server.get("ready") for server in seated) and leaders * 3 == len(seated)
+
+    def busiest(self, leads):
+        """The id of the leader, or of the busier follower, in the cell that has served most."""
+        seated = [server for server in self.status()["servers"] if server["cell"] is not None]
+        served = {}
+        for server in seated:
+            served[server["cell"]] = served.get(server["cell"], 0) + server["items_served"]
+        chosen = [server for server in seated if server["leads"] == leads]
+        return max(chosen, key=lambda server: (served[server["cell"]], server["items_served"]))["id"]
+
+    def signal(self, server, number):
+        os.kill(self.servers[server]["pid"], number)
+
+    def restart(self, server):
+        """Runs the command of a server that has been killed."""
+        if server in self.restarted:
+            self.restarted[server].wait()
+        with open(Path(self.folder, "logs", f"server-{server}.log"), "ab") as log:
+            process = subprocess.Popen(self.servers[server]["command"], stdout=log, stderr=log)
+        self.restarted[server], self.servers[server]["pid"] = process, process.pid
+
+    def freeze(self):
+        """Stops every process, so that it takes nothing from another system's run."""
+        for process in [*self.gateways, *self.servers.values()]:
+            os.kill(process["pid"], signal.SIGSTOP)
+
+    def thaw(self):
+        for process in [*self.servers.values(), *self.gateways]:
+            os.kill(process["pid"], signal.SIGCONT)
+        # Leases that ran out meanwhile bring elections, which must not fall into a measurement.
+        time.sleep(2)
+        wait_until(self.is_whole, "the cluster to be whole")
+
+
+class Redis:
+    """Separate stock Redis servers, with no persistence."""
+
+    def __init__(self, servers):
+        self.count, self.processes = servers, []
+
+    def __enter__(self):
+        try:
+            addresses = []
+            for port in free_ports(self.count):
+                options = ["--port", str(port), "--bind", "127.0.0.1", "--save", "", "--appendonly", "no"]
+                self.processes.append(subprocess.Popen(["redis-server", *options], stdout=subprocess.DEVNULL))
+                addresses.append(f"127.0.0.1:{port}")
+            for address, process in zip(addresses, self.processes):
+                wait_until(lambda: is_served_by(address, process), f"Redis at {address}", 30)
+        except BaseException:
+            self.__exit__()
+            raise
+        self.addresses = ",".join(addresses)
+        return self
+
+    def __exit__(self, *_):
+        for process in self.processes:
+            process.kill()
+        for process in self.processes:
+            process.wait()
+
+    def freeze(self):
+        for process in self.processes:
+            process.send_signal(signal.SIGSTOP)
+
+    def thaw(self):
+        for process in self.processes:
+            process.send_signal(signal.SIGCONT)
+
+
+def is_served_by(address, process):
+    """Somebody else's Redis may have taken the port, and must not be written to."""
+    try:
+        return f"process_id:{process.pid}" in call(address, "INFO", "server").split()
+    except OSError:
+        return False
+
+
+def free_ports(count):
+    """Ports below those that the system gives to outgoing connections."""
+    for port in random.sample(range(10_000, 32_768), 22_768):
+        with socket.socket() as probe:
+            try:
+                probe.bind(("127.0.0.1", port))
+            except OSError:
+                continue
+        yield port
+        count -= 1
+        if count == 0:
+            return
