@@ -5,8 +5,11 @@
 //! the disk has got. A disk that fails never reaches the ticket, so nothing is acknowledged.
 
 mod folder;
+mod log;
+mod manifest;
 pub mod memory;
-
+mod table;
+mod worker;
 
 use bytes::Bytes;
 

@@ -1,0 +1,258 @@
+//! The real log, on raft-engine: one append and one sync for all the writes that have queued up.
+//!
+//! Entries are stored as the engine's plain pairs, keyed by index. Its own entries would save
+//! memory, but it panics on finding a hole in them, and damage must not be a crash loop. Every
+//! commit also writes a summary: the range of indexes, a digest and the state. What is recovered
+//! must match the last summary exactly, so the only loss that goes unseen is that of a whole tail.
+//!
+//! The engine answers a failed *sync* with a panic, so that is how one is reported.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use raft_engine::{Config, Engine, LogBatch, ReadableSize, RecoveryMode};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::folder::{
+    Commits, Context, damaged, decode_numbers, encode_numbers, require, sync_folder,
+};
+use crate::worker::Worker;
+use crate::{DiskError, Log, LogContents, LogEntry, LogWrite, Ticket};
+
+/// The engine can hold many Raft groups. We use one.
+const GROUP: u64 = 1;
+const SUMMARY_KEY: &[u8] = b"summary";
+/// Small, since each file is allocated in full and a thousand servers may share a disk.
+const FILE_BYTES: u64 = 2 << 20;
+/// A purge copies what is live out of the oldest 70% of the files. At this ratio that is nothing.
+const PURGE_AT_TIMES_LIVE: u64 = 4;
+
+pub(crate) struct FileLog {
+    recovered: LogContents,
+    issued: Ticket,
+    synced: Arc<AtomicU64>,
+    worker: Worker<LogWrite>,
+}
+
+/// A log that has been read and checked, but not yet written to.
+pub(crate) struct OpenedLog {
+    writer: Writer,
+    recovered: LogContents,
+}
+
+struct Writer {
+    engine: Engine,
+    context: Arc<Context>,
+    batch: LogBatch,
+    first_index: u64,
+    /// The checksum and size of each live entry.
+    live: VecDeque<(u64, u64)>,
+    live_bytes: u64,
+    /// The sum of those checksums.
+    digest: u64,
+    state: Option<Bytes>,
+}
+
+impl FileLog {
+    pub fn create(context: Arc<Context>) -> Result<OpenedLog, DiskError> {
+        let writer = Writer::open(context)?;
+        sync_folder(writer.engine.path().as_ref())?;
+        Ok(OpenedLog { writer, recovered: LogContents::default() })
+    }
+
+    pub fn open(context: Arc<Context>) -> Result<(OpenedLog, Commits), DiskError> {
+        let mut writer = Writer::open(context)?;
+        let (recovered, commits) = writer.recover()?;
+        writer.context.log_commits.store(commits.log, Ordering::Release);
+        Ok((OpenedLog { writer, recovered }, commits))
+    }
+}
+
+impl OpenedLog {
+    pub fn start(self) -> Result<FileLog, DiskError> {
+        let Self { mut writer, recovered } = self;
+        // After a kill, what was just read may be only in the kernel's cache.
+        writer.commit()?;
+        let synced = Arc::new(AtomicU64::new(0));
+        let progress = synced.clone();
+        let worker = Worker::start("log", writer.context.clone(), move |writes: Vec<LogWrite>| {
+            let count = writes.len() as u64;
+            writes.into_iter().try_for_each(|write| writer.add(write))?;
+            writer.commit()?;
+            progress.fetch_add(count, Ordering::Release);
+            (writer.context.options.on_progress)();
+            writer.purge()
+        })?;
+        Ok(FileLog { recovered, issued: Ticket(0), synced, worker })
+    }
+}
+
+impl Log for FileLog {
+    fn recover(&mut self) -> LogContents {
+        std::mem::take(&mut self.recovered)
+    }
+
+    fn write(&mut self, write: LogWrite) -> Ticket {
+        self.worker.send(write);
+        self.issued.0 += 1;
+        self.issued
+    }
+
+    fn synced(&self) -> Ticket {
+        Ticket(self.synced.load(Ordering::Acquire))
+    }
+}
+
+impl Writer {
+    fn open(context: Arc<Context>) -> Result<Self, DiskError> {
+        let folder = context.current.join("log");
+        let engine = Engine::open(Config {
+            dir: folder
+                .to_str()
+                .ok_or_else(|| DiskError::Failed("the path is not UTF-8".to_owned()))?
+                .to_owned(),
+            recovery_mode: RecoveryMode::TolerateTailCorruption,
+            recovery_threads: 1,
+            batch_compression_threshold: ReadableSize(0),
+            target_file_size: ReadableSize(FILE_BYTES),
+            purge_threshold: ReadableSize(FILE_BYTES),
+            enable_log_recycle: false,
+            ..Config::default()
+        })
+        .map_err(|error| match error {
+            raft_engine::Error::Corruption(_) | raft_engine::Error::Codec(_) => {
+                damaged(&format!("the log: {error}"))
+            }
+            other => other.into(),
+        })?;
+        let batch = LogBatch::default();
+        Ok(Self {
+            engine,
+            context,
+            batch,
+            first_index: 0,
+            live: VecDeque::new(),
+            live_bytes: 0,
+            digest: 0,
+            state: None,
+        })
+    }
+
+    fn recover(&mut self) -> Result<(LogContents, Commits), DiskError> {
+        let summary =
+            self.engine.get(GROUP, SUMMARY_KEY).ok_or_else(|| damaged("the log has no summary"))?;
+        let ([log, table, first_index, end_index, digest, has_state], state) =
+            decode_numbers(&summary)?;
+        self.first_index = first_index;
+        self.state = (has_state != 0).then(|| Bytes::copy_from_slice(state));
+
+        let mut entries = Vec::new();
+        for index in first_index..end_index {
+            let record = self
+                .engine
+                .get(GROUP, &index.to_be_bytes())
+                .ok_or_else(|| damaged("the log has a hole"))?;
+            let ([term], command) = decode_numbers(&record)?;
+            entries.push(LogEntry { index, term, command: Bytes::copy_from_slice(command) });
+            self.count_in(index, &record);
+        }
+        require(self.digest == digest, "the log doesn't match its digest")?;
+
+        // An entry that a purge copied comes back once the file with its deletion is purged too.
+        self.engine.scan_raw_messages(GROUP, None, None, false, |key, _| {
+            if key
+                .try_into()
+                .is_ok_and(|key| !(first_index..end_index).contains(&u64::from_be_bytes(key)))
+            {
+                self.batch.delete(GROUP, key.to_vec());
+            }
+            true
+        })?;
+        Ok((LogContents { state: self.state.clone(), entries }, Commits { log, table }))
+    }
+
+    fn indexes(&self) -> Range<u64> {
+        self.first_index..self.first_index + self.live.len() as u64
+    }
+
+    fn add(&mut self, write: LogWrite) -> Result<(), DiskError> {
+        if write.clear {
+            self.drop_from(0);
+        }
+        if let Some(first) = write.entries.first() {
+            self.drop_from(first.index);
+            if self.live.is_empty() {
+                self.first_index = first.index;
+            }
+        }
+        for entry in write.entries {
+            assert_eq!(entry.index, self.indexes().end, "a gap in the log");
+            let record = [&entry.term.to_le_bytes()[..], &entry.command].concat();
+            self.count_in(entry.index, &record);
+            self.batch.put(GROUP, entry.index.to_be_bytes().to_vec(), record)?;
+        }
+        self.state = write.state.or(self.state.take());
+        while write.discard_through.is_some_and(|through| self.first_index <= through)
+            && let Some(dropped) = self.live.pop_front()
+        {
+            self.count_out(self.first_index, dropped);
+            self.first_index += 1;
+        }
+        Ok(())
+    }
+
+    fn drop_from(&mut self, index: u64) {
+        while self.indexes().end > index
+            && let Some(dropped) = self.live.pop_back()
+        {
+            self.count_out(self.indexes().end, dropped);
+        }
+    }
+
+    fn count_in(&mut self, index: u64, record: &[u8]) {
+        let (checksum, bytes) = (xxh3_64_with_seed(record, index), record.len() as u64);
+        self.live.push_back((checksum, bytes));
+        self.live_bytes += bytes;
+        self.digest = self.digest.wrapping_add(checksum);
+    }
+
+    fn count_out(&mut self, index: u64, (checksum, bytes): (u64, u64)) {
+        self.batch.delete(GROUP, index.to_be_bytes().to_vec());
+        self.live_bytes -= bytes;
+        self.digest = self.digest.wrapping_sub(checksum);
+    }
+
+    fn commit(&mut self) -> Result<(), DiskError> {
+        let (commits, Range { start, end }) = (self.context.commits(), self.indexes());
+        let has_state = self.state.is_some().into();
+        let mut summary =
+            encode_numbers(&[commits.log + 1, commits.table, start, end, self.digest, has_state]);
+        summary.extend_from_slice(self.state.as_deref().unwrap_or_default());
+        // A fresh batch each time gives back the buffer of a large one.
+        let mut batch = std::mem::take(&mut self.batch);
+        batch.put(GROUP, SUMMARY_KEY.to_vec(), summary)?;
+        self.engine.write(&mut batch, true)?;
+        self.context.log_commits.fetch_add(1, Ordering::Release);
+        Ok(())
+    }
+
+    fn purge(&mut self) -> Result<(), DiskError> {
+        if self.engine.get_used_size() as u64 > PURGE_AT_TIMES_LIVE * (self.live_bytes + FILE_BYTES)
+        {
+            self.engine.purge_expired_files()?;
+        }
+        Ok(())
+    }
+}
+
+impl From<raft_engine::Error> for DiskError {
+    fn from(error: raft_engine::Error) -> Self {
+        match error {
+            raft_engine::Error::Io(error) => error.into(),
+            other => Self::Failed(format!("the log: {other}")),
+        }
+    }
+}

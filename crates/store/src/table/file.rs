@@ -1,0 +1,243 @@
+//! One LMDB file, with the checksums that LMDB lacks.
+//!
+//! Each stored value ends with a checksum of it and its key, which every read checks. A key counts
+//! as absent only if its two neighbours are sound and lie on either side of it. Each commit stores
+//! the sum of all checksums in a summary, which [`inspect`] compares with the file at open.
+//!
+//! While the file is open, damage that drops or rewinds whole pairs and spares their neighbours
+//! goes unseen until the next open. A bad page may also crash LMDB, once: the next open finds it.
+
+use std::fs;
+use std::io::Write;
+use std::ops::Bound;
+use std::path::Path;
+
+use heed::types::Bytes as Raw;
+use heed::{Database, Env, EnvFlags, EnvOpenOptions, MdbError, RoRange, RoTxn, RwTxn, WithoutTls};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::inspect::inspect;
+use super::layer::Change;
+use crate::folder::{Commits, Context, damaged, decode_numbers, encode_numbers, require};
+use crate::manifest::Manifest;
+use crate::{DiskError, KEY_BYTES_MAX};
+
+/// Longer and higher than any caller's key, so it ends every scan.
+pub(super) const SUMMARY_KEY: &[u8] = &[0xff; KEY_BYTES_MAX + 1];
+const CHECKSUM_BYTES: usize = 8;
+/// Snapshots, and checkpoints that the caller has not yet noticed, each hold one.
+const VIEWS_MAX: u32 = 1000;
+
+pub(super) struct TableFile {
+    pub manifest: Manifest,
+    environment: Env<WithoutTls>,
+    pairs: Database<Raw, Raw>,
+    /// The sum of the checksums of all pairs but the summary.
+    digest: u64,
+}
+
+/// The file as of one commit. Its pages are not reused while this lives.
+pub(super) struct View {
+    transaction: RoTxn<'static, WithoutTls>,
+    environment: Env<WithoutTls>,
+    pairs: Database<Raw, Raw>,
+}
+
+/// A scan of a view.
+pub(super) struct Pairs<'a> {
+    range: RoRange<'a, Raw, Raw>,
+    previous_key: &'a [u8],
+}
+
+type Pair<'a> = (&'a [u8], &'a [u8]);
+
+impl TableFile {
+    pub fn create(context: &Context, manifest: Manifest) -> Result<Self, DiskError> {
+        let mut file = Self::map(context, manifest, 0)?;
+        file.commit(std::iter::empty(), context.commits())?;
+        Ok(file)
+    }
+
+    pub fn open(context: &Context, manifest: Manifest) -> Result<(Self, Commits), DiskError> {
+        let path = manifest.table_path(&context.current);
+        let found = inspect(&path)?;
+        let ([log, table, transaction, digest], _) = decode_numbers(&found.summary)?;
+        require(
+            found.digest == digest && found.transaction == transaction,
+            "the table doesn't match its digest",
+        )?;
+        remove_other_table_files(&context.current, &path)?;
+        let file = Self::map(context, manifest, digest)?;
+        // After a kill, what was just read may be only in the kernel's cache.
+        file.environment.force_sync()?;
+        crate::folder::sync_folder(&context.current)?;
+        Ok((file, Commits { log, table }))
+    }
+
+    fn map(context: &Context, manifest: Manifest, digest: u64) -> Result<Self, DiskError> {
+        // Address space is free, and capacity may be raised while we run.
+        let map_bytes =
+            (context.options.table_bytes_max.clamp(8 << 30, 512 << 30) * 16).next_power_of_two();
+        let mut options = EnvOpenOptions::new().read_txn_without_tls();
+        options.map_size(map_bytes as usize).max_readers(VIEWS_MAX);
+        // SAFETY: the folder's lock keeps other writers away, and the file is new or inspected.
+        let environment = unsafe {
+            options
+                .flags(EnvFlags::NO_SUB_DIR | EnvFlags::NO_READ_AHEAD)
+                .open(manifest.table_path(&context.current))?
+        };
+        let transaction = environment.read_txn()?;
+        let pairs = environment
+            .open_database(&transaction, None)?
+            .ok_or_else(|| damaged("the table has no tree"))?;
+        transaction.commit()?;
+        Ok(Self { manifest, environment, pairs, digest })
+    }
+
+    /// Applies the changes in order, atomically, and returns once they are durable.
+    pub fn commit<'a>(
+        &mut self,
+        changes: impl Iterator<Item = Change<'a>>,
+        commits: Commits,
+    ) -> Result<(), DiskError> {
+        let mut transaction = self.environment.write_txn()?;
+        let mut digest = self.digest;
+        for (key, value) in changes {
+            if let Some(old) = self.pairs.get(&transaction, key)? {
+                digest = digest.wrapping_sub(split(old)?.1);
+            }
+            match value {
+                Some(value) => {
+                    digest = digest.wrapping_add(self.put(&mut transaction, key, value)?)
+                }
+                None => drop(self.pairs.delete(&mut transaction, key)?),
+            }
+        }
+        let summary =
+            encode_numbers(&[commits.log, commits.table, transaction.id() as u64, digest]);
+        self.put(&mut transaction, SUMMARY_KEY, &summary)?;
+        transaction.commit()?;
+        self.digest = digest;
+        Ok(())
+    }
+
+    /// Returns the pair's checksum.
+    fn put(&self, transaction: &mut RwTxn, key: &[u8], value: &[u8]) -> Result<u64, DiskError> {
+        let checksum = xxh3_64_with_seed(value, xxh3_64(key));
+        self.pairs.put_reserved(transaction, key, value.len() + CHECKSUM_BYTES, |space| {
+            space.write_all(value)?;
+            space.write_all(&checksum.to_le_bytes())
+        })?;
+        Ok(checksum)
+    }
+
+    pub fn view(&self) -> Result<View, DiskError> {
+        View::of(&self.environment, self.pairs)
+    }
+
+    /// Views of the file go on working. Its space is freed with the last of them.
+    pub fn remove(self) -> Result<(), DiskError> {
+        let path = self.environment.path();
+        fs::remove_file(path)?;
+        Ok(fs::remove_file(format!("{}-lock", path.display()))?)
+    }
+}
+
+/// Removes unfinished and replaced tables, and LMDB's lists of readers, which it makes afresh.
+fn remove_other_table_files(folder: &Path, kept: &Path) -> Result<(), DiskError> {
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        if entry.file_name().to_string_lossy().starts_with("table-") && entry.path() != kept {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
+}
+
+impl View {
+    fn of(environment: &Env<WithoutTls>, pairs: Database<Raw, Raw>) -> Result<Self, DiskError> {
+        Ok(Self {
+            transaction: environment.clone().static_read_txn()?,
+            environment: environment.clone(),
+            pairs,
+        })
+    }
+
+    /// A view of the same file, as of its last commit.
+    pub fn latest(&self) -> Result<Self, DiskError> {
+        Self::of(&self.environment, self.pairs)
+    }
+
+    pub fn get(&self, key: &[u8], key_hash: u64) -> Result<Option<&[u8]>, DiskError> {
+        if !(1..=KEY_BYTES_MAX).contains(&key.len()) {
+            return Ok(None);
+        }
+        match self.pairs.get(&self.transaction, key)? {
+            Some(stored) => Ok(Some(checked(key_hash, stored)?.0)),
+            None => self.confirm_absent(key).map(|()| None),
+        }
+    }
+
+    /// A corrupt key that misleads a search is one of the two that it ends between, or leaves it
+    /// between the wrong two.
+    fn confirm_absent(&self, key: &[u8]) -> Result<(), DiskError> {
+        let is_sound = |(key, stored): Pair| checked(xxh3_64(key), stored).is_ok();
+        let above = self.pairs.get_greater_than_or_equal_to(&self.transaction, key)?;
+        let below = self.pairs.get_lower_than(&self.transaction, key)?;
+        let between = above.is_some_and(|pair| pair.0 > key && is_sound(pair))
+            && below.is_none_or(|pair| pair.0 < key && is_sound(pair));
+        require(between, "the table's keys are corrupt")
+    }
+
+    pub fn pairs_from(&self, from: &[u8]) -> Result<Pairs<'_>, DiskError> {
+        let start = match from.len() {
+            0 => Bound::Unbounded,
+            1..=KEY_BYTES_MAX => Bound::Included(from),
+            _ => Bound::Excluded(&from[..KEY_BYTES_MAX]),
+        };
+        // The search for the start can be misled like any other.
+        self.get(from, xxh3_64(from))?;
+        Ok(Pairs {
+            range: self.pairs.range(&self.transaction, &(start, Bound::Unbounded))?,
+            previous_key: &[],
+        })
+    }
+}
+
+impl<'a> Pairs<'a> {
+    /// Not to be called again after it has returned none.
+    pub fn next_pair(&mut self) -> Result<Option<Pair<'a>>, DiskError> {
+        let (key, stored) = self.range.next().ok_or_else(|| damaged("the table ends early"))??;
+        let (value, _) = checked(xxh3_64(key), stored)?;
+        require(
+            std::mem::replace(&mut self.previous_key, key) < key,
+            "the table's keys are out of order",
+        )?;
+        Ok((key != SUMMARY_KEY).then_some((key, value)))
+    }
+}
+
+fn split(stored: &[u8]) -> Result<(&[u8], u64), DiskError> {
+    let (value, checksum) =
+        stored.split_last_chunk().ok_or_else(|| damaged("a value has no checksum"))?;
+    Ok((value, u64::from_le_bytes(*checksum)))
+}
+
+/// A stored value and its checksum, if they agree.
+pub(super) fn checked(key_hash: u64, stored: &[u8]) -> Result<(&[u8], u64), DiskError> {
+    let (value, checksum) = split(stored)?;
+    require(xxh3_64_with_seed(value, key_hash) == checksum, "a value doesn't match its checksum")?;
+    Ok((value, checksum))
+}
+
+impl From<heed::Error> for DiskError {
+    fn from(error: heed::Error) -> Self {
+        use MdbError::{Corrupted, CursorFull, Invalid, PageNotFound};
+        match error {
+            heed::Error::Mdb(Corrupted | CursorFull | Invalid | PageNotFound) => {
+                damaged(&format!("the table: {error}"))
+            }
+            other => Self::Failed(format!("the table: {other}")),
+        }
+    }
+}

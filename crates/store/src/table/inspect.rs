@@ -1,0 +1,322 @@
+//! Checks a whole LMDB file before LMDB sees it, with ordinary reads that no content can crash.
+//!
+//! LMDB trusts its pages: a bad one can crash it, hide a key, or make it overwrite live data later.
+//! So this walks both of its trees, the pairs and the list of free pages, and checks that every
+//! page is well formed, that keys lie where a search will look, that no page is used twice, and
+//! that every value matches its checksum. Pages are read in file order, a level at a time.
+//!
+//! It knows version 1 of LMDB's format on a 64-bit machine, without duplicates or named trees.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::file::{SUMMARY_KEY, checked};
+use crate::DiskError;
+use crate::folder::{damaged, require};
+
+const PAGE_HEADER_BYTES: usize = 16;
+const NODE_HEADER_BYTES: usize = 8;
+const META_BYTES: usize = 152;
+const MAGIC_AND_VERSION: [u64; 2] = [0xBEEF_C0DE, 1];
+const BRANCH_PAGE: u64 = 1;
+const LEAF_PAGE: u64 = 2;
+const OVERFLOW_PAGE: u64 = 4;
+const META_PAGE: u64 = 8;
+/// The free tree has integer keys, and carries the flag for a file without a folder of its own.
+const FREE_TREE_FLAGS: u64 = 0x4008;
+const DEPTH_MAX: u64 = 32;
+/// Free pages at the end of a file may never have been written.
+const UNWRITTEN_PAGES_MAX: u64 = 1 << 20;
+
+/// What a sound file holds.
+#[derive(Default)]
+pub(super) struct Found {
+    /// LMDB's number for the last commit.
+    pub transaction: u64,
+    /// The sum of the checksums of all pairs but the summary.
+    pub digest: u64,
+    pub summary: Vec<u8>,
+}
+
+/// One of the two pages that each describe a commit.
+struct Meta {
+    page_bytes: usize,
+    free: Tree,
+    pairs: Tree,
+    last_page: u64,
+    transaction: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Tree {
+    is_free_list: bool,
+    depth: u64,
+    root: u64,
+}
+
+/// A page of a tree, and the keys that may be in it.
+struct Subtree {
+    page: u64,
+    lowest: Vec<u8>,
+    below: Option<Vec<u8>>,
+}
+
+enum Value<'a> {
+    Inline(&'a [u8]),
+    Overflow { page: u32, bytes: u32 },
+}
+
+struct Node<'a> {
+    /// In a form that sorts as bytes.
+    key: Vec<u8>,
+    /// The page below, in a branch.
+    child: u64,
+    value: Value<'a>,
+}
+
+struct Pages {
+    file: File,
+    page_bytes: usize,
+    file_bytes: u64,
+    claimed: Vec<bool>,
+}
+
+pub(super) fn inspect(path: &Path) -> Result<Found, DiskError> {
+    let file = File::open(path)?;
+    let meta = newest_meta(&file)?;
+    let file_bytes = file.metadata()?.len();
+    require(
+        meta.last_page < file_bytes / meta.page_bytes as u64 + UNWRITTEN_PAGES_MAX,
+        "the table is cut short",
+    )?;
+    let mut pages = Pages {
+        file,
+        page_bytes: meta.page_bytes,
+        file_bytes,
+        claimed: vec![false; meta.last_page as usize + 1],
+    };
+    pages.claim(0, 2)?;
+    check_free_list(&mut pages, &meta)?;
+
+    let mut found = Found { transaction: meta.transaction, ..Found::default() };
+    let mut large = Vec::new();
+    pages.walk(meta.pairs, |_, node| {
+        let key_hash = xxh3_64(&node.key);
+        match node.value {
+            Value::Inline(stored) if node.key == SUMMARY_KEY => {
+                found.summary = checked(key_hash, stored)?.0.to_vec()
+            }
+            Value::Inline(stored) => {
+                found.digest = found.digest.wrapping_add(checked(key_hash, stored)?.1)
+            }
+            Value::Overflow { page, bytes } => large.push((page, bytes, key_hash)),
+        }
+        Ok(())
+    })?;
+    large.sort_unstable();
+    for (page, bytes, key_hash) in large {
+        found.digest = found
+            .digest
+            .wrapping_add(checked(key_hash, &pages.overflow(page, bytes)?[PAGE_HEADER_BYTES..])?.1);
+    }
+    Ok(found)
+}
+
+fn newest_meta(file: &File) -> Result<Meta, DiskError> {
+    let even = read_meta(file, 0)?;
+    let odd = read_meta(file, even.page_bytes as u64)?;
+    let agree =
+        even.page_bytes == odd.page_bytes && even.transaction.abs_diff(odd.transaction) == 1;
+    require(agree && even.transaction % 2 == 0, "the table's two headers disagree")?;
+    Ok(if even.transaction > odd.transaction { even } else { odd })
+}
+
+fn read_meta(file: &File, offset: u64) -> Result<Meta, DiskError> {
+    let mut page = [0; META_BYTES];
+    file.read_exact_at(&mut page, offset)?;
+    let field = |at, bytes| number(&page, at, bytes);
+    let tree = |at: usize, is_free_list| {
+        Ok::<_, DiskError>(Tree {
+            is_free_list,
+            depth: field(at + 6, 2)?,
+            root: field(at + 40, 8)?,
+        })
+    };
+    let meta = Meta {
+        page_bytes: field(40, 4)? as usize,
+        free: tree(40, true)?,
+        pairs: tree(88, false)?,
+        last_page: field(136, 8)?,
+        transaction: field(144, 8)?,
+    };
+    let known = field(10, 2)? == META_PAGE
+        && [field(16, 4)?, field(20, 4)?] == MAGIC_AND_VERSION
+        && [field(44, 2)?, field(92, 2)?] == [FREE_TREE_FLAGS, 0]
+        && [4096, 8192, 16384, 32768].contains(&meta.page_bytes);
+    require(known, "the table's header is corrupt").map(|()| meta)
+}
+
+/// Each record lists the pages that one commit freed: a count, then their numbers, descending.
+fn check_free_list(pages: &mut Pages, meta: &Meta) -> Result<(), DiskError> {
+    pages.walk(meta.free, |pages, node| {
+        let is_past_commit =
+            node.key[..] <= meta.transaction.to_be_bytes()[..] && node.key != [0; 8];
+        require(is_past_commit, "the table's free list names an unknown commit")?;
+        let list = match node.value {
+            Value::Inline(list) => list.to_vec(),
+            Value::Overflow { page, bytes } => {
+                pages.overflow(page, bytes)?.split_off(PAGE_HEADER_BYTES)
+            }
+        };
+        let mut previous = u64::MAX;
+        for place in 0..number(&list, 0, 8)? as usize {
+            let page = number(&list, 8 + place * 8, 8)?;
+            require(
+                std::mem::replace(&mut previous, page) > page,
+                "the table's free list is out of order",
+            )?;
+            pages.claim(page, 1)?;
+        }
+        Ok(())
+    })
+}
+
+impl Pages {
+    /// Checks the shape of a tree, and visits the nodes of its leaves.
+    fn walk(
+        &mut self,
+        tree: Tree,
+        mut visit: impl FnMut(&mut Self, &Node) -> Result<(), DiskError>,
+    ) -> Result<(), DiskError> {
+        require(
+            tree.depth <= DEPTH_MAX && (tree.depth == 0) == (tree.root == u64::MAX),
+            "a tree has a bad root",
+        )?;
+        let mut level = vec![Subtree { page: tree.root, lowest: Vec::new(), below: None }];
+        for height in (0..tree.depth).rev() {
+            level.sort_unstable_by_key(|subtree| subtree.page);
+            for subtree in std::mem::take(&mut level) {
+                self.claim(subtree.page, 1)?;
+                let kind = if height == 0 { LEAF_PAGE } else { BRANCH_PAGE };
+                let page = self.read(subtree.page, kind, self.page_bytes)?;
+                let nodes = nodes(&page, kind, tree)?;
+                // A search never looks at the first key of a branch.
+                require(
+                    subtree.admits(&nodes[usize::from(height > 0)..]),
+                    "the table's keys are out of order",
+                )?;
+                if height == 0 {
+                    nodes.iter().try_for_each(|node| visit(self, node))?;
+                } else {
+                    level.extend(subtree.children(&nodes));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn claim(&mut self, first: u64, count: u64) -> Result<(), DiskError> {
+        let pages = self.claimed.get_mut(first as usize..first.saturating_add(count) as usize);
+        let pages = pages.ok_or_else(|| damaged("the table points past its end"))?;
+        require(!pages.contains(&true), "the table uses a page twice")?;
+        pages.fill(true);
+        Ok(())
+    }
+
+    fn read(&self, page: u64, kind: u64, bytes: usize) -> Result<Vec<u8>, DiskError> {
+        let offset = page * self.page_bytes as u64;
+        require(offset + bytes as u64 <= self.file_bytes, "the table is cut short")?;
+        let mut contents = vec![0; bytes];
+        self.file.read_exact_at(&mut contents, offset)?;
+        require(
+            number(&contents, 0, 8)? == page && number(&contents, 10, 2)? == kind,
+            "a page has a bad header",
+        )?;
+        Ok(contents)
+    }
+
+    /// A value on pages of its own, after the header of the first.
+    fn overflow(&mut self, page: u32, bytes: u32) -> Result<Vec<u8>, DiskError> {
+        let contents = self.read(page.into(), OVERFLOW_PAGE, PAGE_HEADER_BYTES + bytes as usize)?;
+        let count = number(&contents, 12, 4)?;
+        require(
+            count * self.page_bytes as u64 >= contents.len() as u64,
+            "a value overruns its pages",
+        )?;
+        self.claim(page.into(), count).map(|()| contents)
+    }
+}
+
+impl Subtree {
+    fn admits(&self, nodes: &[Node]) -> bool {
+        nodes.is_sorted_by(|left, right| left.key < right.key)
+            && nodes.first().is_none_or(|first| first.key >= self.lowest)
+            && nodes.last().zip(self.below.as_ref()).is_none_or(|(last, below)| last.key < *below)
+    }
+
+    fn children(&self, nodes: &[Node]) -> impl Iterator<Item = Subtree> {
+        nodes.iter().enumerate().map(|(place, node)| Subtree {
+            page: node.child,
+            lowest: if place == 0 { self.lowest.clone() } else { node.key.clone() },
+            below: nodes.get(place + 1).map(|next| next.key.clone()).or_else(|| self.below.clone()),
+        })
+    }
+}
+
+/// A page holds its header, the offsets of its nodes, free space, and then the nodes.
+fn nodes(page: &[u8], kind: u64, tree: Tree) -> Result<Vec<Node<'_>>, DiskError> {
+    let (free_start, free_end) = (number(page, 12, 2)? as usize, number(page, 14, 2)? as usize);
+    let fewest = if kind == BRANCH_PAGE && !tree.is_free_list { 2 } else { 1 };
+    let in_order = PAGE_HEADER_BYTES + 2 * fewest <= free_start && free_start <= free_end;
+    require(in_order && (free_start | free_end) % 2 == 0, "a page has bad bounds")?;
+
+    let (mut nodes, mut spans) = (Vec::new(), vec![(0, free_end)]);
+    for at in (PAGE_HEADER_BYTES..free_start).step_by(2) {
+        let start = number(page, at, 2)? as usize;
+        let (node, end) = node(page, start, kind, tree)?;
+        nodes.push(node);
+        spans.push((start, end));
+    }
+    spans.sort_unstable();
+    require(spans.is_sorted_by(|left, right| left.1 <= right.0), "a page's nodes overlap")?;
+    Ok(nodes)
+}
+
+/// The node at `start`, and where it ends.
+fn node(page: &[u8], start: usize, kind: u64, tree: Tree) -> Result<(Node<'_>, usize), DiskError> {
+    let (size, flags) = (number(page, start, 4)?, number(page, start + 4, 2)?);
+    let mut key =
+        slice(page, start + NODE_HEADER_BYTES, number(page, start + 6, 2)? as usize)?.to_vec();
+    let key_end = start + NODE_HEADER_BYTES + key.len();
+    if tree.is_free_list && !key.is_empty() {
+        require(key.len() == 8, "the table's free list has a bad key")?;
+        key = number(&key, 0, 8)?.to_be_bytes().to_vec();
+    }
+    let (value, end) = match (kind, flags) {
+        (BRANCH_PAGE, _) => (Value::Inline(&[]), key_end),
+        (_, 0) => (Value::Inline(slice(page, key_end, size as usize)?), key_end + size as usize),
+        (_, 1) => {
+            let first = number(page, key_end, 8)?
+                .try_into()
+                .map_err(|_| damaged("the table points past its end"))?;
+            (Value::Overflow { page: first, bytes: size as u32 }, key_end + 8)
+        }
+        _ => return Err(damaged("a node has unknown flags")),
+    };
+    Ok((Node { key, child: size | flags << 32, value }, end))
+}
+
+fn slice(page: &[u8], at: usize, bytes: usize) -> Result<&[u8], DiskError> {
+    page.get(at..at + bytes).ok_or_else(|| damaged("a field runs off its page"))
+}
+
+/// An unsigned number of up to eight bytes, in this machine's order.
+fn number(page: &[u8], at: usize, bytes: usize) -> Result<u64, DiskError> {
+    let mut whole = [0; 8];
+    let start = if cfg!(target_endian = "big") { 8 - bytes } else { 0 };
+    whole[start..start + bytes].copy_from_slice(slice(page, at, bytes)?);
+    Ok(u64::from_ne_bytes(whole))
+}

@@ -1,0 +1,76 @@
+//! A set of changes that the table's file doesn't hold yet, and scans that see through them.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use rustc_hash::FxHashSet;
+
+use super::file::View;
+use crate::{DiskError, Visitor};
+
+/// A key and its new value; none if it was deleted.
+pub(super) type Change<'a> = (&'a [u8], Option<&'a [u8]>);
+
+#[derive(Default)]
+pub(super) struct Layer {
+    changes: BTreeMap<Box<[u8]>, Option<Vec<u8>>>,
+    /// Most reads are of unchanged keys. This spares them the tree.
+    key_hashes: FxHashSet<u64>,
+    bytes: usize,
+}
+
+impl Layer {
+    pub fn set(&mut self, key: &[u8], key_hash: u64, value: Option<Vec<u8>>) {
+        let size = |value: &Option<Vec<u8>>| key.len() + value.as_ref().map_or(0, Vec::len);
+        self.bytes += size(&value);
+        self.bytes -= self.changes.insert(key.into(), value).as_ref().map_or(0, size);
+        self.key_hashes.insert(key_hash);
+    }
+
+    /// What this layer did to the key, if anything.
+    pub fn get(&self, key: &[u8], key_hash: u64) -> Option<Option<&[u8]>> {
+        if self.key_hashes.contains(&key_hash) {
+            self.changes.get(key).map(Option::as_deref)
+        } else {
+            None
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn changes_from(&self, from: &[u8]) -> impl Iterator<Item = Change<'_>> + use<'_> {
+        let changes = self.changes.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
+        changes.map(|(key, value)| (&**key, value.as_deref()))
+    }
+}
+
+/// Visits the pairs from `from` upward, as the layers, newest first, leave those of the view.
+pub(super) fn scan<'a>(
+    layers: impl Iterator<Item = &'a Layer>,
+    view: &'a View,
+    from: &[u8],
+    visit: Visitor<'_>,
+) -> Result<(), DiskError> {
+    let mut layers: Vec<_> = layers.map(|layer| layer.changes_from(from).peekable()).collect();
+    let mut stored = view.pairs_from(from)?;
+    let mut next_stored = stored.next_pair()?;
+    loop {
+        let changed = layers.iter_mut().filter_map(|changes| changes.peek().copied());
+        // Of equal keys this takes the first, which is the newest.
+        let lowest = changed
+            .chain(next_stored.map(|(key, value)| (key, Some(value))))
+            .min_by_key(|(key, _)| *key);
+        let Some((key, value)) = lowest else { return Ok(()) };
+        if value.is_some_and(|value| !visit(key, value)) {
+            return Ok(());
+        }
+        for changes in &mut layers {
+            changes.next_if(|(other, _)| *other == key);
+        }
+        if next_stored.is_some_and(|(other, _)| other == key) {
+            next_stored = stored.next_pair()?;
+        }
+    }
+}

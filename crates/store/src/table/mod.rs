@@ -1,0 +1,179 @@
+//! The real table: recent changes in memory, over a file that a background thread updates.
+//!
+//! Changes gather in a [`Layer`]. A checkpoint seals it and hands it to the writer, which commits
+//! it in one synced transaction. A layer is dropped only once the reader's view of the file holds
+//! it, so the layers over the view are always the whole table.
+//!
+//! Reads borrow from the file's memory map. One that misses the kernel's cache waits for the disk.
+
+mod file;
+mod inspect;
+mod layer;
+mod writer;
+
+use std::collections::VecDeque;
+use std::sync::{Arc, mpsc};
+
+use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64;
+
+use self::file::{TableFile, View};
+use self::layer::Layer;
+use self::writer::{Done, Job, Writer};
+use crate::folder::{Commits, Context};
+use crate::manifest::Manifest;
+use crate::worker::Worker;
+use crate::{DiskError, KEY_BYTES_MAX, Snapshot, Table, Ticket, Visitor};
+
+pub(crate) struct FileTable {
+    context: Arc<Context>,
+    view: View,
+    /// Oldest first, each with the ticket that will make it durable or obsolete.
+    sealed: VecDeque<(Ticket, Arc<Layer>)>,
+    open: Layer,
+    /// Bytes of a replacement that the writer has yet to store.
+    replacement_bytes: usize,
+    issued: Ticket,
+    synced: Ticket,
+    done: mpsc::Receiver<Done>,
+    worker: Worker<Job>,
+}
+
+struct FileSnapshot {
+    context: Arc<Context>,
+    view: View,
+    layers: Vec<Arc<Layer>>,
+}
+
+impl FileTable {
+    pub fn create(context: Arc<Context>, manifest: Manifest) -> Result<Self, DiskError> {
+        let file = TableFile::create(&context, manifest)?;
+        Self::start(context, file)
+    }
+
+    pub fn open(context: Arc<Context>, manifest: Manifest) -> Result<(Self, Commits), DiskError> {
+        let (file, commits) = TableFile::open(&context, manifest)?;
+        context.table_commits.store(commits.table, std::sync::atomic::Ordering::Release);
+        Ok((Self::start(context, file)?, commits))
+    }
+
+    fn start(context: Arc<Context>, file: TableFile) -> Result<Self, DiskError> {
+        let view = file.view()?;
+        let (sender, done) = mpsc::channel();
+        let mut writer = Writer::new(context.clone(), file, sender);
+        Ok(Self {
+            worker: Worker::start("table", context.clone(), move |jobs| writer.work(jobs))?,
+            context,
+            view,
+            sealed: VecDeque::new(),
+            open: Layer::default(),
+            replacement_bytes: 0,
+            issued: Ticket(0),
+            synced: Ticket(0),
+            done,
+        })
+    }
+
+    /// Newest first.
+    fn layers(&self) -> impl Iterator<Item = &Layer> {
+        std::iter::once(&self.open).chain(self.sealed.iter().rev().map(|(_, layer)| &**layer))
+    }
+
+    fn change(&mut self, key: &[u8], value: Option<Vec<u8>>) {
+        assert!((1..=KEY_BYTES_MAX).contains(&key.len()), "a table key of {} bytes", key.len());
+        self.open.set(key, xxh3_64(key), value);
+    }
+
+    fn seal(&mut self) {
+        if self.open.bytes() > 0 {
+            self.sealed
+                .push_back((Ticket(self.issued.0 + 1), Arc::new(std::mem::take(&mut self.open))));
+        }
+    }
+
+    fn next_ticket(&mut self) -> Ticket {
+        self.seal();
+        self.issued.0 += 1;
+        self.issued
+    }
+}
+
+impl Table for FileTable {
+    fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        let key_hash = xxh3_64(key);
+        let changed = self.layers().find_map(|layer| layer.get(key, key_hash));
+        changed.unwrap_or_else(|| self.context.or_stop(self.view.get(key, key_hash)))
+    }
+
+    fn scan(&self, from: &[u8], visit: Visitor<'_>) {
+        self.context.or_stop(layer::scan(self.layers(), &self.view, from, visit));
+    }
+
+    fn put(&mut self, key: &[u8], value: Vec<u8>) {
+        self.change(key, Some(value));
+    }
+
+    fn delete(&mut self, key: &[u8]) {
+        self.change(key, None);
+    }
+
+    fn checkpoint(&mut self) -> Ticket {
+        let ticket = self.next_ticket();
+        let layers =
+            self.sealed.iter().filter(|(due, _)| *due == ticket).map(|(_, layer)| layer.clone());
+        self.worker.send(Job::Checkpoint(ticket, layers.collect()));
+        ticket
+    }
+
+    fn synced(&mut self) -> Ticket {
+        for done in self.done.try_iter() {
+            match done {
+                Done::Stored { replacement_bytes } => self.replacement_bytes -= replacement_bytes,
+                Done::Reached(ticket, view) => (self.synced, self.view) = (ticket, view),
+            }
+        }
+        while self.sealed.pop_front_if(|(due, _)| *due <= self.synced).is_some() {}
+        self.synced
+    }
+
+    fn unsynced_bytes(&self) -> usize {
+        self.replacement_bytes + self.layers().map(Layer::bytes).sum::<usize>()
+    }
+
+    fn snapshot(&mut self) -> Box<dyn Snapshot> {
+        self.seal();
+        let layers = self.sealed.iter().rev().map(|(_, layer)| layer.clone()).collect();
+        // The new view may hold some of these layers already, which changes nothing.
+        Box::new(FileSnapshot {
+            context: self.context.clone(),
+            view: self.context.or_stop(self.view.latest()),
+            layers,
+        })
+    }
+
+    fn begin_replacement(&mut self) {
+        self.worker.send(Job::BeginReplacement);
+    }
+
+    fn extend_replacement(&mut self, pairs: Vec<(Bytes, Bytes)>) {
+        self.replacement_bytes += writer::pair_bytes(&pairs);
+        self.worker.send(Job::ExtendReplacement(pairs));
+    }
+
+    fn finish_replacement(&mut self) -> Ticket {
+        let ticket = self.next_ticket();
+        self.worker.send(Job::FinishReplacement(ticket));
+        ticket
+    }
+}
+
+impl Snapshot for FileSnapshot {
+    fn scan(&self, from: &[u8], visit: Visitor<'_>) {
+        self.context.or_stop(layer::scan(
+            self.layers.iter().map(|layer| &**layer),
+            &self.view,
+            from,
+            visit,
+        ));
+    }
+}

@@ -1,0 +1,129 @@
+//! The table's background thread: commits checkpoints, and builds a replacement in a second file.
+//!
+//! A replacement counts from the instant that the manifest names it. Any other table file is litter.
+
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, mpsc};
+
+use bytes::Bytes;
+
+use super::file::{TableFile, View};
+use super::layer::Layer;
+use crate::folder::{Commits, Context};
+use crate::manifest::Manifest;
+use crate::{DiskError, Ticket};
+
+pub(super) enum Job {
+    /// The layers since the last checkpoint, oldest first.
+    Checkpoint(Ticket, Vec<Arc<Layer>>),
+    BeginReplacement,
+    ExtendReplacement(Vec<(Bytes, Bytes)>),
+    FinishReplacement(Ticket),
+}
+
+pub(super) enum Done {
+    /// The ticket is durable, and the view shows exactly that checkpoint.
+    Reached(Ticket, View),
+    Stored {
+        replacement_bytes: usize,
+    },
+}
+
+pub(super) struct Writer {
+    context: Arc<Context>,
+    file: TableFile,
+    replacement: Option<TableFile>,
+    last_generation: u64,
+    done: mpsc::Sender<Done>,
+}
+
+impl Writer {
+    pub fn new(context: Arc<Context>, file: TableFile, done: mpsc::Sender<Done>) -> Self {
+        Self {
+            context,
+            last_generation: file.manifest.table_generation,
+            file,
+            replacement: None,
+            done,
+        }
+    }
+
+    /// Does the jobs in order. Neighbours of one kind share a commit.
+    pub fn work(&mut self, jobs: Vec<Job>) -> Result<(), DiskError> {
+        let mut jobs = jobs.into_iter().peekable();
+        while let Some(job) = jobs.next() {
+            match job {
+                Job::Checkpoint(mut ticket, mut layers) => {
+                    while let Some(Job::Checkpoint(later, more)) =
+                        jobs.next_if(|job| matches!(job, Job::Checkpoint(..)))
+                    {
+                        ticket = later;
+                        layers.extend(more);
+                    }
+                    let commits = self.next_commits();
+                    self.file
+                        .commit(layers.iter().flat_map(|layer| layer.changes_from(&[])), commits)?;
+                    self.reach(ticket)?;
+                }
+                Job::BeginReplacement => {
+                    self.replacement.take().map(TableFile::remove).transpose()?;
+                }
+                Job::ExtendReplacement(mut pairs) => {
+                    while let Some(Job::ExtendReplacement(more)) =
+                        jobs.next_if(|job| matches!(job, Job::ExtendReplacement(_)))
+                    {
+                        pairs.extend(more);
+                    }
+                    self.replacement = Some(self.replacement_with(&pairs)?);
+                    self.tell(Done::Stored { replacement_bytes: pair_bytes(&pairs) });
+                }
+                Job::FinishReplacement(ticket) => {
+                    let replacement = self.replacement_with(&[])?;
+                    replacement.manifest.write(&self.context.current)?;
+                    std::mem::replace(&mut self.file, replacement).remove()?;
+                    self.reach(ticket)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn replacement_with(&mut self, pairs: &[(Bytes, Bytes)]) -> Result<TableFile, DiskError> {
+        let mut replacement = match self.replacement.take() {
+            Some(replacement) => replacement,
+            None => {
+                self.last_generation += 1;
+                TableFile::create(
+                    &self.context,
+                    Manifest { table_generation: self.last_generation },
+                )?
+            }
+        };
+        replacement.commit(
+            pairs.iter().map(|(key, value)| (&key[..], Some(&value[..]))),
+            self.next_commits(),
+        )?;
+        Ok(replacement)
+    }
+
+    fn next_commits(&self) -> Commits {
+        let commits = self.context.commits();
+        Commits { table: commits.table + 1, ..commits }
+    }
+
+    fn reach(&mut self, ticket: Ticket) -> Result<(), DiskError> {
+        self.context.table_commits.fetch_add(1, Ordering::Release);
+        self.tell(Done::Reached(ticket, self.file.view()?));
+        Ok(())
+    }
+
+    fn tell(&self, done: Done) {
+        if self.done.send(done).is_ok() {
+            (self.context.options.on_progress)();
+        }
+    }
+}
+
+pub(super) fn pair_bytes(pairs: &[(Bytes, Bytes)]) -> usize {
+    pairs.iter().map(|(key, value)| key.len() + value.len()).sum()
+}

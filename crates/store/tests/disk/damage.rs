@@ -1,0 +1,192 @@
+//! Damaged files are reported, or else the damage missed everything that matters. Never served.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
+
+use huddle_store::{LogContents, LogEntry, LogWrite};
+use rand::SeedableRng;
+
+use super::*;
+
+const TABLE: &str = "current/table-1";
+const PAGE_BYTES: usize = 4096;
+
+/// The contents of a closed disk's files.
+#[derive(Clone)]
+struct Files(BTreeMap<PathBuf, Vec<u8>>);
+
+impl Files {
+    fn read(folder: &Path) -> Self {
+        let entries = ["current", "current/log"]
+            .into_iter()
+            .flat_map(|part| fs::read_dir(folder.join(part)).unwrap());
+        let paths = entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file());
+        Self(
+            paths
+                .map(|path| {
+                    (path.strip_prefix(folder).unwrap().to_owned(), fs::read(path).unwrap())
+                })
+                .collect(),
+        )
+    }
+
+    fn write(&self) -> tempfile::TempDir {
+        // Thousands of copies are made, and none needs to be durable.
+        let folder = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+        fs::create_dir_all(folder.path().join("current/log")).unwrap();
+        self.0.iter().for_each(|(path, bytes)| fs::write(folder.path().join(path), bytes).unwrap());
+        folder
+    }
+
+    fn damage(&mut self, path: &Path, random: &mut SmallRng) {
+        let bytes = self.0.get_mut(path).unwrap();
+        let length = bytes.len();
+        let page = |random: &mut SmallRng| {
+            let start = random.random_range(0..length.div_ceil(PAGE_BYTES)) * PAGE_BYTES;
+            start..length.min(start + PAGE_BYTES)
+        };
+        let (target, source, bit) = (page(random), page(random), 1 << random.random_range(0..8));
+        match random.random_range(0..20) {
+            0..5 => bytes[random.random_range(0..length)] ^= bit,
+            5..11 => bytes[(target.start + random.random_range(0..32)).min(length - 1)] ^= bit,
+            11..14 => {
+                bytes[(random.random_range(0..2) * PAGE_BYTES + random.random_range(0..152))
+                    % length] ^= bit
+            }
+            14 => bytes[target].fill(0),
+            15 => random.fill(&mut bytes[target]),
+            16 if source.len() == target.len() => bytes.copy_within(source, target.start),
+            16 | 17 => bytes.truncate(random.random_range(0..length)),
+            18 => bytes.truncate(target.start),
+            _ => drop(self.0.remove(path)),
+        }
+    }
+}
+
+fn churn(disk: &mut Disk, rounds: usize, random: &mut SmallRng) {
+    for _ in 0..rounds {
+        for _ in 0..40 {
+            disk.table.put(&random_key(random), random_value(random));
+            disk.table.delete(&random_key(random));
+        }
+        checkpoint(disk);
+    }
+}
+
+/// A disk with a deep tree, free pages and two log files, on which each knows of the other's end.
+fn used_disk(log_entries: u64) -> (Files, LogContents, Pairs) {
+    let folder = tempfile::tempdir().unwrap();
+    let mut disk = open(folder.path()).unwrap();
+    let entry = |index| LogEntry { index, term: 1, command: vec![index as u8; 100_000].into() };
+    let log =
+        LogContents { state: Some("vote".into()), entries: (1..=log_entries).map(entry).collect() };
+    for entry in &log.entries {
+        let write = LogWrite {
+            entries: vec![entry.clone()],
+            state: log.state.clone(),
+            ..Default::default()
+        };
+        let ticket = disk.log.write(write);
+        wait_until(|| disk.log.synced() >= ticket);
+    }
+    churn(&mut disk, 10, &mut SmallRng::seed_from_u64(1));
+    disk.log.write(LogWrite::default());
+    let pairs = all_pairs(&disk);
+    drop(disk);
+    (Files::read(folder.path()), log, pairs)
+}
+
+/// Returns how many of the damaged copies were refused. Set `HUDDLE_FUZZ_RUNS` for a longer search.
+fn damage_at_random(log_entries: u64, runs: u64, is_target: impl Fn(&Path) -> bool) -> u64 {
+    let (files, log, pairs) = used_disk(log_entries);
+    let targets: Vec<_> =
+        files.0.keys().filter(|path| is_target(path) && !files.0[*path].is_empty()).collect();
+    let mut refused = 0;
+    for seed in 0..std::env::var("HUDDLE_FUZZ_RUNS").map_or(runs, |runs| runs.parse().unwrap()) {
+        let (mut copy, mut random) = (files.clone(), SmallRng::seed_from_u64(seed));
+        copy.damage(targets[random.random_range(0..targets.len())], &mut random);
+        let folder = copy.write();
+        match open(folder.path()) {
+            Ok(mut disk) => {
+                assert!(
+                    disk.log.recover() == log && all_pairs(&disk) == pairs,
+                    "seed {seed}: damage was served"
+                );
+                assert!(
+                    pairs.iter().all(|(key, value)| disk.table.get(key) == Some(value)),
+                    "seed {seed}"
+                );
+                // Damage to the list of free pages would show only after more writes.
+                churn(&mut disk, 3, &mut random);
+                let later = all_pairs(&disk);
+                drop(disk);
+                assert!(
+                    all_pairs(&open(folder.path()).unwrap()) == later,
+                    "seed {seed}: damage spread"
+                );
+            }
+            Err(DiskError::Damaged(_)) => {
+                refused += 1;
+                huddle_store::discard(folder.path()).unwrap();
+                assert_eq!(open(folder.path()).unwrap().log.recover(), LogContents::default());
+            }
+            Err(other) => panic!("seed {seed}: {other}"),
+        }
+    }
+    refused
+}
+
+#[test]
+fn random_damage_to_the_table_is_never_served() {
+    assert!(damage_at_random(1, 1000, |path| path == Path::new(TABLE)) > 300);
+}
+
+#[test]
+fn random_damage_to_the_log_and_the_other_files_is_never_served() {
+    assert!(damage_at_random(30, 400, |path| path != Path::new(TABLE)) > 100);
+}
+
+#[test]
+fn the_log_or_the_table_going_back_alone_is_damage() {
+    let (old, ..) = used_disk(3);
+    let folder = old.write();
+    let mut disk = open(folder.path()).unwrap();
+    churn(&mut disk, 1, &mut SmallRng::seed_from_u64(2));
+    disk.log.write(LogWrite { discard_through: Some(2), ..Default::default() });
+    drop(disk);
+    let new = Files::read(folder.path());
+
+    for (mut mixed, other) in [(old.clone(), &new), (new.clone(), &old)] {
+        mixed.0.insert(TABLE.into(), other.0[Path::new(TABLE)].clone());
+        assert!(matches!(open(mixed.write().path()), Err(DiskError::Damaged(_))));
+    }
+}
+
+#[test]
+fn a_key_or_a_value_that_rots_while_the_disk_is_open_stops_the_read() {
+    for rotten in ["the key", "the value"] {
+        let (folder, failures) = (tempfile::tempdir().unwrap(), Failures::default());
+        let mut disk = open_watched(folder.path(), failures.clone()).unwrap();
+        disk.table.put(b"the key", "the value".into());
+        checkpoint(&mut disk);
+
+        let path = folder.path().join(TABLE);
+        let at = fs::read(&path)
+            .unwrap()
+            .windows(rotten.len())
+            .position(|bytes| bytes == rotten.as_bytes())
+            .unwrap();
+        let file = fs::OpenOptions::new().write(true).open(path).unwrap();
+        file.write_all_at(b"T", at as u64).unwrap();
+        assert!(catch_unwind(AssertUnwindSafe(|| disk.table.get(b"the key").is_some())).is_err());
+        assert!(matches!(failures.lock().unwrap()[..], [DiskError::Damaged(_)]));
+
+        // A disk that has lied once is not trusted again, even if it now reads well.
+        file.write_all_at(b"t", at as u64).unwrap();
+        drop(disk);
+        assert!(matches!(open(folder.path()), Err(DiskError::Damaged(_))));
+    }
+}

@@ -1,0 +1,104 @@
+//! Full disks and killed processes. Each test runs its writer as a second process.
+
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Command, Stdio};
+
+use huddle_store::{LogEntry, LogWrite};
+
+use super::*;
+
+/// Writes round after round, and prints each number once that round is durable.
+#[test]
+#[ignore = "the other tests here run it"]
+fn writer() {
+    let (Ok(folder), Ok(part)) = (std::env::var("WRITER_FOLDER"), std::env::var("WRITER_PART"))
+    else {
+        return;
+    };
+    let failures = Failures::default();
+    let mut disk = open_watched(folder.as_ref(), failures.clone()).unwrap();
+    let failed = || matches!(failures.lock().unwrap()[..], [DiskError::Failed(_)]);
+    for round in last_round(&mut disk, &part) + 1.. {
+        let (key, value) = (round.to_be_bytes(), vec![round as u8; 30_000]);
+        let ticket = if part == "log" {
+            let entries = vec![LogEntry { index: round, term: 1, command: value.into() }];
+            disk.log.write(LogWrite { entries, ..Default::default() })
+        } else {
+            disk.table.put(&key, value);
+            disk.table.checkpoint()
+        };
+        let mut reached =
+            || if part == "log" { disk.log.synced() } else { disk.table.synced() } >= ticket;
+        wait_until(|| reached() || failed());
+        if failed() {
+            return println!("\nfailed, and the ticket was reached: {}", reached());
+        }
+        println!("\n{round}");
+    }
+}
+
+/// Also checks that no earlier round is missing.
+fn last_round(disk: &mut Disk, part: &str) -> u64 {
+    let values: Vec<Bytes> = match part {
+        "log" => disk.log.recover().entries.into_iter().map(|entry| entry.command).collect(),
+        _ => all_pairs(disk).into_iter().map(|(_, value)| value).collect(),
+    };
+    assert!(values.iter().zip(1_u64..).all(|(value, round)| *value == vec![round as u8; 30_000]));
+    values.len() as u64
+}
+
+fn start_writer(
+    folder: &Path,
+    part: &str,
+    file_blocks_max: &str,
+) -> (Child, impl Iterator<Item = String> + use<>) {
+    let script = format!(
+        "trap '' XFSZ; ulimit -f {file_blocks_max}; exec \"$0\" --ignored --nocapture failure::writer"
+    );
+    let mut command = Command::new("sh");
+    command.args(["-c", &script]).arg(std::env::current_exe().unwrap());
+    let mut child = command
+        .env("WRITER_FOLDER", folder)
+        .env("WRITER_PART", part)
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let lines = BufReader::new(child.stdout.take().unwrap()).lines().map_while(Result::ok);
+    (child, lines)
+}
+
+#[test]
+fn a_write_that_finds_no_room_is_reported_and_never_confirmed() {
+    for part in ["log", "table"] {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut child, lines) = start_writer(folder.path(), part, "1000");
+        let lines: Vec<_> = lines.collect();
+        assert!(child.wait().unwrap().success());
+        assert!(lines.iter().any(|line| line == "failed, and the ticket was reached: false"));
+        let confirmed = lines.iter().filter_map(|line| line.parse::<u64>().ok()).max().unwrap();
+        assert_eq!(last_round(&mut open(folder.path()).unwrap(), part), confirmed);
+    }
+}
+
+#[test]
+fn a_kill_loses_nothing_that_was_confirmed() {
+    for part in ["log", "table"] {
+        let folder = tempfile::tempdir().unwrap();
+        for life in 0..10 {
+            let (mut child, lines) = start_writer(folder.path(), part, "unlimited");
+            let mut rounds = lines.filter_map(|line| line.parse::<u64>().ok());
+            let seen = rounds.nth(life * 3).unwrap();
+            child.kill().and_then(|()| child.wait()).unwrap();
+            let confirmed = rounds.last().unwrap_or(seen);
+            assert!(last_round(&mut open(folder.path()).unwrap(), part) >= confirmed);
+        }
+    }
+}
+
+#[test]
+fn a_folder_in_use_is_neither_opened_nor_discarded() {
+    let folder = tempfile::tempdir().unwrap();
+    let _disk = open(folder.path()).unwrap();
+    assert!(matches!(open(folder.path()), Err(DiskError::Failed(_))));
+    assert!(matches!(huddle_store::discard(folder.path()), Err(DiskError::Failed(_))));
+}
