@@ -8,12 +8,14 @@ use crate::Cell;
 use crate::state::{ItemKey, Life, Record, Section, State, charge_bytes, scan_keys};
 
 /// What a replica holds for one key.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Inspection {
     /// Whether the cell is the key's home.
     pub is_home: bool,
     /// The epoch and value of the item, if the cell owns it. A tombstone has no value.
     pub owned: Option<(u64, Option<Vec<u8>>)>,
+    /// The cell and epoch that its pointer names, if it has one.
+    pub pointer: Option<(CellId, u64)>,
     /// The moves that have it staged here.
     pub staged_by: Vec<MoveId>,
     /// The open moves that have released it from here, with their targets.
@@ -72,7 +74,11 @@ impl Cell {
     pub fn inspect(&self, key: &[u8]) -> Inspection {
         let (state, table, item_key) =
             (&self.base.state, self.base.replica.table(), ItemKey::new(key));
-        let owned = State::record(table, item_key).and_then(Record::owned);
+        let (owned, pointer) = match State::record(table, item_key) {
+            Some(Record::Owned(item)) => (Some(item), None),
+            Some(Record::Pointer(pointer)) => (None, Some((pointer.cell, pointer.epoch))),
+            None => (None, None),
+        };
         let staged =
             state.incoming.keys().filter(|id| State::staged(table, **id, item_key).is_some());
         let released = (state.outgoing.iter())
@@ -81,6 +87,7 @@ impl Cell {
         Inspection {
             is_home: state.slots.is_home(item_key.hash.slot()),
             owned: owned.map(|item| (item.epoch, item.value.map(<[u8]>::to_vec))),
+            pointer,
             staged_by: staged.copied().collect(),
             released_by: released.collect(),
         }

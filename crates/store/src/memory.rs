@@ -125,6 +125,11 @@ impl MemoryDisk {
         hardware.life += 1;
     }
 
+    /// The index of the last durable log entry; zero if there is none.
+    pub fn last_synced_index(&self) -> u64 {
+        self.0.borrow().durable.log.entries.last().map_or(0, |entry| entry.index)
+    }
+
     /// A backup of what is durable now.
     pub fn image(&self) -> Image {
         self.0.borrow().durable.clone()

@@ -52,9 +52,13 @@ impl Bug {
         Self::StageBeyondCapacity,
     ];
 
-    fn from_environment() -> Option<Self> {
-        let name = std::env::var("HUDDLE_PLANTED_BUG").ok()?;
+    /// The bug with this name.
+    pub fn named(name: &str) -> Option<Self> {
         Self::ALL.into_iter().find(|bug| format!("{bug:?}") == name)
+    }
+
+    fn from_environment() -> Option<Self> {
+        Self::named(&std::env::var("HUDDLE_PLANTED_BUG").ok()?)
     }
 }
 

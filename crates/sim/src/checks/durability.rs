@@ -1,0 +1,51 @@
+//! Promises 1 and 6: what is applied has been on two disks, and a replica that comes back has all
+//! that was applied while it was last there before it takes part again.
+
+use std::collections::BTreeMap;
+
+use huddle_wire::Group;
+
+use super::{Checked, Promise, ensure};
+use crate::servers::Folder;
+
+#[derive(Default)]
+pub(crate) struct Durability {
+    /// The highest index that each server's log has ever had on disk.
+    synced: BTreeMap<(Group, usize), u64>,
+    /// The highest index that each server has ever applied.
+    applied: BTreeMap<(Group, usize), u64>,
+}
+
+impl Durability {
+    pub fn note_disks(&mut self, server: usize, folder: &Folder) {
+        for (&group, disk) in &folder.disks {
+            let highest = self.synced.entry((group, server)).or_default();
+            *highest = disk.last_synced_index().max(*highest);
+        }
+    }
+
+    pub(super) fn check_applied(&mut self, server: usize, group: Group, index: u64) -> Checked {
+        let highest = self.applied.entry((group, server)).or_default();
+        *highest = index.max(*highest);
+        let logs = self.synced.range((group, 0)..=(group, usize::MAX));
+        let disks = logs.filter(|&(_, &synced)| synced >= index).count();
+        ensure(disks >= 2 || index == 0, Promise::Durable, || {
+            format!("server {server} applied entry {index} of {group:?}, which is on {disks} disks")
+        })
+    }
+
+    pub(super) fn check_return(
+        &self,
+        server: usize,
+        group: Group,
+        joined: bool,
+        last_index: u64,
+    ) -> Checked {
+        let applied = self.applied.get(&(group, server)).copied().unwrap_or(0);
+        ensure(!joined || last_index >= applied, Promise::ComingBack, || {
+            format!(
+                "server {server} takes part with {last_index} entries, but once applied {applied}"
+            )
+        })
+    }
+}

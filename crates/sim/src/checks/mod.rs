@@ -1,0 +1,129 @@
+//! The checks, one for each promise. They see every server's state, as no client can.
+//!
+//! A cell's state is taken from whichever replica has applied the most. Promise 2, that reads are
+//! linearizable, is checked from the clients' records instead.
+
+mod budget;
+mod durability;
+mod fanout;
+mod ownership;
+mod rest;
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use huddle_wire::Group;
+
+use crate::scenario::Scenario;
+use crate::world::{Micros, SECOND, World};
+pub(crate) use ownership::MoveEvent;
+
+/// What a run can break.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Promise {
+    /// 1: an entry is applied, and so acknowledged, only once two disks have it.
+    Durable,
+    /// 2: a read returns the latest saved value, and drops no key.
+    Latest,
+    /// 3: each item has exactly one owner.
+    OneOwner,
+    /// 4: no server passes its capacity.
+    Capacity,
+    /// 4: no minute passes the move budget.
+    Budget,
+    /// 5: a query's fan-out is what an observer counts.
+    Fanout,
+    /// 6: replicas agree, and one that comes back has caught up before it takes part.
+    ComingBack,
+    /// Once faults stop, every move ends, nothing has leaked, and every key can be read.
+    Rest,
+    /// No assertion in the code fails.
+    Invariants,
+}
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    /// Which.
+    pub promise: Promise,
+    /// How.
+    pub detail: String,
+}
+
+pub(crate) type Checked<T = ()> = Result<T, Violation>;
+
+impl Violation {
+    pub(crate) fn new(promise: Promise, detail: impl Into<String>) -> Self {
+        Self { promise, detail: detail.into() }
+    }
+
+    pub(crate) fn at(self, now: Micros) -> Self {
+        Self {
+            detail: format!("{}, at {}.{:06} s", self.detail, now / SECOND, now % SECOND),
+            ..self
+        }
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?}: {}", self.promise, self.detail)
+    }
+}
+
+pub(crate) fn ensure(holds: bool, promise: Promise, detail: impl FnOnce() -> String) -> Checked {
+    if holds { Ok(()) } else { Err(Violation::new(promise, detail())) }
+}
+
+pub(crate) struct Checks {
+    pub durability: durability::Durability,
+    pub fanout: fanout::Observer,
+    /// The replicas that have caught up since their disk was last spoilt.
+    pub sound_disks: BTreeSet<(usize, Group)>,
+    ownership: ownership::Ownership,
+    budget: budget::Budget,
+}
+
+impl Checks {
+    pub fn new(scenario: &Scenario) -> Self {
+        Self {
+            durability: durability::Durability::default(),
+            fanout: fanout::Observer::default(),
+            sound_disks: BTreeSet::new(),
+            ownership: ownership::Ownership::default(),
+            budget: budget::Budget::new(scenario.settings.move_budget),
+        }
+    }
+}
+
+impl World {
+    /// Checks a server that has just worked. Says so if it was the first to apply a step of a move.
+    pub fn check_server(&mut self, server: usize) -> Checked<Option<MoveEvent>> {
+        let (host, checks) = (&self.servers[server], &mut self.checks);
+        let Some(node) = &host.node else { return Ok(None) };
+        if node.coordinator().is_some_and(|coordinator| coordinator.replica().joined()) {
+            checks.sound_disks.insert((server, Group::Coordinator));
+        }
+        let Some(cell) = node.cell() else { return Ok(None) };
+        let status = cell.status(host.clock.read(self.now));
+        let group = Group::Cell(status.id);
+        if cell.replica().joined() {
+            checks.sound_disks.insert((server, group));
+        }
+        checks.durability.check_return(
+            server,
+            group,
+            cell.replica().joined(),
+            cell.replica().last_index(),
+        )?;
+        if !checks.ownership.is_news(server, &status) {
+            return Ok(None);
+        }
+        checks.durability.check_applied(server, group, status.applied)?;
+        let (counted, limit) = (cell.count_bytes(), self.scenario.settings.capacity_bytes);
+        let fits = counted == status.bytes && counted <= status.capacity_bytes.min(limit);
+        ensure(fits, Promise::Capacity, || format!("server {server} holds {counted}: {status:?}"))?;
+        self.tally.moves += checks.budget.note(self.now, status.id, status.moved)?;
+        checks.ownership.note(cell, &status, &self.clients.keys)
+    }
+}

@@ -1,0 +1,39 @@
+//! Once faults stop, the cluster comes to rest: every server is ready, every move has ended,
+//! nothing is staged, and the coordinator has every permit back or counted as spent.
+
+use crate::world::World;
+
+impl World {
+    /// Why the cluster isn't at rest, if it isn't.
+    pub fn unrest(&self) -> Option<String> {
+        let processes_awake = self.processes().iter().all(|&it| self.paused_until(it) <= self.now);
+        let routers_up = self.routers.iter().all(|host| host.router.is_some());
+        if !(processes_awake && routers_up && self.clients.is_idle()) {
+            return Some("a router is down, or an operation has no answer".into());
+        }
+        let version = self.newest_map().map(|map| map.version);
+        let mut overview = None;
+        for (server, host) in self.servers.iter().enumerate() {
+            let now = host.clock.read(self.now);
+            let Some(node) = host.node.as_ref().filter(|_| !host.is_stopping) else {
+                return Some(format!("server {server} is down, or still stopping"));
+            };
+            let status = node.status(now);
+            let is_moving = node.cell().is_some_and(|cell| {
+                cell.open_moves().next().is_some() || cell.staged_moves().next().is_some()
+            });
+            let is_holding = status.cell.as_ref().is_some_and(|cell| cell.staged_bytes > 0);
+            if !node.is_ready(now) || Some(status.map_version) != version || is_moving || is_holding
+            {
+                return Some(format!("a server isn't ready, or has a move open: {status:?}"));
+            }
+            overview = overview.or(node.coordinator().and_then(|it| it.overview(now)));
+        }
+        match overview {
+            Some(it) if it.permits_outstanding == 0 && it.moved_total == self.tally.moves => None,
+            other => {
+                Some(format!("{} items moved, but the coordinator has {other:?}", self.tally.moves))
+            }
+        }
+    }
+}

@@ -1,0 +1,242 @@
+//! The clients: they read and write a few keys through the routers, and record what they get.
+//!
+//! Queries are parts of overlapping sets, so that ledgers find items to gather and to copy.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use huddle_history::{Action, Call, Condition, is_linearizable};
+use huddle_router::{Answered, Change, Found, Ticket, Want, Written};
+use huddle_wire::data;
+use rand::Rng;
+
+use crate::checks::{Checked, Promise, Violation, ensure};
+use crate::scenario::{VALUE_BYTES_MAX, pick};
+use crate::world::{Event, MILLISECOND, World};
+
+pub(crate) struct Clients {
+    pub keys: Vec<Bytes>,
+    histories: Vec<Vec<Call>>,
+    /// Every value written. Its position is its number, which it starts with.
+    values: Vec<Bytes>,
+    /// The value that a client last saw for each key, to make conditions likely to hold.
+    last_seen: Vec<u64>,
+    reads: BTreeMap<(usize, Ticket), (u64, Vec<usize>)>,
+    writes: BTreeMap<(usize, Ticket), (u64, Vec<Attempt>)>,
+    keys_unreachable: u64,
+    /// Orders every start and end.
+    instant: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Attempt {
+    key: usize,
+    value: Option<u64>,
+    condition: Condition,
+}
+
+impl Clients {
+    pub fn new(seed: u64, keys: usize) -> Self {
+        Self {
+            keys: (0..keys).map(|key| format!("{seed}:{key}").into()).collect(),
+            histories: vec![Vec::new(); keys],
+            values: vec![Bytes::from_static(&[0; 8])],
+            last_seen: vec![0; keys],
+            reads: BTreeMap::new(),
+            writes: BTreeMap::new(),
+            keys_unreachable: 0,
+            instant: 0,
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.reads.is_empty() && self.writes.is_empty()
+    }
+
+    fn tick(&mut self) -> u64 {
+        self.instant += 1;
+        self.instant
+    }
+
+    fn change(&self, attempt: &Attempt) -> Change {
+        let bytes_of = |number: u64| self.values[number as usize].clone();
+        let condition = match attempt.condition {
+            Condition::Always => data::Condition::Always,
+            Condition::Absent => data::Condition::Absent,
+            Condition::Present => data::Condition::Present,
+            Condition::Equals(number) => data::Condition::Equals(bytes_of(number)),
+        };
+        Change {
+            key: self.keys[attempt.key].clone(),
+            value: attempt.value.map(bytes_of),
+            condition,
+        }
+    }
+
+    fn number_of(&self, value: &Bytes) -> Option<u64> {
+        let number = u64::from_le_bytes(*value.first_chunk()?);
+        (self.values.get(number as usize) == Some(value)).then_some(number)
+    }
+}
+
+impl World {
+    pub fn operate(&mut self) -> Checked {
+        let router = self.random.random_range(0..self.routers.len());
+        if self.random.random_bool(self.scenario.write_odds) {
+            return self.write(router);
+        }
+        let count = self.clients.keys.len();
+        let (set, sets) = (self.random.random_range(0..count.div_ceil(10)), count.div_ceil(10));
+        // The first two keys belong to every set.
+        let mut keys: Vec<_> = (0..count).filter(|key| *key < 2 || key % sets == set).collect();
+        keys.retain(|_| self.random.random_bool(0.8));
+        let want = if self.random.random_bool(0.9) { Want::Values } else { Want::Presence };
+        self.read(router, keys, want)
+    }
+
+    pub fn chase(&mut self, key: usize) -> Checked {
+        let router = self.random.random_range(0..self.routers.len());
+        self.read(router, vec![key], Want::Values)
+    }
+
+    fn read(&mut self, router: usize, mut keys: Vec<usize>, want: Want) -> Checked {
+        // One router's open queries share no key, which is how the observer tells them apart.
+        keys.retain(|&key| !self.checks.fanout.is_asked(router, &self.clients.keys[key]));
+        let names: Vec<_> = keys.iter().map(|&key| self.clients.keys[key].clone()).collect();
+        if names.is_empty() {
+            return Ok(());
+        }
+        let asked = names.clone();
+        if let Some(Ok(ticket)) = self.give_router(router, |it, now| it.read(now, asked, want)) {
+            self.note(format_args!("router {router} reads {names:?} as {ticket:?}"));
+            let start = self.clients.tick();
+            self.clients.reads.insert((router, ticket), (start, keys));
+            self.checks.fanout.began(router, ticket, names);
+        }
+        self.run_router(router)
+    }
+
+    fn write(&mut self, router: usize) -> Checked {
+        let count = self.clients.keys.len();
+        let first = self.random.random_range(0..count);
+        let keys =
+            (0..pick(&mut self.random, &[1, 1, 1, 4])).map(|offset| (first + offset) % count);
+        let attempts: Vec<_> = keys.map(|key| self.attempt(key)).collect();
+        let changes = attempts.iter().map(|attempt| self.clients.change(attempt)).collect();
+        if let Some(Ok(ticket)) = self.give_router(router, |it, now| it.write(now, changes)) {
+            let start = self.clients.tick();
+            self.clients.writes.insert((router, ticket), (start, attempts));
+        }
+        self.run_router(router)
+    }
+
+    fn attempt(&mut self, key: usize) -> Attempt {
+        let value = self.random.random_bool(0.85).then(|| {
+            let number = self.clients.values.len() as u64;
+            let mut value = number.to_le_bytes().to_vec();
+            value.resize(self.random.random_range(8..=VALUE_BYTES_MAX), b'.');
+            self.clients.values.push(value.into());
+            number
+        });
+        let equals = Condition::Equals(self.clients.last_seen[key]);
+        let condition = match self.random.random_bool(0.3) {
+            true => {
+                pick(&mut self.random, &[Condition::Absent, Condition::Present, equals, equals])
+            }
+            false => Condition::Always,
+        };
+        Attempt { key, value, condition }
+    }
+
+    pub fn answered(&mut self, router: usize, ticket: Ticket, answered: &Answered) -> Checked {
+        self.note(format_args!("router {router} answers {ticket:?}: {answered:?}"));
+        self.checks.fanout.ended(router, ticket, answered.fanout)?;
+        let (start, keys) = self.clients.reads.remove(&(router, ticket)).expect("it was begun");
+        ensure(answered.found.len() == keys.len(), Promise::Latest, || "a key was dropped".into())?;
+        let end = self.clients.tick();
+        for (key, found) in keys.into_iter().zip(&answered.found) {
+            let action = match found {
+                Found::Value(value) => {
+                    let garbled = || Violation::new(Promise::Latest, "a value that nobody wrote");
+                    let number = self.clients.number_of(value).ok_or_else(garbled)?;
+                    if std::mem::replace(&mut self.clients.last_seen[key], number) < number {
+                        self.schedule_within(50, Event::Chase(key));
+                    }
+                    Action::Read(Some(number))
+                }
+                Found::Present(_) => Action::Exists,
+                Found::Absent(_) => Action::Read(None),
+                Found::Unreachable => {
+                    self.clients.keys_unreachable += 1;
+                    continue;
+                }
+            };
+            self.record(key, Call { start, end, action });
+        }
+        Ok(())
+    }
+
+    pub fn written(&mut self, router: usize, ticket: Ticket, results: &[Written]) {
+        self.note(format_args!("router {router} wrote {ticket:?}: {results:?}"));
+        let (start, attempts) =
+            self.clients.writes.remove(&(router, ticket)).expect("it was begun");
+        assert_eq!(attempts.len(), results.len(), "each change has a result");
+        let end = self.clients.tick();
+        for (Attempt { key, value, condition }, result) in attempts.into_iter().zip(results) {
+            let action = match (*result, condition) {
+                (Written::Applied { existed }, Condition::Always) => {
+                    let condition = if existed { Condition::Present } else { Condition::Absent };
+                    Action::Applied { value, condition }
+                }
+                (Written::Applied { .. }, _) => Action::Applied { value, condition },
+                (Written::ConditionFailed, _) => Action::Failed(condition),
+                (Written::Unknown, _) => Action::Unknown(value),
+                (Written::Full | Written::NotApplied, _) => continue,
+            };
+            self.record(key, Call { start, end, action });
+            if self.random.random() {
+                self.schedule_within(50, Event::Chase(key));
+            }
+        }
+    }
+
+    fn record(&mut self, key: usize, call: Call) {
+        self.digest((key, call.start, call.end));
+        self.tally.operations += 1;
+        self.clients.histories[key].push(call);
+    }
+
+    /// A router has died: its reads have no answer, and its writes have unknown outcomes.
+    pub fn abandon_operations(&mut self, router: usize) {
+        self.clients.reads.retain(|&(at, _), _| at != router);
+        self.checks.fanout.forget(router);
+        let open = self.clients.writes.iter().filter(|((at, _), _)| *at == router);
+        for (ticket, count) in Vec::from_iter(open.map(|(at, write)| (at.1, write.1.len()))) {
+            self.written(router, ticket, &vec![Written::Unknown; count]);
+        }
+    }
+
+    /// With the cluster at rest, every router must reach every key.
+    pub fn read_everything(&mut self) -> Checked {
+        self.clients.keys_unreachable = 0;
+        for router in 0..self.routers.len() {
+            self.read(router, (0..self.clients.keys.len()).collect(), Want::Values)?;
+        }
+        for _ in 0..100 {
+            if !self.clients.is_idle() {
+                self.run_for(100 * MILLISECOND)?;
+            }
+        }
+        let is_whole = self.clients.is_idle() && self.clients.keys_unreachable == 0;
+        ensure(is_whole, Promise::Rest, || "some keys can't be read with everything up".into())
+    }
+
+    pub fn check_histories(&self) -> Checked {
+        self.clients.keys.iter().zip(&self.clients.histories).try_for_each(|(key, history)| {
+            ensure(is_linearizable(history), Promise::Latest, || {
+                history.iter().for_each(|call| self.note(format_args!("{call:?}")));
+                format!("the history of {key:?} isn't linearizable")
+            })
+        })
+    }
+}

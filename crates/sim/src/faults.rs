@@ -1,0 +1,195 @@
+//! What goes wrong. Any number of faults may overlap, except that a Raft group never has two bad
+//! disks at once: that is the limit of the promises.
+
+use huddle_store::memory::MemoryDisk;
+use huddle_wire::{Group, ServerId, probe};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::checks::{Checked, MoveEvent};
+use crate::network::Process;
+use crate::scenario::pick;
+use crate::servers::{Backup, Folder};
+use crate::world::{Event, MILLISECOND, Micros, SECOND, World};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fault {
+    Crash,
+    /// Every server loses power at once.
+    Blackout,
+    /// A server hands over, exits and starts again.
+    Restart,
+    Pause,
+    /// A server loses the other servers, while routers still reach it and each other's requests.
+    Isolate,
+    /// Some pairs of processes lose one direction.
+    CutLinks,
+    StallDisk,
+    WipeDisk,
+    RestoreBackup,
+    CrashRouter,
+    PauseRouter,
+    ResetConnections,
+}
+
+impl Fault {
+    pub const ALL: [Self; 12] = [
+        Self::Crash,
+        Self::Blackout,
+        Self::Restart,
+        Self::Pause,
+        Self::Isolate,
+        Self::CutLinks,
+        Self::StallDisk,
+        Self::WipeDisk,
+        Self::RestoreBackup,
+        Self::CrashRouter,
+        Self::PauseRouter,
+        Self::ResetConnections,
+    ];
+
+    pub fn spoils_disk(self) -> bool {
+        matches!(self, Self::WipeDisk | Self::RestoreBackup)
+    }
+}
+
+impl World {
+    pub fn inject_fault(&mut self) -> Checked {
+        self.take_a_backup();
+        let Some(&fault) = self.scenario.faults.choose(&mut self.random) else { return Ok(()) };
+        let (server, router) = (self.victim(), self.random.random_range(0..self.routers.len()));
+        let span = self.fault_span();
+        let until = self.now + self.random.random_range(span / 2..=span);
+        self.note(format_args!("{fault:?}: server {server} or router {router}, until {until}"));
+        self.tally.faults += 1;
+        match fault {
+            Fault::Crash => self.crash_server(server, span),
+            Fault::Blackout => (0..self.servers.len()).for_each(|at| self.crash_server(at, span)),
+            Fault::Restart if self.servers[server].paused_until <= self.now => {
+                self.servers[server].is_stopping = true;
+                return self.step_server(server, |node, now| node.resign(now));
+            }
+            Fault::Restart => {}
+            Fault::Pause => self.servers[server].paused_until = until,
+            Fault::Isolate => self.isolate(server, until),
+            Fault::CutLinks => self.cut_links(until),
+            Fault::StallDisk => self.servers[server].disk_stalled_until = until,
+            Fault::WipeDisk => self.spoil_disk(server, Backup::default(), span),
+            Fault::RestoreBackup => {
+                self.spoil_disk(server, self.servers[server].backup.clone(), span)
+            }
+            Fault::CrashRouter => self.crash_router(router),
+            Fault::PauseRouter => self.routers[router].paused_until = until,
+            Fault::ResetConnections => {
+                let links = Vec::from_iter(self.routers[router].links.values().copied());
+                links.into_iter().for_each(|link| self.reset_link(link));
+            }
+        }
+        Ok(())
+    }
+
+    /// Crashes a server at the moment when it has applied a step of a move.
+    pub fn ambush(&mut self, server: usize, step: MoveEvent) {
+        probe::hit(step.probe());
+        self.tally.faults += 1;
+        let span = self.fault_span();
+        self.crash_server(server, span);
+    }
+
+    pub fn end_storm(&mut self) {
+        self.note(format_args!("the storm ends"));
+        self.is_stormy = false;
+        self.network.cuts.clear();
+        self.servers.iter_mut().for_each(|server| server.disk_stalled_until = 0);
+        for process in self.processes() {
+            self.schedule_within(100 * MILLISECOND, Event::Start(process));
+        }
+    }
+
+    fn fault_span(&mut self) -> Micros {
+        pick(
+            &mut self.random,
+            &[20 * MILLISECOND, 700 * MILLISECOND, 1500 * MILLISECOND, 5 * SECOND],
+        )
+    }
+
+    /// Any server, but as often as not a leader.
+    fn victim(&mut self) -> usize {
+        let leading = self.nodes().filter(|(_, node)| {
+            node.cell().is_some_and(|cell| cell.replica().leads())
+                || node.coordinator().is_some_and(|coordinator| coordinator.leads())
+        });
+        let leaders: Vec<_> = leading.map(|(server, _)| server).collect();
+        let leader = leaders.choose(&mut self.random).filter(|_| self.random.random());
+        leader.copied().unwrap_or_else(|| self.random.random_range(0..self.servers.len()))
+    }
+
+    fn isolate(&mut self, server: usize, until: Micros) {
+        let (inward, outward) =
+            pick(&mut self.random, &[(true, true), (true, false), (false, true)]);
+        let victim = Process::Server(server);
+        for other in (0..self.servers.len()).map(Process::Server) {
+            self.network.cuts.extend(inward.then_some(((other, victim), until)));
+            self.network.cuts.extend(outward.then_some(((victim, other), until)));
+        }
+        // A router that can't reach it moves on, and writes where the others can't yet see.
+        let router = Process::Router(self.random.random_range(0..self.routers.len()));
+        self.network.cuts.insert((router, victim), until);
+    }
+
+    fn cut_links(&mut self, until: Micros) {
+        let (processes, odds) = (self.processes(), pick(&mut self.random, &[0.05, 0.2, 0.4]));
+        for &from in &processes {
+            for &to in &processes {
+                if self.random.random_bool(odds) {
+                    self.network.cuts.insert((from, to), until);
+                }
+            }
+        }
+    }
+
+    fn take_a_backup(&mut self) {
+        for server in &mut self.servers {
+            if self.random.random_bool(0.4) {
+                let folder = server.folder.borrow();
+                let images = folder.disks.iter().map(|(&group, disk)| (group, disk.image()));
+                server.backup = Backup { images: images.collect(), map: folder.map.clone() };
+            }
+        }
+    }
+
+    fn spoil_disk(&mut self, server: usize, backup: Backup, down_for: Micros) {
+        let Some(map) = self.newest_map() else { return };
+        let me = ServerId(server as u32);
+        let cells = map.live_cells().map(|(cell, entry)| (Group::Cell(cell), entry.seats));
+        let groups = cells.chain([(Group::Coordinator, map.coordinator)]);
+        let mut mates = Vec::new();
+        for (group, seats) in groups.filter(|(_, seats)| seats.servers.contains(&me)) {
+            mates.extend(
+                seats.servers.iter().filter(|&&it| it != me).map(|it| (it.0 as usize, group)),
+            );
+        }
+        if !mates.iter().all(|mate| self.checks.sound_disks.contains(mate)) {
+            return;
+        }
+        probe::hit(if backup.images.is_empty() {
+            "sim: an empty disk"
+        } else {
+            "sim: an old disk"
+        });
+        self.checks.sound_disks.retain(|&(at, _)| at != server);
+        self.crash_server(server, down_for);
+        let disks = backup.images.into_iter().map(|(group, image)| {
+            let disk = MemoryDisk::new();
+            disk.restore(image);
+            (group, disk)
+        });
+        *self.servers[server].folder.borrow_mut() =
+            Folder { disks: disks.collect(), map: backup.map };
+        // The worst time for it: a peer that is behind has only this server to vote with.
+        if let Some(&(mate, _)) = mates.choose(&mut self.random).filter(|_| self.random.random()) {
+            let until = self.now + self.fault_span();
+            self.isolate(mate, until);
+        }
+    }
+}

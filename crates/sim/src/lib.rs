@@ -1,0 +1,109 @@
+//! Runs the production servers and routers in one thread, on a simulated network, disks and clocks.
+//!
+//! One seed picks the cluster, the load and the faults, and replays exactly. A run has a storm, in
+//! which clients work while things fail, and then a calm, in which everything must come to rest.
+//! The `checks` watch every step.
+//!
+//! It leaves out sockets, the storage engines and the Redis protocol: `huddle audit` covers those.
+
+mod checks;
+mod clients;
+mod faults;
+mod network;
+mod operator;
+mod routers;
+mod scenario;
+mod servers;
+mod world;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Mutex;
+
+use huddle_wire::planted::{self, Bug};
+use huddle_wire::probe;
+
+pub use checks::{Promise, Violation};
+
+/// What one or more runs did.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Tally {
+    /// Runs.
+    pub seeds: u64,
+    /// Events handled.
+    pub steps: u64,
+    /// Faults injected.
+    pub faults: u64,
+    /// Answers for single keys that were checked for linearizability.
+    pub operations: u64,
+    /// Items moved.
+    pub moves: u64,
+    /// A digest of every step and answer. The same seeds give the same digest.
+    pub digest: u64,
+    /// How often each rare path ran.
+    pub probes: BTreeMap<&'static str, u64>,
+    /// The seeds that broke a promise.
+    pub violations: BTreeMap<u64, Violation>,
+}
+
+impl Tally {
+    fn add(&mut self, other: Self) {
+        self.seeds += other.seeds;
+        self.steps += other.steps;
+        self.faults += other.faults;
+        self.operations += other.operations;
+        self.moves += other.moves;
+        self.digest ^= other.digest;
+        self.violations.extend(other.violations);
+        for (name, hits) in other.probes {
+            *self.probes.entry(name).or_default() += hits;
+        }
+    }
+}
+
+/// How to run seeds.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// A bug to plant.
+    pub bug: Option<Bug>,
+    /// Print every step.
+    pub trace: bool,
+    /// Begin no more seeds once one has broken a promise.
+    pub stop_at_first: bool,
+}
+
+/// Runs one seed.
+pub fn run(seed: u64, options: Options) -> Tally {
+    planted::plant(options.bug);
+    probe::take();
+    let mut world = world::World::new(seed, options.trace);
+    let result = catch_unwind(AssertUnwindSafe(|| world.run())).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic");
+        Err(Violation::new(Promise::Invariants, text))
+    });
+    let violations = result.err().map(|violation| (seed, violation)).into_iter().collect();
+    Tally { seeds: 1, probes: probe::take(), violations, ..world.tally }
+}
+
+/// Runs many seeds, on `threads` threads.
+pub fn run_all(seeds: Range<u64>, threads: usize, options: Options) -> Tally {
+    let shared = Mutex::new((seeds, Tally::default()));
+    let next = |done: Tally| {
+        let (seeds, total) = &mut *shared.lock().expect("no run panics outside its guard");
+        total.add(done);
+        seeds.next().filter(|_| !options.stop_at_first || total.violations.is_empty())
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..threads {
+            scope.spawn(|| {
+                let mut done = Tally::default();
+                while let Some(seed) = next(done) {
+                    done = run(seed, options);
+                }
+            });
+        }
+    });
+    shared.into_inner().expect("no run panics outside its guard").1
+}

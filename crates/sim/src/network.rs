@@ -1,0 +1,124 @@
+//! The simulated network.
+//!
+//! Between servers, messages are lost, repeated and reordered. A router's link to a server is a
+//! connection: it may stall or break, but what arrives is in order, though a request may repeat.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use huddle_router::Port;
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::data::{Reply, Request};
+use huddle_wire::peer::PeerMessage;
+use rand::Rng;
+
+use crate::world::{Event, MILLISECOND, Micros, SECOND, World};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Process {
+    Server(usize),
+    Router(usize),
+}
+
+#[derive(Default)]
+pub(crate) struct Network {
+    /// Until when nothing passes from the first process to the second.
+    pub cuts: BTreeMap<(Process, Process), Micros>,
+    /// Every link there has been. Its position is its connection id.
+    pub links: Vec<Link>,
+}
+
+pub(crate) struct Link {
+    pub router: usize,
+    pub server: usize,
+    pub port: Port,
+    /// Whether the server's present life has accepted it, and not seen it close.
+    pub is_accepted: bool,
+    pub to_server: VecDeque<ToServer>,
+    pub to_router: VecDeque<ToRouter>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum ToServer {
+    Open,
+    Request(Request),
+    Control(Control),
+    Close,
+}
+
+#[derive(Debug)]
+pub(crate) enum ToRouter {
+    Opened,
+    Reply(Reply),
+    Notice(Notice),
+    Closed,
+}
+
+impl World {
+    fn latency(&mut self) -> Micros {
+        self.random.random_range(20..=self.scenario.latency_max)
+    }
+
+    fn is_cut(&self, from: Process, to: Process) -> bool {
+        self.network.cuts.get(&(from, to)).is_some_and(|&until| self.now < until)
+    }
+
+    /// When to try again to deliver along a link, if that can't be done now.
+    pub fn stalled_until(&mut self, from: Process, to: Process) -> Option<Micros> {
+        let cut_until = self.network.cuts.get(&(from, to)).copied().unwrap_or(0);
+        let until = cut_until.max(self.paused_until(to));
+        // It is looked at again soon, because the calm may end a fault early.
+        (self.now < until).then(|| until.min(self.now + 500 * MILLISECOND) + self.latency())
+    }
+
+    pub fn send_to_peer(&mut self, from: usize, to: usize, message: PeerMessage) {
+        let is_cut = self.is_cut(Process::Server(from), Process::Server(to));
+        if is_cut || self.mishap(self.scenario.loss_odds) {
+            return;
+        }
+        let repeat = self.mishap(self.scenario.repeat_odds).then(|| message.clone());
+        for message in repeat.into_iter().chain([message]) {
+            let straggles = self.mishap(self.scenario.straggle_odds);
+            let delay = if straggles { self.random.random_range(0..3 * SECOND) } else { 0 };
+            let at = self.now + delay + self.latency();
+            self.schedule(at, Event::Peer { from, to, message: Box::new(message) });
+        }
+    }
+
+    pub fn open_link(&mut self, router: usize, server: usize, port: Port) -> usize {
+        let (to_server, to_router) = (VecDeque::new(), VecDeque::new());
+        let link = self.network.links.len();
+        self.network.links.push(Link {
+            router,
+            server,
+            port,
+            is_accepted: false,
+            to_server,
+            to_router,
+        });
+        self.send_to_server(link, ToServer::Open);
+        link
+    }
+
+    pub fn send_to_server(&mut self, link: usize, what: ToServer) {
+        let repeats =
+            matches!(what, ToServer::Request(_)) && self.mishap(self.scenario.repeat_odds);
+        for what in repeats.then(|| what.clone()).into_iter().chain([what]) {
+            self.network.links[link].to_server.push_back(what);
+            let at = self.now + self.latency();
+            self.schedule(at, Event::AtServer(link));
+        }
+    }
+
+    pub fn send_to_router(&mut self, link: usize, what: ToRouter) {
+        self.network.links[link].to_router.push_back(what);
+        let at = self.now + self.latency();
+        self.schedule(at, Event::AtRouter(link));
+    }
+
+    /// Breaks a link. Replies on their way are lost, but requests may still arrive.
+    pub fn reset_link(&mut self, link: usize) {
+        self.network.links[link].to_router.clear();
+        self.send_to_router(link, ToRouter::Closed);
+        self.send_to_server(link, ToServer::Close);
+    }
+}

@@ -1,0 +1,58 @@
+//! A careless operator: it moves items at random, and reshapes the cluster at any moment.
+
+use huddle_node::Node;
+use huddle_wire::control::Control;
+use huddle_wire::coordination::Order;
+use huddle_wire::{CellId, ConnectionId, RequestId, ServerId};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+
+use crate::checks::Checked;
+use crate::scenario::pick;
+use crate::world::World;
+
+/// No link has this number, so the answers go nowhere.
+const CONNECTION: ConnectionId = ConnectionId(u64::MAX);
+
+impl World {
+    pub fn order_move(&mut self) -> Checked {
+        let Some(map) = self.newest_map() else { return Ok(()) };
+        let target = CellId(self.random.random_range(0..map.cells.len()) as u16);
+        let odds = pick(&mut self.random, &[0.1, 0.3, 1.0]);
+        let keys = self.clients.keys.iter().filter(|_| self.random.random_bool(odds));
+        let (id, keys) = (RequestId(self.tally.steps), keys.cloned().collect());
+        let leads = |node: &Node| node.cell().is_some_and(|cell| cell.replica().leads());
+        self.tell(leads, Control::Move { id, target, keys })
+    }
+
+    pub fn order_change(&mut self) -> Checked {
+        let Some(map) = self.newest_map() else { return Ok(()) };
+        let mut orders = Vec::new();
+        if self.scenario.reshapes {
+            let cell = CellId(self.random.random_range(0..map.cells.len()) as u16);
+            let capacity_bytes = self.scenario.settings.capacity_bytes;
+            orders.extend([Order::AddCell, Order::AddCell, Order::DrainCell(cell)]);
+            orders.push(Order::SetCapacity(capacity_bytes / self.random.random_range(1..=2)));
+            orders.push(Order::PauseMoves(
+                !map.settings.moves_paused && self.random.random_bool(0.3),
+            ));
+        }
+        if self.scenario.replaces {
+            let server = ServerId(self.random.random_range(0..self.servers.len()) as u32);
+            orders.extend([Order::Replace(server), Order::Replace(server)]);
+        }
+        let Some(order) = orders.into_iter().choose(&mut self.random) else { return Ok(()) };
+        let leads = |node: &Node| node.coordinator().is_some_and(|coordinator| coordinator.leads());
+        self.tell(leads, Control::Order { id: RequestId(self.tally.steps), order })
+    }
+
+    /// Sends to any one running server that `suits`.
+    fn tell(&mut self, suits: impl Fn(&Node) -> bool, control: Control) -> Checked {
+        let awake =
+            self.nodes().filter(|&(server, _)| self.servers[server].paused_until <= self.now);
+        let suitable: Vec<_> = awake.filter(|(_, node)| suits(node)).map(|(at, _)| at).collect();
+        let Some(server) = suitable.into_iter().choose(&mut self.random) else { return Ok(()) };
+        self.note(format_args!("operator -> server {server}: {control:?}"));
+        self.step_server(server, |node, now| node.handle_control(now, CONNECTION, control))
+    }
+}

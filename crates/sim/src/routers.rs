@@ -1,0 +1,155 @@
+//! The simulated shell of a router: it feeds a production `Router`, and carries out what it asks.
+
+use std::collections::BTreeMap;
+
+use huddle_router::{Output, Port, Router};
+use huddle_wire::{RouterId, ServerId, Time};
+use rand::Rng;
+
+use crate::checks::Checked;
+use crate::network::{Process, ToRouter, ToServer};
+use crate::world::{Clock, Event, MILLISECOND, Micros, World};
+
+pub(crate) struct RouterHost {
+    /// None while the process is down.
+    pub router: Option<Router>,
+    pub paused_until: Micros,
+    /// Its open links, and those that it is opening.
+    pub links: BTreeMap<(ServerId, Port), usize>,
+    clock: Clock,
+    wake_at: Option<Micros>,
+}
+
+impl RouterHost {
+    pub fn new(clock: Clock) -> Self {
+        Self { router: None, paused_until: 0, links: BTreeMap::new(), clock, wake_at: None }
+    }
+}
+
+impl World {
+    pub fn start_router(&mut self, router: usize) -> Checked {
+        if self.routers[router].router.is_some() {
+            return Ok(());
+        }
+        // It gets its map from any server, however old that server's is.
+        let asked = &self.servers[self.random.random_range(0..self.servers.len())];
+        let Some(map) = asked.node.as_ref().and_then(|node| node.map()).cloned() else {
+            self.schedule_within(200 * MILLISECOND, Event::Start(Process::Router(router)));
+            return Ok(());
+        };
+        let (id, options) = (RouterId(self.random.random()), self.scenario.routers[router].clone());
+        let host = &mut self.routers[router];
+        host.router = Some(Router::new(id, options, map, host.clock.read(self.now)));
+        self.step_router(router, |_, _| {})
+    }
+
+    pub fn crash_router(&mut self, router: usize) {
+        self.note(format_args!("router {router} crashes"));
+        let host = &mut self.routers[router];
+        (host.router, host.paused_until) = (None, 0);
+        for link in std::mem::take(&mut host.links).into_values() {
+            self.send_to_server(link, ToServer::Close);
+        }
+        self.abandon_operations(router);
+        self.schedule_within(500 * MILLISECOND, Event::Start(Process::Router(router)));
+    }
+
+    /// Gives a running router an input, and returns what that gave. [`Self::run_router`] must follow.
+    pub fn give_router<T>(
+        &mut self,
+        router: usize,
+        input: impl FnOnce(&mut Router, Time) -> T,
+    ) -> Option<T> {
+        let host = &mut self.routers[router];
+        let running = host.router.as_mut().filter(|_| host.paused_until <= self.now)?;
+        Some(input(running, host.clock.read(self.now)))
+    }
+
+    fn step_router(&mut self, router: usize, input: impl FnOnce(&mut Router, Time)) -> Checked {
+        self.give_router(router, input);
+        self.run_router(router)
+    }
+
+    pub fn run_router(&mut self, router: usize) -> Checked {
+        self.give_router(router, Router::advance);
+        while let Some(Some(output)) = self.give_router(router, |running, _| running.poll_output())
+        {
+            self.carry_out_for_router(router, output)?;
+        }
+        let host = &mut self.routers[router];
+        let due = host.router.as_ref().and_then(|running| host.clock.when(running.poll_timeout()));
+        if let Some(at) = due.map(|at| at.max(self.now + 10).max(host.paused_until))
+            && host.wake_at.is_none_or(|armed| at < armed)
+        {
+            host.wake_at = Some(at);
+            self.schedule(at, Event::Wake(Process::Router(router)));
+        }
+        Ok(())
+    }
+
+    fn carry_out_for_router(&mut self, router: usize, output: Output) -> Checked {
+        let links = &mut self.routers[router].links;
+        match output {
+            Output::Connect(server, port) => {
+                let link = self.open_link(router, server.0 as usize, port);
+                let replaced = self.routers[router].links.insert((server, port), link);
+                assert!(replaced.is_none(), "a router opens one connection to a port at a time");
+            }
+            Output::Close(server, port) => {
+                if let Some(link) = links.remove(&(server, port)) {
+                    self.send_to_server(link, ToServer::Close);
+                }
+            }
+            Output::Request(server, request) => {
+                let link = *links.get(&(server, Port::Data)).expect("requests go on open links");
+                self.checks.fanout.saw(router, server, &request)?;
+                self.send_to_server(link, ToServer::Request(request));
+            }
+            Output::Control(server, control) => {
+                let link = *links.get(&(server, Port::Peer)).expect("controls go on open links");
+                self.send_to_server(link, ToServer::Control(control));
+            }
+            Output::Answered(ticket, answered) => self.answered(router, ticket, &answered)?,
+            Output::Written(ticket, results) => self.written(router, ticket, &results),
+        }
+        Ok(())
+    }
+
+    pub fn wake_router(&mut self, router: usize) -> Checked {
+        match self.routers[router].wake_at.take_if(|at| *at <= self.now) {
+            Some(_) => self.run_router(router),
+            None => Ok(()),
+        }
+    }
+
+    pub fn deliver_to_router(&mut self, link: usize) -> Checked {
+        let open = &self.network.links[link];
+        let (router, from, port) = (open.router, open.server, open.port);
+        let server = ServerId(from as u32);
+        if self.routers[router].links.get(&(server, port)) != Some(&link) {
+            return Ok(());
+        }
+        if let Some(at) = self.stalled_until(Process::Server(from), Process::Router(router)) {
+            self.schedule(at, Event::AtRouter(link));
+            return Ok(());
+        }
+        let Some(what) = self.network.links[link].to_router.pop_front() else { return Ok(()) };
+        self.note(format_args!("server {server} -> router {router}: {what:?}"));
+        if matches!(what, ToRouter::Closed) {
+            self.routers[router].links.remove(&(server, port));
+        }
+        self.step_router(router, |running, now| match what {
+            ToRouter::Opened => running.handle_connected(now, server, port),
+            ToRouter::Reply(reply) => running.handle_reply(now, server, reply),
+            ToRouter::Notice(notice) => running.handle_notice(now, server, notice),
+            ToRouter::Closed => running.handle_closed(now, server, port),
+        })
+    }
+
+    pub fn paused_until(&self, process: Process) -> Micros {
+        match process {
+            Process::Server(server) => self.servers[server].paused_until,
+            Process::Router(router) => self.routers[router].paused_until,
+        }
+    }
+}

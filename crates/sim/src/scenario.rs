@@ -1,0 +1,103 @@
+//! What a seed chooses before its run begins. Each seed leaves out some kinds of fault, because a
+//! few kinds at a high rate reach states that all kinds at a low rate don't.
+
+use huddle_router::Reads;
+use huddle_wire::{Placement, Settings};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+
+use crate::faults::Fault;
+use crate::world::{MILLISECOND, Micros, SECOND};
+
+/// The longest value that clients write.
+pub(crate) const VALUE_BYTES_MAX: usize = 120;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Scenario {
+    pub founders: usize,
+    pub spares: usize,
+    pub routers: Vec<huddle_router::Options>,
+    pub keys: usize,
+    pub settings: Settings,
+    pub log_bytes_max: usize,
+    pub storm: Micros,
+    /// The mean times between clients' operations, operators' moves, and faults.
+    pub operation_gap: Micros,
+    pub move_gap: Micros,
+    pub fault_gap: Micros,
+    pub write_odds: f64,
+    pub faults: Vec<Fault>,
+    /// The odds of a crash at the very moment when a move takes a step.
+    pub ambush_odds: f64,
+    pub loss_odds: f64,
+    pub repeat_odds: f64,
+    /// The odds that a message is held up for long enough to be overtaken by its own retry.
+    pub straggle_odds: f64,
+    pub latency_max: Micros,
+    pub sync_max: Micros,
+    /// Whether operators add and drain cells, and change settings.
+    pub reshapes: bool,
+    /// Whether spares take over seats. A new holder starts with an empty disk, and the promises
+    /// cover one bad disk in a group at a time, so such a run spoils no others.
+    pub replaces: bool,
+}
+
+impl Scenario {
+    pub fn choose(random: &mut SmallRng) -> Self {
+        let cells = pick(random, &[2, 2, 3, 3, 3, 4]);
+        let keys = pick(random, &[4, 10, 24, 40]);
+        // Only a run of over a minute sees a permit used again.
+        let is_long = random.random_bool(0.04);
+        let pace = if is_long { 6 } else { 1 };
+        let (reshapes, replaces) = (random.random_bool(0.25), random.random_bool(0.12));
+        let mut faults = Fault::ALL.to_vec();
+        faults.retain(|fault| random.random_bool(0.5) && !(replaces && fault.spoils_disk()));
+        Self {
+            founders: 3 * cells,
+            spares: 3 * usize::from(reshapes) + usize::from(replaces),
+            routers: (0..random.random_range(2..=3)).map(|_| router_options(random)).collect(),
+            settings: settings(random, keys / cells, is_long),
+            keys,
+            log_bytes_max: pick(random, &[1 << 10, 16 << 10, 1 << 20]),
+            storm: if is_long { 100 * SECOND } else { random.random_range(6..14) * SECOND },
+            operation_gap: pace * pick(random, &[10, 25, 60]) * MILLISECOND,
+            move_gap: pace * pick(random, &[40, 150, 600]) * MILLISECOND,
+            fault_gap: pace * pick(random, &[400, 1000, 2500]) * MILLISECOND,
+            write_odds: pick(random, &[0.1, 0.4, 0.7]),
+            faults,
+            ambush_odds: pick(random, &[0.0, 0.0, 0.01, 0.04]) / pace as f64,
+            loss_odds: pick(random, &[0.0, 0.0, 0.01, 0.08]),
+            repeat_odds: pick(random, &[0.0, 0.01, 0.08]),
+            straggle_odds: pick(random, &[0.0, 0.003, 0.03]),
+            latency_max: pick(random, &[200, 2000, 15_000]),
+            sync_max: pick(random, &[300, 5000, 40_000]),
+            reshapes,
+            replaces,
+        }
+    }
+}
+
+fn settings(random: &mut SmallRng, keys_per_cell: usize, is_long: bool) -> Settings {
+    let tight_bytes = ((keys_per_cell + 2) * VALUE_BYTES_MAX * 2 / 3) as u64;
+    Settings {
+        placement: if random.random_bool(0.8) { Placement::Adaptive } else { Placement::Hash },
+        capacity_bytes: pick(random, &[tight_bytes, 2 * tight_bytes, 1 << 20, 1 << 20]),
+        move_budget: pick(random, if is_long { &[5, 40] } else { &[5, 60, 60_000, 60_000] }),
+        inbound_bytes_per_second: pick(random, &[2000, 1 << 20, 1 << 20]),
+        ..Settings::default()
+    }
+}
+
+fn router_options(random: &mut SmallRng) -> huddle_router::Options {
+    huddle_router::Options {
+        reads: pick(random, &[Reads::Leader, Reads::AnyReplica, Reads::AnyReplica, Reads::Quorum]),
+        copies: pick(random, &[0, 3, 100]),
+        hint_bytes_max: pick(random, &[0, 1 << 16, 1 << 16, 1 << 16]),
+        ..Default::default()
+    }
+}
+
+pub(crate) fn pick<T: Copy>(random: &mut SmallRng, choices: &[T]) -> T {
+    *choices.choose(random).expect("there is something to choose from")
+}

@@ -1,0 +1,296 @@
+//! The simulated shell of a server: it feeds a production `Node`, and carries out what it asks.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_node::{Config, Host, Node, Storage};
+use huddle_store::Disk;
+use huddle_store::memory::{Image, MemoryDisk, Writes};
+use huddle_wire::peer::{Output, PeerMessage};
+use huddle_wire::{ConnectionId, Group, Map, ServerEntry, ServerId, Time};
+use rand::Rng;
+
+use crate::checks::Checked;
+use crate::network::{Process, ToRouter, ToServer};
+use crate::world::{Clock, Event, MILLISECOND, Micros, World};
+
+/// A server's data folder. It outlives the process.
+#[derive(Default)]
+pub(crate) struct Folder {
+    pub disks: BTreeMap<Group, MemoryDisk>,
+    pub map: Option<Arc<Map>>,
+}
+
+/// A backup of a folder.
+#[derive(Clone, Default)]
+pub(crate) struct Backup {
+    pub images: BTreeMap<Group, Image>,
+    pub map: Option<Arc<Map>>,
+}
+
+struct SharedFolder(Rc<RefCell<Folder>>);
+
+impl Storage for SharedFolder {
+    fn groups(&self) -> Vec<Group> {
+        self.0.borrow().disks.keys().copied().collect()
+    }
+
+    fn open(&mut self, group: Group) -> Disk {
+        self.0.borrow_mut().disks.entry(group).or_default().open()
+    }
+
+    fn discard(&mut self, group: Group) {
+        self.0.borrow_mut().disks.remove(&group);
+    }
+
+    fn load_map(&mut self) -> Option<Map> {
+        self.0.borrow().map.as_deref().cloned()
+    }
+
+    fn save_map(&mut self, map: &Arc<Map>) {
+        self.0.borrow_mut().map = Some(map.clone());
+    }
+}
+
+pub(crate) struct Server {
+    /// None while the process is down.
+    pub node: Option<Node>,
+    pub folder: Rc<RefCell<Folder>>,
+    pub backup: Backup,
+    pub clock: Clock,
+    pub paused_until: Micros,
+    pub disk_stalled_until: Micros,
+    pub is_stopping: bool,
+    wake_at: Option<Micros>,
+    is_syncing: bool,
+}
+
+impl Server {
+    pub fn new(clock: Clock) -> Self {
+        Self {
+            node: None,
+            folder: Rc::default(),
+            backup: Backup::default(),
+            clock,
+            paused_until: 0,
+            disk_stalled_until: 0,
+            is_stopping: false,
+            wake_at: None,
+            is_syncing: false,
+        }
+    }
+}
+
+fn entry(server: usize) -> ServerEntry {
+    let (address, peer_address) = (format!("server{server}:1"), format!("server{server}:2"));
+    ServerEntry { id: ServerId(server as u32), address, peer_address, domain: String::new() }
+}
+
+impl World {
+    pub fn start_server(&mut self, server: usize) -> Checked {
+        if self.servers[server].node.is_some() {
+            return Ok(());
+        }
+        // Spares wait for the founding, so that they don't become founders.
+        if server >= self.scenario.founders && self.newest_map().is_none() {
+            self.schedule_within(500 * MILLISECOND, Event::Start(Process::Server(server)));
+            return Ok(());
+        }
+        self.note(format_args!("server {server} starts"));
+        let host = |at| Host { id: entry(at).id, peer_address: entry(at).peer_address };
+        let (hosts, founders) = ([0, 3, 5].map(host), self.scenario.founders);
+        let config = Config {
+            settings: self.scenario.settings.clone(),
+            log_bytes_max: self.scenario.log_bytes_max,
+            replace_after: self.scenario.replaces.then_some(Duration::from_secs(3)),
+            ..Config::new(entry(server), hosts, founders, self.random.random())
+        };
+        let host = &mut self.servers[server];
+        (host.clock, host.is_stopping) = (Clock::new(&mut self.random), false);
+        let storage = Box::new(SharedFolder(host.folder.clone()));
+        host.node = Some(Node::new(config, storage, host.clock.read(self.now)));
+        self.step_server(server, |_, _| {})
+    }
+
+    /// Ends a server's process. Of its unsynced writes, some first few reach the disk.
+    pub fn crash_server(&mut self, server: usize, down_for: Micros) {
+        self.note(format_args!("server {server} crashes"));
+        let host = &mut self.servers[server];
+        (host.node, host.paused_until) = (None, 0);
+        for disk in host.folder.borrow().disks.values() {
+            let Writes { log, table } = disk.unsynced();
+            let (log, table) =
+                (self.random.random_range(0..=log), self.random.random_range(0..=table));
+            disk.crash(if self.random.random() {
+                Writes { log, table }
+            } else {
+                Writes::default()
+            });
+        }
+        self.checks.durability.note_disks(server, &host.folder.borrow());
+        // A killed process closes its connections. A machine that loses power says nothing.
+        let closes = self.random.random();
+        for link in 0..self.network.links.len() {
+            let open = &mut self.network.links[link];
+            if open.server == server && std::mem::take(&mut open.is_accepted) && closes {
+                self.reset_link(link);
+            }
+        }
+        self.schedule_within(down_for, Event::Start(Process::Server(server)));
+    }
+
+    /// Gives a running server an input, lets it work, and checks what it did.
+    pub fn step_server(&mut self, server: usize, input: impl FnOnce(&mut Node, Time)) -> Checked {
+        let host = &mut self.servers[server];
+        let (Some(node), now) = (&mut host.node, host.clock.read(self.now)) else { return Ok(()) };
+        input(node, now);
+        // A real shell takes in several inputs before it lets the node work.
+        if self.random.random_bool(0.05) {
+            self.wake_server_at(server, self.now + 50);
+            return Ok(());
+        }
+        node.advance(now);
+        let outputs: Vec<_> = std::iter::from_fn(|| node.poll_output()).collect();
+        let (timeout, may_exit) = (node.poll_timeout(), host.is_stopping && node.may_exit(now));
+        let step_taken = self.check_server(server)?;
+        let is_ambushed = step_taken.is_some() && self.mishap(self.scenario.ambush_odds);
+        if !is_ambushed || self.random.random() {
+            outputs.into_iter().for_each(|output| self.carry_out(server, output));
+        }
+        match step_taken.filter(|_| is_ambushed) {
+            Some(step) => self.ambush(server, step),
+            None if may_exit => self.crash_server(server, 500 * MILLISECOND),
+            None => self.arm_server(server, timeout),
+        }
+        Ok(())
+    }
+
+    fn carry_out(&mut self, server: usize, output: Output) {
+        let (connection, what) = match output {
+            Output::Peer(to, message) => return self.send_to_peer(server, to.0 as usize, message),
+            Output::Reply(connection, reply) => (connection, ToRouter::Reply(reply)),
+            Output::Notice(connection, notice) => (connection, ToRouter::Notice(notice)),
+        };
+        let link = connection.0 as usize;
+        if self.network.links.get(link).is_some_and(|link| link.is_accepted) {
+            self.send_to_router(link, what);
+        }
+    }
+
+    fn arm_server(&mut self, server: usize, timeout: Time) {
+        if let Some(at) = self.servers[server].clock.when(timeout) {
+            self.wake_server_at(server, at.max(self.now + 10));
+        }
+        let host = &mut self.servers[server];
+        let is_dirty = |disk: &MemoryDisk| disk.unsynced() != Writes::default();
+        if !host.is_syncing && host.folder.borrow().disks.values().any(is_dirty) {
+            host.is_syncing = true;
+            self.schedule_within(self.scenario.sync_max, Event::Sync(server));
+        }
+    }
+
+    fn wake_server_at(&mut self, server: usize, at: Micros) {
+        if self.servers[server].wake_at.is_none_or(|armed| at < armed) {
+            self.servers[server].wake_at = Some(at);
+            self.schedule(at, Event::Wake(Process::Server(server)));
+        }
+    }
+
+    pub fn wake_server(&mut self, server: usize) -> Checked {
+        let host = &mut self.servers[server];
+        if host.wake_at.take_if(|at| *at <= self.now).is_none() {
+            return Ok(());
+        }
+        self.nudge_server(server)
+    }
+
+    fn nudge_server(&mut self, server: usize) -> Checked {
+        let paused_until = self.servers[server].paused_until;
+        if self.now < paused_until {
+            // Inputs that piled up may well come before the timer does.
+            let at = paused_until + self.random.random_range(0..=self.scenario.latency_max);
+            self.wake_server_at(server, at);
+            return Ok(());
+        }
+        self.step_server(server, |_, _| {})
+    }
+
+    pub fn sync_disk(&mut self, server: usize) -> Checked {
+        let host = &mut self.servers[server];
+        if self.now < host.disk_stalled_until {
+            self.schedule_within(300 * MILLISECOND, Event::Sync(server));
+            return Ok(());
+        }
+        host.is_syncing = false;
+        for disk in host.folder.borrow().disks.values() {
+            // The log and the table sync apart, and the latest writes may have missed this sync.
+            let mut some = |all| if self.random.random_bool(0.7) { all } else { all / 2 };
+            let Writes { log, table } = disk.unsynced();
+            disk.sync(Writes { log: some(log), table: some(table) });
+        }
+        self.checks.durability.note_disks(server, &host.folder.borrow());
+        self.nudge_server(server)
+    }
+
+    pub fn deliver_to_peer(
+        &mut self,
+        from: usize,
+        to: usize,
+        message: Box<PeerMessage>,
+    ) -> Checked {
+        let paused_until = self.servers[to].paused_until;
+        if self.now < paused_until {
+            let at = paused_until + self.random.random_range(0..=self.scenario.latency_max);
+            self.schedule(at, Event::Peer { from, to, message });
+            return Ok(());
+        }
+        self.note(format_args!("server {from} -> server {to}: {message:?}"));
+        self.step_server(to, |node, now| node.handle_peer(now, ServerId(from as u32), *message))
+    }
+
+    pub fn deliver_to_server(&mut self, link: usize) -> Checked {
+        let (router, server) = (self.network.links[link].router, self.network.links[link].server);
+        if let Some(at) = self.stalled_until(Process::Router(router), Process::Server(server)) {
+            self.schedule(at, Event::AtServer(link));
+            return Ok(());
+        }
+        let Some(what) = self.network.links[link].to_server.pop_front() else { return Ok(()) };
+        self.note(format_args!("router {router} -> server {server}: {what:?}"));
+        let (is_up, connection) = (self.servers[server].node.is_some(), ConnectionId(link as u64));
+        let is_accepted = &mut self.network.links[link].is_accepted;
+        match what {
+            ToServer::Open if is_up => {
+                *is_accepted = true;
+                self.send_to_router(link, ToRouter::Opened);
+                Ok(())
+            }
+            _ if !*is_accepted => {
+                self.send_to_router(link, ToRouter::Closed);
+                Ok(())
+            }
+            ToServer::Request(request) => {
+                self.step_server(server, |node, now| node.handle_request(now, connection, request))
+            }
+            ToServer::Control(control) => {
+                self.step_server(server, |node, now| node.handle_control(now, connection, control))
+            }
+            ToServer::Open | ToServer::Close => {
+                *is_accepted = false;
+                self.step_server(server, |node, _| node.handle_closed(connection))
+            }
+        }
+    }
+
+    /// The newest map that any server has saved.
+    pub fn newest_map(&self) -> Option<Arc<Map>> {
+        let maps = self.servers.iter().filter_map(|server| server.folder.borrow().map.clone());
+        maps.max_by_key(|map| map.version)
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = (usize, &Node)> {
+        self.servers.iter().enumerate().filter_map(|(at, server)| Some((at, server.node.as_ref()?)))
+    }
+}

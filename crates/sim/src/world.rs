@@ -1,0 +1,218 @@
+//! The simulated world: true time, the queue of events, and the loop that takes them in order.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+
+use huddle_wire::peer::PeerMessage;
+use huddle_wire::{CLOCK_DRIFT_PERCENT_MAX, Time};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rustc_hash::FxBuildHasher;
+
+use crate::Tally;
+use crate::checks::{Checked, Checks, Promise, Violation};
+use crate::clients::Clients;
+use crate::network::{Network, Process};
+use crate::routers::RouterHost;
+use crate::scenario::Scenario;
+use crate::servers::Server;
+
+/// True time, which no process can read.
+pub(crate) type Micros = u64;
+pub(crate) const MILLISECOND: Micros = 1000;
+pub(crate) const SECOND: Micros = 1_000_000;
+
+/// How long after the last fault everything must have come to rest.
+const CALM_MAX: Micros = 90 * SECOND;
+/// A run that takes more steps than this is spinning.
+const STEPS_MAX: u64 = 5_000_000;
+
+/// A process's clock. It runs at a steady rate, within the stated bound of every other.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Clock {
+    origin: Micros,
+    parts_per_million: u64,
+}
+
+impl Clock {
+    pub fn new(random: &mut SmallRng) -> Self {
+        let spread = u64::from(CLOCK_DRIFT_PERCENT_MAX) * 10_000 * 49 / 100;
+        let offset = [0, spread, 2 * spread][random.random_range(0..3)];
+        let origin = random.random_range(0..1000 * SECOND);
+        Self { origin, parts_per_million: 1_000_000 - spread + offset }
+    }
+
+    pub fn read(self, now: Micros) -> Time {
+        Time { micros: self.origin + now * self.parts_per_million / 1_000_000 }
+    }
+
+    /// When the clock will have reached `time`, if that is within a day.
+    pub fn when(self, time: Time) -> Option<Micros> {
+        let ahead = time.micros.saturating_sub(self.origin);
+        (ahead < 86_400 * SECOND).then(|| (ahead * 1_000_000).div_ceil(self.parts_per_million))
+    }
+}
+
+#[derive(Debug)]
+pub(crate) enum Event {
+    Peer {
+        from: usize,
+        to: usize,
+        message: Box<PeerMessage>,
+    },
+    /// The oldest thing on its way along a link reaches the server, or the router.
+    AtServer(usize),
+    AtRouter(usize),
+    Wake(Process),
+    Sync(usize),
+    Start(Process),
+    Operation,
+    /// A read of a key that has just been written or read, which is when a stale answer shows.
+    Chase(usize),
+    OperatorMove,
+    OperatorOrder,
+    Fault,
+}
+
+pub(crate) struct World {
+    pub now: Micros,
+    pub random: SmallRng,
+    pub scenario: Scenario,
+    pub servers: Vec<Server>,
+    pub routers: Vec<RouterHost>,
+    pub network: Network,
+    pub clients: Clients,
+    pub checks: Checks,
+    pub tally: Tally,
+    pub is_stormy: bool,
+    queue: BTreeMap<(Micros, u64), Event>,
+    events_scheduled: u64,
+    trace: bool,
+}
+
+impl World {
+    pub fn new(seed: u64, trace: bool) -> Self {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let scenario = Scenario::choose(&mut random);
+        let servers = scenario.founders + scenario.spares;
+        Self {
+            now: 0,
+            servers: (0..servers).map(|_| Server::new(Clock::new(&mut random))).collect(),
+            routers: scenario
+                .routers
+                .iter()
+                .map(|_| RouterHost::new(Clock::new(&mut random)))
+                .collect(),
+            network: Network::default(),
+            clients: Clients::new(seed, scenario.keys),
+            checks: Checks::new(&scenario),
+            tally: Tally::default(),
+            is_stormy: true,
+            queue: BTreeMap::new(),
+            events_scheduled: 0,
+            random,
+            scenario,
+            trace,
+        }
+    }
+
+    pub fn run(&mut self) -> Checked {
+        self.note(format_args!("{:?}", self.scenario));
+        for process in self.processes() {
+            self.schedule_within(100 * MILLISECOND, Event::Start(process));
+        }
+        for event in [Event::Operation, Event::OperatorMove, Event::OperatorOrder, Event::Fault] {
+            self.schedule_within(2 * SECOND, event);
+        }
+        self.run_for(self.scenario.storm)?;
+        self.end_storm();
+        self.come_to_rest()?;
+        self.read_everything()?;
+        self.check_histories()
+    }
+
+    fn come_to_rest(&mut self) -> Checked {
+        let deadline = self.now + CALM_MAX;
+        loop {
+            self.run_for(130 * MILLISECOND)?;
+            match self.unrest() {
+                None => return Ok(()),
+                Some(why) if self.now > deadline => return Err(Violation::new(Promise::Rest, why)),
+                Some(_) => {}
+            }
+        }
+    }
+
+    pub fn run_for(&mut self, span: Micros) -> Checked {
+        let end = self.now + span;
+        while let Some(next) = self.queue.first_entry().filter(|next| next.key().0 <= end) {
+            let ((at, number), event) = next.remove_entry();
+            self.now = at;
+            self.tally.steps += 1;
+            self.digest((at, number));
+            if self.tally.steps > STEPS_MAX {
+                return Err(Violation::new(Promise::Rest, format!("spinning on {event:?}")));
+            }
+            self.handle(event).map_err(|violation| violation.at(at))?;
+        }
+        self.now = end;
+        Ok(())
+    }
+
+    fn handle(&mut self, event: Event) -> Checked {
+        match event {
+            Event::Peer { from, to, message } => return self.deliver_to_peer(from, to, message),
+            Event::AtServer(link) => return self.deliver_to_server(link),
+            Event::AtRouter(link) => return self.deliver_to_router(link),
+            Event::Wake(Process::Server(server)) => return self.wake_server(server),
+            Event::Wake(Process::Router(router)) => return self.wake_router(router),
+            Event::Sync(server) => return self.sync_disk(server),
+            Event::Start(Process::Server(server)) => return self.start_server(server),
+            Event::Start(Process::Router(router)) => return self.start_router(router),
+            _ if !self.is_stormy => return Ok(()),
+            Event::Chase(key) => return self.chase(key),
+            Event::Operation => self.operate()?,
+            Event::OperatorMove => self.order_move()?,
+            Event::OperatorOrder => self.order_change()?,
+            Event::Fault => self.inject_fault()?,
+        }
+        let mean_gap = match event {
+            Event::Operation => self.scenario.operation_gap,
+            Event::OperatorMove => self.scenario.move_gap,
+            Event::Fault => self.scenario.fault_gap,
+            _ => self.scenario.storm / 6,
+        };
+        self.schedule_within(2 * mean_gap, event);
+        Ok(())
+    }
+
+    pub fn schedule(&mut self, at: Micros, event: Event) {
+        self.events_scheduled += 1;
+        self.queue.insert((at.max(self.now), self.events_scheduled), event);
+    }
+
+    pub fn schedule_within(&mut self, span: Micros, event: Event) {
+        let at = self.now + self.random.random_range(1..=span);
+        self.schedule(at, event);
+    }
+
+    pub fn processes(&self) -> Vec<Process> {
+        let servers = (0..self.servers.len()).map(Process::Server);
+        servers.chain((0..self.routers.len()).map(Process::Router)).collect()
+    }
+
+    /// True only during the storm, and then with these odds.
+    pub fn mishap(&mut self, odds: f64) -> bool {
+        self.is_stormy && odds > 0.0 && self.random.random_bool(odds)
+    }
+
+    pub fn digest(&mut self, what: impl std::hash::Hash) {
+        self.tally.digest = FxBuildHasher.hash_one((self.tally.digest, what));
+    }
+
+    pub fn note(&self, what: std::fmt::Arguments<'_>) {
+        if self.trace {
+            println!("{:>4}.{:06} {what}", self.now / SECOND, self.now % SECOND);
+        }
+    }
+}
