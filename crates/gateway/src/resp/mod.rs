@@ -6,7 +6,9 @@
 mod inline;
 mod outbox;
 mod parser;
+mod reply;
 
 pub use inline::{push_word, split_words};
 pub use outbox::{Outbox, Protocol};
 pub use parser::{Limits, Parser, ProtocolError};
+pub use reply::Reply;

@@ -58,7 +58,7 @@ impl Outbox {
     }
 
     /// A number.
-    pub fn integer(&mut self, number: u64) {
+    pub fn integer(&mut self, number: impl itoa::Integer) {
         self.header(b':', number);
     }
 
@@ -72,20 +72,20 @@ impl Outbox {
 
     /// Starts an array. The caller adds `length` replies.
     pub fn array(&mut self, length: usize) {
-        self.header(b'*', length as u64);
+        self.header(b'*', length);
     }
 
     /// Starts a map. The caller adds a name and a reply, `length` times.
     pub fn map(&mut self, length: usize) {
         match self.protocol {
             Protocol::Resp2 => self.array(length * 2),
-            Protocol::Resp3 => self.header(b'%', length as u64),
+            Protocol::Resp3 => self.header(b'%', length),
         }
     }
 
     /// A string, copied.
     pub fn bulk(&mut self, bytes: impl AsRef<[u8]>) {
-        self.header(b'$', bytes.as_ref().len() as u64);
+        self.header(b'$', bytes.as_ref().len());
         self.text.extend_from_slice(bytes.as_ref());
         self.text.extend_from_slice(b"\r\n");
     }
@@ -97,7 +97,7 @@ impl Outbox {
             None => self.null(),
             Some(value) if value.len() < SHARED_VALUE_BYTES_MIN => self.bulk(value),
             Some(value) => {
-                self.header(b'$', value.len() as u64);
+                self.header(b'$', value.len());
                 self.shared_bytes += value.len();
                 self.shared.push_back((self.text.len() - self.placed_text_bytes, value));
                 self.placed_text_bytes = self.text.len();
@@ -113,7 +113,7 @@ impl Outbox {
     }
 
     #[inline]
-    fn header(&mut self, marker: u8, number: u64) {
+    fn header(&mut self, marker: u8, number: impl itoa::Integer) {
         self.line(marker, itoa::Buffer::new().format(number));
     }
 

@@ -1,0 +1,106 @@
+//! The options of `huddle gateway`.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::ValueEnum;
+use huddle_client::{Reads, RouterOptions};
+
+/// More threads than this are used only if asked for, since each has its own hints and sockets.
+const DEFAULT_THREADS_MAX: usize = 4;
+
+/// Serves a cluster to Redis clients.
+#[derive(clap::Args, Clone, Debug)]
+#[command(after_help = "Examples:
+  huddle gateway --seeds 10.0.0.1:7001,10.0.0.2:7001 --http 127.0.0.1:8080
+  huddle gateway --seeds db1:7001 --certs certs --listen 0.0.0.0:6379 --password-file password")]
+pub struct Args {
+    /// The peer addresses of one or more of the cluster's servers
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+    pub seeds: Vec<String>,
+    /// The cluster's name; another cluster is refused [default: whichever answers]
+    #[arg(long, value_name = "NAME")]
+    pub cluster: Option<String>,
+    /// Where Redis clients connect
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:6379")]
+    pub listen: String,
+    /// Where to serve the dashboard, /metrics, /health and /ready [default: nowhere]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub http: Option<String>,
+
+    /// Threads, each with a router of its own [default: one a core, at most 4]
+    #[arg(long, value_name = "N")]
+    pub threads: Option<NonZeroUsize>,
+    /// Leased copies of shared items that one router may keep; 0 is off
+    #[arg(long, value_name = "N", default_value_t = RouterOptions::default().copies)]
+    pub copies: usize,
+    /// Memory for one router's hints
+    #[arg(long, value_name = "BYTES", default_value_t = RouterOptions::default().hint_bytes_max)]
+    pub hint_bytes: usize,
+    /// Which servers answer reads [default: as in the client library]
+    #[arg(long, value_enum)]
+    pub reads: Option<ReadsOption>,
+    /// How long a read or a write may take, retries included
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(1..=600_000))]
+    #[arg(default_value_t = RouterOptions::default().deadline.as_millis() as u64)]
+    pub deadline_ms: u64,
+    /// The most clients at once; fewer if the system allows too few open files
+    #[arg(long, value_name = "N", default_value_t = 10_000)]
+    pub max_clients: usize,
+    /// Memory for all unfinished commands and unsent replies; beyond it, the greediest are closed
+    #[arg(long, value_name = "BYTES", default_value_t = 256 << 20)]
+    pub buffer_bytes: usize,
+
+    /// Holds the password for AUTH, which is also the bearer token for HTTP
+    #[arg(long, value_name = "FILE", help_heading = "Security")]
+    pub password_file: Option<PathBuf>,
+    /// Holds a separate password for HUDDLE.ADMIN and HUDDLE.MOVE [default: the clients']
+    #[arg(long, value_name = "FILE", help_heading = "Security")]
+    pub operator_password_file: Option<PathBuf>,
+    /// The cluster's certificates, for mutual TLS with its servers
+    #[arg(long, value_name = "DIR", help_heading = "Security")]
+    pub certs: Option<PathBuf>,
+    /// Serves Redis clients and HTTP over TLS, showing this PEM certificate
+    #[arg(long, value_name = "FILE", requires = "tls_key", help_heading = "Security")]
+    pub tls_certificate: Option<PathBuf>,
+    /// The private key of that certificate
+    #[arg(long, value_name = "FILE", requires = "tls_certificate", help_heading = "Security")]
+    pub tls_key: Option<PathBuf>,
+    /// Allows listening beyond this machine without a password
+    #[arg(long, help_heading = "Security")]
+    pub insecure: bool,
+}
+
+/// [`Reads`], as the command line spells it.
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum ReadsOption {
+    /// Each cell's leader, under its lease
+    Leader,
+    /// The least loaded replica, under its lease
+    Any,
+    /// The leader and a witness: twice the fan-out, and no reliance on clocks
+    Quorum,
+}
+
+impl Args {
+    pub(crate) fn thread_count(&self) -> usize {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        self.threads.map_or(cores.min(DEFAULT_THREADS_MAX), usize::from)
+    }
+
+    pub(crate) fn router_options(&self) -> RouterOptions {
+        let defaults = RouterOptions::default();
+        RouterOptions {
+            deadline: Duration::from_millis(self.deadline_ms),
+            reads: self.reads.map_or(defaults.reads, |reads| match reads {
+                ReadsOption::Leader => Reads::Leader,
+                ReadsOption::Any => Reads::AnyReplica,
+                ReadsOption::Quorum => Reads::Quorum,
+            }),
+            copies: self.copies,
+            hint_bytes_max: self.hint_bytes,
+            ..defaults
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Errors that name keys.
+//!
+//! Such an error is a word, the keys that it applies to, and perhaps more words with their keys,
+//! the gravest first: `UNAVAILABLE a b MISSING c`. It may end with a reason in brackets. A key is
+//! named once under a word, and is quoted if it could be mistaken for anything else.
+
+use bytes::Bytes;
+use rustc_hash::FxHashSet;
+
+use crate::resp::push_word;
+
+/// What went wrong for a key, the gravest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// The write may or may not be applied.
+    Unknown,
+    /// The key couldn't be reached, and a write was certainly not applied.
+    Unavailable,
+    /// There is no room, and nothing was changed.
+    Full,
+    /// The key doesn't exist.
+    Missing,
+}
+
+const WORDS: [(Failure, &str); 4] = [
+    (Failure::Unknown, "UNKNOWN"),
+    (Failure::Unavailable, "UNAVAILABLE"),
+    (Failure::Full, "FULL"),
+    (Failure::Missing, "MISSING"),
+];
+
+/// The error for these keys; none if there are none.
+pub fn name_keys<'a>(failed: impl Iterator<Item = (Failure, &'a Bytes)>) -> Option<String> {
+    let failed: Vec<_> = failed.collect();
+    let mut error = String::new();
+    for (failure, word) in WORDS {
+        let mut named = FxHashSet::default();
+        for (_, key) in failed.iter().filter(|&&(other, _)| other == failure) {
+            if named.is_empty() {
+                error.extend([if error.is_empty() { "" } else { " " }, word]);
+            }
+            if named.insert(key) {
+                let is_word = WORDS.iter().any(|(_, word)| word.as_bytes() == &key[..]);
+                error.push(' ');
+                push_word(&mut error, key, is_word || key.starts_with(b"("));
+            }
+        }
+    }
+    (!error.is_empty()).then_some(error)
+}
+
+/// The error for a command that failed as a whole, for `reason`.
+pub fn name_all(failure: Failure, keys: &[Bytes], reason: &str) -> String {
+    let named = name_keys(keys.iter().map(|key| (failure, key)));
+    format!("{} ({reason})", named.expect("a command has keys"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_gravest_word_leads_and_odd_keys_are_quoted() {
+        let failed = [
+            (Failure::Full, "a"),
+            (Failure::Unknown, "b c"),
+            (Failure::Full, "FULL"),
+            (Failure::Full, "a"),
+        ]
+        .map(|(failure, key)| (failure, Bytes::from(key)));
+        let error = name_keys(failed.iter().map(|(failure, key)| (*failure, key)));
+        assert_eq!(error.unwrap(), r#"UNKNOWN "b\x20c" FULL a "FULL""#);
+    }
+}

@@ -1,0 +1,93 @@
+//! What a gateway's threads share, and what each has to itself.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
+
+use huddle_client::{Client, Error};
+use tokio::sync::SetOnce;
+
+use crate::Args;
+use crate::memory::Memory;
+use crate::observe::{Metrics, Sharing};
+use crate::session::Passwords;
+
+/// The state of the whole process.
+pub struct Gateway {
+    pub args: Args,
+    pub passwords: Passwords,
+    pub memory: Memory,
+    pub metrics: Metrics,
+    pub sharing: Sharing,
+    /// Each thread's router, once it has reached the cluster.
+    pub clients: Vec<SetOnce<Client>>,
+    is_stopping: AtomicBool,
+    rounds_running: AtomicUsize,
+}
+
+/// One thread's view of the gateway.
+pub struct Worker {
+    pub gateway: Arc<Gateway>,
+    pub index: usize,
+}
+
+/// Keeps the process from exiting until a round has been answered.
+pub struct Running<'a>(&'a AtomicUsize);
+
+impl Gateway {
+    pub fn new(args: Args, passwords: Passwords) -> Self {
+        Self {
+            passwords,
+            memory: Memory::new(args.buffer_bytes),
+            metrics: Metrics::default(),
+            sharing: Sharing::default(),
+            clients: (0..args.thread_count()).map(|_| SetOnce::new()).collect(),
+            is_stopping: AtomicBool::new(false),
+            rounds_running: AtomicUsize::new(0),
+            args,
+        }
+    }
+
+    /// Whether every thread has reached the cluster, and the gateway isn't stopping.
+    pub fn is_ready(&self) -> bool {
+        !self.is_stopping.load(SeqCst) && self.clients.iter().all(SetOnce::initialized)
+    }
+
+    /// How long a read or a write may take.
+    pub fn deadline(&self) -> Duration {
+        Duration::from_millis(self.args.deadline_ms)
+    }
+
+    /// Leave to run a round, unless the gateway is stopping.
+    pub fn begin_round(&self) -> Option<Running<'_>> {
+        self.rounds_running.fetch_add(1, SeqCst);
+        Some(Running(&self.rounds_running)).filter(|_| !self.is_stopping.load(SeqCst))
+    }
+
+    /// Begins no more rounds, and waits for those that have begun.
+    pub async fn finish_rounds(&self) {
+        self.is_stopping.store(true, SeqCst);
+        while self.rounds_running.load(SeqCst) > 0 {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    }
+}
+
+impl Drop for Running<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, SeqCst);
+    }
+}
+
+impl Worker {
+    /// This thread's router. A command that comes before it is connected waits, up to its deadline.
+    pub async fn client(&self) -> Result<&Client, Error> {
+        let client = &self.gateway.clients[self.index];
+        if let Some(client) = client.get() {
+            return Ok(client);
+        }
+        let connected = Box::pin(tokio::time::timeout(self.gateway.deadline(), client.wait()));
+        connected.await.map_err(|_| Error::Unavailable("no seed has answered yet".into()))
+    }
+}

@@ -1,0 +1,121 @@
+//! The gateway's Prometheus metrics. Routers count for themselves, and are read at each scrape.
+
+use std::time::Duration;
+
+use huddle_client::Counters;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use crate::gateway::Gateway;
+
+const FANOUT_BUCKETS: [u8; 15] = [0, 1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 96, 128];
+
+/// A name, its help, and where a router keeps it.
+type RouterMetric = (&'static str, &'static str, fn(&Counters) -> u64);
+
+const ROUTER_COUNTERS: [RouterMetric; 14] = [
+    ("queries", "Queries ended, failed ones included", |all| all.queries),
+    ("queries_failed", "Queries that left a key unreachable", |all| all.queries_failed),
+    ("keys_read", "Keys asked for", |all| all.keys_read),
+    ("hashed_fanout", "Servers that hashing would have cost", |all| all.hashed_fanout),
+    ("writes", "Keys set or deleted, failed ones included", |all| all.changes),
+    ("writes_unknown", "Writes whose outcome is unknown", |all| all.changes_unknown),
+    ("overloads", "Queries and writes refused for overload", |all| all.overloaded),
+    ("redirects", "Keys that a cell sent elsewhere", |all| all.redirects),
+    ("retries", "Requests that were refused or lost", |all| all.retries),
+    ("hedges", "Reads repeated because a server was slow", |all| all.hedges),
+    ("pilots", "Queries that sent pilot look-ups first", |all| all.pilots),
+    ("copy_hits", "Keys answered from a copy", |all| all.copy_hits),
+    ("copies_revoked", "Copies revoked by their cell", |all| all.copies_revoked),
+    ("feed_items", "Moves heard of through feeds", |all| all.feed_items),
+];
+
+const ROUTER_GAUGES: [RouterMetric; 4] = [
+    ("copies", "Leased copies held", |all| all.copies),
+    ("hints", "Hints held", |all| all.hints),
+    ("hint_bytes", "Memory that hints take", |all| all.hint_bytes),
+    ("keys_in_flight", "Keys in unfinished queries and writes", |all| all.keys_in_flight),
+];
+
+/// What the gateway itself counts.
+#[derive(Debug)]
+pub struct Metrics {
+    pub(super) query_fanout: Histogram,
+    pub(super) query_seconds: Histogram,
+    write_seconds: Histogram,
+    pub protocol_errors: Counter,
+    pub connections_refused: Counter,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        let seconds = || Histogram::new(exponential_buckets(0.000_125, 2.0, 16));
+        Self {
+            query_fanout: Histogram::new(FANOUT_BUCKETS.map(f64::from)),
+            query_seconds: seconds(),
+            write_seconds: seconds(),
+            protocol_errors: Counter::default(),
+            connections_refused: Counter::default(),
+        }
+    }
+}
+
+impl Metrics {
+    pub fn observe_query(&self, fanout: u32, took: Duration) {
+        self.query_fanout.observe(fanout.into());
+        self.query_seconds.observe(took.as_secs_f64());
+    }
+
+    pub fn observe_write(&self, took: Duration) {
+        self.write_seconds.observe(took.as_secs_f64());
+    }
+}
+
+/// Every router's counters, at about one moment.
+pub struct Routers(Vec<Counters>);
+
+impl Routers {
+    pub fn read(gateway: &Gateway) -> Self {
+        Self(gateway.clients.iter().filter_map(|client| Some(client.get()?.counters())).collect())
+    }
+
+    pub fn sum(&self, field: fn(&Counters) -> u64) -> u64 {
+        self.0.iter().map(field).sum()
+    }
+}
+
+/// Everything, as it is now. `moves` is the cluster's total, if that is known.
+pub fn registry(gateway: &Gateway, moves: Option<u64>) -> Registry {
+    let mut registry = Registry::with_prefix("huddle");
+    let Gateway { metrics, memory, .. } = gateway;
+    for (name, help, histogram) in [
+        ("query_fanout", "Servers contacted for one query", &metrics.query_fanout),
+        ("query_duration_seconds", "Time to answer one query", &metrics.query_seconds),
+        ("write_duration_seconds", "Time to save one batch of writes", &metrics.write_seconds),
+    ] {
+        registry.register(name, help, histogram.clone());
+    }
+
+    let routers = Routers::read(gateway);
+    let summed = |(name, help, field): RouterMetric| (name, help, routers.sum(field));
+    let own_counters = [
+        ("protocol_errors", "Clients closed for a malformed frame", metrics.protocol_errors.get()),
+        ("connections_refused", "Clients closed for overload", metrics.connections_refused.get()),
+    ];
+    let moves = moves.map(|moves| ("cluster_moves", "Items moved in the whole cluster", moves));
+    for (name, help, count) in ROUTER_COUNTERS.map(summed).into_iter().chain(own_counters).chain(moves) {
+        registry.register(name, help, ConstCounter::new(count));
+    }
+
+    let own_gauges = [
+        ("ready", "Whether the gateway has reached its cluster", gateway.is_ready().into()),
+        ("connections", "Clients connected", memory.holders() as u64),
+        ("buffer_bytes", "Memory in clients' buffers", memory.held_bytes() as u64),
+    ];
+    for (name, help, level) in ROUTER_GAUGES.map(summed).into_iter().chain(own_gauges) {
+        registry.register(name, help, ConstGauge::new(level as i64));
+    }
+    registry
+}

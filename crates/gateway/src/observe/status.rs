@@ -1,0 +1,151 @@
+//! The JSON of `HUDDLE.STATUS`, which `huddle status` and the dashboard both show.
+
+use huddle_client::{CellId, ClusterStatus, ServerId, ServerState};
+use huddle_wire::control::CellStatus;
+use huddle_wire::{CellEntry, CellStage, Placement};
+use serde::Serialize;
+
+/// The whole cluster.
+#[derive(Clone, Debug, Serialize)]
+pub struct Status {
+    /// Items moved so far.
+    moves: u64,
+    /// None while the coordinator is out of reach.
+    moves_last_minute: Option<u64>,
+    move_budget: u64,
+    moves_paused: bool,
+    placement: Placement,
+    capacity: u64,
+    read_limit: Option<u64>,
+    map_version: u64,
+    coordinator: Coordinator,
+    cells: Vec<Cell>,
+    servers: Vec<Server>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+struct Coordinator {
+    up: bool,
+    servers: [ServerId; 3],
+}
+
+#[derive(Clone, Debug, Serialize)]
+struct Cell {
+    id: CellId,
+    stage: &'static str,
+    /// `healthy` with three ready servers, `degraded` with two, and otherwise `down`.
+    health: &'static str,
+    servers: [ServerId; 3],
+    leader: Option<ServerId>,
+    bytes: u64,
+    capacity: u64,
+    items: u64,
+    /// Items, over its three servers. None if the coordinator doesn't know.
+    reads_per_second: Option<f32>,
+}
+
+/// A server that is down, or a spare, shows zeros.
+#[derive(Clone, Debug, Serialize)]
+struct Server {
+    id: ServerId,
+    cell: Option<CellId>,
+    up: bool,
+    bytes: u64,
+    capacity: u64,
+    address: String,
+    peer_address: String,
+    domain: String,
+    ready: bool,
+    leads: bool,
+    term: u64,
+    applied: u64,
+    items: u64,
+    items_served: u64,
+    staged_bytes: u64,
+    open_moves: u32,
+}
+
+impl Status {
+    pub fn new(cluster: ClusterStatus) -> Self {
+        let ClusterStatus { map, moves, servers, overview } = &cluster;
+        let settings = &map.settings;
+        Self {
+            moves: *moves,
+            moves_last_minute: overview.as_ref().map(|overview| overview.moved_last_minute),
+            move_budget: settings.move_budget,
+            moves_paused: settings.moves_paused,
+            placement: settings.placement,
+            capacity: settings.capacity_bytes,
+            read_limit: settings.read_limit,
+            map_version: map.version,
+            coordinator: Coordinator { up: overview.is_some(), servers: map.coordinator.servers },
+            cells: map.live_cells().map(|(id, entry)| Cell::new(id, entry, &cluster)).collect(),
+            servers: servers.iter().filter_map(|state| Server::new(state, &cluster)).collect(),
+        }
+    }
+}
+
+impl Cell {
+    fn new(id: CellId, entry: &CellEntry, cluster: &ClusterStatus) -> Self {
+        let replica = |server: ServerId| {
+            let position = cluster.servers.binary_search_by_key(&server, |state| state.id).ok()?;
+            Some((server, cluster.servers[position].replica.as_ref()?))
+        };
+        let replicas: Vec<_> = entry.seats.servers.into_iter().filter_map(replica).collect();
+        let leaders = replicas.iter().filter(|(_, replica)| replica.leads);
+        let newest = replicas.iter().map(|&(_, replica)| replica).max_by_key(|one| one.applied);
+        let mut reports = cluster.overview.iter().flat_map(|overview| &overview.reports);
+        let report = reports.find(|report| report.cell == id);
+        Self {
+            id,
+            stage: match entry.stage {
+                CellStage::New => "new",
+                CellStage::Active => "active",
+                CellStage::Draining => "draining",
+                CellStage::Removed => "removed",
+            },
+            health: match replicas.iter().filter(|(_, replica)| replica.ready).count() {
+                3 => "healthy",
+                2 => "degraded",
+                _ => "down",
+            },
+            servers: entry.seats.servers,
+            leader: leaders.max_by_key(|(_, replica)| replica.term).map(|&(server, _)| server),
+            bytes: newest.map_or(0, |replica| replica.bytes),
+            capacity: capacity(newest, cluster),
+            items: newest.map_or(0, |replica| replica.items),
+            reads_per_second: report.map(|report| report.demand.reads_per_second),
+        }
+    }
+}
+
+impl Server {
+    fn new(state: &ServerState, cluster: &ClusterStatus) -> Option<Self> {
+        let entry = cluster.map.server(state.id)?;
+        let replica = state.replica.clone().unwrap_or_default();
+        Some(Self {
+            id: state.id,
+            cell: state.cell,
+            up: state.up,
+            bytes: replica.bytes,
+            capacity: capacity(Some(&replica), cluster),
+            address: entry.address.clone(),
+            peer_address: entry.peer_address.clone(),
+            domain: entry.domain.clone(),
+            ready: replica.ready,
+            leads: replica.leads,
+            term: replica.term,
+            applied: replica.applied,
+            items: replica.items,
+            items_served: replica.items_served,
+            staged_bytes: replica.staged_bytes,
+            open_moves: replica.open_moves,
+        })
+    }
+}
+
+/// The capacity in force at a replica, or the configured one if it has none yet.
+fn capacity(replica: Option<&CellStatus>, cluster: &ClusterStatus) -> u64 {
+    let in_force = replica.map(|replica| replica.capacity_bytes).filter(|&bytes| bytes > 0);
+    in_force.unwrap_or(cluster.map.settings.capacity_bytes)
+}

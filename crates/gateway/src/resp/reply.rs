@@ -1,0 +1,62 @@
+//! Replies that are known before their turn comes. Stored values never take this form.
+
+use bytes::Bytes;
+
+use super::{Outbox, Protocol};
+
+/// A whole reply.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reply {
+    /// A status, such as `OK`.
+    Simple(&'static str),
+    /// An error, starting with a word in capitals.
+    Error(String),
+    /// A number.
+    Integer(i64),
+    /// Nothing.
+    Null,
+    /// A string.
+    Bulk(Bytes),
+    /// A list.
+    Array(Vec<Reply>),
+    /// Named replies.
+    Map(Vec<(&'static str, Reply)>),
+    /// A reply that, like all after it, is written in this protocol.
+    Switch(Protocol, Box<Reply>),
+}
+
+impl Reply {
+    /// The usual sign of success.
+    pub const OK: Self = Self::Simple("OK");
+
+    /// A string.
+    pub fn bulk(text: impl Into<Bytes>) -> Self {
+        Self::Bulk(text.into())
+    }
+
+    /// Adds the reply to `outbox`.
+    pub fn write(self, outbox: &mut Outbox) {
+        match self {
+            Self::Simple(status) => outbox.simple(status),
+            Self::Error(message) => outbox.error(&message),
+            Self::Integer(number) => outbox.integer(number),
+            Self::Null => outbox.null(),
+            Self::Bulk(bytes) => outbox.value(Some(bytes)),
+            Self::Array(replies) => {
+                outbox.array(replies.len());
+                replies.into_iter().for_each(|reply| reply.write(outbox));
+            }
+            Self::Map(pairs) => {
+                outbox.map(pairs.len());
+                for (name, reply) in pairs {
+                    outbox.bulk(name);
+                    reply.write(outbox);
+                }
+            }
+            Self::Switch(protocol, reply) => {
+                outbox.protocol = protocol;
+                reply.write(outbox);
+            }
+        }
+    }
+}

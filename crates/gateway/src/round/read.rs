@@ -1,0 +1,86 @@
+//! One query, and its reply. Invariant: a key that couldn't be reached is never shown as absent.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use huddle_client::{CellId, Error, Fetched};
+
+use crate::command::ReadForm;
+use crate::failure::{Failure, name_all, name_keys};
+use crate::gateway::Worker;
+use crate::resp::Outbox;
+
+/// The end of a query.
+pub struct Answer {
+    /// The servers that it contacted, failed or not.
+    pub fanout: u32,
+    found: Result<Found, Error>,
+}
+
+/// One entry for each key, in order.
+enum Found {
+    Values(Vec<Option<Bytes>>),
+    Existence(Vec<bool>),
+    Cells(Vec<CellId>),
+}
+
+pub async fn query(worker: &Worker, form: ReadForm, keys: &[Bytes]) -> Answer {
+    let started = Instant::now();
+    let answer = match worker.client().await {
+        Err(error) => Answer { fanout: 0, found: Err(error) },
+        Ok(client) => match form {
+            ReadForm::Exists => Answer::new(client.exists(keys.to_vec()).await, Found::Existence),
+            ReadForm::Locate => Answer::new(client.locate(keys.to_vec()).await, Found::Cells),
+            _ => Answer::new(client.fetch(keys.to_vec()).await, Found::Values),
+        },
+    };
+    worker.gateway.metrics.observe_query(answer.fanout, started.elapsed());
+    worker.gateway.sharing.observe_query(keys, huddle_net::clock::now());
+    answer
+}
+
+impl Answer {
+    fn new<T>(result: Result<Fetched<T>, Error>, wrap: fn(Vec<T>) -> Found) -> Self {
+        match result {
+            Ok(fetched) => Self { fanout: fetched.fanout, found: Ok(wrap(fetched.values)) },
+            Err(error) => Self { fanout: error.fanout(), found: Err(error) },
+        }
+    }
+
+    pub fn reply(self, form: ReadForm, keys: &[Bytes], outbox: &mut Outbox) {
+        match self.found {
+            Err(error) => outbox.error(&describe(&error, form, keys)),
+            Ok(Found::Existence(each)) => outbox.integer(each.iter().filter(|&&is| is).count()),
+            Ok(Found::Cells(cells)) => {
+                outbox.array(cells.len());
+                cells.iter().for_each(|cell| outbox.integer(cell.0));
+            }
+            Ok(Found::Values(values)) => {
+                if form == ReadForm::Fetch {
+                    let absent = keys.iter().zip(&values).filter(|(_, value)| value.is_none());
+                    if let Some(error) = name_keys(absent.map(|(key, _)| (Failure::Missing, key))) {
+                        return outbox.error(&error);
+                    }
+                    outbox.array(2);
+                    outbox.integer(self.fanout);
+                }
+                if form != ReadForm::Get {
+                    outbox.array(values.len());
+                }
+                values.into_iter().for_each(|value| outbox.value(value));
+            }
+        }
+    }
+}
+
+fn describe(error: &Error, form: ReadForm, keys: &[Bytes]) -> String {
+    let named = match error {
+        Error::Unreachable { keys, absent, .. } => {
+            let unavailable = keys.iter().map(|key| (Failure::Unavailable, key));
+            let missing = absent.iter().map(|key| (Failure::Missing, key));
+            name_keys(unavailable.chain(missing.filter(|_| form == ReadForm::Fetch)))
+        }
+        _ => None,
+    };
+    named.unwrap_or_else(|| name_all(Failure::Unavailable, keys, &error.to_string()))
+}

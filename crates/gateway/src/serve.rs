@@ -1,0 +1,172 @@
+//! The process: its threads, its listeners, and how it stops.
+//!
+//! The first thread accepts connections and serves HTTP. Each of the others has its own runtime and
+//! router, and keeps the connections that it is given, so a query never changes threads.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use huddle_client::{Client, Options};
+use huddle_net::Security;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::{Builder, Handle};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use crate::gateway::{Gateway, Worker};
+use crate::session::Passwords;
+use crate::{Args, connection, observe};
+
+/// How long to wait before asking the seeds again, or accepting after a failure.
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// A client whose machine has gone is noticed after about this long.
+const KEEPALIVE_IDLE: Duration = Duration::from_secs(120);
+
+/// Runs a gateway until SIGINT or SIGTERM.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let passwords =
+        Passwords::load(args.password_file.as_deref(), args.operator_password_file.as_deref())?;
+    check_exposure(&args)?;
+    let tls = args.tls_certificate.as_ref().zip(args.tls_key.as_ref());
+    let tls = tls.map(|(certificate, key)| huddle_net::public_acceptor(certificate, key));
+    let options = Options {
+        router: args.router_options(),
+        cluster: args.cluster.clone(),
+        security: Security::load(args.certs.as_deref())?,
+        ..Options::default()
+    };
+    let gateway = Arc::new(Gateway::new(args, passwords));
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(serve(gateway, options, tls.transpose()?))
+}
+
+fn check_exposure(args: &Args) -> anyhow::Result<()> {
+    for address in args.http.iter().chain([&args.listen]) {
+        if !huddle_net::is_loopback(address)? && args.password_file.is_none() && !args.insecure {
+            bail!(
+                "other machines can reach {address}, and there is no password: \
+                 give --password-file, or --insecure to let anyone read and write"
+            );
+        }
+    }
+    Ok(())
+}
+
+async fn serve(
+    gateway: Arc<Gateway>,
+    options: Options,
+    tls: Option<TlsAcceptor>,
+) -> anyhow::Result<()> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let Args { listen, http, .. } = &gateway.args;
+    let listener = huddle_net::listen(listen)?;
+    if let Some(address) = http {
+        tokio::spawn(observe::serve(huddle_net::listen(address)?, tls.clone(), gateway.clone()));
+    }
+    let threads = (0..gateway.clients.len())
+        .map(|index| Thread::start(Worker { gateway: gateway.clone(), index }, options.clone()))
+        .collect::<Result<Vec<_>, _>>()
+        .context("can't start a thread")?;
+    tracing::info!(listen, http, threads = threads.len(), tls = tls.is_some(), "listening");
+
+    tokio::select! {
+        () = accept(listener, &threads, tls, &gateway) => {}
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+    }
+    if timeout(gateway.deadline() * 2, gateway.finish_rounds()).await.is_err() {
+        tracing::warn!("stopping with commands unanswered");
+    }
+    Ok(())
+}
+
+/// A thread that serves clients.
+struct Thread {
+    runtime: Handle,
+    /// Each of its connections holds a reference, so the count of them is its load.
+    worker: Arc<Worker>,
+}
+
+impl Thread {
+    fn start(worker: Worker, options: Options) -> std::io::Result<Self> {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let handle = runtime.handle().clone();
+        let (gateway, index) = (worker.gateway.clone(), worker.index);
+        std::thread::Builder::new().name(format!("gateway-{index}")).spawn(move || {
+            runtime.block_on(async {
+                let client = connect(&gateway.args.seeds, options).await;
+                tracing::info!(thread = index, "reached the cluster");
+                assert!(gateway.clients[index].set(client).is_ok(), "a thread connects once");
+                std::future::pending::<()>().await;
+            });
+        })?;
+        Ok(Self { runtime: handle, worker: Arc::new(worker) })
+    }
+
+    fn connection_count(&self) -> usize {
+        Arc::strong_count(&self.worker) - 1
+    }
+}
+
+/// A gateway may well be started before its cluster, so it never gives up.
+async fn connect(seeds: &[String], options: Options) -> Client {
+    loop {
+        match Client::connect(seeds, options.clone()).await {
+            Ok(client) => return client,
+            Err(error) => tracing::warn!(%error, "can't reach the cluster yet"),
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+async fn accept(
+    listener: TcpListener,
+    threads: &[Thread],
+    tls: Option<TlsAcceptor>,
+    gateway: &Gateway,
+) {
+    // Half of the files are kept for the routers, so that a flood can't cut them off.
+    let files_max = usize::try_from(huddle_net::raise_open_file_limit()).unwrap_or(usize::MAX);
+    let clients_max = gateway.args.max_clients.min(files_max / 2);
+    for id in 1.. {
+        let socket = match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
+            Ok(socket) => socket,
+            Err(error) => {
+                tracing::warn!(%error, "can't accept a connection");
+                sleep(RETRY_PAUSE).await;
+                continue;
+            }
+        };
+        if threads.iter().map(Thread::connection_count).sum::<usize>() >= clients_max {
+            gateway.metrics.connections_refused.inc();
+            let _best_effort = SockRef::from(&socket).send(b"-ERR max number of clients reached\r\n");
+            continue;
+        }
+        let thread = threads.iter().min_by_key(|thread| thread.connection_count());
+        let Thread { runtime, worker } = thread.expect("there is a thread");
+        runtime.spawn(serve_client(socket, id, tls.clone(), worker.clone()));
+    }
+}
+
+async fn serve_client(
+    socket: std::net::TcpStream,
+    id: u64,
+    tls: Option<TlsAcceptor>,
+    worker: Arc<Worker>,
+) -> std::io::Result<()> {
+    socket.set_nodelay(true)?;
+    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_IDLE))?;
+    let socket = TcpStream::from_std(socket)?;
+    match tls {
+        None => connection::serve(socket, id, &worker).await,
+        Some(tls) => {
+            let stream = Box::pin(timeout(connection::LOGIN_TIMEOUT, tls.accept(socket))).await??;
+            connection::serve(Box::new(stream), id, &worker).await;
+        }
+    }
+    Ok(())
+}
