@@ -196,7 +196,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
 
     /// Reads all that has come, within bounds, so that a pipeline makes a large round.
     fn poll_read(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
-        let bytes_max = (self.input.len() + READ_BYTES_MAX).min(self.session.limits().bytes_max);
+        // There is room to read past the longest command, so that a longer one is seen to be so.
+        let input_bytes_max = self.session.limits().bytes_max + INPUT_BYTES_USUAL;
+        let bytes_max = input_bytes_max.min(self.input.len() + READ_BYTES_MAX);
         let mut progress = Poll::Pending;
         while !self.input_ended && !self.session.has_ended() && self.input.len() < bytes_max {
             if self.input.len() == self.input.capacity() || self.input.is_empty() {

@@ -40,7 +40,7 @@ fn cluster(gateway: &Gateway, client: &Client) -> Value {
     let map = client.map();
     let seeds = map.servers.iter().take(SEEDS_MAX).map(|server| &server.peer_address);
     json!({
-        "cluster": gateway.args.cluster,
+        "cluster": client.cluster(),
         "seeds": seeds.collect::<Vec<_>>(),
         "copies": gateway.args.copies,
     })

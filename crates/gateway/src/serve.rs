@@ -143,7 +143,8 @@ async fn accept(
         };
         if threads.iter().map(Thread::connection_count).sum::<usize>() >= clients_max {
             gateway.metrics.connections_refused.inc();
-            let _best_effort = SockRef::from(&socket).send(b"-ERR max number of clients reached\r\n");
+            let _best_effort =
+                SockRef::from(&socket).send(b"-ERR max number of clients reached\r\n");
             continue;
         }
         let thread = threads.iter().min_by_key(|thread| thread.connection_count());

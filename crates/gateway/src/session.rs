@@ -220,7 +220,8 @@ impl<'a> Session<'a> {
     }
 
     fn reset(&mut self) -> Reply {
-        *self = Self { wrong_passwords: self.wrong_passwords, ..Self::new(self.id, self.passwords) };
+        *self =
+            Self { wrong_passwords: self.wrong_passwords, ..Self::new(self.id, self.passwords) };
         Reply::Switch(self.protocol, Box::new(Reply::Simple("RESET")))
     }
 
@@ -238,7 +239,9 @@ impl<'a> Session<'a> {
 
     fn set_name(&mut self, name: &[u8]) -> Result<(), Refusal> {
         if name.len() > NAME_BYTES_MAX || !name.iter().all(u8::is_ascii_graphic) {
-            return Err(format!("ERR a name is at most {NAME_BYTES_MAX} characters, with no spaces"));
+            return Err(format!(
+                "ERR a name is at most {NAME_BYTES_MAX} characters, with no spaces"
+            ));
         }
         self.name = (!name.is_empty()).then(|| Bytes::copy_from_slice(name));
         Ok(())

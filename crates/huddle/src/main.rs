@@ -20,6 +20,8 @@ enum Command {
     Up(huddle_launch::Options),
     /// Run one server.
     Server(huddle_server::Args),
+    /// Run one gateway, which serves a cluster to Redis clients.
+    Gateway(huddle_gateway::Args),
     /// Replay a query log on a modelled cluster, to see what Huddle would save.
     Simulate(huddle_replay::Args),
     /// Replay a trace against a running cluster, or against Redis, and check every answer.
@@ -35,6 +37,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Demo(args) => huddle_demo::run(args),
         Command::Up(options) => huddle_launch::run(options),
         Command::Server(args) => huddle_server::run(args),
+        Command::Gateway(args) => huddle_gateway::run(args),
         Command::Simulate(args) => huddle_replay::run(args),
         Command::Bench(args) => huddle_bench::run(args),
         Command::Workload(args) => huddle_trace::command::run(args),

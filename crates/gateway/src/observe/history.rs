@@ -18,7 +18,7 @@ pub struct Point {
     queries_failed: u64,
     fanout: u64,
     hashed_fanout: u64,
-    query_seconds: f64,
+    query_micros: u64,
     writes: u64,
     /// As the coordinator last said; none if it didn't answer.
     moves_last_minute: Option<u64>,
@@ -43,7 +43,7 @@ impl History {
             queries_failed: routers.sum(|all| all.queries_failed),
             fanout: routers.sum(|all| all.fanout),
             hashed_fanout: routers.sum(|all| all.hashed_fanout),
-            query_seconds: gateway.metrics.query_seconds.sum(),
+            query_micros: gateway.metrics.query_micros.get(),
             writes: routers.sum(|all| all.changes),
             moves_last_minute,
             move_budget: gateway.clients[0].get().map(|client| client.map().settings.move_budget),

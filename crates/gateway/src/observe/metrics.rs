@@ -42,8 +42,10 @@ const ROUTER_GAUGES: [RouterMetric; 4] = [
 /// What the gateway itself counts.
 #[derive(Debug)]
 pub struct Metrics {
-    pub(super) query_fanout: Histogram,
-    pub(super) query_seconds: Histogram,
+    query_fanout: Histogram,
+    query_seconds: Histogram,
+    /// The sum of `query_seconds`, which a histogram shows only to a scrape.
+    pub(super) query_micros: Counter,
     write_seconds: Histogram,
     pub protocol_errors: Counter,
     pub connections_refused: Counter,
@@ -55,6 +57,7 @@ impl Default for Metrics {
         Self {
             query_fanout: Histogram::new(FANOUT_BUCKETS.map(f64::from)),
             query_seconds: seconds(),
+            query_micros: Counter::default(),
             write_seconds: seconds(),
             protocol_errors: Counter::default(),
             connections_refused: Counter::default(),
@@ -66,6 +69,7 @@ impl Metrics {
     pub fn observe_query(&self, fanout: u32, took: Duration) {
         self.query_fanout.observe(fanout.into());
         self.query_seconds.observe(took.as_secs_f64());
+        self.query_micros.inc_by(took.as_micros() as u64);
     }
 
     pub fn observe_write(&self, took: Duration) {
@@ -105,7 +109,9 @@ pub fn registry(gateway: &Gateway, moves: Option<u64>) -> Registry {
         ("connections_refused", "Clients closed for overload", metrics.connections_refused.get()),
     ];
     let moves = moves.map(|moves| ("cluster_moves", "Items moved in the whole cluster", moves));
-    for (name, help, count) in ROUTER_COUNTERS.map(summed).into_iter().chain(own_counters).chain(moves) {
+    for (name, help, count) in
+        ROUTER_COUNTERS.map(summed).into_iter().chain(own_counters).chain(moves)
+    {
         registry.register(name, help, ConstCounter::new(count));
     }
 

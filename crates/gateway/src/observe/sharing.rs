@@ -43,7 +43,8 @@ impl Sharing {
     }
 
     fn sample(&self, keys: &[Bytes]) {
-        let mut sample: Vec<_> = keys.iter().take(SAMPLE_KEYS_MAX).map(|key| key[..].into()).collect();
+        let mut sample: Vec<_> =
+            keys.iter().take(SAMPLE_KEYS_MAX).map(|key| key[..].into()).collect();
         sample.sort_unstable();
         sample.dedup();
         // A query never waits for the dashboard.

@@ -113,7 +113,7 @@ impl Site {
             *status = Some((Instant::now(), Status::new(cluster)));
         }
         let body = json!({
-            "cluster": self.gateway.args.cluster,
+            "cluster": client.cluster(),
             "gateway": self.gateway.args.listen,
             "version": env!("CARGO_PKG_VERSION"),
             "status": status.as_ref().map(|(_, status)| status),
