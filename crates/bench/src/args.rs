@@ -38,6 +38,9 @@ pub struct Args {
     /// Which servers those routers read from [default: the library's choice].
     #[arg(long, requires = "direct")]
     pub reads: Option<ReadsFrom>,
+    /// The certificates for those routers, if the cluster uses TLS.
+    #[arg(long, value_name = "DIR", requires = "direct")]
+    pub certs: Option<PathBuf>,
     /// A file with the password for the gateways or the Redis servers.
     #[arg(long, value_name = "FILE")]
     pub password_file: Option<PathBuf>,

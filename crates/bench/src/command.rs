@@ -101,7 +101,8 @@ fn choose_target(args: &Args, trace: &Trace) -> anyhow::Result<Target> {
 
 fn direct_target(args: &Args, gateway: Endpoint) -> anyhow::Result<Target> {
     let cluster = gateway.cluster()?;
-    let mut options = Options::default();
+    let security = huddle_net::Security::load(args.certs.as_deref())?;
+    let mut options = Options { security, ..Options::default() };
     options.router.copies = args.copies.unwrap_or(cluster.copies);
     options.router.reads = match args.reads {
         None => options.router.reads,

@@ -26,6 +26,7 @@ const IN_FLIGHT_MAX: usize = 4096;
 const CLOSED_LOOP_WRITES_MAX: usize = 64;
 /// A client that is behind its schedule looks for replies after this many sends.
 const BURST_STEPS_MAX: u32 = 4;
+const BACKLOG_PATIENCE: Duration = Duration::from_secs(20);
 const LOAD_BATCH_BYTES: usize = 256 << 10;
 const LOAD_BATCH_ITEMS_MAX: usize = 1024;
 const LOAD_BATCHES_IN_FLIGHT: usize = 2;
@@ -93,7 +94,10 @@ impl Driver {
             Pace::Closed => _ = timeout_at(deadline.into(), self.play_closed(cue, &books)).await,
         }
         _ = timeout_at(deadline.into(), books.until(Books::is_idle)).await;
-        books.tally.borrow().clone()
+        let tally = books.tally.borrow().clone();
+        // What is left has been counted as failed, but its backlog would spoil the next phase too.
+        _ = timeout(BACKLOG_PATIENCE, books.until(Books::is_idle)).await;
+        tally
     }
 
     async fn play_open(&self, cue: &Cue, rate: f64, books: &Rc<Books>) {
