@@ -65,7 +65,8 @@ pub fn run(Args { dir, mut hosts }: Args) -> anyhow::Result<()> {
     let write = || {
         DirBuilder::new().recursive(true).mode(0o755).create(&dir)?;
         files.iter().try_for_each(|(name, mode, text)| {
-            let mut file = File::options().write(true).create_new(true).mode(*mode).open(dir.join(name))?;
+            let mut file =
+                File::options().write(true).create_new(true).mode(*mode).open(dir.join(name))?;
             file.write_all(text.as_bytes()).and_then(|()| file.sync_all())
         })
     };

@@ -52,7 +52,8 @@ fn from_file(path: &Path, options: &[&Arg], given: &ArgMatches) -> anyhow::Resul
     let mut words = Vec::new();
     for (key, value) in &table {
         let long = key.replace('_', "-");
-        let option = options.iter().find(|option| option.get_long() == Some(&long) && long != CONFIG);
+        let option =
+            options.iter().find(|option| option.get_long() == Some(&long) && long != CONFIG);
         let option = option.with_context(|| format!("there is no option {key:?}"))?;
         let source = given.value_source(option.get_id().as_str());
         if matches!(source, Some(ValueSource::CommandLine | ValueSource::EnvVariable)) {

@@ -1,15 +1,31 @@
 //! The `huddle` program. Each subcommand lives with its own code; this file only lists them.
 
+mod certs;
+mod explain;
+mod layers;
+mod logs;
+mod operate;
+mod status;
+
+use std::io::{self, ErrorKind, Write};
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+
+const EXAMPLES: &str = "\
+Examples:
+  huddle demo
+  huddle up --servers 9 --dir shop
+  huddle simulate queries.txt --servers 120";
 
 /// A replicated key-value store that moves what is read together onto the same servers.
 #[derive(Parser)]
-#[command(name = "huddle", version)]
+#[command(name = "huddle", version, after_help = EXAMPLES)]
 struct CommandLine {
     #[command(subcommand)]
     command: Command,
+    #[command(flatten)]
+    logs: logs::Args,
 }
 
 #[derive(Subcommand)]
@@ -22,32 +38,59 @@ enum Command {
     Server(huddle_server::Args),
     /// Run one gateway, which serves a cluster to Redis clients.
     Gateway(huddle_gateway::Args),
+    /// Show a cluster's cells and servers.
+    Status(status::Args),
+    /// Say where an item is, and how much rent it has paid toward moving.
+    Explain(explain::Args),
+    /// Change a running cluster's settings, cells or servers.
+    Admin(operate::Args),
+    /// Make the certificates for TLS.
+    Certs(certs::Args),
     /// Replay a query log on a modelled cluster, to see what Huddle would save.
     Simulate(huddle_replay::Args),
     /// Replay a trace against a running cluster, or against Redis, and check every answer.
     Bench(huddle_bench::Args),
     /// Write one of the reference workloads as a trace, to standard output.
     Workload(huddle_trace::command::Args),
+    /// Print completions for a shell.
+    #[command(after_help = "Examples:\n  source <(huddle completions bash)")]
+    Completions { shell: clap_complete::Shell },
 }
 
-fn run(command: Command) -> anyhow::Result<()> {
+fn run() -> anyhow::Result<()> {
+    let mut program = layers::add_to(CommandLine::command());
+    let words = layers::splice(&program, std::env::args_os().collect())?;
+    let CommandLine { command, logs } =
+        CommandLine::from_arg_matches(&program.clone().get_matches_from(words))?;
+    logs::start(&logs);
     huddle_net::raise_open_file_limit();
-    tracing_subscriber::fmt().with_writer(std::io::stderr).init();
     match command {
         Command::Demo(args) => huddle_demo::run(args),
         Command::Up(options) => huddle_launch::run(options),
         Command::Server(args) => huddle_server::run(args),
         Command::Gateway(args) => huddle_gateway::run(args),
+        Command::Status(args) => status::run(args),
+        Command::Explain(args) => explain::run(args),
+        Command::Admin(args) => operate::run(args),
+        Command::Certs(args) => certs::run(args),
         Command::Simulate(args) => huddle_replay::run(args),
         Command::Bench(args) => huddle_bench::run(args),
         Command::Workload(args) => huddle_trace::command::run(args),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut program, "huddle", &mut script);
+            Ok(io::stdout().write_all(&script)?)
+        }
     }
 }
 
 fn main() -> ExitCode {
-    let arguments = CommandLine::try_parse().unwrap_or_else(|error| error.exit());
-    match run(arguments.command) {
+    match run() {
         Ok(()) => ExitCode::SUCCESS,
+        // As after `huddle status | head`: there is nothing to add.
+        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::BrokenPipe) => {
+            ExitCode::FAILURE
+        }
         Err(error) => {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE

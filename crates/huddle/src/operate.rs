@@ -8,7 +8,7 @@ use huddle_server::parse_bytes;
 const EXAMPLES: &str = "\
 Examples:
   huddle admin move-budget 120000
-  huddle admin capacity 30GiB --gateway shop.example:6400 --password-file operator.txt
+  huddle admin capacity 30GiB --gateway shop.example:6379 --password-file operator.txt
   huddle admin drain 4";
 
 /// How to reach a gateway.
@@ -16,7 +16,7 @@ Examples:
 #[command(about = None, long_about = None)]
 pub struct Target {
     /// Any gateway of the cluster
-    #[arg(long, global = true, env = "HUDDLE_GATEWAY", default_value = "127.0.0.1:6400")]
+    #[arg(long, global = true, env = "HUDDLE_GATEWAY", default_value = "127.0.0.1:6379")]
     #[arg(value_name = "HOST:PORT")]
     gateway: String,
     /// A file with the password, if the gateway asks for one

@@ -54,7 +54,10 @@ impl Gateway {
             write!(command, "${}\r\n", word.len())?;
             command.extend([word, b"\r\n"].concat());
         }
-        self.stream.get_mut().write_all(&command)?;
+        self.stream
+            .get_mut()
+            .write_all(&command)
+            .map_err(|error| anyhow!("can't send to the gateway: {error}"))?;
 
         let mut reply = (&mut self.stream).take(REPLY_BYTES_MAX);
         let mut line = String::new();

@@ -7,8 +7,8 @@ use huddle_server::SettingsArgs;
 
 const EXAMPLES: &str = "\
 Examples:
-  huddle up --servers 9 --dir shop --port 6400
-  redis-cli -p 6400 set colour green
+  huddle up --servers 9 --dir shop --port 6379
+  redis-cli -p 6379 set colour green
 
 The same command resumes the cluster later. DIR/cluster.json lists every process, with the command
 that restarts it, and DIR/logs has their logs.";
@@ -24,7 +24,7 @@ pub struct Options {
     #[arg(long)]
     pub dir: PathBuf,
     /// The first gateway's port; the others follow it. 0 picks free ones
-    #[arg(long, value_name = "P", default_value_t = 6400)]
+    #[arg(long, value_name = "P", default_value_t = 6379)]
     pub port: u16,
     /// How many gateways
     #[arg(long, value_name = "G", default_value_t = 1)]

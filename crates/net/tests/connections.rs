@@ -13,12 +13,14 @@ async fn call(cluster: Option<&str>, caller: Caller, port: Port, server: u32) ->
     let listener = huddle_net::listen("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let me = Welcome { cluster: "shop".into(), server: ServerId(4) };
-    let hello = Hello { cluster: cluster.map(Into::into), caller, port, server: Some(ServerId(server)) };
+    let hello =
+        Hello { cluster: cluster.map(Into::into), caller, port, server: Some(ServerId(server)) };
     let answer = async {
         let (socket, _) = listener.accept().await.unwrap();
         huddle_net::accept(socket, &Security::Plain, &me, Port::Peer).await
     };
-    let (called, answered) = tokio::join!(huddle_net::connect(&address, &Security::Plain, &hello), answer);
+    let (called, answered) =
+        tokio::join!(huddle_net::connect(&address, &Security::Plain, &hello), answer);
     assert_eq!(answered.ok().map(|(_, caller)| caller), called.is_ok().then_some(caller));
     called.map(|(_, welcome)| assert_eq!(welcome, me))
 }

@@ -96,7 +96,9 @@ impl Node {
         }
         // A replica that is resigning or has resigned refuses for itself, and names its successor.
         if let Some(seat) = self.replicas.seat.as_mut().filter(|seat| seat.id == request.cell) {
-            return seat.cell.handle_request(now, connection, request);
+            seat.cell.handle_request(now, connection, request);
+            // At once, so that the shell sees how much a caller is owed before it reads more.
+            return self.collect_outputs();
         }
         let knows_cell = self.map().is_some_and(|map| map.cell(request.cell).is_some());
         let refusal = if knows_cell { Refusal::WrongCell } else { Refusal::NotReady };

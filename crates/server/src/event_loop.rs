@@ -119,6 +119,11 @@ impl Server {
         self.wake.notify_one();
     }
 
+    /// Whether nothing is waiting to be written.
+    pub fn is_flushed(&self) -> bool {
+        self.callers.is_flushed() && self.links.is_flushed()
+    }
+
     fn advance(&mut self, now: Time) {
         self.node.advance(now);
         self.queue_outputs();

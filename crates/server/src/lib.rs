@@ -34,8 +34,6 @@ use crate::ports::Door;
 
 /// A process that was just killed may hold its ports and its folder for a moment longer.
 const PREDECESSOR_WAIT: Duration = Duration::from_secs(1);
-/// A server that can't hand over in this time stops anyway, which is as safe as a crash.
-const HANDOVER_WAIT: Duration = Duration::from_secs(5);
 const FLUSH_WAIT: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -100,24 +98,15 @@ async fn hand_over(server: &Shared) {
     tracing::info!("handing over");
     server.borrow_mut().node.resign(clock::now());
     server.borrow().wake.notify_one();
-    let clean = wait_for(HANDOVER_WAIT, || server.borrow().node.may_exit(clock::now())).await;
-    wait_for(FLUSH_WAIT, || {
-        let server = server.borrow();
-        server.callers.is_flushed() && server.links.is_flushed()
-    })
-    .await;
-    tracing::info!(clean, "stopped");
-}
-
-async fn wait_for(limit: Duration, condition: impl Fn() -> bool) -> bool {
-    let deadline = Instant::now() + limit;
-    while Instant::now() < deadline {
+    // The node gives up by itself if its peers don't respond.
+    while !server.borrow().node.may_exit(clock::now()) {
         sleep(POLL_INTERVAL).await;
-        if condition() {
-            return true;
-        }
     }
-    false
+    let deadline = Instant::now() + FLUSH_WAIT;
+    while !server.borrow().is_flushed() && Instant::now() < deadline {
+        sleep(POLL_INTERVAL).await;
+    }
+    tracing::info!("stopped");
 }
 
 /// Takes a port or a folder, waiting a moment for an earlier holder to let go.

@@ -9,9 +9,11 @@ use crate::support::{TestCluster, fetch, fill, keys, wait_until};
 
 /// Reads random parts of each set, and returns the mean fan-out.
 fn read_sets(redis: &mut redis::Connection, sets: &[Vec<String>], random: &mut SmallRng) -> f64 {
-    let fanouts = sets.iter().cycle().take(50).map(|set| {
-        fetch(redis, &set.choose_multiple(random, 70).cloned().collect::<Vec<_>>())
-    });
+    let fanouts = sets
+        .iter()
+        .cycle()
+        .take(50)
+        .map(|set| fetch(redis, &set.choose_multiple(random, 70).cloned().collect::<Vec<_>>()));
     f64::from(fanouts.sum::<u32>()) / 50.0
 }
 

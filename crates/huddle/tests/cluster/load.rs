@@ -74,7 +74,8 @@ struct Client {
 
 impl Client {
     fn new(address: &str, number: usize) -> Self {
-        let (mut redis, keys) = (redis(address), keys(&format!("client-{number}"), KEYS_PER_CLIENT));
+        let (mut redis, keys) =
+            (redis(address), keys(&format!("client-{number}"), KEYS_PER_CLIENT));
         redis.mset::<_, _, ()>(&keys.iter().map(|key| (key, 0)).collect::<Vec<_>>()).unwrap();
         Self { redis, keys, saved: vec![0; KEYS_PER_CLIENT], unknown: Vec::new() }
     }

@@ -2,6 +2,7 @@
 //! ordinary Redis client. They are one test program so that they share one build and `support`.
 
 mod bad_input;
+mod floods;
 mod gathering;
 mod lifecycle;
 mod load;

@@ -106,7 +106,9 @@ fn settings_change_while_the_cluster_runs() {
     assert_eq!(cluster.status()["moves"], 0);
     assert!(succeeds(cluster.command("explain item:7")).contains("cell"));
 
-    for order in ["move-budget 5000", "read-limit 900000", "read-limit off", "capacity 50MB", "resume"] {
+    for order in
+        ["move-budget 5000", "read-limit 900000", "read-limit off", "capacity 50MB", "resume"]
+    {
         succeeds(cluster.command(&format!("admin {order}")));
     }
     wait_until("the items gather", || fetch(&mut redis, &keys) == 1);

@@ -38,7 +38,9 @@ fn under_mutual_tls_only_members_get_in() {
     let stranger = make_certificates(scratch.join("stranger"));
     let impostor = make_certificates(scratch.join("impostor"));
     fs::copy(ours.join("ca.pem"), stranger.join("ca.pem")).unwrap();
-    for (from, to) in [("ca.pem", "ca.pem"), ("gateway.pem", "member.pem"), ("gateway.key", "member.key")] {
+    for (from, to) in
+        [("ca.pem", "ca.pem"), ("gateway.pem", "member.pem"), ("gateway.key", "member.key")]
+    {
         fs::copy(ours.join(from), impostor.join(to)).unwrap();
     }
     let server = &cluster.manifest.servers[0];

@@ -1,0 +1,63 @@
+//! `huddle explain`: where an item is, and how close it is to moving.
+
+use std::ffi::OsString;
+use std::io::{self, Write};
+
+use serde::Deserialize;
+
+use crate::operate::Target;
+
+/// The options of `huddle explain`.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  huddle explain product:1042")]
+pub struct Args {
+    /// The item's key
+    key: OsString,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Deserialize)]
+struct Explanation {
+    key: String,
+    exists: bool,
+    cell: u16,
+    home: u16,
+    rents: Vec<Rent>,
+    price: Option<f32>,
+}
+
+#[derive(Deserialize)]
+struct Rent {
+    cell: u16,
+    rent: f32,
+}
+
+/// Prints the explanation.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let report = args.target.connect()?.call(&[b"HUDDLE.EXPLAIN", args.key.as_encoded_bytes()])?;
+    let mut output = io::stdout().lock();
+    if args.json {
+        return Ok(writeln!(output, "{report}")?);
+    }
+    let Explanation { key, exists, cell, home, rents, price } = serde_json::from_str(&report)?;
+    if !exists {
+        return Ok(writeln!(output, "\"{key}\" doesn't exist; its home is cell {home}")?);
+    }
+    let place =
+        if cell == home { "its home".into() } else { format!("away from cell {home}, its home") };
+    writeln!(output, "\"{key}\" is in cell {cell}, {place}")?;
+    if let Some(price) = price {
+        writeln!(output, "price of a move: {price:.2} visits")?;
+    }
+    for Rent { cell, rent } in &rents {
+        writeln!(output, "rent toward cell {cell}: {rent:.2} visits")?;
+    }
+    if rents.is_empty() {
+        writeln!(output, "no rent is recorded toward any other cell")?;
+    }
+    Ok(())
+}

@@ -1,0 +1,134 @@
+//! `huddle status`: the gateway's report on its cluster, for a person or for a script.
+
+use std::io::{self, Write};
+
+use serde::Deserialize;
+
+use crate::operate::Target;
+
+/// The options of `huddle status`.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  huddle status --gateway 127.0.0.1:6379")]
+pub struct Args {
+    /// Print one JSON object, with more detail
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Deserialize)]
+struct Status {
+    moves: u64,
+    moves_last_minute: Option<u64>,
+    move_budget: u64,
+    moves_paused: bool,
+    placement: String,
+    read_limit: Option<u64>,
+    coordinator: Coordinator,
+    cells: Vec<Cell>,
+    servers: Vec<Server>,
+}
+
+#[derive(Deserialize)]
+struct Coordinator {
+    up: bool,
+    servers: [u32; 3],
+}
+
+#[derive(Deserialize)]
+struct Cell {
+    id: u16,
+    stage: String,
+    health: String,
+    servers: [u32; 3],
+    bytes: u64,
+    capacity: u64,
+    items: u64,
+}
+
+#[derive(Deserialize)]
+struct Server {
+    id: u32,
+    cell: Option<u16>,
+    up: bool,
+    ready: bool,
+    leads: bool,
+    address: String,
+}
+
+/// Prints the status.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let report = args.target.connect()?.call(&["HUDDLE.STATUS"])?;
+    let mut output = io::stdout().lock();
+    if args.json {
+        writeln!(output, "{report}")?;
+    } else {
+        let status = serde_json::from_str(&report)?;
+        write_summary(&mut output, &status)?;
+        write_cells(&mut output, &status)?;
+        write_exceptions(&mut output, &status)?;
+    }
+    Ok(())
+}
+
+fn write_summary(output: &mut impl Write, status: &Status) -> io::Result<()> {
+    let Status { moves, move_budget, placement, coordinator, cells, servers, .. } = status;
+    let up = servers.iter().filter(|server| server.up).count();
+    let healthy = cells.iter().filter(|cell| cell.health == "healthy").count();
+    let (servers, cells) = (servers.len(), cells.len());
+    writeln!(output, "{up} of {servers} servers up, {healthy} of {cells} cells healthy")?;
+
+    let [first, second, third] = coordinator.servers;
+    let state = if coordinator.up { "up" } else { "DOWN" };
+    writeln!(output, "coordinator  {state}, on servers {first}, {second} and {third}")?;
+
+    let limit = status.read_limit.map(|limit| format!("{limit} items a second on one server"));
+    writeln!(output, "placement    {placement}; read limit {}", limit.as_deref().unwrap_or("off"))?;
+
+    let recent = status.moves_last_minute.map_or("?".to_owned(), |recent| recent.to_string());
+    let paused = if status.moves_paused { "; PAUSED" } else { "" };
+    writeln!(output, "moves        {moves} so far; {recent} of {move_budget} this minute{paused}")
+}
+
+fn write_cells(output: &mut impl Write, status: &Status) -> io::Result<()> {
+    writeln!(
+        output,
+        "\ncell  state                    items      holds   full  servers (* leads)"
+    )?;
+    for cell in &status.cells {
+        let Cell { id, stage, health, items, .. } = cell;
+        let state = if stage == "active" { health.clone() } else { format!("{health}, {stage}") };
+        let (holds, full) = (size(cell.bytes), cell.bytes as f64 * 100.0 / cell.capacity as f64);
+        let seats = cell.servers.map(|id| {
+            let server = status.servers.iter().find(|server| server.id == id);
+            format!("{id}{}", if server.is_some_and(|server| server.leads) { "*" } else { "" })
+        });
+        let seats = seats.join(" ");
+        writeln!(output, "{id:>4}  {state:<18} {items:>11} {holds:>10} {full:>5.1}%  {seats}")?;
+    }
+    Ok(())
+}
+
+/// One line for each server that isn't simply serving its cell.
+fn write_exceptions(output: &mut impl Write, status: &Status) -> io::Result<()> {
+    let mut gap = "\n";
+    for Server { id, cell, up, ready, address, .. } in &status.servers {
+        let state = match (up, cell, ready) {
+            (false, ..) => "DOWN",
+            (true, None, _) => "a spare",
+            (true, Some(_), false) => "catching up, or waiting for its peers",
+            (true, Some(_), true) => continue,
+        };
+        writeln!(output, "{}server {id} at {address} is {state}", std::mem::take(&mut gap))?;
+    }
+    Ok(())
+}
+
+fn size(bytes: u64) -> String {
+    let units = [(1 << 40, "TiB"), (1 << 30, "GiB"), (1 << 20, "MiB"), (1 << 10, "KiB")];
+    match units.into_iter().find(|&(unit, _)| bytes >= unit) {
+        Some((unit, name)) => format!("{:.1} {name}", bytes as f64 / unit as f64),
+        None => format!("{bytes} B"),
+    }
+}
