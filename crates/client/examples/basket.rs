@@ -1,0 +1,41 @@
+//! Writes a basket of items, and reads it over and over until Huddle has gathered it.
+//!
+//!     huddle up --servers 30 --dir shop --port 6400
+//!     cargo run --release -p huddle-client --example basket -- PEER_ADDRESS
+//!
+//! Any server's peer address will do. A gateway lists them in its answer to `HUDDLE.CLUSTER`.
+
+use std::time::Duration;
+
+use huddle_client::{Bytes, Change, Client, Options, Written};
+
+const READS_MAX: u32 = 300;
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let seed = std::env::args().nth(1).ok_or("give a server's peer address")?;
+    let client = Client::connect(&[seed], Options::default()).await?;
+
+    let basket: Vec<Bytes> = (0..50).map(|number| format!("item:{number}").into()).collect();
+    let changes = basket.iter().map(|key| Change::set(key.clone(), "in stock")).collect();
+    for (key, written) in basket.iter().zip(client.write(changes).await?) {
+        if !matches!(written, Written::Applied { .. }) {
+            return Err(format!("{key:?} wasn't saved: {written:?}").into());
+        }
+    }
+
+    let mut last_fanout = None;
+    for read in 1..=READS_MAX {
+        let fetched = client.fetch(basket.clone()).await?;
+        if last_fanout.replace(fetched.fanout) != Some(fetched.fanout) {
+            let (fanout, hashed) = (fetched.fanout, fetched.hashed_fanout);
+            println!("read {read}: {fanout} servers, where hashing needs {hashed}");
+        }
+        if fetched.fanout <= 1 {
+            break;
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    println!("{:?}", client.explain(basket[0].clone()).await?);
+    Ok(())
+}

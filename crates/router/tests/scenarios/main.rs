@@ -1,0 +1,26 @@
+//! One router against a pretend cluster. Every query's fan-out is checked against what was sent.
+
+mod copies;
+mod failover;
+mod finding;
+mod hints;
+mod stage;
+mod writing;
+
+use bytes::Bytes;
+use huddle_router::{Answered, Found, Options, Reads};
+
+fn reading(reads: Reads) -> Options {
+    Options { reads, copies: 0, ..Options::default() }
+}
+
+fn plain() -> Options {
+    reading(Reads::Leader)
+}
+
+/// The stage makes each key its own value.
+#[track_caller]
+fn assert_whole(answered: &Answered) {
+    let own_value = |key: &Bytes| Found::Value(key.clone());
+    assert_eq!(answered.found, answered.keys.iter().map(own_value).collect::<Vec<_>>());
+}

@@ -1,0 +1,277 @@
+//! A pretend cluster for one router: cells that answer from one shared table, a millisecond later.
+
+mod servers;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_router::{Answered, Change, Options, Output, Port, Router, Ticket, Want, Written};
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::data::*;
+use huddle_wire::*;
+
+pub const LEASE: Duration = Duration::from_millis(500);
+
+pub fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+pub fn keys(prefix: &str, count: usize) -> Vec<Bytes> {
+    (0..count).map(|number| Bytes::from(format!("{prefix}{number}"))).collect()
+}
+
+pub fn seats(cell: CellId) -> [ServerId; 3] {
+    [0, 1, 2].map(|seat| ServerId(u32::from(cell.0) * 3 + seat))
+}
+
+fn cell_of(server: ServerId) -> CellId {
+    CellId((server.0 / 3) as u16)
+}
+
+pub struct Item {
+    pub value: Bytes,
+    pub cell: CellId,
+    pub offer: CopyOffer,
+}
+
+pub struct Stage {
+    pub router: Router,
+    pub now: Time,
+    /// The true map. The router gets it when it asks.
+    pub map: Map,
+    pub items: BTreeMap<Bytes, Item>,
+    /// Each cell's term and leader.
+    pub leaders: Vec<(u64, Option<ServerId>)>,
+    pub dead: BTreeSet<ServerId>,
+    pub paused: BTreeSet<ServerId>,
+    /// Servers whose sockets take nothing.
+    pub clogged: BTreeSet<ServerId>,
+    /// Servers that keep to an old term, and still believe that they lead.
+    pub deposed: BTreeMap<ServerId, u64>,
+    pub loads: BTreeMap<ServerId, u32>,
+    /// The stamp of every lease and grant; none refuses leases.
+    pub stamp: Option<CopyStamp>,
+    /// Everything written to a socket.
+    pub requests: Vec<(ServerId, Request)>,
+    pub controls: Vec<(ServerId, Control)>,
+    open: BTreeSet<(ServerId, Port)>,
+    in_transit: Vec<Output>,
+    answered: BTreeMap<Ticket, Answered>,
+    written: BTreeMap<Ticket, Vec<Written>>,
+}
+
+impl Stage {
+    /// A router that hasn't yet spoken to anybody. Each cell's second seat leads.
+    pub fn cold(cells: u16, options: Options) -> Self {
+        let entry = |cell| CellEntry {
+            seats: Seats { generation: 0, servers: seats(CellId(cell)) },
+            stage: CellStage::Active,
+            founding_slots: None,
+        };
+        let map = Map {
+            version: 1,
+            servers: Vec::new(),
+            cells: (0..cells).map(entry).collect(),
+            coordinator: entry(0).seats,
+            homes: Homes::even(cells),
+            settings: Settings::default(),
+        };
+        let now = Time::ZERO + Duration::from_secs(100);
+        Self {
+            router: Router::new(RouterId(7), options, Arc::new(map.clone()), now),
+            now,
+            map,
+            leaders: (0..cells).map(|cell| (1, Some(seats(CellId(cell))[1]))).collect(),
+            items: BTreeMap::new(),
+            dead: BTreeSet::new(),
+            paused: BTreeSet::new(),
+            clogged: BTreeSet::new(),
+            deposed: BTreeMap::new(),
+            loads: BTreeMap::new(),
+            stamp: None,
+            requests: Vec::new(),
+            controls: Vec::new(),
+            open: BTreeSet::new(),
+            in_transit: Vec::new(),
+            answered: BTreeMap::new(),
+            written: BTreeMap::new(),
+        }
+    }
+
+    /// A router that has found every leader and read every snapshot.
+    pub fn warm(cells: u16, options: Options) -> Self {
+        let mut stage = Self::cold(cells, options);
+        stage.wait(millis(1500));
+        assert!(stage.router.is_settled());
+        stage
+    }
+
+    pub fn home(&self, key: &Bytes) -> CellId {
+        self.map.home(KeyHash::of(key))
+    }
+
+    pub fn leader(&self, cell: CellId) -> ServerId {
+        self.leaders[usize::from(cell.0)].1.expect("the cell has a leader")
+    }
+
+    pub fn elect(&mut self, cell: CellId, leader: Option<ServerId>) {
+        let (term, _) = self.leaders[usize::from(cell.0)];
+        self.leaders[usize::from(cell.0)] = (term + 1, leader);
+    }
+
+    /// Puts items in `cell`, or at home, without telling the router. A key is its own value.
+    pub fn put(&mut self, keys: &[Bytes], cell: Option<CellId>) {
+        for key in keys {
+            let cell = cell.unwrap_or(self.home(key));
+            self.items
+                .insert(key.clone(), Item { value: key.clone(), cell, offer: CopyOffer::None });
+        }
+    }
+
+    /// Has `cell`'s leader tell the router something.
+    pub fn notify(&mut self, cell: CellId, notice: Notice) {
+        self.router.handle_notice(self.now, self.leader(cell), notice);
+        self.collect();
+    }
+
+    pub fn feed(&mut self, cell: CellId, after: u64, keys: &[Bytes]) {
+        let arrived = keys.iter().map(|key| KeyHash::of(key)).collect();
+        self.notify(cell, Notice::Feed { cell, map_version: 1, after, through: after, arrived });
+    }
+
+    pub fn kill(&mut self, server: ServerId) {
+        self.dead.insert(server);
+        for port in [Port::Data, Port::Peer] {
+            if self.open.remove(&(server, port)) {
+                self.router.handle_closed(self.now, server, port);
+            }
+        }
+        self.collect();
+    }
+
+    pub fn begin_read(&mut self, keys: &[Bytes], want: Want) -> Ticket {
+        let ticket = self.router.read(self.now, keys.to_vec(), want).unwrap();
+        self.collect();
+        ticket
+    }
+
+    pub fn end_read(&mut self, ticket: Ticket) -> Answered {
+        self.wait_for(|stage| stage.answered.remove(&ticket))
+    }
+
+    /// Runs a query, and checks its fan-out against what was written to sockets.
+    pub fn read(&mut self, keys: &[Bytes]) -> Answered {
+        self.requests.clear();
+        let ticket = self.begin_read(keys, Want::Values);
+        let answered = self.end_read(ticket);
+        assert_eq!(answered.fanout as usize, self.servers_asked().len());
+        answered
+    }
+
+    pub fn servers_asked(&self) -> BTreeSet<ServerId> {
+        self.requests.iter().map(|&(server, _)| server).collect()
+    }
+
+    pub fn begin_write(&mut self, changes: Vec<Change>) -> Ticket {
+        self.requests.clear();
+        let ticket = self.router.write(self.now, changes).unwrap();
+        self.collect();
+        ticket
+    }
+
+    pub fn end_write(&mut self, ticket: Ticket) -> Vec<Written> {
+        self.wait_for(|stage| stage.written.remove(&ticket))
+    }
+
+    pub fn write(&mut self, changes: Vec<Change>) -> Vec<Written> {
+        let ticket = self.begin_write(changes);
+        self.end_write(ticket)
+    }
+
+    pub fn wait(&mut self, span: Duration) {
+        let until = self.now + span;
+        self.wait_for(|stage| (stage.now >= until).then_some(()));
+    }
+
+    fn wait_for<T>(&mut self, mut found: impl FnMut(&mut Self) -> Option<T>) -> T {
+        for _ in 0..100_000 {
+            if let Some(found) = found(self) {
+                return found;
+            }
+            self.now = self.now + millis(1);
+            let arrivals = std::mem::take(&mut self.in_transit);
+            let stirred = arrivals.into_iter().filter_map(|output| self.deliver(output)).count();
+            if stirred > 0 || self.router.poll_timeout() <= self.now {
+                self.collect();
+            }
+        }
+        panic!("waited for 100 seconds");
+    }
+
+    fn collect(&mut self) {
+        self.router.advance(self.now);
+        let mut unsent = Vec::new();
+        while let Some(output) = self.router.poll_output() {
+            match &output {
+                Output::Answered(ticket, end) => drop(self.answered.insert(*ticket, end.clone())),
+                Output::Written(ticket, end) => drop(self.written.insert(*ticket, end.clone())),
+                Output::Request(server, request) if self.clogged.contains(server) => {
+                    unsent.push(request.id);
+                    continue;
+                }
+                Output::Request(server, request) => {
+                    assert!(self.open.contains(&(*server, Port::Data)));
+                    self.requests.push((*server, request.clone()));
+                }
+                Output::Control(server, control) => self.controls.push((*server, control.clone())),
+                Output::Close(server, port) => {
+                    self.open.remove(&(*server, *port));
+                    self.in_transit.retain(|output| destination(output) != Some((*server, *port)));
+                    continue;
+                }
+                Output::Connect(..) => {}
+            }
+            self.in_transit.push(output);
+        }
+        unsent.into_iter().for_each(|id| self.router.handle_unsent(self.now, id));
+    }
+
+    /// Gives some if the router was told anything.
+    fn deliver(&mut self, output: Output) -> Option<()> {
+        let (now, (server, port)) = (self.now, destination(&output)?);
+        match output {
+            Output::Connect(..) if self.dead.contains(&server) => {
+                self.router.handle_closed(now, server, port);
+            }
+            _ if self.dead.contains(&server) => return None,
+            _ if self.paused.contains(&server) => {
+                self.in_transit.push(output);
+                return None;
+            }
+            Output::Request(_, request) => {
+                let reply = self.serve(server, request);
+                self.router.handle_reply(now, server, reply);
+            }
+            Output::Control(_, control) => {
+                let notice = self.answer(server, control)?;
+                self.router.handle_notice(now, server, notice);
+            }
+            _ => {
+                self.open.insert((server, port));
+                self.router.handle_connected(now, server, port);
+            }
+        }
+        Some(())
+    }
+}
+
+fn destination(output: &Output) -> Option<(ServerId, Port)> {
+    match *output {
+        Output::Connect(server, port) => Some((server, port)),
+        Output::Request(server, _) => Some((server, Port::Data)),
+        Output::Control(server, _) => Some((server, Port::Peer)),
+        _ => None,
+    }
+}

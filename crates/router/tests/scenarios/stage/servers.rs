@@ -1,0 +1,114 @@
+//! What the pretend servers answer.
+
+use huddle_wire::control::{CellStatus, ServerStatus};
+
+use super::*;
+
+impl Stage {
+    fn view(&self, server: ServerId) -> (u64, Option<ServerId>) {
+        let deposed = self.deposed.get(&server).map(|&term| (term, Some(server)));
+        deposed.unwrap_or(self.leaders[usize::from(cell_of(server).0)])
+    }
+
+    /// None if `cell` can answer for `key`.
+    fn redirect(&self, cell: CellId, key: &Bytes) -> Option<Redirect> {
+        let home = self.home(key);
+        let owner = self.items.get(key).map_or(home, |item| item.cell);
+        let first_home = Homes::even(self.map.cells.len() as u16).of(KeyHash::of(key).slot());
+        let proof = Some(MoveId { source: home, index: 9 });
+        match cell {
+            _ if cell == owner => None,
+            _ if cell == home => Some(Redirect::Moved { cell: owner, proof }),
+            _ if cell == first_home => Some(Redirect::HomeMoved(home)),
+            _ => Some(Redirect::AskHome),
+        }
+    }
+
+    pub(super) fn serve(&mut self, server: ServerId, request: Request) -> Reply {
+        let (cell, (term, leader)) = (cell_of(server), self.view(server));
+        let leads = leader == Some(server);
+        let has_lease = leader
+            .is_some_and(|leader| !self.dead.contains(&leader) && !self.paused.contains(&leader));
+        let body = match request.body {
+            RequestBody::Read(read) => match read.warrant {
+                Warrant::Witness => ReplyBody::Read { answers: Vec::new(), grant: None },
+                Warrant::Lease if !has_lease => ReplyBody::Refused(Refusal::NotReady),
+                Warrant::Quorum if !leads => ReplyBody::Refused(Refusal::NotLeader),
+                Warrant::Lease | Warrant::Quorum => {
+                    let answer = |lookup| self.look_up(server, lookup, read.wants_values);
+                    let answers = read.lookups.iter().map(answer).collect();
+                    ReplyBody::Read { answers, grant: self.stamp }
+                }
+            },
+            RequestBody::Write(_) if !leads => ReplyBody::Refused(Refusal::NotLeader),
+            RequestBody::Write(writes) => {
+                ReplyBody::Write(writes.into_iter().map(|write| self.apply(cell, write)).collect())
+            }
+        };
+        let load = self.loads.get(&server).copied().unwrap_or(0);
+        Reply { id: request.id, term, leader, load, body }
+    }
+
+    fn look_up(&self, server: ServerId, lookup: &Lookup, wants_value: bool) -> Answer {
+        match (self.redirect(cell_of(server), &lookup.key), self.items.get(&lookup.key)) {
+            (Some(redirect), _) => Answer::Redirect(redirect),
+            (None, None) => Answer::Absent,
+            _ if self.deposed.contains_key(&server) => Answer::Absent,
+            (None, Some(_)) if !wants_value => Answer::Present,
+            (None, Some(item)) => {
+                let copy = if lookup.wants_copy { CopyOffer::Granted } else { item.offer };
+                Answer::Value { value: item.value.clone(), copy }
+            }
+        }
+    }
+
+    fn apply(&mut self, cell: CellId, write: Write) -> Outcome {
+        if let Some(redirect) = self.redirect(cell, &write.key) {
+            return Outcome::Redirect(redirect);
+        }
+        let existed = self.items.contains_key(&write.key);
+        if write.condition == Condition::Absent && existed {
+            return Outcome::ConditionFailed;
+        }
+        match write.value {
+            Some(value) => {
+                self.items.insert(write.key, Item { value, cell, offer: CopyOffer::None })
+            }
+            None => self.items.remove(&write.key),
+        };
+        Outcome::Applied { existed }
+    }
+
+    pub(super) fn answer(&self, server: ServerId, control: Control) -> Option<Notice> {
+        let (cell, (term, leader)) = (cell_of(server), self.view(server));
+        let (leads, map_version) = (leader == Some(server), self.map.version);
+        Some(match control {
+            Control::GetMap { known_version } if known_version < map_version => {
+                Notice::Map(Arc::new(self.map.clone()))
+            }
+            Control::GetStatus { id } => {
+                let cell = Some(CellStatus { id: cell, leads, term, ..CellStatus::default() });
+                Notice::Status { id, status: ServerStatus { id: server, map_version, cell } }
+            }
+            Control::Subscribe { after } => {
+                let after = after.unwrap_or(0);
+                Notice::Feed { cell, map_version, after, through: after, arrived: Vec::new() }
+            }
+            Control::GetHints { from } => {
+                let here = self.items.iter().filter(|(_, item)| item.cell == cell);
+                let displaced = here.filter(|(key, _)| self.home(key) != cell);
+                let hashes: BTreeSet<_> = displaced.map(|(key, _)| KeyHash::of(key)).collect();
+                let mut rest = hashes.range(from..).copied();
+                Notice::Hints { cell, owned: rest.by_ref().take(16).collect(), next: rest.next() }
+            }
+            Control::GetOutlook | Control::RenewCopies { .. } if !leads => {
+                Notice::NotLeader { id: None, leader }
+            }
+            Control::GetOutlook => Notice::Outlook(Arc::default()),
+            Control::RenewCopies { asked_at, .. } => {
+                Notice::CopyLease { cell, stamp: self.stamp?, asked_at, span: LEASE }
+            }
+            _ => return None,
+        })
+    }
+}
