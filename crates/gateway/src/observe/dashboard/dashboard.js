@@ -1,0 +1,202 @@
+// Asks the gateway for dashboard.json once a second, and shows it. A password stays in this tab.
+
+import { Chart } from "./chart.js";
+import { bytes, decimal, html, percent, plural, short, whole } from "./format.js";
+
+const REFRESH_MILLIS = 1000;
+const PATIENCE_MILLIS = 8000;
+// The headline figures are means over this many points.
+const RECENT_POINTS = 3;
+// With more cells than this, each is drawn small.
+const ROOMY_CELLS_MAX = 40;
+// A meter is drawn as a warning from this fraction of its limit.
+const HIGH_FRACTION = 0.9;
+
+const byId = (id) => document.getElementById(id);
+const sum = (numbers) => numbers.reduce((total, number) => total + number, 0);
+
+const fanoutChart = new Chart(byId("fanout-chart"), [
+  { field: "hashed", colour: "limit" },
+  { field: "fanout", colour: "gathered", filled: true },
+], decimal);
+const movesChart = new Chart(byId("moves-chart"), [
+  { field: "budget", colour: "limit" },
+  { field: "moved", colour: "moved", filled: true },
+], short);
+
+let secondsShown = 180;
+let points = [];
+
+// What happened between two points of the gateway's running totals.
+function between(earlier, later) {
+  const change = (field) => later[field] - earlier[field];
+  const perQuery = (field) => (change("queries") > 0 ? change(field) / change("queries") : null);
+  const perSecond = (field) => (1000 * change(field)) / Math.max(1, change("unix_millis"));
+  return {
+    fanout: perQuery("fanout"),
+    hashed: perQuery("hashed_fanout"),
+    micros: perQuery("query_micros"),
+    queries: perSecond("queries"),
+    failed: perSecond("queries_failed"),
+    writes: perSecond("writes"),
+    moved: later.moves_last_minute,
+    budget: later.move_budget,
+  };
+}
+
+function showCharts() {
+  for (const button of byId("spans").children) {
+    button.setAttribute("aria-pressed", Number(button.dataset.seconds) === secondsShown);
+  }
+  fanoutChart.show(points, secondsShown);
+  movesChart.show(points, secondsShown);
+}
+
+function showFigure(name, figure, note) {
+  byId(`${name}-figure`).querySelector("strong").textContent = figure;
+  byId(`${name}-figure`).querySelector("p").textContent = note;
+}
+
+function describeFanout({ fanout, hashed }) {
+  if (fanout == null) return "no queries just now";
+  const gain = hashed / fanout;
+  const comparison = fanout > 0 && gain >= 1.1 ? `, ${gain.toFixed(1)} times as many` : "";
+  return `hashing would take ${decimal(hashed)}${comparison}`;
+}
+
+function describeMoves(status) {
+  const total = `${short(status.moves)} in all`;
+  if (!status.coordinator.up) return "the coordinator isn't answering";
+  if (status.moves_paused) return `paused · ${total}`;
+  if (status.placement === "hash") return `hash placement · ${total}`;
+  return `${percent(status.moves_last_minute / (status.move_budget || 1))} of the budget · ${total}`;
+}
+
+function showFigures(status, recent) {
+  showFigure("fanout", decimal(recent.fanout), describeFanout(recent));
+  const latency = recent.micros == null ? [] : [`${decimal(recent.micros / 1000)} ms mean`];
+  const failed = recent.failed > 0 ? [`${short(recent.failed)} fail`] : [];
+  const writes = `${short(Math.round(recent.writes))} writes a second`;
+  showFigure("queries", whole(recent.queries), [...failed, ...latency, writes].join(" · "));
+  showFigure("moves", whole(status.moves_last_minute), describeMoves(status));
+  const { servers, cells } = status;
+  const up = servers.filter((server) => server.up).length;
+  const spares = servers.filter((server) => server.cell == null).length;
+  showFigure("servers", `${up} / ${servers.length}`, `${plural(cells.length, "cell")} · ${plural(spares, "spare")}`);
+}
+
+function showHealth(health, text) {
+  Object.assign(byId("health"), { className: `pill ${health}`, textContent: text });
+}
+
+function judge({ cells, coordinator, servers }) {
+  const count = (health) => cells.filter((cell) => cell.health === health).length;
+  const silent = servers.filter((server) => !server.up).length;
+  if (count("down") > 0) return ["down", `${plural(count("down"), "cell")} down`];
+  if (count("degraded") > 0) return ["degraded", `${plural(count("degraded"), "cell")} degraded`];
+  if (!coordinator.up) return ["degraded", "No coordinator: moves wait"];
+  if (silent > 0) return ["degraded", `${plural(silent, "spare")} down`];
+  return ["healthy", "All cells healthy"];
+}
+
+function meter(colour, fraction, text) {
+  const level = html("i", {});
+  level.style.width = `${Math.min(100, fraction * 100)}%`;
+  const bar = html("div", { class: "bar" }, level);
+  return html("div", { class: `meter ${colour}` }, bar, html("output", {}, text));
+}
+
+function serverDot(server, cell) {
+  const role = server.id === cell.leader ? "leader" : "follower";
+  const state = !server.up ? "down" : server.ready ? role : "behind";
+  return html("span", { class: `dot ${state}`, title: `server ${server.id} at ${server.address}: ${state}` });
+}
+
+// Load is drawn against the read limit, or else against the busiest cell.
+function showCells({ cells, servers, read_limit: readLimit, capacity }) {
+  const serverById = new Map(servers.map((server) => [server.id, server]));
+  const busiest = Math.max(1, ...cells.map((cell) => cell.reads_per_second ?? 0));
+  const card = (cell) => {
+    const fill = cell.bytes / cell.capacity;
+    const load = (cell.reads_per_second ?? 0) / (readLimit ? 3 * readLimit : busiest);
+    const reads = cell.reads_per_second == null ? short(null) : short(Math.round(cell.reads_per_second));
+    const title = `Cell ${cell.id}, ${cell.stage} and ${cell.health}: ${plural(cell.items, "item")}, ` +
+      `${bytes(cell.bytes)} of ${bytes(cell.capacity)}, ${reads} items read a second`;
+    const stage = cell.stage === "active" ? [] : [html("small", {}, cell.stage)];
+    const name = html("b", {}, html("span", { class: "word" }, "Cell "), cell.id, ...stage);
+    return html("div", { class: `cell ${cell.health}`, title },
+      html("h3", {}, name, ...cell.servers.map((id) => serverDot(serverById.get(id), cell))),
+      meter(fill >= HIGH_FRACTION ? "high" : "filled", fill, percent(fill)),
+      meter(readLimit && load >= HIGH_FRACTION ? "high" : "loaded", load, `${reads}/s`));
+  };
+  byId("cells").classList.toggle("dense", cells.length > ROOMY_CELLS_MAX);
+  byId("cells").replaceChildren(...cells.map(card));
+  const items = short(sum(cells.map((cell) => cell.items)));
+  byId("cells-note").textContent = `${items} items · room for ${bytes(capacity)} in each`;
+}
+
+function showShared(shared) {
+  const row = ({ key, share }) =>
+    html("li", {}, html("code", { title: key }, key), meter("gathered", share / shared[0].share, percent(share)));
+  byId("shared").replaceChildren(...shared.map(row));
+}
+
+function show({ cluster, gateway, version, status, history, shared }) {
+  const last = history.at(-1);
+  points = history.slice(1).map((point, before) =>
+    ({ age: (last.unix_millis - point.unix_millis) / 1000, ...between(history[before], point) }));
+  byId("where").textContent = `cluster ${cluster} · gateway ${gateway} · v${version}`;
+  showHealth(...judge(status));
+  showFigures(status, between(history.at(-1 - RECENT_POINTS) ?? history[0], last));
+  showCharts();
+  showCells(status);
+  showShared(shared);
+}
+
+// Returns whether to go on asking, which is not so while a password is awaited.
+async function refresh() {
+  const password = sessionStorage.getItem("password");
+  // A header is bytes, so the password goes as UTF-8, as it is in its file.
+  const token = password && String.fromCharCode(...new TextEncoder().encode(password));
+  const headers = token ? { Authorization: `Bearer ${token}` } : {};
+  const signal = AbortSignal.timeout(PATIENCE_MILLIS);
+  const response = await fetch("dashboard.json", { headers, signal }).catch(() => null);
+  const data = response?.ok && await response.json().catch(() => null);
+  const refused = response?.status === 401;
+  byId("login").hidden = !refused;
+  byId("main").classList.toggle("stale", !data);
+  if (refused) {
+    byId("main").hidden = true;
+    byId("login-error").textContent = token ? "That isn't the password." : "";
+    showHealth("", "Locked");
+  } else if (data) {
+    byId("main").hidden = false;
+    show(data);
+  } else {
+    showHealth("down", response ? "The gateway can't reach its cluster" : "The gateway isn't answering");
+  }
+  return !refused;
+}
+
+async function follow() {
+  let again = true;
+  try {
+    // A hidden tab asks for nothing, so that the gateway leaves the servers alone.
+    again = document.hidden || await refresh();
+  } finally {
+    if (again) setTimeout(follow, REFRESH_MILLIS);
+  }
+}
+
+byId("login").onsubmit = (event) => {
+  event.preventDefault();
+  sessionStorage.setItem("password", byId("password").value);
+  byId("login").hidden = true;
+  follow();
+};
+byId("spans").onclick = ({ target }) => {
+  secondsShown = Number(target.dataset.seconds ?? secondsShown);
+  showCharts();
+};
+showCharts();
+follow();
