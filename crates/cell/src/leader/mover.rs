@@ -185,8 +185,7 @@ impl Mover {
                 (retry, MoveMessage::Offer { id, reason: outgoing.reason, cargo })
             }
             (Step::Settling(retry), Some(verdict)) => {
-                let oldest = base.state.outgoing.iter().find(|(_, open)| open.target == target);
-                let oldest_open = oldest.map_or(index, |(&oldest, _)| oldest);
+                let oldest_open = base.state.oldest_open_to(target).unwrap_or(index);
                 (retry, MoveMessage::Settle { id, verdict: verdict.clone(), oldest_open })
             }
             (step, _) => unreachable!("a move has nothing to say at {step:?}"),

@@ -14,6 +14,8 @@ mod command;
 mod home;
 mod items;
 mod layout;
+#[cfg(test)]
+mod model;
 mod slots;
 mod source;
 mod target;

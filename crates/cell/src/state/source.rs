@@ -80,6 +80,13 @@ impl Outgoing {
     }
 }
 
+impl State {
+    /// The index of the oldest open move to `target`. It need no longer remember earlier ones.
+    pub fn oldest_open_to(&self, target: CellId) -> Option<u64> {
+        self.outgoing.iter().find(|(_, open)| open.target == target).map(|(&index, _)| index)
+    }
+}
+
 impl Change<'_> {
     pub(super) fn begin(
         &mut self,

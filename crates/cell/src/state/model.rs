@@ -1,0 +1,354 @@
+//! Checks every interleaving of moves, writes, deletes and a handover, for one key on three cells.
+//!
+//! The cells are the production [`State`], so only the leaders and the network are modelled. A
+//! message is never used up, which covers loss, repeats and any order. A leader remembers nothing
+//! but may act on any message ever sent, which covers every change of leader, and entries that a
+//! deposed leader got into the log late. A router may ask any cell, with any proof ever given.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use huddle_store::{Snapshot, Table, Ticket, Visitor};
+use huddle_wire::data::{Condition, Outcome, Redirect, Write};
+use huddle_wire::moves::Verdict;
+use huddle_wire::planted::{self, Bug};
+use huddle_wire::policy::{Mark, Reason};
+use huddle_wire::{CellId, KeyHash, MoveId, Slot, SlotRange};
+use stateright::{Checker, Model, Property};
+
+use super::{Applied, Command, Found, ItemKey, Load, Record, State};
+
+const KEY: &[u8] = b"k";
+const CELLS: [CellId; 3] = [CellId(0), CellId(1), CellId(2)];
+const SLOTS: SlotRange = SlotRange { first: Slot(0), last: Slot(u16::MAX) };
+const ROOM_BYTES: u64 = 1 << 20;
+
+#[derive(Clone, Copy, Default)]
+struct Bounds {
+    moves: u8,
+    writes: u8,
+    handovers: u8,
+    bug: Option<Bug>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Cluster {
+    tables: [Pairs; 3],
+    indexes: [u64; 3],
+    /// Entries that a cell's leader may propose at any time from now on, encoded.
+    proposals: BTreeSet<(CellId, Bytes)>,
+    settled: BTreeSet<MoveId>,
+    repointed_epochs: BTreeSet<u64>,
+    proofs: BTreeSet<(CellId, MoveId)>,
+    /// What a read must return.
+    latest: Option<u8>,
+    moves: u8,
+    writes: u8,
+    handovers: u8,
+}
+
+impl Cluster {
+    fn state(&self, cell: CellId) -> (State, &Pairs) {
+        let table = &self.tables[usize::from(cell.0)];
+        (State::load(cell, table), table)
+    }
+
+    fn apply(&mut self, cell: CellId, command: Command) -> Applied {
+        let at = usize::from(cell.0);
+        let (before, index) = (self.tables[at].clone(), self.indexes[at] + 1);
+        let keeps_index = matches!(
+            command,
+            Command::Write { .. }
+                | Command::Begin { .. }
+                | Command::BeginHandover { .. }
+                | Command::Settle { .. }
+        );
+        let applied = self.state(cell).0.apply(&mut self.tables[at], index, command, &mut vec![]);
+        // Only an index that ends up stored can matter, and counting others would never end.
+        if keeps_index && self.tables[at] != before {
+            self.indexes[at] = index;
+        }
+        applied
+    }
+
+    fn may_propose(&mut self, cell: CellId, command: &Command) {
+        self.proposals.insert((cell, command.encode()));
+    }
+
+    /// Applies an entry, and sends what a leader sends after it.
+    fn run(&mut self, cell: CellId, command: Command) {
+        match (self.apply(cell, command.clone()), command) {
+            (Applied::Begun, command) => {
+                let is_handover = matches!(command, Command::BeginHandover { .. });
+                *if is_handover { &mut self.handovers } else { &mut self.moves } += 1;
+                self.offer(MoveId { source: cell, index: self.indexes[usize::from(cell.0)] });
+            }
+            (Applied::Staged(positions), Command::Stage { id, .. }) => {
+                let release = match positions.as_slice() {
+                    [] => Command::ReleaseSlots { index: id.index },
+                    _ => Command::Release { index: id.index, items: vec![(0, KeyHash::of(KEY))] },
+                };
+                self.may_propose(id.source, &release);
+            }
+            (Applied::Decided(index), _) => self.announce(MoveId { source: cell, index }),
+            (_, Command::Settle { id, .. }) => self.tell_home(id),
+            (Applied::Repointed { keys, .. }, _) => {
+                self.repointed_epochs.extend(keys.iter().map(|(_, epoch)| epoch));
+            }
+            (Applied::Written(outcomes), Command::Write { writes, .. }) => {
+                if matches!(outcomes[0], Outcome::Applied { .. }) {
+                    self.latest = writes[0].value.as_ref().map(|value| value[0]);
+                    self.writes += 1;
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn offer(&mut self, id: MoveId) {
+        let (state, table) = self.state(id.source);
+        let outgoing = &state.outgoing[&id.index];
+        let stage = Command::Stage { id, cargo: outgoing.cargo(table), room_bytes: ROOM_BYTES };
+        self.may_propose(outgoing.target, &stage);
+        self.may_propose(id.source, &Command::Release { index: id.index, items: Vec::new() });
+    }
+
+    fn announce(&mut self, id: MoveId) {
+        let (state, _) = self.state(id.source);
+        let outgoing = &state.outgoing[&id.index];
+        let (target, verdict) = (outgoing.target, outgoing.verdict.clone().expect("it is decided"));
+        if verdict == Verdict::Items(vec![0]) {
+            self.proofs.insert((target, id));
+        }
+        let oldest_open = state.oldest_open_to(target).expect("this move is open");
+        self.may_propose(target, &Command::Settle { id, verdict, oldest_open });
+    }
+
+    fn tell_home(&mut self, id: MoveId) {
+        self.settled.insert(id);
+        let (state, _) = self.state(id.source);
+        for (key, pointer) in state.outgoing.get(&id.index).iter().flat_map(|open| open.released())
+        {
+            for cell in CELLS {
+                self.may_propose(
+                    cell,
+                    &Command::Repoint { pointers: vec![(key.clone(), pointer)] },
+                );
+            }
+        }
+    }
+
+    fn proofs_for(&self, cell: CellId) -> impl Iterator<Item = Option<MoveId>> {
+        let given = self.proofs.iter().filter(move |(target, _)| *target == cell);
+        given.map(|&(_, id)| Some(id)).chain([None])
+    }
+
+    /// What a cell answers: a value or its absence, or where to ask.
+    fn ask(&self, cell: CellId, proof: Option<MoveId>) -> Result<Option<u8>, Redirect> {
+        let (state, table) = self.state(cell);
+        match state.find(table, ItemKey::new(KEY), proof) {
+            Found::Owned(item) | Found::Released(_, item) => Ok(item.value.map(|value| value[0])),
+            Found::Absent => Ok(None),
+            Found::Elsewhere(redirect) => Err(redirect),
+        }
+    }
+
+    fn home(&self) -> Option<CellId> {
+        CELLS.into_iter().find(|&cell| self.state(cell).0.slots.is_home(Slot(0)))
+    }
+
+    fn every_answer_is_the_latest(&self) -> bool {
+        let is_right = |cell, proof| self.ask(cell, proof).ok().is_none_or(|it| it == self.latest);
+        CELLS.into_iter().all(|cell| self.proofs_for(cell).all(|proof| is_right(cell, proof)))
+    }
+
+    fn has_one_owner(&self) -> bool {
+        let key = ItemKey::new(KEY);
+        let holds = |cell| State::record(self.state(cell).1, key).and_then(Record::owned).is_some();
+        let was_released = |&&(cell, id): &&_| State::staged(self.state(cell).1, id, key).is_some();
+        let owners = CELLS.into_iter().filter(|&cell| holds(cell)).count()
+            + self.proofs.iter().filter(was_released).count();
+        owners == 1 || (owners == 0 && self.latest.is_none())
+    }
+
+    fn is_found_from_home(&self) -> bool {
+        let Some(home) = self.home() else { return true };
+        let (mut cell, mut proof) = (home, None);
+        for _ in 0..=self.moves + 1 {
+            match self.ask(cell, proof) {
+                Ok(_) => return true,
+                Err(Redirect::Moved { cell: next, proof: shown }) => (cell, proof) = (next, shown),
+                Err(_) => return false,
+            }
+        }
+        false
+    }
+
+    fn leaves_nothing_behind(&self) -> bool {
+        let states = CELLS.map(|cell| self.state(cell).0);
+        let is_clean = |state: &State| {
+            let totals = &state.totals;
+            state.incoming.is_empty() && totals.staged_bytes == 0 && totals.permits.in_use == 0
+        };
+        states.iter().any(|state| !state.outgoing.is_empty()) || states.iter().all(is_clean)
+    }
+
+    fn was_recreated_after_a_move(&self) -> bool {
+        let floor = |cell| self.state(cell).0.totals.epoch_floor;
+        self.latest.is_some() && CELLS.into_iter().any(|cell| floor(cell) > 1)
+    }
+}
+
+impl Model for Bounds {
+    type State = Cluster;
+    type Action = (CellId, Bytes);
+
+    fn init_states(&self) -> Vec<Cluster> {
+        let mut cluster = Cluster::default();
+        for cell in CELLS {
+            let slots = (cell == CELLS[0]).then_some(SLOTS);
+            cluster.run(cell, Command::Found { slots, capacity_bytes: ROOM_BYTES });
+        }
+        cluster.run(CELLS[0], write(Some(0), None));
+        vec![Cluster { writes: 0, ..cluster }]
+    }
+
+    fn actions(&self, cluster: &Cluster, actions: &mut Vec<Self::Action>) {
+        actions.extend(cluster.proposals.iter().cloned());
+        for cell in CELLS {
+            let mut propose = |command: Command| actions.push((cell, command.encode()));
+            let (state, _) = cluster.state(cell);
+            for proof in cluster.proofs_for(cell).filter(|_| cluster.writes < self.writes) {
+                propose(write(Some(cluster.writes + 1), proof));
+                propose(write(None, proof));
+            }
+            for target in CELLS.into_iter().filter(|&target| target != cell) {
+                if cluster.moves < self.moves {
+                    let items = vec![(Bytes::from_static(KEY), Mark::default())];
+                    propose(Command::Begin {
+                        target,
+                        reason: Reason::Order,
+                        items,
+                        granted_total: 9,
+                    });
+                }
+                if cluster.handovers < self.handovers && state.slots.is_home(Slot(0)) {
+                    propose(Command::BeginHandover { target, slots: SLOTS, reserve_bytes: 99 });
+                }
+            }
+            for (&index, open) in &state.outgoing {
+                let home_knows = state.slots.is_home(Slot(0))
+                    || matches!(open.load, Load::Slots { .. })
+                    || open.released().all(|(_, to)| cluster.repointed_epochs.contains(&to.epoch));
+                if home_knows && cluster.settled.contains(&MoveId { source: cell, index }) {
+                    propose(Command::Close { indexes: vec![index] });
+                }
+            }
+        }
+    }
+
+    fn next_state(&self, cluster: &Cluster, (cell, entry): Self::Action) -> Option<Cluster> {
+        planted::plant(self.bug);
+        let mut next = cluster.clone();
+        next.run(cell, Command::decode(&entry)?);
+        (next != *cluster).then_some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("latest", |_, it: &Cluster| it.every_answer_is_the_latest()),
+            Property::always("one owner", |_, it: &Cluster| it.has_one_owner()),
+            Property::always("found from home", |_, it: &Cluster| it.is_found_from_home()),
+            Property::always("nothing left", |_, it: &Cluster| it.leaves_nothing_behind()),
+            Property::sometimes("its hardest case", |bounds: &Self, it: &Cluster| {
+                match (bounds.handovers, bounds.writes) {
+                    (0, 2..) => it.was_recreated_after_a_move(),
+                    (0, _) => it.proofs.len() == usize::from(bounds.moves),
+                    _ => it.home() > Some(CELLS[0]) && it.proofs.len() == usize::from(bounds.moves),
+                }
+            }),
+        ]
+    }
+}
+
+fn write(value: Option<u8>, proof: Option<MoveId>) -> Command {
+    let (key, value) = (Bytes::from_static(KEY), value.map(|value| vec![value].into()));
+    let writes = vec![Write { key, proof, value, condition: Condition::Always }];
+    Command::Write { writes, room_bytes: ROOM_BYTES }
+}
+
+fn explore(bounds: Bounds) -> impl Checker<Bounds> {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let checker = bounds.checker().threads(threads.min(16)).spawn_dfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker
+}
+
+#[test]
+fn a_key_is_written_deleted_and_recreated_while_it_moves() {
+    explore(Bounds { moves: 2, writes: 3, ..Bounds::default() }).assert_properties();
+}
+
+#[test]
+fn three_moves_overlap() {
+    explore(Bounds { moves: 3, ..Bounds::default() }).assert_properties();
+}
+
+#[test]
+fn a_slot_changes_hands_while_its_key_moves() {
+    explore(Bounds { moves: 1, writes: 2, handovers: 1, bug: None }).assert_properties();
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn larger_bounds() {
+    explore(Bounds { moves: 3, writes: 2, ..Bounds::default() }).assert_properties();
+    explore(Bounds { moves: 2, writes: 2, handovers: 1, bug: None }).assert_properties();
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn releasing_a_changed_item_is_caught() {
+    let bounds = Bounds { moves: 1, writes: 1, handovers: 0, bug: Some(Bug::ReleaseChangedItem) };
+    explore(bounds).assert_any_discovery("latest");
+}
+
+/// A table that can be compared and hashed, as the model checker needs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Pairs(BTreeMap<Bytes, Bytes>);
+
+impl Table for Pairs {
+    fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        self.0.get(key).map(|value| &value[..])
+    }
+    fn scan(&self, from: &[u8], visit: Visitor<'_>) {
+        self.0.iter().filter(|(key, _)| &key[..] >= from).all(|(key, value)| visit(key, value));
+    }
+    fn put(&mut self, key: &[u8], value: Vec<u8>) {
+        self.0.insert(Bytes::copy_from_slice(key), value.into());
+    }
+    fn delete(&mut self, key: &[u8]) {
+        self.0.remove(key);
+    }
+    fn checkpoint(&mut self) -> Ticket {
+        unreachable!("only a replica asks this")
+    }
+    fn synced(&mut self) -> Ticket {
+        unreachable!("only a replica asks this")
+    }
+    fn unsynced_bytes(&self) -> usize {
+        unreachable!("only a replica asks this")
+    }
+    fn snapshot(&mut self) -> Box<dyn Snapshot> {
+        unreachable!("only a replica asks this")
+    }
+    fn begin_replacement(&mut self) {
+        unreachable!("only a replica asks this")
+    }
+    fn extend_replacement(&mut self, _: Vec<(Bytes, Bytes)>) {
+        unreachable!("only a replica asks this")
+    }
+    fn finish_replacement(&mut self) -> Ticket {
+        unreachable!("only a replica asks this")
+    }
+}
