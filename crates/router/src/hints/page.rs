@@ -12,6 +12,8 @@ const CELL_BITS: u32 = 10;
 const CELL_MASK: u32 = (1 << CELL_BITS) - 1;
 const USED: u32 = 1 << CELL_BITS;
 const FINGERPRINT_SHIFT: u32 = CELL_BITS + 1;
+/// All pages grow at much the same pace, so larger steps leave holes in the heap that none fits.
+const GROWTH_ENTRIES: usize = 4;
 
 /// Whether an entry has room to name `cell`.
 pub(super) fn can_name(cell: CellId) -> bool {
@@ -93,7 +95,7 @@ impl Page {
         let length = self.len();
         assert!(length < entries_max, "a full page must drop an entry first");
         if length == self.entries.capacity() {
-            self.entries.reserve_exact((length / 16).max(4).min(entries_max - length));
+            self.entries.reserve_exact(GROWTH_ENTRIES.min(entries_max - length));
         }
         self.entries.insert(position, spot.fingerprint << FINGERPRINT_SHIFT | u32::from(cell.0));
         self.ends[spot.bucket..].iter_mut().for_each(|end| *end += 1);
@@ -102,8 +104,8 @@ impl Page {
     pub fn remove(&mut self, position: usize) {
         self.entries.remove(position);
         self.ends.iter_mut().filter(|end| usize::from(**end) > position).for_each(|end| *end -= 1);
-        if self.entries.capacity() > self.len() + self.len() / 6 + 8 {
-            self.entries.shrink_to(self.len() + self.len() / 16);
+        if self.entries.capacity() > self.len() + 3 * GROWTH_ENTRIES {
+            self.entries.shrink_to(self.len() + GROWTH_ENTRIES);
         }
     }
 
