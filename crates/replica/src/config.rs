@@ -14,7 +14,8 @@ pub struct Config {
     /// Whether the group has never held anything, so that three empty disks may start it.
     pub may_bootstrap: bool,
     /// The operator's override: come back with one peer's answer, or beside two empty disks.
-    /// Acknowledged writes are lost if this disk is in fact old.
+    /// Acknowledged writes are lost if this disk is in fact old. Empty the missing server's disk
+    /// before it returns, and take the override off again.
     pub trust_own_disk: bool,
     /// The same on all three replicas.
     pub timing: Timing,
@@ -36,6 +37,34 @@ impl Config {
             log_bytes_max: 32 << 20,
             seed,
         }
+    }
+}
+
+/// The other bounds follow from the log's, so that a small log exercises all of them.
+impl Config {
+    /// The size of one message of entries or pairs, unless a single one is larger.
+    pub(crate) fn page_bytes(&self) -> usize {
+        (self.log_bytes_max / 64).clamp(256, 1 << 20)
+    }
+
+    /// A leader refuses proposals while this much is unapplied.
+    pub(crate) fn unapplied_bytes_max(&self) -> usize {
+        (self.log_bytes_max / 4).max(64 << 10)
+    }
+
+    /// A checkpoint starts early once this much has been applied.
+    pub(crate) fn checkpoint_bytes(&self) -> usize {
+        self.log_bytes_max / 4
+    }
+
+    /// Applying and pulling wait while this much of the table is only in memory.
+    pub(crate) fn unsynced_table_bytes_max(&self) -> usize {
+        self.log_bytes_max.saturating_mul(2).max(1 << 20)
+    }
+
+    /// How far the log may grow for a peer that is pulling a snapshot.
+    pub(crate) fn pinned_log_bytes_max(&self) -> usize {
+        self.log_bytes_max.saturating_mul(32)
     }
 }
 

@@ -1,22 +1,68 @@
-//! One of the three replicas of a Raft group.
-#![allow(unused_variables, missing_docs)]
+//! One of the three replicas of a Raft group, as a state machine without I/O.
+//!
+//! TiKV's `raft` elects leaders and replicates the log. This crate adds what a store needs around
+//! it: coming back with an old or empty disk, leases on a real clock, checkpoints and snapshots.
+//! The group has three fixed *seats*, and a new server takes one over exactly as a wiped server
+//! comes back, so Raft's configuration never changes.
+//!
+//! The caller passes in messages and proposals, calls [`Replica::advance`], applies what
+//! [`Replica::next_to_apply`] returns, calls `advance` again, and drains [`Replica::poll_event`].
+//!
+//! Invariants, while at most one disk at a time is old or empty and clocks keep their stated rate:
+//! - An entry is applied anywhere only once two disks have synced it, and it is never lost.
+//! - Whoever [may read](Replica::may_read) holds every entry that has been applied anywhere,
+//!   either in its table or among its [unapplied](Replica::unapplied) entries. A leader holds them
+//!   all in its table.
+//!
+//! It leaves out the meaning of commands, and peers that lie: their messages can't panic a
+//! replica, but can mislead it.
 
+mod checkpoints;
+mod coming_back;
 mod config;
+mod consensus;
+mod following;
+mod leadership;
+mod leading;
+mod links;
+mod pulling;
+mod recovery;
+mod retained;
+mod saver;
+mod serving;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_store::{Disk, LogEntry, Table};
-use huddle_wire::replica::ReplicaMessage;
-use huddle_wire::{Seats, ServerId, Time};
+use huddle_wire::planted::{self, Bug};
+use huddle_wire::replica::{Body, ReplicaMessage};
+use huddle_wire::{Seats, ServerId, Time, probe};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use checkpoints::Checkpoints;
+use coming_back::ComingBack;
+use following::{Following, Resignation};
+use leadership::Leadership;
+use links::Links;
+use pulling::Pulling;
+use recovery::State;
+use retained::RetainedLog;
+use saver::Saver;
+use serving::Transfer;
 
 pub use config::{Config, Timing};
 pub use huddle_wire::replica::Position;
 
+/// A place in [`Seats::servers`].
+type Seat = usize;
+
 /// Why a command wasn't added to the log. It will certainly never be applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ProposeError {
-    /// This replica doesn't lead, or is resigning.
+    /// This replica doesn't lead, or is about to hand over.
     #[error("this replica doesn't lead")]
     NotLeader,
     /// Too much is waiting to be applied.
@@ -35,74 +81,278 @@ pub enum Event {
     TableReplaced,
 }
 
+/// Whether a replica counts toward quorums.
+enum Phase {
+    /// Another server has its seat.
+    Unseated,
+    ComingBack(ComingBack),
+    Joined,
+}
+
+/// One replica. Each module adds the methods of one concern.
 pub struct Replica {
-    disk: Disk,
-    seats: Seats,
+    config: Config,
+    /// The time of the latest input.
+    now: Time,
+    random: SmallRng,
+    phase: Phase,
+    seat: Seat,
+    /// What is saved beside the log. While joined, its term and vote mirror Raft's.
+    state: State,
+    /// It owns the log, but is stepped only while joined, and never ticked.
+    raft: raft::Raft<RetainedLog>,
+    saver: Saver,
+    table: Box<dyn Table>,
+    applied: Position,
+    checkpoints: Checkpoints,
+    links: Links,
+    following: Following,
+    /// Present exactly while Raft says that this replica leads.
+    leadership: Option<Leadership>,
+    resignation: Resignation,
+    pulling: Option<Pulling>,
+    transfers_begun: u64,
+    /// The snapshots that peers are pulling from this replica.
+    transfers: [Option<Transfer>; 3],
+    events: VecDeque<Event>,
 }
 
 impl Replica {
-    pub fn new(config: Config, disk: Disk, now: Time) -> Self {
-        Self { disk, seats: config.seats }
+    /// Starts a life from what is on `disk`. It is in no quorum until it has come back.
+    pub fn new(config: Config, mut disk: Disk, now: Time) -> Self {
+        let recovered = recovery::recover(&mut disk, &config);
+        let mut random = SmallRng::seed_from_u64(config.seed);
+        let mut replica = Self {
+            now,
+            phase: Phase::Unseated,
+            seat: 0,
+            state: recovered.state,
+            raft: consensus::new_raft(&config, 0, recovered.log),
+            saver: Saver::new(disk.log, recovered.saved_state),
+            table: disk.table,
+            applied: recovered.applied,
+            checkpoints: Checkpoints::new(recovered.applied.index),
+            links: Links::new(&mut random),
+            following: Following::default(),
+            leadership: None,
+            resignation: Resignation::None,
+            pulling: None,
+            transfers_begun: 0,
+            transfers: [None, None, None],
+            events: VecDeque::new(),
+            random,
+            config,
+        };
+        replica.come_back();
+        replica
     }
-    /// Ignored unless the generation is higher.
-    pub fn set_seats(&mut self, seats: Seats) {}
+
+    /// Who sits where. It may be newer than what the caller has set.
     pub fn seats(&self) -> Seats {
-        self.seats
+        self.state.seats
     }
-    pub fn allow_bootstrap(&mut self, allowed: bool) {}
-    pub fn handle_message(&mut self, now: Time, from: ServerId, message: ReplicaMessage) {}
-    /// The command took effect if and only if the entry applied at that index has that term.
+
+    /// Changes [`Config::may_bootstrap`].
+    pub fn allow_bootstrap(&mut self, allowed: bool) {
+        self.config.may_bootstrap = allowed;
+    }
+
+    /// Takes in a message from another replica of the group.
+    pub fn handle_message(&mut self, now: Time, from: ServerId, message: ReplicaMessage) {
+        self.now = now;
+        let Some((peer, term, body)) = self.admit(from, message) else { return };
+        match body {
+            Body::Pull(pull) => self.handle_pull(peer, pull),
+            Body::Pulled(pulled) => self.handle_pulled(peer, term, pulled),
+            _ if !self.joined() => {}
+            Body::Raft(message) => self.handle_raft(peer, term, message),
+            Body::Ping(ping) => self.handle_ping(peer, term, ping),
+            Body::Pong { sent, last, asked } => self.handle_pong(peer, term, sent, last, asked),
+            Body::Applied(position) => self.handle_applied(term, position),
+            Body::Resigned { successor } => self.handle_resigned(term, successor),
+        }
+    }
+
+    /// Adds a command to the log. It took effect if and only if the entry that is applied at that
+    /// index has that term.
     pub fn propose(&mut self, command: Bytes) -> Result<Position, ProposeError> {
-        Err(ProposeError::NotLeader)
+        if !self.leadership.as_ref().is_some_and(|leadership| leadership.accepts(self.now)) {
+            return Err(ProposeError::NotLeader);
+        }
+        if self.log().bytes_after(self.applied.index) >= self.config.unapplied_bytes_max() {
+            probe::hit("replica: a proposal is refused as too much is unapplied");
+            return Err(ProposeError::Busy);
+        }
+        self.append_own(command);
+        Ok(self.log().last())
     }
-    pub fn advance(&mut self, now: Time) {}
+
+    /// Acts on the inputs so far, on timers and on the disk's progress. Everything added to the
+    /// log since the last call shares one write.
+    pub fn advance(&mut self, now: Time) {
+        self.now = now;
+        self.save();
+        self.advance_pulling();
+        self.advance_coming_back();
+        self.send_hellos();
+        if self.leadership.is_some() {
+            self.advance_leading();
+        } else if self.joined() {
+            self.advance_following();
+        }
+        self.advance_resignation();
+        self.advance_transfers();
+        self.advance_checkpoints();
+        self.save();
+    }
+
+    /// The next thing that the caller must act on.
     pub fn poll_event(&mut self) -> Option<Event> {
-        None
+        self.events.pop_front()
     }
-    /// The next entry with `index <= limit_index` that may be applied. Its command may be empty.
-    pub fn next_to_apply(&mut self, now: Time, limit_index: u64) -> Option<LogEntry> {
-        None
-    }
-    /// The entries above both `after_index` and `applied()`.
-    pub fn unapplied(&self, after_index: u64) -> impl Iterator<Item = &LogEntry> {
-        std::iter::empty()
-    }
-    pub fn table(&self) -> &dyn Table {
-        &*self.disk.table
-    }
-    /// Only for applying the entry just returned by `next_to_apply`.
-    pub fn table_mut(&mut self) -> &mut dyn Table {
-        &mut *self.disk.table
-    }
-    pub fn term(&self) -> u64 {
-        0
-    }
-    pub fn applied(&self) -> u64 {
-        0
-    }
-    pub fn last_index(&self) -> u64 {
-        0
-    }
-    pub fn leader(&self) -> Option<ServerId> {
-        None
-    }
-    pub fn leads(&self) -> bool {
-        false
-    }
-    pub fn joined(&self) -> bool {
-        false
-    }
-    pub fn may_read(&self, now: Time) -> bool {
-        false
-    }
-    pub fn grant_span(&mut self, now: Time) -> Option<Duration> {
-        None
-    }
-    pub fn resign(&mut self, now: Time) {}
-    pub fn has_resigned(&self) -> bool {
-        true
-    }
+
+    /// When to call [`Replica::advance`] next, unless an input comes or the disk progresses first.
     pub fn poll_timeout(&self) -> Time {
-        Time::NEVER
+        let unsaved = self.saver.is_behind(self.log(), &self.state);
+        let timeouts = [
+            if unsaved { self.now } else { Time::NEVER },
+            self.hello_timeout(),
+            self.pulling.as_ref().map_or(Time::NEVER, Pulling::timeout),
+            self.role_timeout(),
+            self.resignation.timeout(),
+            self.transfers_timeout(),
+            self.checkpoint_timeout(),
+        ];
+        timeouts.into_iter().min().unwrap_or(Time::NEVER).max(self.now)
+    }
+
+    /// The next entry, if it may be applied and isn't above `limit_index`. It counts as applied,
+    /// so the caller must apply it before any other call. Its command may be empty.
+    pub fn next_to_apply(&mut self, now: Time, limit_index: u64) -> Option<LogEntry> {
+        self.now = now;
+        let released = match &self.leadership {
+            Some(leadership) => leadership.apply_limit(now),
+            None => self.following.leader_applied,
+        };
+        let durable = self.raft.raft_log.committed.min(self.raft.raft_log.persisted);
+        let index = self.applied.index + 1;
+        if !self.joined() || index > limit_index.min(released).min(durable) {
+            return None;
+        }
+        if self.is_swapping_table() || self.table_is_full() {
+            probe::hit("replica: applying waits for the table");
+            return None;
+        }
+        let entry = self.log().after(self.applied.index).next()?.clone();
+        self.applied = Position { term: entry.term, index };
+        self.raft.commit_apply(index);
+        Some(entry)
+    }
+
+    /// The entries above both `after_index` and [`Replica::applied`]. They may yet be dropped.
+    pub fn unapplied(&self, after_index: u64) -> impl Iterator<Item = &LogEntry> {
+        self.log().after(after_index.max(self.applied.index))
+    }
+
+    /// The state that entries have been applied to. Keys that start with byte 0 are the replica's.
+    pub fn table(&self) -> &dyn Table {
+        &*self.table
+    }
+
+    /// Only for applying the entry that [`Replica::next_to_apply`] has just returned.
+    pub fn table_mut(&mut self) -> &mut dyn Table {
+        &mut *self.table
+    }
+
+    /// The highest term that this replica has seen.
+    pub fn term(&self) -> u64 {
+        self.state.term
+    }
+
+    /// The index of the last entry applied.
+    pub fn applied(&self) -> u64 {
+        self.applied.index
+    }
+
+    /// The index of the last entry in the log.
+    pub fn last_index(&self) -> u64 {
+        self.log().last().index
+    }
+
+    /// The bytes of log held in memory. The disk holds about as many.
+    pub fn log_bytes(&self) -> usize {
+        self.log().bytes_after(0)
+    }
+
+    /// Who leads, as far as this replica knows.
+    pub fn leader(&self) -> Option<ServerId> {
+        let seat = consensus::seat_of(self.raft.leader_id).filter(|_| self.joined())?;
+        Some(self.state.seats.servers[seat])
+    }
+
+    /// Whether this replica leads and has applied everything from earlier terms.
+    pub fn leads(&self) -> bool {
+        self.leadership.is_some() && self.applied.term == self.state.term
+    }
+
+    /// Whether this replica has come back, and so votes and acknowledges.
+    pub fn joined(&self) -> bool {
+        matches!(self.phase, Phase::Joined)
+    }
+
+    /// For reads that use no clock: if a leader and one other replica give the same stamp after a
+    /// read began, no later leader had been elected by then. The term alone wouldn't do, because a
+    /// server that has lost its seat may not know it.
+    pub fn quorum_stamp(&self) -> Option<u64> {
+        self.joined().then_some(self.state.seats.generation << 44 ^ self.state.term)
+    }
+
+    /// Whether a lease covers a read at `now`. A follower must still wait on any key that an
+    /// unapplied entry touches.
+    pub fn may_read(&self, now: Time) -> bool {
+        let until = match (&self.leadership, self.following.lease) {
+            (Some(leadership), _) if self.leads() => leadership.lease_until(),
+            (None, Some(lease)) if self.applied.index >= lease.floor => lease.until,
+            _ => return false,
+        };
+        now < until || planted::is_on(Bug::ReadOnExpiredLease)
+    }
+
+    /// How long this leader may promise something to a third party, who counts from when it asked.
+    /// No other leader is elected, nor does this one resign, before that has run out.
+    pub fn grant_span(&mut self, now: Time) -> Option<Duration> {
+        if !self.leads() {
+            return None;
+        }
+        self.leadership.as_mut()?.grant_span(now)
+    }
+
+    fn log(&self) -> &RetainedLog {
+        self.raft.store()
+    }
+
+    fn peers(&self) -> [Seat; 2] {
+        [(self.seat + 1) % 3, (self.seat + 2) % 3]
+    }
+
+    fn role_timeout(&self) -> Time {
+        match &self.leadership {
+            Some(leadership) => leadership.timeout(self.now, self.raft.raft_log.committed),
+            None if self.joined() => self.following.campaign_at,
+            None => Time::NEVER,
+        }
+    }
+
+    /// Hands the log's changes to the disk, and sends whatever was waiting for a sync.
+    fn save(&mut self) {
+        self.saver.write(self.now, self.raft.mut_store(), &self.state);
+        while let Some(synced) = self.saver.pop_synced() {
+            // Raft must hear of the sync before any peer does: it may win an election next.
+            if self.joined() {
+                self.raft.on_persist_entries(synced.last.index, synced.last.term);
+                self.absorb_raft();
+            }
+            self.events.extend(synced.held);
+        }
     }
 }

@@ -1,10 +1,14 @@
 //! What the three replicas of one Raft group say to each other.
+//!
+//! Raft's own messages are restated here, so that no peer's bytes reach a protobuf parser. Any
+//! message may be lost, repeated or reordered.
 
+use std::time::Duration;
+
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-/// From one replica to another.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ReplicaMessage {}
+use crate::{Seats, Time};
 
 /// The place of one entry in a log. Of two logs, the one that ends higher is more up to date.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -13,4 +17,150 @@ pub struct Position {
     pub term: u64,
     /// Its index, from 1.
     pub index: u64,
+}
+
+/// Names one life of one replica. It is drawn at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Nonce(pub u64);
+
+/// What a replica requires on messages from one peer. It changes with each life of either.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token(pub u64);
+
+/// From one replica to another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum ReplicaMessage {
+    /// Asks the receiver to fence the sender's former lives, and to send `token` from now on.
+    Hello { nonce: Nonce, token: Token, seats: Seats },
+    /// Answers the hello that carried `nonce`. The former lives are fenced.
+    Welcome { nonce: Nonce, token: Token, seats: Seats, standing: Standing },
+    /// A message with this token was dropped: say hello.
+    Stranger(Token),
+    /// Everything else, with the receiver's token and the sender's term.
+    Linked { token: Token, term: u64, body: Body },
+}
+
+/// What a replica tells a peer that is coming back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// The highest term that it has seen.
+    pub term: u64,
+    /// The end of its log.
+    pub last: Position,
+    /// False from when its disk was empty until it first caught up.
+    pub trusted: bool,
+    /// Whether the operator has declared its disk good enough alone.
+    pub overrides: bool,
+    /// Whether it believes that it leads.
+    pub leads: bool,
+}
+
+/// A message between replicas that have greeted each other.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Body {
+    /// One of Raft's own.
+    Raft(RaftMessage),
+    /// The leader's heartbeat.
+    Ping(Ping),
+    /// The sender promises not to vote for one lease. `sent` is the ping's, `last` ends the
+    /// sender's log, synced or not, and `asked` is its clock if it wants a read lease.
+    Pong { sent: Time, last: Position, asked: Option<Time> },
+    /// The leader has applied this entry, so followers may.
+    Applied(Position),
+    /// The leader has resigned, and all its leases are over. A `successor` campaigns at once.
+    Resigned { successor: bool },
+    /// From a replica that is catching up.
+    Pull(Pull),
+    /// To a replica that is catching up.
+    Pulled(Pulled),
+}
+
+/// Raft's messages. A `trial` is a pre-vote.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are those of the Raft paper")]
+pub enum RaftMessage {
+    /// Entries for a follower.
+    Append { run: Run, committed: u64 },
+    /// The follower's disk matches the leader's log through `index`.
+    Accepted { index: u64 },
+    /// The follower's log doesn't match at `index`, and can't match above `hint`.
+    Rejected { index: u64, hint: Position },
+    /// From a candidate whose log ends at `last`.
+    AskVote { trial: bool, last: Position },
+    /// To a candidate.
+    Vote { trial: bool, granted: bool },
+}
+
+/// Consecutive entries of a log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    /// The entry before the first.
+    pub after: Position,
+    /// Each entry's term and command.
+    pub entries: Vec<(u64, Bytes)>,
+}
+
+/// The leader's heartbeat.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ping {
+    /// The leader's clock.
+    pub sent: Time,
+    /// The last committed entry that the receiver is known to hold.
+    pub committed: u64,
+    /// The last entry that the leader has applied.
+    pub applied: Position,
+    /// The last entry that the leader has trimmed. A follower that lacks it needs a snapshot.
+    pub trimmed: Position,
+    /// The answer to the receiver's last request for a read lease.
+    pub grant: Option<Grant>,
+}
+
+/// A follower's read lease.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Grant {
+    /// The follower's clock when it asked.
+    pub asked: Time,
+    /// How long the lease lasts from then.
+    pub span: Duration,
+    /// The follower must apply this entry before it uses the lease.
+    pub floor: u64,
+}
+
+/// What a replica that is catching up asks for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Pull {
+    /// The entries that follow this one.
+    Entries(Position),
+    /// A snapshot's pairs above the key `after`. An empty key starts the numbered transfer.
+    Page { transfer: u64, after: Bytes },
+}
+
+/// The answer to a [`Pull`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Pulled {
+    /// Some entries of a log that ends at `last`.
+    Entries { run: Run, last: Position },
+    /// Some pairs of a snapshot.
+    Page(Page),
+    /// The sender doesn't hold that entry, or has dropped that transfer.
+    Refused(Pull),
+}
+
+/// Part of a snapshot.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Page {
+    /// From the request.
+    pub transfer: u64,
+    /// From the request.
+    pub after: Bytes,
+    /// The last entry applied to the snapshot.
+    pub applied: Position,
+    /// Keys and values, in key order.
+    pub pairs: Vec<(Bytes, Bytes)>,
+    /// Whether the snapshot ends here.
+    pub is_last: bool,
 }

@@ -1,0 +1,166 @@
+//! One term's leases, as the leader counts them. Every time here is on the leader's clock.
+//!
+//! - The leader's lease runs from when it *sent* a ping that a follower has answered.
+//! - Nothing that it grants outlasts its own lease.
+//! - An entry may be applied only when each follower with a live lease holds it.
+
+use std::time::Duration;
+
+use huddle_wire::planted::{self, Bug};
+use huddle_wire::replica::Grant;
+use huddle_wire::{Time, probe, shrunk};
+
+use crate::{Seat, Timing};
+
+pub(crate) struct Leadership {
+    timing: Timing,
+    lease_until: Time,
+    /// When the last thing granted to anybody runs out.
+    granted_until: Time,
+    ping_due: Time,
+    /// When the oldest ping was sent that neither follower has answered.
+    unanswered_since: Option<Time>,
+    /// What was committed one ping ago. A follower that still lacks it is lagging.
+    committed_at_ping: u64,
+    followers: [Follower; 3],
+    /// Stands for fenced lives, which may still read but will never acknowledge again.
+    fenced: Follower,
+    /// When it decided to hand over.
+    yielding_since: Option<Time>,
+    /// The last applied entry that the followers were told of.
+    pub announced_index: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Follower {
+    /// How far its log matches, synced or not. A crash ends its lease, so memory is enough.
+    held_index: u64,
+    lease_until: Time,
+    /// What had been applied when its present run of leases began.
+    floor: u64,
+    /// Its request for a lease, on its own clock.
+    asked: Option<Time>,
+    /// When the last ping that it answered was sent.
+    answered: Time,
+}
+
+impl Leadership {
+    pub fn new(now: Time, timing: Timing) -> Self {
+        Self {
+            timing,
+            lease_until: Time::ZERO,
+            granted_until: Time::ZERO,
+            ping_due: now,
+            unanswered_since: None,
+            committed_at_ping: 0,
+            followers: [Follower::default(); 3],
+            fenced: Follower::default(),
+            yielding_since: None,
+            announced_index: 0,
+        }
+    }
+
+    pub fn lease_until(&self) -> Time {
+        self.lease_until
+    }
+
+    pub fn is_ping_due(&self, now: Time) -> bool {
+        now >= self.ping_due
+    }
+
+    pub fn note_pinged(&mut self, now: Time, committed: u64) {
+        self.ping_due = now + self.timing.renew;
+        self.unanswered_since.get_or_insert(now);
+        self.committed_at_ping = committed;
+    }
+
+    pub fn note_pong(&mut self, peer: Seat, sent: Time, asked: Option<Time>) {
+        self.lease_until = self.lease_until.max(sent + self.timing.lease);
+        self.unanswered_since.take_if(|since| sent >= *since);
+        let follower = &mut self.followers[peer];
+        follower.asked = follower.asked.max(asked);
+        follower.answered = follower.answered.max(sent);
+    }
+
+    pub fn note_held(&mut self, peer: Seat, index: u64) {
+        self.followers[peer].held_index = self.followers[peer].held_index.max(index);
+    }
+
+    /// Whether it should stop pinging: followers that hear it but can't answer would wait for ever.
+    pub fn is_unheard(&self, now: Time) -> bool {
+        self.unanswered_since.is_some_and(|since| now >= since + self.timing.lease)
+    }
+
+    /// Forgets a seat's life, but goes on honouring its lease.
+    pub fn fence(&mut self, now: Time, peer: Seat) {
+        let former = std::mem::take(&mut self.followers[peer]);
+        if now < former.lease_until {
+            probe::hit("replica: a fenced life still has a lease");
+            let earlier = if now < self.fenced.lease_until { self.fenced } else { former };
+            self.fenced.held_index = former.held_index.min(earlier.held_index);
+            self.fenced.lease_until = former.lease_until.max(earlier.lease_until);
+        }
+    }
+
+    pub fn grant_span(&mut self, now: Time) -> Option<Duration> {
+        if now >= self.lease_until || self.yielding_since.is_some() {
+            return None;
+        }
+        self.granted_until = self.lease_until;
+        Some(shrunk(self.lease_until - now))
+    }
+
+    /// Answers a follower's request for a read lease, unless it lags and would hold up writes.
+    pub fn grant(&mut self, now: Time, peer: Seat, applied_index: u64) -> Option<Grant> {
+        let asked = self.followers[peer].asked.take()?;
+        if self.followers[peer].held_index < self.committed_at_ping {
+            probe::hit("replica: a lagging follower gets no lease");
+            return None;
+        }
+        let span = self.grant_span(now)?;
+        let follower = &mut self.followers[peer];
+        if now >= follower.lease_until {
+            follower.floor = applied_index;
+        }
+        follower.lease_until = self.lease_until;
+        Some(Grant { asked, span, floor: follower.floor })
+    }
+
+    /// The last entry that every lease holder has.
+    pub fn apply_limit(&self, now: Time) -> u64 {
+        if planted::is_on(Bug::IgnoreLeaseHolders) {
+            return u64::MAX;
+        }
+        self.holders(now).map(|holder| holder.held_index).min().unwrap_or(u64::MAX)
+    }
+
+    /// Stops granting, so that it can hand over once the grants have run out.
+    pub fn start_yielding(&mut self, now: Time) {
+        self.yielding_since.get_or_insert(now);
+    }
+
+    /// Whether it takes proposals: until it is yielding and all its grants have run out.
+    pub fn accepts(&self, now: Time) -> bool {
+        self.yielding_since.is_none() || now < self.granted_until
+    }
+
+    /// Whether it has waited long enough for its last proposals.
+    pub fn must_hand_over(&self, now: Time) -> bool {
+        self.yielding_since.is_some_and(|since| now >= since + self.timing.lease * 2)
+    }
+
+    /// Ranks followers as successors: the longest log, then the one that answered last.
+    pub fn fitness(&self, peer: Seat) -> (u64, Time) {
+        (self.followers[peer].held_index, self.followers[peer].answered)
+    }
+
+    pub fn timeout(&self, now: Time, committed: u64) -> Time {
+        let blocking = self.holders(now).filter(|holder| holder.held_index < committed);
+        let grants_end = self.yielding_since.map(|_| self.granted_until).filter(|end| now < *end);
+        blocking.map(|holder| holder.lease_until).chain(grants_end).fold(self.ping_due, Time::min)
+    }
+
+    fn holders(&self, now: Time) -> impl Iterator<Item = &Follower> {
+        self.followers.iter().chain([&self.fenced]).filter(move |holder| now < holder.lease_until)
+    }
+}

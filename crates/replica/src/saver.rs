@@ -1,0 +1,104 @@
+//! Writes the log behind the replica's back, and holds messages until what they claim is on disk.
+//!
+//! A held message leaves only when everything written before it was held has been synced. At most
+//! [`WAITING_MAX`] messages and writes wait: later messages are dropped, and later changes stay in
+//! the log until they can share one write.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use huddle_store::{Log, Ticket};
+use huddle_wire::planted::{self, Bug};
+use huddle_wire::replica::Position;
+use huddle_wire::{Time, probe};
+
+use crate::Event;
+use crate::recovery::State;
+use crate::retained::RetainedLog;
+
+const WAITING_MAX: usize = 1024;
+
+pub(crate) struct Saver {
+    disk: Box<dyn Log>,
+    written_state: Option<State>,
+    /// Messages that wait for the next write.
+    held: Vec<Event>,
+    held_count: usize,
+    unsynced: VecDeque<Write>,
+}
+
+/// One write, and what waits for it.
+pub(crate) struct Write {
+    ticket: Ticket,
+    began: Time,
+    /// The end of the log that it leaves on disk.
+    pub last: Position,
+    pub held: Vec<Event>,
+}
+
+impl Saver {
+    pub fn new(disk: Box<dyn Log>, written_state: Option<State>) -> Self {
+        Self { disk, written_state, held: Vec::new(), held_count: 0, unsynced: VecDeque::new() }
+    }
+
+    pub fn hold(&mut self, message: Event) {
+        if self.held_count >= WAITING_MAX {
+            probe::hit("replica: too many messages wait for a sync");
+            return;
+        }
+        self.held_count += 1;
+        self.held.push(message);
+    }
+
+    /// Hands all changes to the disk as one write.
+    pub fn write(&mut self, now: Time, log: &mut RetainedLog, state: &State) {
+        if self.is_full() {
+            return;
+        }
+        let state_changed = self.written_state.as_ref() != Some(state);
+        let ticket = if log.is_dirty() || state_changed {
+            let mut write = log.take_write();
+            write.state = state_changed.then(|| state.encode());
+            self.written_state = Some(*state);
+            self.disk.write(write)
+        } else if let Some(latest) = self.unsynced.back_mut() {
+            return latest.held.append(&mut self.held);
+        } else if self.held.is_empty() {
+            return;
+        } else {
+            Ticket(0)
+        };
+        let held = std::mem::take(&mut self.held);
+        self.unsynced.push_back(Write { ticket, began: now, last: log.last(), held });
+    }
+
+    /// The oldest write, once it is durable.
+    pub fn pop_synced(&mut self) -> Option<Write> {
+        let ticket = self.unsynced.front()?.ticket;
+        if ticket > self.disk.synced() && !planted::is_on(Bug::AcknowledgeBeforeSync) {
+            return None;
+        }
+        self.unsynced.pop_front().inspect(|write| self.held_count -= write.held.len())
+    }
+
+    /// Whether the disk has too many writes to take another.
+    pub fn is_full(&self) -> bool {
+        self.unsynced.len() >= WAITING_MAX
+    }
+
+    /// Whether [`Saver::write`] has something to do.
+    pub fn is_behind(&self, log: &RetainedLog, state: &State) -> bool {
+        let changed = log.is_dirty() || self.written_state.as_ref() != Some(state);
+        !self.is_full() && (changed || !self.held.is_empty())
+    }
+
+    /// Whether everything handed to the disk is durable.
+    pub fn is_synced(&self) -> bool {
+        self.unsynced.is_empty()
+    }
+
+    /// How long the oldest unsynced write has waited.
+    pub fn delay(&self, now: Time) -> Duration {
+        self.unsynced.front().map_or(Duration::ZERO, |write| now - write.began)
+    }
+}
