@@ -4,6 +4,7 @@
 //! that are active or founding. Whether a change is wise is decided in `orders` and `seating`.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use huddle_wire::coordination::Report;
@@ -20,6 +21,8 @@ pub(crate) struct Layout {
     pub map: Arc<Map>,
     /// Where the slots should be.
     pub goal: Homes,
+    /// Servers that lost a seat and have had none since. Somebody may be about to switch them off.
+    pub replaced: BTreeSet<ServerId>,
     hands: Hands,
 }
 
@@ -43,7 +46,7 @@ impl Layout {
         });
         let (cells, goal) = (cells.collect(), homes.clone());
         let map = Map { version: 1, servers, cells, coordinator, homes, settings };
-        Self { map: Arc::new(map), goal, hands: Hands::default() }
+        Self { map: Arc::new(map), goal, replaced: BTreeSet::new(), hands: Hands::default() }
     }
 
     pub fn map_mut(&mut self) -> &mut Map {
@@ -60,6 +63,7 @@ impl Layout {
     }
 
     pub fn add_cell(&mut self, servers: [ServerId; 3]) {
+        self.replaced.retain(|server| !servers.contains(server));
         let seats = Seats { generation: 0, servers };
         self.map_mut().cells.push(CellEntry { seats, stage: CellStage::New, founding_slots: None });
     }
@@ -83,6 +87,8 @@ impl Layout {
     }
 
     pub fn reseat(&mut self, group: Group, leaver: ServerId, successor: ServerId) {
+        self.replaced.insert(leaver);
+        self.replaced.remove(&successor);
         let seats = match group {
             Group::Coordinator => &mut self.map_mut().coordinator,
             Group::Cell(cell) => &mut self.map_mut().cells[usize::from(cell.0)].seats,

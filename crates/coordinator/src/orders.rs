@@ -9,9 +9,9 @@ use huddle_wire::coordination::{Order, Report};
 use huddle_wire::{CellId, CellStage, Group, Map, ServerId, Time, probe};
 
 use crate::bids::Bids;
-use crate::layout::Draft;
+use crate::layout::{Draft, Layout};
 use crate::roster::Roster;
-use crate::seating::{self, Seating};
+use crate::seating::Seating;
 
 /// How full the remaining cells may be, on average, once a drain is over.
 const DRAINED_FILL_PERCENT_MAX: u128 = 90;
@@ -67,10 +67,10 @@ impl<'a> Survey<'a> {
     /// Gives away whichever seats it safely can of the servers that have been silent for `span`.
     pub fn replace_silent(self, draft: &mut Draft<'_>, span: Duration) {
         for server in self.roster.silent(self.now, &draft.map, span) {
-            for group in self.seating(&draft.map).groups_of(server) {
-                let seating = self.seating(&draft.map);
-                if let Ok(successor) = seating.successor(group, server)
-                    && !seating.is_new(group)
+            for group in self.seating(draft).groups_of(server) {
+                let seating = self.seating(draft);
+                if seating.is_missed(group, server, span)
+                    && let Ok(successor) = seating.successor(group, server)
                 {
                     probe::hit("coordinator: replaced a silent server");
                     draft.to_mut().reseat(group, server, successor);
@@ -79,8 +79,8 @@ impl<'a> Survey<'a> {
         }
     }
 
-    fn seating(self, map: &'a Map) -> Seating<'a> {
-        Seating { now: self.now, map, roster: self.roster }
+    fn seating(self, layout: &'a Layout) -> Seating<'a> {
+        Seating { now: self.now, map: &layout.map, replaced: &layout.replaced, roster: self.roster }
     }
 
     /// A recent report from every cell that may hold anything.
@@ -111,10 +111,7 @@ impl<'a> Survey<'a> {
         if draft.map.cells.len() >= usize::from(u16::MAX) {
             return Err(Never("every cell number has been used".into()));
         }
-        let spares = self.seating(&draft.map).spares(None);
-        let too_few =
-            NotYet(format!("a cell needs 3 spare servers, and there are {}", spares.len()));
-        let trio = *seating::form_trios(spares).first().ok_or(too_few)?;
+        let trio = self.seating(draft).new_trio().map_err(NotYet)?;
         draft.to_mut().add_cell(trio);
         Ok(())
     }
@@ -152,7 +149,7 @@ impl<'a> Survey<'a> {
         server: ServerId,
         overdue: bool,
     ) -> Result<(), Objection> {
-        let seating = self.seating(&draft.map);
+        let seating = self.seating(draft);
         let groups = seating.groups_of(server);
         if groups.is_empty() {
             return Err(Never(format!("server {server} has no seat")));

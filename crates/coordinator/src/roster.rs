@@ -14,9 +14,16 @@ const SERVERS_MAX: usize = 16_384;
 /// The longest address or domain.
 const NAME_BYTES_MAX: usize = 256;
 
+struct Heard {
+    heartbeat: Heartbeat,
+    at: Time,
+    /// When its last silence ended.
+    since: Time,
+}
+
 pub(crate) struct Roster {
     listening_since: Time,
-    heard: BTreeMap<ServerId, (Time, Heartbeat)>,
+    heard: BTreeMap<ServerId, Heard>,
     /// Servers whose latest entry may not be in the map.
     unlisted: BTreeSet<ServerId>,
 }
@@ -38,7 +45,8 @@ impl Roster {
             }
             self.unlisted.insert(server.id);
         }
-        self.heard.insert(server.id, (now, heartbeat));
+        let since = self.lately(now, server.id).map_or(now, |heard| heard.since);
+        self.heard.insert(server.id, Heard { heartbeat, at: now, since });
     }
 
     pub fn has_unlisted(&self) -> bool {
@@ -48,18 +56,26 @@ impl Roster {
     /// The entries to put into the map. If that fails, the next heartbeats bring them up again.
     pub fn take_unlisted(&mut self) -> Vec<ServerEntry> {
         let unlisted = std::mem::take(&mut self.unlisted);
-        unlisted.iter().map(|id| self.heard[id].1.server.clone()).collect()
+        unlisted.iter().map(|id| self.heard[id].heartbeat.server.clone()).collect()
     }
 
     /// Every server's last heartbeat, in order of id.
     pub fn heartbeats(&self) -> impl Iterator<Item = &Heartbeat> {
-        self.heard.values().map(|(_, heartbeat)| heartbeat)
+        self.heard.values().map(|heard| &heard.heartbeat)
     }
 
     /// A server's last heartbeat, if it came lately.
     pub fn alive(&self, now: Time, server: ServerId) -> Option<&Heartbeat> {
-        let (at, heartbeat) = self.heard.get(&server)?;
-        (now - *at < SILENCE).then_some(heartbeat)
+        self.lately(now, server).map(|heard| &heard.heartbeat)
+    }
+
+    /// For how long a server has been heard without a silence.
+    pub fn heard_for(&self, now: Time, server: ServerId) -> Duration {
+        self.lately(now, server).map_or(Duration::ZERO, |heard| heard.at - heard.since)
+    }
+
+    fn lately(&self, now: Time, server: ServerId) -> Option<&Heard> {
+        self.heard.get(&server).filter(|heard| now - heard.at < SILENCE)
     }
 
     /// Whether a server says that it has caught up in `group`, with these very seats.
@@ -69,7 +85,7 @@ impl Roster {
 
     /// The servers that this leader hasn't heard from for at least `span`.
     pub fn silent(&self, now: Time, map: &Map, span: Duration) -> Vec<ServerId> {
-        let heard_at = |id| self.heard.get(id).map_or(self.listening_since, |&(at, _)| at);
+        let heard_at = |id| self.heard.get(id).map_or(self.listening_since, |heard| heard.at);
         let ids = map.servers.iter().map(|server| &server.id);
         ids.filter(|&id| now - heard_at(id) >= span).copied().collect()
     }

@@ -6,6 +6,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use huddle_wire::{CellStage, Group, Map, ServerEntry, ServerId, Time};
 
@@ -45,6 +46,7 @@ fn take_trio(queues: &mut [VecDeque<ServerId>]) -> [ServerId; 3] {
 pub(crate) struct Seating<'a> {
     pub now: Time,
     pub map: &'a Map,
+    pub replaced: &'a BTreeSet<ServerId>,
     pub roster: &'a Roster,
 }
 
@@ -58,7 +60,7 @@ impl<'a> Seating<'a> {
 
     /// The live servers without a seat in a cell, and with no cell's data but perhaps `wanted`'s:
     /// a second cell's data could take a server past its capacity.
-    pub fn spares(self, wanted: Option<Group>) -> Vec<&'a ServerEntry> {
+    fn spares(self, wanted: Option<Group>) -> Vec<&'a ServerEntry> {
         let seated: BTreeSet<_> =
             self.map.live_cells().flat_map(|(_, cell)| cell.seats.servers).collect();
         let harmless = |&disk: &Group| disk == Group::Coordinator || Some(disk) == wanted;
@@ -68,6 +70,24 @@ impl<'a> Seating<'a> {
                 && heartbeat.is_some_and(|it| it.disks.iter().all(harmless))
         };
         self.map.servers.iter().filter(is_spare).collect()
+    }
+
+    /// Three spares for a new cell, or why there are none.
+    pub fn new_trio(self) -> Result<[ServerId; 3], String> {
+        let spares = self.spares(None);
+        let unreplaced = spares.iter().copied().filter(|spare| !self.replaced.contains(&spare.id));
+        let mut trios =
+            form_trios(unreplaced).into_iter().chain(form_trios(spares.iter().copied()));
+        let count = spares.len();
+        trios.next().ok_or_else(|| format!("a cell needs 3 spare servers, and there are {count}"))
+    }
+
+    /// Whether the group's other holders were heard all through `span` of a server's silence. If
+    /// not, the listener may have been at fault, or the whole group may be coming back.
+    pub fn is_missed(self, group: Group, server: ServerId, span: Duration) -> bool {
+        let holders = self.map.seats(group).into_iter().flat_map(|seats| seats.servers);
+        let mut others = holders.filter(|&holder| holder != server);
+        !self.is_new(group) && others.all(|other| self.roster.heard_for(self.now, other) >= span)
     }
 
     /// Who may take `leaver`'s seat in `group` now, or why nobody may.
@@ -89,13 +109,14 @@ impl<'a> Seating<'a> {
             let holders = others().filter_map(|other| self.map.server(other));
             holders.filter(|holder| holder.domain == candidate.domain).count()
         };
-        let best = candidates.into_iter().min_by_key(crowding);
+        let best =
+            candidates.iter().min_by_key(|it| (self.replaced.contains(&it.id), crowding(it)));
         best.map(|server| server.id).ok_or_else(|| "there is no spare server".to_owned())
     }
 
     /// A new cell holds nothing, and can't become ready at all while one of its servers is dead.
     /// So an operator, though not a timer, may change its seats regardless.
-    pub fn is_new(self, group: Group) -> bool {
+    fn is_new(self, group: Group) -> bool {
         let Group::Cell(cell) = group else { return false };
         self.map.cell(cell).is_some_and(|cell| cell.stage == CellStage::New)
     }
