@@ -115,7 +115,7 @@ fn settings_change_while_the_cluster_runs() {
     wait_until("the capacity is in force", || {
         cluster.servers().iter().all(|server| server["capacity"] == 50_000_000)
     });
-    fails_saying(cluster.command("admin capacity 1000"), "holds");
+    fails_saying(cluster.command("admin capacity 1000"), "more than a capacity of 1000");
     fails_saying(cluster.command("admin drain 9"), "cell");
     assert!(succeeds(cluster.command("status")).contains("6 of 6 servers"));
 }
