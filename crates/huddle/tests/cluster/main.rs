@@ -3,9 +3,11 @@
 
 mod bad_input;
 mod floods;
+mod commands;
 mod gathering;
 mod lifecycle;
 mod load;
 mod operating;
 mod security;
 mod support;
+mod talk;

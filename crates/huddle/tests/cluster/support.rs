@@ -15,7 +15,7 @@ use tempfile::TempDir;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_huddle");
 /// Far longer than anything should take, even on a small and busy machine.
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 /// Clusters run side by side only if each can have this many cores.
 const CORES_PER_CLUSTER: usize = 3;
 

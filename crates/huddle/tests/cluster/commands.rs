@@ -1,0 +1,186 @@
+//! What the gateway says to each command, byte for byte.
+
+use std::net::Shutdown;
+
+use huddle_launch::{Process, http_get};
+use huddle_wire::{CellId, Homes, KeyHash};
+
+use crate::support::{TestCluster, fails_saying, huddle, keys, wait_until};
+use crate::talk::Talk;
+
+/// Keys whose home is that cell of two.
+fn keys_at(cell: u16) -> Vec<String> {
+    let home = |key: &String| Homes::even(2).of(KeyHash::of(key.as_bytes()).slot());
+    keys("key", 40).into_iter().filter(|key| home(key) == CellId(cell)).collect()
+}
+
+#[test]
+fn a_pipeline_acts_as_if_sent_one_command_at_a_time() {
+    let cluster = TestCluster::start(3);
+    Talk::open(cluster.address()).script(
+        r#"
+        HUDDLE.LAST             -> :0
+        GET a                   -> $-1
+        SET a 1 XX              -> $-1
+        SET a 1 nx              -> +OK
+        SET a 2 NX              -> $-1
+        get a                   -> $1 1
+        SET a 3 IFEQ 2          -> $-1
+        SET a 3 IFEQ 1          -> +OK
+        MSET b 4 c 5 b 6        -> +OK
+        MGET a b x a            -> *4 $1 3 $1 6 $-1 $1 3
+        EXISTS a a x            -> :2
+        HUDDLE.FETCH x a "y z" x -> -MISSING x "y\x20z"
+        HUDDLE.LOCATE a x       -> *2 :0 :0
+        DEL a a x b             -> :2
+        MGET a b c              -> *3 $-1 $-1 $1 5
+        SET c 7 EX 10           -> -ERR syntax error...
+        SET c 7 NX XX           -> -ERR syntax error...
+        MSET c 7 d              -> -ERR wrong number of arguments for 'mset' command
+        GET                     -> -ERR wrong number of arguments for 'get' command
+        LPUSH c 7               -> -ERR unknown command 'LPUSH'
+        HUDDLE.MOVE x c         -> -ERR value is not an integer or out of range
+        HUDDLE.MOVE 9 c         -> -ERR ...
+        HUDDLE.ADMIN DANCE      -> -ERR HUDDLE.ADMIN takes...
+        GET c                   -> $1 5
+        "#,
+    );
+}
+
+#[test]
+fn handshakes_switch_the_protocol_in_turn() {
+    let cluster = TestCluster::start(3);
+    Talk::open(cluster.address()).script(
+        "
+        GET x                   -> $-1
+        HELLO 4                 -> -NOPROTO...
+        HELLO 3 SETNAME shop    -> %7 $6 server $5 redis $7 version $5 7.2.0 $5 proto :3...
+        GET x                   -> _
+        CLIENT GETNAME          -> $4 shop
+        CLIENT SETINFO a b      -> +OK
+        CLIENT KILL x           -> -ERR unknown subcommand...
+        CONFIG GET data*        -> %1 $9 databases $1 1
+        SELECT 0                -> +OK
+        SELECT 1                -> -ERR DB index is out of range...
+        AUTH x                  -> -ERR Client sent AUTH, but no password is set
+        RESET                   -> +RESET
+        CLIENT GETNAME          -> $-1
+        ECHO hi                 -> $2 hi
+        QUIT                    -> +OK
+        PING                    ->
+        ",
+    );
+}
+
+#[test]
+fn nothing_in_a_transaction_or_a_web_request_is_run() {
+    let cluster = TestCluster::start(3);
+    Talk::open(cluster.address()).script(
+        "
+        MULTI                   -> -ERR Huddle has no transactions...
+        SET a 1                 -> -ERR Huddle has no transactions...
+        EXEC                    -> -EXECABORT...
+        MULTI                   -> -ERR...
+        SET a 2                 -> -ERR...
+        DISCARD                 -> +OK
+        EXEC                    -> -ERR EXEC without MULTI
+        POST / HTTP/1.1         -> -ERR unknown command 'POST'
+        SET a 3                 ->
+        ",
+    );
+    Talk::open(cluster.address()).script("EXISTS a -> :0");
+}
+
+#[test]
+fn whole_commands_are_answered_after_the_client_stops_sending() {
+    let cluster = TestCluster::start(3);
+    let mut talk = Talk::open(cluster.address());
+    talk.send("SET a 1\r\nGET a\r\n*3\r\n$3\r\nSET\r\n$1\r\na\r\n$1\r\n2");
+    talk.0.get_ref().shutdown(Shutdown::Write).unwrap();
+    assert_eq!([talk.reply(), talk.reply(), talk.reply()], ["+OK", "$1 1", ""]);
+    Talk::open(cluster.address()).script("GET a -> $1 1");
+}
+
+#[test]
+fn errors_name_exactly_the_keys_of_a_lost_cell() {
+    let mut cluster = TestCluster::start(6);
+    let ([near, absent, ..], [far, ..]) = (&keys_at(0)[..], &keys_at(1)[..]) else { panic!() };
+    let mut talk = Talk::open(cluster.address());
+    talk.script(&format!("MSET {near} 1 {far} 2 -> +OK"));
+    (3..6).for_each(|server| cluster.kill(Process::Server(server)));
+    talk.script(&format!(
+        "
+        MGET {near} {far} {absent}          -> -UNAVAILABLE {far}
+        HUDDLE.FETCH {absent} {near} {far}  -> -UNAVAILABLE {far} MISSING {absent}
+        EXISTS {far}                        -> -UNAVAILABLE {far}
+        MSET {near} 3 {far} 4               -> -UNAVAILABLE {far}
+        GET {near}                          -> $1 3
+        "
+    ));
+}
+
+#[test]
+fn a_full_cell_names_the_keys_that_did_not_fit() {
+    let cluster = TestCluster::start_with(3, |options, _| options.settings.capacity = Some(50_000));
+    let large = "v".repeat(60_000);
+    let script = format!("MSET a 1 b {large} -> -FULL b \n MGET a b -> *2 $1 1 $-1");
+    Talk::open(cluster.address()).script(&script);
+}
+
+#[test]
+fn only_the_operators_password_steers_the_cluster() {
+    let cluster = TestCluster::start_with(3, |options, scratch| {
+        let (client, operator) = (scratch.join("client"), scratch.join("operator"));
+        std::fs::write(&client, "low\n").unwrap();
+        std::fs::write(&operator, "high\n").unwrap();
+        options.password_file = Some(client);
+        options.gateway_args.push(format!("--operator-password-file={}", operator.display()));
+    });
+    Talk::open(cluster.address()).script(
+        "
+        SET a 1                  -> -NOAUTH...
+        HELLO 3                  -> -NOAUTH...
+        HELLO 3 AUTH default lo  -> -WRONGPASS...
+        AUTH low                 -> +OK
+        GET a                    -> $-1
+        HUDDLE.MOVE 0 a          -> -NOPERM...
+        HUDDLE.ADMIN PAUSE       -> -NOPERM...
+        AUTH default high        -> +OK
+        HUDDLE.ADMIN PAUSE       -> +OK
+        RESET                    -> +RESET
+        GET a                    -> -NOAUTH...
+        ",
+    );
+    let guesses = "AUTH guess -> -WRONGPASS...\n".repeat(8);
+    Talk::open(cluster.address()).script(&format!("{guesses} AUTH low ->"));
+
+    let status = |path, token| http_get(&cluster.manifest.gateways[0].http, path, token).unwrap().0;
+    for path in ["/", "/metrics", "/dashboard.json"] {
+        let tokens = [None, Some("guess"), Some("low"), Some("high")];
+        assert_eq!(tokens.map(|token| status(path, token)), [401, 401, 200, 200]);
+    }
+    assert_eq!([status("/health", None), status("/ready", None)], [200, 200]);
+}
+
+#[test]
+fn a_gateway_without_its_cluster_says_so_and_recovers() {
+    let mut cluster = TestCluster::start(3);
+    let all: Vec<_> = cluster.all().collect();
+    all.iter().for_each(|&process| cluster.kill(process));
+    cluster.restart(Process::Gateway(0)).unwrap();
+    let http = cluster.manifest.gateways[0].http.clone();
+    wait_until("it listens", || http_get(&http, "/ready", None).is_ok_and(|got| got.0 == 503));
+    let mut talk = Talk::open(cluster.address());
+    talk.script("SET a 1 -> -UNAVAILABLE a (no seed has answered yet)");
+
+    (0..3).for_each(|server| cluster.restart(Process::Server(server)).unwrap());
+    wait_until("the same connection is served", || talk.ask("GET a") == "$-1");
+    assert!(cluster.terminate(Process::Gateway(0)).unwrap().success());
+}
+
+#[test]
+fn a_gateway_is_not_opened_to_other_machines_by_accident() {
+    for option in ["--listen", "--http"] {
+        fails_saying(huddle(&format!("gateway --seeds 127.0.0.1:1 {option} 0.0.0.0:0")), "--insecure");
+    }
+}
