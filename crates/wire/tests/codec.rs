@@ -89,3 +89,18 @@ fn an_outbox_yields_its_frames_in_order_however_it_is_drained() {
         assert!(written.is_empty() && other.is_empty());
     }
 }
+
+#[test]
+fn an_outbox_gives_back_its_last_frames_and_keeps_the_rest_of_a_begun_one() {
+    let mut outbox = Outbox::default();
+    outbox.push(&read_reply());
+    outbox.advance(LENGTH_BYTES);
+    let kept_bytes = outbox.len();
+    outbox.push(&read_reply());
+    outbox.push(&read_request());
+    outbox.retract(outbox.len() - kept_bytes);
+    outbox.push(&read_request());
+    assert_eq!(outbox.copy_to_bytes(kept_bytes), read_reply().to_bytes());
+    outbox.advance(LENGTH_BYTES);
+    assert_eq!(outbox.copy_to_bytes(outbox.len()), read_request().to_bytes());
+}

@@ -5,6 +5,7 @@ mod bad_input;
 mod floods;
 mod commands;
 mod gathering;
+mod library;
 mod lifecycle;
 mod load;
 mod operating;

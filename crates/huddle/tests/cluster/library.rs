@@ -1,0 +1,95 @@
+//! The client library against real servers.
+
+use huddle_client::*;
+use huddle_launch::{Process, Signal};
+use tokio::runtime::Runtime;
+
+use crate::support::{TestCluster, eventually, keys, wait_until};
+
+fn connect(cluster: &TestCluster, runtime: &Runtime, router: RouterOptions) -> Client {
+    let seeds: Vec<_> =
+        cluster.manifest.servers.iter().map(|server| &server.peer_address).collect();
+    runtime.block_on(Client::connect(&seeds, Options { router, ..Options::default() })).unwrap()
+}
+
+/// Gives each of some new keys `value`, however long that takes.
+fn fill(client: &Client, runtime: &Runtime, count: usize, value: &Bytes) -> Vec<Bytes> {
+    let keys: Vec<Bytes> = keys("item", count).into_iter().map(Bytes::from).collect();
+    let mut unsaved = keys.clone();
+    wait_until("all is saved", || {
+        let changes = unsaved.iter().map(|key| Change::set(key.clone(), value.clone())).collect();
+        let mut written = runtime.block_on(client.write(changes)).unwrap().into_iter();
+        unsaved.retain(|_| !matches!(written.next(), Some(Written::Applied { .. })));
+        unsaved.is_empty()
+    });
+    keys
+}
+
+#[test]
+fn every_way_of_reading_finds_what_another_client_moved() {
+    let (cluster, runtime) = (TestCluster::start(9), Runtime::new().unwrap());
+    let mover = connect(&cluster, &runtime, RouterOptions::default());
+    let (value, target) = (Bytes::from("in stock"), CellId(1));
+    let keys = fill(&mover, &runtime, 60, &value);
+    wait_until("all has moved", || {
+        let _ = runtime.block_on(mover.move_to(target, keys.clone()));
+        runtime.block_on(mover.locate(keys.clone())).is_ok_and(|cells| cells.values == [target; 60])
+    });
+
+    for (reads, fanout) in [(Reads::Leader, 1), (Reads::AnyReplica, 1), (Reads::Quorum, 2)] {
+        let options = RouterOptions { reads, copies: 0, ..RouterOptions::default() };
+        let reader = connect(&cluster, &runtime, options);
+        wait_until("the hints are in", || {
+            let Ok(fetched) = runtime.block_on(reader.fetch(keys.clone())) else { return false };
+            assert_eq!(fetched.values, vec![Some(value.clone()); 60]);
+            fetched.fanout == fanout
+        });
+    }
+    let explained =
+        eventually("it explains", || runtime.block_on(mover.explain(keys[0].clone())).ok());
+    assert!(explained.exists && explained.cell == target);
+}
+
+#[test]
+fn more_than_a_socket_or_a_reply_holds_gets_through() {
+    let (cluster, runtime) = (TestCluster::start(3), Runtime::new().unwrap());
+    let client = connect(&cluster, &runtime, RouterOptions::default());
+    let value = Bytes::from_iter((0..1 << 20).map(|position: u32| (position % 251) as u8));
+    let keys = fill(&client, &runtime, 24, &value);
+    let fetched = eventually("all is read", || runtime.block_on(client.fetch(keys.clone())).ok());
+    assert!(fetched.values.iter().all(|found| found.as_ref() == Some(&value)));
+}
+
+#[test]
+fn with_the_coordinator_and_a_cell_down_errors_are_exact_and_moves_dont_fall() {
+    let (mut cluster, runtime) = (TestCluster::start(6), Runtime::new().unwrap());
+    let client = connect(&cluster, &runtime, RouterOptions::default());
+    let keys = fill(&client, &runtime, 40, &"in stock".into());
+    let map = client.map();
+    let [killed, paused, _] = map.coordinator.servers;
+    let down = map.cell_of(killed).unwrap();
+    let moves = eventually("some have moved", || {
+        let _ = runtime.block_on(client.move_to(CellId(1 - down.0), keys[..20].to_vec()));
+        Some(runtime.block_on(client.status()).moves).filter(|&moves| moves > 0)
+    });
+    let cells = eventually("all are found", || runtime.block_on(client.locate(keys.clone())).ok());
+
+    for server in map.cells[usize::from(down.0)].seats.servers {
+        cluster.kill(Process::Server(server.0));
+    }
+    if map.cell_of(paused) != Some(down) {
+        cluster.signal(Process::Server(paused.0), Signal::STOP);
+    }
+    let placed = keys.iter().zip(cells.values);
+    let lost: Vec<_> =
+        placed.filter(|&(_, cell)| cell == down).map(|(key, _)| key.clone()).collect();
+    wait_until("only that cell's keys fail", || {
+        let error = runtime.block_on(client.exists(keys.clone())).unwrap_err();
+        matches!(error, Error::Unreachable { keys, .. } if keys == lost)
+    });
+    assert_eq!(runtime.block_on(client.delete(lost[0].clone())), Ok(Written::NotApplied));
+    let status = runtime.block_on(client.status());
+    assert!(status.moves >= moves && status.overview.is_none());
+    assert!(status.servers.iter().all(|server| server.cell != Some(down) || !server.up));
+    cluster.signal(Process::Server(paused.0), Signal::CONT);
+}
