@@ -60,7 +60,7 @@ def bench(program, *options, on_line=None):
         with subprocess.Popen(command, stdout=output, stderr=subprocess.PIPE, text=True) as process:
             try:
                 for line in process.stderr:
-                    if os.environ.get("VERBOSE") or line.startswith(("error", "wrong", "a ", "lo")):
+                    if os.environ.get("VERBOSE") or line.startswith(("error", "wrong", "a ", "loaded", "lost")):
                         note("  " + line.rstrip())
                     if on_line:
                         on_line(line)

@@ -27,10 +27,12 @@ fn the_demo_sums_up_and_leaves_nothing() {
 #[test]
 fn an_interrupted_demo_leaves_nothing() {
     let folder = tempfile::tempdir().unwrap();
-    let mut child = demo(folder.path(), "600").process_group(0).stdout(Stdio::piped()).spawn().unwrap();
+    let mut child =
+        demo(folder.path(), "600").process_group(0).stdout(Stdio::piped()).spawn().unwrap();
     let mut output = BufReader::new(child.stdout.take().unwrap());
     let mut lines = output.by_ref().lines().map(Result::unwrap);
-    let dashboard = lines.find_map(|line| Some(line.split_once("http://")?.1.replace('/', ""))).unwrap();
+    let dashboard =
+        lines.find_map(|line| Some(line.split_once("http://")?.1.replace('/', ""))).unwrap();
     lines.find(|line| line.starts_with("  1 s")).unwrap();
 
     // A terminal sends Ctrl-C to the whole group.

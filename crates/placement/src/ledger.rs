@@ -96,6 +96,8 @@ impl Ledger {
         }
         let share = 1.0 / items.len() as f32;
         let count = |cell| summary.cells.iter().find(|&&(at, _)| at == cell).map_or(0, |at| at.1);
+        // A scattered query lists only its anchor, which doesn't mean that other cells hold nothing.
+        let lists_all = summary.cells.len() > 1 || summary.anchor == self.me;
         for hash in items {
             if summary.anchor != self.me && !self.entries.contains_key(hash) {
                 if self.entries.len() as u64 >= self.settings.evidence_bytes / ENTRY_BYTES {
@@ -105,7 +107,8 @@ impl Ledger {
             }
             let Some(entry) = self.entries.get_mut(hash) else { continue };
             for (cell, rent) in entry.rents.iter_mut().filter(|slot| slot.0 != summary.anchor) {
-                let change = (share - 1.0 / (f32::from(count(*cell)) + 1.0)).min(0.0);
+                let there = if lists_all { 1.0 / (f32::from(count(*cell)) + 1.0) } else { share };
+                let change = (share - there).min(0.0);
                 *rent = (*rent + change - share / 10.0).max(0.0);
             }
             if summary.anchor == self.me {
