@@ -75,7 +75,8 @@ impl Base {
 
     pub fn reply(&mut self, asker: Asker, body: ReplyBody) {
         let (term, leader) = (self.replica.term(), self.replica.leader());
-        let reply = Reply { id: asker.id, term, leader, load: self.load, body };
+        let quorum_stamp = self.replica.quorum_stamp();
+        let reply = Reply { id: asker.id, term, quorum_stamp, leader, load: self.load, body };
         self.outputs.push_back(Output::Reply(asker.connection, reply));
     }
 

@@ -103,7 +103,8 @@ impl Node {
         let knows_cell = self.map().is_some_and(|map| map.cell(request.cell).is_some());
         let refusal = if knows_cell { Refusal::WrongCell } else { Refusal::NotReady };
         let body = ReplyBody::Refused(refusal);
-        let reply = Reply { id: request.id, term: 0, leader: None, load: 0, body };
+        let reply =
+            Reply { id: request.id, term: 0, quorum_stamp: None, leader: None, load: 0, body };
         self.outputs.push_back(Output::Reply(connection, reply));
     }
 

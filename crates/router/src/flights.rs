@@ -43,7 +43,7 @@ pub(crate) enum Errand {
 #[derive(Debug)]
 pub(crate) struct Claim {
     pub leader: ServerId,
-    pub term: u64,
+    pub stamp: Option<u64>,
     pub answers: Vec<Answer>,
 }
 

@@ -46,9 +46,9 @@ pub struct Read {
 pub enum Warrant {
     /// Its lease.
     Lease,
-    /// That it believes it leads. The answer counts only if a witness reports the same term.
+    /// That it believes it leads. The answer counts only if a witness reports the same stamp.
     Quorum,
-    /// Nothing: it only reports its term, with no answers.
+    /// Nothing: it only reports its stamp, with no answers.
     Witness,
 }
 
@@ -96,6 +96,8 @@ pub struct Reply {
     pub id: RequestId,
     /// The server's Raft term; zero while it is coming back.
     pub term: u64,
+    /// Stands for its term and its idea of who has the seats; none while it is coming back.
+    pub quorum_stamp: Option<u64>,
     /// Whom the server takes to lead its cell.
     pub leader: Option<ServerId>,
     /// Items a second that this server has lately served.

@@ -206,12 +206,14 @@ impl Query {
             return self.handle_failure(now, reply.id, &flight, Failure::Lost);
         };
         match flight.errand {
-            Errand::Witness(claim) if claim.term == reply.term && reply.term > 0 => {
+            Errand::Witness(claim)
+                if claim.stamp.is_some() && claim.stamp == reply.quorum_stamp =>
+            {
                 self.take_answers(now, flight.cell, &flight.positions, claim.answers, None, shared);
             }
             Errand::Read { .. } if answers.len() == flight.positions.len() => {
                 if shared.options.reads == Reads::Quorum {
-                    let claim = Claim { leader: flight.server, term: reply.term, answers };
+                    let claim = Claim { leader: flight.server, stamp: reply.quorum_stamp, answers };
                     self.unwitnessed.push((flight.cell, flight.positions, claim));
                 } else {
                     self.take_answers(now, flight.cell, &flight.positions, answers, grant, shared);

@@ -46,7 +46,7 @@ impl Stage {
             }
         };
         let load = self.loads.get(&server).copied().unwrap_or(0);
-        Reply { id: request.id, term, leader, load, body }
+        Reply { id: request.id, term, quorum_stamp: Some(term), leader, load, body }
     }
 
     fn look_up(&self, server: ServerId, lookup: &Lookup, wants_value: bool) -> Answer {
