@@ -1,0 +1,83 @@
+//! What must hold of a group at every instant, whatever has happened to it.
+
+use std::collections::BTreeMap;
+
+use huddle_replica::{Position, Replica};
+use huddle_store::{LogEntry, Table};
+use huddle_wire::{KeyHash, ServerId, Time};
+
+const DIGEST_KEY: &[u8] = b"digest";
+
+/// The one history that all replicas must agree on.
+#[derive(Default)]
+pub struct Checker {
+    /// Every entry that has been applied anywhere.
+    history: Vec<LogEntry>,
+    leaders: BTreeMap<u64, ServerId>,
+}
+
+impl Checker {
+    pub fn is_applied(&self, position: Position) -> bool {
+        self.history
+            .get(position.index as usize - 1)
+            .is_some_and(|entry| entry.term == position.term)
+    }
+
+    pub fn applied(&self) -> u64 {
+        self.history.len() as u64
+    }
+
+    pub fn highest_led_term(&self) -> u64 {
+        self.leaders.last_key_value().map_or(0, |(term, _)| *term)
+    }
+
+    pub fn note_applied(&mut self, entry: &LogEntry) {
+        match self.history.get(entry.index as usize - 1) {
+            Some(earlier) => assert_eq!(earlier, entry, "lost write: another entry took its index"),
+            None => self.history.push(entry.clone()),
+        }
+        assert!(entry.index <= self.applied(), "entries were applied out of order");
+    }
+
+    pub fn check_table(&self, replica: &Replica) {
+        let mut expected = huddle_store::memory::MemoryDisk::new().open().table;
+        self.history[..replica.applied() as usize]
+            .iter()
+            .for_each(|entry| apply(&mut *expected, entry));
+        assert_eq!(pairs(replica.table()), pairs(&*expected), "a table doesn't match the history");
+    }
+
+    pub fn check_replica(&mut self, id: ServerId, replica: &Replica, now: Time) {
+        if replica.leads() {
+            let first = *self.leaders.entry(replica.term()).or_insert(id);
+            assert_eq!(first, id, "two leaders in one term");
+        }
+        if replica.may_read(now) {
+            let unseen = &self.history[replica.applied() as usize..];
+            let mut pending = replica.unapplied(0).filter(|_| !replica.leads());
+            let knows_all = unseen.iter().all(|entry| pending.next() == Some(entry));
+            assert!(knows_all, "stale read: server {id} may read, but misses an applied entry");
+        }
+    }
+}
+
+/// The state machine: each entry sets or deletes one of 256 keys, and is chained into a digest.
+pub fn apply(table: &mut dyn Table, entry: &LogEntry) {
+    let chained = [table.get(DIGEST_KEY).unwrap_or_default(), &entry.command].concat();
+    let digest = KeyHash::of(&chained).0;
+    table.put(DIGEST_KEY, digest.to_le_bytes().to_vec());
+    let key = [b'k', digest as u8];
+    match digest >> 8 & 3 {
+        0 => table.delete(&key),
+        _ => table.put(&key, entry.command.to_vec()),
+    }
+}
+
+fn pairs(table: &dyn Table) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let mut pairs = Vec::new();
+    table.scan(&[1], &mut |key, value| {
+        pairs.push((key.to_vec(), value.to_vec()));
+        true
+    });
+    pairs
+}

@@ -1,0 +1,197 @@
+//! Servers that restart with their own disk, an old one or none, and servers that take over a seat.
+
+use crate::group::Group;
+
+#[test]
+fn the_whole_group_survives_losing_power() {
+    let mut group = Group::started();
+    group.write(300);
+    (0..3).for_each(|server| group.start(server));
+    group.settle();
+    group.write(1);
+}
+
+#[test]
+fn an_old_disk_does_not_outvote_the_only_other_copy() {
+    let mut group = Group::started();
+    let old_disk = group.servers[1].disk.image();
+    group.isolate(2);
+    group.write(5);
+
+    // Servers 1 and 2 are now a majority that has never heard of those writes.
+    group.crash(0);
+    group.servers[1].disk.restore(old_disk);
+    group.start(1);
+    group.heal();
+    group.run(10_000);
+    assert!(!group.joined(1));
+    assert_eq!(group.leader(), None);
+
+    group.start(0);
+    group.write(1);
+    group.settle();
+}
+
+#[test]
+fn a_wiped_server_holds_everything_before_it_joins() {
+    let mut group = Group::started();
+    group.write(500);
+    group.wipe(1);
+    group.start(1);
+    group.wait_until("it joins", |group| group.joined(1));
+    assert!(group.replica(1).last_index() >= group.checker.applied());
+
+    group.crash(0);
+    group.write(1);
+}
+
+#[test]
+fn a_crash_at_any_moment_of_catching_up_is_harmless() {
+    for millis in 0..80 {
+        let mut group = Group::started();
+        group.write(150);
+        group.wipe(1);
+        group.start(1);
+        group.run(millis);
+        (0..3).for_each(|server| group.start(server));
+        group.settle();
+    }
+}
+
+#[test]
+fn a_former_lifes_acknowledgement_does_not_count() {
+    let mut group = Group::started();
+    group.isolate(2);
+    group.run(1000);
+    group.cuts.insert((1, 0));
+    let write = group.propose(0).unwrap();
+    group.run(10);
+    let acknowledgements = std::mem::take(&mut group.swallowed);
+
+    // The leader hears of the new life, which gets no further, and then from the former one.
+    group.wipe(1);
+    group.cuts.remove(&(1, 0));
+    group.start(1);
+    group.run(10);
+    acknowledgements.into_iter().for_each(|packet| group.deliver(packet));
+    group.run(100);
+    assert!(!group.checker.is_applied(write));
+}
+
+#[test]
+fn a_late_hello_from_a_former_life_breaks_nothing_for_long() {
+    let mut group = Group::started();
+    group.cuts.insert((1, 0));
+    group.start(1);
+    group.run(10);
+    group.heal();
+    group.start(1);
+    group.settle();
+
+    std::mem::take(&mut group.swallowed).into_iter().for_each(|packet| group.deliver(packet));
+    group.crash(2);
+    group.write(1);
+}
+
+#[test]
+fn empty_disks_start_only_a_new_group() {
+    let mut group = Group::started();
+    for server in 0..3 {
+        group.wipe(server);
+    }
+    (0..3).for_each(|server| group.start(server));
+    group.run(10_000);
+    assert!((0..3).all(|server| !group.joined(server)));
+}
+
+#[test]
+fn two_empty_disks_wait_for_the_override() {
+    let mut group = Group::started();
+    group.write(300);
+    for server in [1, 2] {
+        group.wipe(server);
+        // An old map may still call the group new.
+        group.servers[server].config.may_bootstrap = true;
+        group.start(server);
+    }
+    group.run(10_000);
+    assert!(!group.joined(1) && !group.joined(2));
+
+    group.servers[0].config.trust_own_disk = true;
+    group.start(0);
+    group.write(1);
+    group.settle();
+}
+
+#[test]
+fn the_override_brings_a_server_back_beside_a_dead_one() {
+    let mut group = Group::started();
+    group.write(5);
+    group.crash(2);
+    group.start(1);
+    group.run(10_000);
+    assert_eq!(group.leader(), None);
+
+    group.servers[1].config.trust_own_disk = true;
+    group.start(1);
+    group.write(1);
+}
+
+#[test]
+fn a_spare_takes_the_seat_of_a_leader_that_still_runs() {
+    let mut group = Group::started();
+    group.write(300);
+    let spare = group.replace(0);
+    group.settle();
+    group.write(5);
+    assert!(group.may_read(spare) && !group.may_read(0));
+    assert_ne!(group.replica(0).quorum_stamp(), group.replica(1).quorum_stamp());
+
+    // The others remember the change, although their own maps are old.
+    group.crash(spare);
+    (0..3).for_each(|server| group.start(server));
+    group.run(10_000);
+    assert_eq!(group.leader(), None);
+}
+
+#[test]
+fn a_server_that_missed_a_generation_comes_back_again() {
+    let mut group = Group::started();
+    let spare = group.replace(2);
+    group.settle();
+    group.write(5);
+
+    // The seat returns to server 2, which never knew that it had lost it.
+    group.crash(spare);
+    group.seats.generation += 1;
+    group.seats.servers[2] = group.servers[2].config.me;
+    let seats = group.seats;
+    group.replica_mut(2).set_seats(seats);
+    assert!(!group.joined(2));
+    group.settle();
+}
+
+/// The figures in `journal/coming-back.md`, in simulated time.
+#[test]
+fn waiting_for_both_peers_costs_only_while_one_is_away() {
+    let mut group = Group::started();
+    group.write(5);
+    group.start(1);
+    let rejoins = group.wait_until("it joins", |group| group.joined(1));
+    group.settle();
+
+    (0..3).for_each(|server| group.start(server));
+    let after_power_loss = group.wait_until("one leads", |group| group.leader().is_some());
+    group.settle();
+
+    let leader = group.leader().unwrap();
+    group.crash((leader + 1) % 3);
+    group.start((leader + 2) % 3);
+    group.run(30_000);
+    assert_eq!(group.leader(), None);
+    group.start((leader + 1) % 3);
+    let after_return = group.wait_until("one leads", |group| group.leader().is_some());
+
+    println!("rejoins {rejoins} ms, power loss {after_power_loss} ms, return {after_return} ms");
+    assert!(rejoins < 50 && after_power_loss < 1000 && after_return < 1000);
+}

@@ -1,0 +1,226 @@
+//! The servers and the network between them, a millisecond at a time, checked after each.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use huddle_replica::{Config, Position, ProposeError, Replica};
+use huddle_wire::replica::ReplicaMessage;
+use huddle_wire::{Seats, ServerId};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::checker::Checker;
+use crate::server::Server;
+
+/// Small, so that a few hundred writes trim the log and a snapshot has many pages.
+pub const LOG_BYTES_MAX: usize = 8 << 10;
+
+pub type Packet = (usize, usize, ReplicaMessage);
+
+pub struct Group {
+    /// Indexed by id.
+    pub servers: Vec<Server>,
+    pub seats: Seats,
+    pub checker: Checker,
+    pub random: SmallRng,
+    pub millis: u64,
+    pub delay_millis: RangeInclusive<u64>,
+    /// The chance that a message is lost, and again that it is repeated up to five seconds later.
+    pub mishap_chance: f64,
+    /// Senders and receivers between which everything is lost.
+    pub cuts: BTreeSet<(usize, usize)>,
+    /// What the cuts have swallowed.
+    pub swallowed: Vec<Packet>,
+    under_way: BTreeMap<u64, Vec<Packet>>,
+    /// The term and the true end of the last promise to a third party.
+    promise: (u64, u64),
+}
+
+impl Group {
+    /// Three new servers that haven't started.
+    pub fn unstarted(seed: u64) -> Self {
+        let seats = Seats { generation: 0, servers: [0, 1, 2].map(ServerId) };
+        let config = |me| Config {
+            may_bootstrap: true,
+            log_bytes_max: LOG_BYTES_MAX,
+            ..Config::new(me, seats, 0)
+        };
+        Self {
+            servers: seats.servers.map(config).map(Server::new).into(),
+            seats,
+            checker: Checker::default(),
+            random: SmallRng::seed_from_u64(seed),
+            millis: 0,
+            delay_millis: 1..=1,
+            mishap_chance: 0.0,
+            cuts: BTreeSet::new(),
+            swallowed: Vec::new(),
+            under_way: BTreeMap::new(),
+            promise: (0, 0),
+        }
+    }
+
+    /// A group that server 0 leads, in which all three may read.
+    pub fn started() -> Self {
+        let mut group = Self::unstarted(1);
+        (0..3).for_each(|server| group.start(server));
+        group.settle();
+        assert_eq!(group.leader(), Some(0));
+        group
+    }
+
+    pub fn start(&mut self, server: usize) {
+        self.servers[server].start(self.random.random());
+    }
+
+    pub fn crash(&mut self, server: usize) {
+        self.servers[server].crash();
+    }
+
+    pub fn wipe(&mut self, server: usize) {
+        self.crash(server);
+        self.servers[server].disk.wipe();
+    }
+
+    /// Starts a new server in a seat. Nobody else is told.
+    pub fn replace(&mut self, seat: usize) -> usize {
+        let spare = self.servers.len();
+        self.seats.generation += 1;
+        self.seats.servers[seat] = ServerId(spare as u32);
+        let config = Config::new(self.seats.servers[seat], self.seats, 0);
+        self.servers.push(Server::new(Config { log_bytes_max: LOG_BYTES_MAX, ..config }));
+        self.start(spare);
+        spare
+    }
+
+    pub fn cut(&mut self, one: usize, other: usize) {
+        self.cuts.extend([(one, other), (other, one)]);
+    }
+
+    pub fn isolate(&mut self, server: usize) {
+        (0..self.servers.len()).for_each(|other| self.cut(server, other));
+    }
+
+    pub fn heal(&mut self) {
+        self.cuts.clear();
+    }
+
+    pub fn replica(&self, server: usize) -> &Replica {
+        self.servers[server].replica.as_ref().expect("the server runs")
+    }
+
+    pub fn replica_mut(&mut self, server: usize) -> &mut Replica {
+        self.servers[server].replica.as_mut().expect("the server runs")
+    }
+
+    pub fn seated(&self) -> [usize; 3] {
+        self.seats.servers.map(|id| id.0 as usize)
+    }
+
+    pub fn joined(&self, server: usize) -> bool {
+        self.servers[server].replica.as_ref().is_some_and(Replica::joined)
+    }
+
+    pub fn may_read(&self, server: usize) -> bool {
+        let server = &self.servers[server];
+        server.replica.as_ref().is_some_and(|replica| replica.may_read(server.now))
+    }
+
+    /// The leader that has a lease.
+    pub fn leader(&self) -> Option<usize> {
+        (0..self.servers.len())
+            .find(|server| self.may_read(*server) && self.replica(*server).leads())
+    }
+
+    pub fn propose(&mut self, server: usize) -> Result<Position, ProposeError> {
+        let command = Bytes::copy_from_slice(&self.random.random::<[u8; 16]>());
+        self.replica_mut(server).propose(command)
+    }
+
+    /// Writes one after another, each once the last has been applied.
+    pub fn write(&mut self, count: usize) {
+        for _ in 0..count {
+            self.wait_until("a leader is elected", |group| group.leader().is_some());
+            let position = self.propose(self.leader().unwrap()).unwrap();
+            self.wait_until("the write is applied", |group| group.checker.is_applied(position));
+        }
+    }
+
+    /// Lets a leader promise something to a third party.
+    pub fn grant(&mut self, server: usize) {
+        let now = self.servers[server].now;
+        if let Some(span) = self.replica_mut(server).grant_span(now) {
+            self.promise = (self.replica(server).term(), self.millis + span.as_millis() as u64);
+        }
+    }
+
+    /// Waits until all three hold the whole history and may read it.
+    pub fn settle(&mut self) {
+        self.wait_until("the group settles", |group| {
+            let is_current = |server| group.replica(server).applied() == group.checker.applied();
+            group.seated().into_iter().all(|server| group.may_read(server) && is_current(server))
+        });
+        self.seated().into_iter().for_each(|server| self.checker.check_table(self.replica(server)));
+        self.servers.iter_mut().for_each(|server| server.config.may_bootstrap = false);
+    }
+
+    /// Returns how many simulated milliseconds it took.
+    #[track_caller]
+    pub fn wait_until(&mut self, what: &str, holds: impl Fn(&Self) -> bool) -> u64 {
+        let began = self.millis;
+        while !holds(self) {
+            assert!(self.millis < began + 60_000, "stuck: waited a minute until {what}");
+            self.run(1);
+        }
+        self.millis - began
+    }
+
+    pub fn run(&mut self, millis: u64) {
+        for _ in 0..millis {
+            self.millis += 1;
+            self.servers.iter_mut().for_each(Server::tick);
+            for packet in self.under_way.remove(&self.millis).unwrap_or_default() {
+                self.deliver(packet);
+            }
+            for from in 0..self.servers.len() {
+                for (to, message) in self.servers[from].run(&mut self.checker) {
+                    self.post((from, to.0 as usize, message));
+                }
+            }
+            self.check();
+        }
+    }
+
+    pub fn deliver(&mut self, (from, to, message): Packet) {
+        if self.servers[to].replica.is_some() {
+            self.servers[to].inbox.push((ServerId(from as u32), message));
+        }
+    }
+
+    fn post(&mut self, packet: Packet) {
+        if self.cuts.contains(&(packet.0, packet.1)) {
+            return self.swallowed.push(packet);
+        }
+        if self.random.random_bool(self.mishap_chance) {
+            let arrival = self.millis + self.random.random_range(1..5000);
+            self.under_way.entry(arrival).or_default().push(packet.clone());
+        }
+        if !self.random.random_bool(self.mishap_chance) {
+            let arrival = self.millis + self.random.random_range(self.delay_millis.clone());
+            self.under_way.entry(arrival).or_default().push(packet);
+        }
+    }
+
+    /// Paused servers are checked too: they might wake at any instant.
+    fn check(&mut self) {
+        for server in &self.servers {
+            if let Some(replica) = &server.replica {
+                self.checker.check_replica(server.config.me, replica, server.now);
+            }
+        }
+        let (term, ends) = self.promise;
+        let is_kept = self.millis >= ends || self.checker.highest_led_term() == term;
+        assert!(is_kept, "stale read: a new leader serves while a grant lives");
+    }
+}

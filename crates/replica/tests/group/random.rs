@@ -1,0 +1,172 @@
+//! Seeded runs of one group under every fault at once, with at most one bad disk at a time.
+//!
+//! `HUDDLE_SEEDS=FIRST..END` chooses other seeds.
+
+use std::ops::Range;
+use std::panic::catch_unwind;
+
+use huddle_store::memory::{Image, Writes};
+use huddle_wire::planted::{self, Bug};
+use huddle_wire::probe;
+use rand::Rng;
+
+use crate::group::Group;
+
+const FAULTY_MILLIS: u64 = 30_000;
+
+struct Run {
+    group: Group,
+    /// The server that has lost data and hasn't joined since.
+    bad_disk: Option<usize>,
+    backups: Vec<(usize, Image)>,
+    write_chance: f64,
+}
+
+fn run(seed: u64) -> u64 {
+    let mut group = Group::unstarted(seed);
+    group.delay_millis = 1..=[1, 5, 40][seed as usize % 3];
+    group.mishap_chance = [0.0, 0.01, 0.1][seed as usize / 3 % 3];
+    (0..3).for_each(|server| group.start(server));
+    group.settle();
+    let write_chance = [0.005, 0.05, 0.2][seed as usize / 9 % 3];
+    let mut run = Run { group, bad_disk: None, backups: Vec::new(), write_chance };
+    let fault_chance = [0.001, 0.004][seed as usize / 27 % 2];
+    for _ in 0..FAULTY_MILLIS {
+        if run.group.random.random_bool(fault_chance) {
+            run.inject_fault();
+        }
+        if run.group.random.random_bool(0.001) {
+            run.mend();
+        }
+        run.work();
+    }
+    run.group.mishap_chance = 0.0;
+    run.mend();
+    // Late repeats may still unseat a leader, and a write would be lost with it.
+    run.group.run(5000);
+    run.mend();
+    run.group.settle();
+    run.group.write(1);
+    run.group.settle();
+    run.group.checker.applied()
+}
+
+impl Run {
+    fn work(&mut self) {
+        let group = &mut self.group;
+        for server in 0..group.servers.len() {
+            let is_awake = group.servers[server].replica.is_some() && !group.servers[server].paused;
+            if is_awake && group.random.random_bool(self.write_chance) {
+                let _ = group.propose(server);
+                group.grant(server);
+            }
+        }
+        group.run(1);
+        self.bad_disk.take_if(|server| group.joined(*server));
+    }
+
+    fn inject_fault(&mut self) {
+        let group = &mut self.group;
+        let seat = group.random.random_range(0..3);
+        let (server, other) = (group.seated()[seat], group.seated()[(seat + 1) % 3]);
+        match group.random.random_range(0..14) {
+            0 => group.crash(server),
+            1 => {
+                let [log, table] = [0; 2].map(|_| group.random.random_range(0..3));
+                group.servers[server].disk.crash(Writes { log, table });
+                group.start(server);
+            }
+            2 => group.seated().into_iter().for_each(|server| group.start(server)),
+            3 => group.servers[server].paused = true,
+            4 => group.isolate(server),
+            5 => group.cut(server, other),
+            6 => group.cuts.extend([[(server, other)], [(other, server)]][seat % 2]),
+            7 => group.servers[server].sync_millis = group.random.random_range(1..3000),
+            8 => group.servers[server].clock_rate = [991, 1010][group.random.random_range(0..2)],
+            9 => {
+                let server = &mut group.servers[server];
+                server.replica.iter_mut().for_each(|replica| replica.resign(server.now));
+                self.backups
+                    .push((group.seated()[seat], group.servers[group.seated()[seat]].disk.image()));
+            }
+            10 => self.backups.push((server, group.servers[server].disk.image())),
+            _ => self.spoil_disk(seat),
+        }
+    }
+
+    fn spoil_disk(&mut self, seat: usize) {
+        let group = &mut self.group;
+        let mut server = group.seated()[seat];
+        if self.bad_disk.is_some_and(|bad| bad != server) {
+            return;
+        }
+        let disk = group.servers[server].disk.clone();
+        let backup = self.backups.iter().rfind(|(owner, _)| *owner == server);
+        let backup = backup.map(|(_, image)| image.clone()).unwrap_or_default();
+        match group.random.random_range(0..6) {
+            0 => disk.wipe(),
+            1 => disk.restore(disk.image().with_log_of(&backup)),
+            2 => disk.restore(backup.with_log_of(&disk.image())),
+            3 => server = group.replace(seat),
+            _ => disk.restore(backup),
+        }
+        group.start(server);
+        self.bad_disk = Some(server);
+    }
+
+    /// Ends every fault. Only the servers that it starts are told of new seats.
+    fn mend(&mut self) {
+        let group = &mut self.group;
+        group.heal();
+        group.swallowed.clear();
+        for server in 0..group.servers.len() {
+            let (seats, is_seated) = (group.seats, group.seated().contains(&server));
+            let mended = &mut group.servers[server];
+            (mended.paused, mended.sync_millis) = (false, 2);
+            if is_seated && mended.replica.as_ref().is_none_or(|replica| replica.has_resigned()) {
+                mended.config.seats = seats;
+                group.start(server);
+            }
+        }
+    }
+}
+
+fn seeds() -> Range<u64> {
+    let Ok(range) = std::env::var("HUDDLE_SEEDS") else { return 0..400 };
+    let (first, end) = range.split_once("..").expect("FIRST..END");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn no_write_is_lost_and_no_leased_read_is_stale() {
+    for seed in seeds() {
+        assert!(catch_unwind(|| run(seed)).is_ok(), "seed {seed} failed");
+    }
+    println!("{:#?}", probe::take());
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let outcome = |seed| (run(seed), probe::take());
+    assert_eq!(outcome(53), outcome(53));
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "a release build has no planted bugs")]
+fn each_planted_bug_is_caught() {
+    for (bug, symptom) in [
+        (Bug::AcknowledgeBeforeSync, "lost write"),
+        (Bug::ReadOnExpiredLease, "stale read"),
+        (Bug::VoteFromOldDisk, "lost write"),
+        (Bug::IgnoreLeaseHolders, "stale read"),
+    ] {
+        planted::plant(Some(bug));
+        let shows_symptom = |seed: &u64| {
+            let Err(panic) = catch_unwind(|| run(*seed)) else { return false };
+            panic.downcast_ref::<String>().is_some_and(|message| message.contains(symptom))
+        };
+        let seed = (0..2000).find(shows_symptom);
+        println!("{bug:?} is caught by seed {seed:?}");
+        assert!(seed.is_some(), "{bug:?} went unnoticed");
+    }
+}

@@ -1,0 +1,218 @@
+//! Writes, checkpoints, the log's bounds, and followers that fall behind it.
+
+use bytes::Bytes;
+use huddle_replica::ProposeError;
+use huddle_wire::Time;
+use huddle_wire::replica::{
+    Body, Page, Ping, Position, Pull, Pulled, RaftMessage, ReplicaMessage, Run,
+};
+use rand::Rng;
+
+use crate::group::{Group, LOG_BYTES_MAX};
+
+#[test]
+fn a_new_group_serves_without_waiting_out_a_lease() {
+    for seed in 0..50 {
+        let mut group = Group::unstarted(seed);
+        for server in [[0, 1, 2], [2, 1, 0], [1, 0, 2]][seed as usize % 3] {
+            group.run(seed * 7);
+            group.start(server);
+        }
+        assert!(group.wait_until("it has a leader", |group| group.leader().is_some()) < 100);
+        assert_eq!(group.leader(), Some(0));
+    }
+}
+
+#[test]
+fn a_write_waits_for_two_disks() {
+    let mut group = Group::started();
+    group.servers[1].sync_millis = u64::MAX;
+    group.servers[2].sync_millis = u64::MAX;
+    let write = group.propose(0).unwrap();
+    group.run(5000);
+    assert!(!group.checker.is_applied(write));
+    assert!(group.may_read(0));
+
+    group.servers[1].sync_millis = 2;
+    group.wait_until("it is applied", |group| group.checker.is_applied(write));
+}
+
+#[test]
+fn proposals_made_together_share_one_write() {
+    let mut group = Group::started();
+    for _ in 0..20 {
+        group.propose(0).unwrap();
+    }
+    group.run(1);
+    assert_eq!(group.servers[0].disk.unsynced().log, 1);
+}
+
+#[test]
+fn proposals_are_refused_while_too_many_wait() {
+    let mut group = Group::started();
+    assert_eq!(group.propose(1), Err(ProposeError::NotLeader));
+    let refusal = (0..10_000).find_map(|_| group.propose(0).err());
+    assert_eq!(refusal, Some(ProposeError::Busy));
+
+    group.run(1000);
+    group.write(1);
+}
+
+#[test]
+fn an_idle_group_writes_nothing_and_seldom_wakes() {
+    let mut group = Group::started();
+    group.write(10);
+    group.run(10_000);
+    group.servers.iter_mut().for_each(|server| (server.syncs, server.wake_ups) = (0, 0));
+
+    group.run(10_000);
+    for (id, server) in group.servers.iter().enumerate() {
+        assert_eq!((server.syncs, group.replica(id).log_bytes()), (0, 0));
+        assert!(server.wake_ups <= if id == 0 { 200 } else { 100 });
+    }
+}
+
+#[test]
+fn the_log_stays_bounded_while_a_follower_is_away() {
+    let mut group = Group::started();
+    group.isolate(2);
+    group.write(1000);
+    for server in [0, 1] {
+        assert!(group.replica(server).log_bytes() <= LOG_BYTES_MAX);
+        assert!(group.servers[server].disk.image().log().entries.len() < 120);
+    }
+}
+
+#[test]
+fn a_follower_behind_the_log_pulls_a_snapshot_without_the_third_server() {
+    let mut group = Group::started();
+    group.isolate(2);
+    group.write(500);
+    group.crash(1);
+    group.heal();
+
+    group.write(1);
+    group.wait_until("it may read", |group| group.may_read(2));
+    group.checker.check_table(group.replica(2));
+}
+
+#[test]
+fn the_log_is_kept_for_a_slow_snapshot() {
+    let mut group = Group::started();
+    group.isolate(2);
+    group.write(500);
+    group.heal();
+    group.delay_millis = 20..=20;
+    huddle_wire::probe::take();
+
+    // Several logs' worth is written while the pages travel.
+    let mut log_bytes_peak = 0;
+    for _ in 0..800 {
+        group.propose(0).unwrap();
+        group.run(4);
+        log_bytes_peak = log_bytes_peak.max(group.replica(0).log_bytes());
+    }
+    group.settle();
+    assert!(log_bytes_peak > 2 * LOG_BYTES_MAX);
+    assert!(group.replica(0).log_bytes() <= LOG_BYTES_MAX);
+    let snapshots = huddle_wire::probe::take().remove("replica: it pulls a snapshot");
+    assert!(snapshots.is_none_or(|count| count == 1));
+}
+
+#[test]
+fn a_leader_whose_log_stalls_gives_way() {
+    let mut group = Group::started();
+    group.servers[0].sync_millis = u64::MAX;
+    let write = group.propose(0).unwrap();
+    let millis = group.wait_until("it is applied", |group| group.checker.is_applied(write));
+    assert!(millis < 1700, "{millis}");
+    assert_ne!(group.leader(), Some(0));
+}
+
+#[test]
+fn a_leader_whose_table_stalls_gives_way() {
+    let mut group = Group::started();
+    group.servers[0].table_stalled = true;
+    while group.replica_mut(0).propose(Bytes::from(vec![7; 20_000])).is_ok() {
+        group.run(20);
+    }
+    group.wait_until("another leads", |group| group.leader().is_some_and(|leader| leader != 0));
+    group.write(1);
+}
+
+#[test]
+fn a_leader_stays_when_every_disk_is_slow() {
+    let mut group = Group::started();
+    group.servers.iter_mut().for_each(|server| server.sync_millis = 3000);
+    group.write(3);
+    assert_eq!((group.leader(), group.replica(0).term()), (Some(0), 1));
+
+    group.crash(0);
+    group.servers.iter_mut().for_each(|server| server.sync_millis = 1000);
+    group.write(1);
+}
+
+#[test]
+fn nonsense_from_a_peer_panics_nobody() {
+    for seed in 0..300 {
+        let mut group = Group::started();
+        group.write(3);
+        group.random = rand::SeedableRng::seed_from_u64(seed);
+        let (from, to) = [(0, 1), (1, 0)][seed as usize % 2];
+        group.cuts.insert((from, to));
+        group.run(101);
+        let Some((_, _, ReplicaMessage::Linked { token, .. })) = group.swallowed.pop() else {
+            panic!("a ping or a pong was swallowed");
+        };
+        let (from, mut now) = (group.seats.servers[from], group.servers[to].now);
+        for _ in 0..300 {
+            let (term, body) = (number(&mut group), nonsense(&mut group));
+            now.micros += 30_000;
+            group.servers[to].disk.sync_all();
+            let replica = group.replica_mut(to);
+            replica.handle_message(now, from, ReplicaMessage::Linked { token, term, body });
+            replica.advance(now);
+            while replica.next_to_apply(now, u64::MAX).is_some() {}
+        }
+    }
+}
+
+fn number(group: &mut Group) -> u64 {
+    [0, 1, 1, 1, 2, 2, 3, 4, 5, 6, u64::MAX][group.random.random_range(0..11)]
+}
+
+fn nonsense(group: &mut Group) -> Body {
+    let [first, second, third, fourth] = [0; 4].map(|_| number(group));
+    let (position, other) =
+        (Position { term: first, index: second }, Position { term: third, index: fourth });
+    let run = Run { after: position, entries: vec![(third, Bytes::new()), (fourth, Bytes::new())] };
+    let (trial, granted, sent) = (first % 2 == 0, second % 2 == 0, Time { micros: third });
+    let pairs = vec![(Bytes::from(vec![third as u8; fourth as usize % 600]), Bytes::new())];
+    let after = Bytes::new();
+    match group.random.random_range(0..12) {
+        0 => Body::Raft(RaftMessage::Append { run, committed: number(group) }),
+        1 => Body::Raft(RaftMessage::Accepted { index: first }),
+        2 => Body::Raft(RaftMessage::Rejected { index: third, hint: position }),
+        3 => Body::Raft(RaftMessage::AskVote { trial, last: other }),
+        4 => Body::Raft(RaftMessage::Vote { trial, granted }),
+        5 => Body::Ping(Ping {
+            sent,
+            committed: third,
+            applied: position,
+            trimmed: other,
+            grant: None,
+        }),
+        6 => Body::Pong { sent, last: position, asked: Some(sent) },
+        7 => Body::Applied(position),
+        8 => Body::Resigned { successor: trial },
+        9 => Body::Pull(Pull::Entries(position)),
+        10 => Body::Pull(Pull::Page { transfer: first, after }),
+        _ => Body::Pulled(Pulled::Page(Page {
+            transfer: 1,
+            after,
+            applied: position,
+            pairs,
+            is_last: true,
+        })),
+    }
+}

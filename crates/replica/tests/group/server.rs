@@ -1,0 +1,108 @@
+//! One simulated server: a replica with its disk and its clock, driven as a shell would drive it.
+
+use huddle_replica::{Config, Event, Replica};
+use huddle_store::memory::{MemoryDisk, Writes};
+use huddle_wire::replica::ReplicaMessage;
+use huddle_wire::{ServerId, Time};
+
+use crate::checker::{Checker, apply};
+
+pub struct Server {
+    pub config: Config,
+    pub disk: MemoryDisk,
+    pub replica: Option<Replica>,
+    pub inbox: Vec<(ServerId, ReplicaMessage)>,
+    pub paused: bool,
+    pub sync_millis: u64,
+    pub table_stalled: bool,
+    /// Microseconds on its clock for each true millisecond.
+    pub clock_rate: u64,
+    pub now: Time,
+    pub wake_ups: u64,
+    pub syncs: u64,
+    /// The writes that the running sync covers, and how long it has run.
+    syncing: Option<(Writes, u64)>,
+    disk_signalled: bool,
+}
+
+impl Server {
+    pub fn new(config: Config) -> Self {
+        Self {
+            config,
+            disk: MemoryDisk::new(),
+            replica: None,
+            inbox: Vec::new(),
+            paused: false,
+            sync_millis: 2,
+            table_stalled: false,
+            clock_rate: 1000,
+            now: Time::ZERO,
+            wake_ups: 0,
+            syncs: 0,
+            syncing: None,
+            disk_signalled: false,
+        }
+    }
+
+    pub fn start(&mut self, seed: u64) {
+        self.crash();
+        self.config.seed = seed;
+        self.replica = Some(Replica::new(self.config.clone(), self.disk.open(), self.now));
+    }
+
+    /// Cuts the power.
+    pub fn crash(&mut self) {
+        self.replica = None;
+        self.paused = false;
+        self.syncing = None;
+        self.disk.crash(Writes::default());
+    }
+
+    /// Lets a millisecond pass on its clock and its disk.
+    pub fn tick(&mut self) {
+        self.now.micros += self.clock_rate;
+        let mut queued = self.disk.unsynced();
+        if self.table_stalled {
+            queued.table = 0;
+        }
+        if self.syncing.is_none() && queued != Writes::default() {
+            self.syncing = Some((queued, 0));
+        }
+        let Some((writes, millis)) = &mut self.syncing else { return };
+        *millis += 1;
+        if *millis >= self.sync_millis {
+            self.disk_signalled |= self.disk.sync(*writes);
+            self.syncs += 1;
+            self.syncing = None;
+        }
+    }
+
+    /// Runs the replica only if it has a reason to wake, and returns what it sends.
+    pub fn run(&mut self, checker: &mut Checker) -> Vec<(ServerId, ReplicaMessage)> {
+        let (now, mut sent) = (self.now, Vec::new());
+        let Some(replica) = self.replica.as_mut().filter(|_| !self.paused) else { return sent };
+        let disk_signalled = std::mem::take(&mut self.disk_signalled);
+        if self.inbox.is_empty() && !disk_signalled && replica.poll_timeout() > now {
+            return sent;
+        }
+        self.wake_ups += 1;
+        for (from, message) in self.inbox.drain(..) {
+            replica.handle_message(now, from, message);
+        }
+        replica.advance(now);
+        while let Some(entry) = replica.next_to_apply(now, u64::MAX) {
+            checker.note_applied(&entry);
+            apply(replica.table_mut(), &entry);
+        }
+        replica.advance(now);
+        assert!(replica.poll_timeout() > now, "a replica would spin");
+        while let Some(event) = replica.poll_event() {
+            match event {
+                Event::Send(to, message) => sent.push((to, message)),
+                Event::TableReplaced => checker.check_table(replica),
+                Event::Truncated => {}
+            }
+        }
+        sent
+    }
+}
