@@ -78,16 +78,19 @@ impl Replica {
         if matches!(self.phase, Phase::Unseated) {
             return None;
         }
-        let peer = self.peers().into_iter().find(|peer| self.server(*peer) == from)?;
+        let Some(peer) = self.peers().into_iter().find(|peer| self.server(*peer) == from) else {
+            // It may sit in a generation that this replica has forgotten. Its hello will tell.
+            if let ReplicaMessage::Linked { token, .. } = message {
+                self.turn_away(from, token);
+            }
+            return None;
+        };
         let link = &mut self.links.seats[peer];
         match message {
             ReplicaMessage::Linked { token, term, body } if token == link.required => {
                 return (term < NUMBER_MAX).then_some((peer, term, body));
             }
-            ReplicaMessage::Linked { token, .. } => {
-                probe::hit("replica: a fenced message is dropped");
-                self.events.push_back(Event::Send(from, ReplicaMessage::Stranger(token)));
-            }
+            ReplicaMessage::Linked { token, .. } => self.turn_away(from, token),
             ReplicaMessage::Stranger(token) => {
                 link.offered.take_if(|offered| *offered == token);
             }
@@ -129,6 +132,11 @@ impl Replica {
     pub(crate) fn hello_timeout(&self) -> Time {
         let [first, second] = self.peers();
         self.hello_due(first).min(self.hello_due(second))
+    }
+
+    fn turn_away(&mut self, from: ServerId, token: Token) {
+        probe::hit("replica: a fenced message is dropped");
+        self.events.push_back(Event::Send(from, ReplicaMessage::Stranger(token)));
     }
 
     fn hello_due(&self, peer: Seat) -> Time {

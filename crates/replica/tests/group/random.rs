@@ -11,6 +11,7 @@ use huddle_wire::probe;
 use rand::Rng;
 
 use crate::group::Group;
+use crate::server::Server;
 
 const FAULTY_MILLIS: u64 = 30_000;
 
@@ -84,10 +85,9 @@ impl Run {
             7 => group.servers[server].sync_millis = group.random.random_range(1..3000),
             8 => group.servers[server].clock_rate = [991, 1010][group.random.random_range(0..2)],
             9 => {
-                let server = &mut group.servers[server];
-                server.replica.iter_mut().for_each(|replica| replica.resign(server.now));
-                self.backups
-                    .push((group.seated()[seat], group.servers[group.seated()[seat]].disk.image()));
+                let Server { replica, now, disk, .. } = &mut group.servers[server];
+                replica.iter_mut().for_each(|replica| replica.resign(*now));
+                self.backups.push((server, disk.image()));
             }
             10 => self.backups.push((server, group.servers[server].disk.image())),
             _ => self.spoil_disk(seat),
