@@ -50,6 +50,8 @@ enum Command {
     Simulate(huddle_replay::Args),
     /// Replay a trace against a running cluster, or against Redis, and check every answer.
     Bench(huddle_bench::Args),
+    /// Check each promise on a real cluster, while its processes, network and disks fail.
+    Audit(huddle_audit::Args),
     /// Write one of the reference workloads as a trace, to standard output.
     Workload(huddle_trace::command::Args),
     /// Print completions for a shell.
@@ -75,6 +77,7 @@ fn run() -> anyhow::Result<()> {
         Command::Certs(args) => certs::run(args),
         Command::Simulate(args) => huddle_replay::run(args),
         Command::Bench(args) => huddle_bench::run(args),
+        Command::Audit(args) => huddle_audit::run(args),
         Command::Workload(args) => huddle_trace::command::run(args),
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -181,6 +181,9 @@ fn a_gateway_without_its_cluster_says_so_and_recovers() {
 #[test]
 fn a_gateway_is_not_opened_to_other_machines_by_accident() {
     for option in ["--listen", "--http"] {
-        fails_saying(huddle(&format!("gateway --seeds 127.0.0.1:1 {option} 0.0.0.0:0")), "--insecure");
+        fails_saying(
+            huddle(&format!("gateway --seeds 127.0.0.1:1 {option} 0.0.0.0:0")),
+            "--insecure",
+        );
     }
 }

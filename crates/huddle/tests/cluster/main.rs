@@ -2,8 +2,8 @@
 //! ordinary Redis client. They are one test program so that they share one build and `support`.
 
 mod bad_input;
-mod floods;
 mod commands;
+mod floods;
 mod gathering;
 mod library;
 mod lifecycle;
