@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use huddle_node::Group;
 use huddle_router::{Found, Want};
+use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
-use huddle_wire::{CellId, CellStage, KeyHash, ServerId, Settings};
+use huddle_wire::{CellId, CellStage, KeyHash, RequestId, ServerId, Settings};
 
 use crate::harness::REPLACE_AFTER;
-use crate::shop::{ITEMS, Shop, key};
+use crate::shop::{ITEMS, Shop, hashed, key};
 
 fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
@@ -223,4 +224,60 @@ fn an_old_map_never_lets_a_cell_start_again_empty() {
     assert_eq!(shop.leader_of(CellId(1)), None);
     let found = shop.query(ITEMS, Want::Values).found;
     assert!(found.iter().all(|found| matches!(found, Found::Value(_) | Found::Unreachable)));
+}
+
+#[test]
+fn a_drain_and_a_growth_survive_the_death_of_every_leader_in_turn() {
+    let mut shop = Shop::open_with(12, 9, Settings { move_budget: 150, ..hashed() });
+    shop.order(Order::AddCell).unwrap();
+    shop.order(Order::DrainCell(CellId(1))).unwrap();
+    for turn in 0..40 {
+        shop.run(Duration::from_millis(37 * turn));
+        let leader = shop.leader_of(CellId(turn as u16 % 5)).or(shop.coordinator_leader());
+        let Some(leader) = leader else { continue };
+        shop.kill(leader);
+        shop.start(leader);
+        shop.wait_until_ready();
+        shop.read(ITEMS);
+    }
+    shop.wait_until("it is gone", |cluster| cluster.map().cells[1].stage == CellStage::Removed);
+    assert_eq!(share_of_slots(&shop, CellId(1)), 0);
+    shop.read(ITEMS);
+}
+
+#[test]
+fn a_server_whose_replacement_came_to_nothing_takes_up_its_seat_again() {
+    let mut shop = Shop::open(7, 6);
+    let (host, leaver) = (shop.coordinator_leader().unwrap(), shop.leader_of(CellId(1)).unwrap());
+    shop.tell(host, Control::Order { id: RequestId(1), order: Order::Replace(ServerId(leaver)) });
+    shop.wait_until("it has resigned", |cluster| {
+        cluster.node(leaver).cell().unwrap().replica().has_resigned()
+    });
+    shop.kill(host);
+    shop.start(host);
+    shop.run(seconds(15));
+
+    assert_eq!(shop.map().cell_of(ServerId(leaver)), Some(CellId(1)));
+    assert!(!shop.node(leaver).cell().unwrap().replica().has_resigned());
+    shop.wait_until_ready();
+    shop.trade_for(seconds(1));
+}
+
+#[test]
+fn settings_reach_the_cells_while_they_serve() {
+    let mut shop = Shop::open(6, 6);
+    shop.trade_for(seconds(2));
+    assert!(shop.order(Order::SetCapacity(100)).unwrap_err().contains("more than a capacity"));
+    shop.order(Order::SetCapacity(1 << 20)).unwrap();
+    shop.trade_until("every server has the new capacity", |shop| {
+        let mut cells = shop.nodes().filter_map(|(_, node)| node.status(shop.now).cell);
+        cells.all(|cell| cell.capacity_bytes == 1 << 20)
+    });
+
+    shop.write(ITEMS);
+    shop.order(Order::PauseMoves(true)).unwrap();
+    assert_eq!(shop.gather(ITEMS, CellId(0)), 0);
+    shop.order(Order::SetMoveBudget(30)).unwrap();
+    shop.order(Order::PauseMoves(false)).unwrap();
+    assert_eq!(shop.gather(ITEMS, CellId(0)), 30);
 }

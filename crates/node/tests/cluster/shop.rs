@@ -9,7 +9,7 @@ use bytes::Bytes;
 use huddle_router::{Change, Found, Output, Ticket, Want, Written};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::{Order, Overview};
-use huddle_wire::{CellId, RequestId, Settings};
+use huddle_wire::{CellId, Placement, RequestId, Settings};
 
 use crate::harness::Cluster;
 
@@ -18,6 +18,10 @@ const ID: RequestId = RequestId(1);
 
 pub fn key(item: u32) -> Bytes {
     format!("item:{item}").into()
+}
+
+pub fn hashed() -> Settings {
+    Settings { placement: Placement::Hash, ..Settings::default() }
 }
 
 pub struct Shop {
@@ -43,8 +47,7 @@ impl DerefMut for Shop {
 impl Shop {
     /// A cluster that holds every item, and moves one only when told to.
     pub fn open(servers: u32, founders: u32) -> Self {
-        let settings = Settings { placement: huddle_wire::Placement::Hash, ..Settings::default() };
-        Self::open_with(servers, founders, settings)
+        Self::open_with(servers, founders, hashed())
     }
 
     pub fn open_with(servers: u32, founders: u32, settings: Settings) -> Self {
