@@ -1,0 +1,69 @@
+//! The fault simulation as a test: it finds nothing wrong, it reaches the rare paths, it replays,
+//! and it does find each planted bug.
+
+use huddle_sim::{Options, Promise, Tally, run_all};
+use huddle_wire::planted::Bug;
+
+const SEEDS: u64 = 2000;
+
+fn run(seeds: u64, options: Options) -> Tally {
+    run_all(0..seeds, std::thread::available_parallelism().map_or(1, usize::from), options)
+}
+
+#[test]
+fn every_promise_holds_and_the_rare_paths_run() {
+    let tally = run(SEEDS, Options::default());
+    assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
+    let steps = ["Begin", "Stage", "Release", "Cancel", "Settle", "Repoint", "Close"];
+    let crashes = steps.map(|step| format!("sim: a crash at {step}"));
+    let others = [
+        "sim: an empty disk",
+        "sim: an old disk",
+        "cell: a changed item stayed",
+        "cell: a late offer was refused",
+        "cell: a new leader resumed a move",
+        "cell: a home ignored old news",
+        "cell: adopted on a writer's proof",
+        "cell: served on a reader's proof",
+        "cell: cargo found no room",
+        "cell: a write found no room",
+        "cell: slots changed hands",
+        "cell: a follower parked a read",
+        "cell: a copy was revoked",
+        "cell: a revocation was waited out",
+        "cell: a repeated write was ignored",
+        "node: lost a seat in a cell",
+    ];
+    for probe in crashes.iter().map(String::as_str).chain(others) {
+        assert!(tally.probes.contains_key(probe) || !cfg!(debug_assertions), "never ran: {probe}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    assert_eq!(run(40, Options::default()), run(40, Options::default()));
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn every_planted_bug_is_caught() {
+    for bug in Bug::ALL {
+        let broken: &[Promise] = match bug {
+            Bug::AcknowledgeBeforeSync => &[Promise::Durable],
+            Bug::ReadOnExpiredLease
+            | Bug::ReleaseChangedItem
+            | Bug::OmitKey
+            | Bug::ReadPastPendingWrite
+            | Bug::IgnoreLeaseHolders
+            | Bug::SkipRevocation => &[Promise::Latest],
+            Bug::DropStagedOnTimeout => &[Promise::OneOwner],
+            Bug::VoteFromOldDisk => &[Promise::ComingBack],
+            Bug::ReusePermitEarly => &[Promise::Budget],
+            Bug::UncountedRedirect => &[Promise::Fanout],
+            Bug::StageBeyondCapacity => &[Promise::Capacity],
+        };
+        let tally = run(SEEDS, Options { bug: Some(bug), stop_at_first: true, trace: false });
+        let caught = tally.violations.values().any(|found| broken.contains(&found.promise));
+        assert!(caught, "{bug:?} should break {broken:?}, but: {:?}", tally.violations);
+    }
+}
