@@ -8,8 +8,11 @@
 //! conditions of unknown writes are ignored: that can excuse a history, but never accuse one.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
-use porcupine_rs::{Model, Operation};
+use porcupine_rs::{CheckResult, Model, Operation};
+
+const SEARCH_MAX: Duration = Duration::from_secs(30);
 
 /// One operation on the key. Leave out reads that failed, and writes certainly not applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +59,11 @@ pub enum Condition {
 }
 
 /// Whether some order of the calls, each at an instant within its span, explains every answer.
+///
+/// # Panics
+///
+/// If the search takes too long, rather than use up all memory. It doubles with each call that is
+/// open at the same time, so clients should keep to about ten on one key.
 pub fn is_linearizable(calls: &[Call]) -> bool {
     let mut first_seen: HashMap<u64, u64> = HashMap::new();
     for call in calls {
@@ -76,7 +84,9 @@ pub fn is_linearizable(calls: &[Call]) -> bool {
         let (call_time, return_time) = (call.start as i64, end.max(call.start) as i64);
         Operation::<Register> { client_id: None, call_time, return_time, op, metadata: None }
     });
-    porcupine_rs::check_operations(&operations.collect::<Vec<_>>())
+    let result = porcupine_rs::check_operations_timeout(&Vec::from_iter(operations), SEARCH_MAX);
+    assert!(result != CheckResult::Unknown, "too many calls overlap for the history to be checked");
+    result == CheckResult::Ok
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

@@ -14,6 +14,9 @@ use crate::checks::{Checked, Promise, Violation, ensure};
 use crate::scenario::{VALUE_BYTES_MAX, pick};
 use crate::world::{Event, MILLISECOND, World};
 
+/// Each key has this many writers, who wait for their answers. It bounds the checker's search.
+const WRITERS_PER_KEY: usize = 4;
+
 pub(crate) struct Clients {
     pub keys: Vec<Bytes>,
     histories: Vec<Vec<Call>>,
@@ -51,6 +54,11 @@ impl Clients {
 
     pub fn is_idle(&self) -> bool {
         self.reads.is_empty() && self.writes.is_empty()
+    }
+
+    fn has_free_writer(&self, key: usize) -> bool {
+        let open = self.writes.values().flat_map(|(_, attempts)| attempts);
+        open.filter(|attempt| attempt.key == key).count() < WRITERS_PER_KEY
     }
 
     fn tick(&mut self) -> u64 {
@@ -121,7 +129,11 @@ impl World {
         let first = self.random.random_range(0..count);
         let keys =
             (0..pick(&mut self.random, &[1, 1, 1, 4])).map(|offset| (first + offset) % count);
-        let attempts: Vec<_> = keys.map(|key| self.attempt(key)).collect();
+        let keys: Vec<_> = keys.filter(|&key| self.clients.has_free_writer(key)).collect();
+        let attempts: Vec<_> = keys.into_iter().map(|key| self.attempt(key)).collect();
+        if attempts.is_empty() {
+            return Ok(());
+        }
         let changes = attempts.iter().map(|attempt| self.clients.change(attempt)).collect();
         if let Some(Ok(ticket)) = self.give_router(router, |it, now| it.write(now, changes)) {
             let start = self.clients.tick();
