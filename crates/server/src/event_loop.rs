@@ -16,19 +16,22 @@ use std::time::Duration;
 
 use huddle_net::{Caller, Error, FrameReader, Port, clock};
 use huddle_node::Node;
-use huddle_wire::codec::Message;
-use huddle_wire::peer::Output;
-use huddle_wire::{ConnectionId, Time};
+use huddle_wire::codec::{Encoded, Message};
+use huddle_wire::peer::{Output, PeerMessage};
+use huddle_wire::{ConnectionId, ServerId, Time};
 use tokio::sync::Notify;
 use tokio::time::sleep_until;
 
 use crate::callers::Callers;
+use crate::diary::Diary;
 use crate::links::Links;
 
 /// The most frames taken from one connection before the others get a turn.
 const TURN_FRAMES_MAX: usize = 64;
 /// A link is closed after one to two of these without a message.
 const LINK_IDLE: Duration = Duration::from_secs(30);
+
+const DIARY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The server, as its tasks share it.
 pub type Shared = Rc<RefCell<Server>>;
@@ -47,6 +50,8 @@ pub struct Server {
     pub requests: u64,
     /// Frames taken from routers on the peer port, ever.
     pub controls: u64,
+    /// The last map sent to a server, by version. A new one goes to all, and they share its bytes.
+    map_frame: (u64, Encoded),
 }
 
 /// One connection, as its reading task knows it.
@@ -63,7 +68,15 @@ pub struct Source {
 impl Server {
     /// A server without connections. The node's disks must notify `wake`.
     pub fn new(node: Node, links: Links, wake: Arc<Notify>) -> Self {
-        Self { node, callers: Callers::default(), links, wake, requests: 0, controls: 0 }
+        Self {
+            node,
+            callers: Callers::default(),
+            links,
+            wake,
+            requests: 0,
+            controls: 0,
+            map_frame: Default::default(),
+        }
     }
 
     /// Does what can be done for one connection. Ready once the connection is finished.
@@ -135,13 +148,18 @@ impl Server {
             match output {
                 Output::Reply(to, reply) => self.callers.push(to, &reply),
                 Output::Notice(to, notice) => self.callers.push(to, &notice),
-                Output::Peer(to, message) => {
-                    if let Some(address) = self.node.peer_address(to) {
-                        self.links.push(to, address, &message);
-                    }
-                }
+                Output::Peer(to, message) => self.send(to, &message),
             }
         }
+    }
+
+    fn send(&mut self, to: ServerId, message: &PeerMessage) {
+        let Some(address) = self.node.peer_address(to) else { return };
+        let PeerMessage::Map(map) = message else { return self.links.push(to, address, message) };
+        if self.map_frame.0 != map.version {
+            self.map_frame = (map.version, Encoded(message.to_bytes()));
+        }
+        self.links.push(to, address, &self.map_frame.1);
     }
 }
 
@@ -150,6 +168,7 @@ impl Server {
 pub async fn drive(server: Shared) {
     let wake = server.borrow().wake.clone();
     let mut sweep_at = clock::now() + LINK_IDLE;
+    let (mut diary, mut diary_at) = (Diary::default(), Time::ZERO);
     let mut timer_at = Time::NEVER;
     let mut timer = pin!(sleep_until(clock::instant(timer_at)));
     loop {
@@ -157,6 +176,10 @@ pub async fn drive(server: Shared) {
         let due = {
             let mut server = server.borrow_mut();
             server.advance(now);
+            if now >= diary_at {
+                diary.update(&server.node, now);
+                diary_at = now + DIARY_INTERVAL;
+            }
             if now >= sweep_at {
                 server.links.close_idle();
                 sweep_at = now + LINK_IDLE;

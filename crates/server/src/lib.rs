@@ -5,6 +5,7 @@
 
 mod args;
 mod callers;
+mod diary;
 mod disks;
 mod event_loop;
 mod folder;

@@ -12,8 +12,7 @@ use std::time::Duration;
 
 use huddle_net::{Caller, Connection, Error, Hello, Port, Security, Welcome};
 use huddle_wire::ServerId;
-use huddle_wire::codec::Outbox;
-use huddle_wire::peer::PeerMessage;
+use huddle_wire::codec::{Message, Outbox};
 use rustc_hash::FxHashMap;
 use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::{sleep, timeout};
@@ -71,7 +70,7 @@ impl Links {
     }
 
     /// Queues a message. It is written once the caller yields, with any others queued by then.
-    pub fn push(&mut self, to: ServerId, address: &str, message: &PeerMessage) {
+    pub fn push(&mut self, to: ServerId, address: &str, message: &impl Message) {
         if self.open.get(&to).is_none_or(|link| link.address != address) {
             self.open.insert(to, self.start(to, address));
         }

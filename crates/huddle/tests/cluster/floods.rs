@@ -4,7 +4,7 @@ use std::net::TcpStream;
 
 use huddle_launch::{Process, ServerEntry, http_get};
 use huddle_net::{Caller, Connection, Hello, Port, Security};
-use huddle_wire::codec::{Malformed, Message};
+use huddle_wire::codec::Encoded;
 use huddle_wire::data::{Lookup, Read, Reply, ReplyBody, Request, RequestBody, Warrant};
 use huddle_wire::limits::{FRAME_BYTES_MAX, VALUE_BYTES_MAX};
 use huddle_wire::{CellId, RequestId, RouterId};
@@ -49,26 +49,13 @@ async fn a_caller_that_doesnt_read_is_made_to_wait_and_loses_nothing() {
     }
 }
 
-/// The longest frame there may be.
-struct Zeros;
-
-impl Message for Zeros {
-    fn encode_head(&self, head: &mut bytes::BytesMut) {
-        head.resize(head.len() + FRAME_BYTES_MAX, 0);
-    }
-
-    fn decode(_: bytes::Bytes) -> Result<Self, Malformed> {
-        Err(Malformed)
-    }
-}
-
 #[tokio::test]
 async fn callers_that_never_finish_a_frame_are_cut_off() {
     let cluster = TestCluster::start(3);
     let (server, mut callers) = (&cluster.manifest.servers[0], Vec::new());
     for _ in 0..40 {
         let mut caller = call(server).await;
-        caller.writer.push(&Zeros);
+        caller.writer.push(&Encoded(vec![0; FRAME_BYTES_MAX].into()));
         caller.writer.retract(1);
         // It may be cut off before it has sent everything.
         let _ = caller.writer.flush().await;

@@ -90,27 +90,6 @@ fn every_server_killed_at_once_loses_nothing() {
 }
 
 #[test]
-fn servers_with_damaged_files_come_back_by_themselves() {
-    let mut cluster = TestCluster::start(3);
-    let keys = keys("item", 500);
-    fill(&mut cluster.redis(), &keys);
-    // By the end, no disk that took the writes is left.
-    for (id, spared) in [(0, "nothing"), (1, "identity"), (2, "identity")] {
-        cluster.kill(Process::Server(id));
-        for path in files(&cluster.manifest.servers[id as usize].dir) {
-            if !path.ends_with(spared) {
-                let mut bytes = fs::read(&path).unwrap();
-                bytes.iter_mut().step_by(97).for_each(|byte| *byte ^= 0x55);
-                fs::write(path, bytes).unwrap();
-            }
-        }
-        cluster.restart(Process::Server(id)).unwrap();
-        cluster.wait_ready().unwrap();
-    }
-    wait_until("the items can be read", || try_fetch(&mut cluster.redis(), &keys).is_ok());
-}
-
-#[test]
 fn clusters_that_start_together_never_share_a_port() {
     let take = || {
         let mut ports = huddle_launch::Ports::default();

@@ -51,6 +51,22 @@ pub trait Message: Sized {
     }
 }
 
+/// A frame as [`Message::to_bytes`] gives it, so that many connections can share one encoding.
+#[derive(Clone, Debug, Default)]
+pub struct Encoded(pub Bytes);
+
+impl Message for Encoded {
+    fn encode_head(&self, _: &mut BytesMut) {}
+
+    fn attachments(&self) -> impl Iterator<Item = &Bytes> {
+        std::iter::once(&self.0)
+    }
+
+    fn decode(frame: Bytes) -> Result<Self, Malformed> {
+        Ok(Self(frame))
+    }
+}
+
 /// Appends `value` as postcard.
 pub fn put_postcard(head: &mut BytesMut, value: &impl Serialize) {
     postcard::to_io(value, head.writer()).expect("every message can be written to memory");

@@ -1,0 +1,140 @@
+//! Disks that are damaged, old or full.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use huddle_launch::Process;
+use redis::Commands;
+
+use crate::load::Load;
+use crate::support::*;
+
+#[test]
+fn servers_with_damaged_files_come_back_by_themselves() {
+    let mut cluster = TestCluster::start(3);
+    let keys = keys("item", 500);
+    fill(&mut cluster.redis(), &keys);
+    // By the end, no disk that took the writes is left.
+    for (id, spared) in [(0, "nothing"), (1, "identity"), (2, "identity")] {
+        cluster.kill(Process::Server(id));
+        for path in files(&cluster.manifest.servers[id as usize].dir) {
+            if !path.ends_with(spared) {
+                let mut bytes = fs::read(&path).unwrap();
+                bytes.iter_mut().step_by(97).for_each(|byte| *byte ^= 0x55);
+                fs::write(path, bytes).unwrap();
+            }
+        }
+        cluster.restart(Process::Server(id)).unwrap();
+        cluster.wait_ready().unwrap();
+    }
+    wait_until("the items can be read", || try_fetch(&mut cluster.redis(), &keys).is_ok());
+}
+
+#[test]
+fn a_leader_whose_table_rots_while_it_runs_starts_again_by_itself() {
+    let mut cluster = TestCluster::start(3);
+    let (mut redis, keys) = (cluster.redis(), keys("item", 500));
+    fill(&mut redis, &keys);
+    let leader @ Process::Server(id) = cluster.leader(0) else { unreachable!() };
+    let dir = cluster.manifest.servers[id as usize].dir.join("cell-0");
+
+    let log = cluster.log_path(leader);
+    wait_until("the server notices", || {
+        // The values reach the table with a checkpoint, and are read from it only afterwards.
+        for path in files(&dir).iter().filter(|path| path.to_string_lossy().contains("table")) {
+            let Ok(file) = File::options().write(true).open(path) else { continue };
+            let bytes = fs::read(path).unwrap_or_default();
+            for (offset, _) in (0..).zip(bytes.windows(9)).filter(|(_, at)| at == b"<item:77>") {
+                file.write_all_at(b"<item:88>", offset).unwrap();
+            }
+        }
+        let _ = try_fetch(&mut redis, &keys);
+        fs::read_to_string(&log).unwrap().contains("giving a disk up")
+    });
+    cluster.wait_ready().unwrap();
+    wait_until("the items can be read", || try_fetch(&mut redis, &keys).is_ok());
+}
+
+#[test]
+fn servers_put_back_to_old_disks_one_by_one_lose_nothing() {
+    let mut cluster = TestCluster::start(3);
+    let load = Load::start(cluster.address());
+    let old_disks = [0, 1, 2].map(|id| {
+        cluster.kill(Process::Server(id));
+        let old = contents(&cluster.manifest.servers[id as usize].dir);
+        cluster.restart(Process::Server(id)).unwrap();
+        cluster.wait_ready().unwrap();
+        old
+    });
+    for (id, old) in (0..).zip(old_disks) {
+        load.keep_going();
+        cluster.kill(Process::Server(id));
+        fs::remove_dir_all(&cluster.manifest.servers[id as usize].dir).unwrap();
+        for (bytes, path) in old {
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, bytes).unwrap();
+        }
+        cluster.restart(Process::Server(id)).unwrap();
+        cluster.wait_ready().unwrap();
+    }
+    load.finish();
+}
+
+#[test]
+fn servers_whose_disks_fill_up_stop_and_have_lost_nothing() {
+    let mut cluster = TestCluster::start(3);
+    let usual = cluster.manifest.servers.clone();
+    // A limit on the size of files makes writes fail, as a full disk does.
+    let limit = ["sh", "-c", "trap '' XFSZ; ulimit -f 16384; exec \"$@\"", "sh"].map(String::from);
+    for id in 0..3 {
+        cluster.manifest.servers[id].command.splice(..0, limit.clone());
+        cluster.restart(Process::Server(id as u32)).unwrap();
+    }
+    cluster.wait_ready().unwrap();
+
+    let (mut redis, mut saved, mut stopped) = (cluster.redis(), Vec::new(), Vec::new());
+    let value = |number: usize| vec![number as u8; 500_000];
+    let mut numbers = 0..;
+    wait_until("a majority has stopped", || {
+        let number = numbers.next().unwrap();
+        saved.extend(redis.set(number, value(number)).map(|()| number));
+        stopped.extend(cluster.reap());
+        stopped.len() >= 2
+    });
+    for (server, status) in stopped {
+        assert_eq!(status.code(), Some(1));
+        assert!(fs::read_to_string(cluster.log_path(server)).unwrap().contains("the disk failed"));
+    }
+
+    cluster.manifest.servers = usual;
+    (0..3).for_each(|id| cluster.restart(Process::Server(id)).unwrap());
+    cluster.wait_ready().unwrap();
+    assert!(!saved.is_empty());
+    for number in saved {
+        let found: Vec<u8> = eventually("it can be read", || redis.get(number).ok());
+        assert!(found == value(number), "write {number} was lost");
+    }
+}
+
+#[test]
+fn the_override_brings_back_a_cell_that_lost_two_disks() {
+    let mut cluster = TestCluster::start(3);
+    let (mut redis, keys) = (cluster.redis(), keys("item", 200));
+    fill(&mut redis, &keys);
+    let Process::Server(survivor) = cluster.leader(0) else { unreachable!() };
+    (0..3).for_each(|id| cluster.kill(Process::Server(id)));
+    for id in 0..3 {
+        if id != survivor {
+            fs::remove_dir_all(&cluster.manifest.servers[id as usize].dir).unwrap();
+        }
+        cluster.restart(Process::Server(id)).unwrap();
+    }
+    assert_eq!(try_fetch(&mut redis, &keys).unwrap_err().code(), Some("UNAVAILABLE"));
+
+    for id in 0..3 {
+        cluster.manifest.servers[id as usize].command.push("--trust-own-disk".into());
+        cluster.restart(Process::Server(id)).unwrap();
+    }
+    cluster.wait_ready().unwrap();
+    wait_until("the items can be read", || try_fetch(&mut redis, &keys).is_ok());
+}

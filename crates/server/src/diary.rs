@@ -1,0 +1,39 @@
+//! Logs the changes in a server's standing that an operator would want to know of.
+
+use huddle_node::Node;
+use huddle_wire::Time;
+
+/// What was last logged.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Diary {
+    cell: Option<u16>,
+    ready: bool,
+    leads: bool,
+    leads_coordinator: bool,
+}
+
+impl Diary {
+    /// Logs one event if anything has changed since the last call.
+    pub fn update(&mut self, node: &Node, now: Time) {
+        let status = node.status(now).cell;
+        let latest = Self {
+            cell: status.as_ref().map(|cell| cell.id.0),
+            ready: node.is_ready(now),
+            leads: status.as_ref().is_some_and(|cell| cell.leads),
+            leads_coordinator: node.coordinator().is_some_and(|it| it.replica().leads()),
+        };
+        if std::mem::replace(self, latest) != latest {
+            let Self { cell, ready, leads, leads_coordinator } = latest;
+            let (term, applied) = status.map(|cell| (cell.term, cell.applied)).unzip();
+            tracing::info!(
+                cell,
+                ready,
+                leads,
+                leads_coordinator,
+                term,
+                applied,
+                "standing changed"
+            );
+        }
+    }
+}
