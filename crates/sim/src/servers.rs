@@ -9,6 +9,7 @@ use std::time::Duration;
 use huddle_node::{Config, Host, Node, Storage};
 use huddle_store::Disk;
 use huddle_store::memory::{Image, MemoryDisk, Writes};
+use huddle_wire::data::{Answer, CopyOffer, Reply, ReplyBody};
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::{ConnectionId, Group, Map, ServerEntry, ServerId, Time};
 use rand::Rng;
@@ -171,13 +172,27 @@ impl World {
     fn carry_out(&mut self, server: usize, output: Output) {
         let (connection, what) = match output {
             Output::Peer(to, message) => return self.send_to_peer(server, to.0 as usize, message),
-            Output::Reply(connection, reply) => (connection, ToRouter::Reply(reply)),
+            Output::Reply(connection, reply) => (connection, ToRouter::Reply(self.meddle(reply))),
             Output::Notice(connection, notice) => (connection, ToRouter::Notice(notice)),
         };
         let link = connection.0 as usize;
         if self.network.links.get(link).is_some_and(|link| link.is_accepted) {
             self.send_to_router(link, what);
         }
+    }
+
+    /// Ledgers seldom advise a copy in so short a run. Any advice is legal, so this adds some.
+    fn meddle(&mut self, mut reply: Reply) -> Reply {
+        if let ReplyBody::Read { answers, .. } = &mut reply.body {
+            for answer in answers {
+                if let Answer::Value { copy: copy @ CopyOffer::None, .. } = answer
+                    && self.mishap(0.2)
+                {
+                    *copy = CopyOffer::Advised;
+                }
+            }
+        }
+        reply
     }
 
     fn arm_server(&mut self, server: usize, timeout: Time) {

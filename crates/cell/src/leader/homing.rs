@@ -21,7 +21,7 @@ use crate::state::{Command, Load, Outgoing, Record, Section, State, plan_handove
 /// At most this many items are on their way at once, so that homing never floods a target.
 const IN_FLIGHT_ITEMS_MAX: usize = 512;
 const REST_FIRST: Duration = Duration::from_millis(200);
-const REST_MAX: Duration = Duration::from_secs(5);
+const REST_MAX: Duration = Duration::from_secs(25);
 
 #[derive(Debug)]
 pub(super) struct Homing {
@@ -67,7 +67,7 @@ impl Homing {
             Load::Slots { .. } => &mut self.slots,
         };
         if outgoing.verdict == Some(Verdict::Items(Vec::new())) {
-            backoff.until = now + (REST_FIRST * (1 << backoff.failures.min(5))).min(REST_MAX);
+            backoff.until = now + (REST_FIRST * (1 << backoff.failures.min(7))).min(REST_MAX);
             backoff.failures += 1;
         } else {
             *backoff = Backoff::default();

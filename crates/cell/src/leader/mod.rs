@@ -122,7 +122,6 @@ impl Leader {
         if directive.granted_total > self.granted_total {
             self.granted_total = directive.granted_total;
             self.spend_at = now;
-            self.upkeep.permits_touched_at = now;
         }
         self.handover = directive.handover;
         self.outlook = directive.outlook;
@@ -229,7 +228,7 @@ impl Leader {
             if target != base.state.id && base.propose_errand(&command, Errand::Begin(departure)) {
                 self.permits_proposed += hashes.len() as u64;
                 self.moving.extend(hashes);
-                self.upkeep.permits_touched_at = now;
+                self.upkeep.permits_idle_since = None;
                 begun += 1;
             } else {
                 self.stayed(now, target, reason, &hashes);

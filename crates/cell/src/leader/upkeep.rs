@@ -20,7 +20,9 @@ const PERMITS_IDLE_MAX: Duration = Duration::from_millis(1500);
 #[derive(Debug)]
 pub(super) struct Upkeep {
     pub report: Option<Report>,
-    pub permits_touched_at: Time,
+    /// Since when the cell has held free permits and begun no move. More grants don't reset it, or
+    /// a cell that asked for permits which it can't spend would hoard the whole budget.
+    pub permits_idle_since: Option<Time>,
     pub is_proposing: bool,
     report_at: Time,
     urgent_report_at: Time,
@@ -31,7 +33,7 @@ impl Upkeep {
     pub fn new(now: Time) -> Self {
         Self {
             report: None,
-            permits_touched_at: now,
+            permits_idle_since: None,
             is_proposing: false,
             report_at: now,
             urgent_report_at: now,
@@ -46,6 +48,8 @@ impl Upkeep {
 
 impl Leader {
     pub(super) fn keep_up(&mut self, now: Time, base: &mut Base, has_work: bool) {
+        let idle_since = self.upkeep.permits_idle_since.unwrap_or(now);
+        self.upkeep.permits_idle_since = (self.free_permits(base) > 0).then_some(idle_since);
         if !self.upkeep.is_proposing
             && let Some(command) = self.chore(now, base)
         {
@@ -72,7 +76,6 @@ impl Leader {
     fn chore(&self, now: Time, base: &Base) -> Option<Command> {
         let (totals, entry) = (&base.state.totals, base.map.cell(base.state.id)?);
         let capacity_bytes = base.map.settings.capacity_bytes;
-        let are_permits_idle = now - self.upkeep.permits_touched_at >= PERMITS_IDLE_MAX;
         if totals.life == Life::Unfounded {
             // Until the coordinator knows that the cell has begun, three empty disks could begin it
             // afresh. So until then it must be home to nothing.
@@ -80,7 +83,7 @@ impl Leader {
             (entry.stage != CellStage::New).then_some(found)
         } else if totals.capacity_bytes != capacity_bytes && totals.bytes <= capacity_bytes {
             Some(Command::SetCapacity(capacity_bytes))
-        } else if are_permits_idle && self.free_permits(base) > 0 {
+        } else if self.upkeep.permits_idle_since.is_some_and(|at| now - at >= PERMITS_IDLE_MAX) {
             Some(Command::ReturnPermits { granted_total: self.granted_total })
         } else {
             let is_drained = entry.stage == CellStage::Draining && base.state.is_empty();

@@ -19,7 +19,7 @@ use super::{Applied, Change, Load, Outgoing, State};
 /// A handover stops at the first slot's end after this many keys, to keep its entries short.
 const HANDOVER_KEYS: usize = 2048;
 /// Room for keys that are created while a handover is offered. If more are, it is cancelled.
-const HANDOVER_SLACK_BYTES_MIN: u64 = 256;
+const HANDOVER_SLACK_BYTES: u64 = 256;
 
 /// The first of `wanted` that one handover can carry, and the room that their directory needs.
 pub(crate) fn plan_handover(
@@ -43,7 +43,8 @@ pub(crate) fn plan_handover(
         }
         inside
     });
-    Some((slots, bytes + bytes / 8 + HANDOVER_SLACK_BYTES_MIN))
+    let slack_bytes = HANDOVER_SLACK_BYTES.min(state.totals.capacity_bytes / 16 + 1);
+    Some((slots, bytes + bytes / 8 + slack_bytes))
 }
 
 fn first_hash(slot: Slot) -> KeyHash {
