@@ -155,6 +155,19 @@ fn a_spare_takes_the_seat_of_a_leader_that_still_runs() {
 }
 
 #[test]
+fn a_wiped_server_whose_map_names_neither_peer_learns_of_them() {
+    let mut group = Group::started();
+    for seat in [0, 1] {
+        group.crash(seat);
+        group.replace(seat);
+        group.settle();
+    }
+    group.wipe(2);
+    group.start(2);
+    group.settle();
+}
+
+#[test]
 fn a_server_that_missed_a_generation_comes_back_again() {
     let mut group = Group::started();
     let spare = group.replace(2);
