@@ -7,6 +7,7 @@
 //!
 //! Peers answer while they are coming back themselves, so a group that lost power needs no leader.
 //! Two disks that are old at once go unnoticed; two that are empty make the group wait.
+//! A replaced server's old disk counts as one, until that server has heard that it was replaced.
 
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::replica::{Position, Standing};

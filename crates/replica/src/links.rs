@@ -70,21 +70,7 @@ impl Replica {
         from: ServerId,
         message: ReplicaMessage,
     ) -> Option<(Seat, u64, Body)> {
-        if let ReplicaMessage::Hello { seats, .. } | ReplicaMessage::Welcome { seats, .. } = message
-            && seats.servers.contains(&from)
-        {
-            self.set_seats(seats);
-        }
-        if matches!(self.phase, Phase::Unseated) {
-            return None;
-        }
-        let Some(peer) = self.peers().into_iter().find(|peer| self.server(*peer) == from) else {
-            // It may sit in a generation that this replica has forgotten. Its hello will tell.
-            if let ReplicaMessage::Linked { token, .. } = message {
-                self.turn_away(from, token);
-            }
-            return None;
-        };
+        let peer = self.identify(from, &message)?;
         let link = &mut self.links.seats[peer];
         match message {
             ReplicaMessage::Linked { token, term, body } if token == link.required => {
@@ -94,6 +80,7 @@ impl Replica {
             ReplicaMessage::Stranger(token) => {
                 link.offered.take_if(|offered| *offered == token);
             }
+            ReplicaMessage::Unseated(_) => {}
             ReplicaMessage::Hello { nonce, token, .. } => self.handle_hello(peer, nonce, token),
             ReplicaMessage::Welcome { nonce, token, seats, standing } => {
                 let is_sound =
@@ -132,6 +119,30 @@ impl Replica {
     pub(crate) fn hello_timeout(&self) -> Time {
         let [first, second] = self.peers();
         self.hello_due(first).min(self.hello_due(second))
+    }
+
+    /// The sender's seat. Whichever of the two knows newer seats tells the other.
+    fn identify(&mut self, from: ServerId, message: &ReplicaMessage) -> Option<Seat> {
+        if let ReplicaMessage::Hello { seats, .. }
+        | ReplicaMessage::Welcome { seats, .. }
+        | ReplicaMessage::Unseated(seats) = *message
+            && (seats.servers.contains(&from) || self.state.seats.servers.contains(&from))
+        {
+            self.set_seats(seats);
+        }
+        if self.state.seats.servers.contains(&from) {
+            let peer = self.peers().into_iter().find(|peer| self.server(*peer) == from);
+            return peer.filter(|_| !matches!(self.phase, Phase::Unseated));
+        }
+        // Former holders that stayed ignorant could revive their old group with one bad disk.
+        if !matches!(message, ReplicaMessage::Unseated(_)) {
+            self.events.push_back(Event::Send(from, ReplicaMessage::Unseated(self.state.seats)));
+        }
+        // Or it sits in a generation that this replica has forgotten. Its hello will tell.
+        if let ReplicaMessage::Linked { token, .. } = *message {
+            self.turn_away(from, token);
+        }
+        None
     }
 
     fn turn_away(&mut self, from: ServerId, token: Token) {

@@ -37,6 +37,8 @@ pub enum ReplicaMessage {
     Welcome { nonce: Nonce, token: Token, seats: Seats, standing: Standing },
     /// A message with this token was dropped: say hello.
     Stranger(Token),
+    /// The receiver has no seat in these, the newest that the sender knows.
+    Unseated(Seats),
     /// Everything else, with the receiver's token and the sender's term.
     Linked { token: Token, term: u64, body: Body },
 }

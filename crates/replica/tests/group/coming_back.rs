@@ -74,8 +74,49 @@ fn a_former_lifes_acknowledgement_does_not_count() {
     group.start(1);
     group.run(10);
     acknowledgements.into_iter().for_each(|packet| group.deliver(packet));
-    group.run(100);
+    group.run(1000);
     assert!(!group.checker.is_applied(write));
+}
+
+#[test]
+fn a_forgotten_promise_is_kept() {
+    let mut group = Group::started();
+    group.cut(0, 2);
+    group.run(1000);
+
+    // Server 2 is asking for votes, and the leader's lease rests on server 1's former life.
+    group.start(1);
+    group.wait_until("it joins", |group| group.joined(1));
+    group.isolate(0);
+    assert!(group.may_read(0));
+    group.wait_until("another leads", |group| group.replica(1).leads() || group.replica(2).leads());
+    assert!(!group.may_read(0));
+}
+
+#[test]
+fn former_holders_do_not_revive_their_old_group() {
+    let mut group = Group::started();
+    let old_disks = [0, 1].map(|server| group.servers[server].disk.image());
+    group.isolate(2);
+    group.replace(2);
+    group.settle();
+
+    // Server 1 forgets that change, and is replaced before it comes back.
+    group.crash(1);
+    group.servers[1].disk.restore(old_disks[1].clone());
+    group.replace(1);
+    group.settle();
+    group.write(5);
+    group.heal();
+    group.start(1);
+    group.run(1000);
+
+    // None of the first three disks would now know of any change, had nobody been told.
+    group.servers[0].disk.restore(old_disks[0].clone());
+    group.start(0);
+    group.wait_until("it joins", |group| group.joined(0));
+    assert_eq!(group.replica(0).seats(), group.seats);
+    assert!(!group.joined(1) && !group.joined(2));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Who may read, and how soon another takes over. Every millisecond is checked for stale reads.
 
 use huddle_replica::ProposeError;
+use huddle_wire::replica::{Body, RaftMessage, ReplicaMessage};
 
 use crate::group::Group;
 
@@ -63,6 +64,42 @@ fn a_write_waits_until_a_silent_followers_lease_is_over() {
 
     let millis = group.wait_until("it is applied", |group| group.checker.is_applied(write));
     assert!(millis <= 500 && !group.may_read(2));
+}
+
+#[test]
+fn a_new_lease_is_of_no_use_below_its_floor() {
+    for phase_millis in (0..200).step_by(10) {
+        let mut group = Group::started();
+        group.cuts.insert((0, 2));
+        group.run(1000);
+        group.heal();
+        group.run(phase_millis);
+
+        // In some phases this write falls between the request for a lease and its grant.
+        group.cuts.insert((0, 2));
+        group.write(1);
+        group.heal();
+        group.settle();
+    }
+}
+
+#[test]
+fn a_deposed_leader_withholds_its_vote_while_its_grants_live() {
+    let mut group = Group::started();
+    group.cut(0, 2);
+    group.run(1000);
+    let to_leader = group.swallowed.iter().rfind(|(from, to, _)| (*from, *to) == (2, 0));
+    let Some(&(_, _, ReplicaMessage::Linked { token, .. })) = to_leader else { unreachable!() };
+
+    // As if server 2 had reached a higher term in an election that came to nothing.
+    let body = Body::Raft(RaftMessage::Accepted { index: 0 });
+    group.deliver((2, 0, ReplicaMessage::Linked { token, term: 5, body }));
+    group.heal();
+    group.isolate(1);
+    group.run(1);
+    assert!(group.leader().is_none() && group.may_read(1));
+    group.wait_until("one leads", |group| group.leader().is_some());
+    assert!(!group.may_read(1));
 }
 
 #[test]
