@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use page::{BUCKET_BITS, FINGERPRINT_BITS, Page, Spot};
 
 /// More would make false matches commoner, and insertions slower. Fewer would need more pages.
-const PAGE_ENTRIES_MAX: usize = 4096;
+const PAGE_ENTRIES_MAX: usize = 2048;
 /// There is room for one exception for each this many entries.
 const ENTRIES_PER_EXCEPTION: usize = 512;
 /// What an exception takes at worst, with the unused room of its two containers.

@@ -1,11 +1,11 @@
-//! One page of the hint table: sixteen sorted buckets, packed end to end.
+//! One page of the hint table: eight sorted buckets, packed end to end.
 //!
 //! A page grows in small steps and by itself, so the table never holds much unused room, and never
 //! needs a key again in order to grow.
 
 use huddle_wire::CellId;
 
-pub(super) const BUCKET_BITS: u32 = 4;
+pub(super) const BUCKET_BITS: u32 = 3;
 pub(super) const FINGERPRINT_BITS: u32 = 21;
 const BUCKETS: usize = 1 << BUCKET_BITS;
 const CELL_BITS: u32 = 10;
