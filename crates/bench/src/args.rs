@@ -38,6 +38,9 @@ pub struct Args {
     /// Which servers those routers read from [default: the library's choice].
     #[arg(long, requires = "direct")]
     pub reads: Option<ReadsFrom>,
+    /// Memory for each of those routers' hints [default: the library's choice].
+    #[arg(long, value_name = "BYTES", requires = "direct")]
+    pub hint_bytes: Option<usize>,
     /// The certificates for those routers, if the cluster uses TLS.
     #[arg(long, value_name = "DIR", requires = "direct")]
     pub certs: Option<PathBuf>,
