@@ -1,56 +1,145 @@
 //! A router's choice of items to keep leased copies of.
-
-use std::collections::BTreeSet;
+//!
+//! A cell advises copying an item that no one cell claims. From there it is rent or buy again: the
+//! router asks for a copy after some reads, and a copy that is revoked before it has paid for the
+//! revocation doubles that number. When there are too many, the least read give way.
 
 use huddle_wire::{KeyHash, Time};
+use rustc_hash::FxHashMap;
+
+/// What a revocation costs, in visits: a round trip, and a write that waits for it.
+const REVOCATION_VISITS: u32 = 2;
+const PATIENCE_READS_MAX: u32 = 256;
+/// How many are compared when one must give way.
+const SAMPLE: usize = 8;
+
+#[derive(Clone, Copy, Debug)]
+struct Candidate {
+    hash: KeyHash,
+    is_kept: bool,
+    /// Reads, halved now and then.
+    heat: u32,
+    /// Reads since it was last granted or revoked.
+    reads: u32,
+    /// Reads to wait for before asking for a copy.
+    patience: u32,
+}
 
 /// Decides which copies a router asks for and which it drops. The router holds the copies.
 #[derive(Debug)]
 pub struct CopyChooser {
     copies_max: usize,
-    advised: BTreeSet<KeyHash>,
-    kept: BTreeSet<KeyHash>,
+    kept: usize,
+    /// Advised items: at most twice as many as may be kept.
+    candidates: Vec<Candidate>,
+    positions: FxHashMap<KeyHash, usize>,
+    hand: usize,
+    reads_since_halving: usize,
 }
 
 impl CopyChooser {
     /// A chooser that keeps at most `copies_max` copies.
     pub fn new(copies_max: usize) -> Self {
-        Self { copies_max, advised: BTreeSet::new(), kept: BTreeSet::new() }
+        let (candidates, positions) = Default::default();
+        Self { copies_max, kept: 0, candidates, positions, hand: 0, reads_since_halving: 0 }
     }
 
     /// Whether to ask for a copy of an item that is about to be read from a server.
+    #[inline]
     pub fn wants(&mut self, _now: Time, hash: KeyHash) -> bool {
-        self.advised.contains(&hash)
+        let Some(&Candidate { heat, reads, patience, .. }) = self.count_read(hash) else {
+            return false;
+        };
+        if reads <= patience {
+            return false;
+        }
+        // It must be clearly hotter than what it would replace, or copies would only churn.
+        self.kept < self.copies_max
+            || self
+                .coldest(true)
+                .is_some_and(|coldest| heat > 2 * self.candidates[coldest].heat + 2)
     }
 
     /// A cell answered a read of this item with the advice to copy it.
     pub fn advised(&mut self, _now: Time, hash: KeyHash) {
-        if self.advised.len() >= self.copies_max {
-            self.advised.pop_first();
+        if self.copies_max == 0 || self.positions.contains_key(&hash) {
+            return;
         }
-        if self.copies_max > 0 {
-            self.advised.insert(hash);
+        let candidate = Candidate { hash, is_kept: false, heat: 1, reads: 0, patience: 0 };
+        if self.candidates.len() < self.copies_max.saturating_mul(2) {
+            self.positions.insert(hash, self.candidates.len());
+            self.candidates.push(candidate);
+        } else if let Some(position) = self.coldest(false) {
+            self.positions.remove(&self.candidates[position].hash);
+            self.positions.insert(hash, position);
+            self.candidates[position] = candidate;
         }
     }
 
     /// The router now keeps a copy of this item. It must drop the one returned, which may be the
     /// same.
     pub fn granted(&mut self, _now: Time, hash: KeyHash) -> Option<KeyHash> {
-        self.kept.insert(hash);
-        if self.kept.len() > self.copies_max { self.kept.pop_first() } else { None }
+        let Some(&position) = self.positions.get(&hash) else { return Some(hash) };
+        if self.candidates[position].is_kept {
+            return None;
+        }
+        let mut evicted = None;
+        if self.kept >= self.copies_max {
+            let Some(coldest) = self.coldest(true) else { return Some(hash) };
+            evicted = Some(self.candidates[coldest].hash);
+            self.dropped(self.candidates[coldest].hash);
+        }
+        self.kept += 1;
+        (self.candidates[position].is_kept, self.candidates[position].reads) = (true, 0);
+        evicted
     }
 
     /// A read was served from this copy.
-    pub fn hit(&mut self, _now: Time, _hash: KeyHash) {}
+    #[inline]
+    pub fn hit(&mut self, _now: Time, hash: KeyHash) {
+        self.count_read(hash);
+    }
 
     /// A write or a move revoked this copy.
     pub fn revoked(&mut self, _now: Time, hash: KeyHash) {
-        self.kept.remove(&hash);
+        let Some(&position) = self.positions.get(&hash) else { return };
+        let Candidate { reads, patience, .. } = &mut self.candidates[position];
+        *patience = if std::mem::take(reads) >= REVOCATION_VISITS {
+            *patience / 2
+        } else {
+            (*patience * 2).clamp(REVOCATION_VISITS, PATIENCE_READS_MAX)
+        };
+        self.dropped(hash);
     }
 
     /// The router dropped this copy for a reason that says nothing of the item, such as the end of
     /// a lease.
     pub fn dropped(&mut self, hash: KeyHash) {
-        self.kept.remove(&hash);
+        if let Some(&position) = self.positions.get(&hash) {
+            self.kept -= usize::from(std::mem::take(&mut self.candidates[position].is_kept));
+        }
+    }
+
+    #[inline]
+    fn count_read(&mut self, hash: KeyHash) -> Option<&Candidate> {
+        let &position = self.positions.get(&hash)?;
+        self.reads_since_halving += 1;
+        if self.reads_since_halving >= self.copies_max.saturating_mul(32) {
+            self.reads_since_halving = 0;
+            self.candidates.iter_mut().for_each(|candidate| candidate.heat /= 2);
+        }
+        let candidate = &mut self.candidates[position];
+        candidate.heat = candidate.heat.saturating_add(1).min(1 << 30);
+        candidate.reads = candidate.reads.saturating_add(1);
+        Some(candidate)
+    }
+
+    /// The position of the least read among the next few that are kept, or that aren't.
+    fn coldest(&mut self, is_kept: bool) -> Option<usize> {
+        let count = self.candidates.len();
+        self.hand = (self.hand + SAMPLE + 1) % count.max(1);
+        let next = (self.hand..count).chain(0..self.hand);
+        let alike = next.filter(|&position| self.candidates[position].is_kept == is_kept);
+        alike.take(SAMPLE).min_by_key(|&position| self.candidates[position].heat)
     }
 }

@@ -6,18 +6,35 @@
 //! - A cell leader's [`Ledger`] turns those summaries into rent, and rent into [`Plan`]s.
 //! - The coordinator's [`Market`] shares the move budget out, and publishes prices and loads.
 //!
+//! Costs are counted in *visits*: a query pays one for each cell that it touches, shared equally by
+//! the items that it reads there. An item's *rent* toward another cell is what it would have saved
+//! had it been there. It moves once that reaches a threshold near [`PRICE_VISITS`].
+//!
 //! Nothing here can affect an answer, the capacity or the budget: cells and the coordinator enforce
 //! those. All state may be lost at any time, at the cost of learning it again. There is no I/O, and
 //! time is an argument.
 
+/// Experiments only.
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| {
+            std::env::var(concat!("KNOB_", $name)).map_or($default, |text| text.parse().unwrap())
+        });
+        *VALUE
+    }};
+}
+
 mod copies;
 mod holdings;
 mod ledger;
+mod mark;
 mod market;
 mod planner;
+mod price;
 
 pub use copies::CopyChooser;
 pub use holdings::{Held, Holdings, Kind, room_bytes};
 pub use ledger::{Explanation, Ledger, Offer, Plan};
 pub use market::{Bid, Market, Round, Supply};
 pub use planner::Planner;
+pub use price::{PRICE_VISITS, THRESHOLD_MAX_VISITS, THRESHOLD_MIN_VISITS};

@@ -1,9 +1,19 @@
 //! A router's part: the summary that goes with each request of a query.
+//!
+//! Its main job is to name the *anchor*. A new set is scattered, and no one cell is better than
+//! another until all of its items agree on one. Routers never talk to each other, and each sees a
+//! different part of the set each time, so the choice must depend little on which part that is.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use huddle_wire::policy::{Outlook, Summary};
 use huddle_wire::{CellId, KeyHash};
+
+/// A summary names at most this many cells, since it is sent to every cell of the query.
+const SUMMARY_CELLS_MAX: usize = 16;
+/// A new set is steered away from cells busier than this, because its own load isn't known yet.
+const QUIET_PERCENT: u8 = 70;
 
 /// Sums queries up. Routers that hold the same outlook and hints choose the same anchor.
 #[derive(Debug, Default)]
@@ -12,6 +22,7 @@ pub struct Planner {
     cells: usize,
     /// Items of the current query at each cell. All zero between queries.
     counts: Vec<u16>,
+    touched: Vec<(CellId, u16)>,
 }
 
 impl Planner {
@@ -31,42 +42,79 @@ impl Planner {
     }
 
     /// Sums up a query, given each item and the cell that it will be asked of. Items served from
-    /// copies are left out. There is no summary if the query says nothing about placement.
+    /// copies are left out. There is no summary of no items.
     pub fn summarize(&mut self, items: &[(KeyHash, CellId)]) -> Option<Summary> {
-        if items.len() < 2 {
-            return None;
+        let &(_, first) = items.first()?;
+        if items.iter().all(|&(_, cell)| cell == first) {
+            let cells = vec![(first, u16::try_from(items.len()).unwrap_or(u16::MAX))];
+            return Some(Summary { anchor: Some(first), cells, company_elsewhere: 0 });
         }
-        let mut cells = Vec::new();
+        self.count(items);
+        let anchor = self.anchor(items);
+        for &(cell, _) in &self.touched {
+            self.counts[usize::from(cell.0)] = 0;
+        }
+
+        let listed = self.touched.len().min(knob!("LISTED", SUMMARY_CELLS_MAX as f32) as usize);
+        if listed < self.touched.len() {
+            self.touched.select_nth_unstable_by_key(listed, |&(_, count)| Reverse(count));
+        }
+        let (cells, unlisted) = self.touched.split_at(listed);
+        let saved = unlisted.iter().map(|&(_, count)| f32::from(count) / (f32::from(count) + 1.0));
+        let company = saved.sum::<f32>() / self.cells.saturating_sub(listed).max(1) as f32;
+        Some(Summary { anchor, cells: cells.to_vec(), company_elsewhere: (company * 255.0) as u8 })
+    }
+
+    fn count(&mut self, items: &[(KeyHash, CellId)]) {
+        self.touched.clear();
         for &(_, cell) in items {
             let index = usize::from(cell.0);
             if index >= self.counts.len() {
                 self.counts.resize(index + 1, 0);
             }
             if self.counts[index] == 0 {
-                cells.push((cell, 0));
+                self.touched.push((cell, 0));
             }
             self.counts[index] = self.counts[index].saturating_add(1);
         }
-        for (cell, count) in &mut cells {
-            *count = std::mem::take(&mut self.counts[usize::from(cell.0)]);
+        for (cell, count) in &mut self.touched {
+            *count = self.counts[usize::from(cell.0)];
         }
-        let &(fullest, most) = cells.iter().max_by_key(|&&(cell, count)| (count, cell))?;
-        let chance = items.len() as f32 / self.cells.max(1) as f32;
-        let clear = f32::from(most) > chance + 3.0 * chance.sqrt() + 2.0
-            || usize::from(most) * 3 > items.len() * 2;
-        let anchor = if clear { fullest } else { self.min_hash_cell(items).unwrap_or(fullest) };
-        cells.retain(|&(cell, _)| clear || cell == anchor || self.cells <= 8);
-        Some(Summary { anchor, cells })
     }
 
-    fn min_hash_cell(&self, items: &[(KeyHash, CellId)]) -> Option<CellId> {
-        let usable = |cell: CellId| {
-            let outlook = self.outlook.cells.get(usize::from(cell.0));
-            outlook.is_none_or(|cell| cell.open && cell.load_percent < 90)
+    /// The cell with the most items, if that is more than chance. Otherwise the cell of the key
+    /// that ranks first, which most readings of a set share. Either must have room for the rest.
+    fn anchor(&self, items: &[(KeyHash, CellId)]) -> Option<CellId> {
+        let size = items.len();
+        let has_room = |cell: CellId| {
+            let lacking = size - usize::from(self.counts[usize::from(cell.0)]);
+            self.outlook.cells.get(usize::from(cell.0)).is_none_or(|cell| {
+                cell.open && (cell.holds_cold_items || usize::from(cell.room_items) >= lacking)
+            })
         };
+        let load = |cell: CellId| {
+            self.outlook.cells.get(usize::from(cell.0)).map_or(0, |cell| cell.load_percent)
+        };
+        let chance = size as f32 / self.cells.max(1) as f32;
+        let clear = (chance + 3.0 * chance.sqrt() + 2.0).min((chance + size as f32) / 2.0);
+        let is_settled = |count: u16| usize::from(count) * 4 > size;
+        let clear_cells = self.touched.iter().filter(|&&(_, count)| f32::from(count) > clear);
+        let eligible = clear_cells.filter(|&&(cell, count)| {
+            has_room(cell) && (is_settled(count) || load(cell) < QUIET_PERCENT)
+        });
+        if let Some(&(cell, _)) = eligible.max_by_key(|&&(cell, count)| (count, cell)) {
+            return Some(cell);
+        }
+        if knob!("NOFALLBACK", 0.0) > 0.0
+            && self.touched.iter().any(|&(_, count)| f32::from(count) > clear && is_settled(count))
+        {
+            return None;
+        }
         // The hash's top bits pick the home, so they can't also rank the keys.
-        let rank = |hash: KeyHash| hash.0.rotate_left(32);
-        let usable_items = items.iter().filter(|&&(_, cell)| usable(cell));
-        usable_items.min_by_key(|&&(hash, _)| rank(hash)).map(|&(_, cell)| cell)
+        let rank = |&(hash, cell): &(KeyHash, CellId)| {
+            (load(cell).max(QUIET_PERCENT) / 10, hash.0.rotate_left(32))
+        };
+        let candidates = items.iter().copied().filter(|&(_, cell)| has_room(cell));
+        candidates.min_by_key(rank).map(|(_, cell)| cell)
     }
 }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use huddle_placement::CopyChooser;
-use huddle_router::Options;
+use huddle_router::{Hints, Options};
 use huddle_trace::Item;
 use huddle_wire::{CellId, KeyHash, Time};
 use rustc_hash::FxHashSet;
@@ -19,23 +19,6 @@ use crate::policies::{Policy, Query, Visit};
 /// From a Release until routers have it from the target's move feed.
 const FEED_DELAY: Duration = Duration::from_millis(100);
 
-struct Hints(rustc_hash::FxHashMap<KeyHash, CellId>);
-
-impl Hints {
-    fn new(_bytes_max: usize) -> Self {
-        Self(Default::default())
-    }
-    fn get(&self, hash: KeyHash) -> Option<CellId> {
-        self.0.get(&hash).copied()
-    }
-    fn insert(&mut self, hash: KeyHash, cell: CellId) {
-        self.0.insert(hash, cell);
-    }
-    fn remove(&mut self, hash: KeyHash) {
-        self.0.remove(&hash);
-    }
-}
-
 struct Router {
     hints: Hints,
     chooser: CopyChooser,
@@ -43,11 +26,11 @@ struct Router {
 }
 
 impl Router {
-    fn learn(&mut self, place: Place, cell: CellId) {
-        if cell == place.home {
+    fn hear_of_move(&mut self, place: Place) {
+        if place.owner == place.home {
             self.hints.remove(place.hash);
         } else {
-            self.hints.insert(place.hash, cell);
+            self.hints.insert(place.hash, place.owner);
         }
     }
 }
@@ -122,6 +105,9 @@ impl Routers {
 
     /// Serves an item from a copy if there is one. If not, it may get one for next time.
     fn read_copy(&mut self, now: Time, router: usize, place: Place, policy: &dyn Policy) -> bool {
+        // Only a leader has a ledger to advise from.
+        let [leader, second, third] = self.served[usize::from(place.owner.0)];
+        let leader_is_next = leader <= second.min(third);
         let Router { chooser, copies, .. } = &mut self.routers[router];
         if copies.contains(&place.hash) {
             chooser.hit(now, place.hash);
@@ -133,7 +119,7 @@ impl Routers {
                 copies.remove(&evicted);
             }
             self.visit(place.owner).wants_leader = true;
-        } else if policy.is_shared(place.owner, place.hash) {
+        } else if leader_is_next && policy.is_shared(place.owner, place.hash) {
             chooser.advised(now, place.hash);
         }
         false
@@ -151,7 +137,8 @@ impl Routers {
         if hinted != place.former {
             self.visit(place.home);
         }
-        self.routers[router].learn(place, place.owner);
+        let owner = (place.owner != place.home).then_some(place.owner);
+        self.routers[router].hints.overrule(place.hash, owner);
     }
 
     #[inline]
@@ -183,7 +170,7 @@ impl Routers {
     /// Delivers the move feeds.
     pub fn advance(&mut self, now: Time) {
         while let Some((_, place)) = self.feed.pop_front_if(|(heard_at, _)| *heard_at <= now) {
-            self.routers.iter_mut().for_each(|router| router.learn(place, place.owner));
+            self.routers.iter_mut().for_each(|router| router.hear_of_move(place));
         }
     }
 }

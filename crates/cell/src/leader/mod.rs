@@ -177,7 +177,8 @@ impl Leader {
         for asker in self.mover.take_orders_settled() {
             self.orders.move_ended(asker);
         }
-        let has_work = self.permits_needed(now, base) > 0 || self.ledger.wants_permits();
+        let needs_permits = self.permits_needed(now, base) > 0;
+        let has_work = needs_permits || self.ledger.wants_permits();
         self.wants_to_spend = has_work && self.free_permits(base) > 0;
         if self.wants_to_spend && now >= self.spend_at {
             self.spend_at = now + SPEND_INTERVAL;
@@ -187,7 +188,7 @@ impl Leader {
         }
         self.orders.answer(now, base);
         self.hand_over(now, base);
-        self.keep_up(now, base, has_work);
+        self.keep_up(now, base, needs_permits || self.ledger.is_urgent());
     }
 
     pub fn poll_timeout(&self) -> Time {

@@ -105,7 +105,7 @@ impl Adaptive {
 
     fn report(&mut self, now: Time, cell: CellId, cluster: &Cluster) {
         let leader = &mut self.leaders[usize::from(cell.0)];
-        let prompted = !leader.fresh && leader.permits == 0 && leader.ledger.wants_permits();
+        let prompted = !leader.fresh && leader.permits == 0 && leader.ledger.is_urgent();
         if prompted || now - leader.reported_at >= REPORT_INTERVAL {
             let holdings = cluster.holdings(cell);
             leader.demand = leader.ledger.demand(now, &holdings);

@@ -104,7 +104,7 @@ fn without_hints_pilots_find_a_gathered_set_and_only_its_cell_gets_evidence() {
         assert_whole(&answered);
         assert!(answered.fanout <= 2, "fan-out was {}", answered.fanout);
         let told: Vec<_> = reads(&stage).iter().flat_map(|(_, read)| &read.summary).collect();
-        assert!(matches!(told[..], [summary] if summary.anchor == CellId(number)));
+        assert!(matches!(told[..], [summary] if summary.anchor == Some(CellId(number))));
     }
 }
 

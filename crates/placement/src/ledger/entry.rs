@@ -1,0 +1,217 @@
+//! One item's evidence: how often it is read, and its rent toward a few cells.
+
+use huddle_wire::CellId;
+
+use super::visit::Visit;
+use crate::PRICE_VISITS;
+use crate::price::Bar;
+
+pub(super) const SLOTS: usize = 4;
+
+/// The rent toward one cell, since it was last zero. It is free while its rent is zero.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Slot {
+    pub cell: CellId,
+    pub reads: u16,
+    pub rent: f32,
+    /// The sum of the squares of the reads that voted against.
+    pub against: f32,
+}
+
+impl Slot {
+    pub fn gain_per_read(&self) -> f32 {
+        self.rent / f32::from(self.reads.max(1))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Stage {
+    #[default]
+    Renting,
+    /// It is in the ledger's list of items that may be ready to move.
+    Due,
+    /// It is in a plan.
+    Leaving,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Entry {
+    /// When the `reads` that are counted began, and when the last was.
+    since_millis: u32,
+    last_millis: u32,
+    reads: u8,
+    /// How many queries in a row had `anchor`.
+    streak: u8,
+    anchor: CellId,
+    /// What it has paid that no one cell would have saved.
+    unclaimed: f32,
+    /// None until the item's mark has been looked up.
+    pub strikes: Option<u8>,
+    pub stage: Stage,
+    /// Whether it has had its chance of a trial.
+    pub was_tried: bool,
+    pub slots: [Slot; SLOTS],
+}
+
+impl Entry {
+    pub fn new(millis: u32) -> Self {
+        Self { since_millis: millis, last_millis: millis, ..Self::default() }
+    }
+
+    #[inline]
+    pub fn read(&mut self, visit: &Visit<'_>) {
+        let seconds = self.count_read(visit.millis);
+        let leak = visit.cost * knob!("LEAK", 0.02);
+        let (mut leading_rent, mut leading_gain) = (0.0, 0.0);
+        let slots = knob!("SLOTS", 4.0) as usize;
+        for slot in self.slots[..slots].iter_mut().filter(|slot| slot.rent > 0.0) {
+            let gain = visit.gain(slot.cell, seconds) - leak;
+            if slot.rent > leading_rent {
+                (leading_rent, leading_gain) = (slot.rent, gain);
+            }
+            slot.rent = (slot.rent + gain).max(0.0);
+            slot.against += gain.min(0.0).powi(2);
+            slot.reads += 1;
+            if slot.reads == u16::MAX {
+                slot.halve();
+            }
+        }
+        if leading_rent > 64.0 * f32::from(1u8 << self.strikes.unwrap_or(0)) {
+            self.slots.iter_mut().for_each(Slot::halve);
+        }
+        self.unclaimed =
+            (self.unclaimed + visit.cost / 2.0 - leading_gain.max(0.0)).clamp(0.0, 8.0);
+
+        if let Some(anchor) = visit.anchor {
+            self.streak = if anchor == self.anchor { self.streak.saturating_add(1) } else { 1 };
+            self.anchor = anchor;
+            self.nominate(anchor, visit, seconds, leak);
+        } else {
+            self.streak = 0;
+        }
+        if let Some(nominee) = visit.nominee {
+            self.nominate(nominee, visit, seconds, leak);
+        }
+    }
+
+    /// Returns the seconds since the last read.
+    #[inline]
+    fn count_read(&mut self, millis: u32) -> f32 {
+        let idle_millis = millis.wrapping_sub(self.last_millis);
+        if self.reads >= 8 && self.missed_reads(millis) > 16.0 {
+            (self.reads, self.since_millis) = (0, millis);
+        } else if self.reads >= 128 {
+            self.reads /= 2;
+            self.since_millis =
+                self.since_millis.wrapping_add(millis.wrapping_sub(self.since_millis) / 2);
+        }
+        self.reads += 1;
+        self.last_millis = millis;
+        idle_millis as f32 / 1000.0
+    }
+
+    /// Gives `cell` the weakest slot, with odds of its gain to that slot's rent.
+    #[inline]
+    fn nominate(&mut self, cell: CellId, visit: &Visit<'_>, seconds: f32, leak: f32) {
+        let mut weakest = 0;
+        for (index, slot) in self.slots[..knob!("SLOTS", 4.0) as usize].iter().enumerate() {
+            if slot.cell == cell && slot.rent > 0.0 {
+                return;
+            }
+            if slot.rent < self.slots[weakest].rent {
+                weakest = index;
+            }
+        }
+        let gain = visit.gain(cell, seconds) - leak;
+        let is_anchor = visit.anchor == Some(cell);
+        let odds = if is_anchor { f32::from(self.streak).powi(2) } else { knob!("ODDS", 1.0) };
+        if gain > 0.0 && visit.luck * (gain * odds + self.slots[weakest].rent) <= gain * odds {
+            self.slots[weakest] = Slot { cell, reads: 1, rent: gain, against: 0.0 };
+        }
+    }
+
+    /// Whether the latest queries agree that the item belongs at this slot's cell.
+    #[inline]
+    pub fn is_anchored(&self, slot: &Slot) -> bool {
+        self.streak >= 2 && slot.cell == self.anchor
+    }
+
+    /// Whether a slot's rent has reached its price. The learned `threshold` is for items that follow
+    /// their anchor. Rent that some reads voted against must also stand out from that noise.
+    #[inline]
+    pub fn can_afford(&self, slot: &Slot, bar: Bar) -> bool {
+        let base = if self.is_anchored(slot) {
+            bar.threshold
+        } else {
+            knob!("PLAIN", PRICE_VISITS) * bar.doubt
+        };
+        let strikes = self.strikes.unwrap_or(0);
+        let surplus = slot.rent - base * f32::from(1u8 << strikes);
+        let sigmas = (knob!("Z", 2.0) + knob!("ZSTRIKE", 0.25) * f32::from(strikes)) * bar.doubt;
+        surplus >= 0.0 && surplus * surplus >= sigmas * sigmas * 2.0 * slot.against
+    }
+
+    /// The slot to buy, of those whose cells are `usable`. The anchor's wins unless far behind.
+    pub fn choice(&self, bar: Bar, mut usable: impl FnMut(&Slot) -> bool) -> Option<Slot> {
+        let weight = |slot: &Slot| {
+            slot.rent * if self.is_anchored(slot) { knob!("PREFER", 2.0) } else { 1.0 }
+        };
+        let affordable = self.slots.iter().filter(|slot| self.can_afford(slot, bar));
+        affordable
+            .filter(|slot| usable(slot))
+            .max_by(|a, b| weight(a).total_cmp(&weight(b)))
+            .copied()
+    }
+
+    pub fn idle_millis(&self, millis: u32) -> u32 {
+        millis.wrapping_sub(self.last_millis)
+    }
+
+    /// How many reads were to be expected since the last.
+    #[inline]
+    pub fn missed_reads(&self, millis: u32) -> f32 {
+        let span_millis = self.last_millis.wrapping_sub(self.since_millis).max(BURST_MILLIS);
+        let idle_millis = millis.wrapping_sub(self.last_millis);
+        f32::from(self.reads.saturating_sub(1)) * idle_millis as f32 / span_millis as f32
+    }
+
+    /// An estimate that is low by `sigmas` standard errors, and collapses once the reads seem to
+    /// have stopped.
+    pub fn reads_per_second(&self, millis: u32, sigmas: f32) -> f32 {
+        let gaps = f32::from(self.reads.max(2) - 1);
+        let seconds = millis.wrapping_sub(self.since_millis).max(BURST_MILLIS) as f32 / 1000.0;
+        gaps * (-sigmas / gaps.sqrt()).exp()
+            / seconds
+            / (1.0 + (self.missed_reads(millis) / 6.0).powi(4))
+    }
+
+    /// How much the entry deserves its place: the visits a millisecond that it may yet save.
+    #[inline]
+    pub fn merit(&self, millis: u32) -> f32 {
+        let rent = self.slots.iter().fold(self.unclaimed, |most, slot| most.max(slot.rent));
+        let reads = f32::from(self.reads);
+        let age_millis = millis.wrapping_sub(self.since_millis) as f32 + 1.0;
+        let idle_millis = millis.wrapping_sub(self.last_millis) as f32;
+        (rent / reads).min(1.0) * (reads - knob!("NEW", 0.9))
+            / (age_millis + idle_millis * (reads - 1.0) / 4.0)
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.unclaimed >= knob!("SHARED", 2.0)
+    }
+
+    /// A write would have revoked a copy.
+    pub fn written(&mut self) {
+        self.unclaimed = (self.unclaimed - 2.0).max(0.0);
+    }
+}
+
+/// Reads closer together than this may be one burst, so they don't show a rate.
+const BURST_MILLIS: u32 = 20;
+
+impl Slot {
+    pub fn halve(&mut self) {
+        (self.rent, self.against) = (self.rent / 2.0, self.against / 2.0);
+        self.reads = self.reads.div_ceil(2);
+    }
+}

@@ -1,0 +1,336 @@
+//! A cell leader's part: rent, and the moves that it buys.
+//!
+//! This file takes evidence in. `gather` turns it into bids and plans, and `evict` makes room and
+//! keeps the read limit. Memory is fixed, but for one group of items while the cell is shedding.
+
+mod entry;
+mod evict;
+mod fates;
+mod gather;
+mod load;
+mod shed;
+mod table;
+mod trials;
+mod visit;
+mod warmth;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use huddle_wire::policy::{Demand, Mark, Outlook, Reason, Summary, Worth};
+use huddle_wire::{CellId, KeyHash, Placement, Settings, Time};
+
+use self::entry::Stage;
+use self::evict::Evictor;
+use self::fates::{Fates, Pace};
+use self::load::Load;
+use self::table::Table;
+use self::trials::Trials;
+use self::visit::Visit;
+use self::warmth::Warmth;
+use crate::mark::Terms;
+use crate::price::{Bar, STEPS_VISITS};
+use crate::{Holdings, THRESHOLD_MIN_VISITS};
+
+/// One move that a ledger has decided on. It takes one permit for each item.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Plan {
+    /// Where the items go.
+    pub target: CellId,
+    /// Why.
+    pub reason: Reason,
+    /// The items, each with the mark that it is to have there.
+    pub items: Vec<(KeyHash, Mark)>,
+}
+
+/// A move that another cell offers to this one.
+#[derive(Clone, Copy, Debug)]
+pub struct Offer<'a> {
+    /// Why the items move.
+    pub reason: Reason,
+    /// The marks that they carry, one for each.
+    pub marks: &'a [Mark],
+    /// What they would count toward capacity.
+    pub bytes: u64,
+}
+
+/// What a ledger holds for one item, in visits.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Explanation {
+    /// The rent that it has paid toward other cells.
+    pub rents: Vec<(CellId, f32)>,
+    /// The least rent that would move it.
+    pub price: f32,
+}
+
+/// One cell's evidence and decisions. A new leader starts with a new ledger.
+#[derive(Debug)]
+pub struct Ledger {
+    me: CellId,
+    is_adaptive: bool,
+    evidence_bytes: u64,
+    outlook: Arc<Outlook>,
+    bar: Bar,
+    /// The cell with room where space costs least.
+    cheapest: Option<CellId>,
+    table: Table,
+    /// Items that may be ready to move. No longer than the table.
+    due: Vec<KeyHash>,
+    /// Whether any of them was ready when last looked at, or has come since.
+    has_bids: bool,
+    warmth: Warmth,
+    fates: Fates,
+    trials: Trials,
+    load: Load,
+    evictor: Evictor,
+    /// Cells that have declined a move, and until when they are left alone.
+    declined: BTreeMap<CellId, Time>,
+    random: u64,
+}
+
+fn millis(now: Time) -> u32 {
+    (now.micros / 1000) as u32
+}
+
+impl Ledger {
+    /// An empty ledger for the cell `me`.
+    pub fn new(me: CellId, settings: &Settings, now: Time) -> Self {
+        let mut ledger = Self {
+            me,
+            is_adaptive: false,
+            evidence_bytes: 0,
+            outlook: Arc::default(),
+            bar: Bar::of(&Outlook::default()),
+            cheapest: None,
+            table: Table::new(0),
+            due: Vec::new(),
+            has_bids: false,
+            warmth: Warmth::new(0, now),
+            fates: Fates::default(),
+            trials: Trials::default(),
+            load: Load::new(now),
+            evictor: Evictor::default(),
+            declined: BTreeMap::new(),
+            random: u64::from(me.0),
+        };
+        ledger.set_settings(settings);
+        ledger
+    }
+
+    /// Tells of new settings. Under hash placement a ledger decides nothing.
+    pub fn set_settings(&mut self, settings: &Settings) {
+        self.is_adaptive = settings.placement == Placement::Adaptive;
+        self.load.limit = settings.read_limit.map_or(f32::INFINITY, |limit| 3.0 * limit as f32);
+        let evidence_bytes =
+            if self.is_adaptive { settings.evidence_bytes.min(1 << 30) } else { 0 };
+        if evidence_bytes != self.evidence_bytes {
+            self.evidence_bytes = evidence_bytes;
+            let bytes = (evidence_bytes as usize).saturating_sub(size_of::<(Fates, Trials)>());
+            self.warmth.resize(bytes / 8);
+            self.table = Table::new(bytes - bytes / 8);
+            self.due.clear();
+        }
+    }
+
+    /// Tells of new prices and loads.
+    pub fn set_outlook(&mut self, outlook: Arc<Outlook>) {
+        self.bar = Bar::of(&outlook);
+        self.cheapest = None;
+        if visit::space_price(&outlook, self.me) > 0.0 {
+            let cells = (0..=u16::MAX).map(CellId).zip(&outlook.cells);
+            let roomy =
+                cells.filter(|&(id, cell)| id != self.me && cell.open && cell.room_items > 0);
+            let cheapest = roomy.min_by(|a, b| a.1.space_price.total_cmp(&b.1.space_price));
+            self.cheapest = cheapest.map(|(id, _)| id);
+        }
+        self.outlook = outlook;
+    }
+
+    /// A repeatable number from zero to just below one.
+    #[inline]
+    fn luck(&mut self) -> f32 {
+        self.random = self.random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        (self.random >> 40) as f32 / (1 << 24) as f32
+    }
+
+    /// Records one query's visit, with those of its items that this cell owned and served.
+    pub fn observe(&mut self, now: Time, summary: &Summary, items: &[KeyHash]) {
+        if !self.is_adaptive || items.is_empty() {
+            return;
+        }
+        self.load.visited(items.len());
+        self.evictor.visit(summary, items);
+        let (luck, draw, coin) = (self.luck(), self.luck(), self.luck());
+        let is_anchor = summary.anchor == Some(self.me);
+        let nominee = self.cheapest.filter(|_| coin < knob!("CHEAP", 0.25));
+        let visit = Visit {
+            millis: millis(now),
+            cost: if is_anchor && knob!("FREEHOME", 1.0) > 0.0 {
+                0.0
+            } else {
+                1.0 / items.len() as f32
+            },
+            anchor: summary.anchor.filter(|_| !is_anchor),
+            nominee: nominee.or_else(|| visit::draw_cell(summary, self.me, draw)),
+            luck,
+            space_price: visit::space_price(&self.outlook, self.me),
+            summary,
+            outlook: &self.outlook,
+        };
+        // An item at its anchor pays nothing, unless its space is wanted.
+        let opens_entries = !is_anchor || visit.space_price > 0.0;
+        for &hash in items {
+            self.warmth.touch(hash);
+            self.fates.read(hash, summary.anchor, visit.millis);
+            self.trials.read(hash, &visit);
+            let index = match self.table.find(hash) {
+                Some(index) => index,
+                None if opens_entries => self.table.insert(hash, visit.millis),
+                None => continue,
+            };
+            let capacity = self.table.capacity();
+            let entry = self.table.at(index);
+            entry.read(&visit);
+            if entry.stage != Stage::Renting {
+                continue;
+            }
+            for slot in entry.slots.iter().filter(|slot| slot.rent >= THRESHOLD_MIN_VISITS) {
+                let gain_per_read = slot.gain_per_read();
+                if entry.is_anchored(slot) && slot.rent - visit.cost < THRESHOLD_MIN_VISITS {
+                    let pace = Pace {
+                        gain_per_read,
+                        reads_per_second: entry.reads_per_second(visit.millis, 1.0),
+                    };
+                    self.fates.watch(hash, slot.cell, slot.rent, pace, visit.millis);
+                }
+                if !entry.is_anchored(slot)
+                    && !entry.was_tried
+                    && entry.can_afford(slot, Bar { doubt: 1.0, ..self.bar })
+                {
+                    entry.was_tried = true;
+                    {
+                        let pace = gain_per_read * entry.reads_per_second(visit.millis, 0.0);
+                        self.trials.start(hash, slot.cell, slot.rent, pace, visit.millis);
+                    }
+                }
+                if entry.can_afford(slot, self.bar) && self.due.len() < capacity {
+                    self.due.push(hash);
+                    (entry.stage, self.has_bids) = (Stage::Due, true);
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Counts items served by any of the cell's three servers, whether or not they were observed.
+    pub fn served(&mut self, _now: Time, items: u64) {
+        self.load.served(items);
+    }
+
+    /// An item was written or deleted.
+    pub fn written(&mut self, _now: Time, hash: KeyHash) {
+        if self.is_adaptive {
+            self.warmth.touch(hash);
+        }
+        if let Some(entry) = self.table.get_mut(hash) {
+            entry.written();
+        }
+    }
+
+    /// An item was adopted.
+    pub fn arrived(&mut self, now: Time, hash: KeyHash, mark: Mark) {
+        let Terms { steps, gain_per_read, reads_per_second, .. } = Terms::of(mark);
+        self.warmth.touch(hash);
+        if let Some(&rent) = STEPS_VISITS.get(usize::from(steps).wrapping_sub(1)) {
+            self.fates.watch(
+                hash,
+                self.me,
+                rent,
+                Pace { gain_per_read, reads_per_second },
+                millis(now),
+            );
+        }
+    }
+
+    /// An item was released.
+    pub fn departed(&mut self, _now: Time, hash: KeyHash) {
+        self.table.remove(hash);
+        self.fates.forget(hash);
+        self.trials.forget(hash);
+        self.load.relieve(self.evictor.ended(hash));
+    }
+
+    /// Whether no one cell claims this item, so that routers should be advised to copy it.
+    pub fn is_shared(&self, hash: KeyHash) -> bool {
+        self.table.get(hash).is_some_and(|entry| entry.is_shared())
+    }
+
+    /// Whether there may be anything to spend permits on. It is cheap enough to ask on every turn.
+    pub fn wants_permits(&self) -> bool {
+        self.has_bids || self.evictor.has_work()
+    }
+
+    /// Whether to report before the next second is up. While permits are short, haste wins none.
+    pub fn is_urgent(&self) -> bool {
+        (self.has_bids && self.outlook.cutoff == Worth(0)) || self.evictor.has_work()
+    }
+
+    /// What to report. Call [`Self::plan`] first, so that this asks only for what is still lacking.
+    pub fn demand(&mut self, now: Time, holdings: &impl Holdings) -> Demand {
+        self.load.advance(now);
+        let mut demand =
+            Demand { reads_per_second: self.load.with_expected(), ..Demand::default() };
+        if self.is_adaptive {
+            self.warmth.age(now);
+            demand.trials = self.trials.report(millis(now));
+            demand.fates = self.fates.report(millis(now));
+            self.demand_evictions(now, holdings, &mut demand);
+            self.demand_gathering(now, holdings, &mut demand);
+            demand.permits = demand.bids.iter().map(|&(_, count)| count).sum();
+        }
+        demand
+    }
+
+    /// Decides on moves of at most `permits` items in all. Call it when permits arrive, and every
+    /// 100 ms or so while the cell holds any. Each item must end as departed or failed.
+    pub fn plan(&mut self, now: Time, permits: u32, holdings: &impl Holdings) -> Vec<Plan> {
+        if !self.is_adaptive || !self.wants_permits() {
+            return Vec::new();
+        }
+        let mut plans = self.plan_evictions(permits as usize, holdings);
+        let left = permits as usize - plans.iter().map(|plan| plan.items.len()).sum::<usize>();
+        plans.extend(self.plan_gathering(now, left, holdings));
+        plans
+    }
+
+    /// Whether to stage an offer. The cell checks [`crate::room_bytes`] and its inbound rate itself.
+    pub fn admits(&mut self, now: Time, offer: Offer<'_>, _holdings: &impl Holdings) -> bool {
+        if !matches!(offer.reason, Reason::Gather | Reason::Evict) {
+            return true;
+        }
+        self.load.advance(now);
+        let terms = offer.marks.iter().map(|&mark| Terms::of(mark));
+        let reads_per_second: f32 = terms.clone().map(|terms| terms.reads_per_second).sum();
+        let gain_per_read = terms.map(|terms| terms.gain_per_read).fold(0.0, f32::max);
+        let ceiling = self.load.limit * load::ceiling(gain_per_read);
+        let is_cold =
+            reads_per_second < self.load.limit / 10_000.0 && offer.reason == Reason::Evict;
+        if !is_cold && self.load.with_expected() + reads_per_second > ceiling {
+            return false;
+        }
+        self.load.admit(reads_per_second);
+        if !is_cold {
+            self.evictor.owe_room(offer.marks.len());
+        }
+        true
+    }
+
+    /// What the ledger holds for an item.
+    pub fn explain(&self, hash: KeyHash) -> Explanation {
+        let entry = self.table.get(hash);
+        let slots = entry.iter().flat_map(|entry| entry.slots).filter(|slot| slot.rent > 0.0);
+        let strikes = entry.and_then(|entry| entry.strikes).unwrap_or(0);
+        let rents = slots.map(|slot| (slot.cell, slot.rent)).collect();
+        Explanation { rents, price: self.bar.threshold * f32::from(1u8 << strikes) }
+    }
+}

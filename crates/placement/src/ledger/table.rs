@@ -1,0 +1,79 @@
+//! The ledger's fixed-size table. When a bucket is full, the entry of least merit gives way.
+
+use huddle_wire::KeyHash;
+
+use super::entry::Entry;
+
+const WAYS: usize = 8;
+/// Stands for no item. A key with this hash is never placed, which costs only time.
+const VACANT: KeyHash = KeyHash(0);
+
+#[derive(Debug)]
+pub(super) struct Table {
+    /// Kept apart from the entries, so that looking for an absent item reads one cache line.
+    hashes: Vec<[KeyHash; WAYS]>,
+    entries: Vec<Entry>,
+}
+
+impl Table {
+    /// A table of at most `bytes`, but at least one bucket.
+    pub fn new(bytes: usize) -> Self {
+        let buckets = (bytes / (WAYS * knob!("ENTRY", 64.0) as usize)).max(1);
+        Self {
+            hashes: vec![[VACANT; WAYS]; buckets],
+            entries: vec![Entry::default(); buckets * WAYS],
+        }
+    }
+
+    pub fn capacity(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// A cell's items share their hashes' top bits, so the low ones pick the bucket.
+    #[inline]
+    fn bucket(&self, hash: KeyHash) -> usize {
+        (((hash.0 & 0xff_ffff) * self.hashes.len() as u64) >> 24) as usize
+    }
+
+    #[inline]
+    pub fn find(&self, hash: KeyHash) -> Option<usize> {
+        let bucket = self.bucket(hash);
+        let way = self.hashes[bucket].iter().position(|&held| held == hash)?;
+        (hash != VACANT).then_some(bucket * WAYS + way)
+    }
+
+    pub fn get(&self, hash: KeyHash) -> Option<&Entry> {
+        self.find(hash).map(|index| &self.entries[index])
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self, hash: KeyHash) -> Option<&mut Entry> {
+        self.find(hash).map(|index| &mut self.entries[index])
+    }
+
+    #[inline]
+    pub fn at(&mut self, index: usize) -> &mut Entry {
+        &mut self.entries[index]
+    }
+
+    /// Starts an entry for an item that has none, and returns its index.
+    #[inline]
+    pub fn insert(&mut self, hash: KeyHash, millis: u32) -> usize {
+        let bucket = self.bucket(hash);
+        let way =
+            self.hashes[bucket].iter().position(|&held| held == VACANT).unwrap_or_else(|| {
+                let merits =
+                    self.entries[bucket * WAYS..][..WAYS].iter().map(|entry| entry.merit(millis));
+                merits.enumerate().min_by(|a, b| a.1.total_cmp(&b.1)).map_or(0, |(way, _)| way)
+            });
+        self.hashes[bucket][way] = hash;
+        self.entries[bucket * WAYS + way] = Entry::new(millis);
+        bucket * WAYS + way
+    }
+
+    pub fn remove(&mut self, hash: KeyHash) {
+        if let Some(index) = self.find(hash) {
+            self.hashes[index / WAYS][index % WAYS] = VACANT;
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! One query's visit to this cell, and what each of its items would have saved elsewhere.
+//!
+//! Each of the `m` items read here pays `1/m` of the visit. At a cell where the query reads `n`
+//! items, it would pay `1/(n+1)`. At the anchor it would pay nothing, because the other `m - 1` are
+//! being sent there too.
+
+use huddle_wire::CellId;
+use huddle_wire::policy::{Outlook, Summary};
+
+/// What is the same for all items of one visit.
+pub(super) struct Visit<'a> {
+    pub millis: u32,
+    /// What each item pays here.
+    pub cost: f32,
+    /// The query's anchor, unless that is this cell.
+    pub anchor: Option<CellId>,
+    /// A cell that is worth trying if an item has a slot to spare.
+    pub nominee: Option<CellId>,
+    /// A random number below one.
+    pub luck: f32,
+    pub space_price: f32,
+    pub summary: &'a Summary,
+    pub outlook: &'a Outlook,
+}
+
+impl Visit<'_> {
+    /// What an item would have saved at `cell`: on this read, and on the price of its space for the
+    /// `seconds` since the last.
+    #[inline]
+    pub fn gain(&self, cell: CellId, seconds: f32) -> f32 {
+        let space_price = space_price(self.outlook, cell);
+        self.cost - self.cost_at(cell) + (self.space_price - space_price) * seconds
+    }
+
+    #[inline]
+    fn cost_at(&self, cell: CellId) -> f32 {
+        if self.anchor == Some(cell) {
+            return 0.0;
+        }
+        match self.summary.cells.iter().find(|&&(listed, _)| listed == cell) {
+            Some(&(_, count)) => 1.0 / (f32::from(count) + 1.0),
+            None => 1.0 - f32::from(self.summary.company_elsewhere) / 255.0,
+        }
+    }
+}
+
+#[inline]
+pub(super) fn space_price(outlook: &Outlook, cell: CellId) -> f32 {
+    outlook.cells.get(usize::from(cell.0)).map_or(0.0, |cell| cell.space_price)
+}
+
+/// One of the query's other cells, drawn in proportion to its items.
+pub(super) fn draw_cell(summary: &Summary, me: CellId, luck: f32) -> Option<CellId> {
+    let others =
+        summary.cells.iter().filter(|&&(cell, _)| cell != me && Some(cell) != summary.anchor);
+    let mut left = luck * others.clone().map(|&(_, count)| f32::from(count)).sum::<f32>();
+    let mut passed = others.skip_while(|&&(_, count)| {
+        left -= f32::from(count);
+        left >= 0.0
+    });
+    passed.next().map(|&(cell, _)| cell)
+}

@@ -1,0 +1,114 @@
+//! The coordinator's part: who gets the free permits, and what everyone is told of prices and loads.
+
+mod auction;
+mod doubt;
+mod space;
+mod threshold;
+
+use huddle_wire::policy::{CellOutlook, Demand, Outlook};
+use huddle_wire::{CellId, Settings, Time};
+
+use self::auction::Auction;
+use self::doubt::Doubt;
+use self::threshold::Threshold;
+
+/// What there is to share out in one round.
+#[derive(Clone, Copy, Debug)]
+pub struct Supply<'a> {
+    /// Permits that may be granted now.
+    pub free_permits: u64,
+    /// The budget and the read limit.
+    pub settings: &'a Settings,
+}
+
+/// One live cell, as of its latest report.
+#[derive(Clone, Copy, Debug)]
+pub struct Bid<'a> {
+    /// The cell.
+    pub cell: CellId,
+    /// Whether it is active and has reported lately, so that items may be sent to it.
+    pub open: bool,
+    /// What its ledger wants, on top of the permits that it held when it reported.
+    pub demand: &'a Demand,
+    /// Permits that it wants for moves that no ledger chose, likewise. These come first.
+    pub permits_needed: u32,
+    /// Whether this is the first round since that report. Only then is anything granted for it.
+    pub fresh: bool,
+    /// Bytes that count toward its capacity.
+    pub bytes: u64,
+    /// Its capacity.
+    pub capacity_bytes: u64,
+}
+
+/// The outcome of one round.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Round {
+    /// New permits for cells. They add up to no more than were free.
+    pub grants: Vec<(CellId, u32)>,
+    /// Prices and loads.
+    pub outlook: Outlook,
+}
+
+/// Shares permits out. A new coordinator leader starts with a new market.
+#[derive(Debug, Default)]
+pub struct Market {
+    last_round: Option<Time>,
+    auction: Auction,
+    threshold: Threshold,
+    doubt: Doubt,
+    space_prices: Vec<f32>,
+}
+
+impl Market {
+    /// Holds a round. Call it every 100 to 250 ms while any cell wants permits, and at least once a
+    /// second.
+    pub fn round(&mut self, now: Time, supply: Supply<'_>, bids: &[Bid<'_>]) -> Round {
+        let seconds = (now - self.last_round.replace(now).unwrap_or(now)).as_secs_f32().min(2.0);
+        let (grants, cutoff) = self.auction.hold(seconds, supply, bids);
+        self.threshold
+            .learn(seconds, bids.iter().filter(|bid| bid.fresh).map(|bid| &bid.demand.fates[..]));
+
+        self.doubt.learn(seconds, bids.iter().filter(|bid| bid.fresh).map(|bid| bid.demand.trials));
+
+        let count = bids.iter().map(|bid| usize::from(bid.cell.0) + 1).max().unwrap_or(0);
+        let mut cells = vec![CellOutlook::default(); count];
+        let limit = supply.settings.read_limit.map_or(f32::INFINITY, |limit| 3.0 * limit as f32);
+        for &Bid { cell, open, demand, .. } in bids {
+            cells[usize::from(cell.0)] = CellOutlook {
+                open,
+                room_items: demand.room_items,
+                holds_cold_items: demand.holds_cold_items,
+                load_percent: (100.0 * demand.reads_per_second / limit) as u8,
+                ..CellOutlook::default()
+            };
+        }
+        self.space_prices.resize(count, 0.0);
+        space::adjust(seconds, bids, &mut self.space_prices, &mut cells);
+        let seconds = (now.micros / 1_000_000) as u32;
+        if knob!("DEBUG", 0.0) > 0.0 && now.micros % (knob!("DEBUG", 0.0) as u64 * 1_000_000) == 0 {
+            eprintln!(
+                "t={seconds} {:?} th={:?} cutoff={:.3} free={} want={} queued={} full={} cold={} busy={} mu={:.2?}",
+                self.doubt,
+                self.threshold.visits(),
+                crate::price::visits_per_second(cutoff),
+                supply.free_permits,
+                bids.iter().map(|b| b.demand.permits).sum::<u32>(),
+                cells.iter().map(|c| u32::from(c.queued_items)).sum::<u32>(),
+                cells.iter().filter(|c| c.room_items == 0).count(),
+                cells.iter().filter(|c| c.holds_cold_items).count(),
+                cells.iter().filter(|c| c.load_percent > 90).count(),
+                &self.space_prices[..count.min(12)]
+            );
+        }
+        Round {
+            grants,
+            outlook: Outlook {
+                seconds,
+                doubt: self.doubt.factor(),
+                threshold: self.threshold.visits(),
+                cutoff,
+                cells,
+            },
+        }
+    }
+}

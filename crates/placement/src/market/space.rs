@@ -1,0 +1,45 @@
+//! The price of space in each cell.
+//!
+//! When a cell is full of items that are all read, somebody must leave before anybody can come. The
+//! price rises while items queue for the cell, and falls while it has room. Every item is charged
+//! the difference between two cells' prices as rent, so the one that gains least by staying leaves,
+//! for the place that suits it next best. No cell has to pair items up for swaps.
+
+use huddle_wire::policy::{CellOutlook, Worth};
+
+use super::Bid;
+use crate::{PRICE_VISITS, price};
+
+pub(super) fn adjust(
+    seconds: f32,
+    bids: &[Bid<'_>],
+    prices: &mut [f32],
+    cells: &mut [CellOutlook],
+) {
+    let mut best = vec![Worth(0); cells.len()];
+    for queue in bids.iter().filter(|bid| bid.open).flat_map(|bid| &bid.demand.queues) {
+        let target = usize::from(queue.target.0);
+        if let Some(cell) = cells.get_mut(target) {
+            cell.queued_items = cell.queued_items.saturating_add(queue.items);
+            best[target] = best[target].max(queue.best);
+        }
+    }
+    for ((cell, price), best) in cells.iter_mut().zip(prices).zip(best) {
+        // Items answer a change in about the time that it takes them to pay for a move.
+        let speed =
+            |visits_per_second: f32| (visits_per_second / PRICE_VISITS).min(knob!("SPEED", 0.2));
+        if cell.holds_cold_items {
+            *price *= 0.5f32.powf(seconds);
+        } else if cell.room_items > 0 {
+            let room = f32::from(cell.room_items).min(knob!("ROOM", 8.0));
+            *price *= (-seconds * knob!("DOWN", 0.02) * speed(*price) * room).exp();
+        } else if cell.queued_items > 0 {
+            let bid = price::visits_per_second(best);
+            *price += seconds * knob!("UP", 0.3) * speed(bid.max(*price)) * bid;
+        }
+        if *price < 1e-6 {
+            *price = 0.0;
+        }
+        cell.space_price = *price;
+    }
+}

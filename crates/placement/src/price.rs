@@ -1,0 +1,55 @@
+//! The price of a move, the bounds on when to pay it, and the scales that bids are sent in.
+
+use huddle_wire::policy::{Outlook, Worth};
+
+/// What moving one item costs, in visits.
+pub const PRICE_VISITS: f32 = 4.0;
+
+/// The rents at which an item may be bought, and then one more to tell long lives from short ones.
+pub(crate) const STEPS_VISITS: [f32; 10] = [1.1, 1.6, 2.2, 3.1, 4.0, 5.6, 8.0, 11.3, 16.0, 24.0];
+
+/// However well bets have paid, no item moves before it has wasted this much. So a bet that is lost
+/// at once costs less than five times what hindsight would have paid.
+pub const THRESHOLD_MIN_VISITS: f32 = STEPS_VISITS[0];
+
+/// However badly bets have paid, an item that has wasted this much moves. So waiting costs at most
+/// five times what hindsight would have paid.
+pub const THRESHOLD_MAX_VISITS: f32 = STEPS_VISITS[STEPS_VISITS.len() - 2];
+
+/// The learned threshold. The bounds are applied where it is used, so they hold whatever is sent.
+pub(crate) fn threshold_visits(outlook: &Outlook) -> f32 {
+    if knob!("THRESHOLD", 0.0) > 0.0 {
+        return knob!("THRESHOLD", 0.0);
+    }
+    let learned = outlook.threshold.filter(|visits| visits.is_finite()).unwrap_or(PRICE_VISITS);
+    learned.clamp(THRESHOLD_MIN_VISITS, THRESHOLD_MAX_VISITS)
+}
+
+/// The most that [`Outlook::doubt`] can be.
+pub(crate) const DOUBT_MAX: f32 = THRESHOLD_MAX_VISITS / PRICE_VISITS;
+
+/// What it takes to move, as the market has learned it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Bar {
+    pub threshold: f32,
+    pub doubt: f32,
+}
+
+impl Bar {
+    pub fn of(outlook: &Outlook) -> Self {
+        let doubt = if outlook.doubt >= 1.0 { outlook.doubt.min(DOUBT_MAX) } else { 1.0 };
+        Self { threshold: threshold_visits(outlook), doubt }
+    }
+}
+
+/// Evictions come first: they make room for other moves, or keep the read limit.
+pub(crate) const WORTH_OF_EVICTION: Worth = Worth(u8::MAX);
+
+/// Four steps to each doubling, from 2^-24 visits a second.
+pub(crate) fn worth(visits_per_second: f32) -> Worth {
+    Worth((((visits_per_second.log2() + 24.0) * 4.0) as u8).min(WORTH_OF_EVICTION.0 - 1))
+}
+
+pub(crate) fn visits_per_second(worth: Worth) -> f32 {
+    ((f32::from(worth.0) + 0.5) / 4.0 - 24.0).exp2()
+}
