@@ -106,11 +106,13 @@ impl RetainedLog {
         }
     }
 
+    /// Trimming rides along with the next entries, unless the log has gone quiet and is empty.
     pub fn is_dirty(&self) -> bool {
-        self.cleared || self.unwritten_from.is_some()
+        let is_emptied = self.entries.is_empty() && self.written_trimmed_index < self.trimmed.index;
+        self.cleared || self.unwritten_from.is_some() || is_emptied
     }
 
-    /// The changes since the last call. Trimming rides along, and never causes a write itself.
+    /// The changes since the last call.
     pub fn take_write(&mut self) -> LogWrite {
         let from = self.unwritten_from.take().unwrap_or(u64::MAX);
         let has_trimmed = self.written_trimmed_index < self.trimmed.index;

@@ -68,6 +68,7 @@ fn an_idle_group_writes_nothing_and_seldom_wakes() {
     group.run(10_000);
     for (id, server) in group.servers.iter().enumerate() {
         assert_eq!((server.syncs, group.replica(id).log_bytes()), (0, 0));
+        assert_eq!(server.disk.image().log().entries.len(), 1);
         assert!(server.wake_ups <= if id == 0 { 200 } else { 100 });
     }
 }
