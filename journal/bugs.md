@@ -15,3 +15,19 @@ have held the whole budget. The timer now runs from when the cell last began a m
 Found by the same check (seed 1984). A handover reserved a fixed 256 bytes beyond its directory,
 which was more than a tiny cell's whole capacity, so it was offered and declined for ever. The
 slack now shrinks with the capacity, and a refused handover rests for longer.
+
+## A wiped server never heard of its new peers
+
+Found by the replica's seeded test, which waits for the group to settle (seed 78). Both other seats
+had changed hands, and the wiped server's map named only their former holders. It ignored the real
+leader as an outsider, and the leader saw no reason to greet it again. An outsider's message is now
+turned away aloud, which makes the sender say hello with the newer seats.
+
+## Replaced servers revived their old group
+
+Found by the replica's seeded test, as lost writes and as two leaders in one term (seeds 649, 6088,
+10197, 11280 and 15310). A server lost its record of a change of seats, and was itself replaced
+before it came back. Replicas ignored former holders, so it never learnt. When the last of the old
+three later started from a bad disk and an old map, it answered that server, and the two former
+holders elected a leader of their own. Replicas now answer a former holder with the newer seats,
+and it retires. `coming-back.md` says what is left of this.
