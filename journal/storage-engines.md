@@ -1,0 +1,78 @@
+# Storage engines
+
+**Chosen:** the table is LMDB (`heed`) under a layer of recent changes in memory. The log is
+`raft-engine`. We add the checksums and the checks at open that the two lack.
+
+## The problem
+
+A query reads about 110 values of 2 KB from one table of up to 15 million. Every write waits for a
+log sync, and up to 1,000 servers may share one disk, with 25 MB of memory each. The build may need
+only Rust and a C compiler, which rules out RocksDB. Damage must be found, and never served.
+
+## Measurements
+
+    cargo build --release -p huddle-store --features rivals --example engines
+    target/release/examples/engines table ENGINE 200000
+    target/release/examples/engines log ENGINE 64
+
+One 32-core virtual machine with ext4, busy with other work (load average 10 to 57), so read these
+as ratios. Each cell is the range of three runs; `huddle`, our finished store, ran twice.
+
+**Table.** 200,000 random keys, loaded in synced batches of 2,000. Reads are warm, 110 at a time,
+and include copying the value into a reply. redb and fjall had caches of 8 MB, to fit the memory.
+
+| engine | read | synced writes/s | disk per item | own memory | threads |
+|---|---|---|---|---|---|
+| LMDB | 1.2-1.5 µs | 49,000-87,000 | 4,200 B | 12 MB | 0 |
+| redb 5 | 4.0-5.1 µs | 17,000-23,000 | 4,208 B | 13 MB | 0 |
+| fjall 3 | 47-54 µs | 40,000-97,000 | 2,455-2,858 B | 32-38 MB | 4 |
+| `huddle` | 1.6-2.1 µs | 38,000-51,000 | 4,211 B | 12 MB | 3, with the log |
+
+At 2 million items (8.3 GB, one run) `huddle` read in 3.3 µs, used 16 MB, and took 2.6 s to open
+and check everything, from a warm cache.
+
+**Log.** Each log syncs one entry of 2 KB at a time, and drops the 256th before it.
+
+| engine | one log, writes/s | 64 logs, writes/s | 64 logs, p99 | written per entry |
+|---|---|---|---|---|
+| LMDB, two syncs a commit | 3,400-3,800 | 8,000-10,500 | 16-23 ms | 28-34 KB |
+| LMDB, one sync (unsafe) | 5,800-6,600 | 6,600-8,500 | 11-18 ms | 27-34 KB |
+| redb | 3,700-4,300 | 4,800-5,800 | 17-29 ms | 31-35 KB |
+| raft-engine | 4,100-6,600 | 19,500-24,900 | 4.1-5.4 ms | 6 KB |
+| a bare file, the limit | 4,600-5,500 | 24,200-32,300 | 4.0-5.3 ms | 4 KB |
+| `huddle` | 4,500-4,600 | 25,500-34,100 | 4.5-5.0 ms | 6 KB |
+
+## Why
+
+- LMDB reads three times as fast as redb, and lends its pages, so the kernel's cache is the only one.
+- **The price: a value of 2 KB takes a page of 4 KB.** Disk and cache need twice the data, so a cell
+  of 15 million items needs 63 GB. redb pays the same. fjall doesn't, but with a cache this small
+  its reads were 35 times slower.
+- A wrong guess: that LMDB would do for the log too, if its second sync could be saved. That helped
+  one log, and did nothing for 64. The cost is the seven scattered pages that a tree writes per commit.
+
+## Finding damage
+
+- Every value has a checksum, checked on each read. Every commit of the table and of the log stores
+  the sum of all checksums, so a key that is missing, extra or old shows at open.
+- LMDB trusts its pages, and can crash on a bad one. Two ways around that were dropped unbuilt. A
+  marker file saying "I died while checking" would discard a good disk after a kill at the wrong
+  moment. A scan through LMDB in a child process would survive the crash, but never look at the list
+  of free pages, where damage makes a later write destroy live data. So `table/inspect.rs` walks the
+  file with plain reads before LMDB opens it. It ties us to LMDB's file format, version 1.
+- raft-engine panics at open on a hole in its entries, which damage can make. So we store entries as
+  its plain pairs. That keeps a second copy of the live log in memory.
+- The log and the table each record how far the other had got, so neither can go back alone.
+
+`cargo test -p huddle-store` damages 1,400 copies of a disk at random: flipped bits, zeroed,
+scrambled and misplaced pages, cut and missing files. Each is refused, or else holds exactly what
+was written, and still does after more writes. `HUDDLE_FUZZ_RUNS` asks for more.
+
+## Known limits
+
+- Opening reads the whole table, and holds 16 bytes for each large value meanwhile.
+- Damage *while the table is open* is caught on a read if it hits a key or a value. If it drops or
+  rewinds whole pairs and spares their neighbours, it is found only at the next open.
+- A log that loses its tail since the last checkpoint looks like an old disk, and is handled as one.
+- raft-engine reports a failed sync by panicking. Nothing is acknowledged, but the message is its own.
+- A table's file never shrinks, except when a snapshot replaces it.
