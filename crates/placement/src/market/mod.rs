@@ -85,7 +85,9 @@ impl Market {
         self.space_prices.resize(count, 0.0);
         space::adjust(seconds, bids, &mut self.space_prices, &mut cells);
         let seconds = (now.micros / 1_000_000) as u32;
-        if knob!("DEBUG", 0.0) > 0.0 && now.micros % (knob!("DEBUG", 0.0) as u64 * 1_000_000) == 0 {
+        if knob!("DEBUG", 0.0) > 0.0
+            && now.micros.is_multiple_of(knob!("DEBUG", 0.0) as u64 * 1_000_000)
+        {
             eprintln!(
                 "t={seconds} {:?} th={:?} cutoff={:.3} free={} want={} queued={} full={} cold={} busy={} mu={:.2?}",
                 self.doubt,
