@@ -15,7 +15,7 @@ import time
 import lab
 
 HINT_BYTES = 4.6
-FAULT_SECOND, PAUSE_SECONDS = 3, 2
+FAULT_SECOND, PAUSE_SECONDS = 5, 2
 
 
 def show(name, run):
@@ -60,7 +60,7 @@ def faults(options, cluster, bench):
                 time.sleep(PAUSE_SECONDS)
                 cluster.signal(victim, signal.SIGCONT)
 
-        run = bench("--rate", options.rate, on_line=lab.at_second(FAULT_SECOND + 2, strike))
+        run = bench("--rate", options.rate, on_line=lab.at_second(FAULT_SECOND, strike))
         show(f"{'leader' if leads else 'follower'} {'killed' if kills else 'paused'}", run)
         p99s = " ".join(f"{second['p99_ms']:.1f}" for second in run["timeline"])
         print(f"  longest read {run['max_ms']:.0f} ms; p99 each second: {p99s}")
