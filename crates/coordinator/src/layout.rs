@@ -98,15 +98,22 @@ impl Layout {
     }
 }
 
-/// Brings the layout up to date with a cell's report.
-pub(crate) fn follow(draft: &mut Draft<'_>, report: &Report) {
+/// Makes a cell the home of the slots that it has been handed, and says whether there were any.
+pub(crate) fn follow_slots(draft: &mut Draft<'_>, report: &Report) -> bool {
+    let mut changed = false;
     for &(slots, count) in &report.slots {
         for news in draft.hands.below(slots, count) {
             let layout = draft.to_mut();
             layout.hands.set(news, count);
             layout.map_mut().homes.assign(news, report.cell);
+            changed = true;
         }
     }
+    changed
+}
+
+/// Moves a cell on to the stage that its report shows it to have reached.
+pub(crate) fn follow_stage(draft: &mut Draft<'_>, report: &Report) {
     match draft.map.cell(report.cell).map(|cell| cell.stage) {
         Some(CellStage::New) => draft.to_mut().set_stage(report.cell, CellStage::Active),
         // Until the map knows its slots' new homes, routers still need this cell's redirects.

@@ -25,7 +25,12 @@ use crate::state::{Round, State};
 use crate::{Config, HEARTBEAT_INTERVAL, SILENCE};
 
 /// The least time between rounds. Whatever arrives meanwhile shares one entry.
-const ROUND_GAP: Duration = Duration::from_millis(100);
+const ROUND_GAP_MIN: Duration = Duration::from_millis(100);
+/// A round may owe every cell a directive, so more cells get longer rounds.
+const ROUND_GAP_PER_CELL: Duration = Duration::from_micros(750);
+/// Every server must be sent each new map. So slots' new homes, which can wait, are gathered for
+/// this long for each server.
+const HOMES_GAP_PER_SERVER: Duration = Duration::from_millis(4);
 /// While permits cool, the clock is logged this often, so that a new leader loses little of it.
 const CLOCK_LOG_INTERVAL: Duration = Duration::from_secs(2);
 /// How long an order may wait for its objection to pass.
@@ -82,6 +87,8 @@ pub(crate) struct Leader {
     in_flight: Option<u64>,
     last_round: Time,
     next_round: Time,
+    round_gap: Duration,
+    next_homes: Time,
     next_greeting: Time,
 }
 
@@ -102,6 +109,8 @@ impl Leader {
             in_flight: None,
             last_round: now,
             next_round: now + HEARTBEAT_INTERVAL,
+            round_gap: ROUND_GAP_MIN,
+            next_homes: now,
             next_greeting: now + SILENCE,
         }
     }
@@ -186,6 +195,7 @@ impl Leader {
             let layout = self.found(context)?;
             return Some(Round { posting: Posting::default(), layout: Some(layout) });
         };
+        self.round_gap = ROUND_GAP_MIN.max(ROUND_GAP_PER_CELL * self.bids.reports().count() as u32);
         self.greet_silent(context, &committed.map);
         let draft = self.redraft(context, committed);
         let clock = self.clock(now);
@@ -236,7 +246,7 @@ impl Leader {
     }
 
     fn hurry(&mut self) {
-        self.next_round = self.next_round.min(self.last_round + ROUND_GAP);
+        self.next_round = self.next_round.min(self.last_round + self.round_gap);
     }
 
     /// An echo lets a new cell bootstrap, so it must describe the present: hence the lease.
@@ -252,10 +262,12 @@ impl Leader {
             vacate: self.vacating.contains(&heartbeat.server.id),
             discard: discard.unwrap_or_default(),
         };
-        context.send(heartbeat.server.id, PeerMessage::Echo(echo));
+        if heartbeat.wants_echo || echo.vacate || !echo.discard.is_empty() {
+            context.send(heartbeat.server.id, PeerMessage::Echo(echo));
+        }
     }
 
-    /// A silent server may have lost its map, and know none of the present hosts.
+    /// A silent server may have missed the election, or have lost its map and know no present host.
     fn greet_silent(&mut self, context: &mut Context<'_>, map: &Map) {
         if context.now >= self.next_greeting {
             self.next_greeting = context.now + SILENCE;
@@ -265,6 +277,7 @@ impl Leader {
                 let greeting =
                     PeerMessage::Greeting { server: me.clone(), map_version: map.version };
                 context.send(server, greeting);
+                context.send(server, PeerMessage::CoordinatorLeads);
             }
         }
     }
@@ -289,8 +302,13 @@ impl Leader {
         for server in self.roster.take_unlisted() {
             draft.to_mut().register(server);
         }
+        let homes_are_due = context.now >= self.next_homes;
         for report in self.bids.reports() {
-            layout::follow(&mut draft, report);
+            if homes_are_due && layout::follow_slots(&mut draft, report) {
+                let servers = committed.map.servers.len() as u32;
+                self.next_homes = context.now + HOMES_GAP_PER_SERVER * servers;
+            }
+            layout::follow_stage(&mut draft, report);
         }
         self.obey_orders(context, &mut draft);
         if let Some(span) = context.config.replace_after {

@@ -19,6 +19,9 @@ use crate::Config;
 const HEARTBEAT_GAP: Duration = Duration::from_millis(50);
 /// How often a server that has neither a map nor an answer asks again.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(250);
+/// How often a server checks that its heartbeats still reach the leader. A new leader announces
+/// itself, so this is only for when that is lost.
+const ECHO_INTERVAL: Duration = Duration::from_secs(4);
 const ADDRESSES_MAX: usize = 16_384;
 
 pub(crate) struct Membership {
@@ -28,9 +31,10 @@ pub(crate) struct Membership {
     founding_hosts: Seats,
     /// Peer addresses that the map lacks or may have wrong, until the next map.
     addresses: BTreeMap<ServerId, String>,
-    /// The coordinator's leader, if it has been heard since the last heartbeat but one.
+    /// The coordinator's leader, unless it has left a heartbeat without the echo that it wanted.
     leader: Option<ServerId>,
     awaiting_echo: bool,
+    echoed_at: Time,
     /// The first map version that the coordinator's leader called the latest during this life.
     confirmed_version: Option<u64>,
     last_heartbeat: Time,
@@ -48,6 +52,7 @@ impl Membership {
             addresses: hosts.iter().map(|host| (host.id, host.peer_address.clone())).collect(),
             leader: None,
             awaiting_echo: false,
+            echoed_at: now,
             confirmed_version: None,
             last_heartbeat: now,
             next_heartbeat: now,
@@ -127,16 +132,16 @@ impl Membership {
     }
 
     pub fn handle_new_leader(&mut self, leader: ServerId) {
-        (self.leader, self.awaiting_echo) = (Some(leader), false);
+        (self.leader, self.awaiting_echo, self.echoed_at) = (Some(leader), false, Time::ZERO);
         self.hurry();
     }
 
     /// Returns whether the echo is meant for this life.
-    pub fn handle_echo(&mut self, from: ServerId, echo: &Echo) -> bool {
+    pub fn handle_echo(&mut self, now: Time, from: ServerId, echo: &Echo) -> bool {
         if echo.life != self.life || (echo.map_version == 0 && self.map.is_some()) {
             return false;
         }
-        (self.leader, self.awaiting_echo) = (Some(from), false);
+        (self.leader, self.awaiting_echo, self.echoed_at) = (Some(from), false, now);
         if echo.map_version > 0 {
             self.confirmed_version.get_or_insert(echo.map_version);
         }
@@ -148,6 +153,10 @@ impl Membership {
         self.next_heartbeat = self.next_heartbeat.min(self.last_heartbeat + HEARTBEAT_GAP);
     }
 
+    pub fn awaits_echo(&self) -> bool {
+        self.awaiting_echo
+    }
+
     pub fn next_heartbeat(&self) -> Time {
         self.next_heartbeat
     }
@@ -157,9 +166,11 @@ impl Membership {
         if now < self.next_heartbeat {
             return false;
         }
-        if std::mem::replace(&mut self.awaiting_echo, true) {
+        if self.awaiting_echo {
             self.leader = None;
         }
+        let is_settled = self.leader.is_some() && self.confirmed_version.is_some();
+        self.awaiting_echo = !is_settled || now - self.echoed_at >= ECHO_INTERVAL;
         let searching = self.map.is_none() && self.leader.is_none();
         self.last_heartbeat = now;
         self.next_heartbeat = now + if searching { SEARCH_INTERVAL } else { HEARTBEAT_INTERVAL };

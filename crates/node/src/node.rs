@@ -239,7 +239,7 @@ impl Node {
     }
 
     fn handle_echo(&mut self, now: Time, from: ServerId, echo: Echo) {
-        if !self.membership.handle_echo(from, &echo) {
+        if !self.membership.handle_echo(now, from, &echo) {
             return;
         }
         self.replicas.review_bootstrap(&self.membership);

@@ -181,6 +181,7 @@ impl Replicas {
             ready: standing.ready.into_iter().flatten().collect(),
             disks: self.disks.iter().copied().collect(),
             vacated: standing.vacated,
+            wants_echo: membership.awaits_echo(),
         }
     }
 }

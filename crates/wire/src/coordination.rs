@@ -24,6 +24,8 @@ pub struct Heartbeat {
     pub disks: Vec<Group>,
     /// Whether it has done as [`Echo::vacate`] asked.
     pub vacated: bool,
+    /// Whether it wants an echo even if the coordinator has nothing to say.
+    pub wants_echo: bool,
 }
 
 /// The answer to a heartbeat. Only a leader that holds its lease sends one.

@@ -220,6 +220,7 @@ impl World {
         let heartbeat = Heartbeat {
             server: ServerEntry { id, address, peer_address, domain: String::new() },
             life: 1,
+            wants_echo: false,
             map_version: self.map.as_ref().map_or(0, |map| map.version),
             ready,
             disks: disks.iter().copied().collect(),
