@@ -126,3 +126,26 @@ pub(crate) fn follow_stage(draft: &mut Draft<'_>, report: &Report) {
         _ => {}
     }
 }
+
+/// The layout to log, if it differs from the committed one. A changed map gets the next version.
+pub(crate) fn finish(draft: Draft<'_>, committed: &Layout) -> Option<Layout> {
+    let Cow::Owned(mut layout) = draft else { return None };
+    if layout.map != committed.map {
+        layout.map_mut().version += 1;
+    }
+    (layout != *committed).then_some(layout)
+}
+
+/// The servers that should hear of a new map at once. The rest get it at their next heartbeat.
+pub(crate) fn concerned(before: Option<&Map>, after: &Map) -> BTreeSet<ServerId> {
+    let Some(before) = before.filter(|before| before.settings == after.settings) else {
+        return after.servers.iter().map(|server| server.id).collect();
+    };
+    let cells = (0..).map(CellId).take(after.cells.len());
+    let changed_cells =
+        cells.filter(|&cell| before.cell(cell) != after.cell(cell)).map(Group::Cell);
+    let changed_hosts = (before.coordinator != after.coordinator).then_some(Group::Coordinator);
+    let seats =
+        changed_cells.chain(changed_hosts).flat_map(|it| [before.seats(it), after.seats(it)]);
+    seats.flatten().flat_map(|seats| seats.servers).collect()
+}

@@ -4,7 +4,7 @@
 //! that entry is applied. Nothing here outlives the term.
 
 use std::borrow::Cow;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,13 +12,12 @@ use huddle_replica::Position;
 use huddle_wire::control::Notice;
 use huddle_wire::coordination::{Echo, Heartbeat, Order, Overview, Report};
 use huddle_wire::peer::{Output, PeerMessage};
-use huddle_wire::{
-    CellId, CellStage, ConnectionId, Group, Map, RequestId, Seats, ServerId, Time, probe,
-};
+use huddle_wire::{CellStage, ConnectionId, Map, RequestId, Seats, ServerId, Time, probe};
 
 use crate::bids::{self, Bids};
+use crate::docket::Docket;
 use crate::layout::{self, Draft, Layout};
-use crate::orders::{Objection, Survey};
+use crate::orders::Survey;
 use crate::permits::Posting;
 use crate::roster::Roster;
 use crate::state::{Round, State};
@@ -33,9 +32,6 @@ const ROUND_GAP_PER_CELL: Duration = Duration::from_micros(750);
 const HOMES_GAP_PER_SERVER: Duration = Duration::from_millis(4);
 /// While permits cool, the clock is logged this often, so that a new leader loses little of it.
 const CLOCK_LOG_INTERVAL: Duration = Duration::from_secs(2);
-/// How long an order may wait for its objection to pass.
-const ORDER_PATIENCE: Duration = Duration::from_secs(3);
-const ORDERS_MAX: usize = 64;
 
 /// What the leader borrows for one call.
 pub(crate) struct Context<'a> {
@@ -54,23 +50,6 @@ impl Context<'_> {
     }
 }
 
-struct Pending {
-    connection: ConnectionId,
-    id: RequestId,
-    order: Order,
-    deadline: Time,
-}
-
-impl Pending {
-    fn answer(&self, result: Result<(), String>) -> Output {
-        Output::Notice(self.connection, Notice::Ordered { id: self.id, result })
-    }
-
-    fn turn_away(&self, leader: Option<ServerId>) -> Output {
-        Output::Notice(self.connection, Notice::NotLeader { id: Some(self.id), leader })
-    }
-}
-
 pub(crate) struct Leader {
     term: u64,
     elected_at: Time,
@@ -78,11 +57,7 @@ pub(crate) struct Leader {
     elected_clock: Time,
     roster: Roster,
     bids: Bids,
-    orders: Vec<Pending>,
-    /// The orders that the round in flight carries out.
-    obeyed: Vec<Pending>,
-    /// The servers that waiting orders want out of their cells.
-    vacating: BTreeSet<ServerId>,
+    docket: Docket,
     /// The index of the round in flight.
     in_flight: Option<u64>,
     last_round: Time,
@@ -103,9 +78,7 @@ impl Leader {
             elected_clock: state.permits.clock(),
             roster: Roster::new(now),
             bids: Bids::default(),
-            orders: Vec::new(),
-            obeyed: Vec::new(),
-            vacating: BTreeSet::new(),
+            docket: Docket::default(),
             in_flight: None,
             last_round: now,
             next_round: now + HEARTBEAT_INTERVAL,
@@ -168,15 +141,13 @@ impl Leader {
         id: RequestId,
         order: Order,
     ) {
-        let pending = Pending { connection, id, order, deadline: context.now + ORDER_PATIENCE };
         if context.state.layout.is_none() {
-            context.outputs.push_back(pending.answer(Err("the cluster isn't founded yet".into())));
-        } else if self.orders.len() >= ORDERS_MAX {
-            context.outputs.push_back(pending.answer(Err("too many orders are waiting".into())));
-        } else {
-            self.orders.push(pending);
-            self.hurry();
+            let notice =
+                Notice::Ordered { id, result: Err("the cluster isn't founded yet".into()) };
+            return context.outputs.push_back(Output::Notice(connection, notice));
         }
+        context.outputs.extend(self.docket.add(context.now, connection, id, order));
+        self.hurry();
     }
 
     /// Holds a round if one is due, and returns what is to be proposed.
@@ -203,7 +174,7 @@ impl Leader {
         let logged = state.permits.clock();
         let clock_is_due =
             state.permits.cooling(logged) > 0 && clock - logged >= CLOCK_LOG_INTERVAL;
-        let layout = finish_draft(draft, committed);
+        let layout = layout::finish(draft, committed);
         if layout.is_none() && posting.accounts.is_empty() && !clock_is_due {
             self.finish_round(context);
             return None;
@@ -215,7 +186,7 @@ impl Leader {
     pub fn proposed(&mut self, position: Option<Position>, outputs: &mut VecDeque<Output>) {
         self.in_flight = position.map(|position| position.index);
         if position.is_none() {
-            outputs.extend(self.obeyed.drain(..).map(|pending| pending.turn_away(None)));
+            self.docket.round_refused(outputs);
         }
     }
 
@@ -224,7 +195,7 @@ impl Leader {
             return;
         }
         if let Some(map) = context.state.map() {
-            for server in concerned(map_before, map) {
+            for server in layout::concerned(map_before, map) {
                 context.send(server, PeerMessage::Map(Arc::clone(map)));
             }
         }
@@ -235,9 +206,7 @@ impl Leader {
         if self.in_flight.is_some() {
             probe::hit("coordinator: deposed with a round in flight");
         }
-        let unknown = "the coordinator changed leaders: the order may or may not be carried out";
-        outputs.extend(self.obeyed.iter().map(|pending| pending.answer(Err(unknown.into()))));
-        outputs.extend(self.orders.iter().map(|pending| pending.turn_away(successor)));
+        self.docket.abandon(successor, outputs);
     }
 
     /// The replicated clock: see `permits`.
@@ -259,7 +228,7 @@ impl Leader {
         let echo = Echo {
             life: heartbeat.life,
             map_version: context.state.map_version(),
-            vacate: self.vacating.contains(&heartbeat.server.id),
+            vacate: self.docket.vacating() == Some(heartbeat.server.id),
             discard: discard.unwrap_or_default(),
         };
         if heartbeat.wants_echo || echo.vacate || !echo.discard.is_empty() {
@@ -321,60 +290,17 @@ impl Leader {
     fn obey_orders(&mut self, context: &mut Context<'_>, draft: &mut Draft<'_>) {
         let now = context.now;
         let survey = Survey { now, roster: &self.roster, bids: &self.bids };
-        let mut vacating = BTreeSet::new();
-        for pending in std::mem::take(&mut self.orders) {
-            // One server at a time, lest two of one cell stop serving for the same spare.
-            if matches!(pending.order, Order::Replace(_)) && !vacating.is_empty() {
-                self.orders.push(pending);
-                continue;
-            }
-            let overdue = now >= pending.deadline;
-            match survey.obey(draft, &pending.order, overdue) {
-                Ok(()) => self.obeyed.push(pending),
-                Err(Objection::NotYet(_)) if !overdue => self.orders.push(pending),
-                Err(Objection::Never(reason) | Objection::NotYet(reason)) => {
-                    context.outputs.push_back(pending.answer(Err(reason)));
-                }
-                Err(Objection::Occupied(server)) => {
-                    vacating.insert(server);
-                    self.orders.push(pending);
-                }
-            }
-        }
-        self.vacating = vacating;
-        for heartbeat in self.vacating.iter().filter_map(|&server| self.roster.alive(now, server)) {
+        self.docket.work_through(survey, draft, context.outputs);
+        if let Some(heartbeat) = self.docket.vacating().and_then(|it| self.roster.alive(now, it)) {
             self.echo(context, heartbeat);
         }
-        if !self.orders.is_empty() {
+        if self.docket.has_waiting() {
             self.hurry();
         }
     }
 
     fn finish_round(&mut self, context: &mut Context<'_>) {
         self.bids.finish_round(context.state, context.outputs);
-        context.outputs.extend(self.obeyed.drain(..).map(|pending| pending.answer(Ok(()))));
+        self.docket.round_committed(context.outputs);
     }
-}
-
-/// The layout to log, if it differs from the committed one. A changed map gets the next version.
-fn finish_draft(draft: Draft<'_>, committed: &Layout) -> Option<Layout> {
-    let Cow::Owned(mut layout) = draft else { return None };
-    if layout.map != committed.map {
-        layout.map_mut().version += 1;
-    }
-    (layout != *committed).then_some(layout)
-}
-
-/// The servers that should hear of a new map at once. The rest get it at their next heartbeat.
-fn concerned(before: Option<&Map>, after: &Map) -> BTreeSet<ServerId> {
-    let Some(before) = before.filter(|before| before.settings == after.settings) else {
-        return after.servers.iter().map(|server| server.id).collect();
-    };
-    let cells = (0..).map(CellId).take(after.cells.len());
-    let changed_cells =
-        cells.filter(|&cell| before.cell(cell) != after.cell(cell)).map(Group::Cell);
-    let changed_hosts = (before.coordinator != after.coordinator).then_some(Group::Coordinator);
-    let seats =
-        changed_cells.chain(changed_hosts).flat_map(|it| [before.seats(it), after.seats(it)]);
-    seats.flatten().flat_map(|seats| seats.servers).collect()
 }

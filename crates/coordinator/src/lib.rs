@@ -13,6 +13,7 @@
 //! changes to the cluster stop. Which cell gets the free permits is `huddle_placement`'s choice.
 
 mod bids;
+mod docket;
 mod homes;
 mod layout;
 mod leader;

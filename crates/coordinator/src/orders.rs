@@ -1,7 +1,6 @@
 //! Operators' orders: whether each may be carried out, and what it does to the layout.
 //!
-//! An order that can't be carried out *yet* waits a little, because a new leader hasn't heard from
-//! everyone, and a cell may be between leaders. An order changes the layout wholly or not at all.
+//! An order changes the layout wholly or not at all.
 
 use std::time::Duration;
 
