@@ -1,13 +1,14 @@
 //! Every key's calls, and the check that each key's are linearizable.
 //!
 //! A history that is sound until the last read of all counts against durability, and any other
-//! against reads. A client can't always tell a lost write from a stale read.
+//! against reads. A client can't always tell a lost write from a stale read. One that is too tangled to
+//! search counts as broken, never as sound.
 
 use std::collections::HashMap;
 use std::fmt::Write;
 use std::sync::{Mutex, MutexGuard};
 
-use huddle_history::{Action, Call, is_linearizable};
+use huddle_history::{Action, Call, search};
 
 use crate::keys::Key;
 use crate::report::{Findings, Promise};
@@ -48,8 +49,14 @@ impl History {
             let mut explained = 0;
             while let Some((key, calls)) = remaining.lock().ok().and_then(|mut keys| keys.next()) {
                 findings.checked(Promise::Latest, calls.len());
-                if !is_linearizable(&calls) {
-                    let was_sound = is_linearizable(&as_of(&calls, last_reads_from));
+                let is_sound = search(&calls);
+                if is_sound.is_none() {
+                    findings.breach(
+                        Promise::Latest,
+                        format!("the search gave up on the answers for {key}"),
+                    );
+                } else if is_sound == Some(false) {
+                    let was_sound = search(&as_of(&calls, last_reads_from)) == Some(true);
                     explained += 1;
                     let detail = if explained <= EXPLAINED_PER_THREAD {
                         explain(&calls)
@@ -88,7 +95,7 @@ fn as_of(calls: &[Call], time: u64) -> Vec<Call> {
 fn explain(calls: &[Call]) -> String {
     let mut ends: Vec<u64> = calls.iter().map(|call| call.end).collect();
     ends.sort_unstable();
-    let sound = ends.partition_point(|&end| is_linearizable(&as_of(calls, end)));
+    let sound = ends.partition_point(|&end| search(&as_of(calls, end)) == Some(true));
     let mut known = as_of(calls, ends[sound.min(ends.len() - 1)]);
     known.sort_unstable_by_key(|call| std::cmp::Reverse(call.end));
     let mut shown = known.drain(..CALLS_SHOWN.min(known.len())).collect::<Vec<_>>();

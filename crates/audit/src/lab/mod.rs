@@ -9,7 +9,7 @@ mod faults;
 mod network;
 mod owners;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;
@@ -35,6 +35,9 @@ use crate::{Audit, LabArgs};
 /// Far longer than coming back takes: this is about whether it ever does.
 const COME_BACK_WAIT: Duration = Duration::from_secs(90);
 
+/// The gateways' own counters that show which rare paths the load has reached.
+const ROUTER_FIGURES: [&str; 4] = ["copy_hits", "copies_revoked", "hedges", "redirects"];
+
 pub struct Lab {
     // Dropped in this order: the processes go before their ports and their folder.
     cluster: Cluster,
@@ -47,6 +50,9 @@ pub struct Lab {
     /// Those that the audit has ended, and not yet restarted.
     down: BTreeSet<Process>,
     drills: u32,
+    /// The last reading of each of [`ROUTER_FIGURES`], by process id.
+    router_counts: BTreeMap<(u32, &'static str), u64>,
+    is_stuck: bool,
 }
 
 impl Lab {
@@ -93,6 +99,8 @@ impl Lab {
             args: args.clone(),
             down: BTreeSet::new(),
             drills: 0,
+            router_counts: BTreeMap::new(),
+            is_stuck: false,
         })
     }
 
@@ -131,6 +139,7 @@ impl Lab {
                 &status,
                 load.busy_keys(),
             ));
+            self.count_router_figures(audit);
             if deck.is_empty() {
                 deck = kinds.clone();
                 deck.shuffle(&mut random);
@@ -204,6 +213,9 @@ impl Lab {
 
     /// So that the last reads come from the disks.
     pub fn restart_everything(&mut self, audit: &Audit) -> anyhow::Result<()> {
+        if self.is_stuck {
+            return Ok(());
+        }
         self.kill_everything();
         self.mend(audit, false)?;
         if let Some(status) = self.wait_until_whole(audit) {
@@ -245,9 +257,27 @@ impl Lab {
                 status if Instant::now() > deadline => {
                     let _ = self.note(audit, &format!("{status:?}"));
                     audit.findings.breach(Promise::ComesBack, format!("the cluster isn't whole after {COME_BACK_WAIT:?}; not ready: {unready:?}"));
+                    self.is_stuck = true;
                     return None;
                 }
                 _ => sleep(Duration::from_millis(100)),
+            }
+        }
+    }
+
+    fn count_router_figures(&mut self, audit: &Audit) {
+        for gateway in &self.cluster.manifest.gateways {
+            let (_, text) =
+                huddle_launch::http_get(&gateway.http, "/metrics", None).unwrap_or_default();
+            for figure in ROUTER_FIGURES {
+                let name = format!("_{figure}_total ");
+                if let Some(count) =
+                    text.lines().find_map(|line| line.split_once(&name)?.1.parse::<u64>().ok())
+                {
+                    let before =
+                        self.router_counts.insert((gateway.pid, figure), count).unwrap_or(0);
+                    audit.findings.count(figure, count.saturating_sub(before));
+                }
             }
         }
     }
