@@ -39,6 +39,13 @@ struct Backoff {
     until: Time,
 }
 
+impl Backoff {
+    fn rest(&mut self, now: Time) {
+        self.until = now + (REST_FIRST * (1 << self.failures.min(7))).min(REST_MAX);
+        self.failures += 1;
+    }
+}
+
 impl Homing {
     pub fn new(seed: u64) -> Self {
         Self {
@@ -67,8 +74,7 @@ impl Homing {
             Load::Slots { .. } => &mut self.slots,
         };
         if outgoing.verdict == Some(Verdict::Items(Vec::new())) {
-            backoff.until = now + (REST_FIRST * (1 << backoff.failures.min(7))).min(REST_MAX);
-            backoff.failures += 1;
+            backoff.rest(now);
         } else {
             *backoff = Backoff::default();
         }
@@ -114,6 +120,10 @@ impl Leader {
             }
             true
         });
+        if moves.is_empty() && self.moving.is_empty() {
+            // Their homes are draining. Asking on would keep permits from cells that can use them.
+            self.homing.items.rest(now);
+        }
         for (target, items) in moves {
             self.begin(now, base, (target, Reason::Homing, None), items);
         }
