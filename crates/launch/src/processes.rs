@@ -14,6 +14,8 @@ use rustix::process::{Pid, Signal, kill_process};
 /// A process that hasn't stopped this long after being asked is killed.
 const STOP_WAIT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The variables of ours that children do get.
+const INHERITED: [&str; 3] = ["HUDDLE_LOG_LEVEL", "HUDDLE_LOG_FORMAT", "HUDDLE_PLANTED_BUG"];
 
 /// One of a cluster's processes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -65,6 +67,13 @@ impl Processes {
         let log = File::options().create(true).append(true).open(self.log_path(process))?;
         let mut command = Command::new(&words[0]);
         command.args(&words[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        // Options meant for another cluster mustn't leak in: a command must say all that it needs.
+        for (name, _) in std::env::vars_os() {
+            if name.to_str().is_some_and(|it| it.starts_with("HUDDLE_") && !INHERITED.contains(&it))
+            {
+                command.env_remove(name);
+            }
+        }
         die_with_parent(&mut command);
         self.commands.send(command)?;
         let child = self.children.get_mut().expect("it is never locked").recv()?;

@@ -131,10 +131,8 @@ fn the_override_brings_back_a_cell_that_lost_two_disks() {
     }
     assert_eq!(try_fetch(&mut redis, &keys).unwrap_err().code(), Some("UNAVAILABLE"));
 
-    for id in 0..3 {
-        cluster.manifest.servers[id as usize].command.push("--trust-own-disk".into());
-        cluster.restart(Process::Server(id)).unwrap();
-    }
+    cluster.manifest.servers[survivor as usize].command.push("--trust-own-disk".into());
+    cluster.restart(Process::Server(survivor)).unwrap();
     cluster.wait_ready().unwrap();
     wait_until("the items can be read", || try_fetch(&mut redis, &keys).is_ok());
 }

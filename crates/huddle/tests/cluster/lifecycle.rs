@@ -41,6 +41,27 @@ fn up_describes_its_cluster_stops_it_and_resumes_it() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn up_takes_its_processes_with_it_even_when_killed() {
+    let (_turn, scratch) = (Turn::take(), tempfile::tempdir().unwrap());
+    let mut up = Up::start(scratch.path(), "--servers 3");
+    up.stop(Signal::KILL);
+    for server in &up.manifest.servers {
+        wait_until("the server has gone", || TcpStream::connect(&server.address).is_err());
+    }
+}
+
+#[test]
+fn up_stops_everything_when_one_process_cant_start() {
+    let (_turn, scratch) = (Turn::take(), tempfile::tempdir().unwrap());
+    let dir = scratch.path().display();
+    let failure = huddle(&format!("up --servers 3 --port 0 --dir {dir} --gateway-arg=--colour"));
+    fails_saying(failure, "gateway-0 has stopped: unexpected argument '--colour'");
+    // It could not be resumed if any of its ports or folders were still held.
+    Up::start(scratch.path(), "--servers 3");
+}
+
+#[test]
 fn a_servers_command_brings_it_back_even_with_an_empty_folder() {
     let (_turn, scratch, keys) = (Turn::take(), tempfile::tempdir().unwrap(), keys("item", 200));
     let up = Up::start(scratch.path(), "--servers 3");
