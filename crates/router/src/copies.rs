@@ -91,7 +91,7 @@ impl Copies {
     pub fn advised(&mut self, now: Time, cell: CellId, hash: KeyHash) {
         if self.enabled {
             self.chooser.advised(now, hash);
-            self.wants(now, cell, hash);
+            self.keep_lease(now, cell);
         }
     }
 
