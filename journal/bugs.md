@@ -31,3 +31,9 @@ before it came back. Replicas ignored former holders, so it never learnt. When t
 three later started from a bad disk and an old map, it answered that server, and the two former
 holders elected a leader of their own. Replicas now answer a former holder with the newer seats,
 and it retires. `coming-back.md` says what is left of this.
+
+## An unseated server could witness a quorum read
+
+Found by reading the code, not by a test. A quorum read counted if the leader and a witness gave the
+same term. A server that had lost its seat without knowing it could thus vouch for a leader that had
+been replaced. Replies now carry a stamp of both the term and the seats, and those must agree.
