@@ -13,6 +13,8 @@ mod args;
 mod command;
 mod connection;
 mod failure;
+#[cfg(test)]
+mod fuzz;
 mod gateway;
 mod handshake;
 mod memory;

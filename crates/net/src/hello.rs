@@ -97,7 +97,7 @@ pub async fn accept(
     timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| Error::TimedOut)?
 }
 
-fn admit(hello: &Hello, me: &Welcome, port: Port) -> Result<Caller, String> {
+pub(crate) fn admit(hello: &Hello, me: &Welcome, port: Port) -> Result<Caller, String> {
     let Welcome { cluster, server } = me;
     if let Some(wanted) = hello.cluster.as_ref().filter(|&wanted| wanted != cluster) {
         return Err(format!("this server belongs to the cluster {cluster:?}, not {wanted:?}"));
@@ -116,7 +116,7 @@ fn admit(hello: &Hello, me: &Welcome, port: Port) -> Result<Caller, String> {
     }
 }
 
-async fn receive_greeting<T: DeserializeOwned>(reader: &mut FrameReader) -> Result<T, Error> {
+pub(crate) async fn receive_greeting<T: DeserializeOwned>(reader: &mut FrameReader) -> Result<T, Error> {
     let foreign = || {
         Error::Refused("the other end isn't a Huddle server or router, or only one uses TLS".into())
     };
@@ -139,7 +139,7 @@ fn split_version(frame: &[u8]) -> Option<(u16, &[u8])> {
     Some((u16::from_le_bytes(*version), body))
 }
 
-struct Greeting<T>(T);
+pub(crate) struct Greeting<T>(pub T);
 
 impl<T: Serialize + DeserializeOwned> Message for Greeting<T> {
     fn encode_head(&self, head: &mut BytesMut) {

@@ -18,6 +18,8 @@
 
 pub mod clock;
 mod frames;
+#[cfg(test)]
+mod fuzz;
 mod hello;
 pub mod http;
 mod password;

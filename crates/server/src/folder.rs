@@ -96,8 +96,7 @@ impl Folder {
 
     /// The saved map, unless it is missing, damaged or of another version.
     pub fn load_map(&self) -> Option<Map> {
-        let bytes = self.read(MAP_FILE).ok()??;
-        from_postcard(bytes.strip_prefix(&WIRE_VERSION.to_le_bytes())?).ok()
+        decode_map(&self.read(MAP_FILE).ok()??)
     }
 
     /// Saves the map, without waiting for a sync.
@@ -128,10 +127,7 @@ impl Folder {
 
     /// A file's contents; none if it is missing or fails its checksum.
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        Ok(or_missing(fs::read(self.path.join(name)))?.and_then(|mut bytes| {
-            let found = bytes.split_off(bytes.len().checked_sub(CHECKSUM_BYTES)?);
-            (found == checksum(&bytes).as_bytes()).then_some(bytes)
-        }))
+        Ok(or_missing(fs::read(self.path.join(name)))?.and_then(unseal))
     }
 
     fn write(&self, name: &str, contents: &[u8]) -> io::Result<File> {
@@ -157,6 +153,15 @@ fn check_identity(found: &[u8], me: &Identity) -> anyhow::Result<()> {
     Ok(())
 }
 
+fn decode_map(bytes: &[u8]) -> Option<Map> {
+    from_postcard(bytes.strip_prefix(&WIRE_VERSION.to_le_bytes())?).ok()
+}
+
+fn unseal(mut bytes: Vec<u8>) -> Option<Vec<u8>> {
+    let found = bytes.split_off(bytes.len().checked_sub(CHECKSUM_BYTES)?);
+    (found == checksum(&bytes).as_bytes()).then_some(bytes)
+}
+
 fn checksum(contents: &[u8]) -> String {
     format!("\n{:016x}\n", xxh3_64(contents))
 }
@@ -178,6 +183,8 @@ pub fn or_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 
 #[cfg(test)]
 mod tests {
+    use huddle_wire::{CellEntry, CellStage, Homes, Seats, ServerEntry, Settings};
+
     use super::*;
 
     fn refusal(path: &Path, cluster: &str, server: u32) -> String {
@@ -216,4 +223,27 @@ mod tests {
         assert_eq!(folder.groups().unwrap(), []);
         assert!(path.join("damaged/cell-7").exists());
     }
+
+/// Each mutant is read as it is, and then with a checksum that lets it reach the parsers.
+#[test]
+fn fuzz_identities_and_maps() {
+    let me = Identity { format: FORMAT, cluster: "shop".into(), server: ServerId(1) };
+    let seats = Seats { generation: 1, servers: [0, 1, 2].map(ServerId) };
+    let entry = |id| ServerEntry { id, address: "a:1".into(), peer_address: "a:2".into(), domain: "".into() };
+    let map = Map {
+        version: 1,
+        servers: seats.servers.map(entry).into(),
+        cells: vec![CellEntry { seats, stage: CellStage::Active, founding_slots: None }],
+        coordinator: seats,
+        homes: Homes::even(1),
+        settings: Settings::default(),
+    };
+    let map = postcard::to_extend(&map, WIRE_VERSION.to_le_bytes().to_vec()).unwrap();
+    let examples = [serde_json::to_vec(&me).unwrap(), map];
+    huddle_fuzz::fuzz("identity and map files", &examples, |bytes| {
+        assert_eq!(unseal(bytes.to_vec()), None);
+        let contents = unseal([bytes, checksum(bytes).as_bytes()].concat()).unwrap();
+        check_identity(&contents, &me).is_ok() || decode_map(&contents).is_some()
+    });
+}
 }

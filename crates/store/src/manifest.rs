@@ -70,4 +70,13 @@ mod tests {
         let changed = seal("huddle-store 1 7").replace("store 1", "store 2");
         assert_eq!(Manifest::parse(changed.as_bytes()), None);
     }
+
+#[test]
+fn fuzz_manifests() {
+    huddle_fuzz::fuzz("store manifests", &["huddle-store 1 7", &seal("huddle-store 1 7")], |bytes| {
+        // Sealing a mutant takes it past the checksum.
+        let sealed = seal(&String::from_utf8_lossy(bytes));
+        Manifest::parse(bytes).is_some() | Manifest::parse(sealed.as_bytes()).is_some()
+    });
+}
 }

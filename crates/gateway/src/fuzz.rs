@@ -1,0 +1,108 @@
+//! Fuzzes the protocol against another implementation of it, and then whole connections.
+
+use std::sync::Arc;
+
+use bytes::BytesMut;
+use clap::{Args as _, Command, FromArgMatches};
+use huddle_fuzz::{Metered, fuzz, fuzz_batches, largest_allocation, mutants};
+use redis_protocol::resp2::types::OwnedFrame;
+use redis_protocol::{resp2, resp3};
+
+use crate::gateway::{Gateway, Worker};
+use crate::resp::{Limits, Parser, ProtocolError};
+use crate::session::Passwords;
+use crate::{Args, connection};
+
+#[global_allocator]
+static ALLOCATOR: Metered = Metered;
+
+const LIMITS: Limits = Limits { arguments_max: 1 << 17, bytes_max: 32 << 20 };
+const ALLOCATION_BYTES_MAX: usize = 4 << 20;
+
+/// Pipelines with every command, each both inline and as arrays.
+fn examples() -> Vec<String> {
+    let pipelines = [
+        "HELLO 3 AUTH default x SETNAME y,HELLO 3,GET a,HELLO 2 SETNAME z,AUTH a b,RESET,QUIT",
+        "SET a 1 IFEQ 2,SET a 1 NX,MSET a 1 b 2,MGET a b,DEL a b,EXISTS a,HUDDLE.LAST",
+        "HUDDLE.FETCH 'a' \"\\x41\\n\",HUDDLE.LOCATE a,HUDDLE.MOVE 1 a,HUDDLE.EXPLAIN a",
+        "HUDDLE.ADMIN BUDGET 5,HUDDLE.ADMIN READ-LIMIT off,HUDDLE.ADMIN DRAIN 1,HUDDLE.STATUS",
+        "CLIENT SETNAME a,CLIENT GETNAME,CLIENT ID,CONFIG GET s* timeout,COMMAND INFO get x",
+        "MULTI,SET a 1,EXEC,DISCARD,PING a,ECHO a,SELECT 0,INFO,COMMAND COUNT,HUDDLE.CLUSTER",
+    ];
+    let array = |command: &str| {
+        let bulks = command.split(' ').map(|word| format!("${}\r\n{word}\r\n", word.len()));
+        format!("*{}\r\n{}", bulks.clone().count(), bulks.collect::<String>())
+    };
+    let both = |all: &str| [all.replace(',', "\r\n") + "\n", all.split(',').map(array).collect()];
+    pipelines.into_iter().flat_map(both).collect()
+}
+
+/// The commands in `stream` when it comes `step` bytes at a time, and the error after them.
+fn parse(stream: &[u8], step: usize) -> (Vec<Vec<bytes::Bytes>>, Option<ProtocolError>) {
+    let (mut parser, mut input, mut commands) = (Parser::default(), BytesMut::new(), Vec::new());
+    for piece in stream.chunks(step) {
+        input.extend_from_slice(piece);
+        while let Some(parsed) = parser.next(&mut input, LIMITS).transpose() {
+            match parsed {
+                Ok(command) => commands.push(command),
+                Err(error) => return (commands, Some(error)),
+            }
+        }
+    }
+    (commands, None)
+}
+
+#[test]
+fn fuzz_commands() {
+    fuzz("Redis commands", &examples(), |stream| {
+        let (whole, allocated) = largest_allocation(|| parse(stream, usize::MAX));
+        assert!(allocated <= ALLOCATION_BYTES_MAX);
+        assert_eq!(whole, parse(stream, 1 + stream.len() % 7));
+        if let (Some(b'*'), Some(first)) = (stream.first(), whole.0.first()) {
+            let ours = first.iter().map(|word| OwnedFrame::BulkString(word.to_vec())).collect();
+            assert_eq!(resp2::decode::decode(stream).unwrap().unwrap().0, OwnedFrame::Array(ours));
+        }
+        whole.1.is_none()
+    });
+}
+
+/// The gateway has no cluster, so every key fails, which is when a client's bytes are repeated.
+#[test]
+fn fuzz_connections() {
+    let options = Args::augment_args(Command::new("")).get_matches_from(["", "--seeds=nowhere"]);
+    let args = Args::from_arg_matches(&options).unwrap();
+    fuzz_batches("Redis connections", |random| {
+        let gateway = Arc::new(Gateway::new(args.clone(), Passwords::default()));
+        let worker = Worker { gateway, index: 0 };
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.enable_time().start_paused(true).build().unwrap();
+        mutants(random, &examples(), |stream| {
+            let mut output = Vec::new();
+            runtime.block_on(connection::serve(tokio::io::join(stream, &mut output), 1, &worker));
+            assert_eq!(worker.gateway.memory.held_bytes(), 0);
+
+            let (commands, error) = parse(stream, usize::MAX);
+            let owed = commands.iter().filter(|words| !words.is_empty()).count();
+            let owed = owed + usize::from(error.is_some());
+            let replies = count_replies(&output);
+            let ends = |words: &Vec<bytes::Bytes>| {
+                let name = words.first().map(|name| name.to_ascii_lowercase());
+                matches!(name.as_deref(), Some(b"quit" | b"post" | b"host:"))
+            };
+            assert!(replies == owed || replies < owed && commands.iter().any(ends));
+            error.is_none()
+        })
+    });
+}
+
+fn count_replies(mut output: &[u8]) -> usize {
+    let mut count = 0;
+    while !output.is_empty() {
+        let length = match resp2::decode::decode_range(output) {
+            Ok(reply) => reply.expect("a whole reply").1,
+            Err(_) => resp3::decode::complete::decode_range(output).unwrap().unwrap().1,
+        };
+        (output, count) = (&output[length..], count + 1);
+    }
+    count
+}
