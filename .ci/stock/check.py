@@ -127,8 +127,7 @@ class Tls(ClusterTest):
     def options(cls):
         cls.certs = cls.scratch / "certs"
         run(PROGRAM, "certs", "--dir", cls.certs)
-        return ["--certs", cls.certs, f"--gateway-arg=--tls-certificate={cls.certs}/gateway.pem",
-                f"--gateway-arg=--tls-key={cls.certs}/gateway.key"]
+        return ["--certs", cls.certs, "--client-tls"]
 
     def test_clients_and_http(self):
         authority = self.certs / "ca.pem"

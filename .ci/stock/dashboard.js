@@ -29,7 +29,7 @@ await photograph("locked");
 await logIn(readFileSync(passwordFile, "utf8").trim());
 
 await sees("#health", "All cells healthy");
-await sees("#fanout-figure p", /hashing would take \d/);
+await sees("#fanout-figure p", /hashing: \d/);
 await sees("#moves-figure strong", /^[1-9]/);
 for (const curve of ["fanout-chart .gathered", "fanout-chart .limit", "moves-chart .moved", "moves-chart .limit"]) {
   await sees(`#${curve}.curve`);

@@ -26,7 +26,11 @@ const THREADS_MAX: usize = 8;
 const BRED_MAX: usize = 64;
 
 /// Gives `accepts` mutants of `examples`. It says whether the parser took one, or panics.
-pub fn fuzz(name: &str, examples: &[impl AsRef<[u8]> + Sync], accepts: impl Fn(&[u8]) -> bool + Sync) {
+pub fn fuzz(
+    name: &str,
+    examples: &[impl AsRef<[u8]> + Sync],
+    accepts: impl Fn(&[u8]) -> bool + Sync,
+) {
     fuzz_batches(name, |random| mutants(random, examples, &accepts));
 }
 
@@ -59,13 +63,13 @@ pub fn mutants(
 
 /// Runs `batch` once for each seed. It tries [`BATCH_INPUTS`] inputs, and counts those accepted.
 pub fn fuzz_batches(name: &str, batch: impl Fn(&mut SmallRng) -> u64 + Sync) {
-    let inputs = std::env::var("HUDDLE_FUZZ_INPUTS").map_or(USUAL_INPUTS, |inputs| {
-        inputs.parse().expect("HUDDLE_FUZZ_INPUTS is a number")
-    });
+    let inputs = std::env::var("HUDDLE_FUZZ_INPUTS")
+        .map_or(USUAL_INPUTS, |inputs| inputs.parse().expect("HUDDLE_FUZZ_INPUTS is a number"));
     let batches = inputs.div_ceil(BATCH_INPUTS);
     let [next_seed, accepted, failed] = [0; 3].map(AtomicU64::new);
     let work = || {
-        while let Some(seed) = Some(next_seed.fetch_add(1, Relaxed)).filter(|&seed| seed < batches) {
+        while let Some(seed) = Some(next_seed.fetch_add(1, Relaxed)).filter(|&seed| seed < batches)
+        {
             match catch_unwind(AssertUnwindSafe(|| batch(&mut SmallRng::seed_from_u64(seed)))) {
                 Ok(count) => accepted.fetch_add(count, Relaxed),
                 Err(_) => {

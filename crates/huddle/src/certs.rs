@@ -9,14 +9,14 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use huddle_net::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, MEMBER_NAME};
+use huddle_net::{
+    AUTHORITY_FILE, CERTIFICATE_FILE, GATEWAY_CERTIFICATE_FILE, GATEWAY_KEY_FILE, KEY_FILE,
+    MEMBER_NAME,
+};
 use rcgen::ExtendedKeyUsagePurpose::{self, ClientAuth, ServerAuth};
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, KeyUsagePurpose,
 };
-
-const GATEWAY_CERTIFICATE_FILE: &str = "gateway.pem";
-const GATEWAY_KEY_FILE: &str = "gateway.key";
 
 const EXAMPLES: &str = "\
 Examples:

@@ -79,27 +79,28 @@ fn from_file(text: &str, options: &[&Arg], given: &ArgMatches) -> anyhow::Result
 mod tests {
     use super::*;
 
-#[test]
-fn fuzz_configuration_files() {
-    let server = "id = 1\ndir = 'a'\ncluster = \"shop\"\nfounders = 3\ninsecure = true # why\n\
+    #[test]
+    fn fuzz_configuration_files() {
+        let server = "id = 1\ndir = 'a'\ncluster = \"shop\"\nfounders = 3\ninsecure = true # why\n\
         coordinators = ['0=a:1', '1=b:1', '2=c:1']\ncapacity = '1.5GiB'\nmove_budget = 3_000\n";
-    let gateway = "seeds = ['a:1', 'b:2']\nthreads = 0x2\nreads = 'any'\ndeadline-ms = 5\n";
-    let nested = "[a.b]\nc = { d = [1.5, 2027-01-01] }\n[[e]]\nf = \"\"\"\\u00e9\"\"\"\n";
-    huddle_fuzz::fuzz_batches("configuration files", |random| {
-        let program = add_to(<crate::CommandLine as clap::CommandFactory>::command());
-        let mut commands = LAYERED.map(|name| {
-            let command = program.find_subcommand(name).unwrap().clone();
-            let given = command.clone().ignore_errors(true).get_matches_from([name]);
-            (command, given)
-        });
-        huddle_fuzz::mutants(random, &[server, gateway, nested], |bytes| {
-            let text = String::from_utf8_lossy(bytes);
-            commands.iter_mut().any(|(command, given)| {
-                let words = from_file(&text, &command.get_arguments().collect::<Vec<_>>(), given);
-                let words = words.map(|words| ["huddle".into()].into_iter().chain(words));
-                words.is_ok_and(|words| command.try_get_matches_from_mut(words).is_ok())
+        let gateway = "seeds = ['a:1', 'b:2']\nthreads = 0x2\nreads = 'any'\ndeadline-ms = 5\n";
+        let nested = "[a.b]\nc = { d = [1.5, 2027-01-01] }\n[[e]]\nf = \"\"\"\\u00e9\"\"\"\n";
+        huddle_fuzz::fuzz_batches("configuration files", |random| {
+            let program = add_to(<crate::CommandLine as clap::CommandFactory>::command());
+            let mut commands = LAYERED.map(|name| {
+                let command = program.find_subcommand(name).unwrap().clone();
+                let given = command.clone().ignore_errors(true).get_matches_from([name]);
+                (command, given)
+            });
+            huddle_fuzz::mutants(random, &[server, gateway, nested], |bytes| {
+                let text = String::from_utf8_lossy(bytes);
+                commands.iter_mut().any(|(command, given)| {
+                    let words =
+                        from_file(&text, &command.get_arguments().collect::<Vec<_>>(), given);
+                    let words = words.map(|words| ["huddle".into()].into_iter().chain(words));
+                    words.is_ok_and(|words| command.try_get_matches_from_mut(words).is_ok())
+                })
             })
-        })
-    });
-}
+        });
+    }
 }

@@ -93,6 +93,9 @@ impl Cluster {
     pub fn is_ready(&self, process: Process) -> bool {
         let http = match process {
             Process::Server(id) => &self.manifest.servers[id as usize].http,
+            Process::Gateway(index) if self.options.client_tls => {
+                return self.gateway(index).and_then(|mut it| it.call(&["HUDDLE.CLUSTER"])).is_ok();
+            }
             Process::Gateway(index) => &self.manifest.gateways[index].http,
         };
         matches!(http_get(http, "/ready", None), Ok((200, _)))
@@ -101,7 +104,9 @@ impl Cluster {
     /// Connects to a gateway.
     pub fn gateway(&self, index: usize) -> anyhow::Result<Gateway> {
         let address = &self.manifest.gateways[index].address;
-        Gateway::connect(address, self.options.password_file.as_deref(), None)
+        let certs = self.options.certs.as_ref().filter(|_| self.options.client_tls);
+        let authority = certs.map(|certs| certs.join(huddle_net::AUTHORITY_FILE));
+        Gateway::connect(address, self.options.password_file.as_deref(), authority.as_deref())
     }
 
     /// Runs a process's command again, without waiting for it. A running one is killed first.

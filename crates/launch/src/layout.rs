@@ -229,6 +229,10 @@ impl Layout {
         if let Some(copies) = options.copies {
             add("--copies", copies.to_string());
         }
+        if let Some(certs) = options.certs.as_ref().filter(|_| options.client_tls) {
+            add("--tls-certificate", absolute(&certs.join(huddle_net::GATEWAY_CERTIFICATE_FILE))?);
+            add("--tls-key", absolute(&certs.join(huddle_net::GATEWAY_KEY_FILE))?);
+        }
         if !options.gateway_args.iter().any(|word| word.starts_with("--threads")) {
             // Half of the machine is left for the servers and the clients.
             let cores = std::thread::available_parallelism().map_or(1, usize::from);

@@ -39,6 +39,9 @@ pub struct Options {
     /// Use mutual TLS inside the cluster, with the certificates of `huddle certs`
     #[arg(long, value_name = "DIR")]
     pub certs: Option<PathBuf>,
+    /// Use TLS for Redis clients and the dashboard too; they must trust DIR/ca.pem of --certs
+    #[arg(long, requires = "certs")]
+    pub client_tls: bool,
     /// One more word for every server's command line, such as --server-arg=--replace-after=30
     #[arg(long = "server-arg", value_name = "WORD", allow_hyphen_values = true)]
     pub server_args: Vec<String>,
@@ -64,6 +67,7 @@ impl Options {
             copies: None,
             password_file: None,
             certs: None,
+            client_tls: false,
             server_args: Vec::new(),
             gateway_args: Vec::new(),
             settings: SettingsArgs::default(),

@@ -116,7 +116,9 @@ pub(crate) fn admit(hello: &Hello, me: &Welcome, port: Port) -> Result<Caller, S
     }
 }
 
-pub(crate) async fn receive_greeting<T: DeserializeOwned>(reader: &mut FrameReader) -> Result<T, Error> {
+pub(crate) async fn receive_greeting<T: DeserializeOwned>(
+    reader: &mut FrameReader,
+) -> Result<T, Error> {
     let foreign = || {
         Error::Refused("the other end isn't a Huddle server or router, or only one uses TLS".into())
     };

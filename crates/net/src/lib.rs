@@ -30,8 +30,8 @@ pub use frames::{Connection, FrameReader, FrameWriter};
 pub use hello::{Caller, HANDSHAKE_TIMEOUT, Hello, Port, Welcome, accept, connect};
 pub use password::{Password, read_password};
 pub use security::{
-    AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, MEMBER_NAME, Security, public_acceptor,
-    public_client,
+    AUTHORITY_FILE, CERTIFICATE_FILE, GATEWAY_CERTIFICATE_FILE, GATEWAY_KEY_FILE, KEY_FILE,
+    MEMBER_NAME, Security, public_acceptor, public_client,
 };
 pub use sockets::{is_loopback, listen, raise_open_file_limit};
 

@@ -25,6 +25,10 @@ pub const AUTHORITY_FILE: &str = "ca.pem";
 pub const CERTIFICATE_FILE: &str = "member.pem";
 /// In a folder of certificates: a member's private key.
 pub const KEY_FILE: &str = "member.key";
+/// In a folder of certificates: what a gateway shows its clients.
+pub const GATEWAY_CERTIFICATE_FILE: &str = "gateway.pem";
+/// In a folder of certificates: that certificate's private key.
+pub const GATEWAY_KEY_FILE: &str = "gateway.key";
 /// The name in every member's certificate.
 pub const MEMBER_NAME: &str = "member.huddle.internal";
 

@@ -224,26 +224,31 @@ mod tests {
         assert!(path.join("damaged/cell-7").exists());
     }
 
-/// Each mutant is read as it is, and then with a checksum that lets it reach the parsers.
-#[test]
-fn fuzz_identities_and_maps() {
-    let me = Identity { format: FORMAT, cluster: "shop".into(), server: ServerId(1) };
-    let seats = Seats { generation: 1, servers: [0, 1, 2].map(ServerId) };
-    let entry = |id| ServerEntry { id, address: "a:1".into(), peer_address: "a:2".into(), domain: "".into() };
-    let map = Map {
-        version: 1,
-        servers: seats.servers.map(entry).into(),
-        cells: vec![CellEntry { seats, stage: CellStage::Active, founding_slots: None }],
-        coordinator: seats,
-        homes: Homes::even(1),
-        settings: Settings::default(),
-    };
-    let map = postcard::to_extend(&map, WIRE_VERSION.to_le_bytes().to_vec()).unwrap();
-    let examples = [serde_json::to_vec(&me).unwrap(), map];
-    huddle_fuzz::fuzz("identity and map files", &examples, |bytes| {
-        assert_eq!(unseal(bytes.to_vec()), None);
-        let contents = unseal([bytes, checksum(bytes).as_bytes()].concat()).unwrap();
-        check_identity(&contents, &me).is_ok() || decode_map(&contents).is_some()
-    });
-}
+    /// Each mutant is read as it is, and then with a checksum that lets it reach the parsers.
+    #[test]
+    fn fuzz_identities_and_maps() {
+        let me = Identity { format: FORMAT, cluster: "shop".into(), server: ServerId(1) };
+        let seats = Seats { generation: 1, servers: [0, 1, 2].map(ServerId) };
+        let entry = |id| ServerEntry {
+            id,
+            address: "a:1".into(),
+            peer_address: "a:2".into(),
+            domain: "".into(),
+        };
+        let map = Map {
+            version: 1,
+            servers: seats.servers.map(entry).into(),
+            cells: vec![CellEntry { seats, stage: CellStage::Active, founding_slots: None }],
+            coordinator: seats,
+            homes: Homes::even(1),
+            settings: Settings::default(),
+        };
+        let map = postcard::to_extend(&map, WIRE_VERSION.to_le_bytes().to_vec()).unwrap();
+        let examples = [serde_json::to_vec(&me).unwrap(), map];
+        huddle_fuzz::fuzz("identity and map files", &examples, |bytes| {
+            assert_eq!(unseal(bytes.to_vec()), None);
+            let contents = unseal([bytes, checksum(bytes).as_bytes()].concat()).unwrap();
+            check_identity(&contents, &me).is_ok() || decode_map(&contents).is_some()
+        });
+    }
 }

@@ -71,12 +71,16 @@ mod tests {
         assert_eq!(Manifest::parse(changed.as_bytes()), None);
     }
 
-#[test]
-fn fuzz_manifests() {
-    huddle_fuzz::fuzz("store manifests", &["huddle-store 1 7", &seal("huddle-store 1 7")], |bytes| {
-        // Sealing a mutant takes it past the checksum.
-        let sealed = seal(&String::from_utf8_lossy(bytes));
-        Manifest::parse(bytes).is_some() | Manifest::parse(sealed.as_bytes()).is_some()
-    });
-}
+    #[test]
+    fn fuzz_manifests() {
+        huddle_fuzz::fuzz(
+            "store manifests",
+            &["huddle-store 1 7", &seal("huddle-store 1 7")],
+            |bytes| {
+                // Sealing a mutant takes it past the checksum.
+                let sealed = seal(&String::from_utf8_lossy(bytes));
+                Manifest::parse(bytes).is_some() | Manifest::parse(sealed.as_bytes()).is_some()
+            },
+        );
+    }
 }

@@ -4,7 +4,8 @@ use huddle_trace::Trace;
 
 #[test]
 fn fuzz_traces() {
-    let examples = ["# items=30\n1 2 3\n!set 2\n\n29 0 # why\r\n", "milk bread milk\n!set tea\n#\n\tjam"];
+    let examples =
+        ["# items=30\n1 2 3\n!set 2\n\n29 0 # why\r\n", "milk bread milk\n!set tea\n#\n\tjam"];
     huddle_fuzz::fuzz("traces", &examples, |text| {
         if declares_a_large_catalogue(text) {
             return false;

@@ -30,16 +30,18 @@ pub struct Point {
 pub struct History(VecDeque<Point>);
 
 impl History {
-    /// Adds a point for now.
-    pub fn record(&mut self, gateway: &Gateway, moves_last_minute: Option<u64>) {
+    /// Adds a point for now, and returns the number of queries since the last.
+    pub fn record(&mut self, gateway: &Gateway, moves_last_minute: Option<u64>) -> u64 {
         let routers = Routers::read(gateway);
         let since_epoch = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let queries = routers.sum(|all| all.queries);
+        let new_queries = queries - self.0.back().map_or(0, |last| last.queries);
         if self.0.len() == POINTS_MAX {
             self.0.pop_front();
         }
         self.0.push_back(Point {
             unix_millis: since_epoch.as_millis() as u64,
-            queries: routers.sum(|all| all.queries),
+            queries,
             queries_failed: routers.sum(|all| all.queries_failed),
             fanout: routers.sum(|all| all.fanout),
             hashed_fanout: routers.sum(|all| all.hashed_fanout),
@@ -48,5 +50,6 @@ impl History {
             moves_last_minute,
             move_budget: gateway.clients[0].get().map(|client| client.map().settings.move_budget),
         });
+        new_queries
     }
 }

@@ -1,20 +1,20 @@
 //! Finds the items that the most queries share, from a small sample of recent queries.
 //!
-//! At most one query is sampled in each interval, so the cost doesn't grow with the load.
+//! Queries are sampled at random, at odds that are set each second so that the cost doesn't grow
+//! with the load. Sampling by the clock would favour the first query of every burst.
 
 use std::collections::VecDeque;
 use std::sync::Mutex;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::sync::atomic::{AtomicI64, AtomicU64};
 
 use bytes::Bytes;
-use huddle_wire::Time;
+use huddle_wire::{KeyHash, Time};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
-const SAMPLES_MAX: usize = 300;
+const SAMPLES_PER_SECOND: u64 = 20;
+const SAMPLES_MAX: usize = 500;
 /// Only this many of a query's keys are sampled.
 const SAMPLE_KEYS_MAX: usize = 256;
 const SHOWN_ITEMS_MAX: usize = 10;
@@ -22,7 +22,10 @@ const SHOWN_ITEMS_MAX: usize = 10;
 /// The keys of recent queries.
 #[derive(Debug, Default)]
 pub struct Sharing {
-    next_sample_micros: AtomicU64,
+    /// A query is sampled if a random number is below this.
+    threshold: AtomicU64,
+    /// Bounds the samples until the odds are next set, in case the load has leapt.
+    samples_left: AtomicI64,
     samples: Mutex<VecDeque<Vec<Box<[u8]>>>>,
 }
 
@@ -34,10 +37,17 @@ pub struct Shared {
 }
 
 impl Sharing {
+    /// Sets the odds for the next second, given the queries of the last.
+    pub fn pace(&self, queries: u64) {
+        self.threshold
+            .store((u64::MAX / queries.max(1)).saturating_mul(SAMPLES_PER_SECOND), Relaxed);
+        self.samples_left.store(2 * SAMPLES_PER_SECOND as i64, Relaxed);
+    }
+
     #[inline]
     pub fn observe_query(&self, keys: &[Bytes], now: Time) {
-        if now.micros >= self.next_sample_micros.load(Relaxed) {
-            self.next_sample_micros.store((now + SAMPLE_INTERVAL).micros, Relaxed);
+        let random = KeyHash::of(&now.micros.to_le_bytes()).0;
+        if random < self.threshold.load(Relaxed) && self.samples_left.fetch_sub(1, Relaxed) > 0 {
             self.sample(keys);
         }
     }
@@ -75,13 +85,25 @@ mod tests {
     #[test]
     fn items_are_ranked_by_the_queries_that_read_them() {
         let sharing = Sharing::default();
-        let mut now = Time::ZERO;
+        sharing.pace(1);
         for query in ["a b b", "a c", "a c", "a d"] {
-            sharing.observe_query(&query.split(' ').map(Bytes::from).collect::<Vec<_>>(), now);
-            sharing.observe_query(&["too soon".into()], now);
-            now = now + SAMPLE_INTERVAL;
+            sharing
+                .observe_query(&query.split(' ').map(Bytes::from).collect::<Vec<_>>(), Time::ZERO);
         }
         let shared = |key: &str, share| Shared { key: key.into(), share };
         assert_eq!(sharing.most_shared(), [shared("a", 1.0), shared("c", 0.5)]);
+    }
+
+    #[test]
+    fn the_first_query_of_a_burst_is_not_favoured() {
+        let sharing = Sharing::default();
+        for second in 0..30 {
+            sharing.pace(1000);
+            for query in 0..1000 {
+                let micros = second * 1_000_000 + query / 10 * 10_000 + query % 10;
+                sharing.observe_query(&[(query % 10).to_string().into()], Time { micros });
+            }
+        }
+        assert!(sharing.most_shared()[0].share < 0.15);
     }
 }

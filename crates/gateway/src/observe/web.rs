@@ -65,7 +65,8 @@ impl Site {
         loop {
             ticks.tick().await;
             let Seen { history, overview } = &mut *self.seen();
-            history.record(&self.gateway, overview.as_ref().map(|all| all.moved_last_minute));
+            let moves = overview.as_ref().map(|overview| overview.moved_last_minute);
+            self.gateway.sharing.pace(history.record(&self.gateway, moves));
         }
     }
 

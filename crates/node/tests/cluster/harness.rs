@@ -16,7 +16,8 @@ use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::{ConnectionId, Map, RouterId, ServerEntry, ServerId, Settings, Time};
 
 const STEP: Duration = Duration::from_millis(1);
-const OPERATOR: ConnectionId = ConnectionId(0);
+/// An operator's connections are numbered from here, by server.
+const OPERATOR: u64 = 1 << 32;
 pub const REPLACE_AFTER: Duration = Duration::from_secs(30);
 
 /// A server's data folder.
@@ -56,7 +57,8 @@ pub struct Server {
     pub folder: Rc<RefCell<Folder>>,
 }
 
-enum Packet {
+#[derive(Clone, Debug)]
+pub enum Packet {
     Peer { from: ServerId, to: ServerId, message: PeerMessage },
     Request(ConnectionId, Request),
     Control(ConnectionId, Control),
@@ -74,7 +76,8 @@ pub struct Cluster {
     router: Option<Router>,
     founders: usize,
     settings: Settings,
-    network: VecDeque<Packet>,
+    /// What will be delivered in the next step.
+    pub network: VecDeque<Packet>,
     connections: BTreeMap<ConnectionId, (ServerId, Port)>,
     /// Numbers lives and connections.
     counter: u64,
@@ -97,9 +100,17 @@ impl Cluster {
         };
         (0..servers).for_each(|server| cluster.start(server));
         cluster.wait_until_ready();
-        cluster.router =
-            Some(Router::new(RouterId(1), Options::default(), cluster.map(), cluster.now));
+        cluster.restart_router(Options::default());
         cluster
+    }
+
+    pub fn restart_router(&mut self, options: Options) {
+        for (connection, (server, _)) in std::mem::take(&mut self.connections) {
+            self.running(server).into_iter().for_each(|node| node.handle_closed(connection));
+        }
+        self.finished.clear();
+        self.counter += 1;
+        self.router = Some(Router::new(RouterId(self.counter), options, self.map(), self.now));
     }
 
     pub fn start(&mut self, server: u32) {
@@ -150,10 +161,15 @@ impl Cluster {
         maps.max_by_key(|map| map.version).expect("the cluster is founded").clone()
     }
 
+    /// The operator's connection to a server.
+    pub fn operator(server: u32) -> ConnectionId {
+        ConnectionId(OPERATOR + u64::from(server))
+    }
+
     /// Says something to a server as an operator. The answer joins `notices`.
     pub fn tell(&mut self, server: u32, control: Control) {
         let now = self.now;
-        self.node(server).handle_control(now, OPERATOR, control);
+        self.node(server).handle_control(now, Self::operator(server), control);
     }
 
     pub fn run(&mut self, span: Duration) {
@@ -202,9 +218,12 @@ impl Cluster {
         self.drive_router();
     }
 
-    fn deliver(&mut self, packet: Packet) -> Option<()> {
+    pub fn deliver(&mut self, packet: Packet) -> Option<()> {
         let now = self.now;
-        let server_of = |connection| self.connections.get(&connection).map(|&(server, _)| server);
+        let server_of = |connection: ConnectionId| match connection.0.checked_sub(OPERATOR) {
+            Some(server) => Some(ServerId(server as u32)),
+            None => self.connections.get(&connection).map(|&(server, _)| server),
+        };
         match packet {
             Packet::Peer { from, to, message } => self.running(to)?.handle_peer(now, from, message),
             Packet::Request(connection, request) => {
@@ -217,7 +236,7 @@ impl Cluster {
                 let server = server_of(connection)?;
                 self.router().handle_reply(now, server, reply);
             }
-            Packet::Notice(OPERATOR, notice) => self.notices.push(notice),
+            Packet::Notice(ConnectionId(OPERATOR..), notice) => self.notices.push(notice),
             Packet::Notice(connection, notice) => {
                 let server = server_of(connection)?;
                 self.router().handle_notice(now, server, notice);
@@ -227,7 +246,7 @@ impl Cluster {
     }
 
     fn running(&mut self, server: ServerId) -> Option<&mut Node> {
-        self.servers[server.0 as usize].node.as_mut()
+        self.servers.get_mut(server.0 as usize)?.node.as_mut()
     }
 
     fn drive_router(&mut self) {

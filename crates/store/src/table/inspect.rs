@@ -329,52 +329,53 @@ mod tests {
 
     const WINDOW_BYTES: usize = 16;
 
-/// Changes a few bytes of a real table at a time, mostly in the headers of its pages.
-#[test]
-fn fuzz_tables() {
-    let scratch = || tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
-    let folder = scratch();
-    let original = write_table(folder.path());
-    let (sound, bytes) = (inspect(&original).unwrap(), std::fs::read(&original).unwrap());
-    huddle_fuzz::fuzz_batches("table files", |random| {
+    /// Changes a few bytes of a real table at a time, mostly in the headers of its pages.
+    #[test]
+    fn fuzz_tables() {
+        let scratch = || tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
         let folder = scratch();
-        let path = folder.path().join("table");
-        std::fs::write(&path, &bytes).unwrap();
-        let file = File::options().write(true).open(&path).unwrap();
-        let is_accepted = |_: &u64| {
-            let page = random.random_range(0..bytes.len() / 4096) * 4096;
-            let within = [32, META_BYTES, 4096 - WINDOW_BYTES][random.random_range(0..3)];
-            let start = page + random.random_range(0..=within);
-            let window = &bytes[start..start + WINDOW_BYTES];
-            let mut mutant = huddle_fuzz::mutate(random, window, &bytes[page..][..WINDOW_BYTES]);
-            mutant.truncate(WINDOW_BYTES);
-            file.write_all_at(&mutant, start as u64).unwrap();
-            let found = inspect(&path);
-            file.write_all_at(window, start as u64).unwrap();
-            // The caller compares the digest with the summary's, and the summary with the log.
-            found.is_ok_and(|found| found.digest == sound.digest)
-        };
-        (0..huddle_fuzz::BATCH_INPUTS).filter(is_accepted).count() as u64
-    });
-}
-
-/// A small table with a branch, large values and free pages.
-fn write_table(folder: &Path) -> std::path::PathBuf {
-    let mut disk = crate::open(crate::Options {
-        folder: folder.into(),
-        table_bytes_max: 1 << 20,
-        on_progress: std::sync::Arc::new(|| {}),
-        on_failure: std::sync::Arc::new(|error| panic!("{error}")),
-    })
-    .unwrap();
-    for round in 0..4_u8 {
-        (0..12).for_each(|key| disk.table.put(&[1, key, round / 2], vec![round; 300].into()));
-        disk.table.put(&[2, round / 2], vec![round; 5000].into());
-        let ticket = disk.table.checkpoint();
-        while disk.table.synced() < ticket {
-            std::thread::yield_now();
-        }
+        let original = write_table(folder.path());
+        let (sound, bytes) = (inspect(&original).unwrap(), std::fs::read(&original).unwrap());
+        huddle_fuzz::fuzz_batches("table files", |random| {
+            let folder = scratch();
+            let path = folder.path().join("table");
+            std::fs::write(&path, &bytes).unwrap();
+            let file = File::options().write(true).open(&path).unwrap();
+            let is_accepted = |_: &u64| {
+                let page = random.random_range(0..bytes.len() / 4096) * 4096;
+                let within = [32, META_BYTES, 4096 - WINDOW_BYTES][random.random_range(0..3)];
+                let start = page + random.random_range(0..=within);
+                let window = &bytes[start..start + WINDOW_BYTES];
+                let mut mutant =
+                    huddle_fuzz::mutate(random, window, &bytes[page..][..WINDOW_BYTES]);
+                mutant.truncate(WINDOW_BYTES);
+                file.write_all_at(&mutant, start as u64).unwrap();
+                let found = inspect(&path);
+                file.write_all_at(window, start as u64).unwrap();
+                // The caller compares the digest with the summary's, and the summary with the log.
+                found.is_ok_and(|found| found.digest == sound.digest)
+            };
+            (0..huddle_fuzz::BATCH_INPUTS).filter(is_accepted).count() as u64
+        });
     }
-    folder.join("current/table-1")
-}
+
+    /// A small table with a branch, large values and free pages.
+    fn write_table(folder: &Path) -> std::path::PathBuf {
+        let mut disk = crate::open(crate::Options {
+            folder: folder.into(),
+            table_bytes_max: 1 << 20,
+            on_progress: std::sync::Arc::new(|| {}),
+            on_failure: std::sync::Arc::new(|error| panic!("{error}")),
+        })
+        .unwrap();
+        for round in 0..4_u8 {
+            (0..12).for_each(|key| disk.table.put(&[1, key, round / 2], vec![round; 300].into()));
+            disk.table.put(&[2, round / 2], vec![round; 5000].into());
+            let ticket = disk.table.checkpoint();
+            while disk.table.synced() < ticket {
+                std::thread::yield_now();
+            }
+        }
+        folder.join("current/table-1")
+    }
 }

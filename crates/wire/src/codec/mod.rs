@@ -13,6 +13,7 @@ mod reads;
 use bytes::{BufMut, Bytes, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::control::{Control, Notice};
 use crate::peer::PeerMessage;
@@ -94,4 +95,21 @@ macro_rules! postcard_messages {
     )*};
 }
 
-postcard_messages!(PeerMessage, Control, Notice);
+postcard_messages!(Control, Notice);
+
+/// These end with a checksum, because what they carry is written to logs unread. Damage that TCP
+/// missed would otherwise stay on a replica's disk for good.
+impl Message for PeerMessage {
+    fn encode_head(&self, head: &mut BytesMut) {
+        let start = head.len();
+        put_postcard(head, self);
+        head.put_u64_le(xxh3_64(&head[start..]));
+    }
+
+    fn decode(frame: Bytes) -> Result<Self, Malformed> {
+        match frame.split_last_chunk() {
+            Some((body, &sum)) if u64::from_le_bytes(sum) == xxh3_64(body) => from_postcard(body),
+            _ => Err(Malformed),
+        }
+    }
+}

@@ -60,8 +60,8 @@ function showFigure(name, figure, note) {
 function describeFanout({ fanout, hashed }) {
   if (fanout == null) return "no queries just now";
   const gain = hashed / fanout;
-  const comparison = fanout > 0 && gain >= 1.1 ? `, ${gain.toFixed(1)} times as many` : "";
-  return `hashing would take ${decimal(hashed)}${comparison}`;
+  const comparison = fanout > 0 && gain >= 1.1 ? ` · ${gain.toFixed(1)}× as many` : "";
+  return `hashing: ${decimal(hashed)}${comparison}`;
 }
 
 function describeMoves(status) {

@@ -1,0 +1,157 @@
+//! Junk, huge lengths, slow clients and floods on a gateway's ports, and on a server's HTTP port.
+//! Others go on being served, and memory stays bounded.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use huddle_launch::http_get;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::support::{TestCluster, fill, keys, wait_until};
+use crate::talk::Talk;
+
+const MEBIBYTE: usize = 1 << 20;
+
+fn start(gateway_option: &str) -> TestCluster {
+    TestCluster::start_with(3, |options, _| options.gateway_args.push(gateway_option.into()))
+}
+
+fn metric(cluster: &TestCluster, name: &str) -> usize {
+    let (_, text) = http_get(&cluster.manifest.gateways[0].http, "/metrics", None).unwrap();
+    let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+    value.unwrap().parse().unwrap()
+}
+
+/// The most memory that the gateway has ever held, where the system tells.
+fn peak_bytes(cluster: &TestCluster) -> usize {
+    let path = format!("/proc/{}/status", cluster.manifest.gateways[0].pid);
+    let status = std::fs::read_to_string(path).unwrap_or_default();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+    peak.map_or(0, |kibibytes| kibibytes.trim().parse::<usize>().unwrap() << 10)
+}
+
+#[track_caller]
+fn assert_serves(cluster: &TestCluster) {
+    Talk::open(cluster.address()).script("SET well 1 -> +OK \n GET well -> $1 1");
+}
+
+#[test]
+fn junk_and_huge_lengths_get_an_error_and_change_nothing() {
+    let cluster = TestCluster::start(3);
+    for (bytes, reason) in [
+        ("*2147483647\r\n".to_owned(), "at most 131073 arguments"),
+        ("*3\r\n$3\r\nSET\r\n$1\r\na\r\n$9999999999\r\n".to_owned(), "at most 33554432 bytes"),
+        ("*3\r\n$3\r\nSET\r\n$1\r\na\r\n$1\r\n12\r\n".to_owned(), "expected a line ending"),
+        ("*1\r\n".repeat(100_000), "expected a bulk string"),
+        ("a".repeat(MEBIBYTE), "at most 65536 bytes"),
+    ] {
+        let mut talk = Talk::open(cluster.address());
+        talk.send(bytes + "SET a 1\r\n");
+        let reply = talk.reply();
+        assert!(reply.starts_with("-ERR Protocol error") && reply.contains(reason), "{reply}");
+        assert_eq!(talk.reply(), "");
+    }
+
+    let (gateway, server) = (&cluster.manifest.gateways[0], &cluster.manifest.servers[0]);
+    let (mut random, mut junk) = (SmallRng::seed_from_u64(1), vec![0; 50_000]);
+    for address in [&gateway.address, &gateway.http, &server.http].repeat(30) {
+        random.fill(&mut junk[..]);
+        let _it_may_hang_up = TcpStream::connect(address).unwrap().write_all(&junk);
+    }
+    Talk::open(cluster.address()).script("EXISTS a -> :0");
+    for http in [&gateway.http, &server.http] {
+        assert_eq!(http_get(http, "/health", None).unwrap().0, 200);
+    }
+}
+
+#[test]
+fn commands_that_never_end_are_cut_off_at_the_budget() {
+    let cluster = start("--buffer-bytes=16000000");
+    let start =
+        [b"*2\r\n$4\r\nECHO\r\n$30000000\r\n".as_slice(), &vec![b'x'; 4 * MEBIBYTE]].concat();
+    let stall = |_| {
+        let mut socket = TcpStream::connect(cluster.address()).unwrap();
+        let _it_may_hang_up = socket.write_all(&start);
+        socket
+    };
+    let stalled: Vec<_> = (0..100).map(stall).collect();
+    wait_until("most are closed", || metric(&cluster, "huddle_connections_refused_total") >= 90);
+    assert_serves(&cluster);
+    assert!(peak_bytes(&cluster) < 150 * MEBIBYTE);
+    drop(stalled);
+    wait_until("all is given back", || metric(&cluster, "huddle_buffer_bytes") == 0);
+}
+
+#[test]
+fn a_client_that_doesnt_read_is_made_to_wait_and_loses_nothing() {
+    let cluster = TestCluster::start(3);
+    let keys = keys("shelf", 500);
+    fill(&mut cluster.redis(), &keys);
+    let command = format!("MGET {}", keys.join(" "));
+    let mut talk = Talk::open(cluster.address());
+    let expected = talk.ask(&command);
+    // The replies come to 230 MB.
+    talk.send(format!("{command}\r\n").repeat(2000));
+    wait_until("replies pile up", || metric(&cluster, "huddle_buffer_bytes") > 8 * MEBIBYTE);
+    assert_serves(&cluster);
+    assert!((0..2000).all(|_| talk.reply() == expected));
+    assert!(peak_bytes(&cluster) < 150 * MEBIBYTE);
+}
+
+#[test]
+fn small_commands_with_large_replies_stay_within_bounds() {
+    let cluster = TestCluster::start(3);
+    redis::cmd("SET").arg("large").arg(vec![b'v'; MEBIBYTE]).exec(&mut cluster.redis()).unwrap();
+    let mut talk = Talk::open(cluster.address());
+    talk.send("GET large\r\n".repeat(1000));
+    let expected = format!("${MEBIBYTE} {}", "v".repeat(MEBIBYTE));
+    (0..1000).for_each(|_| assert!(talk.reply() == expected));
+    assert!(peak_bytes(&cluster) < 400 * MEBIBYTE, "{}", peak_bytes(&cluster));
+}
+
+#[test]
+fn clients_beyond_the_limit_are_told_so() {
+    let cluster = start("--max-clients=50");
+    let admit = || {
+        let mut talk = Talk::open(cluster.address());
+        talk.send("PING\r\n");
+        let mut first = [0];
+        (talk.0.read_exact(&mut first).is_ok() && first == *b"+").then_some(talk)
+    };
+    let admitted: Vec<_> =
+        (0..50).map(|_| crate::support::eventually("there is room", admit)).collect();
+    for _ in 0..500 {
+        assert_eq!(Talk::open(cluster.address()).reply(), "-ERR max number of clients reached");
+    }
+    drop(admitted);
+    wait_until("there is room again", || admit().is_some());
+}
+
+#[test]
+fn strangers_get_little_room_and_little_time() {
+    let cluster = TestCluster::start_with(3, |options, scratch| {
+        std::fs::write(options.password_file.insert(scratch.join("password")), "secret").unwrap();
+    });
+    let [mut silent, mut greedy, mut member] = [(); 3].map(|()| Talk::open(cluster.address()));
+    member.script("AUTH secret -> +OK");
+    greedy.send("*2\r\n$4\r\nAUTH\r\n$1000000\r\n");
+    assert_eq!(greedy.reply(), "-ERR Protocol error: a command may take at most 16384 bytes");
+    assert_eq!(silent.reply(), "");
+    member.script("PING -> +PONG");
+}
+
+#[test]
+fn slow_http_requests_dont_keep_a_health_check_out() {
+    let cluster = TestCluster::start(3);
+    for http in [&cluster.manifest.gateways[0].http, &cluster.manifest.servers[0].http] {
+        let dawdle = |_| {
+            let mut talk = Talk::open(http);
+            talk.send("GET /health HTTP/1.1\r\nHost: ");
+            talk
+        };
+        let mut slow: Vec<_> = (0..3 * huddle_net::http::CONNECTIONS_MAX).map(dawdle).collect();
+        assert_eq!(http_get(http, "/health", None).unwrap().0, 200);
+        assert!(matches!(slow[0].0.read(&mut [0]), Ok(0) | Err(_)), "the oldest has been closed");
+    }
+}
