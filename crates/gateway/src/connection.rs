@@ -18,7 +18,7 @@ use crate::command::Step;
 use crate::gateway::Worker;
 use crate::memory::Holding;
 use crate::resp::{Outbox, Parser, Reply};
-use crate::round::Round;
+use crate::round::{Past, Round};
 use crate::session::Session;
 
 /// How long a client has to log in.
@@ -50,7 +50,7 @@ pub async fn serve(stream: impl AsyncRead + AsyncWrite + Unpin, id: u64, worker:
         waiting_step: None,
         outbox: Outbox::default(),
         is_flushed: true,
-        last_fanout: 0,
+        past: Past::default(),
         holding: worker.gateway.memory.join(),
         login_deadline: Instant::now() + LOGIN_TIMEOUT,
     };
@@ -73,7 +73,7 @@ struct Connection<'a, S> {
     outbox: Outbox,
     /// Whether all that has left the outbox has also left TLS's buffer.
     is_flushed: bool,
-    last_fanout: u32,
+    past: Past,
     holding: Holding<'a>,
     login_deadline: Instant,
 }
@@ -112,7 +112,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
                 self.waiting_step = None;
                 return Ok(true);
             };
-            round.run(self.worker, &mut self.last_fanout, &mut self.outbox).await;
+            round.run(self.worker, &mut self.past, &mut self.outbox).await;
             let _whatever_the_socket_takes =
                 poll_fn(|context| Poll::Ready(self.poll_write(context))).await?;
             // Commands that need no server would otherwise never let other connections run.
@@ -124,7 +124,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
     fn plan_round(&mut self) -> Round {
         let mut round = Round::default();
         while let Some(step) = self.waiting_step.take().or_else(|| self.next_step()) {
-            self.waiting_step = round.push(step);
+            self.waiting_step = round.push(step, &self.past);
             if self.waiting_step.is_some() {
                 break;
             }

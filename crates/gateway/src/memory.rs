@@ -21,6 +21,13 @@ pub struct Holding<'a> {
     bytes: usize,
 }
 
+/// Room for a large answer, until it has joined its connection's replies.
+#[derive(Debug)]
+pub struct Loan<'a> {
+    memory: &'a Memory,
+    bytes: usize,
+}
+
 impl Memory {
     pub fn new(budget_bytes: usize) -> Self {
         Self { budget_bytes, held_bytes: AtomicUsize::new(0), holders: AtomicUsize::new(0) }
@@ -32,6 +39,12 @@ impl Memory {
 
     pub fn holders(&self) -> usize {
         self.holders.load(Relaxed)
+    }
+
+    /// Sets `bytes` aside for as long as the loan lives, if the budget has room.
+    pub fn lend(&self, bytes: usize) -> Option<Loan<'_>> {
+        let total_bytes = self.held_bytes.fetch_add(bytes, Relaxed) + bytes;
+        Some(Loan { memory: self, bytes }).filter(|_| total_bytes <= self.budget_bytes)
     }
 
     pub fn join(&self) -> Holding<'_> {
@@ -58,6 +71,12 @@ impl Drop for Holding<'_> {
     fn drop(&mut self) {
         self.set(0);
         self.memory.holders.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Drop for Loan<'_> {
+    fn drop(&mut self) {
+        self.memory.held_bytes.fetch_sub(self.bytes, Relaxed);
     }
 }
 

@@ -8,6 +8,9 @@
 mod read;
 mod write;
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
 use futures_util::future::{join, join_all};
 use huddle_wire::KeyHash;
 use rustc_hash::FxHashSet;
@@ -20,6 +23,23 @@ use crate::resp::Outbox;
 /// A round takes another step only while it stays within these. Its first may be of any size.
 const STEPS_MAX: usize = 2048;
 const KEYS_MAX: usize = 4096;
+/// A round reads as many keys as should bring this many bytes. Far more needs a loan of memory.
+const VALUE_BYTES_USUAL: usize = 2 << 20;
+
+/// What a connection's rounds pass on to each other.
+#[derive(Debug)]
+pub struct Past {
+    /// The fan-out of the last read.
+    fanout: u32,
+    /// The most keys for the next round to read, going by the size of the last values.
+    read_keys_max: usize,
+}
+
+impl Default for Past {
+    fn default() -> Self {
+        Self { fanout: 0, read_keys_max: 16 }
+    }
+}
 
 /// Steps that don't depend on each other.
 #[derive(Debug, Default)]
@@ -39,7 +59,7 @@ impl Round {
     }
 
     /// Adds a step, or gives it back if it must wait for the next round.
-    pub fn push(&mut self, step: Step) -> Option<Step> {
+    pub fn push(&mut self, step: Step, past: &Past) -> Option<Step> {
         let (reads, writes) = match &step {
             Step::Read(_, keys) => (keys.len(), 0),
             Step::Write(_, changes) => (0, changes.len()),
@@ -48,7 +68,9 @@ impl Round {
         if let Some(first) = self.steps.first() {
             let is_alone = |step: &Step| matches!(step, Step::Operate(_));
             let key_count = self.read_count + self.write_count + reads + writes;
-            let is_full = self.steps.len() == STEPS_MAX || key_count > KEYS_MAX;
+            let is_full = self.steps.len() == STEPS_MAX
+                || key_count > KEYS_MAX
+                || reads > 0 && self.read_count + reads > past.read_keys_max;
             if is_full || is_alone(first) || is_alone(&step) || self.conflicts_with(&step) {
                 return Some(step);
             }
@@ -88,26 +110,32 @@ impl Round {
         self.hashed_steps = self.steps.len();
     }
 
-    /// Carries the steps out and replies to each. `last_fanout` follows the reads.
-    pub async fn run(self, worker: &Worker, last_fanout: &mut u32, outbox: &mut Outbox) {
+    /// Carries the steps out and replies to each.
+    pub async fn run(self, worker: &Worker, past: &mut Past, outbox: &mut Outbox) {
         let mut changes = Vec::with_capacity(self.write_count);
-        let mut queries = Vec::new();
+        let (value_bytes, mut queries) = (AtomicUsize::new(0), Vec::new());
         for step in &self.steps {
             match step {
-                Step::Read(form, keys) => queries.push(read::query(worker, *form, keys)),
+                Step::Read(form, keys) => {
+                    queries.push(read::query(worker, *form, keys, &value_bytes))
+                }
                 Step::Write(_, own) => changes.extend_from_slice(own),
                 _ => {}
             }
         }
         let (answers, mut batch) = join(join_all(queries), write::apply(worker, changes)).await;
+        if self.read_count > 0 {
+            let fitting = self.read_count * VALUE_BYTES_USUAL / value_bytes.load(Relaxed).max(1);
+            past.read_keys_max = fitting.min(4 * past.read_keys_max).clamp(1, KEYS_MAX);
+        }
         let mut answers = answers.into_iter();
         for step in self.steps {
             match step {
                 Step::Reply(reply) => reply.write(outbox),
-                Step::Last => outbox.integer(*last_fanout),
+                Step::Last => outbox.integer(past.fanout),
                 Step::Read(form, keys) => {
                     let answer = answers.next().expect("each read made a query");
-                    *last_fanout = answer.fanout;
+                    past.fanout = answer.fanout;
                     answer.reply(form, &keys, outbox);
                 }
                 Step::Write(form, changes) => batch.reply(form, &changes, outbox),
@@ -135,9 +163,9 @@ mod tests {
                 ("w", key) => Step::Write(WriteForm::Delete, vec![Change::delete(key)]),
                 _ => Step::Operate(Operation::Status),
             };
-            if let Some(step) = rounds.last_mut().unwrap().push(step) {
+            if let Some(step) = rounds.last_mut().unwrap().push(step, &Past::default()) {
                 rounds.push(Round::default());
-                assert_eq!(rounds.last_mut().unwrap().push(step), None);
+                assert_eq!(rounds.last_mut().unwrap().push(step, &Past::default()), None);
             }
         }
         rounds.iter().map(|round| round.steps.len()).collect()

@@ -1,20 +1,25 @@
 //! One query, and its reply. Invariant: a key that couldn't be reached is never shown as absent.
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use bytes::Bytes;
 use huddle_client::{CellId, Error, Fetched};
 
+use super::VALUE_BYTES_USUAL;
 use crate::command::ReadForm;
 use crate::failure::{Failure, name_all, name_keys};
 use crate::gateway::Worker;
+use crate::memory::Loan;
 use crate::resp::Outbox;
 
 /// The end of a query.
-pub struct Answer {
+pub struct Answer<'a> {
     /// The servers that it contacted, failed or not.
     pub fanout: u32,
     found: Result<Found, Error>,
+    loan: Option<Loan<'a>>,
 }
 
 /// One entry for each key, in order.
@@ -24,10 +29,16 @@ enum Found {
     Cells(Vec<CellId>),
 }
 
-pub async fn query(worker: &Worker, form: ReadForm, keys: &[Bytes]) -> Answer {
+/// `round_bytes` adds up the values of all the queries of a round.
+pub async fn query<'a>(
+    worker: &'a Worker,
+    form: ReadForm,
+    keys: &[Bytes],
+    round_bytes: &AtomicUsize,
+) -> Answer<'a> {
     let started = Instant::now();
-    let answer = match worker.client().await {
-        Err(error) => Answer { fanout: 0, found: Err(error) },
+    let mut answer = match worker.client().await {
+        Err(error) => Answer::new(Err(error), Found::Cells),
         Ok(client) => match form {
             ReadForm::Exists => Answer::new(client.exists(keys.to_vec()).await, Found::Existence),
             ReadForm::Locate => Answer::new(client.locate(keys.to_vec()).await, Found::Cells),
@@ -36,15 +47,22 @@ pub async fn query(worker: &Worker, form: ReadForm, keys: &[Bytes]) -> Answer {
     };
     worker.gateway.metrics.observe_query(answer.fanout, started.elapsed());
     worker.gateway.sharing.observe_query(keys, huddle_net::clock::now());
+    if let Ok(Found::Values(values)) = &answer.found {
+        let bytes = values.iter().flatten().map(Bytes::len).sum();
+        if round_bytes.fetch_add(bytes, Relaxed) + bytes > 2 * VALUE_BYTES_USUAL {
+            answer.loan = worker.gateway.memory.lend(bytes);
+            if answer.loan.is_none() {
+                answer.found = Err(Error::TooLarge { fanout: answer.fanout });
+            }
+        }
+    }
     answer
 }
 
-impl Answer {
+impl Answer<'_> {
     fn new<T>(result: Result<Fetched<T>, Error>, wrap: fn(Vec<T>) -> Found) -> Self {
-        match result {
-            Ok(fetched) => Self { fanout: fetched.fanout, found: Ok(wrap(fetched.values)) },
-            Err(error) => Self { fanout: error.fanout(), found: Err(error) },
-        }
+        let fanout = result.as_ref().map_or_else(Error::fanout, |fetched| fetched.fanout);
+        Self { fanout, found: result.map(|fetched| wrap(fetched.values)), loan: None }
     }
 
     pub fn reply(self, form: ReadForm, keys: &[Bytes], outbox: &mut Outbox) {

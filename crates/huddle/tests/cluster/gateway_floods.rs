@@ -107,7 +107,10 @@ fn small_commands_with_large_replies_stay_within_bounds() {
     talk.send("GET large\r\n".repeat(1000));
     let expected = format!("${MEBIBYTE} {}", "v".repeat(MEBIBYTE));
     (0..1000).for_each(|_| assert!(talk.reply() == expected));
-    assert!(peak_bytes(&cluster) < 400 * MEBIBYTE, "{}", peak_bytes(&cluster));
+    assert!(peak_bytes(&cluster) < 150 * MEBIBYTE);
+
+    let too_much = format!("MGET{}", " large".repeat(10_000));
+    talk.script(&format!("{too_much} -> -UNAVAILABLE large (overloaded... \n PING -> +PONG"));
 }
 
 #[test]

@@ -369,8 +369,8 @@ mod tests {
         })
         .unwrap();
         for round in 0..4_u8 {
-            (0..12).for_each(|key| disk.table.put(&[1, key, round / 2], vec![round; 300].into()));
-            disk.table.put(&[2, round / 2], vec![round; 5000].into());
+            (0..12).for_each(|key| disk.table.put(&[1, key, round / 2], vec![round; 300]));
+            disk.table.put(&[2, round / 2], vec![round; 5000]);
             let ticket = disk.table.checkpoint();
             while disk.table.synced() < ticket {
                 std::thread::yield_now();
