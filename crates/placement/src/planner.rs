@@ -105,16 +105,24 @@ impl Planner {
         if let Some(&(cell, _)) = eligible.max_by_key(|&&(cell, count)| (count, cell)) {
             return Some(cell);
         }
-        if knob!("NOFALLBACK", 0.0) > 0.0
-            && self.touched.iter().any(|&(_, count)| f32::from(count) > clear && is_settled(count))
-        {
-            return None;
-        }
-        // The hash's top bits pick the home, so they can't also rank the keys.
-        let rank = |&(hash, cell): &(KeyHash, CellId)| {
-            (load(cell).max(QUIET_PERCENT) / 10, hash.0.rotate_left(32))
-        };
-        let candidates = items.iter().copied().filter(|&(_, cell)| has_room(cell));
-        candidates.min_by_key(rank).map(|(_, cell)| cell)
+        // Only the first few keys may stand in for each other. If all could, the last cell with room
+        // would be the anchor of every query, and would draw in items that have nothing in common.
+        let first = first_ranked(items);
+        let candidates = first.into_iter().take(knob!("RANKED", 4.0) as usize).flatten().filter(|&cell| has_room(cell));
+        candidates.min_by_key(|&cell| load(cell).max(QUIET_PERCENT) / 10)
     }
+}
+
+/// The cells of the keys that rank first, in order.
+fn first_ranked(items: &[(KeyHash, CellId)]) -> [Option<CellId>; 4] {
+    let mut first = [(u64::MAX, None); 4];
+    for &(hash, cell) in items {
+        // The hash's top bits pick the home, so they can't also rank the keys.
+        let rank = hash.0.rotate_left(32);
+        if rank < first[3].0 {
+            first[3] = (rank, Some(cell));
+            first.sort_unstable_by_key(|&(rank, _)| rank);
+        }
+    }
+    first.map(|(_, cell)| cell)
 }

@@ -10,7 +10,7 @@ use huddle_placement::CopyChooser;
 use huddle_router::{Hints, Options};
 use huddle_trace::Item;
 use huddle_wire::{CellId, KeyHash, Time};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Config;
 use crate::cluster::{Cluster, Move, Place};
@@ -20,30 +20,24 @@ use crate::policies::{Policy, Query, Visit};
 const FEED_DELAY: Duration = Duration::from_millis(100);
 
 struct Router {
-    hints: Hints,
+    /// What redirects have taught it, and the feeds haven't yet.
+    learned: FxHashMap<KeyHash, CellId>,
     chooser: CopyChooser,
     copies: FxHashSet<KeyHash>,
-}
-
-impl Router {
-    fn hear_of_move(&mut self, place: Place) {
-        if place.owner == place.home {
-            self.hints.remove(place.hash);
-        } else {
-            self.hints.insert(place.hash, place.owner);
-        }
-    }
 }
 
 /// Every router, and the load that they put on servers.
 pub struct Routers {
     routers: Vec<Router>,
     keeps_copies: bool,
+ /// All routers hear the same feeds, so one table stands for all of theirs.
+ hints: Hints,
     feed: VecDeque<(Time, Place)>,
     /// Items served by each server, ever. A cell's first server leads it.
     served: Vec<[u64; 3]>,
     /// The current query, and its visit to each cell.
-    asked: Vec<(KeyHash, CellId)>,
+    places: Vec<Place>,
+asked: Vec<(KeyHash, CellId)>,
     touched: Vec<CellId>,
     visits: Vec<Visit>,
 }
@@ -51,14 +45,16 @@ pub struct Routers {
 impl Routers {
     pub fn new(config: &Config) -> Self {
         let router = |_| Router {
-            hints: Hints::new(Options::default().hint_bytes_max),
+            learned: FxHashMap::default(),
             chooser: CopyChooser::new(config.copies),
             copies: FxHashSet::default(),
         };
         Self {
             routers: (0..config.routers).map(router).collect(),
             keeps_copies: config.copies > 0,
-            feed: VecDeque::new(),
+            hints: Hints::new(Options::default().hint_bytes_max),
+feed: VecDeque::new(),
+places: Vec::new(),
             served: vec![[0; 3]; config.cells()],
             asked: Vec::new(),
             touched: Vec::new(),
@@ -80,8 +76,11 @@ impl Routers {
         cluster: &Cluster,
         policy: &mut dyn Policy,
     ) -> usize {
-        for &item in items {
-            let place = cluster.place(item);
+        // Looking everything up first lets the cache misses overlap.
+self.places.clear();
+self.places.extend(items.iter().map(|&item| cluster.place(item)));
+self.hints.prefetch(self.places.iter().map(|place| place.hash));
+for index in 0..items.len() { let place = self.places[index];
             if !self.keeps_copies || !self.read_copy(now, router, place, policy) {
                 self.read(router, place);
             }
@@ -126,7 +125,10 @@ impl Routers {
     }
 
     fn read(&mut self, router: usize, place: Place) {
-        let hinted = self.routers[router].hints.get(place.hash).unwrap_or(place.home);
+        let mut hinted = self.hints.get(place.hash).unwrap_or(place.home);
+if hinted != place.owner {
+ hinted = self.routers[router].learned.insert(place.hash, place.owner).unwrap_or(hinted);
+}
         self.asked.push((place.hash, hinted));
         let visit = self.visit(place.owner);
         visit.served += 1;
@@ -137,8 +139,7 @@ impl Routers {
         if hinted != place.former {
             self.visit(place.home);
         }
-        let owner = (place.owner != place.home).then_some(place.owner);
-        self.routers[router].hints.overrule(place.hash, owner);
+        
     }
 
     #[inline]
@@ -170,7 +171,14 @@ impl Routers {
     /// Delivers the move feeds.
     pub fn advance(&mut self, now: Time) {
         while let Some((_, place)) = self.feed.pop_front_if(|(heard_at, _)| *heard_at <= now) {
-            self.routers.iter_mut().for_each(|router| router.hear_of_move(place));
+            if place.owner == place.home {
+ self.hints.remove(place.hash);
+} else {
+ self.hints.insert(place.hash, place.owner);
+}
+for router in &mut self.routers {
+ router.learned.remove(&place.hash);
+}
         }
     }
 }

@@ -143,7 +143,7 @@ impl Entry {
         let base = if self.is_anchored(slot) {
             bar.threshold
         } else {
-            knob!("PLAIN", PRICE_VISITS) * bar.doubt
+            bar.threshold.max(knob!("PLAIN", PRICE_VISITS) * bar.doubt)
         };
         let strikes = self.strikes.unwrap_or(0);
         let surplus = slot.rent - base * f32::from(1u8 << strikes);
@@ -196,7 +196,9 @@ impl Entry {
             / (age_millis + idle_millis * (reads - 1.0) / 4.0)
     }
 
-    pub fn is_shared(&self) -> bool {
+    pub fn was_read_again(&self) -> bool { self.reads > 2 }
+
+pub fn is_shared(&self) -> bool {
         self.unclaimed >= knob!("SHARED", 2.0)
     }
 

@@ -160,7 +160,7 @@ impl Ledger {
         }
         self.load.visited(items.len());
         self.evictor.visit(summary, items);
-        let (luck, draw, coin) = (self.luck(), self.luck(), self.luck());
+        let (luck, draw, coin, door) = (self.luck(), self.luck(), self.luck(), self.luck());
         let is_anchor = summary.anchor == Some(self.me);
         let nominee = self.cheapest.filter(|_| coin < knob!("CHEAP", 0.25));
         let visit = Visit {
@@ -178,14 +178,15 @@ impl Ledger {
             outlook: &self.outlook,
         };
         // An item at its anchor pays nothing, unless its space is wanted.
-        let opens_entries = !is_anchor || visit.space_price > 0.0;
-        for &hash in items {
-            self.warmth.touch(hash);
+        let pays = !is_anchor || visit.space_price > 0.0;
+let welcome = if pays { self.table.welcome() } else { 0.0 };
+let opens_entries = |was_warm: bool| door < if was_warm { 4.0 * welcome } else { welcome };
+        for &hash in items { let was_warm = self.warmth.touch(hash);
             self.fates.read(hash, summary.anchor, visit.millis);
             self.trials.read(hash, &visit);
             let index = match self.table.find(hash) {
                 Some(index) => index,
-                None if opens_entries => self.table.insert(hash, visit.millis),
+                None if opens_entries(was_warm) => self.table.insert(hash, visit.millis),
                 None => continue,
             };
             let capacity = self.table.capacity();

@@ -13,6 +13,8 @@ pub(super) struct Table {
     /// Kept apart from the entries, so that looking for an absent item reads one cache line.
     hashes: Vec<[KeyHash; WAYS]>,
     entries: Vec<Entry>,
+ /// The share of recently replaced entries that had been read again.
+ useful: f32,
 }
 
 impl Table {
@@ -21,7 +23,7 @@ impl Table {
         let buckets = (bytes / (WAYS * knob!("ENTRY", 64.0) as usize)).max(1);
         Self {
             hashes: vec![[VACANT; WAYS]; buckets],
-            entries: vec![Entry::default(); buckets * WAYS],
+            entries: vec![Entry::default(); buckets * WAYS], useful: 1.0,
         }
     }
 
@@ -56,7 +58,18 @@ impl Table {
         &mut self.entries[index]
     }
 
-    /// Starts an entry for an item that has none, and returns its index.
+    /// The share of unknown items that should be given entries. When hardly any is read twice, few
+/// are: then entries last long enough to be read again, and a flood of strays costs little time.
+pub fn welcome(&self) -> f32 {
+ (self.useful * knob!("WELCOME", 16.0)).clamp(1.0 / 32.0, 1.0)
+}
+
+fn retire(&mut self, index: usize) {
+ let was_useful = f32::from(u8::from(self.entries[index].was_read_again()));
+ self.useful += (was_useful - self.useful) / 256.0;
+}
+
+/// Starts an entry for an item that has none, and returns its index.
     #[inline]
     pub fn insert(&mut self, hash: KeyHash, millis: u32) -> usize {
         let bucket = self.bucket(hash);
@@ -66,14 +79,16 @@ impl Table {
                     self.entries[bucket * WAYS..][..WAYS].iter().map(|entry| entry.merit(millis));
                 merits.enumerate().min_by(|a, b| a.1.total_cmp(&b.1)).map_or(0, |(way, _)| way)
             });
-        self.hashes[bucket][way] = hash;
+        if self.hashes[bucket][way] != VACANT { self.retire(bucket * WAYS + way); }
+self.hashes[bucket][way] = hash;
         self.entries[bucket * WAYS + way] = Entry::new(millis);
         bucket * WAYS + way
     }
 
     pub fn remove(&mut self, hash: KeyHash) {
         if let Some(index) = self.find(hash) {
-            self.hashes[index / WAYS][index % WAYS] = VACANT;
+            self.retire(index);
+self.hashes[index / WAYS][index % WAYS] = VACANT;
         }
     }
 }

@@ -49,14 +49,12 @@ pub(super) fn space_price(outlook: &Outlook, cell: CellId) -> f32 {
     outlook.cells.get(usize::from(cell.0)).map_or(0.0, |cell| cell.space_price)
 }
 
-/// One of the query's other cells, drawn in proportion to its items.
+/// One of the query's other cells: the fuller of two drawn at random.
+#[inline]
 pub(super) fn draw_cell(summary: &Summary, me: CellId, luck: f32) -> Option<CellId> {
-    let others =
-        summary.cells.iter().filter(|&&(cell, _)| cell != me && Some(cell) != summary.anchor);
-    let mut left = luck * others.clone().map(|&(_, count)| f32::from(count)).sum::<f32>();
-    let mut passed = others.skip_while(|&&(_, count)| {
-        left -= f32::from(count);
-        left >= 0.0
-    });
-    passed.next().map(|&(cell, _)| cell)
+    let count = summary.cells.len();
+    let pair = (luck * (count * count) as f32) as usize;
+    let drawn = [summary.cells.get(pair / count.max(1))?, summary.cells.get(pair % count)?];
+    let others = drawn.into_iter().filter(|&&(cell, _)| cell != me && Some(cell) != summary.anchor);
+    others.max_by_key(|&&(_, count)| count).map(|&(cell, _)| cell)
 }

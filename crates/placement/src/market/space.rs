@@ -32,10 +32,10 @@ pub(super) fn adjust(
             *price *= 0.5f32.powf(seconds);
         } else if cell.room_items > 0 {
             let room = f32::from(cell.room_items).min(knob!("ROOM", 8.0));
-            *price *= (-seconds * knob!("DOWN", 0.02) * speed(*price) * room).exp();
+            *price *= (-seconds * knob!("DOWN", 0.01) * speed(*price) * room).exp();
         } else if cell.queued_items > 0 {
             let bid = price::visits_per_second(best);
-            *price += seconds * knob!("UP", 0.3) * speed(bid.max(*price)) * bid;
+            *price += seconds * knob!("UP", 0.04) * speed(bid.max(*price)) * bid;
         }
         if *price < 1e-6 {
             *price = 0.0;
