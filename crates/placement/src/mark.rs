@@ -6,7 +6,7 @@ use huddle_wire::policy::Mark;
 const CLOCK_UNIT_SECONDS: u32 = 8;
 const CLOCK_MASK: u32 = (1 << 12) - 1;
 /// An item is forgiven once it has stayed put this long, doubled for each strike.
-const PROBATION_SECONDS: u32 = 60;
+const PROBATION_SECONDS: u32 = 120;
 pub(crate) const STRIKES_MAX: u8 = 7;
 
 /// A mark, unpacked. Its numbers are rounded to within a fifth or so.

@@ -12,8 +12,6 @@ use huddle_wire::{CellId, KeyHash};
 
 /// A summary names at most this many cells, since it is sent to every cell of the query.
 const SUMMARY_CELLS_MAX: usize = 16;
-/// A new set is steered away from cells busier than this, because its own load isn't known yet.
-const QUIET_PERCENT: u8 = 70;
 
 /// Sums queries up. Routers that hold the same outlook and hints choose the same anchor.
 #[derive(Debug, Default)]
@@ -92,24 +90,26 @@ impl Planner {
                 cell.open && (cell.holds_cold_items || usize::from(cell.room_items) >= lacking)
             })
         };
-        let load = |cell: CellId| {
-            self.outlook.cells.get(usize::from(cell.0)).map_or(0, |cell| cell.load_percent)
-        };
+        let heat =
+            |cell: CellId| self.outlook.cells.get(usize::from(cell.0)).map_or(0, |cell| cell.heat);
         let chance = size as f32 / self.cells.max(1) as f32;
         let clear = (chance + 3.0 * chance.sqrt() + 2.0).min((chance + size as f32) / 2.0);
         let is_settled = |count: u16| usize::from(count) * 4 > size;
         let clear_cells = self.touched.iter().filter(|&&(_, count)| f32::from(count) > clear);
-        let eligible = clear_cells.filter(|&&(cell, count)| {
-            has_room(cell) && (is_settled(count) || load(cell) < QUIET_PERCENT)
-        });
+        let eligible = clear_cells
+            .filter(|&&(cell, count)| has_room(cell) && (is_settled(count) || heat(cell) == 0));
         if let Some(&(cell, _)) = eligible.max_by_key(|&&(cell, count)| (count, cell)) {
             return Some(cell);
         }
         // Only the first few keys may stand in for each other. If all could, the last cell with room
         // would be the anchor of every query, and would draw in items that have nothing in common.
         let first = first_ranked(items);
-        let candidates = first.into_iter().take(knob!("RANKED", 4.0) as usize).flatten().filter(|&cell| has_room(cell));
-        candidates.min_by_key(|&cell| load(cell).max(QUIET_PERCENT) / 10)
+        let candidates = first
+            .into_iter()
+            .take(knob!("RANKED", 4.0) as usize)
+            .flatten()
+            .filter(|&cell| has_room(cell));
+        candidates.min_by_key(|&cell| heat(cell))
     }
 }
 

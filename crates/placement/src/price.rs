@@ -37,7 +37,7 @@ pub(crate) struct Bar {
 
 impl Bar {
     pub fn of(outlook: &Outlook) -> Self {
-        let doubt = if outlook.doubt >= 1.0 { outlook.doubt.min(DOUBT_MAX) } else { 1.0 };
+        let doubt = if outlook.doubt > 0.0 { outlook.doubt.clamp(knob!("DMIN", 1.0), DOUBT_MAX) } else { 1.0 };
         Self { threshold: threshold_visits(outlook), doubt }
     }
 }

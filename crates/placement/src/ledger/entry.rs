@@ -6,7 +6,7 @@ use super::visit::Visit;
 use crate::PRICE_VISITS;
 use crate::price::Bar;
 
-pub(super) const SLOTS: usize = 4;
+pub(super) const SLOTS: usize = 3;
 
 /// The rent toward one cell, since it was last zero. It is free while its rent is zero.
 #[derive(Clone, Copy, Debug, Default)]
@@ -24,16 +24,6 @@ impl Slot {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum Stage {
-    #[default]
-    Renting,
-    /// It is in the ledger's list of items that may be ready to move.
-    Due,
-    /// It is in a plan.
-    Leaving,
-}
-
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Entry {
     /// When the `reads` that are counted began, and when the last was.
@@ -47,7 +37,8 @@ pub(super) struct Entry {
     unclaimed: f32,
     /// None until the item's mark has been looked up.
     pub strikes: Option<u8>,
-    pub stage: Stage,
+    /// Whether it is in a plan.
+    pub is_leaving: bool,
     /// Whether it has had its chance of a trial.
     pub was_tried: bool,
     pub slots: [Slot; SLOTS],
@@ -63,7 +54,7 @@ impl Entry {
         let seconds = self.count_read(visit.millis);
         let leak = visit.cost * knob!("LEAK", 0.02);
         let (mut leading_rent, mut leading_gain) = (0.0, 0.0);
-        let slots = knob!("SLOTS", 4.0) as usize;
+        let slots = knob!("SLOTS", 3.0) as usize;
         for slot in self.slots[..slots].iter_mut().filter(|slot| slot.rent > 0.0) {
             let gain = visit.gain(slot.cell, seconds) - leak;
             if slot.rent > leading_rent {
@@ -114,7 +105,7 @@ impl Entry {
     #[inline]
     fn nominate(&mut self, cell: CellId, visit: &Visit<'_>, seconds: f32, leak: f32) {
         let mut weakest = 0;
-        for (index, slot) in self.slots[..knob!("SLOTS", 4.0) as usize].iter().enumerate() {
+        for (index, slot) in self.slots[..knob!("SLOTS", 3.0) as usize].iter().enumerate() {
             if slot.cell == cell && slot.rent > 0.0 {
                 return;
             }
@@ -140,9 +131,7 @@ impl Entry {
     /// their anchor. Rent that some reads voted against must also stand out from that noise.
     #[inline]
     pub fn can_afford(&self, slot: &Slot, bar: Bar) -> bool {
-        let base = if self.is_anchored(slot) {
-            bar.threshold
-        } else {
+        let base = if self.is_anchored(slot) { bar.threshold } else {
             bar.threshold.max(knob!("PLAIN", PRICE_VISITS) * bar.doubt)
         };
         let strikes = self.strikes.unwrap_or(0);
@@ -163,8 +152,9 @@ impl Entry {
             .copied()
     }
 
-    pub fn idle_millis(&self, millis: u32) -> u32 {
-        millis.wrapping_sub(self.last_millis)
+    /// Whether the item seems to be read no more.
+    pub fn has_stopped(&self, millis: u32) -> bool {
+        self.missed_reads(millis) > 12.0 && millis.wrapping_sub(self.last_millis) > 2000
     }
 
     /// How many reads were to be expected since the last.
@@ -196,9 +186,11 @@ impl Entry {
             / (age_millis + idle_millis * (reads - 1.0) / 4.0)
     }
 
-    pub fn was_read_again(&self) -> bool { self.reads > 2 }
+    pub fn was_read_again(&self) -> bool {
+        self.reads > 2
+    }
 
-pub fn is_shared(&self) -> bool {
+    pub fn is_shared(&self) -> bool {
         self.unclaimed >= knob!("SHARED", 2.0)
     }
 

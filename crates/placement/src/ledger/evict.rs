@@ -98,8 +98,11 @@ impl Ledger {
             };
             let Some(held) = holdings.item(hash) else { continue };
             self.evictor.leaving.insert(hash, reads_per_second);
+            // A shed item is on probation, lest it be gathered straight back.
+            let (seconds, before) = (self.outlook.seconds, Terms::of(held.mark));
+            let strikes = before.strikes_at(seconds) + if reads_per_second > 0.0 { 2 } else { 0 };
             let terms =
-                Terms { reads_per_second, gain_per_read: 0.5, steps: 0, ..Terms::of(held.mark) };
+                Terms { moved_at_seconds: seconds, strikes, steps: 0, reads_per_second, ..before };
             let plan = || Plan { target, reason: Reason::Evict, items: Vec::new() };
             plans.entry(target).or_insert_with(plan).items.push((hash, terms.pack()));
         }
@@ -118,7 +121,7 @@ impl Ledger {
 
     /// Guests and then natives, up to `count` of each, starting somewhere new each time.
     fn sample(&mut self, holdings: &impl Holdings, count: usize) -> Vec<Held> {
-        let anywhere = KeyHash((f64::from(self.luck()) * u64::MAX as f64) as u64);
+        let anywhere = KeyHash(self.luck.draw_bits());
         let mut sample = holdings.sample(Kind::Guest, anywhere, count);
         let natives = holdings.sample(Kind::Native, self.evictor.sweep, count);
         self.evictor.sweep =
@@ -147,7 +150,7 @@ impl Ledger {
         let sample = self.sample(holdings, wanted * 4 + 16);
         // Cells that evict at once would all pick the emptiest, so each blurs its view.
         let blurred: Vec<f32> =
-            spare.iter().map(|&items| items as f32 * (1.0 + self.luck())).collect();
+            spare.iter().map(|&items| items as f32 * (1.0 + self.luck.draw())).collect();
         let Some(emptiest) = (0..spare.len()).max_by(|&a, &b| blurred[a].total_cmp(&blurred[b]))
         else {
             return;
@@ -165,7 +168,7 @@ impl Ledger {
 
     fn shed(&mut self, now: Time) {
         let (load, limit) = (self.load.measured(), self.load.limit);
-        let luck = self.luck();
+        let luck = self.luck.draw();
         let evictor = &mut self.evictor;
         if load <= limit * if evictor.search.is_some() { 1.0 } else { SHED_ABOVE } {
             (evictor.search, evictor.tries) = (None, 0);

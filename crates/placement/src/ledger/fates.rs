@@ -7,6 +7,8 @@
 
 use huddle_wire::{CellId, KeyHash};
 
+use super::entry::{Entry, Slot};
+use super::visit::Visit;
 use crate::price::STEPS_VISITS;
 
 const WATCHES: usize = 16;
@@ -41,6 +43,18 @@ impl Fates {
     #[inline]
     fn place(&mut self, hash: KeyHash) -> &mut Option<Watch> {
         &mut self.watches[(hash.0 >> 24) as usize % WATCHES]
+    }
+
+    /// Starts to watch an item whose rent toward its anchor has just passed the first step.
+    #[inline]
+    pub fn consider(&mut self, hash: KeyHash, entry: &Entry, visit: &Visit<'_>) {
+        let first_step = STEPS_VISITS[0]..STEPS_VISITS[0] + visit.cost;
+        let is_new = |slot: &&Slot| first_step.contains(&slot.rent) && entry.is_anchored(slot);
+        if let Some(slot) = entry.slots.iter().find(is_new) {
+            let reads_per_second = entry.reads_per_second(visit.millis, 1.0);
+            let pace = Pace { gain_per_read: slot.gain_per_read(), reads_per_second };
+            self.watch(hash, slot.cell, slot.rent, pace, visit.millis);
+        }
     }
 
     /// Starts to watch an item, if there is a place for it.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use huddle_wire::policy::{CellOutlook, Demand, Queue, Reason, Worth};
 use huddle_wire::{CellId, KeyHash, Time};
 
-use super::entry::{Slot, Stage};
+use super::entry::{Entry, Slot};
 use super::fates::steps_passed;
 use super::{Ledger, Plan, load, millis};
 use crate::mark::Terms;
@@ -18,8 +18,9 @@ use crate::{Holdings, price};
 
 /// A cell that declined a move is left alone until the outlook can have caught up.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// An item that has missed this many reads no longer bids.
-const MISSED_READS_MAX: f32 = 12.0;
+/// Bids are low by this many standard errors. Among thousands of estimates the highest is mostly
+/// luck, and a few more reads cost far less than a scarce permit spent on the wrong item.
+const BID_SIGMAS: f32 = 5.0;
 
 /// An item that would move now, given a permit.
 struct Candidate {
@@ -53,8 +54,9 @@ impl Ledger {
         for Candidate { hash, target, terms, .. } in candidates.into_iter().take(permits) {
             if holdings.item(hash).is_none() {
                 self.table.remove(hash);
-            } else if let Some(entry) = self.table.get_mut(hash) {
-                entry.stage = Stage::Leaving;
+            } else if let Some(index) = self.table.find(hash) {
+                self.table.set_due(index, false);
+                self.table.at(index).is_leaving = true;
                 let plan = || Plan { target, reason: Reason::Gather, items: Vec::new() };
                 plans.entry(target).or_insert_with(plan).items.push((hash, terms.pack()));
             }
@@ -68,14 +70,14 @@ impl Ledger {
         self.declined.insert(target, now + RETRY_AFTER);
         for &hash in items {
             self.evictor.ended(hash);
-            if let Some(entry) = self.table.get_mut(hash).filter(|it| it.stage == Stage::Leaving) {
-                entry.stage = Stage::Renting;
+            if let Some(entry) = self.table.get_mut(hash) {
+                entry.is_leaving = false;
             }
         }
     }
 
     /// The items that are ready to move, best first. Those that wait for room join `queues`, and
-    /// those that are no longer due leave the list.
+    /// those that are no longer due go back to renting.
     fn candidates(
         &mut self,
         now: Time,
@@ -83,77 +85,68 @@ impl Ledger {
         queues: &mut Vec<Queue>,
     ) -> Vec<Candidate> {
         self.declined.retain(|_, until| *until > now);
-        let mut due = std::mem::take(&mut self.due);
-        // An item that lost its entry and earned another is listed twice.
-        due.sort_unstable();
-        due.dedup();
         let mut candidates = Vec::new();
-        due.retain(|&hash| {
-            let is_due = self.is_still_due(now, hash, holdings);
-            if is_due {
-                candidates.extend(self.candidate(now, hash, queues));
+        for (hash, index) in self.table.due() {
+            let entry = self.table.at(index);
+            if entry.strikes.is_none() {
+                let mark = holdings.item(hash).map(|held| held.mark);
+                entry.strikes = mark.map(|mark| Terms::of(mark).strikes_at(self.outlook.seconds));
             }
-            is_due
-        });
-        self.due = due;
+            let entry = *entry;
+            let is_due = entry.strikes.is_some() && !entry.has_stopped(millis(now));
+            if is_due && entry.slots.iter().any(|slot| entry.can_afford(slot, self.bar)) {
+                candidates.extend(self.candidate(now, hash, &entry, queues));
+            } else {
+                self.table.set_due(index, false);
+            }
+        }
         candidates.sort_by_key(|candidate| Reverse(candidate.worth));
         self.has_bids = !candidates.is_empty();
         candidates
     }
 
-    fn is_still_due(&mut self, now: Time, hash: KeyHash, holdings: &impl Holdings) -> bool {
-        let Some(entry) = self.table.get_mut(hash).filter(|entry| entry.stage == Stage::Due) else {
-            return false;
-        };
-        if entry.strikes.is_none() {
-            let mark = holdings.item(hash).map(|held| held.mark);
-            entry.strikes = mark.map(|mark| Terms::of(mark).strikes_at(self.outlook.seconds));
-        }
-        let is_due = entry.strikes.is_some()
-            && (entry.missed_reads(millis(now)) < MISSED_READS_MAX
-                || entry.idle_millis(millis(now)) < 2000)
-            && entry.choice(self.bar, |_| true).is_some();
-        if !is_due {
-            entry.stage = Stage::Renting;
-        }
-        is_due
-    }
-
-    fn candidate(&self, now: Time, hash: KeyHash, queues: &mut Vec<Queue>) -> Option<Candidate> {
-        let entry = self.table.get(hash)?;
+    fn candidate(
+        &self,
+        now: Time,
+        hash: KeyHash,
+        entry: &Entry,
+        queues: &mut Vec<Queue>,
+    ) -> Option<Candidate> {
         let reads_per_second = entry.reads_per_second(millis(now), 1.0);
-        let sure_reads_per_second = entry.reads_per_second(millis(now), knob!("CAUTION", 4.0));
-        let worth = |slot: &Slot| price::worth(slot.gain_per_read() * sure_reads_per_second);
-        // Part of a group saves nothing by moving, so there must be room for the reads of as many
-        // such items as it takes to save a whole visit.
-        let is_quiet_enough = |slot: &Slot| {
-            let (cell, gain) = (self.outlook_of(slot.cell), slot.gain_per_read().min(1.0));
-            let headroom = load::ceiling(gain) - f32::from(cell.load_percent) / 100.0;
-            cell.open && headroom >= reads_per_second / gain / self.load.limit
-        };
-        let slot = entry.choice(self.bar, is_quiet_enough)?;
-        if self.trials.held_from(hash).is_some() && !entry.is_anchored(&slot) {
-            return None;
-        }
-        let is_full = |slot: &Slot| self.outlook_of(slot.cell).room_items == 0;
-        let slot = if is_full(&slot) {
-            join_queue(queues, slot.cell, price::worth(slot.gain_per_read() * reads_per_second));
-            if self.outlook_of(slot.cell).holds_cold_items {
-                return None;
-            }
-            entry.choice(self.bar, |slot| is_quiet_enough(slot) && !is_full(slot))?
-        } else {
-            slot
-        };
-        let terms = Terms {
+        let terms = |slot: &Slot| Terms {
             moved_at_seconds: self.outlook.seconds,
-            strikes: entry.strikes? + 1,
-            steps: if entry.is_anchored(&slot) { steps_passed(slot.rent) } else { 0 },
+            strikes: entry.strikes.unwrap_or(0) + 1,
+            steps: if entry.is_anchored(slot) { steps_passed(slot.rent) } else { 0 },
             reads_per_second,
             gain_per_read: slot.gain_per_read(),
         };
-        let candidate = Candidate { hash, target: slot.cell, worth: worth(&slot), terms };
+        let is_full = |slot: &Slot| self.outlook_of(slot.cell).room_items == 0;
+        let welcomes = |slot: &Slot| self.welcomes(slot.cell, terms(slot));
+        let mut slot = entry.choice(self.bar, welcomes)?;
+        if self.trials.holds(hash) && !entry.is_anchored(&slot) {
+            return None;
+        }
+        if is_full(&slot) {
+            join_queue(queues, slot.cell, price::worth(slot.gain_per_read() * reads_per_second));
+            // A cell with cold items will soon have room, so it isn't worth settling for less.
+            if self.outlook_of(slot.cell).holds_cold_items {
+                return None;
+            }
+            slot = entry.choice(self.bar, |slot| welcomes(slot) && !is_full(slot))?;
+        }
+        let sure_reads_per_second =
+            entry.reads_per_second(millis(now), knob!("CAUTION", BID_SIGMAS));
+        let worth = price::worth(slot.gain_per_read() * sure_reads_per_second);
+        let candidate = Candidate { hash, target: slot.cell, worth, terms: terms(&slot) };
         (!self.declined.contains_key(&slot.cell)).then_some(candidate)
+    }
+
+    /// Whether a cell is open, and quiet enough. Part of a group saves nothing by moving, so there
+    /// must be room for the reads of as many such items as it takes to save a whole visit.
+    fn welcomes(&self, cell: CellId, terms: Terms) -> bool {
+        let cell = self.outlook_of(cell);
+        let group_load = terms.reads_per_second / terms.gain_per_read.min(1.0) / self.load.limit;
+        cell.open && f32::from(cell.load_percent) / 100.0 + group_load <= load::ceiling(terms)
     }
 
     /// A cell that the outlook doesn't name is closed.

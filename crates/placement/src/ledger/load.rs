@@ -2,7 +2,9 @@
 
 use huddle_wire::Time;
 
-/// The average reaches back over about this many visits at the limit, so its noise is near 4%.
+use crate::mark::Terms;
+
+/// The average reaches back over about this many visits, so its noise is near 4%.
 const WINDOW_VISITS: f32 = 300.0;
 const WINDOW_SECONDS: (f32, f32) = (3.0, 120.0);
 
@@ -10,10 +12,17 @@ const WINDOW_SECONDS: (f32, f32) = (3.0, 120.0);
 pub(super) const SHED_ABOVE: f32 = 1.02;
 pub(super) const SHED_DOWN_TO: f32 = 0.85;
 
-/// The part of the limit up to which a cell gathers an item. One that saves a whole visit on each
-/// read gets in even when others must then be shed, and the rest leave it room.
-pub(super) fn ceiling(gain_per_read: f32) -> f32 {
-    0.88 + 0.2 * gain_per_read.min(1.0)
+/// The part of the limit up to which a cell takes in what another sheds.
+pub(super) const RELIEF_CEILING: f32 = 0.95;
+
+/// The part of the limit up to which a cell gathers an item.
+///
+/// A straggler from a set that is already there gets in even if something must then be shed: it
+/// adds little load and saves a whole visit. Anything else must leave a wide margin, or noise in
+/// the load would shed it and gather it again for ever. Each strike widens the margin.
+pub(super) fn ceiling(terms: Terms) -> f32 {
+    let straggling = if terms.steps > 0 { (3.0 * terms.gain_per_read).min(1.0) } else { 0.0 };
+    knob!("CEILING", 0.8) + 0.28 * straggling - 0.03 * f32::from(terms.strikes.saturating_sub(1))
 }
 
 #[derive(Debug)]
@@ -57,7 +66,8 @@ impl Load {
     pub fn advance(&mut self, now: Time) {
         let seconds = (now - self.counted_at).as_secs_f32();
         if seconds > 0.0 {
-            let window = knob!("WINDOW", WINDOW_VISITS) * self.visit_items / self.limit;
+            let scale = if self.limit.is_finite() { self.limit } else { self.measured.max(1.0) };
+            let window = WINDOW_VISITS * self.visit_items / scale;
             let kept = (-seconds / window.clamp(WINDOW_SECONDS.0, WINDOW_SECONDS.1)).exp();
             let latest = std::mem::take(&mut self.uncounted_items) as f32 / seconds;
             self.measured = self.measured * kept + latest * (1.0 - kept);

@@ -8,6 +8,7 @@ mod evict;
 mod fates;
 mod gather;
 mod load;
+mod luck;
 mod shed;
 mod table;
 mod trials;
@@ -20,17 +21,17 @@ use std::sync::Arc;
 use huddle_wire::policy::{Demand, Mark, Outlook, Reason, Summary, Worth};
 use huddle_wire::{CellId, KeyHash, Placement, Settings, Time};
 
-use self::entry::Stage;
 use self::evict::Evictor;
 use self::fates::{Fates, Pace};
 use self::load::Load;
+use self::luck::Luck;
 use self::table::Table;
 use self::trials::Trials;
 use self::visit::Visit;
 use self::warmth::Warmth;
+use crate::Holdings;
 use crate::mark::Terms;
 use crate::price::{Bar, STEPS_VISITS};
-use crate::{Holdings, THRESHOLD_MIN_VISITS};
 
 /// One move that a ledger has decided on. It takes one permit for each item.
 #[derive(Clone, Debug, PartialEq)]
@@ -74,9 +75,7 @@ pub struct Ledger {
     /// The cell with room where space costs least.
     cheapest: Option<CellId>,
     table: Table,
-    /// Items that may be ready to move. No longer than the table.
-    due: Vec<KeyHash>,
-    /// Whether any of them was ready when last looked at, or has come since.
+    /// Whether any item was ready to move when last looked at, or has come since.
     has_bids: bool,
     warmth: Warmth,
     fates: Fates,
@@ -85,7 +84,7 @@ pub struct Ledger {
     evictor: Evictor,
     /// Cells that have declined a move, and until when they are left alone.
     declined: BTreeMap<CellId, Time>,
-    random: u64,
+    luck: Luck,
 }
 
 fn millis(now: Time) -> u32 {
@@ -103,7 +102,7 @@ impl Ledger {
             bar: Bar::of(&Outlook::default()),
             cheapest: None,
             table: Table::new(0),
-            due: Vec::new(),
+
             has_bids: false,
             warmth: Warmth::new(0, now),
             fates: Fates::default(),
@@ -111,7 +110,7 @@ impl Ledger {
             load: Load::new(now),
             evictor: Evictor::default(),
             declined: BTreeMap::new(),
-            random: u64::from(me.0),
+            luck: Luck::new(me),
         };
         ledger.set_settings(settings);
         ledger
@@ -128,7 +127,6 @@ impl Ledger {
             let bytes = (evidence_bytes as usize).saturating_sub(size_of::<(Fates, Trials)>());
             self.warmth.resize(bytes / 8);
             self.table = Table::new(bytes - bytes / 8);
-            self.due.clear();
         }
     }
 
@@ -146,13 +144,6 @@ impl Ledger {
         self.outlook = outlook;
     }
 
-    /// A repeatable number from zero to just below one.
-    #[inline]
-    fn luck(&mut self) -> f32 {
-        self.random = self.random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
-        (self.random >> 40) as f32 / (1 << 24) as f32
-    }
-
     /// Records one query's visit, with those of its items that this cell owned and served.
     pub fn observe(&mut self, now: Time, summary: &Summary, items: &[KeyHash]) {
         if !self.is_adaptive || items.is_empty() {
@@ -160,65 +151,43 @@ impl Ledger {
         }
         self.load.visited(items.len());
         self.evictor.visit(summary, items);
-        let (luck, draw, coin, door) = (self.luck(), self.luck(), self.luck(), self.luck());
+        let [luck, draw, coin, door] = self.luck.draw_four();
         let is_anchor = summary.anchor == Some(self.me);
-        let nominee = self.cheapest.filter(|_| coin < knob!("CHEAP", 0.25));
+        let cheapest = self.cheapest.filter(|_| coin < 0.25);
         let visit = Visit {
             millis: millis(now),
-            cost: if is_anchor && knob!("FREEHOME", 1.0) > 0.0 {
-                0.0
-            } else {
-                1.0 / items.len() as f32
-            },
+            cost: 1.0 / items.len() as f32,
             anchor: summary.anchor.filter(|_| !is_anchor),
-            nominee: nominee.or_else(|| visit::draw_cell(summary, self.me, draw)),
+            nominee: cheapest.or_else(|| visit::draw_cell(summary, self.me, draw)),
             luck,
             space_price: visit::space_price(&self.outlook, self.me),
             summary,
             outlook: &self.outlook,
         };
-        // An item at its anchor pays nothing, unless its space is wanted.
-        let pays = !is_anchor || visit.space_price > 0.0;
-let welcome = if pays { self.table.welcome() } else { 0.0 };
-let opens_entries = |was_warm: bool| door < if was_warm { 4.0 * welcome } else { welcome };
-        for &hash in items { let was_warm = self.warmth.touch(hash);
+        // An item at its anchor is where it should be, unless its space is wanted.
+        let welcome =
+            if is_anchor && visit.space_price == 0.0 { 0.0 } else { self.table.welcome() };
+        for &hash in items {
+            let was_warm = self.warmth.touch(hash);
             self.fates.read(hash, summary.anchor, visit.millis);
             self.trials.read(hash, &visit);
+            let is_welcome = door < if was_warm { 4.0 * welcome } else { welcome };
             let index = match self.table.find(hash) {
                 Some(index) => index,
-                None if opens_entries(was_warm) => self.table.insert(hash, visit.millis),
+                None if is_welcome => self.table.insert(hash, visit.millis),
                 None => continue,
             };
-            let capacity = self.table.capacity();
+            let is_due = self.table.is_due(index);
             let entry = self.table.at(index);
             entry.read(&visit);
-            if entry.stage != Stage::Renting {
+            if is_due || entry.is_leaving {
                 continue;
             }
-            for slot in entry.slots.iter().filter(|slot| slot.rent >= THRESHOLD_MIN_VISITS) {
-                let gain_per_read = slot.gain_per_read();
-                if entry.is_anchored(slot) && slot.rent - visit.cost < THRESHOLD_MIN_VISITS {
-                    let pace = Pace {
-                        gain_per_read,
-                        reads_per_second: entry.reads_per_second(visit.millis, 1.0),
-                    };
-                    self.fates.watch(hash, slot.cell, slot.rent, pace, visit.millis);
-                }
-                if !entry.is_anchored(slot)
-                    && !entry.was_tried
-                    && entry.can_afford(slot, Bar { doubt: 1.0, ..self.bar })
-                {
-                    entry.was_tried = true;
-                    {
-                        let pace = gain_per_read * entry.reads_per_second(visit.millis, 0.0);
-                        self.trials.start(hash, slot.cell, slot.rent, pace, visit.millis);
-                    }
-                }
-                if entry.can_afford(slot, self.bar) && self.due.len() < capacity {
-                    self.due.push(hash);
-                    (entry.stage, self.has_bids) = (Stage::Due, true);
-                    break;
-                }
+            self.fates.consider(hash, entry, &visit);
+            self.trials.consider(hash, entry, visit.millis);
+            if entry.slots.iter().any(|slot| entry.can_afford(slot, self.bar)) {
+                self.table.set_due(index, true);
+                self.has_bids = true;
             }
         }
     }
@@ -312,11 +281,13 @@ let opens_entries = |was_warm: bool| door < if was_warm { 4.0 * welcome } else {
         self.load.advance(now);
         let terms = offer.marks.iter().map(|&mark| Terms::of(mark));
         let reads_per_second: f32 = terms.clone().map(|terms| terms.reads_per_second).sum();
-        let gain_per_read = terms.map(|terms| terms.gain_per_read).fold(0.0, f32::max);
-        let ceiling = self.load.limit * load::ceiling(gain_per_read);
+        let ceiling = match offer.reason {
+            Reason::Gather => terms.map(load::ceiling).fold(0.0, f32::max),
+            _ => load::RELIEF_CEILING,
+        };
         let is_cold =
             reads_per_second < self.load.limit / 10_000.0 && offer.reason == Reason::Evict;
-        if !is_cold && self.load.with_expected() + reads_per_second > ceiling {
+        if !is_cold && self.load.with_expected() + reads_per_second > ceiling * self.load.limit {
             return false;
         }
         self.load.admit(reads_per_second);

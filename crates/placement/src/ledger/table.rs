@@ -13,8 +13,10 @@ pub(super) struct Table {
     /// Kept apart from the entries, so that looking for an absent item reads one cache line.
     hashes: Vec<[KeyHash; WAYS]>,
     entries: Vec<Entry>,
- /// The share of recently replaced entries that had been read again.
- useful: f32,
+    /// For each bucket, a bit for each entry that may be ready to move.
+    due: Vec<u8>,
+    /// The share of recently replaced entries that had been read again.
+    useful: f32,
 }
 
 impl Table {
@@ -23,12 +25,30 @@ impl Table {
         let buckets = (bytes / (WAYS * knob!("ENTRY", 64.0) as usize)).max(1);
         Self {
             hashes: vec![[VACANT; WAYS]; buckets],
-            entries: vec![Entry::default(); buckets * WAYS], useful: 1.0,
+            entries: vec![Entry::default(); buckets * WAYS],
+            due: vec![0; buckets],
+            useful: 1.0,
         }
     }
 
-    pub fn capacity(&self) -> usize {
-        self.entries.len()
+    #[inline]
+    pub fn is_due(&self, index: usize) -> bool {
+        self.due[index / WAYS] & 1 << (index % WAYS) != 0
+    }
+
+    #[inline]
+    pub fn set_due(&mut self, index: usize, is_due: bool) {
+        let (bits, way) = (&mut self.due[index / WAYS], index % WAYS);
+        *bits = *bits & !(1 << way) | u8::from(is_due) << way;
+    }
+
+    /// The items that may be ready to move, and their indexes.
+    pub fn due(&self) -> Vec<(KeyHash, usize)> {
+        let buckets = (0..self.due.len()).filter(|&bucket| self.due[bucket] != 0);
+        let indexes = buckets
+            .flat_map(|bucket| bucket * WAYS..(bucket + 1) * WAYS)
+            .filter(|&index| self.is_due(index));
+        indexes.map(|index| (self.hashes[index / WAYS][index % WAYS], index)).collect()
     }
 
     /// A cell's items share their hashes' top bits, so the low ones pick the bucket.
@@ -59,17 +79,18 @@ impl Table {
     }
 
     /// The share of unknown items that should be given entries. When hardly any is read twice, few
-/// are: then entries last long enough to be read again, and a flood of strays costs little time.
-pub fn welcome(&self) -> f32 {
- (self.useful * knob!("WELCOME", 16.0)).clamp(1.0 / 32.0, 1.0)
-}
+    /// are: then entries last long enough to be read again, and a flood of strays costs little time.
+    pub fn welcome(&self) -> f32 {
+        (self.useful * knob!("WELCOME", 16.0)).clamp(1.0 / 32.0, 1.0)
+    }
 
-fn retire(&mut self, index: usize) {
- let was_useful = f32::from(u8::from(self.entries[index].was_read_again()));
- self.useful += (was_useful - self.useful) / 256.0;
-}
+    fn retire(&mut self, index: usize) {
+        let was_useful = f32::from(u8::from(self.entries[index].was_read_again()));
+        self.useful += (was_useful - self.useful) / 256.0;
+        self.set_due(index, false);
+    }
 
-/// Starts an entry for an item that has none, and returns its index.
+    /// Starts an entry for an item that has none, and returns its index.
     #[inline]
     pub fn insert(&mut self, hash: KeyHash, millis: u32) -> usize {
         let bucket = self.bucket(hash);
@@ -79,8 +100,10 @@ fn retire(&mut self, index: usize) {
                     self.entries[bucket * WAYS..][..WAYS].iter().map(|entry| entry.merit(millis));
                 merits.enumerate().min_by(|a, b| a.1.total_cmp(&b.1)).map_or(0, |(way, _)| way)
             });
-        if self.hashes[bucket][way] != VACANT { self.retire(bucket * WAYS + way); }
-self.hashes[bucket][way] = hash;
+        if self.hashes[bucket][way] != VACANT {
+            self.retire(bucket * WAYS + way);
+        }
+        self.hashes[bucket][way] = hash;
         self.entries[bucket * WAYS + way] = Entry::new(millis);
         bucket * WAYS + way
     }
@@ -88,7 +111,7 @@ self.hashes[bucket][way] = hash;
     pub fn remove(&mut self, hash: KeyHash) {
         if let Some(index) = self.find(hash) {
             self.retire(index);
-self.hashes[index / WAYS][index % WAYS] = VACANT;
+            self.hashes[index / WAYS][index % WAYS] = VACANT;
         }
     }
 }

@@ -6,7 +6,10 @@
 
 use huddle_wire::{CellId, KeyHash};
 
+use super::entry::{Entry, Slot};
 use super::visit::Visit;
+use crate::PRICE_VISITS;
+use crate::price::Bar;
 
 const TRIALS: usize = 4;
 
@@ -34,24 +37,29 @@ fn place(hash: KeyHash) -> usize {
 }
 
 impl Trials {
-    /// Starts a trial, if there is a place for it.
-    pub fn start(
-        &mut self,
-        hash: KeyHash,
-        cell: CellId,
-        rent: f32,
-        visits_per_second: f32,
-        millis: u32,
-    ) {
-        let (read_millis, counted_millis) = (millis, millis);
-        let trial =
-            Trial { hash, cell, visits_per_second, left: rent, read_millis, counted_millis };
-        self.trials[place(hash)].get_or_insert(trial);
+    /// Gives an item its one chance of a trial, when it could first move if there were no doubt. So
+    /// trials go on while doubt stops every move, and show when it may lift.
+    #[inline]
+    pub fn consider(&mut self, hash: KeyHash, entry: &mut Entry, millis: u32) {
+        if entry.was_tried {
+            return;
+        }
+        let bar = Bar { threshold: PRICE_VISITS, doubt: 1.0 };
+        let is_ready = |slot: &&Slot| entry.can_afford(slot, bar) && !entry.is_anchored(slot);
+        let Some(&slot) = entry.slots.iter().find(is_ready) else { return };
+        entry.was_tried = true;
+        self.trials[place(hash)].get_or_insert(Trial {
+            hash,
+            cell: slot.cell,
+            visits_per_second: slot.gain_per_read() * entry.reads_per_second(millis, 0.0),
+            left: slot.rent,
+            read_millis: millis,
+            counted_millis: millis,
+        });
     }
 
-    /// The cell that an item is held back from.
-    pub fn held_from(&self, hash: KeyHash) -> Option<CellId> {
-        self.trials[place(hash)].filter(|trial| trial.hash == hash).map(|trial| trial.cell)
+    pub fn holds(&self, hash: KeyHash) -> bool {
+        self.trials[place(hash)].is_some_and(|trial| trial.hash == hash)
     }
 
     #[inline]

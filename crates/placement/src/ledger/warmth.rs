@@ -34,10 +34,13 @@ impl Warmth {
     }
 
     /// Returns whether it was warm already.
-#[inline]
-pub fn touch(&mut self, hash: KeyHash) -> bool { let (word, bit) = self.bit(hash); let was_warm = !self.is_cold(hash);
+    #[inline]
+    pub fn touch(&mut self, hash: KeyHash) -> bool {
+        let (word, bit) = self.bit(hash);
+        let was_warm = !self.is_cold(hash);
         self.bits_set += usize::from(self.words[word][0] & bit == 0);
-        self.words[word][0] |= bit; was_warm
+        self.words[word][0] |= bit;
+        was_warm
     }
 
     pub fn is_cold(&self, hash: KeyHash) -> bool {

@@ -12,6 +12,7 @@ use super::{Bid, Supply};
 /// A short budget is spent over this long: a little under a minute, so that none is left idle.
 const PACE_SECONDS: f32 = 55.0;
 const BURST_SECONDS: f32 = 4.0;
+const ADVANCE_MAX: u64 = 256;
 
 #[derive(Debug, Default)]
 pub(super) struct Auction {
@@ -57,6 +58,7 @@ impl Auction {
         let pace = supply.settings.move_budget as f32 / knob!("PACE", PACE_SECONDS);
         self.allowance = (self.allowance + pace * seconds).min((pace * BURST_SECONDS).max(1.0));
         let is_short = standing.iter().sum::<u64>() > free;
+        let spare = free.saturating_sub(standing.iter().sum()) / (8 * bids.len().max(1) as u64);
         let mut left = if is_short { free.min(self.allowance as u64) } else { free };
         let (cutoff, mut left_at_cutoff) = clear(&standing, left);
 
@@ -73,7 +75,13 @@ impl Auction {
             }
             self.granted[usize::from(bids[index].cell.0)] = won;
             self.allowance = (self.allowance - won as f32).max(0.0);
-            grants[index] = grants[index].saturating_add(won);
+            // A cell that has begun to gather will want more in a moment, and needn't wait for a round.
+            let advance = if won > 0 {
+                spare.min(knob!("ADVANCE", ADVANCE_MAX as f32) as u64) as u32
+            } else {
+                0
+            };
+            grants[index] = grants[index].saturating_add(won).saturating_add(advance);
         }
         let grants = bids.iter().map(|bid| bid.cell).zip(grants).filter(|&(_, count)| count > 0);
         (grants.collect(), cutoff)

@@ -35,6 +35,6 @@ impl Doubt {
         if knob!("DOUBT", 1.0) == 0.0 {
             return 1.0;
         }
-        (fair / share.max(fair / DOUBT_MAX)).max(1.0)
+        fair / share.max(fair / DOUBT_MAX)
     }
 }

@@ -12,6 +12,10 @@ use self::auction::Auction;
 use self::doubt::Doubt;
 use self::threshold::Threshold;
 
+/// A new set's own load isn't known yet, so it is steered toward cells that are below both of these.
+const QUIET_PART_OF_LIMIT: f32 = 0.7;
+const QUIET_TIMES_MEAN: f32 = 1.5;
+
 /// What there is to share out in one round.
 #[derive(Clone, Copy, Debug)]
 pub struct Supply<'a> {
@@ -73,12 +77,16 @@ impl Market {
         let count = bids.iter().map(|bid| usize::from(bid.cell.0) + 1).max().unwrap_or(0);
         let mut cells = vec![CellOutlook::default(); count];
         let limit = supply.settings.read_limit.map_or(f32::INFINITY, |limit| 3.0 * limit as f32);
+        let mean =
+            bids.iter().map(|bid| bid.demand.reads_per_second).sum::<f32>() / bids.len() as f32;
+        let quiet = (QUIET_PART_OF_LIMIT * limit).min(knob!("QUIET", QUIET_TIMES_MEAN) * mean);
         for &Bid { cell, open, demand, .. } in bids {
             cells[usize::from(cell.0)] = CellOutlook {
                 open,
                 room_items: demand.room_items,
                 holds_cold_items: demand.holds_cold_items,
                 load_percent: (100.0 * demand.reads_per_second / limit) as u8,
+                heat: ((demand.reads_per_second / quiet - 1.0) * 4.0).ceil() as u8,
                 ..CellOutlook::default()
             };
         }
