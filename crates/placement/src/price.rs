@@ -25,7 +25,8 @@ pub(crate) fn threshold_visits(outlook: &Outlook) -> f32 {
     learned.clamp(THRESHOLD_MIN_VISITS, THRESHOLD_MAX_VISITS)
 }
 
-/// The most that [`Outlook::doubt`] can be.
+/// The least and the most that [`Outlook::doubt`] can be.
+const DOUBT_MIN: f32 = 0.4;
 pub(crate) const DOUBT_MAX: f32 = THRESHOLD_MAX_VISITS / PRICE_VISITS;
 
 /// What it takes to move, as the market has learned it.
@@ -37,7 +38,11 @@ pub(crate) struct Bar {
 
 impl Bar {
     pub fn of(outlook: &Outlook) -> Self {
-        let doubt = if outlook.doubt > 0.0 { outlook.doubt.clamp(knob!("DMIN", 1.0), DOUBT_MAX) } else { 1.0 };
+        let doubt = if outlook.doubt > 0.0 {
+            outlook.doubt.clamp(knob!("DMIN", DOUBT_MIN), DOUBT_MAX)
+        } else {
+            1.0
+        };
         Self { threshold: threshold_visits(outlook), doubt }
     }
 }

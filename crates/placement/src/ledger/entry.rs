@@ -121,17 +121,20 @@ impl Entry {
         }
     }
 
-    /// Whether the latest queries agree that the item belongs at this slot's cell.
+    /// Whether the latest queries agree that the item belongs at this slot's cell. An item that many sets
+    /// share sees two agree by chance all the time, so it needs more.
     #[inline]
     pub fn is_anchored(&self, slot: &Slot) -> bool {
-        self.streak >= 2 && slot.cell == self.anchor
+        slot.cell == self.anchor && self.streak >= if self.is_shared() { 5 } else { 2 }
     }
 
     /// Whether a slot's rent has reached its price. The learned `threshold` is for items that follow
     /// their anchor. Rent that some reads voted against must also stand out from that noise.
     #[inline]
     pub fn can_afford(&self, slot: &Slot, bar: Bar) -> bool {
-        let base = if self.is_anchored(slot) { bar.threshold } else {
+        let base = if self.is_anchored(slot) {
+            bar.threshold
+        } else {
             bar.threshold.max(knob!("PLAIN", PRICE_VISITS) * bar.doubt)
         };
         let strikes = self.strikes.unwrap_or(0);
