@@ -37,3 +37,14 @@ and it retires. `coming-back.md` says what is left of this.
 Found by reading the code, not by a test. A quorum read counted if the leader and a witness gave the
 same term. A server that had lost its seat without knowing it could thus vouch for a leader that had
 been replaced. Replies now carry a stamp of both the term and the seats, and those must agree.
+## A paused coordinator replaced a healthy server
+
+Found by the scenario `a_new_leader_takes_nobody_for_silent`. A leader that was paused together with
+its followers woke up still leading, and counted its own pause as the servers' silence. Silence now
+counts only while the other two servers of the group are heard all through it.
+
+## Permits for items with nowhere to go
+
+Found by the fault simulation's check that the cluster comes to rest (seeds 135 and 233 at
+`86a4c8d`). A cell asked for permits to send items home, found their home draining, gave the permits
+back, and asked again at once, for as long as the drain lasted. It now rests, as after a refusal.
