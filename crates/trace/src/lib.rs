@@ -8,7 +8,10 @@
 //! twice. A trace has no clock: whoever replays it chooses the rate.
 
 pub mod command;
+mod draw;
+mod hard;
 mod parse;
+mod shop;
 mod trace;
 mod workload;
 

@@ -1,8 +1,10 @@
 //! The text format and the reference workloads, through the public interface.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 
-use huddle_trace::{Operation, Trace, Workload, command};
+use clap::ValueEnum;
+use huddle_trace::{Mix, Operation, Trace, Workload, command};
 
 fn parse(text: &str) -> Result<Trace, String> {
     Trace::read(text.as_bytes()).map_err(|error| error.to_string())
@@ -63,4 +65,16 @@ fn tallow_has_its_stated_shape() {
     assert!(trace.queries().all(|query| (20..=200).contains(&query.len())));
     trace.truncate(100);
     assert_eq!((trace.query_count(), trace.queries().count()), (100, 100));
+}
+
+#[test]
+fn every_workload_names_distinct_items_of_its_catalogue() {
+    for &mix in Mix::value_variants() {
+        let trace = Workload { mix, scale: 0.001, seed: 1, hours: 2 }.trace();
+        assert_eq!(trace.query_count(), 2160, "{mix:?}");
+        for query in trace.queries() {
+            let distinct: BTreeSet<_> = query.iter().filter(|&&item| item < 2000).collect();
+            assert_eq!(distinct.len(), query.len(), "{mix:?}");
+        }
+    }
 }
