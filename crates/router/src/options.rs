@@ -23,7 +23,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             deadline: Duration::from_secs(3),
-            reads: Reads::Leader,
+            reads: Reads::AnyReplica,
             copies: 0,
             hint_bytes_max: 64 << 20,
             keys_in_flight_max: 1 << 18,
