@@ -131,7 +131,7 @@ mod tests {
             history.record(start, start + 1, [(key, Some(action))]);
         }
         history.check(last_reads_from, &findings);
-        let report = serde_json::json!(findings.into_report(0));
+        let report = serde_json::json!(findings.take_report(0));
         [0, 1].map(|place| report["promises"][place]["verdict"].as_str().unwrap().to_owned())
     }
 

@@ -121,7 +121,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             Ok(())
         }
     })?;
-    lab.as_mut().map(|lab| lab.restart_everything(&audit)).transpose()?;
+    lab.as_mut().map(|lab| lab.conclude(&audit)).transpose()?;
 
     eprintln!("reading every key once more, and checking the histories");
     let last_reads_from = audit.now_micros();
@@ -129,7 +129,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     limits::check_accounting(&audit, &held_bytes);
     audit.history.check(last_reads_from, &audit.findings);
 
-    let report = audit.findings.into_report(seed);
+    let report = audit.findings.take_report(seed);
     println!("{}", if args.json { serde_json::to_string(&report)? } else { report.to_string() });
     if let Some(lab) = lab.filter(|_| !report.kept) {
         eprintln!(

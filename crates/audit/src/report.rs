@@ -124,7 +124,7 @@ impl Findings {
         self.notes().times_ms.entry(what.to_owned()).or_default().push(took.as_millis() as u64);
     }
 
-    pub fn into_report(self, seed: u64) -> Report {
+    pub fn take_report(&self, seed: u64) -> Report {
         let Notes { mut tallies, figures, faults, mut times_ms } =
             std::mem::take(&mut *self.notes());
         times_ms.values_mut().for_each(|times| times.sort_unstable());

@@ -38,6 +38,8 @@ pub struct Server {
     pub cell: Option<u16>,
     pub bytes: u64,
     pub capacity: u64,
+    pub staged_bytes: u64,
+    pub open_moves: u32,
 }
 
 impl Status {

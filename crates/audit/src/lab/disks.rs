@@ -26,9 +26,13 @@ pub fn copy(source: &Path, target: &Path) -> io::Result<()> {
 /// Spoils one file, and says how.
 pub fn corrupt(folder: &Path, random: &mut SmallRng) -> io::Result<String> {
     let mut files = files(folder);
-    files.retain(|file| file.metadata().is_ok_and(|file| file.len() > 0));
-    let weight =
-        |file: &PathBuf| file.metadata().map_or(1, |file| 1 + file.len().min(1 << 18) / 30_000);
+    // Locks hold nothing, and the log's files and the table hold the most.
+    files.retain(|file| !file.to_string_lossy().to_lowercase().ends_with("lock"));
+    let weight = |file: &PathBuf| match file.metadata().map_or(0, |file| file.len()) {
+        0 => 0,
+        1..4096 => 1,
+        _ => 10,
+    };
     let Ok(file) = files.choose_weighted(random, weight) else { return Ok("no file".to_owned()) };
     let mut bytes = fs::read(file)?;
     // Space that was set aside but never written isn't worth spoiling.

@@ -238,7 +238,10 @@ impl Lab {
         self.kill(Process::Server(id));
         let folder = &self.cluster.manifest.servers[id as usize].dir;
         match fault {
-            Fault::Corrupt => return Ok(disks::corrupt(folder, random)?),
+            Fault::Corrupt => {
+                *self.corruptions.entry(id).or_default() += 1;
+                return Ok(disks::corrupt(folder, random)?);
+            }
             Fault::RollBack => disks::copy(&self.backup_path(id), folder)?,
             _ => disks::wipe(folder)?,
         }

@@ -3,6 +3,7 @@
 //! A round causes a few faults at once, lets the load meet them, undoes them, and waits until the
 //! cluster is whole. At most one disk goes bad in a round, which is what Huddle assumes.
 
+mod aftermath;
 mod disks;
 mod drills;
 mod faults;
@@ -52,6 +53,8 @@ pub struct Lab {
     drills: u32,
     /// The last reading of each of [`ROUTER_FIGURES`], by process id.
     router_counts: BTreeMap<(u32, &'static str), u64>,
+    /// How often each server has had a file spoiled.
+    corruptions: BTreeMap<u32, usize>,
     is_stuck: bool,
 }
 
@@ -100,6 +103,7 @@ impl Lab {
             down: BTreeSet::new(),
             drills: 0,
             router_counts: BTreeMap::new(),
+            corruptions: BTreeMap::new(),
             is_stuck: false,
         })
     }
@@ -209,24 +213,6 @@ impl Lab {
         std::mem::take(&mut self.down)
             .into_iter()
             .try_for_each(|process| self.cluster.restart(process))
-    }
-
-    /// So that the last reads come from the disks.
-    pub fn restart_everything(&mut self, audit: &Audit) -> anyhow::Result<()> {
-        if self.is_stuck {
-            return Ok(());
-        }
-        self.kill_everything();
-        self.mend(audit, false)?;
-        if let Some(status) = self.wait_until_whole(audit) {
-            self.network.runtime.block_on(owners::check(
-                audit,
-                &self.cluster.manifest,
-                &status,
-                audit.history.keys(),
-            ));
-        }
-        Ok(())
     }
 
     fn wait_until_whole(&mut self, audit: &Audit) -> Option<Status> {
