@@ -50,7 +50,8 @@ class Arena:
         if name == "redis":
             return lab.Redis(self.servers)
         options = self.options
-        copies = options.copies if self.workload == "tallow" and name != "no-copies" else 0
+        copies = {"no-copies": 0, "baseline": options.baseline_copies}.get(name, options.copies)
+        copies = copies if self.workload == "tallow" else 0
         return lab.Huddle(
             options.baseline if name == "baseline" else options.program,
             self.servers,
@@ -194,6 +195,7 @@ def parse_options():
     add("--up-arg", action="append", default=[], help="one more word for huddle up: --up-arg=--read-limit=N")
     add("--program", default=lab.PROGRAM)
     add("--baseline", metavar="PROGRAM", help="an earlier huddle, measured with its own client library")
+    add("--baseline-copies", type=int, default=0, help="v0.1.0 keeps none unless it is told to (0)")
     add("--out", default="results.jsonl")
     options = parser.parse_args()
     if "baseline" in (options.systems or []) and not options.baseline:
