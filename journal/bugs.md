@@ -48,3 +48,12 @@ counts only while the other two servers of the group are heard all through it.
 Found by the fault simulation's check that the cluster comes to rest (seeds 135 and 233 at
 `86a4c8d`). A cell asked for permits to send items home, found their home draining, gave the permits
 back, and asked again at once, for as long as the drain lasted. It now rests, as after a refusal.
+
+## A new cell that lost two seats never began
+
+Found by the fault simulation's check that the cluster comes to rest (seed 5822). Two servers of a
+new cell had just elected a leader when an operator replaced both, which is allowed because a new
+cell holds nothing. One of them came back in another seat with the leader's empty first entry. The
+three logs weren't all empty, and no two disks were trusted, so the cell waited for ever. A group
+may now begin whenever no disk holds a *command*, and the coordinator calls a cell active only once
+two of its present holders have joined.

@@ -9,11 +9,13 @@ use std::sync::Arc;
 
 use huddle_wire::coordination::Report;
 use huddle_wire::{
-    CellEntry, CellId, CellStage, Group, Homes, Map, Seats, ServerEntry, ServerId, Settings, probe,
+    CellEntry, CellId, CellStage, Group, Homes, Map, Seats, ServerEntry, ServerId, Settings, Time,
+    probe,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::homes::{self, Hands};
+use crate::roster::Roster;
 use crate::seating;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -113,11 +115,19 @@ pub(crate) fn follow_slots(draft: &mut Draft<'_>, report: &Report) -> bool {
 }
 
 /// Moves a cell on to the stage that its report shows it to have reached.
-pub(crate) fn follow_stage(draft: &mut Draft<'_>, report: &Report) {
-    match draft.map.cell(report.cell).map(|cell| cell.stage) {
-        Some(CellStage::New) => draft.to_mut().set_stage(report.cell, CellStage::Active),
+pub(crate) fn follow_stage(draft: &mut Draft<'_>, now: Time, roster: &Roster, report: &Report) {
+    // A new cell's seats may change at any time, so a report may come from its former holders.
+    let has_begun = |seats: Seats| {
+        let is_ready =
+            |&&holder: &&_| roster.is_ready(now, holder, Group::Cell(report.cell), seats);
+        seats.servers.iter().filter(is_ready).count() >= 2
+    };
+    match draft.map.cell(report.cell).map(|cell| (cell.stage, cell.seats)) {
+        Some((CellStage::New, seats)) if has_begun(seats) => {
+            draft.to_mut().set_stage(report.cell, CellStage::Active)
+        }
         // Until the map knows its slots' new homes, routers still need this cell's redirects.
-        Some(CellStage::Draining)
+        Some((CellStage::Draining, _))
             if report.drained && draft.map.homes.runs().all(|(_, home)| home != report.cell) =>
         {
             probe::hit("coordinator: removed a drained cell");

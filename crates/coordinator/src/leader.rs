@@ -277,7 +277,7 @@ impl Leader {
                 let servers = committed.map.servers.len() as u32;
                 self.next_homes = context.now + HOMES_GAP_PER_SERVER * servers;
             }
-            layout::follow_stage(&mut draft, report);
+            layout::follow_stage(&mut draft, context.now, &self.roster, report);
         }
         self.obey_orders(context, &mut draft);
         if let Some(span) = context.config.replace_after {

@@ -30,14 +30,14 @@ struct Router {
 pub struct Routers {
     routers: Vec<Router>,
     keeps_copies: bool,
- /// All routers hear the same feeds, so one table stands for all of theirs.
- hints: Hints,
+    /// All routers hear the same feeds, so one table stands for all of theirs.
+    hints: Hints,
     feed: VecDeque<(Time, Place)>,
     /// Items served by each server, ever. A cell's first server leads it.
     served: Vec<[u64; 3]>,
     /// The current query, and its visit to each cell.
     places: Vec<Place>,
-asked: Vec<(KeyHash, CellId)>,
+    asked: Vec<(KeyHash, CellId)>,
     touched: Vec<CellId>,
     visits: Vec<Visit>,
 }
@@ -53,8 +53,8 @@ impl Routers {
             routers: (0..config.routers).map(router).collect(),
             keeps_copies: config.copies > 0,
             hints: Hints::new(Options::default().hint_bytes_max),
-feed: VecDeque::new(),
-places: Vec::new(),
+            feed: VecDeque::new(),
+            places: Vec::new(),
             served: vec![[0; 3]; config.cells()],
             asked: Vec::new(),
             touched: Vec::new(),
@@ -77,10 +77,11 @@ places: Vec::new(),
         policy: &mut dyn Policy,
     ) -> usize {
         // Looking everything up first lets the cache misses overlap.
-self.places.clear();
-self.places.extend(items.iter().map(|&item| cluster.place(item)));
-self.hints.prefetch(self.places.iter().map(|place| place.hash));
-for index in 0..items.len() { let place = self.places[index];
+        self.places.clear();
+        self.places.extend(items.iter().map(|&item| cluster.place(item)));
+        self.hints.prefetch(self.places.iter().map(|place| place.hash));
+        for index in 0..items.len() {
+            let place = self.places[index];
             if !self.keeps_copies || !self.read_copy(now, router, place, policy) {
                 self.read(router, place);
             }
@@ -126,9 +127,9 @@ for index in 0..items.len() { let place = self.places[index];
 
     fn read(&mut self, router: usize, place: Place) {
         let mut hinted = self.hints.get(place.hash).unwrap_or(place.home);
-if hinted != place.owner {
- hinted = self.routers[router].learned.insert(place.hash, place.owner).unwrap_or(hinted);
-}
+        if hinted != place.owner {
+            hinted = self.routers[router].learned.insert(place.hash, place.owner).unwrap_or(hinted);
+        }
         self.asked.push((place.hash, hinted));
         let visit = self.visit(place.owner);
         visit.served += 1;
@@ -139,7 +140,6 @@ if hinted != place.owner {
         if hinted != place.former {
             self.visit(place.home);
         }
-        
     }
 
     #[inline]
@@ -172,13 +172,13 @@ if hinted != place.owner {
     pub fn advance(&mut self, now: Time) {
         while let Some((_, place)) = self.feed.pop_front_if(|(heard_at, _)| *heard_at <= now) {
             if place.owner == place.home {
- self.hints.remove(place.hash);
-} else {
- self.hints.insert(place.hash, place.owner);
-}
-for router in &mut self.routers {
- router.learned.remove(&place.hash);
-}
+                self.hints.remove(place.hash);
+            } else {
+                self.hints.insert(place.hash, place.owner);
+            }
+            for router in &mut self.routers {
+                router.learned.remove(&place.hash);
+            }
         }
     }
 }

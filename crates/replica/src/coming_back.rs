@@ -96,12 +96,21 @@ impl Replica {
         }
     }
 
+    pub(crate) fn is_blank(&self) -> bool {
+        let mut has_state = false;
+        self.table.scan(&[1], &mut |_, _| {
+            has_state = true;
+            false
+        });
+        !has_state && self.unapplied(0).all(|entry| entry.command.is_empty())
+    }
+
     fn answers_suffice(&self, since: Time, answers: &[Option<Standing>; 3]) -> bool {
         let known: Vec<_> = answers.iter().flatten().copied().chain([self.standing()]).collect();
         let trusted = known.iter().filter(|standing| standing.trusted).count();
         if known.len() == 3 {
-            let all_empty = known.iter().all(|standing| standing.last.index == 0);
-            if trusted >= 2 || (all_empty && self.config.may_bootstrap) {
+            let all_blank = known.iter().all(|standing| standing.is_blank);
+            if trusted >= 2 || (all_blank && self.config.may_bootstrap) {
                 return true;
             }
             probe::hit("replica: it waits, as two disks are empty");

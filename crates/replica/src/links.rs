@@ -179,6 +179,7 @@ impl Replica {
             term: self.state.term,
             last: self.log().last(),
             trusted: self.state.trusted,
+            is_blank: self.is_blank(),
             overrides: self.config.trust_own_disk,
             leads: self.leadership.is_some(),
         }

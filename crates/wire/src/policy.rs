@@ -80,8 +80,8 @@ pub struct CellOutlook {
     pub queued_items: u16,
     /// Its reads, in hundredths of the read limit; zero if there is no limit.
     pub load_percent: u8,
-/// Zero for a quiet cell, and higher the more that new sets should avoid it.
-pub heat: u8,
+    /// Zero for a quiet cell, and higher the more that new sets should avoid it.
+    pub heat: u8,
     /// The visits a second that an item must save to deserve its space there.
     pub space_price: f32,
 }

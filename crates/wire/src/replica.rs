@@ -52,6 +52,8 @@ pub struct Standing {
     pub last: Position,
     /// False from when its disk was empty until it first caught up.
     pub trusted: bool,
+    /// Whether it holds no command, applied or not. It may have leaders' empty first entries.
+    pub is_blank: bool,
     /// Whether the operator has declared its disk good enough alone.
     pub overrides: bool,
     /// Whether it believes that it leads.
