@@ -214,3 +214,63 @@ pub(crate) fn decode_numbers<const COUNT: usize>(
         record.split_at_checked(COUNT * 8).ok_or_else(|| damaged("a record is too short"))?;
     Ok((std::array::from_fn(|place| u64::from_le_bytes(numbers.as_chunks().0[place])), rest))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Log, LogContents, LogEntry, LogWrite};
+
+    fn context_in(folder: &Path) -> Arc<Context> {
+        let options = Options {
+            folder: folder.into(),
+            table_bytes_max: 0,
+            on_progress: Arc::new(|| {}),
+            on_failure: Arc::new(|error| panic!("{error}")),
+        };
+        let (current, _lock) = (folder.into(), lock(folder).unwrap());
+        Arc::new(Context {
+            options,
+            current,
+            log_commits: 0.into(),
+            table_commits: 0.into(),
+            _lock,
+        })
+    }
+
+    /// A log is found damaged, or has lost at most its tail, as it may in a crash.
+    #[test]
+    fn fuzz_logs() {
+        let scratch = || tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+        let folder = scratch();
+        let entry = |index| LogEntry { index, term: 1, command: "command".into() };
+        let entries: Vec<_> = (1..=3).map(entry).collect();
+        let mut log = FileLog::create(context_in(folder.path())).unwrap().start().unwrap();
+        for entry in &entries {
+            let ticket = log.write(LogWrite { entries: vec![entry.clone()], ..Default::default() });
+            while log.synced() < ticket {
+                std::thread::yield_now();
+            }
+        }
+        drop(log);
+        let file = Path::new("log/0000000000000001.raftlog");
+        let sound = fs::read(folder.path().join(file)).unwrap();
+
+        huddle_fuzz::fuzz_batches("log files", |random| {
+            let folder = scratch();
+            let context = context_in(folder.path());
+            fs::create_dir(folder.path().join("log")).unwrap();
+            huddle_fuzz::mutants(random, &[&sound], |bytes| {
+                fs::write(folder.path().join(file), bytes).unwrap();
+                match FileLog::open(context.clone()) {
+                    Ok((log, _)) => {
+                        let LogContents { state, entries: found } = log.recovered;
+                        assert!(state.is_none() && entries.starts_with(&found));
+                        true
+                    }
+                    Err(DiskError::Damaged(_)) => false,
+                    Err(error) => panic!("damage was taken for a failing disk: {error}"),
+                }
+            })
+        });
+    }
+}

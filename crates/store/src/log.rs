@@ -40,7 +40,7 @@ pub(crate) struct FileLog {
 /// A log that has been read and checked, but not yet written to.
 pub(crate) struct OpenedLog {
     writer: Writer,
-    recovered: LogContents,
+    pub recovered: LogContents,
 }
 
 struct Writer {
