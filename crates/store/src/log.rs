@@ -8,7 +8,10 @@
 //! The engine answers a failed *sync* with a panic, so that is how one is reported.
 
 use std::collections::VecDeque;
+use std::fs::{self, File};
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -29,6 +32,8 @@ const SUMMARY_KEY: &[u8] = b"summary";
 const FILE_BYTES: u64 = 2 << 20;
 /// A purge copies what is live out of the oldest 70% of the files. At this ratio that is nothing.
 const PURGE_AT_TIMES_LIVE: u64 = 4;
+/// Where a file's header gives its alignment, after a magic string and a version. Ours is zero.
+const ALIGNMENT_OFFSET: u64 = 53 + 8;
 
 pub(crate) struct FileLog {
     recovered: LogContents,
@@ -109,6 +114,7 @@ impl Log for FileLog {
 impl Writer {
     fn open(context: Arc<Context>) -> Result<Self, DiskError> {
         let folder = context.current.join("log");
+        check_alignments(&folder)?;
         let engine = Engine::open(Config {
             dir: folder
                 .to_str()
@@ -246,6 +252,19 @@ impl Writer {
         }
         Ok(())
     }
+}
+
+/// No checksum covers a file's header, and the engine allocates as much as its alignment says.
+fn check_alignments(folder: &Path) -> Result<(), DiskError> {
+    if !folder.try_exists()? {
+        return Ok(());
+    }
+    for entry in fs::read_dir(folder)? {
+        let mut alignment = [0; 8];
+        File::open(entry?.path())?.read_at(&mut alignment, ALIGNMENT_OFFSET)?;
+        require(alignment == [0; 8], "a log file's header is corrupt")?;
+    }
+    Ok(())
 }
 
 impl From<raft_engine::Error> for DiskError {

@@ -17,6 +17,9 @@ use super::{BACKLOG_ENTRIES_MAX, Errand, Leader};
 use crate::base::Base;
 use crate::state::{Applied, Command, charge_bytes};
 
+/// No real epoch comes near this. One above it is refused, so that the next can't overflow.
+const EPOCH_MAX: u64 = u64::MAX / 2;
+
 /// The inbound rate may be passed by this much of it at once, and by one move.
 const BURST: Duration = Duration::from_millis(100);
 
@@ -91,7 +94,8 @@ impl Intake {
                 key.len() <= KEY_BYTES_MAX && directory.slots.contains(KeyHash::of(key).slot())
             };
             let is_run = directory.slots.first <= directory.slots.last;
-            if !is_run || !directory.pointers.iter().all(|(key, _)| belongs(key)) {
+            let can_rise = directory.epoch_floor <= EPOCH_MAX && directory.hands <= u32::MAX / 2;
+            if !is_run || !can_rise || !directory.pointers.iter().all(|(key, _)| belongs(key)) {
                 return;
             }
         }
@@ -124,7 +128,9 @@ pub(super) fn repointed(base: &mut Base, source: CellId, applied: Applied) {
 fn is_well_formed(cargo: &Cargo) -> bool {
     let fits = |parcel: &Parcel| {
         let value_bytes = parcel.value.as_ref().map_or(0, Bytes::len);
-        parcel.key.len() <= KEY_BYTES_MAX && value_bytes <= VALUE_BYTES_MAX
+        parcel.key.len() <= KEY_BYTES_MAX
+            && value_bytes <= VALUE_BYTES_MAX
+            && parcel.epoch <= EPOCH_MAX
     };
     match cargo {
         Cargo::Items(parcels) => parcels.iter().all(fits),

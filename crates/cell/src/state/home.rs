@@ -125,7 +125,10 @@ impl Change<'_> {
         for (key, _) in self.directory(directory.slots) {
             if !known.contains(&key) {
                 probe::hit("cell: a new home dropped a pointer to a deleted key");
-                self.replace(ItemKey::new(&key), None);
+                let key = ItemKey::new(&key);
+                self.set_displaced(key, false);
+                self.set_homing(key, false);
+                self.replace(key, None);
             }
         }
         for (key, pointer) in &directory.pointers {
