@@ -70,8 +70,9 @@ impl Entry {
         if leading_rent > 64.0 * f32::from(1u8 << self.strikes.unwrap_or(0)) {
             self.slots.iter_mut().for_each(Slot::halve);
         }
-        self.unclaimed =
-            (self.unclaimed + visit.cost / 2.0 - leading_gain.max(0.0)).clamp(0.0, 8.0);
+        // An item is shared if its best cell would save it less than half of what it pays.
+let claimed = if visit.is_at_anchor { visit.cost } else { leading_gain.max(0.0) };
+self.unclaimed = (self.unclaimed + visit.cost / 2.0 - claimed).clamp(0.0, 8.0);
 
         if let Some(anchor) = visit.anchor {
             self.streak = if anchor == self.anchor { self.streak.saturating_add(1) } else { 1 };
