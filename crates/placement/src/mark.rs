@@ -7,7 +7,8 @@ const CLOCK_UNIT_SECONDS: u32 = 8;
 const CLOCK_MASK: u32 = (1 << 12) - 1;
 /// An item is forgiven once it has stayed put this long, doubled for each strike.
 const PROBATION_SECONDS: u32 = 120;
-pub(crate) const STRIKES_MAX: u8 = 7;
+const PROBATION_MAX_SECONDS: u32 = 4 * 3600;
+const STRIKES_MAX: u8 = 7;
 
 /// A mark, unpacked. Its numbers are rounded to within a fifth or so.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -48,7 +49,12 @@ impl Terms {
         let stayed_seconds = (units & CLOCK_MASK) * CLOCK_UNIT_SECONDS;
         // Cells hear of the clock at different times, so a fresh mark may seem to be from the future.
         let is_early = units & CLOCK_MASK == CLOCK_MASK;
-        let probation = knob!("PROBATION", PROBATION_SECONDS as f32) as u32;
-        if is_early || stayed_seconds < probation << self.strikes { self.strikes } else { 0 }
+        let probation =
+            if self.steps == 0 { knob!("PROBATION", 480.0) as u32 } else { PROBATION_SECONDS };
+        if is_early || stayed_seconds < (probation << self.strikes).min(PROBATION_MAX_SECONDS) {
+            self.strikes
+        } else {
+            0
+        }
     }
 }

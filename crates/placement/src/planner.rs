@@ -101,6 +101,29 @@ impl Planner {
         if let Some(&(cell, _)) = eligible.max_by_key(|&&(cell, count)| (count, cell)) {
             return Some(cell);
         }
+        let held: usize = self
+            .touched
+            .iter()
+            .filter(|&&(_, count)| f32::from(count) > clear)
+            .map(|&(_, count)| usize::from(count))
+            .sum();
+        if knob!("REHOME", 1.0) > 0.0 && held * 4 > size * 3 {
+            let roomy = (0..=u16::MAX).map(CellId).zip(&self.outlook.cells).filter(|(_, cell)| {
+                cell.open && cell.heat == 0 && usize::from(cell.room_items) >= size * 3 / 2
+            });
+            let salt = self
+                .touched
+                .iter()
+                .filter(|&&(_, count)| f32::from(count) > clear)
+                .map(|it| it.0.0)
+                .min()
+                .unwrap_or(0);
+            if let Some((cell, _)) = roomy
+                .max_by_key(|(cell, _)| (u32::from(cell.0 ^ salt) + 1).wrapping_mul(0x9E37_79B9))
+            {
+                return Some(cell);
+            }
+        }
         // Only the first few keys may stand in for each other. If all could, the last cell with room
         // would be the anchor of every query, and would draw in items that have nothing in common.
         let first = first_ranked(items);

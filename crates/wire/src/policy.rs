@@ -24,6 +24,8 @@ pub struct Demand {
     pub bids: Vec<(Worth, u32)>,
     /// Items that would move, but for want of room at their targets.
     pub queues: Vec<Queue>,
+    /// Cells that items would move to, but for the load that is already there.
+    pub too_busy: Vec<CellId>,
     /// Items a second that the cell's three servers serve together.
     pub reads_per_second: f32,
     /// How many more items it could gather as it is.
@@ -82,6 +84,8 @@ pub struct CellOutlook {
     pub load_percent: u8,
     /// Zero for a quiet cell, and higher the more that new sets should avoid it.
     pub heat: u8,
+    /// Whether items are kept out by its load.
+    pub is_too_busy: bool,
     /// The visits a second that an item must save to deserve its space there.
     pub space_price: f32,
 }

@@ -14,14 +14,22 @@ pub(super) struct Slot {
     pub cell: CellId,
     pub reads: u16,
     pub rent: f32,
-    /// The sum of the squares of the reads that voted against.
-    pub against: f32,
+    /// The sum of the squares of its gains and losses, which tells how much of it may be luck.
+    pub squares: f32,
 }
 
 impl Slot {
     pub fn gain_per_read(&self) -> f32 {
         self.rent / f32::from(self.reads.max(1))
     }
+}
+
+/// What an item's mark says about its next move.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Past {
+    pub strikes: u8,
+    /// Whether its last move was to somewhere other than an anchor, as those of shared items are.
+    pub strayed: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,7 +44,7 @@ pub(super) struct Entry {
     /// What it has paid that no one cell would have saved.
     unclaimed: f32,
     /// None until the item's mark has been looked up.
-    pub strikes: Option<u8>,
+    pub past: Option<Past>,
     /// Whether it is in a plan.
     pub is_leaving: bool,
     /// Whether it has had its chance of a trial.
@@ -61,18 +69,18 @@ impl Entry {
                 (leading_rent, leading_gain) = (slot.rent, gain);
             }
             slot.rent = (slot.rent + gain).max(0.0);
-            slot.against += gain.min(0.0).powi(2);
+            slot.squares += gain * gain;
             slot.reads += 1;
             if slot.reads == u16::MAX {
                 slot.halve();
             }
         }
-        if leading_rent > 64.0 * f32::from(1u8 << self.strikes.unwrap_or(0)) {
+        if leading_rent > 64.0 * f32::from(1u8 << self.strikes()) {
             self.slots.iter_mut().for_each(Slot::halve);
         }
         // An item is shared if its best cell would save it less than half of what it pays.
-let claimed = if visit.is_at_anchor { visit.cost } else { leading_gain.max(0.0) };
-self.unclaimed = (self.unclaimed + visit.cost / 2.0 - claimed).clamp(0.0, 8.0);
+        let claimed = if visit.is_at_anchor { visit.cost } else { leading_gain.max(0.0) };
+        self.unclaimed = (self.unclaimed + visit.cost / 2.0 - claimed).clamp(0.0, 8.0);
 
         if let Some(anchor) = visit.anchor {
             self.streak = if anchor == self.anchor { self.streak.saturating_add(1) } else { 1 };
@@ -118,7 +126,7 @@ self.unclaimed = (self.unclaimed + visit.cost / 2.0 - claimed).clamp(0.0, 8.0);
         let is_anchor = visit.anchor == Some(cell);
         let odds = if is_anchor { f32::from(self.streak).powi(2) } else { knob!("ODDS", 1.0) };
         if gain > 0.0 && visit.luck * (gain * odds + self.slots[weakest].rent) <= gain * odds {
-            self.slots[weakest] = Slot { cell, reads: 1, rent: gain, against: 0.0 };
+            self.slots[weakest] = Slot { cell, reads: 1, rent: gain, squares: gain * gain };
         }
     }
 
@@ -126,22 +134,27 @@ self.unclaimed = (self.unclaimed + visit.cost / 2.0 - claimed).clamp(0.0, 8.0);
     /// share sees two agree by chance all the time, so it needs more.
     #[inline]
     pub fn is_anchored(&self, slot: &Slot) -> bool {
-        slot.cell == self.anchor && self.streak >= if self.is_shared() { 5 } else { 2 }
+        let is_suspect = self.is_shared() || self.past.is_some_and(|past| past.strayed);
+        slot.cell == self.anchor && self.streak >= if is_suspect { 5 } else { 2 }
     }
 
-    /// Whether a slot's rent has reached its price. The learned `threshold` is for items that follow
-    /// their anchor. Rent that some reads voted against must also stand out from that noise.
+    /// Whether a slot's rent has reached its price. The learned threshold is for items that follow
+    /// their anchor. Any other rent must also stand out from its own noise.
     #[inline]
     pub fn can_afford(&self, slot: &Slot, bar: Bar) -> bool {
-        let base = if self.is_anchored(slot) {
-            bar.threshold
-        } else {
-            bar.threshold.max(knob!("PLAIN", PRICE_VISITS) * bar.doubt)
-        };
-        let strikes = self.strikes.unwrap_or(0);
-        let surplus = slot.rent - base * f32::from(1u8 << strikes);
-        let sigmas = (knob!("Z", 2.0) + knob!("ZSTRIKE", 0.25) * f32::from(strikes)) * bar.doubt;
-        surplus >= 0.0 && surplus * surplus >= sigmas * sigmas * 2.0 * slot.against
+        let strikes = self.strikes();
+        let rent = slot.rent / f32::from(1u8 << strikes);
+        if rent < bar.threshold || self.is_anchored(slot) {
+            return rent >= bar.threshold;
+        }
+        let sigmas = (knob!("Z", 2.5) + knob!("ZSTRIKE", 0.25) * f32::from(strikes))
+            * bar.doubt.max(knob!("ZMIN", 0.6)).powf(knob!("ZPOW", 1.0));
+        rent >= PRICE_VISITS * bar.doubt && slot.rent * slot.rent >= sigmas * sigmas * slot.squares
+    }
+
+    #[inline]
+    pub fn strikes(&self) -> u8 {
+        self.past.map_or(0, |past| past.strikes)
     }
 
     /// The slot to buy, of those whose cells are `usable`. The anchor's wins unless far behind.
@@ -209,7 +222,7 @@ const BURST_MILLIS: u32 = 20;
 
 impl Slot {
     pub fn halve(&mut self) {
-        (self.rent, self.against) = (self.rent / 2.0, self.against / 2.0);
+        (self.rent, self.squares) = (self.rent / 2.0, self.squares / 2.0);
         self.reads = self.reads.div_ceil(2);
     }
 }

@@ -10,8 +10,8 @@ use std::time::Duration;
 use huddle_wire::policy::{Demand, Reason, Summary};
 use huddle_wire::{CellId, KeyHash, Time};
 
-use super::load::SHED_ABOVE;
-use super::shed::{Plight, Search, TRIES};
+use super::load::{MAKE_WAY_ABOVE, SHED_ABOVE};
+use super::shed::{Plight, Relief, Search, TRIES};
 use super::{Ledger, Plan};
 use crate::mark::Terms;
 use crate::price::WORTH_OF_EVICTION;
@@ -166,35 +166,33 @@ impl Ledger {
         }
     }
 
+    /// A cell sheds when it is over the limit. It also does when its load keeps others out, but
+    /// then only groups that can go whole.
     fn shed(&mut self, now: Time) {
         let (load, limit) = (self.load.measured(), self.load.limit);
-        let luck = self.luck.draw();
+        let is_over = load > limit * if self.evictor.tries > 0 { 1.0 } else { SHED_ABOVE };
+        let is_in_the_way = knob!("WAY", 0.0) > 0.0
+            && self.outlook_of(self.me).is_too_busy
+            && load > limit * MAKE_WAY_ABOVE;
         let evictor = &mut self.evictor;
-        if load <= limit * if evictor.search.is_some() { 1.0 } else { SHED_ABOVE } {
+        if !is_over && !is_in_the_way {
             (evictor.search, evictor.tries) = (None, 0);
             return;
         }
         if now < evictor.search_at {
             return;
         }
-        evictor.search.get_or_insert_with(|| Search::new(luck));
+        evictor.search.get_or_insert_with(|| Search::new(self.luck.draw()));
         let Some(search) = evictor.search.take_if(|search| search.is_done()) else { return };
         evictor.tries += 1;
         let is_last_try = evictor.tries >= TRIES;
-        let relief = search.relief(&Plight {
-            me: self.me,
-            load,
-            limit,
-            outlook: &self.outlook,
-            is_last_try,
-        });
-        if relief.is_some() || is_last_try {
+        let is_desperate = is_last_try && is_over;
+        let plight = Plight { me: self.me, load, limit, outlook: &self.outlook, is_desperate };
+        if let Some(Relief { target, items }) = search.relief(&plight) {
             evictor.tries = 0;
-            evictor.search_at = now + if relief.is_some() { Duration::ZERO } else { SHED_RETRY };
-        }
-        if let Some(relief) = relief {
-            let items = relief.items.into_iter();
-            evictor.chosen.extend(items.map(|(hash, reads)| (hash, (relief.target, reads))));
+            evictor.chosen.extend(items.into_iter().map(|(hash, reads)| (hash, (target, reads))));
+        } else if is_last_try {
+            (evictor.tries, evictor.search_at) = (0, now + SHED_RETRY);
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::price::STEPS_VISITS;
 
 const WATCHES: usize = 16;
 /// Queries have stopped once this many of them have been missed, and this much time has passed.
-const PATIENCE_READS: f32 = 12.0;
+const PATIENCE_READS: f32 = 8.0;
 const PATIENCE_MILLIS: u32 = 5000;
 
 #[derive(Clone, Copy, Debug)]

@@ -10,7 +10,7 @@ use std::time::Duration;
 use huddle_wire::policy::{CellOutlook, Demand, Queue, Reason, Worth};
 use huddle_wire::{CellId, KeyHash, Time};
 
-use super::entry::{Entry, Slot};
+use super::entry::{Entry, Past, Slot};
 use super::fates::steps_passed;
 use super::{Ledger, Plan, load, millis};
 use crate::mark::Terms;
@@ -37,7 +37,7 @@ impl Ledger {
         holdings: &impl Holdings,
         demand: &mut Demand,
     ) {
-        let candidates = self.candidates(now, holdings, &mut demand.queues);
+        let candidates = self.candidates(now, holdings, demand);
         let alike = candidates.chunk_by(|a, b| a.worth == b.worth);
         demand.bids.extend(alike.map(|alike| (alike[0].worth, alike.len() as u32)));
     }
@@ -48,7 +48,7 @@ impl Ledger {
         permits: usize,
         holdings: &impl Holdings,
     ) -> Vec<Plan> {
-        let candidates = self.candidates(now, holdings, &mut Vec::new());
+        let candidates = self.candidates(now, holdings, &mut Demand::default());
         self.has_bids = candidates.len() > permits;
         let mut plans = BTreeMap::new();
         for Candidate { hash, target, terms, .. } in candidates.into_iter().take(permits) {
@@ -76,26 +76,29 @@ impl Ledger {
         }
     }
 
-    /// The items that are ready to move, best first. Those that wait for room join `queues`, and
+    /// The items that are ready to move, best first. Those that are kept out are noted in `demand`, and
     /// those that are no longer due go back to renting.
     fn candidates(
         &mut self,
         now: Time,
         holdings: &impl Holdings,
-        queues: &mut Vec<Queue>,
+        demand: &mut Demand,
     ) -> Vec<Candidate> {
         self.declined.retain(|_, until| *until > now);
         let mut candidates = Vec::new();
         for (hash, index) in self.table.due() {
             let entry = self.table.at(index);
-            if entry.strikes.is_none() {
-                let mark = holdings.item(hash).map(|held| held.mark);
-                entry.strikes = mark.map(|mark| Terms::of(mark).strikes_at(self.outlook.seconds));
+            if entry.past.is_none() {
+                entry.past =
+                    holdings.item(hash).map(|held| Terms::of(held.mark)).map(|terms| Past {
+                        strikes: terms.strikes_at(self.outlook.seconds),
+                        strayed: terms.strikes > 0 && terms.steps == 0,
+                    });
             }
             let entry = *entry;
-            let is_due = entry.strikes.is_some() && !entry.has_stopped(millis(now));
+            let is_due = entry.past.is_some() && !entry.has_stopped(millis(now));
             if is_due && entry.slots.iter().any(|slot| entry.can_afford(slot, self.bar)) {
-                candidates.extend(self.candidate(now, hash, &entry, queues));
+                candidates.extend(self.candidate(now, hash, &entry, demand));
             } else {
                 self.table.set_due(index, false);
             }
@@ -110,24 +113,35 @@ impl Ledger {
         now: Time,
         hash: KeyHash,
         entry: &Entry,
-        queues: &mut Vec<Queue>,
+        demand: &mut Demand,
     ) -> Option<Candidate> {
         let reads_per_second = entry.reads_per_second(millis(now), 1.0);
         let terms = |slot: &Slot| Terms {
             moved_at_seconds: self.outlook.seconds,
-            strikes: entry.strikes.unwrap_or(0) + 1,
+            strikes: entry.strikes() + 1,
             steps: if entry.is_anchored(slot) { steps_passed(slot.rent) } else { 0 },
             reads_per_second,
             gain_per_read: slot.gain_per_read(),
         };
         let is_full = |slot: &Slot| self.outlook_of(slot.cell).room_items == 0;
         let welcomes = |slot: &Slot| self.welcomes(slot.cell, terms(slot));
-        let mut slot = entry.choice(self.bar, welcomes)?;
+        let mut slot = entry.choice(self.bar, |_| true)?;
+        if !welcomes(&slot) {
+            let would_fit_easily = self.group_load(terms(&slot)) < 0.25;
+            if would_fit_easily && !demand.too_busy.contains(&slot.cell) {
+                demand.too_busy.push(slot.cell);
+            }
+            slot = entry.choice(self.bar, welcomes)?;
+        }
         if self.trials.holds(hash) && !entry.is_anchored(&slot) {
             return None;
         }
         if is_full(&slot) {
-            join_queue(queues, slot.cell, price::worth(slot.gain_per_read() * reads_per_second));
+            join_queue(
+                &mut demand.queues,
+                slot.cell,
+                price::worth(slot.gain_per_read() * reads_per_second),
+            );
             // A cell with cold items will soon have room, so it isn't worth settling for less.
             if self.outlook_of(slot.cell).holds_cold_items {
                 return None;
@@ -141,12 +155,17 @@ impl Ledger {
         (!self.declined.contains_key(&slot.cell)).then_some(candidate)
     }
 
-    /// Whether a cell is open, and quiet enough. Part of a group saves nothing by moving, so there
-    /// must be room for the reads of as many such items as it takes to save a whole visit.
+    /// Whether a cell is open, and quiet enough.
     fn welcomes(&self, cell: CellId, terms: Terms) -> bool {
         let cell = self.outlook_of(cell);
-        let group_load = terms.reads_per_second / terms.gain_per_read.min(1.0) / self.load.limit;
-        cell.open && f32::from(cell.load_percent) / 100.0 + group_load <= load::ceiling(terms)
+        let load = f32::from(cell.load_percent) / 100.0 + self.group_load(terms);
+        cell.open && load <= load::ceiling(terms)
+    }
+
+    /// The reads of as many such items as it takes to save a whole visit, as a part of the limit.
+    /// Part of a group saves nothing by moving, so there must be room for them all.
+    fn group_load(&self, terms: Terms) -> f32 {
+        terms.reads_per_second / terms.gain_per_read.min(1.0) / self.load.limit
     }
 
     /// A cell that the outlook doesn't name is closed.

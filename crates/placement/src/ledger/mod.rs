@@ -159,7 +159,7 @@ impl Ledger {
             cost: 1.0 / items.len() as f32,
             anchor: summary.anchor.filter(|_| !is_anchor),
             is_at_anchor: is_anchor,
-nominee: cheapest.or_else(|| visit::draw_cell(summary, self.me, draw)),
+            nominee: cheapest.or_else(|| visit::draw_cell(summary, self.me, draw)),
             luck,
             space_price: visit::space_price(&self.outlook, self.me),
             summary,
@@ -302,7 +302,7 @@ nominee: cheapest.or_else(|| visit::draw_cell(summary, self.me, draw)),
     pub fn explain(&self, hash: KeyHash) -> Explanation {
         let entry = self.table.get(hash);
         let slots = entry.iter().flat_map(|entry| entry.slots).filter(|slot| slot.rent > 0.0);
-        let strikes = entry.and_then(|entry| entry.strikes).unwrap_or(0);
+        let strikes = entry.map_or(0, |entry| entry.strikes());
         let rents = slots.map(|slot| (slot.cell, slot.rent)).collect();
         Explanation { rents, price: self.bar.threshold * f32::from(1u8 << strikes) }
     }

@@ -25,7 +25,7 @@ pub(super) struct Search {
     skip_items: usize,
     /// Each item of the group, and how often it was read.
     reads: BTreeMap<KeyHash, u32>,
-    /// The other cells that its queries read at, and how much.
+    /// The cells that its queries read at, and how much.
     partners: BTreeMap<CellId, u32>,
     joins: u32,
     visits: u32,
@@ -44,8 +44,8 @@ pub(super) struct Plight<'a> {
     pub load: f32,
     pub limit: f32,
     pub outlook: &'a Outlook,
-    /// Whether other groups have been tried, and none would do.
-    pub is_last_try: bool,
+    /// Whether the cell is over the limit, and other groups have been tried in vain.
+    pub is_desperate: bool,
 }
 
 impl Search {
@@ -84,20 +84,22 @@ impl Search {
 
     /// What to do with the group that was found; none if another should be tried.
     pub fn relief(&self, plight: &Plight<'_>) -> Option<Relief> {
-        let Plight { load, limit, .. } = *plight;
+        let Plight { load, limit, is_desperate, .. } = *plight;
         let load_per_read = load / self.items_seen.max(1) as f32;
         let regulars = self.reads.iter().filter(|&(_, &reads)| reads > 1);
         let items: Vec<_> =
             regulars.map(|(&hash, &reads)| (hash, reads as f32 * load_per_read)).collect();
         let group_load: f32 = items.iter().map(|item| item.1).sum();
         let excess = load - limit * SHED_DOWN_TO;
-        if group_load < excess / 3.0 && !plight.is_last_try {
+        let is_worthwhile =
+            group_load >= (excess / 3.0).max(limit / 50.0) && self.is_whole(plight.me);
+        if !is_worthwhile && !is_desperate {
             return None;
         }
         if let Some((target, _)) = self.target(plight, group_load, items.len()) {
             return Some(Relief { target, items });
         }
-        if group_load < limit * SHED_ABOVE && !plight.is_last_try {
+        if group_load < limit * SHED_ABOVE && !is_desperate {
             return None;
         }
         let part = (items.len() as f32 * (excess / group_load).min(1.0)) as usize;
@@ -111,6 +113,12 @@ impl Search {
             fits
         });
         Some(Relief { target, items: fitting.collect() }).filter(|relief| !relief.items.is_empty())
+    }
+
+    /// Whether most of what the group's queries read is here, so that moving it parts no company.
+    fn is_whole(&self, me: CellId) -> bool {
+        let here = self.partners.get(&me).copied().unwrap_or(0);
+        here * 4 >= self.partners.values().sum::<u32>() * 3
     }
 
     /// The cell that holds a good part of the group's queries, or else the quietest, if it has room

@@ -14,7 +14,7 @@ pub(super) struct Visit<'a> {
     pub cost: f32,
     /// The query's anchor, unless that is this cell.
     pub anchor: Option<CellId>,
-pub is_at_anchor: bool,
+    pub is_at_anchor: bool,
     /// A cell that is worth trying if an item has a slot to spare.
     pub nominee: Option<CellId>,
     /// A random number below one.

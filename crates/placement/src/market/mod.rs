@@ -90,6 +90,9 @@ impl Market {
                 ..CellOutlook::default()
             };
         }
+        for cell in bids.iter().filter(|bid| bid.open).flat_map(|bid| &bid.demand.too_busy) {
+            cells.get_mut(usize::from(cell.0)).into_iter().for_each(|cell| cell.is_too_busy = true);
+        }
         self.space_prices.resize(count, 0.0);
         space::adjust(seconds, bids, &mut self.space_prices, &mut cells);
         let seconds = (now.micros / 1_000_000) as u32;
