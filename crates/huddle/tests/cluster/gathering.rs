@@ -25,7 +25,7 @@ fn filled_sets(redis: &mut redis::Connection) -> Vec<Vec<String>> {
 
 #[test]
 fn sets_that_are_read_together_gather() {
-    let cluster = TestCluster::start(12);
+    let cluster = TestCluster::start_without_copies(12);
     let (mut redis, mut random) = (cluster.redis(), SmallRng::seed_from_u64(1));
     let sets = filled_sets(&mut redis);
     assert!(fetch(&mut redis, &sets[0]) >= 4, "hashing spreads a set over every cell");

@@ -27,6 +27,7 @@ fn is_admitted(address: &str, port: Port, certificates: Option<&Path>) -> bool {
 fn under_mutual_tls_only_members_get_in() {
     let cluster = TestCluster::start_with(6, |options, scratch| {
         options.certs = Some(make_certificates(scratch.join("ours")));
+        options.copies = Some(0);
     });
     let (mut redis, keys) = (cluster.redis(), keys("item", 100));
     fill(&mut redis, &keys);

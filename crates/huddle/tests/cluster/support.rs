@@ -51,6 +51,11 @@ impl TestCluster {
         Self::start_with(servers, |_, _| {})
     }
 
+    /// For tests of moves: with copies, fan-out can fall though nothing has moved.
+    pub fn start_without_copies(servers: u32) -> Self {
+        Self::start_with(servers, |options, _| options.copies = Some(0))
+    }
+
     /// `adjust` is given the options and a scratch folder.
     pub fn start_with(servers: u32, adjust: impl FnOnce(&mut Options, &Path)) -> Self {
         let (_turn, scratch) = (Turn::take(), tempfile::tempdir().unwrap());
