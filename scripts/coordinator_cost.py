@@ -17,17 +17,12 @@ from pathlib import Path
 import lab
 
 
-def cpu_seconds(server):
-    threads = Path(f"/proc/{server['pid']}/task").iterdir()
-    return sum(int((thread / "schedstat").read_text().split()[0]) for thread in threads) / 1e9
-
-
 def measure(cluster, name, action):
     servers = [cluster.servers[server] for server in sorted(cluster.servers)]
-    before, started = [cpu_seconds(server) for server in servers], time.monotonic()
+    before, started = [lab.cpu_seconds(server) for server in servers], time.monotonic()
     action()
     seconds = time.monotonic() - started
-    percent = [100 * (cpu_seconds(server) - used) / seconds for server, used in zip(servers, before)]
+    percent = [100 * (lab.cpu_seconds(server) - used) / seconds for server, used in zip(servers, before)]
     manifest = json.loads(Path(cluster.folder, "cluster.json").read_text())
     hosts = ", ".join(f"{percent[host]:.1f}" for host in manifest["coordinators"])
     median = statistics.median(percent)

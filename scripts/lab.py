@@ -18,6 +18,8 @@ from pathlib import Path
 
 PROGRAM = str(Path(__file__).resolve().parent.parent / "target" / "release" / "huddle")
 STARTED = time.monotonic()
+# A key of about six digits, and what capacity charges for each record.
+ITEM_OVERHEAD_BYTES = 6 + 16
 
 
 def prepare():
@@ -39,18 +41,37 @@ def wait_until(condition, what, seconds=120):
         time.sleep(0.1)
 
 
-def call(address, *words):
-    """Sends one Redis command whose reply is a string or a number."""
-    host, port = address.rsplit(":", 1)
-    words = [str(word).encode() for word in words]
-    with socket.create_connection((host, int(port)), timeout=30) as connection:
+class Connection:
+    """Sends Redis commands whose replies are strings or numbers."""
+
+    def __init__(self, address):
+        host, port = address.rsplit(":", 1)
+        self.socket = socket.create_connection((host, int(port)), timeout=30)
+        self.replies = self.socket.makefile("rb")
+
+    def call(self, *words):
+        words = [str(word).encode() for word in words]
         bulks = b"".join(b"$%d\r\n%s\r\n" % (len(word), word) for word in words)
-        connection.sendall(b"*%d\r\n" % len(words) + bulks)
-        reply = connection.makefile("rb")
-        line = reply.readline().decode().rstrip()
+        self.socket.sendall(b"*%d\r\n" % len(words) + bulks)
+        line = self.replies.readline().decode().rstrip()
         if line[:1] not in ("+", ":", "$"):
             raise ConnectionError(line)
-        return reply.read(int(line[1:])).decode() if line[0] == "$" else line[1:]
+        return self.replies.read(int(line[1:]) + 2)[:-2].decode() if line[0] == "$" else line[1:]
+
+
+def call(address, *words):
+    return Connection(address).call(*words)
+
+
+def cpu_seconds(process):
+    """The CPU time so far of a server or a gateway. Linux only."""
+    threads = Path(f"/proc/{process['pid']}/task").iterdir()
+    return sum(int((thread / "schedstat").read_text().split()[0]) for thread in threads) / 1e9
+
+
+def capacity(items, value_bytes, servers, slack):
+    """Room for a server's share of numbered items, and `slack` more."""
+    return round(items * (value_bytes + ITEM_OVERHEAD_BYTES) / (servers // 3) * (1 + slack))
 
 
 def bench(program, *options, on_line=None):

@@ -1,0 +1,106 @@
+#!/usr/bin/env python3
+"""Runs one machine's part of a measurement across many machines, on a network that you trust.
+
+The hosts are numbered: with --hosts 'db{}', server 7 runs on db7. Start each part however you
+reach your machines. Words after -- go to `huddle server` or `huddle bench`.
+
+    machines.py server --hosts 'db{}' --id 7 --servers 400 --dir /data/huddle -- --placement hash
+    machines.py gateway --hosts 'db{}'
+    machines.py client --at UNIX_SECONDS --part 3/40 -- builtin:tallow --rate 150 > client-3.json
+    machines.py merge client-*.json
+
+A second cluster can share the machines under another --port. Its gateway listens on that port.
+"""
+
+import argparse
+import json
+import os
+import statistics
+import sys
+import time
+
+import lab
+
+
+def ports(options):
+    return options.port + 1, options.port + 2
+
+
+def coordinators(options):
+    """In three different cells, where there are so many."""
+    return [0, 3, 6] if options.servers >= 9 else [0, 1, 2]
+
+
+def server(options, more):
+    (data, peer), host = ports(options), options.hosts.format(options.id)
+    hosts = ",".join(f"{id}={options.hosts.format(id)}:{peer}" for id in coordinators(options))
+    words = ["--id", options.id, "--dir", options.dir, "--founders", options.servers, "--coordinators", hosts]
+    words += ["--listen", f"0.0.0.0:{data}", "--advertise", f"{host}:{data}", "--insecure"]
+    words += ["--peer-listen", f"0.0.0.0:{peer}", "--peer-advertise", f"{host}:{peer}"]
+    become(options, "server", *words, "--http", f"127.0.0.1:{options.port + 3}", *more)
+
+
+def gateway(options, more):
+    seeds = ",".join(f"{options.hosts.format(id)}:{ports(options)[1]}" for id in range(3))
+    become(options, "gateway", "--seeds", seeds, "--listen", f"127.0.0.1:{options.port}", "--threads", 1, *more)
+
+
+def client(options, more):
+    time.sleep(max(options.at - time.time(), 0))
+    become(options, "bench", "--gateway", f"127.0.0.1:{options.port}", "--part", options.part, "--json", *more)
+
+
+def become(options, *words):
+    os.execv(options.program, [options.program, *map(str, words)])
+
+
+def merge(options, files):
+    """Percentiles don't add up, so it gives the median client's p99 and the worst client's."""
+    runs = [json.load(open(file)) for file in files]
+    total = {name: round(sum(run[name] for run in runs)) for name in ("queries_per_second", "wrong_answers")}
+    moves = [run["moves_per_query"] * run["queries"] / run["seconds"] for run in runs if run["moves_per_query"]]
+    total["read_back_errors"] = sum(run["read_back_errors"] or 0 for run in runs)
+    print(total, f"moves/s {statistics.median(moves or [0]):.0f}", describe(runs))
+    began = min(run["started_unix_seconds"] for run in runs)
+    steps = {}
+    for run in runs:
+        for position, second in enumerate(run["timeline"]):
+            steps.setdefault(int(run["started_unix_seconds"] - began + position) // options.step, []).append(second)
+    print(f"from {began:.0f}; below, a p99 is of one client in one second")
+    for step, seconds in sorted(steps.items()):
+        print(f"{step * options.step:4} s", describe(seconds))
+
+
+def describe(spans):
+    queries = sum(span["queries"] for span in spans)
+    fanout = sum(span["fanout"] * span["queries"] for span in spans) / max(queries, 1)
+    p50, p99 = ([span[name] for span in spans] for name in ("p50_ms", "p99_ms"))
+    failed = " + ".join(str(sum(span[name] for span in spans)) for name in ("read_errors", "write_errors"))
+    return (
+        f"{queries:8} queries, fan-out {fanout:5.2f}, p50 {statistics.median(p50):.1f} ms, "
+        f"p99 {statistics.median(p99):.1f} (worst {max(p99):.0f}) ms, failed reads + writes {failed}"
+    )
+
+
+def main():
+    parts = {part.__name__: part for part in (server, gateway, client, merge)}
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("role", choices=parts)
+    parser.add_argument("--hosts", help="a host's name, with {} for its number")
+    parser.add_argument("--id", type=int)
+    parser.add_argument("--servers", type=int, default=3)
+    parser.add_argument("--dir")
+    parser.add_argument("--port", type=int, default=7000)
+    parser.add_argument("--part", default="0/1")
+    parser.add_argument("--at", type=float, default=0, help="when a client starts")
+    parser.add_argument("--step", type=int, default=10, help="seconds in each merged line")
+    parser.add_argument("--program", default=lab.PROGRAM)
+    words = sys.argv[1:]
+    split = words.index("--") if "--" in words else len(words)
+    options, files = parser.parse_known_args(words[:split])
+    lab.prepare()
+    parts[options.role](options, files + words[split + 1 :])
+
+
+if __name__ == "__main__":
+    main()

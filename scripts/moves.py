@@ -1,0 +1,216 @@
+#!/usr/bin/env python3
+"""Moves at full speed.
+
+  rate    orders sets of 100 items from cell to cell as fast as they go, for longer than a permit
+          cools. Also gives the CPU of a gateway that does nothing but follow the feeds.
+  storm   orders every item to one cell while that cell serves reads. Give --gateway to use a new
+          cluster that is running elsewhere, founded with the same --inbound-rate.
+  herd    displaces every item, then restarts all gateways at once while a bystander reads.
+
+Set TMPDIR to say where the data goes. It prints one JSON object.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import random
+import signal
+import statistics
+import subprocess
+import tempfile
+import threading
+import time
+
+import lab
+
+SET_ITEMS = 100
+BUDGET = 10_000_000
+READ_SETS = 20
+# The storm fills its target in this long, at the inbound rate.
+FILL_SECONDS = 12
+
+
+def status(gateway):
+    return json.loads(lab.call(gateway, "HUDDLE.STATUS"))
+
+
+def keys_of(number):
+    return range(number * SET_ITEMS, (number + 1) * SET_ITEMS)
+
+
+@contextlib.contextmanager
+def trace_of(options, sets):
+    """A trace whose queries each read one of `sets`, whole."""
+    with tempfile.NamedTemporaryFile("w", suffix=".trace") as trace:
+        print(f"# items={options.items}", file=trace)
+        for number in sets:
+            print(*keys_of(number), file=trace)
+        trace.flush()
+        yield trace.name
+
+
+def bench(options, sets, gateways, *more, load="none", on_line=None):
+    with trace_of(options, sets) as trace:
+        common = ["--gateway", ",".join(gateways), "--value-bytes", options.value_bytes, "--load", load]
+        return lab.bench(options.program, trace, *common, *more, on_line=on_line)
+
+
+@contextlib.contextmanager
+def ordering(gateways, sets, choose_cell, movers, laps=10**9):
+    """Threads order `sets` to move, each its own share, lap after lap. Yields the threads."""
+    stop = threading.Event()
+
+    def order(mover):
+        connection = lab.Connection(gateways[mover % len(gateways)])
+        for _ in range(laps):
+            for number in sets[mover::movers]:
+                if stop.is_set():
+                    return
+                with contextlib.suppress(ConnectionError):
+                    connection.call("HUDDLE.MOVE", choose_cell(), *keys_of(number))
+
+    threads = [threading.Thread(target=order, args=(mover,)) for mover in range(min(movers, len(sets)))]
+    for thread in threads:
+        thread.start()
+    try:
+        yield threads
+    finally:
+        stop.set()
+        for thread in threads:
+            thread.join()
+
+
+def rate(options, cluster, gateways):
+    sets, cells = range(options.items // SET_ITEMS), options.servers // 3
+    watched = [cluster.gateways[-1], *cluster.servers.values()]
+
+    def sample():
+        return time.monotonic(), cluster.status()["moves"], [lab.cpu_seconds(process) for process in watched]
+
+    with ordering(gateways[:-1], sets, lambda: random.randrange(cells), options.movers):
+        time.sleep(5)
+        began, moves_before, cpu_before = sample()
+        reads = bench(options, sets, gateways[:-1], "--rate", 100, "--clients", 4, "--warmup", 0, "--seconds", 70)
+        ended, moves_after, cpu_after = sample()
+    seconds, moves = ended - began, moves_after - moves_before
+    feed, *servers = [after - before for before, after in zip(cpu_before, cpu_after)]
+    hosts = cluster.status()["coordinator"]["servers"]
+    return {
+        "moves_per_second": round(moves / seconds),
+        "moves_per_second_per_cell": round(moves / seconds / cells),
+        "server_cpu_us_per_move": round(sum(servers) / moves * 1e6, 1),
+        "feed_cpu_percent": round(100 * feed / seconds, 1),
+        "coordinator_cpu_percent": round(100 * max(servers[host] for host in hosts) / seconds, 1),
+        "median_server_cpu_percent": round(100 * statistics.median(servers) / seconds, 1),
+    } | {name: reads[name] for name in ("fanout", "errors", "wrong_answers")}
+
+
+def storm(options, _, gateways):
+    sets = range(options.items // SET_ITEMS)
+    for number in sets[:READ_SETS]:
+        lab.call(gateways[0], "HUDDLE.MOVE", 0, *keys_of(number))
+    held = max(cell["bytes"] for cell in status(gateways[0])["cells"])
+    capacity = held + options.inbound_rate * FILL_SECONDS
+    lab.call(gateways[0], "HUDDLE.ADMIN", "CAPACITY", capacity)
+    samples, stop = [], threading.Event()
+
+    def watch():
+        while not stop.wait(0.1):
+            asked = time.monotonic()
+            held = max(server["bytes"] for server in status(gateways[-1])["servers"] if server["cell"] == 0)
+            samples.append((asked, time.monotonic(), held))
+
+    def read():
+        load = ["--direct", "--clients", 4, "--rate", options.rate, "--warmup", 1, "--seconds", 9]
+        run = bench(options, sets[:READ_SETS], gateways, *load)
+        return {name: run[name] for name in ("p50_ms", "p99_ms", "fanout", "errors", "wrong_answers")}
+
+    watcher = threading.Thread(target=watch)
+    watcher.start()
+    runs = {"before": read()}
+    with ordering(gateways, sets[READ_SETS:], lambda: 0, options.movers):
+        runs["filling"] = read()
+        time.sleep(FILL_SECONDS)
+        runs["full"] = read()
+    runs["after"] = read()
+    stop.set()
+    watcher.join()
+    pairs = [(first, last) for first in samples for last in samples if 2 <= last[1] - first[0] <= 4]
+    fastest = max((last[2] - first[2]) / (last[1] - first[0]) for first, last in pairs)
+    fullest = max(held for _, _, held in samples)
+    return runs | {"most_of_capacity": fullest / capacity, "most_of_inbound_rate": fastest / options.inbound_rate}
+
+
+def herd(options, cluster, gateways):
+    sets, cells = range(options.items // SET_ITEMS), options.servers // 3
+    with ordering(gateways, sets, lambda: random.randrange(cells), options.movers, laps=1) as threads:
+        for thread in threads:
+            thread.join()
+    displaced = cluster.status()["moves"]
+    lab.note(f"{displaced} items are displaced")
+    cpu, found = [], {}
+    queries = random.sample(sets, len(sets))
+
+    def restart_and_read():
+        for gateway in cluster.gateways[1:]:
+            os.kill(gateway["pid"], signal.SIGKILL)
+        time.sleep(0.5)
+        for gateway in cluster.gateways[1:]:
+            restarted = subprocess.Popen(gateway["command"], stderr=subprocess.DEVNULL)
+            cluster.restarted[gateway["address"]] = restarted
+        lab.wait_until(lambda: all(map(answers, gateways[1:5])), "the gateways")
+        load = ["--clients", 4, "--rate", 200, "--warmup", 0, "--seconds", 30]
+        found.update(bench(options, queries, gateways[1:5], *load))
+
+    restarter = threading.Thread(target=restart_and_read)
+    start = lab.at_second(5, restarter.start)
+
+    def on_line(line):
+        cpu.append((time.monotonic(), [lab.cpu_seconds(server) for server in cluster.servers.values()]))
+        start(line)
+
+    load = ["--clients", 2, "--rate", options.rate, "--warmup", 0, "--seconds", 40]
+    bystander = bench(options, queries, gateways[:1], *load, on_line=on_line)
+    restarter.join()
+    busiest = [max(b - a for a, b in zip(old, new)) / (t1 - t0) for (t0, old), (t1, new) in zip(cpu, cpu[1:])]
+    return {
+        "displaced": displaced,
+        "busiest_server_cpu_percent": [round(100 * share) for share in busiest],
+        "bystander_longest_ms": [round(second["max_ms"]) for second in bystander["timeline"]],
+        "restarted_fanout": [round(second["fanout"], 2) for second in found["timeline"]],
+    } | {name: bystander[name] + found[name] for name in ("errors", "wrong_answers")}
+
+
+def answers(gateway):
+    with contextlib.suppress(OSError):
+        return lab.call(gateway, "EXISTS", 0) == "1"
+
+
+def main():
+    rows = {row.__name__: row for row in (rate, storm, herd)}
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("row", choices=rows)
+    parser.add_argument("--servers", type=int, default=30)
+    parser.add_argument("--gateways", type=int, default=5)
+    parser.add_argument("--gateway", help="HOST:PORT,...")
+    parser.add_argument("--items", type=int, default=200_000)
+    parser.add_argument("--value-bytes", type=int, default=2048)
+    parser.add_argument("--movers", type=int, default=256, help="orders under way at once")
+    parser.add_argument("--rate", type=int, default=1000, help="queries a second beside a storm or a herd")
+    parser.add_argument("--inbound-rate", type=int, default=16 << 20)
+    parser.add_argument("--program", default=lab.PROGRAM)
+    options = parser.parse_args()
+    lab.prepare()
+
+    settings = ["--inbound-rate", options.inbound_rate, "--gateways", options.gateways, "--gateway-arg=--threads=1"]
+    local = contextlib.nullcontext() if options.gateway else lab.Huddle(options.program, options.servers, *settings)
+    with local as cluster:
+        gateways = (options.gateway or cluster.addresses).split(",")
+        lab.call(gateways[0], "HUDDLE.ADMIN", "BUDGET", BUDGET)
+        bench(options, [0], gateways, "--load-only", load="all")
+        print(json.dumps(rows[options.row](options, cluster, gateways)))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,118 @@
+#!/usr/bin/env python3
+"""A large cluster on one machine, while parts of it die.
+
+  churn        `tallow` through many gateways, while 1% of the servers are killed and restarted
+               every minute. Compares the fan-out with the simulator's, and then runs the audit.
+  headless     reads and writes while all three of the coordinator's hosts are dead.
+
+Set TMPDIR to say where the data goes. Each row prints one JSON object.
+"""
+
+import argparse
+import contextlib
+import json
+import random
+import signal
+import subprocess
+import threading
+import time
+
+import lab
+
+ITEMS, QUERIES_PER_HOUR = 2_000_000, 1_080_000
+SLACK = 0.25
+QUERIES_PER_MOVE = 6
+DOWN_SECONDS = 3
+
+
+@contextlib.contextmanager
+def killing(cluster):
+    """Kills and restarts one server after another, and lists them."""
+    stop, victims = threading.Event(), []
+    interval = 60 / (len(cluster.servers) / 100)
+
+    def strike():
+        while not stop.wait(max(interval - DOWN_SECONDS, 0)):
+            victims.append(random.choice(list(cluster.servers)))
+            cluster.signal(victims[-1], signal.SIGKILL)
+            time.sleep(DOWN_SECONDS)
+            cluster.restart(victims[-1])
+
+    thread = threading.Thread(target=strike)
+    thread.start()
+    try:
+        yield victims
+    finally:
+        stop.set()
+        thread.join()
+
+
+def report_of(*command):
+    """The audit prints its report even when it fails."""
+    return json.loads(subprocess.run([*map(str, command), "--json"], stdout=subprocess.PIPE).stdout)
+
+
+def churn(options, cluster, bench):
+    half = QUERIES_PER_HOUR * options.scale / options.rate / 2
+    with killing(cluster) as victims:
+        run = bench("--rate", options.rate, "--warmup", half, "--seconds", half, "--read-back")
+        lab.note(f"fan-out {run['fanout']:.2f}")
+        audit = report_of(options.program, "audit", "--gateway", cluster.addresses, "--seconds", 60)
+    model = ["--servers", options.servers, "--rate", options.rate, "--routers", options.gateways, "--slack", SLACK]
+    model += ["--move-budget", options.budget, "--value-bytes", options.value_bytes]
+    simulated = report_of(options.program, "simulate", options.trace, *model)
+    return summary(run) | {"kills": len(victims), "simulated": simulated, "audit": audit}
+
+
+def headless(options, cluster, bench):
+    hosts = cluster.status()["coordinator"]["servers"]
+    for host in hosts:
+        cluster.signal(host, signal.SIGKILL)
+    run = bench("--rate", options.rate / 10, "--warmup", 0, "--seconds", 300, "--read-back")
+    for host in hosts:
+        cluster.restart(host)
+    started = time.monotonic()
+    lab.wait_until(lambda: cluster.status()["coordinator"]["up"], "the coordinator")
+    return summary(run) | {"coordinator_back_seconds": round(time.monotonic() - started, 1)}
+
+
+def summary(run):
+    names = ["queries", "writes", "fanout", "moves_per_query", "p50_ms", "p99_ms", "wrong_answers", "read_back_errors"]
+    failed = {name: sum(second[name] for second in run["timeline"]) for name in ("read_errors", "write_errors")}
+    fanouts = [round(second["fanout"], 1) for second in run["timeline"][::20]]
+    return {name: run[name] for name in names} | failed | {"fanout_every_20_seconds": fanouts}
+
+
+def main():
+    rows = {row.__name__: row for row in (churn, headless)}
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--rows", default=",".join(rows))
+    parser.add_argument("--servers", type=int, default=1000)
+    parser.add_argument("--gateways", type=int, default=40)
+    parser.add_argument("--scale", type=float, default=1)
+    parser.add_argument("--rate", type=int, default=1500, help="queries a second")
+    parser.add_argument("--value-bytes", type=int, default=256)
+    parser.add_argument("--program", default=lab.PROGRAM)
+    options = parser.parse_args()
+    options.trace = f"builtin:tallow,scale={options.scale},hours=1"
+    options.budget = options.rate * 60 // QUERIES_PER_MOVE
+    lab.prepare()
+
+    capacity = lab.capacity(ITEMS * options.scale, options.value_bytes, options.servers, SLACK)
+    settings = ["--move-budget", options.budget, "--capacity", capacity, "--copies", 0]
+    gateways = ["--gateways", options.gateways, "--gateway-arg=--threads=1"]
+    with lab.Huddle(options.program, options.servers, *settings, *gateways) as cluster:
+        lab.note("ready")
+
+        def bench(*more, load="none"):
+            clients = ["--gateway", cluster.addresses, "--clients", options.gateways]
+            values = ["--load", load, "--value-bytes", options.value_bytes]
+            return lab.bench(options.program, options.trace, *clients, *values, *more)
+
+        bench("--load-only", load="all")
+        for row in options.rows.split(","):
+            print(json.dumps({"row": row} | rows[row](options, cluster, bench)), flush=True)
+
+
+if __name__ == "__main__":
+    main()
