@@ -128,6 +128,10 @@ impl Cluster {
         (0..self.cells.len() as u16).map(CellId)
     }
 
+    pub fn item_count(&self) -> usize {
+        self.places.len()
+    }
+
     #[inline]
     pub fn place(&self, item: Item) -> Place {
         self.places[item as usize]

@@ -42,6 +42,9 @@ pub struct Config {
     /// The size of every value.
     #[arg(long, default_value_t = 2048)]
     pub value_bytes: u64,
+    /// How often the `periodic` policy repartitions.
+    #[arg(long, default_value_t = 300)]
+    pub period_seconds: u64,
     /// Seeds the shuffles and the choice of routers.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -62,6 +65,10 @@ impl Config {
         ensure!((0.01..=1e9).contains(&self.rate), "--rate must be from 0.01 to 1000000000");
         ensure!((0.0..=1e6).contains(&self.slack), "--slack must be from 0 to 1000000");
         ensure!((1..=4096).contains(&self.routers), "--routers must be from 1 to 4096");
+        ensure!(
+            (1..=86_400).contains(&self.period_seconds),
+            "--period-seconds must be from 1 to 86400"
+        );
         ensure!(self.passes != Some(0), "--passes must be at least 1");
         ensure!(self.read_limit != Some(0), "--read-limit must be at least 1");
         ensure!(self.evidence_bytes <= 1 << 30, "--evidence-bytes must be at most 1 GiB");

@@ -37,6 +37,7 @@ pub struct Routers {
     served: Vec<[u64; 3]>,
     /// The current query, and its visit to each cell.
     places: Vec<Place>,
+    items: Vec<Item>,
     asked: Vec<(KeyHash, CellId)>,
     touched: Vec<CellId>,
     visits: Vec<Visit>,
@@ -56,6 +57,7 @@ impl Routers {
             feed: VecDeque::new(),
             places: Vec::new(),
             served: vec![[0; 3]; config.cells()],
+            items: Vec::new(),
             asked: Vec::new(),
             touched: Vec::new(),
             visits: vec![Visit::default(); config.cells()],
@@ -80,31 +82,44 @@ impl Routers {
         self.places.clear();
         self.places.extend(items.iter().map(|&item| cluster.place(item)));
         self.hints.prefetch(self.places.iter().map(|place| place.hash));
-        for index in 0..items.len() {
+        for (index, &item) in items.iter().enumerate() {
             let place = self.places[index];
-            if !self.keeps_copies || !self.read_copy(now, router, place, policy) {
+            if !self.keeps_copies || !self.read_copy(now, router, item, place, policy) {
+                self.items.push(item);
                 self.read(router, place);
             }
         }
         let (asked, touched, visits) = (&self.asked, &self.touched, &self.visits);
-        policy.query(now, &Query { router, asked, touched, visits });
+        let query = Query { router, items: &self.items, asked, touched, visits };
+        policy.query(now, &query);
 
-        let fanout = self.touched.len();
+        let routed = policy.route(&query, self.served.as_flattened_mut());
+        let fanout = routed.unwrap_or(self.touched.len());
         for cell in self.touched.drain(..) {
             let visit = &mut self.visits[usize::from(cell.0)];
             let servers = &mut self.served[usize::from(cell.0)];
             let choices = if visit.wants_leader { 1 } else { servers.len() };
-            if let Some(server) = servers[..choices].iter_mut().min() {
+            if let Some(server) = servers[..choices].iter_mut().min()
+                && routed.is_none()
+            {
                 *server += visit.served;
             }
             visit.clear();
         }
+        self.items.clear();
         self.asked.clear();
         fanout
     }
 
     /// Serves an item from a copy if there is one. If not, it may get one for next time.
-    fn read_copy(&mut self, now: Time, router: usize, place: Place, policy: &dyn Policy) -> bool {
+    fn read_copy(
+        &mut self,
+        now: Time,
+        router: usize,
+        item: Item,
+        place: Place,
+        policy: &dyn Policy,
+    ) -> bool {
         // Only a leader has a ledger to advise from.
         let [leader, second, third] = self.served[usize::from(place.owner.0)];
         let leader_is_next = leader <= second.min(third);
@@ -119,7 +134,7 @@ impl Routers {
                 copies.remove(&evicted);
             }
             self.visit(place.owner).wants_leader = true;
-        } else if leader_is_next && policy.is_shared(place.owner, place.hash) {
+        } else if leader_is_next && policy.is_shared(item, place) {
             chooser.advised(now, place.hash);
         }
         false

@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_placement::{Bid, Holdings, Ledger, Market, Offer, Plan, Planner, Supply};
+use huddle_trace::Item;
 use huddle_wire::policy::{Demand, Outlook};
 use huddle_wire::{CellId, KeyHash, Time};
 
 use super::{Policy, Query};
 use crate::Config;
-use crate::cluster::{Cluster, Ended, Move};
+use crate::cluster::{Cluster, Ended, Move, Place};
 
 /// How often a cell reports unprompted, and a router fetches the outlook.
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -154,8 +155,8 @@ impl Policy for Adaptive {
         self.leader(owner).ledger.written(now, hash);
     }
 
-    fn is_shared(&self, owner: CellId, hash: KeyHash) -> bool {
-        self.leaders[usize::from(owner.0)].ledger.is_shared(hash)
+    fn is_shared(&self, _item: Item, place: Place) -> bool {
+        self.leaders[usize::from(place.owner.0)].ledger.is_shared(place.hash)
     }
 
     fn tick(&mut self, now: Time, cluster: &mut Cluster) {

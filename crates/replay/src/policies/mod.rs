@@ -1,13 +1,18 @@
 //! What a placement policy is to the replay, and the list of them.
 
 mod adaptive;
+mod rivals;
+
+use std::time::Duration;
 
 use clap::ValueEnum;
+use huddle_trace::Item;
 use huddle_wire::{CellId, KeyHash, Time};
 use serde::Serialize;
 
+use self::rivals::{AtOnce, Groups, Hashing, Periodic, Rival, SkiRental, Triples};
 use crate::Config;
-use crate::cluster::{Cluster, Ended};
+use crate::cluster::{Cluster, Ended, Place};
 
 /// The policies that can be replayed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
@@ -17,6 +22,16 @@ pub enum PolicyName {
     Adaptive,
     /// Every item stays at home.
     Hash,
+    /// Replicas on three random servers, of which each query picks the fewest.
+    Triples,
+    /// Every query pulls its items together at once.
+    AtOnce,
+    /// An item moves when it has wasted the price of a move.
+    SkiRental,
+    /// The log of queries is partitioned offline, every --period-seconds.
+    Periodic,
+    /// Groups of items keep the evidence, and bid for items.
+    Groups,
 }
 
 impl PolicyName {
@@ -24,6 +39,14 @@ impl PolicyName {
         match self {
             Self::Adaptive => Box::new(adaptive::Adaptive::new(config, cluster)),
             Self::Hash => Box::new(Hashing),
+            Self::Triples => Box::new(Triples::new(config.cells() * 3)),
+            Self::AtOnce => Box::new(Rival::new(AtOnce, cluster)),
+            Self::SkiRental => Box::new(Rival::new(SkiRental::new(cluster), cluster)),
+            Self::Periodic => {
+                let period = Duration::from_secs(config.period_seconds);
+                Box::new(Rival::new(Periodic::new(period, cluster), cluster))
+            }
+            Self::Groups => Box::new(Rival::new(Groups::new(cluster), cluster)),
         }
     }
 }
@@ -37,8 +60,12 @@ pub trait Policy {
     fn written(&mut self, _now: Time, _owner: CellId, _hash: KeyHash) {}
 
     /// Whether an item's owner advises routers to copy it.
-    fn is_shared(&self, _owner: CellId, _hash: KeyHash) -> bool {
-        false
+    fn is_shared(&self, item: Item, place: Place) -> bool;
+
+    /// A policy whose replicas aren't in cells picks a query's servers itself. It adds to what each
+    /// has served, and returns the fan-out.
+    fn route(&mut self, _query: &Query<'_>, _served: &mut [u64]) -> Option<usize> {
+        None
     }
 
     /// The chance to take permits and begin moves. It comes ten times a second.
@@ -53,7 +80,9 @@ pub trait Policy {
 pub struct Query<'a> {
     /// The router that ran it.
     pub router: usize,
-    /// Each item, and the cell that the router asked first.
+    /// Its items.
+    pub items: &'a [Item],
+    /// Each item's hash, and the cell that the router asked first.
     pub asked: &'a [(KeyHash, CellId)],
     /// The cells that it reached.
     pub touched: &'a [CellId],
@@ -87,7 +116,3 @@ impl Visit {
         self.observed.clear();
     }
 }
-
-struct Hashing;
-
-impl Policy for Hashing {}
