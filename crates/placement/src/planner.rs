@@ -94,10 +94,11 @@ impl Planner {
             |cell: CellId| self.outlook.cells.get(usize::from(cell.0)).map_or(0, |cell| cell.heat);
         let chance = size as f32 / self.cells.max(1) as f32;
         let clear = (chance + 3.0 * chance.sqrt() + 2.0).min((chance + size as f32) / 2.0);
-        let is_settled = |count: u16| usize::from(count) * 4 > size;
+
         let clear_cells = self.touched.iter().filter(|&&(_, count)| f32::from(count) > clear);
-        let eligible = clear_cells
-            .filter(|&&(cell, count)| has_room(cell) && (is_settled(count) || heat(cell) == 0));
+        let eligible = clear_cells.filter(|&&(cell, count)| {
+            has_room(cell) && usize::from(count) * 4 > size * usize::from(heat(cell).min(2))
+        });
         if let Some(&(cell, _)) = eligible.max_by_key(|&&(cell, count)| (count, cell)) {
             return Some(cell);
         }

@@ -192,15 +192,25 @@ impl Entry {
             / (1.0 + (self.missed_reads(millis) / 6.0).powi(4))
     }
 
-    /// How much the entry deserves its place: the visits a millisecond that it may yet save.
+    /// How much the entry deserves its place: roughly the visits a millisecond that it may yet save.
+    /// One read shows no rate, so it counts as a small part of the `usual_gap_millis` of others.
     #[inline]
-    pub fn merit(&self, millis: u32) -> f32 {
+    pub fn merit(&self, millis: u32, usual_gap_millis: f32) -> f32 {
         let rent = self.slots.iter().fold(self.unclaimed, |most, slot| most.max(slot.rent));
-        let reads = f32::from(self.reads);
-        let age_millis = millis.wrapping_sub(self.since_millis) as f32 + 1.0;
+        let age_millis = millis.wrapping_sub(self.since_millis) as f32;
+        if self.reads < 2 {
+            return rent.min(1.0) * knob!("NEW", 0.1) / (age_millis + usual_gap_millis);
+        }
+        let gaps = f32::from(self.reads - 1);
         let idle_millis = millis.wrapping_sub(self.last_millis) as f32;
-        (rent / reads).min(1.0) * (reads - knob!("NEW", 0.9))
-            / (age_millis + idle_millis * (reads - 1.0) / 4.0)
+        let confidence = gaps / (gaps + knob!("CONF", 4.0));
+        (rent / gaps).min(1.0) * confidence * gaps / (age_millis + idle_millis * gaps / 4.0 + 1.0)
+    }
+
+    /// The mean time between its reads, once it has had a few.
+    pub fn gap_millis(&self) -> Option<f32> {
+        let span_millis = self.last_millis.wrapping_sub(self.since_millis) as f32;
+        (self.reads >= 2).then(|| span_millis / f32::from(self.reads - 1))
     }
 
     pub fn was_read_again(&self) -> bool {

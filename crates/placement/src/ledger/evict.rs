@@ -81,7 +81,7 @@ impl Ledger {
             limit_bytes.saturating_sub(holdings.bytes()) / self.evictor.mean_item_bytes;
         if self.evictor.chosen.is_empty() && self.evictor.leaving.is_empty() {
             self.shed(now);
-            self.make_room(holdings, limit_bytes, room_items);
+            self.make_room(now, holdings, limit_bytes, room_items);
         }
         demand.room_items = u16::try_from(room_items).unwrap_or(u16::MAX);
         demand.holds_cold_items = self.evictor.holds_cold_items;
@@ -112,11 +112,20 @@ impl Ledger {
     /// A few cold items are more likely unlucky than unread, so they don't count.
     fn survey(&mut self, now: Time, holdings: &impl Holdings) {
         let sample = self.sample(holdings, SURVEY_ITEMS);
-        let cold = sample.iter().filter(|held| self.warmth.is_cold(held.hash)).count();
+        let cold = sample.iter().filter(|held| self.is_cold(now, held)).count();
         let bytes: u64 = sample.iter().map(|held| held.bytes).sum();
         self.evictor.mean_item_bytes = (bytes / sample.len().max(1) as u64).max(1);
         self.evictor.holds_cold_items = cold * 8 > sample.len();
         self.evictor.survey_at = now + SURVEY_INTERVAL;
+    }
+
+    /// An item that was gathered here gets the benefit of the doubt, until it has served its probation
+    /// and missed several reads.
+    fn is_cold(&self, now: Time, held: &Held) -> bool {
+        let terms = Terms::of(held.mark);
+        let missed_reads = terms.reads_per_second * self.warmth.memory(now).as_secs_f32();
+        let is_awaited = terms.strikes_at(self.outlook.seconds) > 0 || missed_reads < 4.0;
+        self.warmth.is_cold(held.hash) && !(terms.strikes > 0 && is_awaited)
     }
 
     /// Guests and then natives, up to `count` of each, starting somewhere new each time.
@@ -130,7 +139,13 @@ impl Ledger {
         sample
     }
 
-    fn make_room(&mut self, holdings: &impl Holdings, limit_bytes: u64, room_items: u64) {
+    fn make_room(
+        &mut self,
+        now: Time,
+        holdings: &impl Holdings,
+        limit_bytes: u64,
+        room_items: u64,
+    ) {
         let item_bytes = self.evictor.mean_item_bytes;
         let headroom = (holdings.capacity_bytes() / 100 / item_bytes).clamp(1, HEADROOM_ITEMS);
         let queued = usize::from(self.outlook_of(self.me).queued_items);
@@ -155,7 +170,9 @@ impl Ledger {
         else {
             return;
         };
-        for held in sample.iter().filter(|held| self.warmth.is_cold(held.hash)).take(wanted) {
+        let cold: Vec<_> =
+            sample.iter().filter(|held| self.is_cold(now, held)).take(wanted).collect();
+        for held in cold {
             let home = usize::from(held.home.0);
             let target =
                 if spare.get(home).is_some_and(|&items| items > 0) { home } else { emptiest };

@@ -22,6 +22,10 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// luck, and a few more reads cost far less than a scarce permit spent on the wrong item.
 const BID_SIGMAS: f32 = 5.0;
 
+/// So that looking over them takes little time, only this many items wait for permits, and as many
+/// for room, unless the cell's share of the budget would move them within a few seconds.
+const WAITING_MIN: usize = 128;
+
 /// An item that would move now, given a permit.
 struct Candidate {
     hash: KeyHash,
@@ -84,8 +88,10 @@ impl Ledger {
         holdings: &impl Holdings,
         demand: &mut Demand,
     ) -> Vec<Candidate> {
+        let waiting_max =
+            WAITING_MIN.max(self.move_budget as usize / 16 / self.outlook.cells.len().max(1));
         self.declined.retain(|_, until| *until > now);
-        let mut candidates = Vec::new();
+        let (mut candidates, mut kept_out) = (Vec::new(), 0);
         for (hash, index) in self.table.due() {
             let entry = self.table.at(index);
             if entry.past.is_none() {
@@ -98,12 +104,25 @@ impl Ledger {
             let entry = *entry;
             let is_due = entry.past.is_some() && !entry.has_stopped(millis(now));
             if is_due && entry.slots.iter().any(|slot| entry.can_afford(slot, self.bar)) {
-                candidates.extend(self.candidate(now, hash, &entry, demand));
+                match self.candidate(now, hash, &entry, demand) {
+                    Some(candidate) => candidates.push(candidate),
+                    None if kept_out < waiting_max => kept_out += 1,
+                    None => self.table.set_due(index, false),
+                }
             } else {
                 self.table.set_due(index, false);
             }
         }
         candidates.sort_by_key(|candidate| Reverse(candidate.worth));
+        if self.outlook.cutoff > Worth(0) && candidates.len() > waiting_max {
+            // These won't get a permit soon, and a bid rises only on a read, which makes it due again.
+            for Candidate { hash, .. } in candidates.drain(waiting_max..) {
+                self.table
+                    .find(hash)
+                    .into_iter()
+                    .for_each(|index| self.table.set_due(index, false));
+            }
+        }
         self.has_bids = !candidates.is_empty();
         candidates
     }

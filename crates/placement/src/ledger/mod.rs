@@ -70,6 +70,7 @@ pub struct Ledger {
     me: CellId,
     is_adaptive: bool,
     evidence_bytes: u64,
+    move_budget: u64,
     outlook: Arc<Outlook>,
     bar: Bar,
     /// The cell with room where space costs least.
@@ -98,6 +99,7 @@ impl Ledger {
             me,
             is_adaptive: false,
             evidence_bytes: 0,
+            move_budget: 0,
             outlook: Arc::default(),
             bar: Bar::of(&Outlook::default()),
             cheapest: None,
@@ -119,6 +121,7 @@ impl Ledger {
     /// Tells of new settings. Under hash placement a ledger decides nothing.
     pub fn set_settings(&mut self, settings: &Settings) {
         self.is_adaptive = settings.placement == Placement::Adaptive;
+        self.move_budget = settings.move_budget;
         self.load.limit = settings.read_limit.map_or(f32::INFINITY, |limit| 3.0 * limit as f32);
         let evidence_bytes =
             if self.is_adaptive { settings.evidence_bytes.min(1 << 30) } else { 0 };

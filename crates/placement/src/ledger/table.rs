@@ -17,6 +17,8 @@ pub(super) struct Table {
     due: Vec<u8>,
     /// The share of recently replaced entries that had been read again.
     useful: f32,
+    /// The time between the reads of those.
+    usual_gap_millis: f32,
 }
 
 impl Table {
@@ -28,6 +30,7 @@ impl Table {
             entries: vec![Entry::default(); buckets * WAYS],
             due: vec![0; buckets],
             useful: 1.0,
+            usual_gap_millis: 1000.0,
         }
     }
 
@@ -81,12 +84,17 @@ impl Table {
     /// The share of unknown items that should be given entries. When hardly any is read twice, few
     /// are: then entries last long enough to be read again, and a flood of strays costs little time.
     pub fn welcome(&self) -> f32 {
-        (self.useful * knob!("WELCOME", 16.0)).clamp(1.0 / 32.0, 1.0)
+        (self.useful * knob!("WELCOME", 16.0)).clamp(1.0 / 128.0, 1.0)
     }
 
     fn retire(&mut self, index: usize) {
         let was_useful = f32::from(u8::from(self.entries[index].was_read_again()));
         self.useful += (was_useful - self.useful) / 256.0;
+        if let Some(gap_millis) = self.entries[index].gap_millis() {
+            // Nudging it up or down finds the median, which a few long gaps can't drag away.
+            let nudge = if gap_millis > self.usual_gap_millis { 1.02 } else { 0.98 };
+            self.usual_gap_millis = (self.usual_gap_millis * nudge).max(1.0);
+        }
         self.set_due(index, false);
     }
 
@@ -94,10 +102,12 @@ impl Table {
     #[inline]
     pub fn insert(&mut self, hash: KeyHash, millis: u32) -> usize {
         let bucket = self.bucket(hash);
+        let usual_gap_millis = self.usual_gap_millis;
         let way =
             self.hashes[bucket].iter().position(|&held| held == VACANT).unwrap_or_else(|| {
-                let merits =
-                    self.entries[bucket * WAYS..][..WAYS].iter().map(|entry| entry.merit(millis));
+                let merits = self.entries[bucket * WAYS..][..WAYS]
+                    .iter()
+                    .map(|entry| entry.merit(millis, usual_gap_millis));
                 merits.enumerate().min_by(|a, b| a.1.total_cmp(&b.1)).map_or(0, |(way, _)| way)
             });
         if self.hashes[bucket][way] != VACANT {

@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use huddle_wire::{KeyHash, Time};
 
-/// A generation ends after this long, or sooner if a quarter of its bits are set.
-const GENERATION: Duration = Duration::from_secs(300);
+/// A generation ends between these ages, as soon as a quarter of its bits are set. If it could end
+/// sooner, a busy cell would take items that are read every few seconds for cold.
+const GENERATION_MIN: Duration = Duration::from_secs(60);
+const GENERATION_MAX: Duration = Duration::from_secs(300);
 
 #[derive(Debug)]
 pub(super) struct Warmth {
@@ -15,11 +17,12 @@ pub(super) struct Warmth {
     words: Vec<[u32; 2]>,
     bits_set: usize,
     began: Time,
+    began_before: Time,
 }
 
 impl Warmth {
     pub fn new(bytes: usize, now: Time) -> Self {
-        Self { words: vec![[0; 2]; (bytes / 8).max(1)], bits_set: 0, began: now }
+        Self { words: vec![[0; 2]; (bytes / 8).max(1)], bits_set: 0, began: now, began_before: now }
     }
 
     /// Forgets everything.
@@ -48,10 +51,16 @@ impl Warmth {
         (self.words[word][0] | self.words[word][1]) & bit == 0
     }
 
+    /// How long a cold item has gone unread, at least.
+    pub fn memory(&self, now: Time) -> Duration {
+        now - self.began_before
+    }
+
     pub fn age(&mut self, now: Time) {
-        if now - self.began >= GENERATION || self.bits_set > self.words.len() * 8 {
+        let is_crowded = self.bits_set > self.words.len() * 8;
+        if now - self.began >= if is_crowded { GENERATION_MIN } else { GENERATION_MAX } {
             self.words.iter_mut().for_each(|word| *word = [0, word[0]]);
-            (self.bits_set, self.began) = (0, now);
+            (self.bits_set, self.began_before, self.began) = (0, self.began, now);
         }
     }
 }
