@@ -1,0 +1,94 @@
+# The audit on real processes
+
+The simulation drives the state machines. It never touches the sockets, the engines, the clock or
+the gateway. `huddle audit` checks the same promises on the built program, as its clients see it.
+
+## How it works, and why
+
+- **Clients** use the stock `redis` crate. They share skewed sets of keys, and send reads, writes,
+  conditional writes, deletes and forced moves through four gateways: two that read from any replica,
+  one from leaders and one by quorum. All but the last keep copies. Ballast fills the cells at times.
+- **Histories** are checked per key with Porcupine. Its memory grows with the square of a history, so
+  a set gives way to a fresh one after 1,500 uses. That also keeps placement moving items. A search
+  that gives up counts as a breach.
+- **Cuts** need no privileges: every server advertises two proxies. A cut holds traffic back, and on
+  healing either delivers it late or breaks the connection.
+- **The observer** looks for the names of keys in the bytes bound for each data port. It uses neither
+  the router nor the codec. A hedge can arrive after its query has been answered, so each watched
+  set has one client, and a query is judged only when its set is next used, 400 ms or more later.
+- **The budget** is checked on the cluster's counts, and on what `HUDDLE.MOVE` told each client. A
+  count can lag, so a minute starts only at a reading that every cell answered.
+- **Owners** are found by asking every server directly, between rounds. Answers aren't simultaneous,
+  so only the same two claims eight times running are a breach.
+- **A round** has one to three faults, mostly in one cell, with at most one bad disk. The next starts
+  once the cluster is whole.
+
+## The long run
+
+Commit `e45dd77`, release build, four clusters at once for eight minutes. The machine had 32 cores
+and much other work (load average 56 to 88).
+
+    huddle audit --seconds 480 --seed 1
+    huddle audit --seconds 480 --seed 2 --servers 16 --capacity 4000000 --move-budget 100000
+    huddle audit --seconds 480 --seed 3 --servers 7 --capacity 300000 --move-budget 100
+    huddle audit --seconds 480 --seed 4 --servers 10 --capacity 3000000 \
+        --faults wipe,corrupt,roll-back,forget,resize,replace,kill,kill-all,strand,cut-feeds
+
+**No promise was broken, over 877 faults and 21.7 million checked operations.** An operation is one
+key's part in a command; they came in 3.7 million commands. A seed doesn't replay the timing.
+
+| | seed 1 | seed 2 | seed 3 | seed 4 |
+|---|---|---|---|---|
+| faults | 221 | 207 | 240 | 209 |
+| operations | 5,903,665 | 4,672,242 | 5,353,985 | 5,751,126 |
+| queries that the observer counted | 30,782 | 25,936 | 13,943 | 32,962 |
+| items moved | 56,665 | 52,516 | 597 | 43,981 |
+| most in a minute, of the budget | 10,333 of 20,000 | 10,116 of 100,000 | 100 of 100 | 8,220 of 20,000 |
+| writes refused as full | 17,087 | 262 | 13,347 | 25,266 |
+| writes with unknown outcomes | 1,386 | 1,316 | 1,674 | 1,499 |
+| keys read from copies | 873,965 | 639,717 | 598,857 | 776,735 |
+| copies revoked | 125,109 | 81,635 | 71,336 | 109,119 |
+
+The faults: 343 cuts and delays; 252 stops and kills, 31 of them of every process; 86 pauses; 117
+wiped, spoiled or old disks; 46 orders to drain, add or replace; and 33 drills. Servers gave up 17
+of the 29 spoiled disks. The other 12 were carried on with, and no answer showed any harm: damage can
+hit a free page, a file that is rebuilt, or the log's tail.
+
+- **One server down.** With a leader killed, paused or cut off, a key of its cell was written and
+  read again after a median of 688 ms, and at worst 797 ms (17 drills). Attempts overlap: a single
+  write that was already sent to a paused leader can still end as `UNKNOWN`.
+- **Two down.** All 16 errors named exactly that cell's keys, after 3,001 to 3,012 ms, and other
+  queries went on. The deadline is 3 s, so the reply comes just after it, not before.
+
+## Can it fail?
+
+It has found no bug in Huddle so far: nor did eight shorter runs before this one, with 796 faults. So
+its worth rests on the planted bugs. `scripts/audit_planted_bugs.sh` caught all twelve, in one run
+each, at commit `b6c8919`. Two are also tests.
+
+| planted bug | what the audit saw |
+|---|---|
+| `AcknowledgeBeforeSync` | wrong reads, and two owners |
+| `ReadOnExpiredLease`, `ReadPastPendingWrite`, `IgnoreLeaseHolders`, `SkipRevocation` | wrong reads |
+| `ReleaseChangedItem` | wrong reads, and lost writes |
+| `DropStagedOnTimeout` | keys that could never be read again |
+| `VoteFromOldDisk` | wrong reads, lost writes, and a cluster that didn't come back cleanly |
+| `ReusePermitEarly` | more moves than the budget |
+| `StageBeyondCapacity` | servers over capacity |
+| `OmitKey` | wrong reads, and keys left out of errors |
+| `UncountedRedirect` | fan-out below the traffic |
+
+**What went wrong first.** On the first try, with an earlier placement policy, `SkipRevocation` got
+through, and nothing in the report said whether the load had used a single copy. The report now
+counts copies, hedges and redirects. Also, the first spoiled files were often locks, which hold
+nothing: only 4 of 15 corruptions were noticed. The table and the log are now favoured.
+
+## What it can't see
+
+- A missing sync: a killed process leaves its writes in the kernel's cache. For that, run
+  `huddle audit --gateway ...` against machines that lose power. That mode has no observer, no
+  drills and no question about owners.
+- Clock drift, TLS, a slow or full disk, and damage to the files of a running server.
+- Two owners for only an instant, unless a client is given a wrong answer.
+- Learned moves and held bytes are counted by the servers. The audit checks only that, at the end,
+  clients find no more bytes than were counted.
