@@ -43,7 +43,7 @@ pub struct Config {
     #[arg(long, default_value_t = 2048)]
     pub value_bytes: u64,
     /// How often the `periodic` policy repartitions.
-    #[arg(long, default_value_t = 300)]
+    #[arg(long, default_value_t = 60)]
     pub period_seconds: u64,
     /// Seeds the shuffles and the choice of routers.
     #[arg(long, default_value_t = 1)]
