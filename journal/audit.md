@@ -58,7 +58,7 @@ hit a free page, a file that is rebuilt, or the log's tail.
   read again after a median of 688 ms, and at worst 797 ms (17 drills). Attempts overlap: a single
   write that was already sent to a paused leader can still end as `UNKNOWN`.
 - **Two down.** All 16 errors named exactly that cell's keys, after 3,001 to 3,012 ms, and other
-  queries went on. The deadline is 3 s, so the reply comes just after it, not before.
+  queries went on. The deadline is 3 s, so the reply came just after it. Routers now give up 2% early.
 
 ## Can it fail?
 

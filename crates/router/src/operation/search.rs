@@ -55,7 +55,8 @@ impl Search {
             trails.push(trail);
         }
         let span = shared.options.deadline;
-        let (deadline, detour_at) = (now + span, now + span / 3);
+        // It gives up a little early, so that the error reaches the client within the deadline.
+        let (deadline, detour_at) = (now + (span - span / 50), now + span / 3);
         Self { ticket, trails, deadline, detour_at, contacted: Vec::new() }
     }
 
