@@ -57,3 +57,23 @@ cell holds nothing. One of them came back in another seat with the leader's empt
 three logs weren't all empty, and no two disks were trusted, so the cell waited for ever. A group
 may now begin whenever no disk holds a *command*, and the coordinator calls a cell active only once
 two of its present holders have joined.
+
+## A damaged frame could poison a log
+
+Found by `fuzz_what_servers_send_each_other`, in its first second. A follower writes the commands
+that it is sent without reading them. One byte changed on the way, which TCP's 16-bit checksum can
+miss, left a command in the log that stopped the server when it was read, or one that it would have
+applied differently from its peers. Frames between servers now end with a 64-bit checksum.
+
+## A damaged log file could stop a server for good
+
+Found by `fuzz_logs`. No checksum covers the alignment in a log file's header, and the engine
+allocates as much as it says: one input asked for a terabyte, and the process aborted. It would have
+done so at every start, instead of setting the disk aside. The header is now checked first.
+
+## Forged moves could stop a cell
+
+Found by `fuzz_what_servers_send_each_other`, twice in ten million inputs. A move with the highest
+possible epoch made the next one overflow, and a cell's index was left naming an item that had gone.
+No real server sends either. Such epochs are now refused, and a new home that drops a record also
+takes it out of its indexes.
