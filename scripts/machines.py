@@ -13,13 +13,19 @@ A second cluster can share the machines under another --port. Its gateway listen
 """
 
 import argparse
+import contextlib
 import json
 import os
 import statistics
 import sys
 import time
+import urllib.request
 
 import lab
+
+
+def host_of(options, server):
+    return options.hosts.format(options.first + server)
 
 
 def ports(options):
@@ -32,8 +38,8 @@ def coordinators(options):
 
 
 def server(options, more):
-    (data, peer), host = ports(options), options.hosts.format(options.id)
-    hosts = ",".join(f"{id}={options.hosts.format(id)}:{peer}" for id in coordinators(options))
+    (data, peer), host = ports(options), host_of(options, options.id)
+    hosts = ",".join(f"{id}={host_of(options, id)}:{peer}" for id in coordinators(options))
     words = ["--id", options.id, "--dir", options.dir, "--founders", options.servers, "--coordinators", hosts]
     words += ["--listen", f"0.0.0.0:{data}", "--advertise", f"{host}:{data}", "--insecure"]
     words += ["--peer-listen", f"0.0.0.0:{peer}", "--peer-advertise", f"{host}:{peer}"]
@@ -41,13 +47,26 @@ def server(options, more):
 
 
 def gateway(options, more):
-    seeds = ",".join(f"{options.hosts.format(id)}:{ports(options)[1]}" for id in range(3))
+    seeds = ",".join(f"{host_of(options, id)}:{ports(options)[1]}" for id in range(3))
     become(options, "gateway", "--seeds", seeds, "--listen", f"127.0.0.1:{options.port}", "--threads", 1, *more)
 
 
 def client(options, more):
     time.sleep(max(options.at - time.time(), 0))
     become(options, "bench", "--gateway", f"127.0.0.1:{options.port}", "--part", options.part, "--json", *more)
+
+
+def ready(options, _):
+    """Run this just after starting a server. It says how long the server took, in two steps."""
+    began = time.monotonic()
+    for path in ("health", "ready"):
+        lab.wait_until(lambda: is_ok(f"http://127.0.0.1:{options.port + 3}/{path}"), path, 3600)
+        print(f"{path} after {time.monotonic() - began:.1f} s, at {time.time():.0f}", flush=True)
+
+
+def is_ok(url):
+    with contextlib.suppress(OSError), urllib.request.urlopen(url, timeout=1):
+        return True
 
 
 def become(options, *words):
@@ -83,10 +102,11 @@ def describe(spans):
 
 
 def main():
-    parts = {part.__name__: part for part in (server, gateway, client, merge)}
+    parts = {part.__name__: part for part in (server, ready, gateway, client, merge)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("role", choices=parts)
     parser.add_argument("--hosts", help="a host's name, with {} for its number")
+    parser.add_argument("--first", type=int, default=0, help="the number in the name of server 0's host")
     parser.add_argument("--id", type=int)
     parser.add_argument("--servers", type=int, default=3)
     parser.add_argument("--dir")
