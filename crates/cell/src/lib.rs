@@ -166,6 +166,7 @@ impl Cell {
     /// Does whatever is due. Call it after each batch of inputs, at [`Cell::poll_timeout`], and
     /// when the disk has made progress.
     pub fn advance(&mut self, now: Time) {
+        self.base.replica.set_table_bytes(self.base.state.totals.bytes);
         self.advance_replica(now);
         let applied_any = self.apply_entries(now);
         self.follow_role(now);

@@ -92,6 +92,6 @@ impl Replica {
         let limit = self.checkpoints.durable_index.min(self.pinned_after());
         let log = self.raft.mut_store();
         log.trim(limit.min(held_by_all), 0);
-        log.trim(limit, self.config.log_bytes_max);
+        log.trim(limit, self.config.absent_log_bytes_max(self.table_bytes));
     }
 }

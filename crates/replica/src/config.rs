@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use huddle_wire::{Seats, ServerId};
 
+const TABLE_BYTES_PER_LOG_BYTE: u64 = 64;
+
 /// How one replica starts.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -19,7 +21,8 @@ pub struct Config {
     pub trust_own_disk: bool,
     /// The same on all three replicas.
     pub timing: Timing,
-    /// The log is trimmed to about this size, in memory and on disk.
+    /// The log is trimmed to about this size, in memory and on disk. For a peer that is away or
+    /// pulling a large table, it may grow to 32 times as much.
     pub log_bytes_max: usize,
     /// Draws nonces, tokens and jitter. **It must differ at every start.**
     pub seed: u64,
@@ -60,6 +63,13 @@ impl Config {
     /// Applying and pulling wait while this much of the table is only in memory.
     pub(crate) fn unsynced_table_bytes_max(&self) -> usize {
         self.log_bytes_max.saturating_mul(2).max(1 << 20)
+    }
+
+    /// How much log is kept for a peer that is away. A large table takes long to check at a
+    /// restart, and far longer to copy, so it is worth more log.
+    pub(crate) fn absent_log_bytes_max(&self, table_bytes: u64) -> usize {
+        let share = usize::try_from(table_bytes / TABLE_BYTES_PER_LOG_BYTE).unwrap_or(usize::MAX);
+        share.clamp(self.log_bytes_max, self.pinned_log_bytes_max())
     }
 
     /// How far the log may grow for a peer that is pulling a snapshot.

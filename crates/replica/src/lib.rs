@@ -103,6 +103,8 @@ pub struct Replica {
     raft: raft::Raft<RetainedLog>,
     saver: Saver,
     table: Box<dyn Table>,
+    /// About how much the table holds, as the caller says.
+    table_bytes: u64,
     applied: Position,
     checkpoints: Checkpoints,
     links: Links,
@@ -130,6 +132,7 @@ impl Replica {
             raft: consensus::new_raft(&config, 0, recovered.log),
             saver: Saver::new(disk.log, recovered.saved_state),
             table: disk.table,
+            table_bytes: 0,
             applied: recovered.applied,
             checkpoints: Checkpoints::new(recovered.applied.index),
             links: Links::new(&mut random),
@@ -155,6 +158,11 @@ impl Replica {
     /// Changes [`Config::may_bootstrap`].
     pub fn allow_bootstrap(&mut self, allowed: bool) {
         self.config.may_bootstrap = allowed;
+    }
+
+    /// Says about how much the table holds, which decides how much log is worth keeping.
+    pub fn set_table_bytes(&mut self, bytes: u64) {
+        self.table_bytes = bytes;
     }
 
     /// Takes in a message from another replica of the group.

@@ -99,8 +99,12 @@ impl Replica {
         let transfer =
             self.transfers[peer].as_mut().filter(|transfer| transfer.number == number)?;
         transfer.expires = self.now + QUIET_MAX;
-        let (pairs, is_last) =
-            read_page(transfer.snapshot.as_deref()?, after, self.config.page_bytes());
+        let (snapshot, page_bytes) = (transfer.snapshot.as_deref()?, self.config.page_bytes());
+        let (pairs, is_last) = read_page(snapshot, after, page_bytes);
+        if let Some((last_key, _)) = pairs.last() {
+            // The disk reads the next page while this one travels.
+            snapshot.prefetch(last_key, page_bytes);
+        }
         let (applied, after) = (transfer.applied, after.clone());
         Some(Pulled::Page(Page { transfer: number, after, applied, pairs, is_last }))
     }

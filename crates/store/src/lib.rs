@@ -133,4 +133,7 @@ pub trait Table {
 pub trait Snapshot {
     /// Visits the pairs from the key `from` upward.
     fn scan(&self, from: &[u8], visit: Visitor<'_>);
+
+    /// Starts to read about `bytes` of those pairs from the disk, and doesn't wait for them.
+    fn prefetch(&self, _from: &[u8], _bytes: usize) {}
 }

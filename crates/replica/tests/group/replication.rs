@@ -85,6 +85,22 @@ fn the_log_stays_bounded_while_a_follower_is_away() {
 }
 
 #[test]
+fn a_large_table_keeps_more_log_so_that_a_restart_needs_no_snapshot() {
+    let mut group = Group::started();
+    (0..2).for_each(|server| group.replica_mut(server).set_table_bytes(u64::MAX));
+    group.crash(2);
+    group.write(500);
+    assert!(group.replica(0).log_bytes() > LOG_BYTES_MAX);
+    huddle_wire::probe::take();
+
+    group.start(2);
+    group.wait_until("it may read", |group| group.may_read(2));
+    group.checker.check_table(group.replica(2));
+    assert!(!huddle_wire::probe::take().contains_key("replica: it pulls a snapshot"));
+    group.wait_until("the log is trimmed", |group| group.replica(0).log_bytes() <= LOG_BYTES_MAX);
+}
+
+#[test]
 fn a_follower_behind_the_log_pulls_a_snapshot_without_the_third_server() {
     let mut group = Group::started();
     group.isolate(2);

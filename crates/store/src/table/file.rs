@@ -14,6 +14,7 @@ use std::path::Path;
 
 use heed::types::Bytes as Raw;
 use heed::{Database, Env, EnvFlags, EnvOpenOptions, MdbError, RoRange, RoTxn, RwTxn, WithoutTls};
+use rustix::mm::{Advice, madvise};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::inspect::inspect;
@@ -205,6 +206,22 @@ impl View {
 }
 
 impl<'a> Pairs<'a> {
+    /// Asks the kernel for the next `bytes` of values, without touching them. Large ones lie all
+    /// over the file, so a scan would otherwise wait for the disk once for each.
+    pub fn prefetch(self, mut bytes: usize) {
+        let page_bytes = rustix::param::page_size();
+        for (key, stored) in self.range.map_while(Result::ok) {
+            if stored.len() > page_bytes / 4 {
+                let offset = stored.as_ptr().addr() % page_bytes;
+                let page = stored.as_ptr().wrapping_sub(offset).cast_mut().cast();
+                // SAFETY: this advice changes no memory, wherever it points.
+                _ = unsafe { madvise(page, offset + stored.len(), Advice::WillNeed) };
+            }
+            let Some(left) = bytes.checked_sub(key.len() + stored.len()) else { return };
+            bytes = left;
+        }
+    }
+
     /// Not to be called again after it has returned none.
     pub fn next_pair(&mut self) -> Result<Option<Pair<'a>>, DiskError> {
         let (key, stored) = self.range.next().ok_or_else(|| damaged("the table ends early"))??;

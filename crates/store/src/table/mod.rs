@@ -176,4 +176,8 @@ impl Snapshot for FileSnapshot {
             visit,
         ));
     }
+
+    fn prefetch(&self, from: &[u8], bytes: usize) {
+        self.context.or_stop(self.view.pairs_from(from)).prefetch(bytes);
+    }
 }
