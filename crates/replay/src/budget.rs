@@ -49,6 +49,12 @@ impl Budget {
         self.peak_per_minute = self.peak_per_minute.max(self.last_minute.len() as u64);
     }
 
+    /// The items moved in the 60 seconds up to `now`.
+    pub fn last_minute(&self, now: Time) -> u64 {
+        let earlier = self.last_minute.partition_point(|&moved_at| now - moved_at > MINUTE);
+        (self.last_minute.len() - earlier) as u64
+    }
+
     /// The most items moved in any 60 seconds.
     pub fn peak_per_minute(&self) -> u64 {
         self.peak_per_minute

@@ -1,18 +1,21 @@
 //! The command line: options in, progress and figures out.
 
+use std::fs::File;
 use std::io::Write;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use huddle_trace::Trace;
 
-use crate::{Config, Outcome, Sample, replay};
+use crate::{Config, Outcome, Sample, replay, report};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Replays a query log on a modelled cluster, to show what Huddle would save.
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Examples:
-  huddle simulate queries.trace --servers 120
+  huddle simulate queries.trace --servers 120 --html report.html
   huddle simulate queries.trace --servers 120 --policy hash --json
   huddle simulate builtin:tallow --servers 399 --read-limit 200 --copies 2000")]
 pub struct Args {
@@ -23,12 +26,18 @@ pub struct Args {
     /// Print one JSON object.
     #[arg(long)]
     json: bool,
+    /// Also write a report, with plots of fan-out, moves and load over time.
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
 }
 
 /// Runs `huddle simulate`.
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.config.check()?;
     let trace = Trace::open(&args.trace)?;
+    // A bad path should be known before a long replay, not after it.
+    let create = |path| File::create(path).with_context(|| format!("cannot write {path:?}"));
+    let html = args.html.as_ref().map(create).transpose()?;
     let started = Instant::now();
     let mut shown = started;
     let outcome = replay(&trace, &args.config, |done, sample| {
@@ -39,6 +48,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     })?;
     let pace = outcome.queries as f64 / started.elapsed().as_secs_f64();
     eprintln!("replayed {} queries, {pace:.0} a second", outcome.queries);
+    if let Some(mut file) = html {
+        let page = report::page(&args.trace, &args.config, &outcome, &describe(&outcome))?;
+        file.write_all(page.as_bytes()).context("cannot write the report")?;
+    }
     let text = if args.json { serde_json::to_string(&outcome)? } else { describe(&outcome) };
     Ok(writeln!(std::io::stdout(), "{text}")?)
 }
@@ -52,12 +65,13 @@ fn show_progress(done: f64, sample: Sample) {
 }
 
 fn describe(outcome: &Outcome) -> String {
-    let Outcome { fanout, fanout_p99, moves_per_query, fanout_whole, moves, .. } = outcome;
+    let Outcome { fanout, fanout_hashed, fanout_p99, moves_per_query, fanout_whole, moves, .. } =
+        outcome;
     let Outcome { busiest_server_reads, mean_server_reads, peak_moves_per_minute, .. } = outcome;
     let (peak_percent, most_moves) = (outcome.peak_fill * 100.0, outcome.most_moves_of_one_item);
     format!(
         "Second half of the queries
-  fan-out         {fanout:.2} servers a query (p99 {fanout_p99})
+  fan-out         {fanout:.2} servers a query (p99 {fanout_p99}); hashing would touch {fanout_hashed:.2}
   moves           {moves_per_query:.4} items a query
   busiest server  {busiest_server_reads:.0} items a second (mean {mean_server_reads:.0})
 Whole run

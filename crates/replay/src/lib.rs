@@ -14,6 +14,7 @@ mod config;
 mod outcome;
 mod policies;
 mod replay;
+mod report;
 mod routers;
 
 pub use command::{Args, run};

@@ -1,6 +1,7 @@
 //! The figures of one replay, and how they are counted.
 
 use hdrhistogram::Histogram;
+use huddle_trace::Item;
 use huddle_wire::Time;
 use serde::Serialize;
 
@@ -21,6 +22,8 @@ pub struct Outcome {
     pub fanout: f64,
     /// Its 99th percentile, over the second half.
     pub fanout_p99: u64,
+    /// What the mean would have been with every item at home and no copies.
+    pub fanout_hashed: f64,
     /// Items moved for each query, over the second half.
     pub moves_per_query: f64,
     /// Items a second served by the busiest server, over the second half.
@@ -49,8 +52,12 @@ pub struct Sample {
     pub seconds: f64,
     /// Mean servers touched by a query.
     pub fanout: f64,
+    /// What that would have been with every item at home and no copies.
+    pub fanout_hashed: f64,
     /// Items moved for each query.
     pub moves_per_query: f64,
+    /// Items moved in the 60 seconds up to its end.
+    pub moves_last_minute: u64,
     /// Items a second served by the busiest server.
     pub busiest_server_reads: f64,
     /// Items a second served by the mean server.
@@ -62,7 +69,9 @@ pub struct Sample {
 struct Totals {
     queries: u64,
     visits: u64,
+    visits_hashed: u64,
     moves: u64,
+    moves_last_minute: u64,
     served: Vec<u64>,
 }
 
@@ -75,6 +84,8 @@ impl Totals {
         Sample {
             seconds: self.queries as f64 / rate,
             fanout: (self.visits - start.visits) as f64 / queries,
+            fanout_hashed: (self.visits_hashed - start.visits_hashed) as f64 / queries,
+            moves_last_minute: self.moves_last_minute,
             moves_per_query: (self.moves - start.moves) as f64 / queries,
             busiest_server_reads: reads_per_second(served.clone().max().unwrap_or(0)),
             mean_server_reads: reads_per_second(served.sum()) / self.served.len() as f64,
@@ -91,18 +102,21 @@ pub(crate) struct Tally {
     at_sample: Totals,
     fanouts: Histogram<u64>,
     timeline: Vec<Sample>,
+    /// For each cell, the last query with an item whose home it is.
+    last_at_home: Vec<u64>,
 }
 
 impl Tally {
-    pub fn new(rate: f64, queries_in_all: u64) -> Self {
+    pub fn new(config: &Config, queries_in_all: u64) -> Self {
         Self {
-            rate,
+            rate: config.rate,
             queries_in_all,
             current: Totals::default(),
             at_half: Totals::default(),
             at_sample: Totals::default(),
             fanouts: Histogram::new_with_max(30_000, 3).expect("the bounds are valid"),
             timeline: Vec::new(),
+            last_at_home: vec![u64::MAX; config.cells()],
         }
     }
 
@@ -112,10 +126,21 @@ impl Tally {
     }
 
     /// Counts one query. At the end of a stretch, it returns the part of the run that is done.
-    pub fn count(&mut self, fanout: usize, moves: u64, served: &[u64]) -> Option<(f64, Sample)> {
+    pub fn count(
+        &mut self,
+        items: &[Item],
+        fanout: usize,
+        cluster: &Cluster,
+        served: &[u64],
+    ) -> Option<(f64, Sample)> {
         let half = self.queries_in_all / 2;
         if self.current.queries >= half {
             self.fanouts.saturating_record(fanout as u64);
+        }
+        for &item in items {
+            let last = &mut self.last_at_home[usize::from(cluster.place(item).home.0)];
+            self.current.visits_hashed += u64::from(*last != self.current.queries);
+            *last = self.current.queries;
         }
         self.current.queries += 1;
         self.current.visits += fanout as u64;
@@ -123,7 +148,8 @@ impl Tally {
         let stretch_ends = queries == self.queries_in_all
             || queries - self.at_sample.queries >= self.queries_in_all.div_ceil(SAMPLES);
         if queries == half || stretch_ends {
-            (self.current.moves, self.current.served) = (moves, served.to_vec());
+            (self.current.moves, self.current.served) = (cluster.moves(), served.to_vec());
+            self.current.moves_last_minute = cluster.budget.last_minute(self.now());
         }
         if queries == half {
             self.at_half = self.current.clone();
@@ -143,6 +169,7 @@ impl Tally {
             queries: self.current.queries,
             fanout: second_half.fanout,
             fanout_p99: self.fanouts.value_at_quantile(0.99),
+            fanout_hashed: second_half.fanout_hashed,
             moves_per_query: second_half.moves_per_query,
             busiest_server_reads: second_half.busiest_server_reads,
             mean_server_reads: second_half.mean_server_reads,

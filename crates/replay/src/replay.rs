@@ -26,7 +26,7 @@ pub fn replay(
     config.check()?;
     ensure!(trace.query_count() > 0, "the trace has no queries");
     let passes = config.passes.unwrap_or(1);
-    let mut tally = Tally::new(config.rate, trace.query_count() as u64 * u64::from(passes));
+    let mut tally = Tally::new(config, trace.query_count() as u64 * u64::from(passes));
     let mut world = World::new(trace, config);
     let mut random = Xoshiro256PlusPlus::seed_from_u64(config.seed);
     let mut order: Vec<usize> = (0..trace.len()).collect();
@@ -43,7 +43,7 @@ pub fn replay(
                     let router = random.random_range(0..config.routers);
                     let fanout = routers.query(now, router, items, cluster, policy.as_mut());
                     if let Some((done, sample)) =
-                        tally.count(fanout, cluster.moves(), routers.served())
+                        tally.count(items, fanout, cluster, routers.served())
                     {
                         progress(done, sample);
                     }

@@ -13,13 +13,14 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use crate::draw::{Ranking, add_once, keep_some};
 use crate::{Item, Mix, Operation, Workload};
 
-const CELLS: usize = 133;
 const BEST_SELLERS: usize = 1000;
 /// How many items of each set start on the cell that a storm aims at.
 const STORM_ITEMS: usize = 24;
-/// The visits that each item of a doomed set wastes, if it is never moved.
-const FLEETING_RENT_VISITS: f64 = 4.5;
-const BAIT_RENT_VISITS: f64 = 2.0;
+/// How often a doomed set is read: just enough for its items to waste the price of a move, or the
+/// least rent at which a policy that has learned to hurry would buy them.
+const FLEETING_READS: usize = 6;
+const BAIT_READS: usize = 3;
+const LASTING_READS: usize = 2000;
 
 pub fn generate<E>(
     workload: &Workload,
@@ -135,9 +136,11 @@ impl Crowd {
         let set = self.set_ranking.draw(&mut self.random);
         let half = self.sets.len() / 2;
         match self.workload.mix {
-            Mix::Fleeting => self.read_doomed(set, FLEETING_RENT_VISITS, query),
-            Mix::Bait if minute < self.workload.hours * 30 => self.read_doomed(set, 1000.0, query),
-            Mix::Bait => self.read_doomed(set, BAIT_RENT_VISITS, query),
+            Mix::Fleeting => self.read_doomed(set, FLEETING_READS, query),
+            Mix::Bait if minute < self.workload.hours * 30 => {
+                self.read_doomed(set, LASTING_READS, query)
+            }
+            Mix::Bait => self.read_doomed(set, BAIT_READS, query),
             Mix::Hot if self.random.random_bool(0.3) => self.read_most(0, query),
             Mix::Flash if is_new_minute => {
                 self.sets[0] = self.new_set();
@@ -178,13 +181,11 @@ impl Crowd {
         query.extend_from_slice(self.sets[set].partial_shuffle(&mut self.random, size).0);
     }
 
-    /// Reads a whole set, and replaces it once each of its items has wasted `rent_visits`.
-    fn read_doomed(&mut self, set: usize, rent_visits: f64, query: &mut Vec<Item>) {
+    /// Reads a whole set, and replaces it once it has had its reads.
+    fn read_doomed(&mut self, set: usize, life_reads: usize, query: &mut Vec<Item>) {
         query.extend(&self.sets[set]);
-        let (cells, size) = (self.workload.scaled(CELLS) as f64, query.len() as f64);
-        let fanout = cells * (1.0 - (1.0 - 1.0 / cells).powf(size));
         self.reads[set] += 1;
-        if self.reads[set] as f64 * fanout / size >= rent_visits {
+        if self.reads[set] >= life_reads {
             (self.sets[set], self.reads[set]) = (self.new_set(), 0);
         }
     }

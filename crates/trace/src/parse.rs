@@ -25,7 +25,7 @@ const ITEMS_MAX: u32 = 500_000_000;
 pub enum TraceError {
     /// The file could not be opened, read or decompressed.
     #[error("cannot read the trace: {0}")]
-    Io(#[from] io::Error),
+    Io(io::Error),
     /// A line is malformed.
     #[error("trace line {line}: {problem}")]
     Line {
@@ -40,6 +40,13 @@ pub enum TraceError {
     /// The name after `builtin:` is not a workload.
     #[error("{0}")]
     Builtin(String),
+}
+
+// Not derived: that would also make the error its own cause, and print it twice.
+impl From<io::Error> for TraceError {
+    fn from(error: io::Error) -> Self {
+        Self::Io(error)
+    }
 }
 
 /// What is wrong with one line.

@@ -29,9 +29,9 @@ pub enum Mix {
     Random,
     /// Every set starts with a third of its items on the same cell, so all want to gather there.
     Storm,
-    /// Sets that die as soon as their rent has reached the price of a move.
+    /// Sets that die after six reads, just as they seem worth buying.
     Fleeting,
-    /// Lasting sets, which teach early buying; from half time, sets that die almost at once.
+    /// Lasting sets, which teach early buying; from half time, sets that die after three reads.
     Bait,
     /// One set takes 30% of the queries.
     Hot,
