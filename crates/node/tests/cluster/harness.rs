@@ -78,6 +78,8 @@ pub struct Cluster {
     settings: Settings,
     /// What will be delivered in the next step.
     pub network: VecDeque<Packet>,
+    /// Picks the packets that never arrive.
+    pub loses: Box<dyn Fn(&Packet) -> bool>,
     connections: BTreeMap<ConnectionId, (ServerId, Port)>,
     /// Numbers lives and connections.
     counter: u64,
@@ -95,6 +97,7 @@ impl Cluster {
             founders: founders as usize,
             settings,
             network: VecDeque::new(),
+            loses: Box::new(|_| false),
             connections: BTreeMap::new(),
             counter: 0,
         };
@@ -201,7 +204,9 @@ impl Cluster {
     pub fn step(&mut self) {
         self.now = self.now + STEP;
         for packet in std::mem::take(&mut self.network) {
-            self.deliver(packet);
+            if !(self.loses)(&packet) {
+                self.deliver(packet);
+            }
         }
         for (from, server) in (0..).map(ServerId).zip(&mut self.servers) {
             let Some(node) = &mut server.node else { continue };

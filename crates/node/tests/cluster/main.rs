@@ -2,8 +2,11 @@
 //!
 //! These show that the parts fit together. Random faults are the fault simulation's job.
 
+mod extremes;
 mod harness;
 mod hostile;
+mod leases;
+mod moves;
 mod shop;
 
 use std::time::Duration;

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_router::{Change, Found, Output, Ticket, Want, Written};
-use huddle_wire::control::{Control, Notice};
+use huddle_wire::control::{CellStatus, Control, Notice};
 use huddle_wire::coordination::{Order, Overview};
-use huddle_wire::{CellId, Placement, RequestId, Settings};
+use huddle_wire::{CellId, CellStage, KeyHash, Placement, RequestId, Settings};
 
 use crate::harness::Cluster;
 
@@ -69,10 +69,16 @@ impl Shop {
         self.change(items.map(|item| Change::delete(key(item))).collect());
     }
 
-    fn change(&mut self, changes: Vec<Change>) {
+    /// Makes changes that the shop doesn't remember, and says what became of them.
+    pub fn try_change(&mut self, changes: Vec<Change>) -> Vec<Written> {
         let now = self.now;
         let ticket = self.router().write(now, changes).unwrap();
         let Output::Written(_, results) = self.finish(ticket) else { unreachable!() };
+        results
+    }
+
+    pub fn change(&mut self, changes: Vec<Change>) {
+        let results = self.try_change(changes);
         let applied = results.iter().all(|result| matches!(result, Written::Applied { .. }));
         assert!(applied, "a write failed: {results:?}{}", self.describe());
     }
@@ -100,13 +106,17 @@ impl Shop {
     }
 
     pub fn query(&mut self, items: Range<u32>, want: Want) -> huddle_router::Answered {
+        self.query_keys(items.map(key).collect(), want)
+    }
+
+    pub fn query_keys(&mut self, keys: Vec<Bytes>, want: Want) -> huddle_router::Answered {
         let now = self.now;
-        let ticket = self.router().read(now, items.map(key).collect(), want).unwrap();
+        let ticket = self.router().read(now, keys, want).unwrap();
         let Output::Answered(_, answered) = self.finish(ticket) else { unreachable!() };
         answered
     }
 
-    fn finish(&mut self, ticket: Ticket) -> Output {
+    pub fn finish(&mut self, ticket: Ticket) -> Output {
         self.wait_until("the router has finished", |cluster| {
             cluster.finished.contains_key(&ticket)
         });
@@ -135,6 +145,22 @@ impl Shop {
         let statuses =
             self.nodes().filter_map(|(id, node)| Some((id, node.status(self.now).cell?)));
         statuses.filter(|(_, status)| status.id == cell && status.leads).map(|(id, _)| id).next()
+    }
+
+    /// What the cell's leader says of it.
+    pub fn status_of(&self, cell: CellId) -> CellStatus {
+        let mut statuses = self.nodes().filter_map(|(_, node)| node.status(self.now).cell);
+        statuses.find(|status| status.id == cell && status.leads).expect("the cell has a leader")
+    }
+
+    pub fn is_removed(&self, cell: CellId) -> bool {
+        self.map().cell(cell).is_some_and(|entry| entry.stage == CellStage::Removed)
+    }
+
+    /// An item whose home is `cell`.
+    pub fn native_of(&self, cell: CellId) -> u32 {
+        let map = self.map();
+        ITEMS.into_iter().find(|&item| map.home(KeyHash::of(&key(item))) == cell).expect("some are")
     }
 
     pub fn coordinator_leader(&self) -> Option<u32> {

@@ -1,0 +1,178 @@
+//! What the fault simulation's few small keys can't reach: large values, crowded slots, keys that
+//! share a hash, a key that is never left alone, and overload.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_router::{Change, Found, Output, Want, Written};
+use huddle_wire::codec::Message;
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::coordination::Order;
+use huddle_wire::limits::{FRAME_BYTES_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
+use huddle_wire::peer::{CellMessage, PeerMessage};
+use huddle_wire::{CellId, KeyHash, RequestId};
+
+use crate::harness::Packet;
+use crate::seconds;
+use crate::shop::{ITEMS, Shop, key};
+
+/// Keys of the greatest length that all have one hash. Where half of a word equals the hash's
+/// public secret, the other half is merely added to a sum, so two such words can cancel out.
+fn twin(number: u32) -> Bytes {
+    let mut key = vec![b'k'; KEY_BYTES_MAX];
+    key[..8].copy_from_slice(&[[0xb8, 0xfe, 0x6c, 0x39], number.to_le_bytes()].concat());
+    key[64..72].copy_from_slice(&[[0x7c, 0x01, 0x81, 0x2c], (!number).to_le_bytes()].concat());
+    key.into()
+}
+
+fn write_twins(shop: &mut Shop, count: u32) -> (CellId, CellId) {
+    assert_eq!(KeyHash::of(&twin(0)), KeyHash::of(&twin(1)));
+    for numbers in Vec::from_iter(0..count).chunks(500) {
+        shop.change(numbers.iter().map(|&at| Change::set(twin(at), at.to_string())).collect());
+    }
+    let home = shop.map().home(KeyHash::of(&twin(0)));
+    (home, CellId(1 - home.0))
+}
+
+fn read_twins(shop: &mut Shop, numbers: impl Iterator<Item = u32> + Clone) {
+    let found = shop.query_keys(numbers.clone().map(twin).collect(), Want::Values).found;
+    assert!(numbers.zip(found).all(|(at, found)| found == Found::Value(at.to_string().into())));
+}
+
+/// The size of the move that a packet carries.
+fn move_bytes(packet: &Packet) -> usize {
+    match packet {
+        Packet::Peer {
+            message: message @ PeerMessage::Cell { message: CellMessage::Move { .. }, .. },
+            ..
+        } => message.to_bytes().len(),
+        _ => 0,
+    }
+}
+
+#[test]
+fn keys_with_one_hash_are_moved_and_deleted_apart() {
+    let mut shop = Shop::open(6, 6);
+    let (home, other) = write_twins(&mut shop, 6);
+    let leader = shop.leader_of(home).unwrap();
+    let keys = (0..3).map(twin).collect();
+    shop.tell(leader, Control::Move { id: RequestId(1), target: other, keys });
+    shop.wait_until("they have moved", |cluster| !cluster.notices.is_empty());
+    assert!(matches!(shop.notices.remove(0), Notice::Moved { count: 3, .. }));
+    read_twins(&mut shop, 0..6);
+
+    shop.change(vec![Change::delete(twin(0)), Change::delete(twin(5))]);
+    shop.settle();
+    read_twins(&mut shop, 1..5);
+    let found = shop.query_keys(vec![twin(0), twin(5)], Want::Values).found;
+    assert_eq!(found, [Found::Absent(home), Found::Absent(home)]);
+}
+
+#[test]
+fn pages_of_hints_end_though_thousands_of_keys_share_a_hash() {
+    let mut shop = Shop::open(6, 6);
+    let (home, other) = write_twins(&mut shop, 4200);
+    for first in [0, 2100] {
+        let (leader, keys) = (shop.leader_of(home).unwrap(), (first..first + 2100).map(twin));
+        shop.tell(leader, Control::Move { id: RequestId(1), target: other, keys: keys.collect() });
+        shop.wait_until("they have moved", |cluster| !cluster.notices.is_empty());
+        assert!(matches!(shop.notices.remove(0), Notice::Moved { count: 2100, .. }));
+    }
+    let leader = shop.leader_of(other).unwrap();
+    shop.tell(leader, Control::GetHints { from: KeyHash::of(&twin(0)) });
+    shop.run(Duration::from_millis(5));
+    assert!(matches!(shop.notices[..], [Notice::Hints { next: None, .. }]));
+}
+
+#[test]
+fn a_slot_whose_directory_fits_in_no_frame_keeps_its_home() {
+    let mut shop = Shop::open(6, 6);
+    shop.loses = Box::new(|packet| move_bytes(packet) > FRAME_BYTES_MAX);
+    let (home, other) = write_twins(&mut shop, 36_000);
+    shop.order(Order::DrainCell(home)).unwrap();
+    shop.wait_until("every other slot has gone", |cluster| {
+        let map = cluster.map();
+        map.homes.runs().all(|(slots, cell)| cell == other || slots.first == slots.last)
+    });
+    shop.read(ITEMS);
+    read_twins(&mut shop, [0, 35_999].into_iter());
+
+    for numbers in Vec::from_iter(100..36_000).chunks(500) {
+        shop.change(numbers.iter().map(|&at| Change::delete(twin(at))).collect());
+    }
+    shop.trade_until("the cell is gone", |shop| shop.is_removed(home));
+    read_twins(&mut shop, 0..100);
+}
+
+#[test]
+fn a_cell_of_large_values_is_drained_a_few_at_a_time() {
+    let mut shop = Shop::open(6, 6);
+    let (value, map) = (Bytes::from(vec![7; VALUE_BYTES_MAX]), shop.map());
+    let keys = (1000..).map(key).filter(|key| map.home(KeyHash::of(key)) == CellId(1));
+    let keys: Vec<_> = keys.take(40).collect();
+    keys.iter().for_each(|key| shop.change(vec![Change::set(key.clone(), value.clone())]));
+
+    let host = shop.coordinator_leader().unwrap();
+    shop.tell(host, Control::Order { id: RequestId(1), order: Order::DrainCell(CellId(1)) });
+    shop.wait_until("the cell is gone", |cluster| {
+        let bytes: usize = cluster.network.iter().map(move_bytes).sum();
+        assert!(bytes <= FRAME_BYTES_MAX, "{bytes} bytes at once are more than a link queues");
+        cluster.map().live_cells().count() == 1
+    });
+    let found = shop.query_keys(keys, Want::Values).found;
+    assert!(found.iter().all(|found| *found == Found::Value(value.clone())));
+}
+
+#[test]
+fn a_key_that_is_written_without_a_break_does_not_hold_up_a_drain() {
+    let mut shop = Shop::open(6, 6);
+    let hot = shop.native_of(CellId(1));
+    let host = shop.coordinator_leader().unwrap();
+    shop.tell(host, Control::Order { id: RequestId(1), order: Order::DrainCell(CellId(1)) });
+    let mut writes = Vec::new();
+    shop.wait_until("the cell is gone", |cluster| {
+        let now = cluster.now;
+        writes.push(cluster.router().write(now, vec![Change::set(key(hot), "write 1")]).unwrap());
+        cluster.map().live_cells().count() == 1
+    });
+    for ticket in writes {
+        assert!(matches!(shop.finish(ticket),
+            Output::Written(_, written) if written == [Written::Applied { existed: true }]));
+    }
+    shop.read(ITEMS);
+}
+
+#[test]
+fn a_cell_that_a_lower_capacity_finds_too_full_grows_no_further() {
+    let mut shop = Shop::open(3, 3);
+    let set = |item| vec![Change::set(key(item), vec![7; 60_000])];
+    let host = shop.coordinator_leader().unwrap();
+
+    // The order is judged by the cell's last report, which these writes come after.
+    shop.run(seconds(2));
+    shop.loses = Box::new(|packet| {
+        matches!(packet, Packet::Peer { message: PeerMessage::Report(_), .. })
+    });
+    shop.change([set(1000), set(1001)].concat());
+    shop.tell(host, Control::Order { id: RequestId(1), order: Order::SetCapacity(100_000) });
+    shop.run(seconds(2));
+    assert!(matches!(shop.notices[..], [Notice::Ordered { result: Ok(()), .. }]));
+
+    assert_eq!(shop.try_change(set(1002)), [Written::Full]);
+    shop.change(vec![Change::delete(key(1000))]);
+    shop.run(seconds(1));
+    assert_eq!(shop.status_of(CellId(0)).capacity_bytes, 100_000);
+}
+
+#[test]
+fn writes_that_an_overloaded_cell_turns_away_are_applied_once() {
+    let mut shop = Shop::open(3, 3);
+    let (now, value) = (shop.now, Bytes::from(vec![7; VALUE_BYTES_MAX / 2]));
+    let create = |item| Change::set(key(item), value.clone());
+    let tickets = (1000..1060).map(|item| shop.router().write(now, vec![create(item)]).unwrap());
+    for ticket in Vec::from_iter(tickets) {
+        let Output::Written(_, written) = shop.finish(ticket) else { unreachable!() };
+        assert_eq!(written, [Written::Applied { existed: false }]);
+    }
+    assert!(shop.router().counters().retries > 0);
+}

@@ -1,0 +1,190 @@
+//! Reads that rest on a lease or a witness, while the servers behind them are cut off or replaced.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_router::{Options, Reads};
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::coordination::Order;
+use huddle_wire::data::{
+    Answer, CopyOffer, CopyStamp, Lookup, Read, Refusal, Reply, ReplyBody, Request, RequestBody,
+    Warrant,
+};
+use huddle_wire::peer::{CellMessage, Output, PeerMessage};
+use huddle_wire::replica::{Body, ReplicaMessage};
+use huddle_wire::{CellId, RequestId, RouterId, ServerId};
+
+use crate::harness::{Cluster, Packet};
+use crate::seconds;
+use crate::shop::{ITEMS, Shop, key};
+
+const CELL: CellId = CellId(1);
+/// A second router, which the tests play by hand.
+const READER: RouterId = RouterId(u64::MAX);
+/// Longer than any write takes here, and far shorter than a lease.
+const MOMENT: Duration = Duration::from_millis(100);
+
+/// Asks a server for one item. None if it doesn't answer at once.
+fn ask(shop: &mut Shop, server: u32, item: u32, warrant: Warrant) -> Option<Reply> {
+    let lookups = vec![Lookup { key: key(item), proof: None, wants_copy: true }];
+    let read = Read { router: READER, warrant, wants_values: true, lookups, summary: None };
+    let request = Request { id: RequestId(1), cell: CELL, body: RequestBody::Read(read) };
+    let (now, node) = (shop.now, shop.node(server));
+    node.handle_request(now, Cluster::operator(server), request);
+    node.poll_output().map(|output| match output {
+        Output::Reply(_, reply) => reply,
+        other => panic!("a read caused {other:?}"),
+    })
+}
+
+fn value(reply: Option<Reply>) -> Bytes {
+    match reply.map(|reply| reply.body) {
+        Some(ReplyBody::Read { mut answers, .. }) => match answers.remove(0) {
+            Answer::Value { value, .. } => value,
+            other => panic!("the answer was {other:?}"),
+        },
+        other => panic!("the reply was {other:?}"),
+    }
+}
+
+/// Takes a lease and a copy of one of the cell's items. Returns the leader and the item.
+fn take_copy(shop: &mut Shop) -> (u32, u32) {
+    let (leader, item) = (shop.leader_of(CELL).unwrap(), shop.native_of(CELL));
+    let asked_at = shop.now;
+    shop.tell(leader, Control::RenewCopies { router: READER, asked_at });
+    shop.wait_until("the lease has come", |cluster| cluster.notices.pop().is_some());
+    let reply = ask(shop, leader, item, Warrant::Lease).unwrap();
+    let ReplyBody::Read { answers, .. } = reply.body else { panic!("the read was refused") };
+    assert!(matches!(answers[..], [Answer::Value { copy: CopyOffer::Granted, .. }]));
+    (leader, item)
+}
+
+fn begin_write(shop: &mut Shop, item: u32) -> huddle_router::Ticket {
+    let now = shop.now;
+    shop.router().write(now, vec![huddle_router::Change::set(key(item), "new")]).unwrap()
+}
+
+fn take_revocation(shop: &mut Shop) -> CopyStamp {
+    shop.wait_until("the copy is revoked", |cluster| !cluster.notices.is_empty());
+    let Notice::Revoke { stamp, .. } = shop.notices.remove(0) else { panic!("no revocation") };
+    stamp
+}
+
+fn isolate(shop: &mut Shop, server: u32) {
+    shop.loses = Box::new(move |packet| {
+        matches!(packet, Packet::Peer { from, to, .. }
+            if from.0 == server || to.0 == server)
+    });
+}
+
+#[test]
+fn a_write_is_unseen_until_the_copy_is_given_up() {
+    let mut shop = Shop::open(6, 6);
+    let (leader, item) = take_copy(&mut shop);
+    let write = begin_write(&mut shop, item);
+    let stamp = take_revocation(&mut shop);
+    shop.run(MOMENT);
+    assert!(!shop.finished.contains_key(&write));
+    assert_eq!(value(ask(&mut shop, leader, item, Warrant::Lease)), "write 1");
+
+    // Confirming an earlier revocation isn't enough.
+    let earlier = CopyStamp { revocations: stamp.revocations - 1, ..stamp };
+    shop.tell(leader, Control::Revoked { router: READER, stamp: earlier });
+    shop.run(MOMENT);
+    assert!(!shop.finished.contains_key(&write));
+
+    shop.tell(leader, Control::Revoked { router: READER, stamp });
+    shop.run(MOMENT);
+    assert!(shop.finished.contains_key(&write));
+    assert_eq!(value(ask(&mut shop, leader, item, Warrant::Lease)), "new");
+}
+
+#[test]
+fn a_router_that_never_answers_delays_one_write_for_one_lease() {
+    let mut shop = Shop::open(6, 6);
+    let (_, item) = take_copy(&mut shop);
+    let began = shop.now;
+    shop.write(item..item + 1);
+    assert!((400..700).contains(&(shop.now - began).as_millis()));
+
+    let began = shop.now;
+    shop.write(item..item + 1);
+    assert!(shop.now - began < MOMENT);
+}
+
+#[test]
+fn an_item_is_not_released_while_a_copy_of_it_is_out() {
+    let mut shop = Shop::open(6, 6);
+    let (leader, item) = take_copy(&mut shop);
+    let order = Control::Move { id: RequestId(1), target: CellId(0), keys: vec![key(item)] };
+    shop.tell(leader, order);
+    let stamp = take_revocation(&mut shop);
+    shop.run(MOMENT);
+    assert_eq!(shop.status_of(CELL).moved, 0);
+
+    shop.tell(leader, Control::Revoked { router: READER, stamp });
+    shop.run(MOMENT);
+    assert_eq!(shop.status_of(CELL).moved, 1);
+}
+
+#[test]
+fn a_follower_never_answers_past_a_write_that_it_has_not_applied() {
+    let mut shop = Shop::open(6, 6);
+    let (leader, item) = (shop.leader_of(CELL).unwrap(), shop.native_of(CELL));
+    let follower = (3..6).find(|&server| server != leader).unwrap();
+    shop.loses = Box::new(move |packet| match packet {
+        Packet::Peer { to, message: PeerMessage::Cell { message, .. }, .. } => {
+            to.0 == follower
+                && matches!(message, CellMessage::Replica(ReplicaMessage::Linked { body, .. })
+                    if matches!(body, Body::Applied(_) | Body::Ping(_)))
+        }
+        _ => false,
+    });
+    shop.write(item..item + 1);
+    assert_eq!(ask(&mut shop, follower, item, Warrant::Lease), None, "the read is parked");
+
+    // It gives up rather than wait for long, and the router then asks another.
+    let refused = |packet: &Packet| {
+        matches!(packet, Packet::Reply(to, reply) if *to == Cluster::operator(follower)
+            && reply.body == ReplyBody::Refused(Refusal::NotLeader))
+    };
+    shop.wait_until("it is refused", |cluster| cluster.network.iter().any(refused));
+    shop.network.retain(|packet| !refused(packet));
+    (0..10).for_each(|_| assert!(shop.read(item..item + 1) <= 2));
+}
+
+#[test]
+fn nobody_witnesses_for_a_leader_that_has_been_deposed() {
+    let mut shop = Shop::open(6, 6);
+    let (old, item) = (shop.leader_of(CELL).unwrap(), shop.native_of(CELL));
+    let claim = ask(&mut shop, old, item, Warrant::Quorum).unwrap().quorum_stamp.unwrap();
+    let stamps = |shop: &mut Shop| {
+        let witnesses = (3..6).filter(|&server| server != old);
+        Vec::from_iter(witnesses.map(|it| ask(shop, it, item, Warrant::Witness).unwrap().quorum_stamp))
+    };
+    assert_eq!(stamps(&mut shop), [Some(claim); 2]);
+
+    isolate(&mut shop, old);
+    shop.run(seconds(2));
+    shop.write(item..item + 1);
+    assert!(!stamps(&mut shop).contains(&Some(claim)));
+    shop.restart_router(Options { reads: Reads::Quorum, ..Options::default() });
+    shop.read(ITEMS);
+}
+
+#[test]
+fn a_server_that_has_lost_its_seat_unawares_is_no_witness() {
+    let mut shop = Shop::open(7, 6);
+    let (leader, item) = (shop.leader_of(CELL).unwrap(), shop.native_of(CELL));
+    let unseated = (3..6).find(|&server| server != leader).unwrap();
+    isolate(&mut shop, unseated);
+    shop.run(seconds(10));
+    shop.order(Order::Replace(ServerId(unseated))).unwrap();
+    shop.run(seconds(2));
+
+    let claim = ask(&mut shop, leader, item, Warrant::Quorum).unwrap();
+    let witness = ask(&mut shop, unseated, item, Warrant::Witness).unwrap();
+    assert!(matches!(witness.body, ReplyBody::Read { .. }), "it still takes itself to be seated");
+    assert_eq!(claim.term, witness.term);
+    assert_ne!(claim.quorum_stamp, witness.quorum_stamp);
+}

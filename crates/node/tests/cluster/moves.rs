@@ -1,0 +1,119 @@
+//! One move, stopped at each of its messages while the item is read and written and leaders die.
+
+use huddle_router::{Found, Want};
+use huddle_wire::control::Control;
+use huddle_wire::coordination::Order;
+use huddle_wire::moves::MoveMessage;
+use huddle_wire::peer::{CellMessage, PeerMessage};
+use huddle_wire::{CellId, CellStage, RequestId, ServerId};
+
+use crate::harness::Packet;
+use crate::seconds;
+use crate::shop::{ITEMS, Shop, key};
+
+const HOME: CellId = CellId(0);
+const SOURCE: CellId = CellId(1);
+const TARGET: CellId = CellId(2);
+
+type Step = fn(&MoveMessage) -> bool;
+
+const STAGED: Step = |message| matches!(message, MoveMessage::Staged { .. });
+const SETTLE: Step = |message| matches!(message, MoveMessage::Settle { .. });
+const STEPS: [Step; 6] = [
+    |message| matches!(message, MoveMessage::Offer { .. }),
+    STAGED,
+    SETTLE,
+    |message| matches!(message, MoveMessage::Settled { .. }),
+    |message| matches!(message, MoveMessage::Repoint { .. }),
+    |message| matches!(message, MoveMessage::Repointed { .. }),
+];
+
+fn carries(packet: &Packet, step: Step) -> bool {
+    matches!(packet, Packet::Peer {
+        message: PeerMessage::Cell { message: CellMessage::Move { message, .. }, .. }, ..
+    } if step(message))
+}
+
+/// Starts moving an item between two cells, neither its home, and loses `step` until healed.
+fn move_until(step: Step) -> (Shop, u32) {
+    let mut shop = Shop::open(9, 9);
+    let item = shop.native_of(HOME);
+    shop.gather(item..item + 1, SOURCE);
+    shop.settle();
+    shop.loses = Box::new(move |packet| carries(packet, step));
+    let (leader, keys) = (shop.leader_of(SOURCE).unwrap(), vec![key(item)]);
+    shop.tell(leader, Control::Move { id: RequestId(1), target: TARGET, keys });
+    shop.wait_until("the step is reached", |cluster| {
+        cluster.network.iter().any(|packet| carries(packet, step))
+    });
+    (shop, item)
+}
+
+fn heal(shop: &mut Shop) {
+    shop.loses = Box::new(|_| false);
+    shop.settle();
+    shop.read(ITEMS);
+}
+
+#[test]
+fn an_item_that_is_written_before_its_release_stays() {
+    let (mut shop, item) = move_until(STAGED);
+    shop.write(item..item + 1);
+    heal(&mut shop);
+    assert_eq!(shop.locate(item..item + 1), [SOURCE]);
+}
+
+#[test]
+fn a_released_item_is_read_and_written_before_its_target_has_been_told() {
+    let (mut shop, item) = move_until(SETTLE);
+    shop.read(item..item + 1);
+    assert_eq!(shop.locate(item..item + 1), [TARGET]);
+    shop.write(item..item + 1);
+    heal(&mut shop);
+    assert_eq!(shop.locate(item..item + 1), [TARGET]);
+}
+
+#[test]
+fn a_key_that_is_deleted_at_any_step_stays_deleted() {
+    for step in STEPS {
+        let (mut shop, item) = move_until(step);
+        shop.delete(item..item + 1);
+        shop.read(ITEMS);
+        heal(&mut shop);
+        assert_eq!(shop.query(item..item + 1, Want::Presence).found, [Found::Absent(HOME)]);
+    }
+}
+
+#[test]
+fn a_move_ends_though_every_leader_dies_and_is_wiped_at_any_step() {
+    for step in STEPS {
+        let (mut shop, item) = move_until(step);
+        for leader in [HOME, SOURCE, TARGET].map(|cell| shop.leader_of(cell).unwrap()) {
+            shop.wipe(leader);
+            shop.start(leader);
+        }
+        shop.wait_until_ready();
+        shop.read(ITEMS);
+        heal(&mut shop);
+        assert_eq!(shop.locate(item..item + 1), [TARGET]);
+    }
+}
+
+#[test]
+fn a_new_cell_begins_though_two_of_its_seats_change_hands_first() {
+    let mut shop = Shop::open(8, 3);
+    // Nothing of the new cell's is heard, so it can't begin yet.
+    shop.loses = Box::new(|packet| {
+        matches!(packet, Packet::Peer { message: PeerMessage::Cell { cell: CellId(1), .. }, .. })
+    });
+    shop.order(Order::AddCell).unwrap();
+    shop.run(seconds(1));
+    for server in [3, 4] {
+        shop.order(Order::Replace(ServerId(server))).unwrap();
+    }
+    assert_eq!(shop.map().cells[1].stage, CellStage::New);
+
+    shop.loses = Box::new(|_| false);
+    shop.trade_until("it holds items", |shop| shop.locate(ITEMS).contains(&CellId(1)));
+    shop.settle();
+}
