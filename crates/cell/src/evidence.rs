@@ -42,7 +42,7 @@ impl Evidence {
         let count = served.len() as u64;
         self.items_served += count;
         if let Some(leader) = leader {
-            leader.ledger.served(now, count);
+            leader.ledger.served(count);
             summary.inspect(|summary| leader.ledger.observe(now, summary, &served));
         } else if count > 0 {
             self.items_unsent += count;

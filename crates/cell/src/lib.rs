@@ -110,7 +110,7 @@ impl Cell {
                 base.send_to_leader(message);
             }
             (CellMessage::Evidence { queries, items_served }, Some(leader)) => {
-                leader.ledger.served(now, items_served);
+                leader.ledger.served(items_served);
                 for (summary, items) in &queries {
                     leader.ledger.observe(now, summary, items);
                 }

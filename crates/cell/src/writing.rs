@@ -57,7 +57,7 @@ impl Cell {
             return Err(Refusal::NotReady);
         }
         for write in &writes {
-            leader.ledger.written(now, KeyHash::of(&write.key));
+            leader.ledger.written(KeyHash::of(&write.key));
         }
         let command =
             Command::Write { writes, room_bytes: room_bytes(totals.capacity_bytes, None) };

@@ -125,8 +125,6 @@ impl Latest {
             demand: &report.demand,
             permits_needed: report.permits_needed,
             fresh: self.fresh,
-            bytes: report.bytes,
-            capacity_bytes: report.capacity_bytes,
         })
     }
 

@@ -14,16 +14,6 @@
 //! those. All state may be lost at any time, at the cost of learning it again. There is no I/O, and
 //! time is an argument.
 
-/// Experiments only.
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("KNOB_", $name)).map_or($default, |text| text.parse().unwrap())
-        });
-        *VALUE
-    }};
-}
-
 mod copies;
 mod holdings;
 mod ledger;
@@ -34,7 +24,7 @@ mod price;
 
 pub use copies::CopyChooser;
 pub use holdings::{Held, Holdings, Kind, room_bytes};
-pub use ledger::{Explanation, Ledger, Offer, Plan};
+pub use ledger::{Explanation, Ledger, Plan};
 pub use market::{Bid, Market, Round, Supply};
 pub use planner::Planner;
 pub use price::{PRICE_VISITS, THRESHOLD_MAX_VISITS, THRESHOLD_MIN_VISITS};

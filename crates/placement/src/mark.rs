@@ -7,6 +7,8 @@ const CLOCK_UNIT_SECONDS: u32 = 8;
 const CLOCK_MASK: u32 = (1 << 12) - 1;
 /// An item is forgiven once it has stayed put this long, doubled for each strike.
 const PROBATION_SECONDS: u32 = 120;
+/// It is longer after a move that followed no anchor, since those are the ones that go in circles.
+const STRAY_PROBATION_SECONDS: u32 = 480;
 const PROBATION_MAX_SECONDS: u32 = 4 * 3600;
 const STRIKES_MAX: u8 = 7;
 
@@ -42,6 +44,11 @@ impl Terms {
         }
     }
 
+    /// Whether the item was being read at all. No reads are packed as the lowest rate.
+    pub fn is_read(self) -> bool {
+        self.reads_per_second > Self::of(Mark::default()).reads_per_second
+    }
+
     /// The strikes that still count. Each doubles the rent needed for the next move.
     pub fn strikes_at(self, seconds: u32) -> u8 {
         let units =
@@ -49,8 +56,7 @@ impl Terms {
         let stayed_seconds = (units & CLOCK_MASK) * CLOCK_UNIT_SECONDS;
         // Cells hear of the clock at different times, so a fresh mark may seem to be from the future.
         let is_early = units & CLOCK_MASK == CLOCK_MASK;
-        let probation =
-            if self.steps == 0 { knob!("PROBATION", 480.0) as u32 } else { PROBATION_SECONDS };
+        let probation = if self.steps == 0 { STRAY_PROBATION_SECONDS } else { PROBATION_SECONDS };
         if is_early || stayed_seconds < (probation << self.strikes).min(PROBATION_MAX_SECONDS) {
             self.strikes
         } else {

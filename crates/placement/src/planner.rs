@@ -7,11 +7,14 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use huddle_wire::policy::{Outlook, Summary};
+use huddle_wire::policy::{CellOutlook, Outlook, Summary};
 use huddle_wire::{CellId, KeyHash};
 
 /// A summary names at most this many cells, since it is sent to every cell of the query.
-const SUMMARY_CELLS_MAX: usize = 16;
+pub(crate) const SUMMARY_CELLS_MAX: usize = 16;
+/// Only this many keys may stand in for each other as the anchor. If all could, the last cell with
+/// room would be the anchor of every query, and would draw in items that have nothing in common.
+const RANKED_KEYS: usize = 4;
 
 /// Sums queries up. Routers that hold the same outlook and hints choose the same anchor.
 #[derive(Debug, Default)]
@@ -20,6 +23,7 @@ pub struct Planner {
     cells: usize,
     /// Items of the current query at each cell. All zero between queries.
     counts: Vec<u16>,
+    /// The cells of the current query, with those counts.
     touched: Vec<(CellId, u16)>,
 }
 
@@ -48,12 +52,15 @@ impl Planner {
             return Some(Summary { anchor: Some(first), cells, company_elsewhere: 0 });
         }
         self.count(items);
-        let anchor = self.anchor(items);
+        let anchor = self
+            .fullest_cell(items.len())
+            .or_else(|| self.cell_for_split_set(items.len()))
+            .or_else(|| self.cell_of_first_key(items));
         for &(cell, _) in &self.touched {
             self.counts[usize::from(cell.0)] = 0;
         }
 
-        let listed = self.touched.len().min(knob!("LISTED", SUMMARY_CELLS_MAX as f32) as usize);
+        let listed = self.touched.len().min(SUMMARY_CELLS_MAX);
         if listed < self.touched.len() {
             self.touched.select_nth_unstable_by_key(listed, |&(_, count)| Reverse(count));
         }
@@ -80,73 +87,57 @@ impl Planner {
         }
     }
 
-    /// The cell with the most items, if that is more than chance. Otherwise the cell of the key
-    /// that ranks first, which most readings of a set share. Either must have room for the rest.
-    fn anchor(&self, items: &[(KeyHash, CellId)]) -> Option<CellId> {
-        let size = items.len();
-        let has_room = |cell: CellId| {
-            let lacking = size - usize::from(self.counts[usize::from(cell.0)]);
-            self.outlook.cells.get(usize::from(cell.0)).is_none_or(|cell| {
-                cell.open && (cell.holds_cold_items || usize::from(cell.room_items) >= lacking)
-            })
-        };
-        let heat =
-            |cell: CellId| self.outlook.cells.get(usize::from(cell.0)).map_or(0, |cell| cell.heat);
+    /// The cells that hold more of the query than chance would give them.
+    fn clear_cells(&self, size: usize) -> impl Iterator<Item = (CellId, usize)> {
         let chance = size as f32 / self.cells.max(1) as f32;
-        let clear = (chance + 3.0 * chance.sqrt() + 2.0).min((chance + size as f32) / 2.0);
+        let majority = size as f32 * if self.cells > 2 { 0.5 } else { 0.75 };
+        let clear = majority.min(chance + 3.0 * chance.sqrt() + 2.0);
+        let cells = self.touched.iter().filter(move |&&(_, count)| f32::from(count) > clear);
+        cells.map(|&(cell, count)| (cell, usize::from(count)))
+    }
 
-        let clear_cells = self.touched.iter().filter(|&&(_, count)| f32::from(count) > clear);
-        let eligible = clear_cells.filter(|&&(cell, count)| {
-            has_room(cell) && usize::from(count) * 4 > size * usize::from(heat(cell).min(2))
+    /// A busy cell must hold a quarter of the query already, and a very busy one half.
+    fn fullest_cell(&self, size: usize) -> Option<CellId> {
+        let suitable = self.clear_cells(size).filter(|&(cell, count)| {
+            let outlook = self.outlook_of(cell);
+            outlook.has_room_for(size - count)
+                && count * 4 > size * usize::from(outlook.heat.min(2))
         });
-        if let Some(&(cell, _)) = eligible.max_by_key(|&&(cell, count)| (count, cell)) {
-            return Some(cell);
-        }
-        let held: usize = self
-            .touched
-            .iter()
-            .filter(|&&(_, count)| f32::from(count) > clear)
-            .map(|&(_, count)| usize::from(count))
-            .sum();
-        if knob!("REHOME", 1.0) > 0.0 && held * 4 > size * 3 {
-            let roomy = (0..=u16::MAX).map(CellId).zip(&self.outlook.cells).filter(|(_, cell)| {
-                cell.open && cell.heat == 0 && usize::from(cell.room_items) >= size * 3 / 2
-            });
-            let salt = self
-                .touched
-                .iter()
-                .filter(|&&(_, count)| f32::from(count) > clear)
-                .map(|it| it.0.0)
-                .min()
-                .unwrap_or(0);
-            if let Some((cell, _)) = roomy
-                .max_by_key(|(cell, _)| (u32::from(cell.0 ^ salt) + 1).wrapping_mul(0x9E37_79B9))
-            {
-                return Some(cell);
+        suitable.max_by_key(|&(cell, count)| (count, cell)).map(|(cell, _)| cell)
+    }
+
+    /// A set that lies in a few full cells can only be whole somewhere else.
+    fn cell_for_split_set(&self, size: usize) -> Option<CellId> {
+        let gathered: usize = self.clear_cells(size).map(|(_, count)| count).sum();
+        let (lowest, _) = self.clear_cells(size).min().filter(|_| gathered * 4 > size * 3)?;
+        let roomy = (0..=u16::MAX).zip(&self.outlook.cells).filter(|(_, cell)| {
+            cell.open && cell.heat == 0 && usize::from(cell.room_items) >= size * 3 / 2
+        });
+        // Each set ranks the cells differently, and every reading of one set ranks them alike.
+        let rank = |id: u16| KeyHash::of([id.to_le_bytes(), lowest.0.to_le_bytes()].as_flattened());
+        roomy.map(|(id, _)| id).max_by_key(|&id| rank(id)).map(CellId)
+    }
+
+    /// Most readings of a set hold the same first key, in an order that all routers share.
+    fn cell_of_first_key(&self, items: &[(KeyHash, CellId)]) -> Option<CellId> {
+        let mut first = [(u64::MAX, None); RANKED_KEYS];
+        for &(hash, cell) in items {
+            // The hash's top bits pick the home, so they can't also rank the keys.
+            let rank = hash.0.rotate_left(32);
+            if rank < first[RANKED_KEYS - 1].0 {
+                first[RANKED_KEYS - 1] = (rank, Some(cell));
+                first.sort_unstable_by_key(|&(rank, _)| rank);
             }
         }
-        // Only the first few keys may stand in for each other. If all could, the last cell with room
-        // would be the anchor of every query, and would draw in items that have nothing in common.
-        let first = first_ranked(items);
-        let candidates = first
-            .into_iter()
-            .take(knob!("RANKED", 4.0) as usize)
-            .flatten()
-            .filter(|&cell| has_room(cell));
-        candidates.min_by_key(|&cell| heat(cell))
+        let lacking = |cell: CellId| items.len() - usize::from(self.counts[usize::from(cell.0)]);
+        let cells = first.into_iter().filter_map(|(_, cell)| cell);
+        let roomy = cells.filter(|&cell| self.outlook_of(cell).has_room_for(lacking(cell)));
+        roomy.min_by_key(|&cell| self.outlook_of(cell).heat)
     }
-}
 
-/// The cells of the keys that rank first, in order.
-fn first_ranked(items: &[(KeyHash, CellId)]) -> [Option<CellId>; 4] {
-    let mut first = [(u64::MAX, None); 4];
-    for &(hash, cell) in items {
-        // The hash's top bits pick the home, so they can't also rank the keys.
-        let rank = hash.0.rotate_left(32);
-        if rank < first[3].0 {
-            first[3] = (rank, Some(cell));
-            first.sort_unstable_by_key(|&(rank, _)| rank);
-        }
+    /// Until it hears otherwise, a router takes a cell to be quiet and to have room.
+    fn outlook_of(&self, cell: CellId) -> CellOutlook {
+        let unheard_of = CellOutlook { open: true, room_items: u16::MAX, ..CellOutlook::default() };
+        self.outlook.cells.get(usize::from(cell.0)).copied().unwrap_or(unheard_of)
     }
-    first.map(|(_, cell)| cell)
 }

@@ -24,8 +24,7 @@ pub struct Demand {
     pub bids: Vec<(Worth, u32)>,
     /// Items that would move, but for want of room at their targets.
     pub queues: Vec<Queue>,
-    /// Cells that items would move to, but for the load that is already there.
-    pub too_busy: Vec<CellId>,
+
     /// Items a second that the cell's three servers serve together.
     pub reads_per_second: f32,
     /// How many more items it could gather as it is.
@@ -61,7 +60,7 @@ pub struct Outlook {
     pub seconds: u32,
     /// The rent at which buying has lately paid best, in visits; none until that is known.
     pub threshold: Option<f32>,
-    /// How many times over rent must be paid, because so much of it has lately proved to be luck.
+    /// How many times over rent must be paid, for how much of it has lately proved to be luck.
     pub doubt: f32,
     /// While permits are short, moves worth less than this get none.
     pub cutoff: Worth,
@@ -84,10 +83,16 @@ pub struct CellOutlook {
     pub load_percent: u8,
     /// Zero for a quiet cell, and higher the more that new sets should avoid it.
     pub heat: u8,
-    /// Whether items are kept out by its load.
-    pub is_too_busy: bool,
+
     /// The visits a second that an item must save to deserve its space there.
     pub space_price: f32,
+}
+
+impl CellOutlook {
+    /// Whether the cell would take that many more items, making room if it must.
+    pub fn has_room_for(&self, items: usize) -> bool {
+        self.open && (self.holds_cold_items || usize::from(self.room_items) >= items)
+    }
 }
 
 /// What placement remembers of an item. It is stored with the item and travels with it.

@@ -58,7 +58,7 @@ impl Leader {
             Cargo::Slots { reserve_bytes } => (*reserve_bytes, true),
             Cargo::Items(parcels) => {
                 let bytes = parcels.iter().map(|p| charge_bytes(&p.key, p.value.as_deref())).sum();
-                (bytes, !is_busy && bytes > 0 && self.admits(now, base, reason, parcels, bytes))
+                (bytes, !is_busy && bytes > 0 && self.admits(now, reason, parcels))
             }
         };
         if !is_welcome || base.is_draining() {

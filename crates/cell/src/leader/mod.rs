@@ -260,7 +260,7 @@ impl Leader {
             .partition(|hash| released.contains(hash));
         for hash in &left {
             self.moving.remove(hash);
-            self.ledger.departed(now, *hash);
+            self.ledger.departed(*hash);
         }
         self.stayed(now, outgoing.target, outgoing.reason, &stayed);
         if outgoing.reason == Reason::Homing {

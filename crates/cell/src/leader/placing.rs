@@ -1,7 +1,7 @@
 //! Joins the ledger to the cell: it shows the ledger what the cell holds, and begins its plans.
 
 use bytes::Bytes;
-use huddle_placement::{Held, Holdings, Kind, Offer};
+use huddle_placement::{Held, Holdings, Kind};
 use huddle_wire::moves::Parcel;
 use huddle_wire::policy::{Demand, Reason};
 use huddle_wire::{KeyHash, Time};
@@ -91,16 +91,8 @@ impl Leader {
         self.ledger.demand(now, &View { base, moving: &self.moving })
     }
 
-    pub(super) fn admits(
-        &mut self,
-        now: Time,
-        base: &Base,
-        reason: Reason,
-        parcels: &[Parcel],
-        bytes: u64,
-    ) -> bool {
+    pub(super) fn admits(&mut self, now: Time, reason: Reason, parcels: &[Parcel]) -> bool {
         let marks: Vec<_> = parcels.iter().map(|parcel| parcel.mark).collect();
-        let offer = Offer { reason, marks: &marks, bytes };
-        self.ledger.admits(now, offer, &View { base, moving: &self.moving })
+        self.ledger.admits(now, reason, &marks)
     }
 }

@@ -1,26 +1,63 @@
-//! One item's evidence: how often it is read, and its rent toward a few cells.
+//! One item's evidence: its rent toward a few cells, and whether that rent is enough to move it.
+//!
+//! Rent is signed: a read that would have cost more at a cell votes against it. It never goes below
+//! zero, so a change of habits shows at once. There are two ways to earn a move. An item whose
+//! queries agree on an *anchor* needs only the learned threshold. Any other must reach the price,
+//! times the market's doubt, and stand out from its own noise.
 
 use huddle_wire::CellId;
 
+use super::rhythm::Rhythm;
 use super::visit::Visit;
 use crate::PRICE_VISITS;
 use crate::price::Bar;
 
-pub(super) const SLOTS: usize = 3;
+const SLOTS: usize = 3;
+/// A cell must save at least this part of what the item pays, or its rent leaks away.
+const LEAK: f32 = 0.02;
+/// Rent this high is halved, so that a long wait doesn't outweigh the latest reads.
+const RENT_MAX_VISITS: f32 = 64.0;
+/// How many standard errors rent must stand above zero, how many more for each strike, and how far
+/// trust may lower that.
+const SIGMAS: f32 = 2.5;
+const SIGMAS_PER_STRIKE: f32 = 0.25;
+const SIGMAS_DOUBT_MIN: f32 = 0.6;
+/// How many queries in a row must share an anchor. An item that many sets share sees two agree by
+/// chance all the time, so it needs more.
+const STREAK: u8 = 2;
+const STREAK_IF_SHARED: u8 = 5;
+/// An item is shared once this much that it paid is unclaimed. A write takes as much away.
+const SHARED_VISITS: f32 = 2.0;
+const UNCLAIMED_MAX_VISITS: f32 = 8.0;
 
-/// The rent toward one cell, since it was last zero. It is free while its rent is zero.
+/// The rent toward one cell, since it was last zero. The slot is free while its rent is zero.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Slot {
     pub cell: CellId,
-    pub reads: u16,
+    reads: u16,
     pub rent: f32,
     /// The sum of the squares of its gains and losses, which tells how much of it may be luck.
-    pub squares: f32,
+    squares: f32,
 }
 
 impl Slot {
     pub fn gain_per_read(&self) -> f32 {
         self.rent / f32::from(self.reads.max(1))
+    }
+
+    #[inline]
+    fn add(&mut self, gain: f32) {
+        if self.reads == u16::MAX {
+            self.halve();
+        }
+        self.rent = (self.rent + gain).max(0.0);
+        self.squares += gain * gain;
+        self.reads += 1;
+    }
+
+    fn halve(&mut self) {
+        (self.rent, self.squares) = (self.rent / 2.0, self.squares / 2.0);
+        self.reads = self.reads.div_ceil(2);
     }
 }
 
@@ -34,87 +71,65 @@ pub(super) struct Past {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Entry {
-    /// When the `reads` that are counted began, and when the last was.
-    since_millis: u32,
-    last_millis: u32,
-    reads: u8,
-    /// How many queries in a row had `anchor`.
-    streak: u8,
+    pub slots: [Slot; SLOTS],
+    pub rhythm: Rhythm,
+    /// The latest query's anchor, and how many in a row had it.
     anchor: CellId,
-    /// What it has paid that no one cell would have saved.
+    streak: u8,
+    /// By how much its best cell has fallen short of saving half of what it paid.
     unclaimed: f32,
-    /// None until the item's mark has been looked up.
+    /// None until the item's mark has been looked up, which is never done while serving a read.
     pub past: Option<Past>,
     /// Whether it is in a plan.
     pub is_leaving: bool,
-    /// Whether it has had its chance of a trial.
+    /// Whether it has had its one chance of a trial.
     pub was_tried: bool,
-    pub slots: [Slot; SLOTS],
 }
+
+// With its hash, an entry is one cache line's worth.
+const _: () = assert!(size_of::<Entry>() == 56);
 
 impl Entry {
     pub fn new(millis: u32) -> Self {
-        Self { since_millis: millis, last_millis: millis, ..Self::default() }
+        Self { rhythm: Rhythm::new(millis), ..Self::default() }
     }
 
     #[inline]
     pub fn read(&mut self, visit: &Visit<'_>) {
-        let seconds = self.count_read(visit.millis);
-        let leak = visit.cost * knob!("LEAK", 0.02);
+        let seconds = self.rhythm.read(visit.millis);
+        let gain = |cell| visit.gain(cell, seconds) - visit.cost * LEAK;
         let (mut leading_rent, mut leading_gain) = (0.0, 0.0);
-        let slots = knob!("SLOTS", 3.0) as usize;
-        for slot in self.slots[..slots].iter_mut().filter(|slot| slot.rent > 0.0) {
-            let gain = visit.gain(slot.cell, seconds) - leak;
+        for slot in self.slots.iter_mut().filter(|slot| slot.rent > 0.0) {
+            let gain = gain(slot.cell);
             if slot.rent > leading_rent {
                 (leading_rent, leading_gain) = (slot.rent, gain);
             }
-            slot.rent = (slot.rent + gain).max(0.0);
-            slot.squares += gain * gain;
-            slot.reads += 1;
-            if slot.reads == u16::MAX {
-                slot.halve();
-            }
+            slot.add(gain);
         }
-        if leading_rent > 64.0 * f32::from(1u8 << self.strikes()) {
+        if leading_rent > RENT_MAX_VISITS * self.strike_factor() {
             self.slots.iter_mut().for_each(Slot::halve);
         }
-        // An item is shared if its best cell would save it less than half of what it pays.
         let claimed = if visit.is_at_anchor { visit.cost } else { leading_gain.max(0.0) };
-        self.unclaimed = (self.unclaimed + visit.cost / 2.0 - claimed).clamp(0.0, 8.0);
+        self.unclaimed =
+            (self.unclaimed + visit.cost / 2.0 - claimed).clamp(0.0, UNCLAIMED_MAX_VISITS);
 
         if let Some(anchor) = visit.anchor {
             self.streak = if anchor == self.anchor { self.streak.saturating_add(1) } else { 1 };
             self.anchor = anchor;
-            self.nominate(anchor, visit, seconds, leak);
+            self.nominate(anchor, gain, f32::from(self.streak).powi(2), visit.luck);
         } else {
             self.streak = 0;
         }
         if let Some(nominee) = visit.nominee {
-            self.nominate(nominee, visit, seconds, leak);
+            self.nominate(nominee, gain, 1.0, visit.luck);
         }
     }
 
-    /// Returns the seconds since the last read.
+    /// Gives `cell` the weakest slot, at odds of its weighted gain to that slot's rent.
     #[inline]
-    fn count_read(&mut self, millis: u32) -> f32 {
-        let idle_millis = millis.wrapping_sub(self.last_millis);
-        if self.reads >= 8 && self.missed_reads(millis) > 16.0 {
-            (self.reads, self.since_millis) = (0, millis);
-        } else if self.reads >= 128 {
-            self.reads /= 2;
-            self.since_millis =
-                self.since_millis.wrapping_add(millis.wrapping_sub(self.since_millis) / 2);
-        }
-        self.reads += 1;
-        self.last_millis = millis;
-        idle_millis as f32 / 1000.0
-    }
-
-    /// Gives `cell` the weakest slot, with odds of its gain to that slot's rent.
-    #[inline]
-    fn nominate(&mut self, cell: CellId, visit: &Visit<'_>, seconds: f32, leak: f32) {
+    fn nominate(&mut self, cell: CellId, gain: impl Fn(CellId) -> f32, weight: f32, luck: f32) {
         let mut weakest = 0;
-        for (index, slot) in self.slots[..knob!("SLOTS", 3.0) as usize].iter().enumerate() {
+        for (index, slot) in self.slots.iter().enumerate() {
             if slot.cell == cell && slot.rent > 0.0 {
                 return;
             }
@@ -122,34 +137,42 @@ impl Entry {
                 weakest = index;
             }
         }
-        let gain = visit.gain(cell, seconds) - leak;
-        let is_anchor = visit.anchor == Some(cell);
-        let odds = if is_anchor { f32::from(self.streak).powi(2) } else { knob!("ODDS", 1.0) };
-        if gain > 0.0 && visit.luck * (gain * odds + self.slots[weakest].rent) <= gain * odds {
+        let gain = gain(cell);
+        if gain > 0.0 && luck * (gain * weight + self.slots[weakest].rent) <= gain * weight {
             self.slots[weakest] = Slot { cell, reads: 1, rent: gain, squares: gain * gain };
         }
     }
 
-    /// Whether the latest queries agree that the item belongs at this slot's cell. An item that many sets
-    /// share sees two agree by chance all the time, so it needs more.
+    /// Whether the latest queries agree that the item belongs at this slot's cell.
     #[inline]
     pub fn is_anchored(&self, slot: &Slot) -> bool {
-        let is_suspect = self.is_shared() || self.past.is_some_and(|past| past.strayed);
-        slot.cell == self.anchor && self.streak >= if is_suspect { 5 } else { 2 }
+        let is_shared = self.is_shared() || self.past.is_some_and(|past| past.strayed);
+        slot.cell == self.anchor && self.streak >= if is_shared { STREAK_IF_SHARED } else { STREAK }
     }
 
-    /// Whether a slot's rent has reached its price. The learned threshold is for items that follow
-    /// their anchor. Any other rent must also stand out from its own noise.
+    /// Whether a slot's rent has earned a move.
     #[inline]
     pub fn can_afford(&self, slot: &Slot, bar: Bar) -> bool {
-        let strikes = self.strikes();
-        let rent = slot.rent / f32::from(1u8 << strikes);
-        if rent < bar.threshold || self.is_anchored(slot) {
-            return rent >= bar.threshold;
+        if slot.rent < bar.threshold * self.strike_factor() {
+            return false;
         }
-        let sigmas = (knob!("Z", 2.5) + knob!("ZSTRIKE", 0.25) * f32::from(strikes))
-            * bar.doubt.max(knob!("ZMIN", 0.6)).powf(knob!("ZPOW", 1.0));
-        rent >= PRICE_VISITS * bar.doubt && slot.rent * slot.rent >= sigmas * sigmas * slot.squares
+        let sigmas = SIGMAS + SIGMAS_PER_STRIKE * f32::from(self.strikes());
+        let sigmas = sigmas * bar.doubt.max(SIGMAS_DOUBT_MIN);
+        let stands_out = slot.rent * slot.rent >= sigmas * sigmas * slot.squares;
+        let price = PRICE_VISITS * bar.doubt * self.strike_factor();
+        self.is_anchored(slot) || (slot.rent >= price && stands_out)
+    }
+
+    #[inline]
+    pub fn can_afford_any(&self, bar: Bar) -> bool {
+        self.slots.iter().any(|slot| self.can_afford(slot, bar))
+    }
+
+    /// The slot to buy, of those that are `usable`. The anchor's wins unless it is far behind.
+    pub fn choice(&self, bar: Bar, usable: impl Fn(&Slot) -> bool) -> Option<Slot> {
+        let weight = |slot: &Slot| slot.rent * if self.is_anchored(slot) { 2.0 } else { 1.0 };
+        let choices = self.slots.iter().filter(|slot| self.can_afford(slot, bar) && usable(slot));
+        choices.max_by(|a, b| weight(a).total_cmp(&weight(b))).copied()
     }
 
     #[inline]
@@ -157,82 +180,34 @@ impl Entry {
         self.past.map_or(0, |past| past.strikes)
     }
 
-    /// The slot to buy, of those whose cells are `usable`. The anchor's wins unless far behind.
-    pub fn choice(&self, bar: Bar, mut usable: impl FnMut(&Slot) -> bool) -> Option<Slot> {
-        let weight = |slot: &Slot| {
-            slot.rent * if self.is_anchored(slot) { knob!("PREFER", 2.0) } else { 1.0 }
-        };
-        let affordable = self.slots.iter().filter(|slot| self.can_afford(slot, bar));
-        affordable
-            .filter(|slot| usable(slot))
-            .max_by(|a, b| weight(a).total_cmp(&weight(b)))
-            .copied()
-    }
-
-    /// Whether the item seems to be read no more.
-    pub fn has_stopped(&self, millis: u32) -> bool {
-        self.missed_reads(millis) > 12.0 && millis.wrapping_sub(self.last_millis) > 2000
-    }
-
-    /// How many reads were to be expected since the last.
+    /// Each strike doubles the rent needed.
     #[inline]
-    pub fn missed_reads(&self, millis: u32) -> f32 {
-        let span_millis = self.last_millis.wrapping_sub(self.since_millis).max(BURST_MILLIS);
-        let idle_millis = millis.wrapping_sub(self.last_millis);
-        f32::from(self.reads.saturating_sub(1)) * idle_millis as f32 / span_millis as f32
+    pub fn strike_factor(&self) -> f32 {
+        f32::from(1u8 << self.strikes())
     }
 
-    /// An estimate that is low by `sigmas` standard errors, and collapses once the reads seem to
-    /// have stopped.
-    pub fn reads_per_second(&self, millis: u32, sigmas: f32) -> f32 {
-        let gaps = f32::from(self.reads.max(2) - 1);
-        let seconds = millis.wrapping_sub(self.since_millis).max(BURST_MILLIS) as f32 / 1000.0;
-        gaps * (-sigmas / gaps.sqrt()).exp()
-            / seconds
-            / (1.0 + (self.missed_reads(millis) / 6.0).powi(4))
-    }
-
-    /// How much the entry deserves its place: roughly the visits a millisecond that it may yet save.
-    /// One read shows no rate, so it counts as a small part of the `usual_gap_millis` of others.
+    /// How much the entry deserves its place: roughly the visits a millisecond that it may yet
+    /// save. One read shows no rate, so it counts for a tenth of the usual rate of others.
     #[inline]
     pub fn merit(&self, millis: u32, usual_gap_millis: f32) -> f32 {
         let rent = self.slots.iter().fold(self.unclaimed, |most, slot| most.max(slot.rent));
-        let age_millis = millis.wrapping_sub(self.since_millis) as f32;
-        if self.reads < 2 {
-            return rent.min(1.0) * knob!("NEW", 0.1) / (age_millis + usual_gap_millis);
+        let (gaps, age_millis) = (self.rhythm.gaps(), self.rhythm.age_millis(millis) as f32);
+        if gaps == 0.0 {
+            return rent.min(1.0) / 10.0 / (age_millis + usual_gap_millis);
         }
-        let gaps = f32::from(self.reads - 1);
-        let idle_millis = millis.wrapping_sub(self.last_millis) as f32;
-        let confidence = gaps / (gaps + knob!("CONF", 4.0));
-        (rent / gaps).min(1.0) * confidence * gaps / (age_millis + idle_millis * gaps / 4.0 + 1.0)
+        let confidence = gaps / (gaps + 4.0);
+        let silence_millis = self.rhythm.idle_millis(millis) as f32 * gaps / 4.0;
+        rent.min(gaps) * confidence / (age_millis + silence_millis + 1.0)
     }
 
-    /// The mean time between its reads, once it has had a few.
-    pub fn gap_millis(&self) -> Option<f32> {
-        let span_millis = self.last_millis.wrapping_sub(self.since_millis) as f32;
-        (self.reads >= 2).then(|| span_millis / f32::from(self.reads - 1))
-    }
-
-    pub fn was_read_again(&self) -> bool {
-        self.reads > 2
-    }
-
+    /// Whether no one cell would save the item even half of what it pays.
+    #[inline]
     pub fn is_shared(&self) -> bool {
-        self.unclaimed >= knob!("SHARED", 2.0)
+        self.unclaimed >= SHARED_VISITS
     }
 
-    /// A write would have revoked a copy.
+    /// A write would have revoked a copy, so it counts against advising one.
     pub fn written(&mut self) {
-        self.unclaimed = (self.unclaimed - 2.0).max(0.0);
-    }
-}
-
-/// Reads closer together than this may be one burst, so they don't show a rate.
-const BURST_MILLIS: u32 = 20;
-
-impl Slot {
-    pub fn halve(&mut self) {
-        (self.rent, self.squares) = (self.rent / 2.0, self.squares / 2.0);
-        self.reads = self.reads.div_ceil(2);
+        self.unclaimed = (self.unclaimed - SHARED_VISITS).max(0.0);
     }
 }

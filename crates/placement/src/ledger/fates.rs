@@ -9,6 +9,7 @@ use huddle_wire::{CellId, KeyHash};
 
 use super::entry::{Entry, Slot};
 use super::visit::Visit;
+use crate::mark::Terms;
 use crate::price::STEPS_VISITS;
 
 const WATCHES: usize = 16;
@@ -51,14 +52,22 @@ impl Fates {
         let first_step = STEPS_VISITS[0]..STEPS_VISITS[0] + visit.cost;
         let is_new = |slot: &&Slot| first_step.contains(&slot.rent) && entry.is_anchored(slot);
         if let Some(slot) = entry.slots.iter().find(is_new) {
-            let reads_per_second = entry.reads_per_second(visit.millis, 1.0);
+            let reads_per_second = entry.rhythm.reads_per_second(visit.millis, 1.0);
             let pace = Pace { gain_per_read: slot.gain_per_read(), reads_per_second };
             self.watch(hash, slot.cell, slot.rent, pace, visit.millis);
         }
     }
 
+    /// Goes on watching an item that has followed its anchor to this cell, `me`.
+    pub fn arrived(&mut self, hash: KeyHash, me: CellId, terms: Terms, millis: u32) {
+        let Terms { steps, gain_per_read, reads_per_second, .. } = terms;
+        if let Some(&rent) = STEPS_VISITS.get(usize::from(steps).wrapping_sub(1)) {
+            self.watch(hash, me, rent, Pace { gain_per_read, reads_per_second }, millis);
+        }
+    }
+
     /// Starts to watch an item, if there is a place for it.
-    pub fn watch(&mut self, hash: KeyHash, anchor: CellId, rent: f32, pace: Pace, millis: u32) {
+    fn watch(&mut self, hash: KeyHash, anchor: CellId, rent: f32, pace: Pace, millis: u32) {
         let steps = steps_passed(rent);
         if (1..STEPS_VISITS.len()).contains(&steps.into()) {
             let Pace { gain_per_read, reads_per_second } = pace;
@@ -111,7 +120,7 @@ impl Fates {
 
 /// How fast an item's rent grows.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Pace {
-    pub gain_per_read: f32,
-    pub reads_per_second: f32,
+struct Pace {
+    gain_per_read: f32,
+    reads_per_second: f32,
 }

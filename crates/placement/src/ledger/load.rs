@@ -11,8 +11,6 @@ const WINDOW_SECONDS: (f32, f32) = (3.0, 120.0);
 /// A cell sheds once its load passes this part of the limit, and down to the next.
 pub(super) const SHED_ABOVE: f32 = 1.02;
 pub(super) const SHED_DOWN_TO: f32 = 0.85;
-/// Above this part of the limit, a cell makes way for items that its load keeps out.
-pub(super) const MAKE_WAY_ABOVE: f32 = 0.7;
 
 /// The part of the limit up to which a cell takes in what another sheds.
 pub(super) const RELIEF_CEILING: f32 = 0.95;
@@ -24,7 +22,7 @@ pub(super) const RELIEF_CEILING: f32 = 0.95;
 /// the load would shed it and gather it again for ever. Each strike widens the margin.
 pub(super) fn ceiling(terms: Terms) -> f32 {
     let straggling = if terms.steps > 0 { (3.0 * terms.gain_per_read).min(1.0) } else { 0.0 };
-    knob!("CEILING", 0.88) + 0.2 * straggling - 0.03 * f32::from(terms.strikes.saturating_sub(1))
+    0.88 + 0.2 * straggling - 0.03 * f32::from(terms.strikes.saturating_sub(1))
 }
 
 #[derive(Debug)]

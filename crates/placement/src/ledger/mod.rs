@@ -1,14 +1,21 @@
 //! A cell leader's part: rent, and the moves that it buys.
 //!
-//! This file takes evidence in. `gather` turns it into bids and plans, and `evict` makes room and
-//! keeps the read limit. Memory is fixed, but for one group of items while the cell is shedding.
+//! This file takes evidence in: each `visit` adds rent to the `entry` of each of its items, in a
+//! `table` of fixed size. `gather` turns rent into bids and plans. `room` and `shed` choose items to
+//! `evict`. `fates` and `trials` find out whether bets pay.
+//!
+//! Invariants: serving a read never asks the store. It allocates nothing, and memory stays within
+//! `evidence_bytes`, but for the one `group` that an overloaded cell is about to shed.
 
 mod entry;
 mod evict;
 mod fates;
 mod gather;
+mod group;
 mod load;
 mod luck;
+mod rhythm;
+mod room;
 mod shed;
 mod table;
 mod trials;
@@ -17,21 +24,28 @@ mod warmth;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use huddle_wire::policy::{Demand, Mark, Outlook, Reason, Summary, Worth};
+use huddle_wire::policy::{CellOutlook, Demand, Mark, Outlook, Reason, Summary, Worth};
 use huddle_wire::{CellId, KeyHash, Placement, Settings, Time};
 
-use self::evict::Evictor;
-use self::fates::{Fates, Pace};
+use self::evict::Evictions;
+use self::fates::Fates;
 use self::load::Load;
 use self::luck::Luck;
+use self::room::Room;
+use self::shed::Shedding;
 use self::table::Table;
 use self::trials::Trials;
 use self::visit::Visit;
 use self::warmth::Warmth;
 use crate::Holdings;
 use crate::mark::Terms;
-use crate::price::{Bar, STEPS_VISITS};
+use crate::price::{Bar, WORTH_OF_EVICTION, cell_read_limit};
+
+/// A cell that declined a move is left alone until the outlook can have caught up.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+const EVIDENCE_BYTES_MAX: u64 = 1 << 30;
 
 /// One move that a ledger has decided on. It takes one permit for each item.
 #[derive(Clone, Debug, PartialEq)]
@@ -42,17 +56,6 @@ pub struct Plan {
     pub reason: Reason,
     /// The items, each with the mark that it is to have there.
     pub items: Vec<(KeyHash, Mark)>,
-}
-
-/// A move that another cell offers to this one.
-#[derive(Clone, Copy, Debug)]
-pub struct Offer<'a> {
-    /// Why the items move.
-    pub reason: Reason,
-    /// The marks that they carry, one for each.
-    pub marks: &'a [Mark],
-    /// What they would count toward capacity.
-    pub bytes: u64,
 }
 
 /// What a ledger holds for one item, in visits.
@@ -82,7 +85,9 @@ pub struct Ledger {
     fates: Fates,
     trials: Trials,
     load: Load,
-    evictor: Evictor,
+    room: Room,
+    shedding: Shedding,
+    evictions: Evictions,
     /// Cells that have declined a move, and until when they are left alone.
     declined: BTreeMap<CellId, Time>,
     luck: Luck,
@@ -101,16 +106,17 @@ impl Ledger {
             evidence_bytes: 0,
             move_budget: 0,
             outlook: Arc::default(),
-            bar: Bar::of(&Outlook::default()),
+            bar: Bar::PLAIN,
             cheapest: None,
             table: Table::new(0),
-
             has_bids: false,
             warmth: Warmth::new(0, now),
             fates: Fates::default(),
             trials: Trials::default(),
             load: Load::new(now),
-            evictor: Evictor::default(),
+            room: Room::default(),
+            shedding: Shedding::default(),
+            evictions: Evictions::default(),
             declined: BTreeMap::new(),
             luck: Luck::new(me),
         };
@@ -122,9 +128,9 @@ impl Ledger {
     pub fn set_settings(&mut self, settings: &Settings) {
         self.is_adaptive = settings.placement == Placement::Adaptive;
         self.move_budget = settings.move_budget;
-        self.load.limit = settings.read_limit.map_or(f32::INFINITY, |limit| 3.0 * limit as f32);
+        self.load.limit = cell_read_limit(settings);
         let evidence_bytes =
-            if self.is_adaptive { settings.evidence_bytes.min(1 << 30) } else { 0 };
+            if self.is_adaptive { settings.evidence_bytes.min(EVIDENCE_BYTES_MAX) } else { 0 };
         if evidence_bytes != self.evidence_bytes {
             self.evidence_bytes = evidence_bytes;
             let bytes = (evidence_bytes as usize).saturating_sub(size_of::<(Fates, Trials)>());
@@ -153,7 +159,7 @@ impl Ledger {
             return;
         }
         self.load.visited(items.len());
-        self.evictor.visit(summary, items);
+        self.shedding.visit(summary, items);
         let [luck, draw, coin, door] = self.luck.draw_four();
         let is_anchor = summary.anchor == Some(self.me);
         let cheapest = self.cheapest.filter(|_| coin < 0.25);
@@ -189,7 +195,7 @@ impl Ledger {
             }
             self.fates.consider(hash, entry, &visit);
             self.trials.consider(hash, entry, visit.millis);
-            if entry.slots.iter().any(|slot| entry.can_afford(slot, self.bar)) {
+            if entry.can_afford_any(self.bar) {
                 self.table.set_due(index, true);
                 self.has_bids = true;
             }
@@ -197,15 +203,13 @@ impl Ledger {
     }
 
     /// Counts items served by any of the cell's three servers, whether or not they were observed.
-    pub fn served(&mut self, _now: Time, items: u64) {
+    pub fn served(&mut self, items: u64) {
         self.load.served(items);
     }
 
     /// An item was written or deleted.
-    pub fn written(&mut self, _now: Time, hash: KeyHash) {
-        if self.is_adaptive {
-            self.warmth.touch(hash);
-        }
+    pub fn written(&mut self, hash: KeyHash) {
+        self.warmth.touch(hash);
         if let Some(entry) = self.table.get_mut(hash) {
             entry.written();
         }
@@ -213,25 +217,28 @@ impl Ledger {
 
     /// An item was adopted.
     pub fn arrived(&mut self, now: Time, hash: KeyHash, mark: Mark) {
-        let Terms { steps, gain_per_read, reads_per_second, .. } = Terms::of(mark);
         self.warmth.touch(hash);
-        if let Some(&rent) = STEPS_VISITS.get(usize::from(steps).wrapping_sub(1)) {
-            self.fates.watch(
-                hash,
-                self.me,
-                rent,
-                Pace { gain_per_read, reads_per_second },
-                millis(now),
-            );
-        }
+        self.fates.arrived(hash, self.me, Terms::of(mark), millis(now));
     }
 
     /// An item was released.
-    pub fn departed(&mut self, _now: Time, hash: KeyHash) {
+    pub fn departed(&mut self, hash: KeyHash) {
         self.table.remove(hash);
         self.fates.forget(hash);
         self.trials.forget(hash);
-        self.load.relieve(self.evictor.ended(hash));
+        self.load.relieve(self.evictions.ended(hash));
+    }
+
+    /// These items of a [`Plan`] stay: `target` declined them, they were written meanwhile, or the
+    /// move never began.
+    pub fn move_failed(&mut self, now: Time, target: CellId, items: &[KeyHash]) {
+        self.declined.insert(target, now + RETRY_AFTER);
+        for &hash in items {
+            self.evictions.ended(hash);
+            if let Some(entry) = self.table.get_mut(hash) {
+                entry.is_leaving = false;
+            }
+        }
     }
 
     /// Whether no one cell claims this item, so that routers should be advised to copy it.
@@ -241,12 +248,12 @@ impl Ledger {
 
     /// Whether there may be anything to spend permits on. It is cheap enough to ask on every turn.
     pub fn wants_permits(&self) -> bool {
-        self.has_bids || self.evictor.has_work()
+        self.is_adaptive && (self.has_bids || self.evictions.permits_wanted() > 0)
     }
 
     /// Whether to report before the next second is up. While permits are short, haste wins none.
     pub fn is_urgent(&self) -> bool {
-        (self.has_bids && self.outlook.cutoff == Worth(0)) || self.evictor.has_work()
+        self.wants_permits() && !self.permits_are_short()
     }
 
     /// What to report. Call [`Self::plan`] first, so that this asks only for what is still lacking.
@@ -254,59 +261,77 @@ impl Ledger {
         self.load.advance(now);
         let mut demand =
             Demand { reads_per_second: self.load.with_expected(), ..Demand::default() };
-        if self.is_adaptive {
-            self.warmth.age(now);
-            demand.trials = self.trials.report(millis(now));
-            demand.fates = self.fates.report(millis(now));
-            self.demand_evictions(now, holdings, &mut demand);
-            self.demand_gathering(now, holdings, &mut demand);
-            demand.permits = demand.bids.iter().map(|&(_, count)| count).sum();
+        if !self.is_adaptive {
+            return demand;
         }
-        demand
+        self.warmth.age(now);
+        self.survey(now, holdings);
+        if self.evictions.is_idle() {
+            self.shed(now);
+        }
+        if self.evictions.is_idle() {
+            self.make_room(now, holdings);
+        }
+        if let wanted @ 1.. = self.evictions.permits_wanted() {
+            demand.bids.push((WORTH_OF_EVICTION, wanted as u32));
+        }
+        self.demand_gathering(now, holdings, &mut demand);
+        Demand {
+            permits: demand.bids.iter().map(|&(_, count)| count).sum(),
+            room_items: self.room.items(holdings).clamp(0, u16::MAX.into()) as u16,
+            holds_cold_items: self.room.holds_cold_items,
+            fates: self.fates.report(millis(now)),
+            trials: self.trials.report(millis(now)),
+            ..demand
+        }
     }
 
     /// Decides on moves of at most `permits` items in all. Call it when permits arrive, and every
     /// 100 ms or so while the cell holds any. Each item must end as departed or failed.
     pub fn plan(&mut self, now: Time, permits: u32, holdings: &impl Holdings) -> Vec<Plan> {
-        if !self.is_adaptive || !self.wants_permits() {
+        if !self.wants_permits() {
             return Vec::new();
         }
-        let mut plans = self.plan_evictions(permits as usize, holdings);
+        let mut plans = self.evictions.plan(self.outlook.seconds, permits as usize, holdings);
         let left = permits as usize - plans.iter().map(|plan| plan.items.len()).sum::<usize>();
         plans.extend(self.plan_gathering(now, left, holdings));
         plans
     }
 
-    /// Whether to stage an offer. The cell checks [`crate::room_bytes`] and its inbound rate itself.
-    pub fn admits(&mut self, now: Time, offer: Offer<'_>, _holdings: &impl Holdings) -> bool {
-        if !matches!(offer.reason, Reason::Gather | Reason::Evict) {
-            return true;
-        }
-        self.load.advance(now);
-        let terms = offer.marks.iter().map(|&mark| Terms::of(mark));
+    /// Whether the cell is quiet enough to stage the items of a move, given their marks. It checks
+    /// [`crate::room_bytes`] and its inbound rate by itself.
+    pub fn admits(&mut self, now: Time, reason: Reason, marks: &[Mark]) -> bool {
+        let terms = marks.iter().map(|&mark| Terms::of(mark));
         let reads_per_second: f32 = terms.clone().map(|terms| terms.reads_per_second).sum();
-        let ceiling = match offer.reason {
+        let ceiling = match reason {
             Reason::Gather => terms.map(load::ceiling).fold(0.0, f32::max),
-            _ => load::RELIEF_CEILING,
+            Reason::Evict if terms.clone().any(Terms::is_read) => load::RELIEF_CEILING,
+            Reason::Evict | Reason::Order | Reason::Homing => return true,
         };
-        let is_cold =
-            reads_per_second < self.load.limit / 10_000.0 && offer.reason == Reason::Evict;
-        if !is_cold && self.load.with_expected() + reads_per_second > ceiling * self.load.limit {
-            return false;
+        self.load.advance(now);
+        let is_quiet = self.load.with_expected() + reads_per_second <= ceiling * self.load.limit;
+        if is_quiet {
+            self.load.admit(reads_per_second);
+            self.room.owed_items += marks.len() as u64;
         }
-        self.load.admit(reads_per_second);
-        if !is_cold {
-            self.evictor.owe_room(offer.marks.len());
-        }
-        true
+        is_quiet
     }
 
     /// What the ledger holds for an item.
     pub fn explain(&self, hash: KeyHash) -> Explanation {
         let entry = self.table.get(hash);
         let slots = entry.iter().flat_map(|entry| entry.slots).filter(|slot| slot.rent > 0.0);
-        let strikes = entry.map_or(0, |entry| entry.strikes());
         let rents = slots.map(|slot| (slot.cell, slot.rent)).collect();
-        Explanation { rents, price: self.bar.threshold * f32::from(1u8 << strikes) }
+        let strike_factor = entry.map_or(1.0, |entry| entry.strike_factor());
+        Explanation { rents, price: self.bar.threshold * strike_factor }
+    }
+
+    fn permits_are_short(&self) -> bool {
+        self.outlook.cutoff > Worth(0)
+    }
+
+    /// A cell that the outlook doesn't name is closed.
+    fn outlook_of(&self, cell: CellId) -> CellOutlook {
+        self.outlook.cells.get(usize::from(cell.0)).copied().unwrap_or_default()
     }
 }

@@ -1,139 +1,102 @@
-//! Relief for a cell that is over the read limit: it finds a group of items that are read together,
-//! and sends all of it to a quieter cell. Only a group too hot for any cell is split.
+//! Relief for a cell that is over the read limit.
 //!
-//! The ledger keeps nothing for items that are happy where they are, so the group is found only
-//! when it is needed: it starts as one query, and takes in each query that overlaps it.
+//! It looks for a group of items that are read together, and sends all of it to a quieter cell,
+//! which costs no fan-out. It splits a group only if that is too hot for any cell, or if several
+//! groups have been tried in vain.
 
-use std::collections::BTreeMap;
+use std::time::Duration;
 
-use huddle_wire::policy::{Outlook, Summary};
-use huddle_wire::{CellId, KeyHash};
+use huddle_wire::policy::Summary;
+use huddle_wire::{CellId, KeyHash, Time};
 
+use super::Ledger;
+use super::group::Group;
 use super::load::{SHED_ABOVE, SHED_DOWN_TO};
 
-/// A search ends once this many queries have joined the group, or this many have been seen.
-const JOINS_WANTED: u32 = 32;
-const VISITS_MAX: u32 = 1024;
-const GROUP_ITEMS_MAX: usize = 4096;
 /// This many groups are tried before a poor one is accepted.
-pub(super) const TRIES: u8 = 4;
+const TRIES: u8 = 4;
+/// How long a cell that found no relief waits before it looks again.
+const RETRY_AFTER: Duration = Duration::from_secs(5);
 
-/// One group, as it is being found.
 #[derive(Debug, Default)]
-pub(super) struct Search {
-    /// Items to pass before the first query is taken, so that hot groups are the likeliest.
-    skip_items: usize,
-    /// Each item of the group, and how often it was read.
-    reads: BTreeMap<KeyHash, u32>,
-    /// The cells that its queries read at, and how much.
-    partners: BTreeMap<CellId, u32>,
-    joins: u32,
-    visits: u32,
-    items_seen: usize,
+pub(super) struct Shedding {
+    group: Option<Group>,
+    tries: u8,
+    retry_at: Time,
 }
 
-/// Items to send away, with the items a second that each is read.
-pub(super) struct Relief {
-    pub target: CellId,
-    pub items: Vec<(KeyHash, f32)>,
-}
-
-/// What a choice of relief depends on.
-pub(super) struct Plight<'a> {
-    pub me: CellId,
-    pub load: f32,
-    pub limit: f32,
-    pub outlook: &'a Outlook,
-    /// Whether the cell is over the limit, and other groups have been tried in vain.
-    pub is_desperate: bool,
-}
-
-impl Search {
-    pub fn new(luck: f32) -> Self {
-        Self { skip_items: (luck * 512.0) as usize, ..Self::default() }
-    }
-
-    pub fn is_done(&self) -> bool {
-        self.joins >= JOINS_WANTED || self.visits >= VISITS_MAX
-    }
-
+impl Shedding {
+    #[inline]
     pub fn visit(&mut self, summary: &Summary, items: &[KeyHash]) {
-        if self.reads.is_empty() && self.skip_items >= items.len() {
-            self.skip_items -= items.len();
+        if let Some(group) = &mut self.group {
+            group.visit(summary, items);
+        }
+    }
+}
+
+/// Where to send which items, each with its reads a second.
+type Relief = (CellId, Vec<(KeyHash, f32)>);
+
+impl Ledger {
+    pub(super) fn shed(&mut self, now: Time) {
+        let shedding = &mut self.shedding;
+        let above = if shedding.tries > 0 { 1.0 } else { SHED_ABOVE };
+        if self.load.measured() <= self.load.limit * above {
+            (shedding.group, shedding.tries) = (None, 0);
             return;
         }
-        if self.is_done() {
-            return;
+        if now >= shedding.retry_at {
+            shedding.group.get_or_insert_with(|| Group::new(self.luck.draw()));
         }
-        self.visits += 1;
-        self.items_seen += items.len();
-        let overlap = items.iter().filter(|hash| self.reads.contains_key(hash)).count();
-        if overlap * 4 < items.len().min(self.reads.len()).max(usize::from(self.joins > 0)) {
-            return;
-        }
-        self.joins += 1;
-        for &hash in items {
-            if self.reads.len() < GROUP_ITEMS_MAX || self.reads.contains_key(&hash) {
-                *self.reads.entry(hash).or_default() += 1;
-            }
-        }
-        for &(cell, count) in summary.cells.iter().take(16) {
-            *self.partners.entry(cell).or_default() += u32::from(count);
+        let Some(group) = shedding.group.take_if(|group| group.is_found()) else { return };
+        shedding.tries += 1;
+        let is_last_try = shedding.tries >= TRIES;
+        if let Some((target, items)) = self.relief(&group, is_last_try) {
+            self.shedding.tries = 0;
+            items.into_iter().for_each(|(hash, reads)| self.evictions.choose(hash, target, reads));
+        } else if is_last_try {
+            (self.shedding.tries, self.shedding.retry_at) = (0, now + RETRY_AFTER);
         }
     }
 
-    /// What to do with the group that was found; none if another should be tried.
-    pub fn relief(&self, plight: &Plight<'_>) -> Option<Relief> {
-        let Plight { load, limit, is_desperate, .. } = *plight;
-        let load_per_read = load / self.items_seen.max(1) as f32;
-        let regulars = self.reads.iter().filter(|&(_, &reads)| reads > 1);
-        let items: Vec<_> =
-            regulars.map(|(&hash, &reads)| (hash, reads as f32 * load_per_read)).collect();
-        let group_load: f32 = items.iter().map(|item| item.1).sum();
+    /// What to do with a group; none if another should be tried.
+    fn relief(&self, group: &Group, is_last_try: bool) -> Option<Relief> {
+        let (load, limit) = (self.load.measured(), self.load.limit);
+        let mut items = group.items(load);
+        let group_load: f32 = items.iter().map(|&(_, reads)| reads).sum();
         let excess = load - limit * SHED_DOWN_TO;
-        let is_worthwhile =
-            group_load >= (excess / 3.0).max(limit / 50.0) && self.is_whole(plight.me);
-        if !is_worthwhile && !is_desperate {
+        let is_good = group_load >= excess.min(limit) / 3.0 && group.is_whole_at(self.me);
+        if items.is_empty() || !(is_good || is_last_try || group_load > limit * SHED_ABOVE) {
             return None;
         }
-        if let Some((target, _)) = self.target(plight, group_load, items.len()) {
-            return Some(Relief { target, items });
+        if let Some((target, _)) = self.quiet_target(group, group_load, items.len()) {
+            return Some((target, items));
         }
-        if group_load < limit * SHED_ABOVE && !is_desperate {
+        if group_load < limit * SHED_ABOVE && !is_last_try {
             return None;
         }
-        let part = (items.len() as f32 * (excess / group_load).min(1.0)) as usize;
-        let (target, headroom) = self
-            .target(plight, excess, part)
-            .or_else(|| self.target(plight, limit / 10.0, part))?;
+        let count = (items.len() as f32 * (excess / group_load).min(1.0)) as usize;
+        let mut needs = [excess, limit / 2.0, limit / 10.0].into_iter();
+        let (target, headroom) = needs.find_map(|load| self.quiet_target(group, load, count))?;
         let mut left = excess.min(headroom);
-        let fitting = items.into_iter().filter(|&(_, load)| {
-            let fits = load <= left;
-            left -= if fits { load } else { 0.0 };
+        items.retain(|&(_, reads)| {
+            let fits = reads <= left;
+            left -= if fits { reads } else { 0.0 };
             fits
         });
-        Some(Relief { target, items: fitting.collect() }).filter(|relief| !relief.items.is_empty())
+        (!items.is_empty()).then_some((target, items))
     }
 
-    /// Whether most of what the group's queries read is here, so that moving it parts no company.
-    fn is_whole(&self, me: CellId) -> bool {
-        let here = self.partners.get(&me).copied().unwrap_or(0);
-        here * 4 >= self.partners.values().sum::<u32>() * 3
-    }
-
-    /// The cell that holds a good part of the group's queries, or else the quietest, if it has room
-    /// for this load and these items. Also the load that it has room for.
-    fn target(&self, plight: &Plight<'_>, load: f32, items: usize) -> Option<(CellId, f32)> {
-        let cells = (0..).map(CellId).zip(&plight.outlook.cells).filter(|&(id, cell)| {
-            id != plight.me
-                && cell.open
-                && (cell.holds_cold_items || usize::from(cell.room_items) >= items)
-        });
-        let headrooms = cells.map(|(id, cell)| {
-            (id, plight.limit * (SHED_DOWN_TO - f32::from(cell.load_percent) / 100.0))
-        });
-        let company = |cell| self.partners.get(&cell).map_or(0, |count| count / self.joins.max(1));
-        let roomy = headrooms.filter(|&(_, headroom)| headroom >= load);
-        roomy.max_by(|a, b| company(a.0).cmp(&company(b.0)).then(a.1.total_cmp(&b.1)))
+    /// Of the cells with room for this load and these items, the one where the group's queries
+    /// read most, or else the quietest. Also the load that it has room for.
+    fn quiet_target(&self, group: &Group, load: f32, items: usize) -> Option<(CellId, f32)> {
+        let cells = (0..=u16::MAX).map(CellId).zip(&self.outlook.cells);
+        let roomy = cells.filter(|&(id, cell)| id != self.me && cell.has_room_for(items));
+        let headroom = |percent: u8| self.load.limit * (SHED_DOWN_TO - f32::from(percent) / 100.0);
+        let headrooms = roomy.map(|(id, cell)| (id, headroom(cell.load_percent)));
+        let quiet = headrooms.filter(|&(_, headroom)| headroom >= load);
+        quiet.max_by(|a, b| {
+            group.company_at(a.0).cmp(&group.company_at(b.0)).then(a.1.total_cmp(&b.1))
+        })
     }
 }

@@ -24,7 +24,7 @@ pub(super) struct Table {
 impl Table {
     /// A table of at most `bytes`, but at least one bucket.
     pub fn new(bytes: usize) -> Self {
-        let buckets = (bytes / (WAYS * knob!("ENTRY", 64.0) as usize)).max(1);
+        let buckets = (bytes / (WAYS * size_of::<(KeyHash, Entry)>() + 1)).max(1);
         Self {
             hashes: vec![[VACANT; WAYS]; buckets],
             entries: vec![Entry::default(); buckets * WAYS],
@@ -84,13 +84,14 @@ impl Table {
     /// The share of unknown items that should be given entries. When hardly any is read twice, few
     /// are: then entries last long enough to be read again, and a flood of strays costs little time.
     pub fn welcome(&self) -> f32 {
-        (self.useful * knob!("WELCOME", 16.0)).clamp(1.0 / 128.0, 1.0)
+        (self.useful * 16.0).clamp(1.0 / 128.0, 1.0)
     }
 
     fn retire(&mut self, index: usize) {
-        let was_useful = f32::from(u8::from(self.entries[index].was_read_again()));
+        let rhythm = self.entries[index].rhythm;
+        let was_useful = f32::from(u8::from(rhythm.gaps() >= 2.0));
         self.useful += (was_useful - self.useful) / 256.0;
-        if let Some(gap_millis) = self.entries[index].gap_millis() {
+        if let Some(gap_millis) = rhythm.mean_gap_millis() {
             // Nudging it up or down finds the median, which a few long gaps can't drag away.
             let nudge = if gap_millis > self.usual_gap_millis { 1.02 } else { 0.98 };
             self.usual_gap_millis = (self.usual_gap_millis * nudge).max(1.0);
@@ -102,20 +103,20 @@ impl Table {
     #[inline]
     pub fn insert(&mut self, hash: KeyHash, millis: u32) -> usize {
         let bucket = self.bucket(hash);
-        let usual_gap_millis = self.usual_gap_millis;
-        let way =
-            self.hashes[bucket].iter().position(|&held| held == VACANT).unwrap_or_else(|| {
-                let merits = self.entries[bucket * WAYS..][..WAYS]
-                    .iter()
-                    .map(|entry| entry.merit(millis, usual_gap_millis));
-                merits.enumerate().min_by(|a, b| a.1.total_cmp(&b.1)).map_or(0, |(way, _)| way)
-            });
-        if self.hashes[bucket][way] != VACANT {
-            self.retire(bucket * WAYS + way);
-        }
+        let vacant = self.hashes[bucket].iter().position(|&held| held == VACANT);
+        let way = vacant.unwrap_or_else(|| self.make_way(bucket, millis));
         self.hashes[bucket][way] = hash;
         self.entries[bucket * WAYS + way] = Entry::new(millis);
         bucket * WAYS + way
+    }
+
+    /// Retires a full bucket's entry of least merit, and returns its way.
+    fn make_way(&mut self, bucket: usize, millis: u32) -> usize {
+        let entries = self.entries[bucket * WAYS..][..WAYS].iter();
+        let merits = entries.map(|entry| entry.merit(millis, self.usual_gap_millis)).enumerate();
+        let way = merits.min_by(|a, b| a.1.total_cmp(&b.1)).map_or(0, |(way, _)| way);
+        self.retire(bucket * WAYS + way);
+        way
     }
 
     pub fn remove(&mut self, hash: KeyHash) {

@@ -8,7 +8,7 @@ use huddle_wire::{CellId, KeyHash};
 
 use super::entry::{Entry, Slot};
 use super::visit::Visit;
-use crate::PRICE_VISITS;
+
 use crate::price::Bar;
 
 const TRIALS: usize = 4;
@@ -44,14 +44,15 @@ impl Trials {
         if entry.was_tried {
             return;
         }
-        let bar = Bar { threshold: PRICE_VISITS, doubt: 1.0 };
-        let is_ready = |slot: &&Slot| entry.can_afford(slot, bar) && !entry.is_anchored(slot);
+
+        let is_ready =
+            |slot: &&Slot| entry.can_afford(slot, Bar::PLAIN) && !entry.is_anchored(slot);
         let Some(&slot) = entry.slots.iter().find(is_ready) else { return };
         entry.was_tried = true;
         self.trials[place(hash)].get_or_insert(Trial {
             hash,
             cell: slot.cell,
-            visits_per_second: slot.gain_per_read() * entry.reads_per_second(millis, 0.0),
+            visits_per_second: slot.gain_per_read() * entry.rhythm.reads_per_second(millis, 0.0),
             left: slot.rent,
             read_millis: millis,
             counted_millis: millis,

@@ -30,12 +30,7 @@ impl Visit<'_> {
     #[inline]
     pub fn gain(&self, cell: CellId, seconds: f32) -> f32 {
         let space_price = space_price(self.outlook, cell);
-        let power = knob!("POWER", 1.0);
-        (if power == 1.0 || self.anchor == Some(cell) {
-            self.cost - self.cost_at(cell)
-        } else {
-            self.cost.powf(power) - self.cost_at(cell).powf(power)
-        }) + (self.space_price - space_price) * seconds
+        self.cost - self.cost_at(cell) + (self.space_price - space_price) * seconds
     }
 
     #[inline]

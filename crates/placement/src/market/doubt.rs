@@ -28,13 +28,9 @@ impl Doubt {
         (self.promised, self.gained) = (self.promised * kept, self.gained * kept);
     }
 
-    /// How many times over rent must be paid.
+    /// How many times over rent must be paid. It is below one while rent more than keeps its word.
     pub fn factor(&self) -> f32 {
-        let fair = knob!("FAIR", FAIR_SHARE);
-        let share = (self.gained + PRIOR_VISITS * fair) / (self.promised + PRIOR_VISITS);
-        if knob!("DOUBT", 1.0) == 0.0 {
-            return 1.0;
-        }
-        fair / share.max(fair / DOUBT_MAX)
+        let share = (self.gained + PRIOR_VISITS * FAIR_SHARE) / (self.promised + PRIOR_VISITS);
+        FAIR_SHARE / share.max(FAIR_SHARE / DOUBT_MAX)
     }
 }

@@ -11,6 +11,7 @@ use huddle_wire::{CellId, Settings, Time};
 use self::auction::Auction;
 use self::doubt::Doubt;
 use self::threshold::Threshold;
+use crate::price::cell_read_limit;
 
 /// A new set's own load isn't known yet, so it is steered toward cells that are below both of these.
 const QUIET_PART_OF_LIMIT: f32 = 0.7;
@@ -38,10 +39,6 @@ pub struct Bid<'a> {
     pub permits_needed: u32,
     /// Whether this is the first round since that report. Only then is anything granted for it.
     pub fresh: bool,
-    /// Bytes that count toward its capacity.
-    pub bytes: u64,
-    /// Its capacity.
-    pub capacity_bytes: u64,
 }
 
 /// The outcome of one round.
@@ -69,59 +66,39 @@ impl Market {
     pub fn round(&mut self, now: Time, supply: Supply<'_>, bids: &[Bid<'_>]) -> Round {
         let seconds = (now - self.last_round.replace(now).unwrap_or(now)).as_secs_f32().min(2.0);
         let (grants, cutoff) = self.auction.hold(seconds, supply, bids);
-        self.threshold
-            .learn(seconds, bids.iter().filter(|bid| bid.fresh).map(|bid| &bid.demand.fates[..]));
-
-        self.doubt.learn(seconds, bids.iter().filter(|bid| bid.fresh).map(|bid| bid.demand.trials));
-
-        let count = bids.iter().map(|bid| usize::from(bid.cell.0) + 1).max().unwrap_or(0);
-        let mut cells = vec![CellOutlook::default(); count];
-        let limit = supply.settings.read_limit.map_or(f32::INFINITY, |limit| 3.0 * limit as f32);
-        let mean =
-            bids.iter().map(|bid| bid.demand.reads_per_second).sum::<f32>() / bids.len() as f32;
-        let quiet = (QUIET_PART_OF_LIMIT * limit).min(knob!("QUIET", QUIET_TIMES_MEAN) * mean);
-        for &Bid { cell, open, demand, .. } in bids {
-            cells[usize::from(cell.0)] = CellOutlook {
-                open,
-                room_items: demand.room_items,
-                holds_cold_items: demand.holds_cold_items,
-                load_percent: (100.0 * demand.reads_per_second / limit) as u8,
-                heat: ((demand.reads_per_second / quiet - 1.0) * 4.0).ceil() as u8,
-                ..CellOutlook::default()
-            };
-        }
-        for cell in bids.iter().filter(|bid| bid.open).flat_map(|bid| &bid.demand.too_busy) {
-            cells.get_mut(usize::from(cell.0)).into_iter().for_each(|cell| cell.is_too_busy = true);
-        }
-        self.space_prices.resize(count, 0.0);
+        let fresh = bids.iter().filter(|bid| bid.fresh).map(|bid| bid.demand);
+        self.threshold.learn(seconds, fresh.clone().map(|demand| &demand.fates[..]));
+        self.doubt.learn(seconds, fresh.map(|demand| demand.trials));
+        let mut cells = describe_cells(supply.settings, bids);
+        self.space_prices.resize(cells.len(), 0.0);
         space::adjust(seconds, bids, &mut self.space_prices, &mut cells);
-        let seconds = (now.micros / 1_000_000) as u32;
-        if knob!("DEBUG", 0.0) > 0.0
-            && now.micros.is_multiple_of(knob!("DEBUG", 0.0) as u64 * 1_000_000)
-        {
-            eprintln!(
-                "t={seconds} {:?} th={:?} cutoff={:.3} free={} want={} queued={} full={} cold={} busy={} mu={:.2?}",
-                self.doubt,
-                self.threshold.visits(),
-                crate::price::visits_per_second(cutoff),
-                supply.free_permits,
-                bids.iter().map(|b| b.demand.permits).sum::<u32>(),
-                cells.iter().map(|c| u32::from(c.queued_items)).sum::<u32>(),
-                cells.iter().filter(|c| c.room_items == 0).count(),
-                cells.iter().filter(|c| c.holds_cold_items).count(),
-                cells.iter().filter(|c| c.load_percent > 90).count(),
-                &self.space_prices[..count.min(12)]
-            );
-        }
-        Round {
-            grants,
-            outlook: Outlook {
-                seconds,
-                doubt: self.doubt.factor(),
-                threshold: self.threshold.visits(),
-                cutoff,
-                cells,
-            },
-        }
+        let outlook = Outlook {
+            seconds: (now.micros / 1_000_000) as u32,
+            threshold: self.threshold.visits(),
+            doubt: self.doubt.factor(),
+            cutoff,
+            cells,
+        };
+        Round { grants, outlook }
     }
+}
+
+/// Each cell's room and load, indexed by id. A cell with no bid is closed.
+fn describe_cells(settings: &Settings, bids: &[Bid<'_>]) -> Vec<CellOutlook> {
+    let count = bids.iter().map(|bid| usize::from(bid.cell.0) + 1).max().unwrap_or(0);
+    let mut cells = vec![CellOutlook::default(); count];
+    let limit = cell_read_limit(settings);
+    let mean = bids.iter().map(|bid| bid.demand.reads_per_second).sum::<f32>() / bids.len() as f32;
+    let quiet = (QUIET_PART_OF_LIMIT * limit).min(QUIET_TIMES_MEAN * mean);
+    for &Bid { cell, open, demand, .. } in bids {
+        cells[usize::from(cell.0)] = CellOutlook {
+            open,
+            room_items: demand.room_items,
+            holds_cold_items: demand.holds_cold_items,
+            load_percent: (100.0 * demand.reads_per_second / limit) as u8,
+            heat: ((demand.reads_per_second / quiet - 1.0) * 4.0).ceil() as u8,
+            ..CellOutlook::default()
+        };
+    }
+    cells
 }

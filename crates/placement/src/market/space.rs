@@ -10,6 +10,16 @@ use huddle_wire::policy::{CellOutlook, Worth};
 use super::Bid;
 use crate::{PRICE_VISITS, price};
 
+/// In the time that items take to answer, a price rises by this part of the best bid for the space,
+/// or falls by this part of itself for each item of room. Prices that move faster overshoot, and
+/// then items chase them from cell to cell for ever.
+const RISE: f32 = 0.04;
+const FALL_PER_ITEM: f32 = 0.01;
+const ROOM_ITEMS_MAX: f32 = 8.0;
+/// However fast rent is paid, reports and moves take a few seconds to answer.
+const SPEED_MAX: f32 = 0.2;
+
+/// Moves each price on by `seconds`, and writes the prices and queues into the outlook.
 pub(super) fn adjust(
     seconds: f32,
     bids: &[Bid<'_>],
@@ -26,16 +36,15 @@ pub(super) fn adjust(
     }
     for ((cell, price), best) in cells.iter_mut().zip(prices).zip(best) {
         // Items answer a change in about the time that it takes them to pay for a move.
-        let speed =
-            |visits_per_second: f32| (visits_per_second / PRICE_VISITS).min(knob!("SPEED", 0.2));
+        let speed = |visits_per_second: f32| (visits_per_second / PRICE_VISITS).min(SPEED_MAX);
         if cell.holds_cold_items {
             *price *= 0.5f32.powf(seconds);
         } else if cell.room_items > 0 {
-            let room = f32::from(cell.room_items).min(knob!("ROOM", 8.0));
-            *price *= (-seconds * knob!("DOWN", 0.01) * speed(*price) * room).exp();
+            let room = f32::from(cell.room_items).min(ROOM_ITEMS_MAX);
+            *price *= (-seconds * FALL_PER_ITEM * speed(*price) * room).exp();
         } else if cell.queued_items > 0 {
             let bid = price::visits_per_second(best);
-            *price += seconds * knob!("UP", 0.04) * speed(bid.max(*price)) * bid;
+            *price += seconds * RISE * speed(bid.max(*price)) * bid;
         }
         if *price < 1e-6 {
             *price = 0.0;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_placement::{Bid, Holdings, Ledger, Market, Offer, Plan, Planner, Supply};
+use huddle_placement::{Bid, Ledger, Market, Plan, Planner, Supply};
 use huddle_trace::Item;
 use huddle_wire::policy::{Demand, Outlook};
 use huddle_wire::{CellId, KeyHash, Time};
@@ -23,7 +23,7 @@ struct Leader {
     permits: u32,
     granted_at: Time,
     demand: Demand,
-    bytes: u64,
+
     reported_at: Time,
     /// Whether no round has been held since it reported.
     fresh: bool,
@@ -45,7 +45,7 @@ impl Adaptive {
             permits: 0,
             granted_at: Time::ZERO,
             demand: Demand::default(),
-            bytes: cluster.holdings(cell).bytes(),
+
             // Live cells don't report in step.
             reported_at: Time::ZERO + REPORT_INTERVAL * u32::from(cell.0 % 10) / 10,
             fresh: false,
@@ -95,9 +95,7 @@ impl Adaptive {
         let item = |hash| cluster.item_of(hash).expect("a ledger plans only items that it holds");
         let items: Vec<_> = plan.items.iter().map(|&(hash, mark)| (item(hash), mark)).collect();
         let marks: Vec<_> = items.iter().map(|&(_, mark)| mark).collect();
-        let bytes = items.iter().map(|&(item, _)| cluster.item_bytes(item)).sum();
-        let offer = Offer { reason, marks: &marks, bytes };
-        if !self.leader(target).ledger.admits(now, offer, &cluster.holdings(target)) {
+        if !self.leader(target).ledger.admits(now, reason, &marks) {
             return plan.items.iter().map(|&(hash, _)| hash).collect();
         }
         let declined = cluster.begin(now, Move { source, target, reason, items });
@@ -110,7 +108,7 @@ impl Adaptive {
         if prompted || now - leader.reported_at >= REPORT_INTERVAL {
             let holdings = cluster.holdings(cell);
             leader.demand = leader.ledger.demand(now, &holdings);
-            (leader.bytes, leader.reported_at, leader.fresh) = (holdings.bytes(), now, true);
+            (leader.reported_at, leader.fresh) = (now, true);
             leader.ledger.set_outlook(self.outlook.clone());
         }
     }
@@ -122,8 +120,6 @@ impl Adaptive {
             demand: &leader.demand,
             permits_needed: 0,
             fresh: leader.fresh,
-            bytes: leader.bytes,
-            capacity_bytes: cluster.settings.capacity_bytes,
         });
         let bids: Vec<_> = bids.collect();
         let supply = Supply { free_permits: cluster.budget.free(now), settings: &cluster.settings };
@@ -144,15 +140,15 @@ impl Policy for Adaptive {
         let summary = self.planners[query.router].summarize(query.asked);
         for (cell, visit) in query.visits() {
             let ledger = &mut self.leader(cell).ledger;
-            ledger.served(now, visit.served);
+            ledger.served(visit.served);
             if let Some(summary) = &summary {
                 ledger.observe(now, summary, &visit.observed);
             }
         }
     }
 
-    fn written(&mut self, now: Time, owner: CellId, hash: KeyHash) {
-        self.leader(owner).ledger.written(now, hash);
+    fn written(&mut self, _now: Time, owner: CellId, hash: KeyHash) {
+        self.leader(owner).ledger.written(hash);
     }
 
     fn is_shared(&self, _item: Item, place: Place) -> bool {
@@ -178,7 +174,7 @@ impl Policy for Adaptive {
         let Move { source, target, ref items, .. } = ended.released;
         for &(item, mark) in items {
             let hash = cluster.place(item).hash;
-            self.leader(source).ledger.departed(now, hash);
+            self.leader(source).ledger.departed(hash);
             self.leader(target).ledger.arrived(now, hash, mark);
         }
         if !ended.stayed.is_empty() {

@@ -1,0 +1,83 @@
+//! Finds one group of items that are read together, for a cell that must shed some.
+//!
+//! The ledger keeps nothing for items that are happy where they are, so a group is found only when
+//! it is needed: it starts as one query, and takes in each later query that overlaps it.
+
+use std::collections::BTreeMap;
+
+use huddle_wire::policy::Summary;
+use huddle_wire::{CellId, KeyHash};
+
+use crate::planner::SUMMARY_CELLS_MAX;
+
+/// A group is found once this many queries have joined it, or this many have been seen.
+const JOINS_WANTED: u32 = 32;
+const VISITS_MAX: u32 = 1024;
+const ITEMS_MAX: usize = 4096;
+/// The first query is the one that holds an item drawn from about this many.
+const DRAW_ITEMS: f32 = 512.0;
+
+#[derive(Debug, Default)]
+pub(super) struct Group {
+    /// Items to pass before the first query is taken, so that hot groups are the likeliest.
+    skip_items: usize,
+    /// Each of its items, and how often that was read.
+    reads: BTreeMap<KeyHash, u32>,
+    /// The cells that its queries read at, and how many items.
+    cells: BTreeMap<CellId, u32>,
+    joins: u32,
+    visits: u32,
+    items_seen: usize,
+}
+
+impl Group {
+    pub fn new(luck: f32) -> Self {
+        Self { skip_items: (luck * DRAW_ITEMS) as usize, ..Self::default() }
+    }
+
+    pub fn is_found(&self) -> bool {
+        self.joins >= JOINS_WANTED || self.visits >= VISITS_MAX
+    }
+
+    pub fn visit(&mut self, summary: &Summary, items: &[KeyHash]) {
+        if self.joins == 0 && self.skip_items >= items.len() {
+            self.skip_items -= items.len();
+        } else if !self.is_found() {
+            self.visits += 1;
+            self.items_seen += items.len();
+            let overlap = items.iter().filter(|hash| self.reads.contains_key(hash)).count();
+            if overlap * 4 >= items.len().min(self.reads.len()) {
+                self.join(summary, items);
+            }
+        }
+    }
+
+    fn join(&mut self, summary: &Summary, items: &[KeyHash]) {
+        self.joins += 1;
+        for &hash in items {
+            if self.reads.len() < ITEMS_MAX || self.reads.contains_key(&hash) {
+                *self.reads.entry(hash).or_default() += 1;
+            }
+        }
+        for &(cell, count) in summary.cells.iter().take(SUMMARY_CELLS_MAX) {
+            *self.cells.entry(cell).or_default() += u32::from(count);
+        }
+    }
+
+    /// Its items, each with its part of the cell's `load`. Those read only once are strays.
+    pub fn items(&self, load: f32) -> Vec<(KeyHash, f32)> {
+        let load_per_read = load / self.items_seen.max(1) as f32;
+        let regulars = self.reads.iter().filter(|&(_, &reads)| reads > 1);
+        regulars.map(|(&hash, &reads)| (hash, reads as f32 * load_per_read)).collect()
+    }
+
+    /// How many items one of its queries reads at `cell`.
+    pub fn company_at(&self, cell: CellId) -> u32 {
+        self.cells.get(&cell).map_or(0, |count| count / self.joins.max(1))
+    }
+
+    /// Whether most of what its queries read is at `cell`, so that moving it parts no company.
+    pub fn is_whole_at(&self, cell: CellId) -> bool {
+        self.cells.get(&cell).is_some_and(|here| here * 4 >= self.cells.values().sum::<u32>() * 3)
+    }
+}

@@ -1,0 +1,115 @@
+//! Making room, by evicting items that nobody reads: guests first, and home if they fit there.
+//!
+//! A cell makes room only for as many items as have come or are waiting, or when writes have taken
+//! it past the fill at which gathering stops. A cell with no cold items evicts nothing. The price
+//! of its space rises instead, until some item's rent takes it elsewhere.
+
+use std::time::Duration;
+
+use huddle_wire::policy::{CellOutlook, Reason};
+use huddle_wire::{CellId, KeyHash, Time};
+
+use super::Ledger;
+use crate::mark::Terms;
+use crate::{Held, Holdings, Kind, room_bytes};
+
+/// How often a cell looks whether it has cold items, and at how many of each kind.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(5);
+const SURVEY_ITEMS: usize = 32;
+/// A cell keeps room for this many items to come, or for a hundredth of its capacity if less.
+const HEADROOM_ITEMS: u64 = 256;
+const BATCH_ITEMS_MAX: u64 = 256;
+
+#[derive(Debug, Default)]
+pub(super) struct Room {
+    /// Items admitted since room was last made.
+    pub owed_items: u64,
+    pub holds_cold_items: bool,
+    mean_item_bytes: u64,
+    /// Where the next sample of natives starts.
+    sweep: KeyHash,
+    survey_at: Time,
+}
+
+impl Room {
+    /// How many more items the cell could gather; less than zero if it is past that fill.
+    pub fn items(&self, holdings: &impl Holdings) -> i64 {
+        let limit_bytes = room_bytes(holdings.capacity_bytes(), Some(Reason::Gather));
+        let free_bytes = i128::from(limit_bytes) - i128::from(holdings.bytes());
+        let items = free_bytes.div_euclid(self.mean_item_bytes.max(1).into());
+        i64::try_from(items).unwrap_or(i64::MAX)
+    }
+}
+
+impl Ledger {
+    /// Now and then, finds how big the items are and whether many are cold. A few cold ones are
+    /// more likely unlucky than unread, so they don't count.
+    pub(super) fn survey(&mut self, now: Time, holdings: &impl Holdings) {
+        if now < self.room.survey_at {
+            return;
+        }
+        let sample = self.sample(holdings, SURVEY_ITEMS);
+        let cold = sample.iter().filter(|held| self.is_cold(now, held)).count();
+        let bytes: u64 = sample.iter().map(|held| held.bytes).sum();
+        self.room.mean_item_bytes = bytes / sample.len().max(1) as u64;
+        self.room.holds_cold_items = cold * 8 > sample.len();
+        self.room.survey_at = now + SURVEY_INTERVAL;
+    }
+
+    pub(super) fn make_room(&mut self, now: Time, holdings: &impl Holdings) {
+        let capacity_items = holdings.capacity_bytes() / self.room.mean_item_bytes.max(1);
+        let headroom = (capacity_items / 100).clamp(1, HEADROOM_ITEMS);
+        let queued = u64::from(self.outlook_of(self.me).queued_items);
+        let owed = std::mem::take(&mut self.room.owed_items).max(queued);
+        let wanted = match self.room.items(holdings) {
+            over @ ..0 => over.unsigned_abs() + owed.min(headroom),
+            room => owed.min(headroom.saturating_sub(room.unsigned_abs())),
+        };
+        if wanted > 0 && self.room.holds_cold_items {
+            self.evict_cold(now, wanted.min(BATCH_ITEMS_MAX) as usize, headroom, holdings);
+        }
+    }
+
+    /// Only cells with more than `headroom` take evictions, so that none sets off another.
+    fn evict_cold(&mut self, now: Time, wanted: usize, headroom: u64, holdings: &impl Holdings) {
+        let spare_at = |(id, cell): (u16, &CellOutlook)| {
+            let takes_items = cell.open && CellId(id) != self.me;
+            if takes_items { u64::from(cell.room_items).saturating_sub(headroom) } else { 0 }
+        };
+        let mut spare: Vec<u64> = (0..=u16::MAX).zip(&self.outlook.cells).map(spare_at).collect();
+        // Cells that evict at once would all pick the emptiest, so each blurs its view.
+        let blurred = spare.iter().map(|&items| (items as f32 * (1.0 + self.luck.draw())) as u64);
+        let Some((1.., emptiest)) = blurred.zip(0..).max() else { return };
+        let mut cold = self.sample(holdings, wanted * 4 + 16);
+        cold.retain(|held| self.is_cold(now, held));
+        for held in cold.iter().take(wanted) {
+            let home = usize::from(held.home.0);
+            let target =
+                if spare.get(home).is_some_and(|&items| items > 0) { home } else { emptiest };
+            if spare[target] > 0 {
+                spare[target] -= 1;
+                self.evictions.choose(held.hash, CellId(target as u16), 0.0);
+            }
+        }
+    }
+
+    /// An item that was gathered here gets the benefit of the doubt, until it has served its
+    /// probation and missed several reads.
+    fn is_cold(&self, now: Time, held: &Held) -> bool {
+        let terms = Terms::of(held.mark);
+        let missed_reads = terms.reads_per_second * self.warmth.memory(now).as_secs_f32();
+        let is_awaited = terms.strikes_at(self.outlook.seconds) > 0 || missed_reads < 4.0;
+        self.warmth.is_cold(held.hash) && !(terms.strikes > 0 && is_awaited)
+    }
+
+    /// Guests and then natives, up to `count` of each, starting somewhere new each time.
+    fn sample(&mut self, holdings: &impl Holdings, count: usize) -> Vec<Held> {
+        let anywhere = KeyHash(self.luck.draw_bits());
+        let mut sample = holdings.sample(Kind::Guest, anywhere, count);
+        let natives = holdings.sample(Kind::Native, self.room.sweep, count);
+        self.room.sweep =
+            natives.last().map_or(anywhere, |held| KeyHash(held.hash.0.wrapping_add(1)));
+        sample.extend(natives);
+        sample
+    }
+}

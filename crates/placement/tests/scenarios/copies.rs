@@ -1,0 +1,86 @@
+//! A router's choice of copies.
+
+use std::collections::BTreeSet;
+
+use huddle_placement::CopyChooser;
+use huddle_wire::{KeyHash, Time};
+
+/// A router whose cells advise it to copy everything.
+struct Router {
+    chooser: CopyChooser,
+    copies: BTreeSet<KeyHash>,
+    grants: usize,
+}
+
+impl Router {
+    fn new(copies_max: usize) -> Self {
+        Self { chooser: CopyChooser::new(copies_max), copies: BTreeSet::new(), grants: 0 }
+    }
+
+    /// Returns whether a copy served the read.
+    fn read(&mut self, item: u64) -> bool {
+        let (now, hash) = (Time::ZERO, KeyHash(item));
+        if self.copies.contains(&hash) {
+            self.chooser.hit(now, hash);
+            return true;
+        }
+        if self.chooser.wants(now, hash) {
+            self.grants += 1;
+            self.copies.insert(hash);
+            if let Some(evicted) = self.chooser.granted(now, hash) {
+                self.copies.remove(&evicted);
+            }
+        } else {
+            self.chooser.advised(now, hash);
+        }
+        false
+    }
+
+    fn write(&mut self, item: u64) {
+        if self.copies.remove(&KeyHash(item)) {
+            self.chooser.revoked(Time::ZERO, KeyHash(item));
+        }
+    }
+}
+
+#[test]
+fn only_advised_items_are_copied_and_none_when_copies_are_off() {
+    assert!(!CopyChooser::new(10).wants(Time::ZERO, KeyHash(1)));
+    assert_eq!([(); 3].map(|()| Router::new(0).read(1)), [false; 3]);
+    let mut router = Router::new(10);
+    assert_eq!([(); 3].map(|()| router.read(1)), [false, false, true]);
+}
+
+#[test]
+fn copies_that_are_revoked_before_they_pay_are_asked_for_less_and_less() {
+    let mut router = Router::new(10);
+    for _ in 0..1000 {
+        router.read(1);
+        router.write(1);
+    }
+    assert!(router.grants < 15, "{} grants", router.grants);
+}
+
+#[test]
+fn a_copy_that_pays_is_asked_for_again_at_once() {
+    let mut router = Router::new(10);
+    let mut hits = 0;
+    for _ in 0..100 {
+        hits += (0..10).filter(|_| router.read(1)).count();
+        router.write(1);
+    }
+    assert_eq!(hits, 899);
+}
+
+#[test]
+fn the_most_read_items_are_kept_through_a_flood_of_others() {
+    let mut router = Router::new(8);
+    for turn in 0..5000 {
+        (0..3).for_each(|_| _ = router.read(1000 + turn));
+        if turn > 100 {
+            (0..8).for_each(|item| _ = router.read(item));
+        }
+        assert!(router.copies.len() <= 8);
+    }
+    assert!((0..8).all(|item| router.read(item)));
+}

@@ -1,0 +1,97 @@
+//! Sets gather, and what shouldn't move doesn't.
+
+use huddle_placement::{PRICE_VISITS, Planner};
+use huddle_wire::{CellId, KeyHash, Placement};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::index::sample;
+
+use crate::toy::Toy;
+
+#[test]
+fn a_set_read_in_parts_gathers_with_one_move_for_each_item() {
+    let mut toy = Toy::dealt(10, 100);
+    let mut random = SmallRng::seed_from_u64(1);
+    for _ in 0..200 {
+        toy.read(sample(&mut random, 100, 70));
+    }
+    assert_eq!(toy.fanout(0..100), 1);
+    assert!(toy.moves <= 100, "{} moves", toy.moves);
+}
+
+#[test]
+fn hash_placement_moves_nothing() {
+    let mut toy = Toy::dealt(10, 20);
+    toy.settings.placement = Placement::Hash;
+    toy.wait(1);
+    (0..100).for_each(|_| assert_eq!(toy.read(0..20), 10));
+}
+
+#[test]
+fn queries_with_nothing_in_common_move_next_to_nothing() {
+    let mut toy = Toy::dealt(20, 4000);
+    let mut random = SmallRng::seed_from_u64(1);
+    for _ in 0..4000 {
+        toy.read(sample(&mut random, 4000, 20));
+    }
+    assert!(toy.moves < 40, "{} moves", toy.moves);
+}
+
+#[test]
+fn bets_that_pay_lower_the_threshold_and_bets_that_fail_raise_it() {
+    let mut toy = Toy::dealt(20, 4000);
+    let mut sets = (0..400).map(|set| set * 10..set * 10 + 10);
+    for set in sets.by_ref().take(20) {
+        (0..40).for_each(|_| _ = toy.read(set.clone()));
+    }
+    assert!(toy.outlook.threshold.is_some_and(|visits| visits < PRICE_VISITS / 2.0));
+
+    for set in sets.by_ref().take(300) {
+        (0..3).for_each(|_| _ = toy.read(set.clone()));
+    }
+    assert!(toy.outlook.threshold >= Some(0.75 * PRICE_VISITS), "{:?}", toy.outlook.threshold);
+    let moves = toy.moves;
+    for set in sets {
+        (0..3).for_each(|_| _ = toy.read(set.clone()));
+    }
+    assert_eq!(toy.moves, moves);
+}
+
+#[test]
+fn an_item_torn_between_two_sets_soon_stops_moving() {
+    // Item 40 is read with each set in turn, for just long enough to tempt it.
+    let mut toy = Toy::new(4, (0..41).map(|item| item / 20));
+    toy.limit_items(25);
+    for turn in 0..100 {
+        let first = turn % 2 * 20;
+        (0..10).for_each(|_| _ = toy.read((first..first + 20).chain([40])));
+    }
+    assert!((1..=3).contains(&toy.moves), "{} moves", toy.moves);
+}
+
+#[test]
+fn an_item_that_every_set_reads_is_shared_until_it_is_written_often() {
+    let mut toy = Toy::new(9, (0..161).map(|item| item / 20));
+    toy.limit_items(25);
+    let with_set = |turn: usize| (turn % 8 * 20..turn % 8 * 20 + 20).chain([160]);
+    (0..24).for_each(|turn| _ = toy.read(with_set(turn)));
+    assert!(toy.is_shared(160));
+    assert!(!(0..160).any(|item| toy.is_shared(item)));
+
+    for turn in 0..24 {
+        toy.read(with_set(turn));
+        toy.write(160);
+    }
+    assert!(!toy.is_shared(160));
+}
+
+#[test]
+fn a_summary_stays_small_and_does_not_depend_on_the_order_of_keys() {
+    let item = |number: u16| (KeyHash::of(&number.to_le_bytes()), CellId(number % 300));
+    let mut items: Vec<_> = (0..1000).map(item).collect();
+    let summary = Planner::new(300).summarize(&items).unwrap();
+    items.reverse();
+    assert_eq!(Planner::new(300).summarize(&items).unwrap().anchor, summary.anchor);
+    assert!(summary.anchor.is_some() && summary.cells.len() <= 16);
+    assert_eq!(Planner::new(300).summarize(&[]), None);
+}

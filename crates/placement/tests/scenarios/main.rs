@@ -1,0 +1,8 @@
+//! The policy's three parts together, on a toy cluster where every move is instant.
+
+mod bounds;
+mod copies;
+mod crowding;
+mod gathering;
+mod market;
+mod toy;

@@ -1,0 +1,186 @@
+//! A cluster with one planner, a ledger for each cell, and a market, and no delay between them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_placement::{
+    Bid, Held, Holdings, Kind, Ledger, Market, Plan, Planner, Supply, room_bytes,
+};
+use huddle_wire::policy::{Mark, Outlook};
+use huddle_wire::{CellId, KeyHash, Settings, Time};
+
+const ITEM_BYTES: u64 = 100;
+const QUERY_GAP: Duration = Duration::from_millis(100);
+
+pub struct Toy {
+    pub settings: Settings,
+    /// If set, replaces the threshold that the market has learned.
+    pub threshold: Option<f32>,
+    /// Whether new sets are steered away from the busier cells.
+    pub minds_heat: bool,
+    pub outlook: Arc<Outlook>,
+    pub moves: usize,
+    now: Time,
+    items: Vec<(Held, CellId)>,
+    planner: Planner,
+    ledgers: Vec<Ledger>,
+    market: Market,
+}
+
+fn hash(item: usize) -> KeyHash {
+    KeyHash::of(&item.to_le_bytes())
+}
+
+impl Toy {
+    /// Item `i` starts at home on the cell `homes[i]`. There is plenty of room and budget.
+    pub fn new(cells: u16, homes: impl IntoIterator<Item = u16>) -> Self {
+        let settings = Settings { evidence_bytes: 1 << 15, ..Settings::default() };
+        let item = |(item, home)| {
+            let home = CellId(home);
+            (Held { hash: hash(item), bytes: ITEM_BYTES, mark: Mark::default(), home }, home)
+        };
+        let ledger = |cell| Ledger::new(CellId(cell), &settings, Time::ZERO);
+        Self {
+            threshold: None,
+            minds_heat: true,
+            outlook: Arc::default(),
+            moves: 0,
+            now: Time::ZERO,
+            items: homes.into_iter().enumerate().map(item).collect(),
+            planner: Planner::new(cells.into()),
+            ledgers: (0..cells).map(ledger).collect(),
+            market: Market::default(),
+            settings,
+        }
+    }
+
+    /// That many items, dealt to the cells in turn.
+    pub fn dealt(cells: u16, items: u16) -> Self {
+        Self::new(cells, (0..items).map(|item| item % cells))
+    }
+
+    /// Gives each cell just enough capacity to gather this many items.
+    pub fn limit_items(&mut self, items: u64) {
+        let fits = |&bytes: &u64| {
+            room_bytes(bytes, Some(huddle_wire::policy::Reason::Gather)) >= items * ITEM_BYTES
+        };
+        self.settings.capacity_bytes = (items * ITEM_BYTES..).find(fits).unwrap();
+    }
+
+    pub fn owner(&self, item: usize) -> u16 {
+        self.items[item].1.0
+    }
+
+    pub fn is_shared(&self, item: usize) -> bool {
+        self.ledgers[usize::from(self.owner(item))].is_shared(hash(item))
+    }
+
+    pub fn write(&mut self, item: usize) {
+        let owner = self.owner(item);
+        self.ledgers[usize::from(owner)].written(hash(item));
+    }
+
+    pub fn fanout(&self, query: impl IntoIterator<Item = usize>) -> usize {
+        let mut cells: Vec<_> = query.into_iter().map(|item| self.owner(item)).collect();
+        cells.sort_unstable();
+        cells.dedup();
+        cells.len()
+    }
+
+    /// Runs a query, makes every move that follows from it, and returns its fan-out.
+    pub fn read(&mut self, query: impl IntoIterator<Item = usize>) -> usize {
+        self.now = self.now + QUERY_GAP;
+        let asked: Vec<_> =
+            query.into_iter().map(|item| (hash(item), self.items[item].1)).collect();
+        let summary = self.planner.summarize(&asked).unwrap();
+        let mut fanout = 0;
+        for (cell, ledger) in (0..).map(CellId).zip(&mut self.ledgers) {
+            let here: Vec<_> = asked.iter().filter(|it| it.1 == cell).map(|it| it.0).collect();
+            ledger.served(here.len() as u64);
+            ledger.observe(self.now, &summary, &here);
+            fanout += usize::from(!here.is_empty());
+        }
+        self.hold_round();
+        fanout
+    }
+
+    pub fn wait(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            self.now = self.now + Duration::from_secs(1);
+            self.hold_round();
+        }
+    }
+
+    fn hold_round(&mut self) {
+        let mut demands = Vec::new();
+        for (cell, ledger) in (0..).map(CellId).zip(&mut self.ledgers) {
+            ledger.set_settings(&self.settings);
+            demands.push(ledger.demand(self.now, &View(&self.items, cell, &self.settings)));
+        }
+        let bid = |(cell, demand)| Bid { cell, open: true, demand, permits_needed: 0, fresh: true };
+        let bids: Vec<_> = (0..).map(CellId).zip(&demands).map(bid).collect();
+        let supply = Supply { free_permits: self.settings.move_budget, settings: &self.settings };
+        let mut round = self.market.round(self.now, supply, &bids);
+        if !self.minds_heat {
+            round.outlook.cells.iter_mut().for_each(|cell| cell.heat = 0);
+        }
+        let threshold = self.threshold.or(round.outlook.threshold);
+        self.outlook = Arc::new(Outlook { threshold, ..round.outlook });
+        self.planner.set_outlook(self.outlook.clone());
+        self.ledgers.iter_mut().for_each(|ledger| ledger.set_outlook(self.outlook.clone()));
+        for (cell, permits) in round.grants {
+            let view = View(&self.items, cell, &self.settings);
+            let plans = self.ledgers[usize::from(cell.0)].plan(self.now, permits, &view);
+            assert!(plans.iter().map(|plan| plan.items.len()).sum::<usize>() <= permits as usize);
+            plans.into_iter().for_each(|plan| self.carry_out(cell, plan));
+        }
+    }
+
+    fn carry_out(&mut self, source: CellId, Plan { target, reason, items }: Plan) {
+        let marks: Vec<_> = items.iter().map(|&(_, mark)| mark).collect();
+        let is_admitted = self.ledgers[usize::from(target.0)].admits(self.now, reason, &marks);
+        for (hash, mark) in items {
+            let bytes = View(&self.items, target, &self.settings).bytes() + ITEM_BYTES;
+            if !is_admitted || bytes > room_bytes(self.settings.capacity_bytes, Some(reason)) {
+                self.ledgers[usize::from(source.0)].move_failed(self.now, target, &[hash]);
+                continue;
+            }
+            let (held, owner) = self.items.iter_mut().find(|it| it.0.hash == hash).unwrap();
+            assert_eq!(*owner, source);
+            (held.mark, *owner) = (mark, target);
+            self.moves += 1;
+            self.ledgers[usize::from(source.0)].departed(hash);
+            self.ledgers[usize::from(target.0)].arrived(self.now, hash, mark);
+        }
+    }
+}
+
+struct View<'a>(&'a [(Held, CellId)], CellId, &'a Settings);
+
+impl View<'_> {
+    fn held(&self) -> impl Iterator<Item = Held> {
+        self.0.iter().filter(|it| it.1 == self.1).map(|it| it.0)
+    }
+}
+
+impl Holdings for View<'_> {
+    fn bytes(&self) -> u64 {
+        self.held().map(|held| held.bytes).sum()
+    }
+
+    fn capacity_bytes(&self) -> u64 {
+        self.2.capacity_bytes
+    }
+
+    fn item(&self, hash: KeyHash) -> Option<Held> {
+        self.held().find(|held| held.hash == hash)
+    }
+
+    fn sample(&self, kind: Kind, from: KeyHash, count: usize) -> Vec<Held> {
+        let is_of_kind = |held: &Held| (held.home == self.1) == (kind == Kind::Native);
+        let mut sample: Vec<_> = self.held().filter(is_of_kind).collect();
+        sample.sort_by_key(|held| held.hash.0.wrapping_sub(from.0));
+        sample.truncate(count);
+        sample
+    }
+}
