@@ -11,6 +11,7 @@ use huddle_trace::{Catalogue, Item};
 use huddle_wire::limits::RECORD_OVERHEAD_BYTES;
 use huddle_wire::policy::{Mark, Reason};
 use huddle_wire::{CellId, Homes, KeyHash, Settings, Time};
+use rustc_hash::FxHashMap;
 
 use crate::Config;
 use crate::budget::Budget;
@@ -67,6 +68,8 @@ pub struct Ended {
 struct Cell {
     bytes: u64,
     guests: BTreeMap<KeyHash, Item>,
+    /// The items whose home it is, in order of hash.
+    natives: Vec<(KeyHash, Item)>,
 }
 
 /// All cells, and the budget that they share.
@@ -76,7 +79,7 @@ pub struct Cluster {
     pub budget: Budget,
     places: Vec<Place>,
     histories: Vec<History>,
-    by_hash: Vec<(KeyHash, Item)>,
+    by_hash: FxHashMap<KeyHash, Item>,
     cells: Vec<Cell>,
     value_bytes: u64,
     under_way: VecDeque<(Time, Move)>,
@@ -98,8 +101,11 @@ impl Cluster {
             places.push(Place { hash, owner: home, home, former: home, transit: Transit::Still });
             histories.push(History { pointer_bytes: pointer_bytes as u32, ..History::default() });
         }
-        let mut by_hash: Vec<_> = places.iter().map(|place| place.hash).zip(0..).collect();
-        by_hash.sort_unstable();
+        for (place, item) in places.iter().zip(0..) {
+            cells[usize::from(place.home.0)].natives.push((place.hash, item));
+        }
+        cells.iter_mut().for_each(|cell| cell.natives.sort_unstable());
+        let by_hash = places.iter().map(|place| place.hash).zip(0..).collect();
 
         let fullest = cells.iter().map(|cell| cell.bytes).max().unwrap_or(0);
         let mean = cells.iter().map(|cell| cell.bytes).sum::<u64>() as f64 / cells.len() as f64;
@@ -138,8 +144,7 @@ impl Cluster {
     }
 
     pub fn item_of(&self, hash: KeyHash) -> Option<Item> {
-        let position = self.by_hash.binary_search_by_key(&hash, |entry| entry.0).ok()?;
-        Some(self.by_hash[position].1)
+        self.by_hash.get(&hash).copied()
     }
 
     /// What an item counts toward its owner's capacity.
@@ -271,11 +276,7 @@ impl Holdings for CellHoldings<'_> {
             let items = guests.range(from..).chain(guests.range(..from)).map(|(_, &item)| item);
             return items.filter_map(|item| self.held(item)).take(count).collect();
         }
-        // Homes are runs of slots in order, so a cell's natives are a run of hashes.
-        let all = &self.cluster.by_hash;
-        let home = |entry: &(KeyHash, Item)| self.cluster.place(entry.1).home;
-        let natives = &all[all.partition_point(|entry| home(entry) < self.cell)..];
-        let natives = &natives[..natives.partition_point(|entry| home(entry) == self.cell)];
+        let natives = &self.cluster.cells[usize::from(self.cell.0)].natives;
         let (before, after) = natives.split_at(natives.partition_point(|entry| entry.0 < from));
         after.iter().chain(before).filter_map(|entry| self.held(entry.1)).take(count).collect()
     }
