@@ -148,7 +148,11 @@ impl Copies {
             *ask_at = now + left.saturating_sub(RENEW_AHEAD).max(RENEW_AHEAD / 5);
             self.due = self.due.min(*ask_at);
         }
-        skipped && stamp.revocations > 0
+        let missed_revocations = skipped && stamp.revocations > 0;
+        if missed_revocations {
+            probe::hit("router: a renewal showed missed revocations");
+        }
+        missed_revocations
     }
 
     /// Obeys a revocation and all before it. Says how many of the items were held.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use huddle_router::{Output, Port, Router};
+use huddle_wire::control::Notice;
 use huddle_wire::{RouterId, ServerId, Time};
 use rand::Rng;
 
@@ -72,9 +73,21 @@ impl World {
 
     pub fn run_router(&mut self, router: usize) -> Checked {
         self.give_router(router, Router::advance);
+        let mut unsent = Vec::new();
         while let Some(Some(output)) = self.give_router(router, |running, _| running.poll_output())
         {
-            self.carry_out_for_router(router, output)?;
+            match output {
+                // Its socket was full.
+                Output::Request(_, request) if self.mishap(self.scenario.loss_odds / 4.0) => {
+                    unsent.push(request.id);
+                }
+                output => self.carry_out_for_router(router, output)?,
+            }
+        }
+        if !unsent.is_empty() {
+            return self.step_router(router, |running, now| {
+                unsent.into_iter().for_each(|id| running.handle_unsent(now, id));
+            });
         }
         let host = &mut self.routers[router];
         let due = host.router.as_ref().and_then(|running| host.clock.when(running.poll_timeout()));
@@ -135,6 +148,11 @@ impl World {
         }
         let Some(what) = self.network.links[link].to_router.pop_front() else { return Ok(()) };
         self.note(format_args!("server {server} -> router {router}: {what:?}"));
+        // A revocation is the worst thing to lose with a connection.
+        if matches!(what, ToRouter::Notice(Notice::Revoke { .. })) && self.mishap(0.02) {
+            self.reset_link(link);
+            return Ok(());
+        }
         if matches!(what, ToRouter::Closed) {
             self.routers[router].links.remove(&(server, port));
         }

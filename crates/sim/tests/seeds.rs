@@ -33,6 +33,9 @@ fn every_promise_holds_and_the_rare_paths_run() {
         "cell: a revocation was waited out",
         "cell: a repeated write was ignored",
         "node: lost a seat in a cell",
+        "router: a request never left",
+        "router: a grant came too late",
+        "router: a renewal showed missed revocations",
     ];
     for probe in crashes.iter().map(String::as_str).chain(others) {
         assert!(tally.probes.contains_key(probe) || !cfg!(debug_assertions), "never ran: {probe}");
