@@ -9,6 +9,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use huddle_wire::codec::{LENGTH_BYTES, Message, Outbox};
 use huddle_wire::limits::FRAME_BYTES_MAX;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::net::TcpStream;
 
 use crate::Error;
 
@@ -39,7 +40,16 @@ impl Connection {
             usual_bytes: 0,
             frame_bytes_max: FRAME_BYTES_MAX,
         };
-        Self { reader, writer: FrameWriter { stream: Box::new(writer), outbox: Outbox::default() } }
+        let (stream, outbox) = (Box::new(writer), Outbox::default());
+        Self { reader, writer: FrameWriter { stream, outbox, fails_cleanly: false } }
+    }
+
+    /// Frames a bare socket.
+    pub(crate) fn plain(socket: TcpStream) -> Self {
+        let (reader, writer) = socket.into_split();
+        let mut connection = Self::new(reader, writer);
+        connection.writer.fails_cleanly = true;
+        connection
     }
 }
 
@@ -135,6 +145,8 @@ impl FrameReader {
 pub struct FrameWriter {
     stream: Box<dyn AsyncWrite + Send + Unpin>,
     outbox: Outbox,
+    /// Whether a write that fails has sent nothing. TLS may fail after it has sent some records.
+    fails_cleanly: bool,
 }
 
 impl FrameWriter {
@@ -148,7 +160,7 @@ impl FrameWriter {
         self.outbox.append(frames);
     }
 
-    /// Bytes queued and not yet written.
+    /// Bytes queued, of which none has been sent, even if the connection has failed.
     pub fn queued_bytes(&self) -> usize {
         self.outbox.remaining()
     }
@@ -174,12 +186,16 @@ impl FrameWriter {
         while self.outbox.has_remaining() {
             let stream = Pin::new(&mut self.stream);
             let written = if self.outbox.chunk().len() == self.outbox.remaining() {
-                ready!(stream.poll_write(context, self.outbox.chunk()))?
+                ready!(stream.poll_write(context, self.outbox.chunk()))
             } else {
                 let mut pieces = [IoSlice::new(&[]); WRITE_PIECES_MAX];
                 let count = self.outbox.chunks_vectored(&mut pieces);
-                ready!(stream.poll_write_vectored(context, &pieces[..count]))?
+                ready!(stream.poll_write_vectored(context, &pieces[..count]))
             };
+            if written.is_err() && !self.fails_cleanly {
+                self.outbox = Outbox::default();
+            }
+            let written = written?;
             if written == 0 {
                 return Poll::Ready(Err(io::Error::from(io::ErrorKind::WriteZero).into()));
             }

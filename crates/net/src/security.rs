@@ -78,7 +78,7 @@ impl Security {
 
     pub(crate) async fn connect(&self, socket: TcpStream) -> io::Result<Connection> {
         tune(&socket)?;
-        let Self::Mutual { connector, .. } = self else { return Ok(plain(socket)) };
+        let Self::Mutual { connector, .. } = self else { return Ok(Connection::plain(socket)) };
         let name = ServerName::try_from(MEMBER_NAME).expect("the name is well formed");
         let (reader, writer) = tokio::io::split(connector.connect(name, socket).await?);
         Ok(Connection::new(reader, writer))
@@ -86,7 +86,7 @@ impl Security {
 
     pub(crate) async fn accept(&self, socket: TcpStream) -> io::Result<Connection> {
         tune(&socket)?;
-        let Self::Mutual { acceptor, .. } = self else { return Ok(plain(socket)) };
+        let Self::Mutual { acceptor, .. } = self else { return Ok(Connection::plain(socket)) };
         let (reader, writer) = tokio::io::split(acceptor.accept(socket).await?);
         Ok(Connection::new(reader, writer))
     }
@@ -131,11 +131,6 @@ fn roots(path: &Path) -> io::Result<Arc<RootCertStore>> {
         roots.add(authority).map_err(unusable(path))?;
     }
     Ok(Arc::new(roots))
-}
-
-fn plain(socket: TcpStream) -> Connection {
-    let (reader, writer) = socket.into_split();
-    Connection::new(reader, writer)
 }
 
 fn certificates(path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
