@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::{join, join_all};
 use huddle_wire::KeyHash;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::command::Step;
 use crate::gateway::Worker;
@@ -23,6 +23,8 @@ use crate::resp::Outbox;
 /// A round takes another step only while it stays within these. Its first may be of any size.
 const STEPS_MAX: usize = 2048;
 const KEYS_MAX: usize = 4096;
+/// Writes to one key take a round trip each, and all must fit in the round's one deadline.
+const WRITES_PER_KEY_MAX: u32 = 16;
 /// A round reads as many keys as should bring this many bytes. Far more needs a loan of memory.
 const VALUE_BYTES_USUAL: usize = 2 << 20;
 
@@ -47,9 +49,10 @@ pub struct Round {
     steps: Vec<Step>,
     read_count: usize,
     write_count: usize,
-    /// The keys of the first `hashed_steps`. Only a round that mixes reads and writes needs them.
+    /// The keys of the first `hashed_steps`. A round of reads alone never needs them.
     read_hashes: FxHashSet<KeyHash>,
-    write_hashes: FxHashSet<KeyHash>,
+    /// With how often each is written.
+    write_hashes: FxHashMap<KeyHash, u32>,
     hashed_steps: usize,
 }
 
@@ -85,11 +88,14 @@ impl Round {
         match step {
             Step::Read(_, keys) if self.write_count > 0 => {
                 self.hash_keys();
-                keys.iter().any(|key| self.write_hashes.contains(&KeyHash::of(key)))
+                keys.iter().any(|key| self.write_hashes.contains_key(&KeyHash::of(key)))
             }
-            Step::Write(_, changes) if self.read_count > 0 => {
+            Step::Write(_, changes) => {
                 self.hash_keys();
-                changes.iter().any(|change| self.read_hashes.contains(&KeyHash::of(&change.key)))
+                changes.iter().map(|change| KeyHash::of(&change.key)).any(|hash| {
+                    self.read_hashes.contains(&hash)
+                        || self.write_hashes.get(&hash) >= Some(&WRITES_PER_KEY_MAX)
+                })
             }
             _ => false,
         }
@@ -102,7 +108,9 @@ impl Round {
                     self.read_hashes.extend(keys.iter().map(|key| KeyHash::of(key)));
                 }
                 Step::Write(_, changes) => {
-                    self.write_hashes.extend(changes.iter().map(|change| KeyHash::of(&change.key)));
+                    for change in changes {
+                        *self.write_hashes.entry(KeyHash::of(&change.key)).or_default() += 1;
+                    }
                 }
                 _ => {}
             }
@@ -176,6 +184,11 @@ mod tests {
         assert_eq!(rounds("w1 w2 w1 r3 r3 w4"), [6]);
         assert_eq!(rounds("w1 r2 w3 r1"), [3, 1]);
         assert_eq!(rounds("r1 w2 r3 w3 r3"), [3, 1, 1]);
+    }
+
+    #[test]
+    fn a_long_run_of_writes_to_one_key_is_cut_into_rounds() {
+        assert_eq!(rounds(["w1"; 40].join(" ").leak()), [16, 16, 8]);
     }
 
     #[test]
