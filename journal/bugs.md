@@ -77,3 +77,51 @@ Found by `fuzz_what_servers_send_each_other`, twice in ten million inputs. A mov
 possible epoch made the next one overflow, and a cell's index was left naming an item that had gone.
 No real server sends either. Such epochs are now refused, and a new home that drops a record also
 takes it out of its indexes.
+
+## Under TLS, a write could be sent twice
+
+Found by reading the code, and shown by `a_frame_that_arrived_is_never_still_queued`. A router sends
+a write again if its bytes are still queued when the connection fails. But one TLS write sends
+several records, and reports an error even if the first went out. A server could then have applied a
+write that was sent again, undoing a later one, or that was reported as certainly not applied. After
+such an error the bytes now count as sent, so the outcome is unknown. Plain sockets were never affected.
+
+## A crowded slot lost its home for good
+
+Found by reading the code, and shown by `a_slot_whose_directory_fits_in_no_frame_keeps_its_home`.
+The old home gave a slot up, and then couldn't send its directory, which was longer than a frame.
+The slot had no home from then on. A slot whose keys count for more than 7 MiB now keeps its home,
+and the others are handed over around it. Sending a directory in pages would lift that limit.
+
+## One busy key held up a drain for ever
+
+Found by reading the code, and shown by
+`a_key_that_is_written_without_a_break_does_not_hold_up_a_drain`. An item that is written during its
+move stays, so one that is written every millisecond never left. Once a draining cell has failed to
+move items, it now turns their writes away while they move, for up to 0.5 s. Routers send them again.
+
+## A cell could ignore a lower capacity
+
+Found by reading the code, and shown by
+`a_cell_that_a_lower_capacity_finds_too_full_grows_no_further`. The coordinator judges a new capacity
+by reports that may be a second old. A cell that had passed it meanwhile kept its old capacity, and
+went on filling up to that. It now admits bytes only within the lower of the two.
+
+## A drain offered any number of bytes at once
+
+Found by reading the code, and shown by `a_cell_of_large_values_is_drained_a_few_at_a_time`. Moves
+on offer were bounded by items only, so with 1 MiB values a leader could copy 512 MiB in one turn,
+for a link that queues 16. No move now begins while 8 MiB are on offer.
+
+## Pages of hints could go on for ever
+
+Found by reading the code, and shown by `pages_of_hints_end_though_thousands_of_keys_share_a_hash`.
+Keys with one hash are easy to make. With more than a page of them, the next page began where the
+last had. A page now names each hash once.
+
+## A pipeline of writes to one key timed out
+
+Found by reading the code, and shown by sending `SET k v` 3,000 times in one pipeline, with each
+sync slowed by 2 ms (`strace -f -e inject=fdatasync,fsync:delay_enter=2000 huddle up ...`). Writes to
+one key go one after another, and 2,048 commands shared one deadline, so a healthy cluster answered
+1,839 of them `UNAVAILABLE`. The gateway now starts a new round after 16 writes to one key.

@@ -12,24 +12,8 @@ use huddle_wire::{CellId, CellStage, ConnectionId, KeyHash, Map, RequestId, Serv
 
 use crate::CellConfig;
 use crate::contacts::Contacts;
-use crate::leader::Errand;
+use crate::purpose::{Asker, Errand, Purpose};
 use crate::state::{Command, State, Tenure};
-
-/// Somebody who waits for an answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Asker {
-    pub connection: ConnectionId,
-    pub id: RequestId,
-}
-
-/// Why this replica proposed an entry.
-#[derive(Debug)]
-pub(crate) enum Purpose {
-    /// A writer is owed an answer, even if this replica stops leading.
-    Write(Asker),
-    /// It matters only while this replica leads: the next leader starts from the state.
-    Leader(Errand),
-}
 
 pub(crate) struct Base {
     pub config: CellConfig,
@@ -109,6 +93,11 @@ impl Base {
         let Some(to) = self.contacts.pick(&self.map, cell) else { return };
         let message = CellMessage::Move { from: self.state.id, sender: self.config.me, message };
         self.outputs.push_back(Output::Peer(to, PeerMessage::Cell { cell, message }));
+    }
+
+    /// What new bytes must fit in. The log takes a lower capacity only once the cell is under it.
+    pub fn capacity_bytes(&self) -> u64 {
+        self.state.totals.capacity_bytes.min(self.map.settings.capacity_bytes)
     }
 
     pub fn stage_of(&self, cell: CellId) -> Option<CellStage> {

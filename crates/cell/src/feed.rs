@@ -93,7 +93,10 @@ impl Feed {
 pub(crate) fn hints(base: &Base, from: KeyHash) -> Notice {
     let mut owned = Vec::new();
     scan_keys(base.replica.table(), Section::Displaced, from, |key, _| {
-        owned.push(key.hash);
+        // Or a page of keys with one hash would end where it began.
+        if owned.last() != Some(&key.hash) {
+            owned.push(key.hash);
+        }
         owned.len() <= PAGE_ITEMS_MAX
     });
     let next = if owned.len() > PAGE_ITEMS_MAX { owned.pop() } else { None };

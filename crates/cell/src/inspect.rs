@@ -5,6 +5,7 @@ use huddle_wire::moves::Verdict;
 use huddle_wire::{CellId, KeyHash, MoveId, Time};
 
 use crate::Cell;
+use crate::purpose::Purpose;
 use crate::state::{ItemKey, Life, Record, Section, State, charge_bytes, scan_keys};
 
 /// What a replica holds for one key.
@@ -66,7 +67,7 @@ impl Cell {
 
     /// Whether a client's write or a parked read is still waiting for its answer.
     pub fn owes_answers(&self) -> bool {
-        let is_write = |(_, purpose): &_| matches!(purpose, crate::base::Purpose::Write(_));
+        let is_write = |(_, purpose): &_| matches!(purpose, Purpose::Write(_));
         self.base.proposals.iter().any(is_write) || self.parked.poll_timeout() != Time::NEVER
     }
 

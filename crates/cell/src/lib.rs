@@ -17,6 +17,7 @@ mod feed;
 mod inspect;
 mod leader;
 mod pending;
+mod purpose;
 mod reading;
 mod state;
 mod writing;
@@ -30,13 +31,14 @@ use huddle_wire::data::{Refusal, ReplyBody, Request, RequestBody};
 use huddle_wire::peer::{CellMessage, Output};
 use huddle_wire::{CellId, ConnectionId, Map, ServerId, Time};
 
-use base::{Asker, Base, Purpose};
+use base::Base;
 use copies::Copies;
 use evidence::Evidence;
 use feed::Feed;
 pub use inspect::{Inspection, MoveStep, OpenMove};
 use leader::Leader;
 use pending::Pending;
+use purpose::{Asker, Purpose};
 use state::{Applied, Command, State, Touched};
 
 /// Applying stops after this much in one turn, so that a backlog doesn't hold up reads.

@@ -14,7 +14,7 @@ use huddle_wire::planted::{self, Bug};
 use huddle_wire::{KeyHash, Time, probe};
 
 use crate::Cell;
-use crate::base::Asker;
+use crate::purpose::Asker;
 use crate::state::{Found, ItemKey};
 
 /// A write normally applies within a sync and two round trips. Past this, the leader is quicker.

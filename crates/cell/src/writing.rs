@@ -8,7 +8,7 @@ use huddle_wire::{ConnectionId, KeyHash, RequestId, Time, probe};
 use rustc_hash::FxHashMap;
 
 use crate::Cell;
-use crate::base::{Asker, Purpose};
+use crate::purpose::{Asker, Purpose};
 use crate::state::{Command, Life};
 
 /// The last write seen on each open connection. A repeated write could undo a later one.
@@ -50,17 +50,20 @@ impl Cell {
             return Err(Refusal::Invalid);
         }
         let leader = self.leader.as_mut().ok_or(Refusal::NotLeader)?;
-        let totals = &self.base.state.totals;
         // A leader without a lease is probably cut off. Refusing leaves the writer sure of the
         // outcome, where proposing would leave it unknown.
-        if totals.life == Life::Unfounded || !self.base.replica.may_read(now) {
+        if self.base.state.totals.life == Life::Unfounded || !self.base.replica.may_read(now) {
             return Err(Refusal::NotReady);
+        }
+        if writes.iter().any(|write| leader.moving.is_frozen(now, KeyHash::of(&write.key))) {
+            probe::hit("cell: a write made way for a drain");
+            return Err(Refusal::Overloaded);
         }
         for write in &writes {
             leader.ledger.written(KeyHash::of(&write.key));
         }
         let command =
-            Command::Write { writes, room_bytes: room_bytes(totals.capacity_bytes, None) };
+            Command::Write { writes, room_bytes: room_bytes(self.base.capacity_bytes(), None) };
         self.base.propose(&command, Purpose::Write(asker)).map_err(|error| match error {
             ProposeError::NotLeader => Refusal::NotLeader,
             ProposeError::Busy => Refusal::Overloaded,

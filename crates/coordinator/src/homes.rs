@@ -44,13 +44,15 @@ fn shares(homes: &[CellId], members: &[CellId]) -> BTreeMap<CellId, usize> {
     ranked.map(|(rank, cell)| (cell, share + usize::from(rank < odd))).collect()
 }
 
-/// The first slots that `cell` holds and the goal puts elsewhere.
+/// The longest run of slots that `cell` holds and the goal puts elsewhere. A slot that is too
+/// crowded to be handed over thus comes last, and doesn't hold up the rest.
 pub(crate) fn next_handover(
     goal: &Homes,
     cell: CellId,
     held: &[(SlotRange, u32)],
 ) -> Option<(SlotRange, CellId)> {
-    held.iter().flat_map(|&(slots, _)| goal.runs_within(slots)).find(|&(_, home)| home != cell)
+    let runs = held.iter().flat_map(|&(slots, _)| goal.runs_within(slots));
+    runs.filter(|&(_, home)| home != cell).max_by_key(|(slots, _)| slots.last.0 - slots.first.0)
 }
 
 /// How often each slot had changed hands when the map last followed it. Reports may arrive in any

@@ -14,9 +14,14 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 
-use super::{Errand, Leader, may_begin};
+use super::Leader;
+use super::departures::may_begin;
 use crate::base::Base;
-use crate::state::{Command, Load, Outgoing, Record, Section, State, plan_handover, scan_keys};
+use crate::purpose::Errand;
+use crate::state::{
+    Command, NoHandover, Outgoing, Record, Section, Shipment, State, charge_bytes, plan_handover,
+    scan_keys,
+};
 
 /// At most this many items are on their way at once, so that homing never floods a target.
 const IN_FLIGHT_ITEMS_MAX: usize = 512;
@@ -68,10 +73,15 @@ impl Homing {
         listed.min(IN_FLIGHT_ITEMS_MAX as u64).saturating_sub(moving as u64)
     }
 
+    /// Whether the last move of items that ended moved none.
+    pub fn has_failed(&self) -> bool {
+        self.items.failures > 0
+    }
+
     pub fn ended(&mut self, now: Time, outgoing: &Outgoing) {
-        let backoff = match outgoing.load {
-            Load::Items(_) => &mut self.items,
-            Load::Slots { .. } => &mut self.slots,
+        let backoff = match outgoing.shipment {
+            Shipment::Items(_) => &mut self.items,
+            Shipment::Slots { .. } => &mut self.slots,
         };
         if outgoing.verdict == Some(Verdict::Items(Vec::new())) {
             backoff.rest(now);
@@ -94,24 +104,24 @@ impl Homing {
 
 impl Leader {
     pub(super) fn spend_on_homing(&mut self, now: Time, base: &mut Base) {
-        let waiting = self.homing.items_waiting(now, base, self.moving.len());
-        let mut wanted = self.allowance(base).min(waiting as usize);
-        if wanted == 0 {
+        let waiting = self.homing.items_waiting(now, base, self.moving.count());
+        let mut allowance = self.allowance(base);
+        allowance.items = allowance.items.min(waiting as usize);
+        if allowance.items == 0 {
             return;
         }
         let index = if base.is_draining() { Section::Displaced } else { Section::Homing };
         let table = base.replica.table();
         let mut moves: BTreeMap<CellId, Vec<_>> = BTreeMap::new();
         scan_keys(table, index, std::mem::take(&mut self.homing.sweep), |key, _| {
-            if wanted == 0 {
+            if self.moving.contains(key.hash) {
+                return true;
+            }
+            let item = State::record(table, key).and_then(Record::owned).expect("it is listed");
+            if !allowance.take(charge_bytes(key.bytes, item.value)) {
                 self.homing.sweep = key.hash;
                 return false;
             }
-            if self.moving.contains(&key.hash) {
-                return true;
-            }
-            wanted -= 1;
-            let item = State::record(table, key).and_then(Record::owned).expect("it is listed");
             if let Some(target) = self.homing.target(base, key.hash) {
                 moves
                     .entry(target)
@@ -120,7 +130,7 @@ impl Leader {
             }
             true
         });
-        if moves.is_empty() && self.moving.is_empty() {
+        if moves.is_empty() && self.moving.count() == 0 {
             // Their homes are draining. Asking on would keep permits from cells that can use them.
             self.homing.items.rest(now);
         }
@@ -132,16 +142,17 @@ impl Leader {
     /// Hands over the next of the slots that the coordinator asked for, one move at a time.
     pub(super) fn hand_over(&mut self, now: Time, base: &mut Base) {
         let Some((wanted, target)) = self.handover else { return };
-        let is_handover = |open: &Outgoing| matches!(open.load, Load::Slots { .. });
+        let is_handover = |open: &Outgoing| matches!(open.shipment, Shipment::Slots { .. });
         let is_busy =
             self.homing.handover_proposed || base.state.outgoing.values().any(is_handover);
         if is_busy || now < self.homing.slots.until || target == base.state.id || !may_begin(base) {
             return;
         }
-        let Some((slots, reserve_bytes)) = plan_handover(&base.state, base.replica.table(), wanted)
-        else {
-            self.handover = None;
-            return;
+        let (slots, reserve_bytes) = match plan_handover(&base.state, base.replica.table(), wanted)
+        {
+            Ok(plan) => plan,
+            Err(NoHandover::NotHeld) => return self.handover = None,
+            Err(NoHandover::TooCrowded) => return self.homing.slots.rest(now),
         };
         let command = Command::BeginHandover { target, slots, reserve_bytes };
         self.homing.handover_proposed = base.propose_errand(&command, Errand::BeginHandover);

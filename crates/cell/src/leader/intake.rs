@@ -13,8 +13,9 @@ use huddle_wire::moves::{Cargo, MoveMessage, Parcel, Pointer, Verdict};
 use huddle_wire::policy::Reason;
 use huddle_wire::{CellId, KeyHash, MoveId, Time, probe};
 
-use super::{BACKLOG_ENTRIES_MAX, Errand, Leader};
+use super::{BACKLOG_ENTRIES_MAX, Leader};
 use crate::base::Base;
+use crate::purpose::Errand;
 use crate::state::{Applied, Command, charge_bytes};
 
 /// No real epoch comes near this. One above it is refused, so that the next can't overflow.
@@ -65,7 +66,7 @@ impl Leader {
             probe::hit("cell: an offer was declined");
             return base.send_move(id.source, MoveMessage::Declined { id });
         }
-        let room_bytes = room_bytes(base.state.totals.capacity_bytes, Some(reason));
+        let room_bytes = room_bytes(base.capacity_bytes(), Some(reason));
         if base.propose_errand(&Command::Stage { id, cargo, room_bytes }, Errand::Stage(id)) {
             let rate = base.map.settings.inbound_bytes_per_second.max(1);
             let cost = Duration::from_micros(bytes.saturating_mul(1_000_000) / rate);

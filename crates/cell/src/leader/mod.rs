@@ -4,66 +4,41 @@
 //! Permits go first to operators' `orders`, then to items that are `homing`, then to the ledger.
 //! Nothing here is durable or trusted: every entry proposed is judged again when it is applied.
 
+mod departures;
 mod homing;
 mod intake;
 mod mover;
+mod moving;
 mod orders;
 mod placing;
 mod repointing;
+mod retry;
 mod upkeep;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use huddle_placement::Ledger;
 use huddle_wire::control::Notice;
 use huddle_wire::coordination::{Directive, Report};
 use huddle_wire::moves::MoveMessage;
-use huddle_wire::policy::{Mark, Outlook, Reason};
-use huddle_wire::{CellId, KeyHash, MoveId, RequestId, SlotRange, Time};
-use rustc_hash::FxHashSet;
+use huddle_wire::policy::Outlook;
+use huddle_wire::{CellId, KeyHash, RequestId, SlotRange, Time};
 
-use crate::base::{Asker, Base};
-use crate::state::{Applied, Command, ItemKey, Record, State, charge_bytes};
+use crate::base::Base;
+use crate::purpose::Errand;
+use crate::state::Applied;
 use homing::Homing;
 use intake::Intake;
 use mover::Mover;
+use moving::Moving;
 use orders::Orders;
 use upkeep::Upkeep;
 
-const MOVE_ITEMS_MAX: usize = 1024;
-/// A move stops growing at this size, so that applying its entries doesn't hold up reads.
-const MOVE_BYTES: u64 = 256 << 10;
-/// While some cell is down, moves that need it pile up. At this many, no more begin.
-const OPEN_MOVES_MAX: usize = 1024;
 /// Moves give way to writes: none begins or is staged while this many entries are waiting.
 const BACKLOG_ENTRIES_MAX: usize = 256;
 /// How often permits are spent while there are any, and something to spend them on.
 const SPEND_INTERVAL: Duration = Duration::from_millis(50);
-
-/// What the leader must do once an entry of its own is applied.
-#[derive(Debug)]
-pub(crate) enum Errand {
-    Begin(Departure),
-    BeginHandover,
-    Decide,
-    Close,
-    Stage(MoveId),
-    Settle(MoveId),
-    Repoint(CellId),
-    Upkeep,
-}
-
-/// Items that set out together.
-#[derive(Debug)]
-pub(crate) struct Departure {
-    target: CellId,
-    reason: Reason,
-    items: Vec<KeyHash>,
-    /// The operator who waits for them.
-    order: Option<Asker>,
-}
 
 pub(crate) struct Leader {
     pub term: u64,
@@ -71,8 +46,7 @@ pub(crate) struct Leader {
     outlook: Arc<Outlook>,
     granted_total: u64,
     handover: Option<(SlotRange, CellId)>,
-    /// Items in moves that have no verdict yet.
-    moving: FxHashSet<KeyHash>,
+    pub moving: Moving,
     /// Permits for Begin entries that aren't applied yet.
     permits_proposed: u64,
     spend_at: Time,
@@ -86,15 +60,13 @@ pub(crate) struct Leader {
 
 impl Leader {
     pub fn new(now: Time, term: u64, base: &Base) -> Self {
-        let undecided = base.state.outgoing.values().filter(|open| open.verdict.is_none());
-        let moving = undecided.flat_map(|open| open.items()).map(|item| KeyHash::of(&item.key));
         Self {
             term,
             ledger: Ledger::new(base.state.id, &base.map.settings, now),
             outlook: Arc::default(),
             granted_total: 0,
             handover: None,
-            moving: moving.collect(),
+            moving: Moving::resume(base),
             permits_proposed: 0,
             spend_at: now,
             wants_to_spend: false,
@@ -199,106 +171,10 @@ impl Leader {
 
     /// Permits wanted for moves that the ledger didn't choose.
     fn permits_needed(&self, now: Time, base: &Base) -> u64 {
-        self.orders.items_waiting() + self.homing.items_waiting(now, base, self.moving.len())
+        self.orders.items_waiting() + self.homing.items_waiting(now, base, self.moving.count())
     }
 
     fn free_permits(&self, base: &Base) -> u64 {
         base.state.totals.permits.free(self.granted_total).saturating_sub(self.permits_proposed)
     }
-
-    /// How many items may set out now.
-    fn allowance(&self, base: &Base) -> usize {
-        if may_begin(base) { self.free_permits(base) as usize } else { 0 }
-    }
-
-    /// Begins as many moves as `items` need, and returns how many it began. The items are owned,
-    /// not moving, and within the allowance.
-    fn begin(
-        &mut self,
-        now: Time,
-        base: &mut Base,
-        (target, reason, order): (CellId, Reason, Option<Asker>),
-        items: Vec<(Bytes, Mark)>,
-    ) -> u32 {
-        let mut begun = 0;
-        for items in split(base, items) {
-            let hashes: Vec<_> = items.iter().map(|(key, _)| KeyHash::of(key)).collect();
-            let command =
-                Command::Begin { target, reason, items, granted_total: self.granted_total };
-            let departure = Departure { target, reason, items: hashes.clone(), order };
-            if target != base.state.id && base.propose_errand(&command, Errand::Begin(departure)) {
-                self.permits_proposed += hashes.len() as u64;
-                self.moving.extend(hashes);
-                self.upkeep.permits_idle_since = None;
-                begun += 1;
-            } else {
-                self.stayed(now, target, reason, &hashes);
-            }
-        }
-        begun
-    }
-
-    fn begun(&mut self, now: Time, base: &mut Base, index: u64, departure: Departure) {
-        let Departure { target, reason, mut items, order } = departure;
-        self.permits_proposed -= items.len() as u64;
-        if let Some(outgoing) = base.state.outgoing.get(&index) {
-            let taken: FxHashSet<_> =
-                outgoing.items().iter().map(|at| KeyHash::of(&at.key)).collect();
-            items.retain(|hash| !taken.contains(hash));
-            self.mover.begun(now, base, index, order);
-        } else if let Some(asker) = order {
-            self.orders.move_ended(asker);
-        }
-        self.stayed(now, target, reason, &items);
-    }
-
-    fn decided(&mut self, now: Time, base: &mut Base, index: u64) {
-        let outgoing = &base.state.outgoing[&index];
-        let released: FxHashSet<_> = outgoing.released().map(|(key, _)| KeyHash::of(key)).collect();
-        let (left, stayed): (Vec<_>, Vec<_>) = (outgoing.items().iter())
-            .map(|item| KeyHash::of(&item.key))
-            .partition(|hash| released.contains(hash));
-        for hash in &left {
-            self.moving.remove(hash);
-            self.ledger.departed(*hash);
-        }
-        self.stayed(now, outgoing.target, outgoing.reason, &stayed);
-        if outgoing.reason == Reason::Homing {
-            self.homing.ended(now, outgoing);
-        }
-        if let Some(asker) = self.mover.decided(now, base, index) {
-            self.orders.count_moved(asker, left.len() as u32);
-        }
-    }
-
-    fn stayed(&mut self, now: Time, target: CellId, reason: Reason, items: &[KeyHash]) {
-        for hash in items {
-            self.moving.remove(hash);
-        }
-        if !items.is_empty() && matches!(reason, Reason::Gather | Reason::Evict) {
-            self.ledger.move_failed(now, target, items);
-        }
-    }
-}
-
-fn may_begin(base: &Base) -> bool {
-    !base.map.settings.moves_paused
-        && base.state.outgoing.len() < OPEN_MOVES_MAX
-        && base.proposals.len() < BACKLOG_ENTRIES_MAX
-}
-
-/// Cuts items into moves of bounded size.
-fn split(base: &Base, items: Vec<(Bytes, Mark)>) -> Vec<Vec<(Bytes, Mark)>> {
-    let mut moves: Vec<Vec<_>> = Vec::new();
-    let mut bytes = 0;
-    for (key, mark) in items {
-        if bytes >= MOVE_BYTES || moves.last().is_none_or(|last| last.len() >= MOVE_ITEMS_MAX) {
-            moves.push(Vec::new());
-            bytes = 0;
-        }
-        let record = State::record(base.replica.table(), ItemKey::new(&key));
-        bytes += charge_bytes(&key, record.and_then(Record::value));
-        moves.last_mut().expect("pushed just above").push((key, mark));
-    }
-    moves
 }

@@ -12,15 +12,14 @@ use std::time::Duration;
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::{CellStage, KeyHash, MoveId, Time, probe};
 
-use super::Errand;
 use super::repointing::Repointing;
-use crate::base::{Asker, Base};
-use crate::state::{Command, Load};
+use super::retry::Retry;
+use crate::base::Base;
+use crate::purpose::{Asker, Errand};
+use crate::state::{Command, Shipment};
 
 /// Retries, news for homes and closings are gathered for this long, to share log entries.
 const TICK: Duration = Duration::from_millis(100);
-const RETRY_FIRST: Duration = Duration::from_millis(400);
-const RETRY_MAX: Duration = Duration::from_millis(1600);
 /// After this many unanswered offers the move is cancelled, which frees its permits.
 const OFFERS_MAX: u32 = 5;
 
@@ -45,20 +44,6 @@ enum Step {
     Deciding,
     Settling(Retry),
     Repointing,
-}
-
-/// When to say something again, and how often it has been said.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(super) struct Retry {
-    pub sent: u32,
-    pub at: Time,
-}
-
-impl Retry {
-    pub fn note_sent(&mut self, now: Time) {
-        self.at = now + (RETRY_FIRST * (1 << self.sent.min(4))).min(RETRY_MAX);
-        self.sent += 1;
-    }
 }
 
 impl Mover {
@@ -86,9 +71,9 @@ impl Mover {
             Some((position, KeyHash::of(&outgoing.items().get(position as usize)?.key)))
         };
         let index = id.index;
-        let verdict = match outgoing.load {
-            Load::Slots { .. } => Command::ReleaseSlots { index },
-            Load::Items(_) => {
+        let verdict = match outgoing.shipment {
+            Shipment::Slots { .. } => Command::ReleaseSlots { index },
+            Shipment::Items(_) => {
                 Command::Release { index, items: positions.iter().filter_map(hashed).collect() }
             }
         };

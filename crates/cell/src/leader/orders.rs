@@ -10,8 +10,9 @@ use huddle_wire::policy::Reason;
 use huddle_wire::{CellId, CellStage, Time};
 
 use super::Leader;
-use crate::base::{Asker, Base};
-use crate::state::{ItemKey, Record, State};
+use crate::base::Base;
+use crate::purpose::Asker;
+use crate::state::{ItemKey, Record, State, charge_bytes};
 
 /// Long enough for a few rounds with the coordinator. What has no permit by then stays.
 const PERMIT_WAIT: Duration = Duration::from_millis(1200);
@@ -59,7 +60,7 @@ impl Leader {
 
     pub(super) fn spend_on_orders(&mut self, now: Time, base: &mut Base) {
         for position in 0..self.orders.queue.len() {
-            let allowance = self.allowance(base);
+            let mut allowance = self.allowance(base);
             let order = &mut self.orders.queue[position];
             let mut items = Vec::new();
             for key in std::mem::take(&mut order.waiting) {
@@ -67,7 +68,8 @@ impl Leader {
                 match State::record(base.replica.table(), item_key).and_then(Record::owned) {
                     None => order.not_owned.push(key),
                     Some(item)
-                        if items.len() < allowance && !self.moving.contains(&item_key.hash) =>
+                        if !self.moving.contains(item_key.hash)
+                            && allowance.take(charge_bytes(&key, item.value)) =>
                     {
                         items.push((key, item.mark));
                     }

@@ -5,9 +5,9 @@ use huddle_placement::{Held, Holdings, Kind};
 use huddle_wire::moves::Parcel;
 use huddle_wire::policy::{Demand, Reason};
 use huddle_wire::{KeyHash, Time};
-use rustc_hash::FxHashSet;
 
 use super::Leader;
+use super::moving::Moving;
 use crate::base::Base;
 use crate::state::{Item, ItemKey, Record, Section, State, charge_bytes, scan_keys};
 
@@ -16,14 +16,14 @@ const SAMPLE_EFFORT: usize = 8;
 
 struct View<'a> {
     base: &'a Base,
-    moving: &'a FxHashSet<KeyHash>,
+    moving: &'a Moving,
 }
 
 impl View<'_> {
     fn held(&self, key: ItemKey<'_>, item: Item<'_>) -> Option<Held> {
         let bytes = charge_bytes(key.bytes, Some(item.value?));
         let held = Held { hash: key.hash, bytes, mark: item.mark, home: self.base.home(key.hash) };
-        (!self.moving.contains(&key.hash)).then_some(held)
+        (!self.moving.contains(key.hash)).then_some(held)
     }
 }
 
@@ -33,7 +33,7 @@ impl Holdings for View<'_> {
     }
 
     fn capacity_bytes(&self) -> u64 {
-        self.base.state.totals.capacity_bytes
+        self.base.capacity_bytes()
     }
 
     fn item(&self, hash: KeyHash) -> Option<Held> {
@@ -72,7 +72,7 @@ impl Leader {
     }
 
     pub(super) fn spend_on_ledger(&mut self, now: Time, base: &mut Base) {
-        let permits = u32::try_from(self.allowance(base)).unwrap_or(u32::MAX);
+        let permits = u32::try_from(self.allowance(base).items).unwrap_or(u32::MAX);
         if permits == 0 {
             return;
         }

@@ -9,7 +9,7 @@ use huddle_wire::moves::{MoveMessage, Pointer};
 use huddle_wire::{CellId, KeyHash, Time};
 use rustc_hash::FxHashMap;
 
-use super::mover::Retry;
+use super::retry::Retry;
 use crate::base::Base;
 
 const POINTERS_PER_MESSAGE_MAX: usize = 2048;

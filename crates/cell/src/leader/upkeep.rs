@@ -7,8 +7,9 @@ use huddle_wire::moves::Verdict;
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{CellStage, Time};
 
-use super::{Errand, Leader};
+use super::Leader;
 use crate::base::Base;
+use crate::purpose::Errand;
 use crate::state::{Command, Life, Slots};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);

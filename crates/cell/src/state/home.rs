@@ -8,43 +8,68 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use huddle_store::Table;
+use huddle_wire::limits::FRAME_BYTES_MAX;
 use huddle_wire::moves::{Directory, Pointer, Verdict};
 use huddle_wire::policy::Reason;
 use huddle_wire::{CellId, KeyHash, Slot, SlotRange, probe};
 
 use super::layout::{self, ItemKey, Record, Section, charge_bytes, scan_keys};
 use super::slots::Tenure;
-use super::{Applied, Change, Load, Outgoing, State};
+use super::{Applied, Change, Outgoing, Shipment, State};
 
 /// A handover stops at the first slot's end after this many keys, to keep its entries short.
 const HANDOVER_KEYS: usize = 2048;
 /// Room for keys that are created while a handover is offered. If more are, it is cancelled.
 const HANDOVER_SLACK_BYTES: u64 = 256;
+/// A directory travels in one frame, and its slots have no home until it has arrived. So a slot
+/// whose keys count for more than this is never handed over. The frame has room for the reserve's
+/// slack, and for pointers that encode to nearly twice their charge.
+const DIRECTORY_BYTES_MAX: u64 = FRAME_BYTES_MAX as u64 / 16 * 7;
+
+/// Why none of some slots can be handed over.
+pub(crate) enum NoHandover {
+    NotHeld,
+    TooCrowded,
+}
 
 /// The first of `wanted` that one handover can carry, and the room that their directory needs.
 pub(crate) fn plan_handover(
     state: &State,
     table: &dyn Table,
     wanted: SlotRange,
-) -> Option<(SlotRange, u64)> {
+) -> Result<(SlotRange, u64), NoHandover> {
     let overlaps = |run: &SlotRange| run.first <= wanted.last && wanted.first <= run.last;
-    let run = state.slots.held().map(|(run, _)| run).find(overlaps)?;
+    let run = state.slots.held().map(|(run, _)| run).find(overlaps).ok_or(NoHandover::NotHeld)?;
     let mut slots =
         SlotRange { first: run.first.max(wanted.first), last: run.last.min(wanted.last) };
-    let (mut keys, mut bytes) = (0, 0);
+    let (slots, bytes) = loop {
+        match measure_directory(table, slots) {
+            Ok(measured) => break measured,
+            Err(crowded) if crowded > slots.first => slots.last = Slot(crowded.0 - 1),
+            Err(crowded) if crowded < slots.last => slots.first = Slot(crowded.0 + 1),
+            Err(_) => return Err(NoHandover::TooCrowded),
+        }
+    };
+    let slack_bytes = HANDOVER_SLACK_BYTES.min(state.totals.capacity_bytes / 16 + 1);
+    Ok((slots, bytes + bytes / 8 + slack_bytes))
+}
+
+/// Cuts `slots` short after enough keys, and returns what their directory counts for, or else the
+/// slot that takes it past the limit.
+fn measure_directory(table: &dyn Table, mut slots: SlotRange) -> Result<(SlotRange, u64), Slot> {
+    let (mut keys, mut bytes, mut slot) = (0, 0, slots.first);
     scan_keys(table, Section::Records, first_hash(slots.first), |key, _| {
         let inside = slots.contains(key.hash.slot());
         if inside {
-            keys += 1;
+            (keys, slot) = (keys + 1, key.hash.slot());
             bytes += charge_bytes(key.bytes, None);
             if keys == HANDOVER_KEYS {
-                slots.last = key.hash.slot();
+                slots.last = slot;
             }
         }
-        inside
+        inside && bytes <= DIRECTORY_BYTES_MAX
     });
-    let slack_bytes = HANDOVER_SLACK_BYTES.min(state.totals.capacity_bytes / 16 + 1);
-    Some((slots, bytes + bytes / 8 + slack_bytes))
+    if bytes <= DIRECTORY_BYTES_MAX { Ok((slots, bytes)) } else { Err(slot) }
 }
 
 fn first_hash(slot: Slot) -> KeyHash {
@@ -80,13 +105,13 @@ impl Change<'_> {
         slots: SlotRange,
         reserve_bytes: u64,
     ) -> Applied {
-        let load = Load::Slots { slots, reserve_bytes };
-        self.open(Outgoing { target, reason: Reason::Homing, load, verdict: None })
+        let shipment = Shipment::Slots { slots, reserve_bytes };
+        self.open(Outgoing { target, reason: Reason::Homing, shipment, verdict: None })
     }
 
     pub(super) fn release_slots(&mut self, index: u64) -> Applied {
         self.decide(index, |change, outgoing| {
-            let Load::Slots { slots, reserve_bytes } = outgoing.load else {
+            let Shipment::Slots { slots, reserve_bytes } = outgoing.shipment else {
                 unreachable!("the mover releases slots only for a handover")
             };
             let pointers = change.directory(slots);

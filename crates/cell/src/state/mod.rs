@@ -28,11 +28,11 @@ use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use command::{Applied, Command, Touched};
-pub(crate) use home::plan_handover;
+pub(crate) use home::{NoHandover, plan_handover};
 pub(crate) use items::Found;
 pub(crate) use layout::{Item, ItemKey, Record, Section, charge_bytes, scan_keys};
 pub(crate) use slots::{Slots, Tenure};
-pub(crate) use source::{Load, Outgoing};
+pub(crate) use source::{Outgoing, Shipment};
 use target::{Finished, Incoming};
 
 /// The parts of the table that are kept in memory as well.

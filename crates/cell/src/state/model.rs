@@ -16,7 +16,7 @@ use huddle_wire::policy::{Mark, Reason};
 use huddle_wire::{CellId, KeyHash, MoveId, Slot, SlotRange};
 use stateright::{Checker, Model, Property};
 
-use super::{Applied, Command, Found, ItemKey, Load, Record, State};
+use super::{Applied, Command, Found, ItemKey, Record, Shipment, State};
 
 const KEY: &[u8] = b"k";
 const CELLS: [CellId; 3] = [CellId(0), CellId(1), CellId(2)];
@@ -238,7 +238,7 @@ impl Model for Bounds {
             }
             for (&index, open) in &state.outgoing {
                 let home_knows = state.slots.is_home(Slot(0))
-                    || matches!(open.load, Load::Slots { .. })
+                    || matches!(open.shipment, Shipment::Slots { .. })
                     || open.released().all(|(_, to)| cluster.repointed_epochs.contains(&to.epoch));
                 if home_knows && cluster.settled.contains(&MoveId { source: cell, index }) {
                     propose(Command::Close { indexes: vec![index] });

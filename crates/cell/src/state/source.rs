@@ -1,7 +1,7 @@
 //! The source's entries of a move: Begin, Release and Close.
 //!
 //! Applying a Release is the instant at which ownership changes. An item written since its Begin
-//! stays, so a write never waits for a move.
+//! stays, so a write needn't wait for a move.
 
 use bytes::Bytes;
 use huddle_store::Table;
@@ -19,14 +19,14 @@ use super::{Applied, Change, State};
 pub(crate) struct Outgoing {
     pub target: CellId,
     pub reason: Reason,
-    pub load: Load,
+    pub shipment: Shipment,
     /// Set once, and kept until the target and the homes have confirmed it.
     pub verdict: Option<Verdict>,
 }
 
 /// What a move set out to carry.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Load {
+pub(crate) enum Shipment {
     Items(Vec<Leaving>),
     Slots { slots: SlotRange, reserve_bytes: u64 },
 }
@@ -43,15 +43,15 @@ pub(crate) struct Leaving {
 
 impl Outgoing {
     pub fn items(&self) -> &[Leaving] {
-        match &self.load {
-            Load::Items(items) => items,
-            Load::Slots { .. } => &[],
+        match &self.shipment {
+            Shipment::Items(items) => items,
+            Shipment::Slots { .. } => &[],
         }
     }
 
     /// What to offer the target: the items that are still as they were at Begin.
     pub fn cargo(&self, table: &dyn Table) -> Cargo {
-        if let Load::Slots { reserve_bytes, .. } = self.load {
+        if let Shipment::Slots { reserve_bytes, .. } = self.shipment {
             return Cargo::Slots { reserve_bytes };
         }
         let parcels = (0..).zip(self.items()).filter_map(|(position, leaving)| {
@@ -106,7 +106,7 @@ impl Change<'_> {
             return Applied::Done;
         }
         permits.in_use += leaving.len() as u64;
-        self.open(Outgoing { target, reason, load: Load::Items(leaving), verdict: None })
+        self.open(Outgoing { target, reason, shipment: Shipment::Items(leaving), verdict: None })
     }
 
     pub(super) fn open(&mut self, outgoing: Outgoing) -> Applied {

@@ -150,9 +150,8 @@ fn a_cell_that_a_lower_capacity_finds_too_full_grows_no_further() {
 
     // The order is judged by the cell's last report, which these writes come after.
     shop.run(seconds(2));
-    shop.loses = Box::new(|packet| {
-        matches!(packet, Packet::Peer { message: PeerMessage::Report(_), .. })
-    });
+    shop.loses =
+        Box::new(|packet| matches!(packet, Packet::Peer { message: PeerMessage::Report(_), .. }));
     shop.change([set(1000), set(1001)].concat());
     shop.tell(host, Control::Order { id: RequestId(1), order: Order::SetCapacity(100_000) });
     shop.run(seconds(2));

@@ -160,7 +160,9 @@ fn nobody_witnesses_for_a_leader_that_has_been_deposed() {
     let claim = ask(&mut shop, old, item, Warrant::Quorum).unwrap().quorum_stamp.unwrap();
     let stamps = |shop: &mut Shop| {
         let witnesses = (3..6).filter(|&server| server != old);
-        Vec::from_iter(witnesses.map(|it| ask(shop, it, item, Warrant::Witness).unwrap().quorum_stamp))
+        Vec::from_iter(
+            witnesses.map(|it| ask(shop, it, item, Warrant::Witness).unwrap().quorum_stamp),
+        )
     };
     assert_eq!(stamps(&mut shop), [Some(claim); 2]);
 

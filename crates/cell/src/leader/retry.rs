@@ -1,0 +1,22 @@
+//! The pace at which a message to another cell is repeated.
+
+use std::time::Duration;
+
+use huddle_wire::Time;
+
+const RETRY_FIRST: Duration = Duration::from_millis(400);
+const RETRY_MAX: Duration = Duration::from_millis(1600);
+
+/// When to say something again, and how often it has been said.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct Retry {
+    pub sent: u32,
+    pub at: Time,
+}
+
+impl Retry {
+    pub fn note_sent(&mut self, now: Time) {
+        self.at = now + (RETRY_FIRST * (1 << self.sent.min(4))).min(RETRY_MAX);
+        self.sent += 1;
+    }
+}
