@@ -15,79 +15,26 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use crate::Disk;
+use crate::context::{Context, DAMAGE_NOTE, Options, sync_folder};
+use crate::error::{DiskError, require};
 use crate::log::FileLog;
 use crate::manifest::Manifest;
 use crate::table::FileTable;
 
 const CURRENT: &str = "current";
-const DAMAGE_NOTE: &str = "damage";
 const LOCK_TRIES: u32 = 100;
 const LOCK_PAUSE: Duration = Duration::from_millis(20);
-
-/// Why a disk can't be used.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum DiskError {
-    /// The files are corrupt, cut short or partly missing. Call [`discard`], and start empty.
-    #[error("the disk is damaged: {0}")]
-    Damaged(String),
-    /// A read, write or sync failed, perhaps because the disk is full. The files may be fine.
-    #[error("the disk failed: {0}")]
-    Failed(String),
-    /// The files are in a format that this version doesn't know. They must be left alone.
-    #[error("the files are in format {0}, which this version can't read")]
-    UnknownFormat(u32),
-}
-
-/// How to open a real disk.
-#[derive(Clone)]
-pub struct Options {
-    /// A folder for the store alone. It is created if need be.
-    pub folder: PathBuf,
-    /// The most bytes of keys and values that the table will hold. It only sizes address space.
-    pub table_bytes_max: u64,
-    /// Called from a background thread whenever a ticket is reached.
-    pub on_progress: Arc<dyn Fn() + Send + Sync>,
-    /// Called from any thread when the open disk fails or proves damaged. It should log the error
-    /// and end the process. If it returns, a failed write never reaches its ticket, and a failed
-    /// read panics. Damage is recorded first, so that the next [`open`] reports it too.
-    pub on_failure: Arc<dyn Fn(DiskError) + Send + Sync>,
-}
-
-/// What the log, the table and their threads share.
-pub(crate) struct Context {
-    pub options: Options,
-    /// The folder with the files in use.
-    pub current: PathBuf,
-    /// How many commits each has made durable, over all lives.
-    pub log_commits: AtomicU64,
-    pub table_commits: AtomicU64,
-    _lock: File,
-}
-
-/// How many commits the log and the table had made, as one of them recorded it.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Commits {
-    pub log: u64,
-    pub table: u64,
-}
 
 /// Opens or creates a disk, and checks all of it. Call it on the thread that will use the disk.
 pub fn open(options: Options) -> Result<Disk, DiskError> {
     let lock = lock(&options.folder)?;
     let current = options.folder.join(CURRENT);
-    let context = Arc::new(Context {
-        options,
-        current,
-        log_commits: 0.into(),
-        table_commits: 0.into(),
-        _lock: lock,
-    });
+    let context = Arc::new(Context::new(options, current, lock));
     if !context.current.try_exists()? {
         return create(context);
     }
@@ -151,70 +98,6 @@ fn lock(folder: &Path) -> Result<File, DiskError> {
     Err(DiskError::Failed(format!("{} is already in use", folder.display())))
 }
 
-impl Context {
-    pub fn commits(&self) -> Commits {
-        Commits {
-            log: self.log_commits.load(Ordering::Acquire),
-            table: self.table_commits.load(Ordering::Acquire),
-        }
-    }
-
-    /// Tells the owner that the open disk is of no more use.
-    pub fn report(&self, error: DiskError) {
-        if let DiskError::Damaged(reason) = &error {
-            // Without the note, the next open still finds any damage that has reached the disk.
-            let _ = fs::write(self.current.join(DAMAGE_NOTE), reason);
-        }
-        (self.options.on_failure)(error);
-    }
-
-    /// The result of a read. There is no right answer to give in place of a failed one.
-    pub fn or_stop<T>(&self, result: Result<T, DiskError>) -> T {
-        result.unwrap_or_else(|error| {
-            self.report(error.clone());
-            panic!("{error}")
-        })
-    }
-}
-
-impl From<io::Error> for DiskError {
-    fn from(error: io::Error) -> Self {
-        match error.kind() {
-            ErrorKind::NotFound | ErrorKind::UnexpectedEof => {
-                Self::Damaged(format!("part of it is missing: {error}"))
-            }
-            _ => Self::Failed(error.to_string()),
-        }
-    }
-}
-
-/// Reports damage unless `condition` holds.
-pub(crate) fn require(condition: bool, otherwise: &str) -> Result<(), DiskError> {
-    if condition { Ok(()) } else { Err(damaged(otherwise)) }
-}
-
-pub(crate) fn damaged(reason: &str) -> DiskError {
-    DiskError::Damaged(reason.to_owned())
-}
-
-/// Makes the names in a folder durable.
-pub(crate) fn sync_folder(folder: &Path) -> io::Result<()> {
-    File::open(folder)?.sync_all()
-}
-
-pub(crate) fn encode_numbers(numbers: &[u64]) -> Vec<u8> {
-    numbers.iter().flat_map(|number| number.to_le_bytes()).collect()
-}
-
-/// The numbers at the start of a record, and the rest of it.
-pub(crate) fn decode_numbers<const COUNT: usize>(
-    record: &[u8],
-) -> Result<([u64; COUNT], &[u8]), DiskError> {
-    let (numbers, rest) =
-        record.split_at_checked(COUNT * 8).ok_or_else(|| damaged("a record is too short"))?;
-    Ok((std::array::from_fn(|place| u64::from_le_bytes(numbers.as_chunks().0[place])), rest))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -227,14 +110,8 @@ mod tests {
             on_progress: Arc::new(|| {}),
             on_failure: Arc::new(|error| panic!("{error}")),
         };
-        let (current, _lock) = (folder.into(), lock(folder).unwrap());
-        Arc::new(Context {
-            options,
-            current,
-            log_commits: 0.into(),
-            table_commits: 0.into(),
-            _lock,
-        })
+        let (current, lock) = (folder.into(), lock(folder).unwrap());
+        Arc::new(Context::new(options, current, lock))
     }
 
     /// A log is found damaged, or has lost at most its tail, as it may in a crash.

@@ -4,6 +4,8 @@
 //! disk. No call waits for a sync: a write returns a [`Ticket`], and the caller later asks how far
 //! the disk has got. A disk that fails never reaches the ticket, so nothing is acknowledged.
 
+mod context;
+mod error;
 mod folder;
 mod log;
 mod manifest;
@@ -13,7 +15,9 @@ mod worker;
 
 use bytes::Bytes;
 
-pub use folder::{DiskError, Options, discard, open};
+pub use context::Options;
+pub use error::DiskError;
+pub use folder::{discard, open};
 
 /// The longest key that a table takes.
 pub const KEY_BYTES_MAX: usize = 511;

@@ -19,9 +19,8 @@ use bytes::Bytes;
 use raft_engine::{Config, Engine, LogBatch, ReadableSize, RecoveryMode};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::folder::{
-    Commits, Context, damaged, decode_numbers, encode_numbers, require, sync_folder,
-};
+use crate::context::{Commits, Context, decode_numbers, encode_numbers, sync_folder};
+use crate::error::{damaged, require};
 use crate::worker::Worker;
 use crate::{DiskError, Log, LogContents, LogEntry, LogWrite, Ticket};
 

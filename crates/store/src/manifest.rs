@@ -10,7 +10,8 @@ use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::DiskError;
-use crate::folder::{damaged, sync_folder};
+use crate::context::sync_folder;
+use crate::error::damaged;
 
 const FORMAT: u32 = 1;
 const FILE: &str = "manifest";

@@ -7,7 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 use crate::DiskError;
-use crate::folder::Context;
+use crate::context::Context;
 
 /// Dropping it waits for the queued jobs, so that the files can be opened again.
 pub(crate) struct Worker<Job> {

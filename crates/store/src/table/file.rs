@@ -19,7 +19,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::inspect::inspect;
 use super::layer::Change;
-use crate::folder::{Commits, Context, damaged, decode_numbers, encode_numbers, require};
+use crate::context::{Commits, Context, decode_numbers, encode_numbers};
+use crate::error::{damaged, require};
 use crate::manifest::Manifest;
 use crate::{DiskError, KEY_BYTES_MAX};
 
@@ -71,7 +72,7 @@ impl TableFile {
         let file = Self::map(context, manifest, digest)?;
         // After a kill, what was just read may be only in the kernel's cache.
         file.environment.force_sync()?;
-        crate::folder::sync_folder(&context.current)?;
+        crate::context::sync_folder(&context.current)?;
         Ok((file, Commits { log, table }))
     }
 

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::file::{SUMMARY_KEY, checked};
 use crate::DiskError;
-use crate::folder::{damaged, require};
+use crate::error::{damaged, require};
 
 const PAGE_HEADER_BYTES: usize = 16;
 const NODE_HEADER_BYTES: usize = 8;

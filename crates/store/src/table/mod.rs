@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::file::{TableFile, View};
 use self::layer::Layer;
 use self::writer::{Done, Job, Writer};
-use crate::folder::{Commits, Context};
+use crate::context::{Commits, Context};
 use crate::manifest::Manifest;
 use crate::worker::Worker;
 use crate::{DiskError, KEY_BYTES_MAX, Snapshot, Table, Ticket, Visitor};

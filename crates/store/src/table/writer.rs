@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use super::file::{TableFile, View};
 use super::layer::Layer;
-use crate::folder::{Commits, Context};
+use crate::context::{Commits, Context};
 use crate::manifest::Manifest;
 use crate::{DiskError, Ticket};
 

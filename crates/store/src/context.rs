@@ -1,0 +1,92 @@
+//! What the log and the table of one open disk share, and how each records the other's progress.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use crate::error::{DiskError, damaged};
+
+pub(crate) const DAMAGE_NOTE: &str = "damage";
+
+/// How to open a real disk.
+#[derive(Clone)]
+pub struct Options {
+    /// A folder for the store alone. It is created if need be.
+    pub folder: PathBuf,
+    /// The most bytes of keys and values that the table will hold. It only sizes address space.
+    pub table_bytes_max: u64,
+    /// Called from a background thread whenever a ticket is reached.
+    pub on_progress: Arc<dyn Fn() + Send + Sync>,
+    /// Called from any thread when the open disk fails or proves damaged. It should log the error
+    /// and end the process. If it returns, a failed write never reaches its ticket, and a failed
+    /// read panics. Damage is recorded first, so that the next [`open`] reports it too.
+    pub on_failure: Arc<dyn Fn(DiskError) + Send + Sync>,
+}
+
+/// What the log, the table and their threads share.
+pub(crate) struct Context {
+    pub options: Options,
+    /// The folder with the files in use.
+    pub current: PathBuf,
+    /// How many commits each has made durable, over all lives.
+    pub log_commits: AtomicU64,
+    pub table_commits: AtomicU64,
+    _lock: File,
+}
+
+/// How many commits the log and the table had made, as one of them recorded it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Commits {
+    pub log: u64,
+    pub table: u64,
+}
+
+impl Context {
+    pub fn new(options: Options, current: PathBuf, lock: File) -> Self {
+        Self { options, current, log_commits: 0.into(), table_commits: 0.into(), _lock: lock }
+    }
+
+    pub fn commits(&self) -> Commits {
+        Commits {
+            log: self.log_commits.load(Ordering::Acquire),
+            table: self.table_commits.load(Ordering::Acquire),
+        }
+    }
+
+    /// Tells the owner that the open disk is of no more use.
+    pub fn report(&self, error: DiskError) {
+        if let DiskError::Damaged(reason) = &error {
+            // Without the note, the next open still finds any damage that has reached the disk.
+            let _ = fs::write(self.current.join(DAMAGE_NOTE), reason);
+        }
+        (self.options.on_failure)(error);
+    }
+
+    /// The result of a read. There is no right answer to give in place of a failed one.
+    pub fn or_stop<T>(&self, result: Result<T, DiskError>) -> T {
+        result.unwrap_or_else(|error| {
+            self.report(error.clone());
+            panic!("{error}")
+        })
+    }
+}
+
+/// Makes the names in a folder durable.
+pub(crate) fn sync_folder(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+pub(crate) fn encode_numbers(numbers: &[u64]) -> Vec<u8> {
+    numbers.iter().flat_map(|number| number.to_le_bytes()).collect()
+}
+
+/// The numbers at the start of a record, and the rest of it.
+pub(crate) fn decode_numbers<const COUNT: usize>(
+    record: &[u8],
+) -> Result<([u64; COUNT], &[u8]), DiskError> {
+    let (numbers, rest) =
+        record.split_at_checked(COUNT * 8).ok_or_else(|| damaged("a record is too short"))?;
+    Ok((std::array::from_fn(|place| u64::from_le_bytes(numbers.as_chunks().0[place])), rest))
+}
