@@ -136,12 +136,8 @@ impl Links {
     pub fn open(&mut self, name: Name, router: &Router) {
         let server = router.map().server(name.0).cloned();
         let dialer = self.dialer.clone();
-        let port = match name.1 {
-            Port::Data => huddle_net::Port::Data,
-            Port::Peer => huddle_net::Port::Peer,
-        };
         let opening =
-            async move { dialer.dial(server.ok_or(huddle_net::Error::Closed)?, port).await };
+            async move { dialer.dial(server.ok_or(huddle_net::Error::Closed)?, name.1).await };
         let waker = Waker::from(Arc::new(LinkWaker { name, woken: Arc::clone(&self.woken) }));
         waker.wake_by_ref();
         let state = State::Opening(Box::pin(opening));

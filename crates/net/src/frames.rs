@@ -75,11 +75,6 @@ impl FrameReader {
         Poll::Ready(Ok(M::decode(frame)?))
     }
 
-    /// The next message, if it has already been read from the socket.
-    pub fn buffered<M: Message>(&mut self) -> Result<Option<M>, Error> {
-        Ok(self.take_frame()?.map(M::decode).transpose()?)
-    }
-
     /// Bytes of memory set aside for frames that haven't been handed over.
     pub fn held_bytes(&self) -> usize {
         self.buffer.capacity()

@@ -5,9 +5,9 @@ use std::future::poll_fn;
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
-use huddle_wire::ServerId;
 use huddle_wire::codec::{Malformed, Message, WIRE_VERSION, from_postcard, put_postcard};
 use huddle_wire::limits::FRAME_BYTES_MAX;
+use huddle_wire::{Port, ServerId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
@@ -42,15 +42,6 @@ pub enum Caller {
     Router,
     /// A server. It sends `PeerMessage`s to a peer port, and gets nothing back.
     Server(ServerId),
-}
-
-/// One of a server's two ports.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Port {
-    /// Routers' reads and writes.
-    Data,
-    /// Everything else.
-    Peer,
 }
 
 /// Who answered.

@@ -27,7 +27,8 @@ mod security;
 mod sockets;
 
 pub use frames::{Connection, FrameReader, FrameWriter};
-pub use hello::{Caller, HANDSHAKE_TIMEOUT, Hello, Port, Welcome, accept, connect};
+pub use hello::{Caller, HANDSHAKE_TIMEOUT, Hello, Welcome, accept, connect};
+pub use huddle_wire::Port;
 pub use password::{Password, read_password};
 pub use security::{
     AUTHORITY_FILE, CERTIFICATE_FILE, GATEWAY_CERTIFICATE_FILE, GATEWAY_KEY_FILE, KEY_FILE,

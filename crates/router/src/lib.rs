@@ -31,6 +31,7 @@ mod types;
 mod watches;
 
 pub use hints::Hints;
+pub use huddle_wire::Port;
 pub use options::{Options, Reads};
 pub use router::Router;
 pub use types::*;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use huddle_wire::control::Control;
 use huddle_wire::data::{Condition, Request};
 use huddle_wire::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
-use huddle_wire::{CellId, ServerId};
+use huddle_wire::{CellId, Port, ServerId};
 
 /// The most keys in one query or write.
 pub const OPERATION_KEYS_MAX: usize = 1 << 16;
@@ -113,15 +113,6 @@ pub enum Rejected {
     /// Too much is in flight already.
     #[error("overloaded: too many queries and writes are in flight")]
     Overloaded,
-}
-
-/// Which of a server's ports a connection goes to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Port {
-    /// Requests and replies.
-    Data,
-    /// Controls and notices.
-    Peer,
 }
 
 /// Something for the shell to do.

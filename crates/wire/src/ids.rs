@@ -62,6 +62,15 @@ impl KeyHash {
     }
 }
 
+/// One of a server's two ports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Port {
+    /// Routers' reads and writes.
+    Data,
+    /// Everything else.
+    Peer,
+}
+
 /// A run of slots, both ends included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SlotRange {
