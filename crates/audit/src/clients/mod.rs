@@ -34,7 +34,9 @@ const MOVERS: u32 = 2;
 const WATCHERS: u32 = 3;
 /// Enough to fill the audit's own cluster, and harmless to a large one.
 const BALLAST_SETS_MAX: u32 = 400;
+/// How long the last reads may take, for each batch of keys and in all.
 const LAST_READS_WAIT: Duration = Duration::from_secs(60);
+const LAST_READS_WAIT_TOTAL: Duration = Duration::from_secs(120);
 
 pub struct Load<'a> {
     audit: &'a Audit,
@@ -214,8 +216,9 @@ fn skewed(random: &mut SmallRng, count: u32) -> u32 {
 /// Reads every key that was ever used. Returns the bytes of keys and values found in each cell.
 pub fn read_everything(audit: &Audit) -> BTreeMap<u16, u64> {
     let (mut session, mut found_bytes) = (Session::new(audit, 0), BTreeMap::new());
+    let last_deadline = Instant::now() + LAST_READS_WAIT_TOTAL;
     for keys in audit.history.keys().chunks(200) {
-        let deadline = Instant::now() + LAST_READS_WAIT;
+        let deadline = last_deadline.min(Instant::now() + LAST_READS_WAIT);
         let found = loop {
             match (session.read("MGET", keys), session.locate(keys)) {
                 (Answer::Values(values, _), Some(cells)) => break values.into_iter().zip(cells),
