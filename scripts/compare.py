@@ -3,7 +3,8 @@
 
 Rows:
   steady   sets that never change, no copies. Systems: huddle, gateways, hash, redis,
-           redis-placed, socket.
+           redis-placed, socket; and if asked for: tls, and watched (the gateways, while a
+           dashboard is open and every process is scraped every 5 s).
   tallow   drift and writes, with copies. Systems: huddle, hash, baseline (with --baseline),
            and if asked for: no-copies, gateways, redis, redis-placed.
   moving   70% of Huddle's peak, still against moving at the full budget.
@@ -20,7 +21,11 @@ import contextlib
 import json
 import signal
 import statistics
+import subprocess
+import tempfile
+import threading
 import time
+import urllib.request
 
 import lab
 import report
@@ -30,11 +35,50 @@ SYSTEMS = {
     "tallow": ["huddle", "hash"],
 }
 # Systems that differ only in their clients share their servers.
-SERVERS_OF = {"gateways": "huddle", "redis-placed": "redis"}
+SERVERS_OF = {"gateways": "huddle", "watched": "huddle", "redis-placed": "redis"}
 MOVES_PER_QUERY = 1 / 6
-FIRST_BUDGET = 600_000
+# One move per six queries at 60,000 a second. It isn't refitted to each rate: the sliding minute
+# would still hold the first gathering, and a lowered budget would stop all moves. Runs report what
+# they really moved.
+MOVE_BUDGET = 600_000
 SHARE_OF_PEAK = 0.7
 FAULT_SECOND, PAUSE_SECONDS = 6, 2
+SCRAPE_SECONDS = 5
+# New routers have 399 connections to open. A moment of closed loop does that without a backlog.
+WARM_CLIENTS = ["--settle", 1]
+
+
+def stolen_seconds():
+    """How long this virtual machine's cores have waited for the host's."""
+    with contextlib.suppress(OSError), open("/proc/stat") as totals:
+        return int(totals.readline().split()[8]) / 100
+    return 0
+
+
+@contextlib.contextmanager
+def watching(cluster):
+    """Asks for what an open dashboard and Prometheus would, spread over each second."""
+    stop, processes = threading.Event(), [*cluster.gateways, *cluster.servers.values()]
+
+    def watch():
+        second = 0
+        while not stop.is_set():
+            urls = [f"http://{cluster.gateways[0]['http']}/dashboard.json"]
+            urls += [f"http://{each['http']}/metrics" for each in processes[second % SCRAPE_SECONDS :: SCRAPE_SECONDS]]
+            for url in urls:
+                due = time.monotonic() + 1 / len(urls)
+                urllib.request.urlopen(url).read()
+                stop.wait(due - time.monotonic())
+            second += 1
+
+    thread = threading.Thread(target=watch)
+    thread.start()
+    try:
+        yield
+        assert thread.is_alive(), "a page could not be fetched"
+    finally:
+        stop.set()
+        thread.join()
 
 
 class Arena:
@@ -50,13 +94,17 @@ class Arena:
         if name == "redis":
             return lab.Redis(self.servers)
         options = self.options
+        if name == "tls":
+            self.certs = ["--certs", self.stack.enter_context(tempfile.TemporaryDirectory())]
+            subprocess.run([options.program, "certs", "--dir", self.certs[1]], check=True, capture_output=True)
         copies = {"no-copies": 0, "baseline": options.baseline_copies}.get(name, options.copies)
         copies = copies if self.workload == "tallow" else 0
         return lab.Huddle(
             options.baseline if name == "baseline" else options.program,
             self.servers,
             *["--placement", "hash" if name == "hash" else "adaptive", "--copies", copies],
-            *["--move-budget", FIRST_BUDGET, "--gateways", options.gateways if name == "huddle" else 1],
+            *["--move-budget", MOVE_BUDGET, "--gateways", options.gateways if name == "huddle" else 1],
+            *(self.certs if name == "tls" else []),
             *options.up_arg,
         )
 
@@ -81,16 +129,19 @@ class Arena:
         elif system.startswith("redis"):
             target = ["--redis", cluster.addresses, *["--pre-placed"] * (system == "redis-placed")]
         else:
-            target = ["--gateway", cluster.addresses, *["--direct"] * (system != "gateways")]
-            target += ["--moves-per-query", MOVES_PER_QUERY] * (system != "hash")
+            target = ["--gateway", cluster.addresses, *["--direct"] * (system not in ("gateways", "watched"))]
+            target += self.certs if system == "tls" else []
         data = system if system.startswith("redis") else SERVERS_OF.get(system, system)
         if data in self.next_query:
             target += ["--load", "none", "--from", self.next_query[data]]
         else:
-            learns = data in ("huddle", "baseline", "no-copies")
+            learns = data in ("huddle", "baseline", "no-copies", "tls")
             target += ["--load", "read", *["--settle", self.options.settle] * learns]
         program = getattr(cluster, "program", self.options.program)
-        result = lab.bench(program, *self.trace, *target, *options, on_line=on_line)
+        began, stolen = time.monotonic(), stolen_seconds()
+        with watching(cluster) if system == "watched" else contextlib.nullcontext():
+            result = lab.bench(program, *self.trace, *target, *options, on_line=on_line)
+        result["stolen_cores"] = (stolen_seconds() - stolen) / (time.monotonic() - began)
         self.next_query[data] = result["next_query"]
         return result
 
@@ -113,13 +164,13 @@ class Arena:
             self.peaks.append(result["peak"]["rate"] if result["peak"] else result["queries_per_second"])
 
     def rate_below_peak(self):
-        if not self.options.peak and not self.peaks:
+        if not self.peaks and not (self.options.peak and "huddle" in self.next_query):
             self.throughput("huddle")
         return round(SHARE_OF_PEAK * (self.options.peak or statistics.median(self.peaks)))
 
     def moving(self, moves):
         rate = self.rate_below_peak()
-        timing = ["--rate", rate, "--warmup", self.options.warmup, "--seconds", self.options.seconds]
+        timing = [*WARM_CLIENTS, "--rate", rate, "--warmup", self.options.warmup, "--seconds", self.options.seconds]
         result = self.run("huddle", *timing, *["--force-moves", rate * MOVES_PER_QUERY] * moves)
         self.record("moving", "moving" if moves else "still", result)
 
@@ -134,7 +185,7 @@ class Arena:
                 time.sleep(PAUSE_SECONDS)
                 cluster.signal(victim, signal.SIGCONT)
 
-        timing = ["--rate", rate, "--warmup", 3, "--seconds", FAULT_SECOND + PAUSE_SECONDS - 1]
+        timing = [*WARM_CLIENTS, "--rate", rate, "--warmup", 3, "--seconds", FAULT_SECOND + PAUSE_SECONDS - 1]
         result = self.run("huddle", *timing, on_line=lab.at_second(FAULT_SECOND, strike))
         result["fault_second"] = int(struck[0] - result["started_unix_seconds"])
         self.record("faults", f"{'leader' if leads else 'follower'} {'killed' if kills else 'paused'}", result)
@@ -177,7 +228,7 @@ def parse_options():
     add = parser.add_argument
     add("--servers", type=lambda text: [int(size) for size in text.split(",")], default=[12, 48, 120, 399])
     add("--rows", type=names(rows), default=rows)
-    add("--systems", type=names([*SYSTEMS["steady"], "baseline", "no-copies"]), help="default: each row's own")
+    add("--systems", type=names([*SYSTEMS["steady"], "baseline", "no-copies", "tls", "watched"]), help="default: each row's own")
     add("--rounds", type=int, default=3, help="runs of each system (3)")
     add("--seconds", type=float, default=5, help="of each measurement, and of each rate that is tried (5)")
     add("--warmup", type=float, default=3, help="seconds before each run (3)")

@@ -13,6 +13,8 @@ from statistics import median
 LABELS = {
     "huddle": "Huddle, client library",
     "gateways": "Huddle, through gateways",
+    "watched": "Huddle, watched gateways",
+    "tls": "Huddle, with TLS",
     "no-copies": "Huddle, no copies",
     "hash": "Huddle, hash placement",
     "baseline": "Huddle, earlier version",
@@ -21,7 +23,7 @@ LABELS = {
     "socket": "bare socket, unchecked",
 }
 RATIOS = [("huddle", rival) for rival in ("hash", "redis", "redis-placed", "socket", "baseline", "no-copies")]
-RATIOS.append(("gateways", "redis"))
+RATIOS += [("gateways", "redis"), ("watched", "gateways"), ("tls", "huddle")]
 
 
 def grouped(records):
