@@ -14,8 +14,8 @@ reads at the leader, answers of "absent", conditions of later writes, and proofs
 2. Don't apply an entry until every lease holder has it and every copy of it is revoked. Then the
    table only ever holds what everybody may see, and no path has anything to check.
 
-We built only the second. A follower parks a read of an item that an unapplied entry touches, for
-at most 10 ms, and then sends the router to the leader. The leader never parks.
+We built only the second. For an item that an unapplied entry touches, a follower sends the router
+to the leader. At first it held the read back instead: [speed.md](speed.md) says why that lost.
 
 ## What it costs
 

@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use huddle_wire::peer::CellMessage;
 use huddle_wire::policy::Summary;
-use huddle_wire::{KeyHash, Placement, Time};
+use huddle_wire::{CellId, KeyHash, Placement, Time};
 
 use crate::base::Base;
 use crate::leader::Leader;
 
 const BATCH_INTERVAL: Duration = Duration::from_millis(20);
+/// A query that is anchored here pays no rent, so it can wait, and spare the leader a wake-up.
+const CONTENT_BATCH_INTERVAL: Duration = Duration::from_millis(200);
 const BATCH_ITEMS_MAX: usize = 65_536;
 const LOAD_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -35,6 +37,7 @@ impl Evidence {
     pub fn record(
         &mut self,
         now: Time,
+        cell: CellId,
         leader: &mut Option<Leader>,
         summary: Option<&Summary>,
         served: Vec<KeyHash>,
@@ -46,7 +49,9 @@ impl Evidence {
             summary.inspect(|summary| leader.ledger.observe(now, summary, &served));
         } else if count > 0 {
             self.items_unsent += count;
-            self.send_at.get_or_insert(now + BATCH_INTERVAL);
+            let pays_rent = summary.is_some_and(|summary| summary.anchor != Some(cell));
+            let wait = if pays_rent { BATCH_INTERVAL } else { CONTENT_BATCH_INTERVAL };
+            self.send_at = Some(self.poll_timeout().min(now + wait));
             if self.items_unsent <= BATCH_ITEMS_MAX as u64 {
                 self.queries.extend(summary.map(|summary| (summary.clone(), served)));
             }

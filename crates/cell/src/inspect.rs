@@ -65,10 +65,10 @@ impl Cell {
         }
     }
 
-    /// Whether a client's write or a parked read is still waiting for its answer.
+    /// Whether a client's write is still waiting for its answer.
     pub fn owes_answers(&self) -> bool {
         let is_write = |(_, purpose): &_| matches!(purpose, Purpose::Write(_));
-        self.base.proposals.iter().any(is_write) || self.parked.poll_timeout() != Time::NEVER
+        self.base.proposals.iter().any(is_write)
     }
 
     /// What this replica holds for `key`.

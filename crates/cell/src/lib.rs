@@ -60,7 +60,6 @@ pub struct CellConfig {
 pub struct Cell {
     base: Base,
     pending: Pending,
-    parked: reading::Parked,
     last_writes: writing::LastWrites,
     copies: Copies,
     feed: Feed,
@@ -77,7 +76,6 @@ impl Cell {
             feed: Feed::new(replica.applied()),
             base: Base::new(config, replica, map.clone()),
             pending: Pending::default(),
-            parked: reading::Parked::default(),
             last_writes: writing::LastWrites::default(),
             copies: Copies::default(),
             evidence: Evidence::new(now),
@@ -178,7 +176,6 @@ impl Cell {
         if applied_any || std::mem::take(&mut self.base.has_proposed) {
             self.advance_replica(now);
         }
-        self.resume_reads(now);
         self.feed.advance(now, &mut self.base);
         self.evidence.advance(now, &mut self.base);
     }
@@ -200,7 +197,6 @@ impl Cell {
         }
         (self.base.replica.poll_timeout())
             .min(self.leader.as_ref().map_or(Time::NEVER, Leader::poll_timeout))
-            .min(self.parked.poll_timeout())
             .min(self.copies.poll_timeout())
             .min(self.feed.poll_timeout())
             .min(self.evidence.poll_timeout())
@@ -217,7 +213,7 @@ impl Cell {
     }
 
     /// Lets the replica work, and takes note of new entries before anybody can hear of them from
-    /// this server: an acknowledgement promises that reads of their keys will wait.
+    /// this server: an acknowledgement promises that it will not answer for their keys.
     fn advance_replica(&mut self, now: Time) {
         self.base.replica.advance(now);
         while let Some(event) = self.base.replica.poll_event() {

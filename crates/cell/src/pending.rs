@@ -1,7 +1,10 @@
 //! The items that entries in this replica's log are about to change.
 //!
-//! Another replica may already have applied such an entry and told a client. So a follower makes
-//! reads of these items wait, and a leader grants no copies of them.
+//! Another replica may already have applied such an entry and told a client. So a follower sends
+//! readers of these items to the leader, and a leader grants no copies of them.
+//!
+//! The leader applies nothing before a follower with a lease has vouched for it. So an entry counts
+//! at a follower only from then on, and not while it is being synced.
 
 use std::collections::VecDeque;
 
@@ -26,7 +29,8 @@ impl Pending {
     /// Takes note of the log's new entries, and returns what they touch.
     pub fn track(&mut self, replica: &Replica) -> Vec<(u64, Touched)> {
         let mut news = Vec::new();
-        for entry in replica.unapplied(self.tracked_through) {
+        let unapplied = replica.unapplied(self.tracked_through);
+        for entry in unapplied.take_while(|entry| entry.index <= replica.vouched_index()) {
             self.tracked_through = entry.index;
             let Some(touched) = Command::decode(&entry.command).and_then(|new| new.touched())
             else {

@@ -2,10 +2,8 @@
 //!
 //! A leader applies an entry before any other replica may, so its state is always the latest. A
 //! follower with a lease has every entry that the leader has applied, but may not have applied it
-//! yet: a read of such an item is parked until it has. A server never forwards a read.
-
-use std::collections::VecDeque;
-use std::time::Duration;
+//! yet: it answers for the other items, and sends the reader to the leader for such a one. A server
+//! never forwards a read, and never makes one wait.
 
 use bytes::Bytes;
 use huddle_wire::data::{Answer, CopyOffer, Lookup, Read, Refusal, ReplyBody, Warrant};
@@ -15,33 +13,7 @@ use huddle_wire::{KeyHash, Time, probe};
 
 use crate::Cell;
 use crate::purpose::Asker;
-use crate::state::{Found, ItemKey};
-
-/// A write normally applies within a sync and two round trips. Past this, the leader is quicker.
-const PARK_MAX: Duration = Duration::from_millis(10);
-const PARKED_READS_MAX: usize = 256;
-
-/// Reads that wait for an entry, oldest first.
-#[derive(Debug, Default)]
-pub(crate) struct Parked {
-    reads: VecDeque<ParkedRead>,
-}
-
-#[derive(Debug)]
-struct ParkedRead {
-    asker: Asker,
-    read: Read,
-    /// Entries that came after the read did can't have been acknowledged before it began.
-    index: u64,
-    term: u64,
-    until: Time,
-}
-
-impl Parked {
-    pub fn poll_timeout(&self) -> Time {
-        self.reads.front().map_or(Time::NEVER, |parked| parked.until)
-    }
-}
+use crate::state::{Found, ItemKey, State};
 
 impl Cell {
     pub(crate) fn read(&mut self, now: Time, asker: Asker, read: Read) {
@@ -51,31 +23,10 @@ impl Cell {
         if read.warrant == Warrant::Witness {
             return self.base.reply(asker, ReplyBody::Read { answers: Vec::new(), grant: None });
         }
-        match self.entry_awaited(&read.lookups) {
-            None => self.answer(now, asker, &read),
-            Some(_) if self.parked.reads.len() >= PARKED_READS_MAX => {
-                self.base.refuse(asker, Refusal::NotLeader);
-            }
-            Some(index) => {
-                probe::hit("cell: a follower parked a read");
-                let (term, until) = (self.base.replica.term(), now + PARK_MAX);
-                self.parked.reads.push_back(ParkedRead { asker, read, index, term, until });
-            }
+        if let Some(leader) = &mut self.leader {
+            leader.crowding.note_read(now);
         }
-    }
-
-    pub(crate) fn resume_reads(&mut self, now: Time) {
-        for _ in 0..self.parked.reads.len() {
-            let parked = self.parked.reads.pop_front().expect("counted just above");
-            let replica = &self.base.replica;
-            if replica.term() == parked.term && replica.applied() >= parked.index {
-                self.answer(now, parked.asker, &parked.read);
-            } else if now >= parked.until {
-                self.base.refuse(parked.asker, Refusal::NotLeader);
-            } else {
-                self.parked.reads.push_back(parked);
-            }
-        }
+        self.answer(now, asker, &read);
     }
 
     fn check_read(&self, now: Time, read: &Read) -> Result<(), Refusal> {
@@ -93,12 +44,12 @@ impl Cell {
         }
     }
 
-    fn entry_awaited(&self, lookups: &[Lookup]) -> Option<u64> {
+    /// Whether some other replica may have applied a change to the item that this one hasn't.
+    fn may_be_stale(&self, hash: KeyHash) -> bool {
         let is_latest = self.pending.is_empty() || self.base.replica.leads();
-        if is_latest || planted::is_on(Bug::ReadPastPendingWrite) {
-            return None;
-        }
-        lookups.iter().filter_map(|lookup| self.pending.index_for(KeyHash::of(&lookup.key))).max()
+        !is_latest
+            && self.pending.index_for(hash).is_some()
+            && !planted::is_on(Bug::ReadPastPendingWrite)
     }
 
     fn answer(&mut self, now: Time, asker: Asker, read: &Read) {
@@ -122,38 +73,55 @@ impl Cell {
             }
         }
         self.base.reply(asker, ReplyBody::Read { answers, grant });
-        self.evidence.record(now, &mut self.leader, read.summary.as_ref(), served);
+        let cell = self.base.state.id;
+        self.evidence.record(now, cell, &mut self.leader, read.summary.as_ref(), served);
     }
 
     /// The answers, and the hashes of those that are values.
     fn look_up(&self, read: &Read) -> (Vec<Answer>, Vec<KeyHash>) {
-        let (state, table) = (&self.base.state, self.base.replica.table());
-        let mut served = Vec::with_capacity(read.lookups.len());
+        let keys: Vec<_> = read.lookups.iter().map(|lookup| ItemKey::new(&lookup.key)).collect();
+        let bytes_max = if read.wants_values { REPLY_BYTES_MAX } else { usize::MAX };
+        let mut values = State::lend_values(self.base.replica.table(), &keys, bytes_max);
+        let mut served = Vec::with_capacity(keys.len());
         let mut reply_bytes = 0;
-        let answers = read.lookups.iter().map(|lookup| {
-            if reply_bytes >= REPLY_BYTES_MAX {
+        let answers = keys.iter().zip(&read.lookups).map(|(&key, lookup)| {
+            let Some(value) = values.next().filter(|_| reply_bytes < REPLY_BYTES_MAX) else {
                 return Answer::Again;
-            }
-            let key = ItemKey::new(&lookup.key);
-            let value = match state.find(table, key, lookup.proof) {
-                Found::Owned(item) => item.value,
-                Found::Released(_, item) => {
-                    probe::hit("cell: served on a reader's proof");
-                    item.value
-                }
-                Found::Absent => None,
-                Found::Elsewhere(redirect) => return Answer::Redirect(redirect),
             };
-            match value {
-                None => Answer::Absent,
-                Some(_) if !read.wants_values => Answer::Present,
-                Some(value) => {
+            match self.look_up_one(key, lookup, value) {
+                Answer::Value { .. } if !read.wants_values => Answer::Present,
+                Answer::Value { value, copy } => {
                     reply_bytes += value.len();
                     served.push(key.hash);
-                    Answer::Value { value: Bytes::copy_from_slice(value), copy: CopyOffer::None }
+                    Answer::Value { value, copy }
                 }
+                other => other,
             }
         });
         (answers.collect(), served)
+    }
+
+    /// `owned_value` is the key's value, if the cell holds it as an ordinary item.
+    fn look_up_one(&self, key: ItemKey<'_>, lookup: &Lookup, owned_value: Option<Bytes>) -> Answer {
+        if self.may_be_stale(key.hash) {
+            probe::hit("cell: a follower sent a reader to the leader");
+            return Answer::AskLeader;
+        }
+        if let Some(value) = owned_value {
+            return Answer::Value { value, copy: CopyOffer::None };
+        }
+        let value = match self.base.state.find(self.base.replica.table(), key, lookup.proof) {
+            Found::Owned(item) => item.value,
+            Found::Released(_, item) => {
+                probe::hit("cell: served on a reader's proof");
+                item.value
+            }
+            Found::Absent => None,
+            Found::Elsewhere(redirect) => return Answer::Redirect(redirect),
+        };
+        value.map_or(Answer::Absent, |value| Answer::Value {
+            value: Bytes::copy_from_slice(value),
+            copy: CopyOffer::None,
+        })
     }
 }

@@ -1,5 +1,6 @@
 //! The two halves of a connection. Every operation here may be cancelled and tried again.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
@@ -19,6 +20,14 @@ const READ_BYTES_MIN: usize = 4 << 10;
 const READ_AHEAD_BYTES_MAX: usize = 512 << 10;
 /// The most pieces handed to one write. A typical reply fits.
 const WRITE_PIECES_MAX: usize = 256;
+
+/// A smaller buffer isn't worth handing on.
+const SPARE_BYTES_MIN: usize = 32 << 10;
+
+thread_local! {
+    /// The large buffer that this thread used last. It is still in the cache, unlike a new one.
+    static SPARE: Cell<BytesMut> = Cell::default();
+}
 
 /// An open connection. Its halves may go to different tasks; it closes when both are dropped.
 pub struct Connection {
@@ -100,7 +109,7 @@ impl FrameReader {
                 }
                 Poll::Pending => {
                     if self.buffer.is_empty() {
-                        self.buffer = BytesMut::new();
+                        self.release_buffer();
                     }
                     return Poll::Pending;
                 }
@@ -132,7 +141,19 @@ impl FrameReader {
             return;
         }
         let wanted = missing.unwrap_or(self.usual_bytes + self.usual_bytes / 2);
-        self.buffer.reserve(wanted.min(READ_AHEAD_BYTES_MAX.max(held)) + READ_BYTES_MIN);
+        let wanted = wanted.min(READ_AHEAD_BYTES_MAX.max(held)) + READ_BYTES_MIN;
+        if held == 0 && wanted >= SPARE_BYTES_MIN {
+            // It is reused only if its frames have all been dropped.
+            self.buffer = SPARE.take();
+        }
+        self.buffer.reserve(wanted);
+    }
+
+    fn release_buffer(&mut self) {
+        let buffer = std::mem::take(&mut self.buffer);
+        if (SPARE_BYTES_MIN..=READ_AHEAD_BYTES_MAX).contains(&self.usual_bytes) {
+            SPARE.set(buffer);
+        }
     }
 }
 
@@ -158,6 +179,11 @@ impl FrameWriter {
     /// Bytes queued, of which none has been sent, even if the connection has failed.
     pub fn queued_bytes(&self) -> usize {
         self.outbox.remaining()
+    }
+
+    /// Copies the values that are still queued, and lets go of the originals.
+    pub fn unshare(&mut self) {
+        self.outbox.unshare();
     }
 
     /// Takes back the last `count` bytes queued, which must be whole frames.

@@ -8,16 +8,29 @@ use std::time::Duration;
 
 use huddle_store::Ticket;
 use huddle_wire::Time;
+use rand::Rng;
 
 use crate::Replica;
 use crate::recovery::{APPLIED_KEY, encode_applied};
+
+/// While entries keep coming, a checkpoint is put off to at most this many times the usual wait.
+/// Fewer and larger ones write each page of the table less often.
+const BUSY_WAIT_FACTOR: u32 = 6;
 
 pub(crate) struct Checkpoints {
     /// The last entry that a synced checkpoint covers.
     durable_index: u64,
     running: Option<Running>,
     /// When the next one starts, if anything has been applied since the last.
-    due: Option<Time>,
+    due: Option<Due>,
+}
+
+#[derive(Clone, Copy)]
+struct Due {
+    /// What had been applied when `at` was worked out.
+    index: u64,
+    at: Time,
+    at_latest: Time,
 }
 
 struct Running {
@@ -45,8 +58,9 @@ impl Replica {
         self.note_synced_checkpoint();
         if self.checkpoints.running.is_none() && self.applied.index > self.checkpoints.durable_index
         {
-            let due = *self.checkpoints.due.get_or_insert(self.now + self.config.timing.checkpoint);
-            if self.now >= due || self.unsaved_bytes() >= self.config.checkpoint_bytes() {
+            let due = self.next_due();
+            self.checkpoints.due = Some(due);
+            if self.now >= due.at || self.unsaved_bytes() >= self.config.checkpoint_bytes() {
                 self.start_checkpoint();
                 self.note_synced_checkpoint();
             }
@@ -55,11 +69,23 @@ impl Replica {
     }
 
     pub(crate) fn checkpoint_timeout(&self) -> Time {
-        self.checkpoints.due.filter(|_| !self.is_swapping_table()).unwrap_or(Time::NEVER)
+        self.checkpoints.due.filter(|_| !self.is_swapping_table()).map_or(Time::NEVER, |due| due.at)
     }
 
     pub(crate) fn table_is_full(&self) -> bool {
         self.table.unsynced_bytes() >= self.config.unsynced_table_bytes_max()
+    }
+
+    /// The waits are random, so that servers which share a disk don't all write at once.
+    fn next_due(&mut self) -> Due {
+        let (now, index, usual) = (self.now, self.applied.index, self.config.timing.checkpoint);
+        let mut within = |wait: Duration| now + self.random.random_range(wait / 4..=wait);
+        let at_latest = match self.checkpoints.due {
+            Some(due) if due.index == index => return due,
+            Some(due) => due.at_latest,
+            None => within(usual * BUSY_WAIT_FACTOR),
+        };
+        Due { index, at: within(usual).min(at_latest), at_latest }
     }
 
     fn unsaved_bytes(&self) -> usize {

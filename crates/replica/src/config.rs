@@ -89,7 +89,7 @@ pub struct Timing {
     pub election_jitter: Duration,
     /// How long a log write may take before its replica stops leading.
     pub disk_stall: Duration,
-    /// How long applied entries may wait for a checkpoint of the table.
+    /// How long the last applied entry may wait for a checkpoint of the table.
     pub checkpoint: Duration,
 }
 

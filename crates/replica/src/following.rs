@@ -124,6 +124,7 @@ impl Replica {
             self.take_grant(grant);
         }
         let asked = self.wants_lease().then_some(self.now);
+        self.vouched_index = self.vouched_index.max(self.last_index());
         self.send(peer, Body::Pong { sent: ping.sent, last: self.log().last(), asked });
         if self.pulling.is_none() && self.lacks(ping.trimmed) {
             self.start_pulling_snapshot(peer);

@@ -34,7 +34,9 @@ impl Replica {
         let announced_index =
             std::mem::replace(&mut leadership.announced_index, self.applied.index);
 
-        self.send_entries();
+        if !self.is_lingering() {
+            self.send_entries();
+        }
         if is_ping_due && !hands_over {
             self.send_pings();
         } else if announced_index < self.applied.index {

@@ -25,6 +25,7 @@ mod following;
 mod leadership;
 mod leading;
 mod links;
+mod proposing;
 mod pulling;
 mod recovery;
 mod retained;
@@ -34,7 +35,6 @@ mod serving;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::Bytes;
 use huddle_store::{Disk, LogEntry, Table};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::replica::{Body, ReplicaMessage};
@@ -106,6 +106,10 @@ pub struct Replica {
     /// About how much the table holds, as the caller says.
     table_bytes: u64,
     applied: Position,
+    /// The highest index that this life has synced, or named in a pong. It never falls.
+    vouched_index: u64,
+    /// Until then, a leader neither writes nor sends its newest entries.
+    linger_until: Time,
     checkpoints: Checkpoints,
     links: Links,
     following: Following,
@@ -123,6 +127,7 @@ impl Replica {
     /// Starts a life from what is on `disk`. It is in no quorum until it has come back.
     pub fn new(config: Config, mut disk: Disk, now: Time) -> Self {
         let recovered = recovery::recover(&mut disk, &config);
+        let recovered_last_index = recovered.log.last().index;
         let mut random = SmallRng::seed_from_u64(config.seed);
         let mut replica = Self {
             now,
@@ -134,6 +139,8 @@ impl Replica {
             table: disk.table,
             table_bytes: 0,
             applied: recovered.applied,
+            vouched_index: recovered_last_index,
+            linger_until: Time::ZERO,
             checkpoints: Checkpoints::new(recovered.applied.index),
             links: Links::new(&mut random),
             following: Following::default(),
@@ -181,20 +188,6 @@ impl Replica {
         }
     }
 
-    /// Adds a command to the log. It took effect if and only if the entry that is applied at that
-    /// index has that term.
-    pub fn propose(&mut self, command: Bytes) -> Result<Position, ProposeError> {
-        if !self.leadership.as_ref().is_some_and(|leadership| leadership.accepts(self.now)) {
-            return Err(ProposeError::NotLeader);
-        }
-        if self.log().bytes_after(self.applied.index) >= self.config.unapplied_bytes_max() {
-            probe::hit("replica: a proposal is refused as too much is unapplied");
-            return Err(ProposeError::Busy);
-        }
-        self.append_own(command);
-        Ok(self.log().last())
-    }
-
     /// Acts on the inputs so far, on timers and on the disk's progress. Everything added to the
     /// log since the last call shares one write.
     pub fn advance(&mut self, now: Time) {
@@ -222,8 +215,9 @@ impl Replica {
     /// When to call [`Replica::advance`] next, unless an input comes or the disk progresses first.
     pub fn poll_timeout(&self) -> Time {
         let unsaved = self.saver.is_behind(self.log(), &self.state);
+        let save_at = if self.is_lingering() { self.linger_until } else { self.now };
         let timeouts = [
-            if unsaved { self.now } else { Time::NEVER },
+            if unsaved { save_at } else { Time::NEVER },
             self.hello_timeout(),
             self.pulling.as_ref().map_or(Time::NEVER, Pulling::timeout),
             self.role_timeout(),
@@ -260,6 +254,12 @@ impl Replica {
     /// The entries above both `after_index` and [`Replica::applied`]. They may yet be dropped.
     pub fn unapplied(&self, after_index: u64) -> impl Iterator<Item = &LogEntry> {
         self.log().after(after_index.max(self.applied.index))
+    }
+
+    /// No leader has been told that this replica holds any entry above this one. So while a
+    /// follower [may read](Replica::may_read), no such entry has been applied anywhere.
+    pub fn vouched_index(&self) -> u64 {
+        if self.leadership.is_some() { self.last_index() } else { self.vouched_index }
     }
 
     /// The state that entries have been applied to. Keys that start with byte 0 are the replica's.
@@ -315,8 +315,8 @@ impl Replica {
         self.joined().then_some(self.state.seats.generation << 44 ^ self.state.term)
     }
 
-    /// Whether a lease covers a read at `now`. A follower must still wait on any key that an
-    /// unapplied entry touches.
+    /// Whether a lease covers a read at `now`. A follower must still not answer for a key that
+    /// an unapplied entry touches, if it has [vouched](Replica::vouched_index) for that entry.
     pub fn may_read(&self, now: Time) -> bool {
         let until = match (&self.leadership, self.following.lease) {
             (Some(leadership), _) if self.leads() => leadership.lease_until(),
@@ -353,8 +353,11 @@ impl Replica {
 
     /// Hands the log's changes to the disk, and sends whatever was waiting for a sync.
     fn save(&mut self) {
-        self.saver.write(self.now, self.raft.mut_store(), &self.state);
-        while let Some(synced) = self.saver.pop_synced() {
+        if !self.is_lingering() {
+            self.saver.write(self.now, self.raft.mut_store(), &self.state);
+        }
+        while let Some(synced) = self.saver.pop_synced(self.now) {
+            self.vouched_index = self.vouched_index.max(synced.last.index);
             // Raft must hear of the sync before any peer does: it may win an election next.
             if self.joined() {
                 self.raft.on_persist_entries(synced.last.index, synced.last.term);

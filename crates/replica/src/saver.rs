@@ -17,6 +17,9 @@ use crate::recovery::State;
 use crate::retained::RetainedLog;
 
 const WAITING_MAX: usize = 1024;
+/// Unhurried entries leave the disk alone for this many times as long as its last write took.
+const REST_PER_WRITE: u32 = 10;
+const REST_MAX: Duration = Duration::from_millis(80);
 
 pub(crate) struct Saver {
     disk: Box<dyn Log>,
@@ -25,6 +28,9 @@ pub(crate) struct Saver {
     held: Vec<Event>,
     held_count: usize,
     unsynced: VecDeque<Write>,
+    written_at: Time,
+    /// How long the last write took.
+    write_span: Duration,
 }
 
 /// One write, and what waits for it.
@@ -38,7 +44,15 @@ pub(crate) struct Write {
 
 impl Saver {
     pub fn new(disk: Box<dyn Log>, written_state: Option<State>) -> Self {
-        Self { disk, written_state, held: Vec::new(), held_count: 0, unsynced: VecDeque::new() }
+        Self {
+            disk,
+            written_state,
+            held: Vec::new(),
+            held_count: 0,
+            unsynced: VecDeque::new(),
+            written_at: Time::ZERO,
+            write_span: Duration::ZERO,
+        }
     }
 
     pub fn hold(&mut self, message: Event) {
@@ -60,6 +74,7 @@ impl Saver {
             let mut write = log.take_write();
             write.state = state_changed.then(|| state.encode());
             self.written_state = Some(*state);
+            self.written_at = now;
             self.disk.write(write)
         } else if let Some(latest) = self.unsynced.back_mut() {
             return latest.held.append(&mut self.held);
@@ -73,12 +88,22 @@ impl Saver {
     }
 
     /// The oldest write, once it is durable.
-    pub fn pop_synced(&mut self) -> Option<Write> {
+    pub fn pop_synced(&mut self, now: Time) -> Option<Write> {
         let ticket = self.unsynced.front()?.ticket;
         if ticket > self.disk.synced() && !planted::is_on(Bug::AcknowledgeBeforeSync) {
             return None;
         }
-        self.unsynced.pop_front().inspect(|write| self.held_count -= write.held.len())
+        let write = self.unsynced.pop_front()?;
+        self.held_count -= write.held.len();
+        if ticket != Ticket(0) {
+            self.write_span = now - write.began;
+        }
+        Some(write)
+    }
+
+    /// When an entry that is in no hurry may have a write of its own.
+    pub fn rested_at(&self) -> Time {
+        self.written_at + (self.write_span * REST_PER_WRITE).min(REST_MAX)
     }
 
     /// Whether the disk has too many writes to take another.

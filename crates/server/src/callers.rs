@@ -3,6 +3,9 @@
 //! A caller that doesn't read its replies is first no longer read from, and then cut off. When all
 //! callers together hold too much, the one that holds most is cut off. Routers treat a closed
 //! connection as a loss of whatever was in flight, so cutting one off never costs an answer.
+//!
+//! Values are lent by the table, and go from its memory map to the socket. Those that a socket
+//! doesn't take at once are copied, so that no caller keeps the table from reusing its pages.
 
 use std::task::{Context, Poll, Waker};
 
@@ -23,6 +26,7 @@ struct Caller {
     /// Wakes the task that reads this connection. It also finishes writes that would block.
     task: Waker,
     receiving_bytes: usize,
+    is_unflushed: bool,
 }
 
 impl Caller {
@@ -35,7 +39,7 @@ impl Caller {
 #[derive(Default)]
 pub struct Callers {
     open: FxHashMap<ConnectionId, Caller>,
-    /// Those whose queue was empty at the last flush, and isn't now.
+    /// Those that have been queued something since the last flush of all.
     unflushed: Vec<ConnectionId>,
     last_id: u64,
     total_bytes: usize,
@@ -48,7 +52,7 @@ impl Callers {
     pub fn add(&mut self, writer: FrameWriter, task: Waker) -> ConnectionId {
         self.last_id += 1;
         let id = ConnectionId(self.last_id);
-        self.open.insert(id, Caller { writer, task, receiving_bytes: 0 });
+        self.open.insert(id, Caller { writer, task, receiving_bytes: 0, is_unflushed: false });
         id
     }
 
@@ -95,7 +99,7 @@ impl Callers {
         if before > QUEUED_BYTES_MAX {
             return self.cut_off(id);
         }
-        if before == 0 {
+        if !std::mem::replace(&mut caller.is_unflushed, true) {
             self.unflushed.push(id);
         }
         caller.writer.push(message);
@@ -115,6 +119,8 @@ impl Callers {
         let Some(caller) = self.open.get_mut(&id) else { return };
         let before = caller.writer.queued_bytes();
         let flushed = caller.writer.poll_flush(&mut Context::from_waker(&caller.task));
+        caller.writer.unshare();
+        caller.is_unflushed = false;
         self.total_bytes -= before - caller.writer.queued_bytes();
         if let Poll::Ready(Err(_)) = flushed {
             self.remove(id);

@@ -28,7 +28,7 @@ fn every_promise_holds_and_the_rare_paths_run() {
         "cell: cargo found no room",
         "cell: a write found no room",
         "cell: slots changed hands",
-        "cell: a follower parked a read",
+        "cell: a follower sent a reader to the leader",
         "cell: a copy was revoked",
         "cell: a revocation was waited out",
         "cell: a repeated write was ignored",

@@ -108,6 +108,12 @@ pub type Visitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
 pub trait Table {
     /// The value of `key`.
     fn get(&self, key: &[u8]) -> Option<&[u8]>;
+    /// The values of `keys`, in order. It stops early once they add up to `bytes_max`. A value may
+    /// keep the disk's space from being reused: copy any that must wait for long.
+    fn lend(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
+        let values = keys.iter().map(|key| self.get(key).map(Bytes::copy_from_slice));
+        take_bytes(values, bytes_max)
+    }
     /// Visits the pairs from the key `from` upward.
     fn scan(&self, from: &[u8], visit: Visitor<'_>);
     /// Sets a key, of 1 to 511 bytes.
@@ -131,6 +137,21 @@ pub trait Table {
     /// Swaps the replacement in, atomically. It shows from the call of [`Table::synced`] that first
     /// reaches the ticket; until then the caller must not change the table.
     fn finish_replacement(&mut self) -> Ticket;
+}
+
+/// The first values, up to and including the one with which they reach `bytes_max`.
+fn take_bytes(
+    mut values: impl ExactSizeIterator<Item = Option<Bytes>>,
+    bytes_max: usize,
+) -> Vec<Option<Bytes>> {
+    let (mut taken, mut bytes) = (Vec::with_capacity(values.len()), 0);
+    while bytes < bytes_max
+        && let Some(value) = values.next()
+    {
+        bytes += value.as_ref().map_or(0, Bytes::len);
+        taken.push(value);
+    }
+    taken
 }
 
 /// A frozen view of a table.

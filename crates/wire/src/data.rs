@@ -157,6 +157,8 @@ pub enum Answer {
     Redirect(Redirect),
     /// The reply is full: ask again for this key.
     Again,
+    /// This follower holds a change to the key, which only the leader knows to be in force or not.
+    AskLeader,
 }
 
 /// What a cell says about copying one item.

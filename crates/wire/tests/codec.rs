@@ -41,6 +41,7 @@ fn read_reply() -> Reply {
         value(1500, CopyOffer::None),
         Answer::Present,
         Answer::Again,
+        Answer::AskLeader,
     ];
     reply(ReplyBody::Read { answers, grant: Some(CopyStamp { term: 3, lease: 1, revocations: 8 }) })
 }
@@ -95,6 +96,26 @@ fn an_outbox_yields_its_frames_in_order_however_it_is_drained() {
         }
         assert!(written.is_empty() && other.is_empty());
     }
+}
+
+#[test]
+fn an_unshared_outbox_holds_the_same_bytes_and_none_of_the_values() {
+    let value = Bytes::from(vec![7; 5000]);
+    let answers = vec![Answer::Value { value: value.clone(), copy: CopyOffer::None }; 3];
+    let message = reply(ReplyBody::Read { answers, grant: None });
+    let (mut outbox, mut plain) = (Outbox::default(), Outbox::default());
+    for outbox in [&mut outbox, &mut plain] {
+        outbox.push(&message);
+        outbox.advance(6000);
+        outbox.push(&message);
+    }
+    let expected = plain.copy_to_bytes(plain.len());
+    drop(message);
+
+    assert!(!value.is_unique());
+    outbox.unshare();
+    assert!(value.is_unique());
+    assert_eq!(outbox.copy_to_bytes(outbox.len()), expected);
 }
 
 #[test]

@@ -47,7 +47,7 @@ impl Leader {
     pub(super) fn allowance(&self, base: &Base) -> Allowance {
         let bytes = self.moving.room_bytes();
         let items = if may_begin(base) && bytes > 0 { self.free_permits(base) } else { 0 };
-        Allowance { items: items as usize, bytes }
+        Allowance { items: self.round_items_max.min(items as usize), bytes }
     }
 
     /// Begins as many moves as `items` need, and returns how many it began. The items are owned,

@@ -4,6 +4,7 @@
 //! Permits go first to operators' `orders`, then to items that are `homing`, then to the ledger.
 //! Nothing here is durable or trusted: every entry proposed is judged again when it is applied.
 
+mod crowding;
 mod departures;
 mod homing;
 mod intake;
@@ -28,6 +29,7 @@ use huddle_wire::{CellId, KeyHash, RequestId, SlotRange, Time};
 use crate::base::Base;
 use crate::purpose::Errand;
 use crate::state::Applied;
+use crowding::Crowding;
 use homing::Homing;
 use intake::Intake;
 use mover::Mover;
@@ -43,6 +45,9 @@ const SPEND_INTERVAL: Duration = Duration::from_millis(50);
 pub(crate) struct Leader {
     pub term: u64,
     pub ledger: Ledger,
+    pub crowding: Crowding,
+    /// The most items that one round of spending may start for each purpose.
+    round_items_max: usize,
     outlook: Arc<Outlook>,
     granted_total: u64,
     handover: Option<(SlotRange, CellId)>,
@@ -63,6 +68,8 @@ impl Leader {
         Self {
             term,
             ledger: Ledger::new(base.state.id, &base.map.settings, now),
+            crowding: Crowding::default(),
+            round_items_max: 0,
             outlook: Arc::default(),
             granted_total: 0,
             handover: None,
@@ -145,6 +152,7 @@ impl Leader {
     }
 
     pub fn advance(&mut self, now: Time, base: &mut Base) {
+        self.round_items_max = self.crowding.end_batch(now);
         self.mover.advance(now, base);
         for asker in self.mover.take_orders_settled() {
             self.orders.move_ended(asker);

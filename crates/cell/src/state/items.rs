@@ -1,10 +1,11 @@
 //! Finding an item, and replacing its record while keeping the totals and indexes true.
 
+use bytes::Bytes;
 use huddle_store::Table;
 use huddle_wire::data::Redirect;
 use huddle_wire::{KeyHash, MoveId};
 
-use super::layout::{Item, ItemKey, Record, Section, charge_bytes, scan_keys};
+use super::layout::{Item, ItemKey, Record, Section, charge_bytes, lend_all, scan_keys};
 use super::slots::Tenure;
 use super::{Change, State};
 
@@ -24,6 +25,16 @@ impl State {
     #[inline]
     pub fn record<'t>(table: &'t dyn Table, key: ItemKey<'_>) -> Option<Record<'t>> {
         key.within(Section::Records, |name| table.get(name)).map(Record::decode)
+    }
+
+    /// The values of those keys that are owned and have one, as [`Table::lend`] gives them.
+    pub fn lend_values(
+        table: &dyn Table,
+        keys: &[ItemKey<'_>],
+        bytes_max: usize,
+    ) -> impl Iterator<Item = Option<Bytes>> {
+        let records = lend_all(table, Section::Records, keys, bytes_max);
+        records.into_iter().map(|record| record.and_then(Record::into_value))
     }
 
     pub fn staged<'t>(table: &'t dyn Table, id: MoveId, key: ItemKey<'_>) -> Option<Item<'t>> {

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::{Buf, Bytes};
 use huddle_store::Table;
 use huddle_wire::limits::{KEY_BYTES_MAX, RECORD_OVERHEAD_BYTES};
 use huddle_wire::moves::Pointer;
@@ -55,7 +56,7 @@ impl<'a> ItemKey<'a> {
     }
 }
 
-/// Joins parts on the stack, because every key of every read comes through here.
+/// Joins parts on the stack, to spare each look-up an allocation.
 #[inline]
 fn joined<T>(parts: &[&[u8]], then: impl FnOnce(&[u8]) -> T) -> T {
     let mut buffer = [0; KEY_BYTES_MAX + 11];
@@ -107,6 +108,14 @@ impl<'a> Record<'a> {
         })
     }
 
+    /// Cuts a stored record down to its value, if it has one.
+    pub fn into_value(mut stored: Bytes) -> Option<Bytes> {
+        (stored[0] == TAG_VALUE).then(|| {
+            stored.advance(ITEM_HEADER_BYTES);
+            stored
+        })
+    }
+
     pub fn encode(self) -> Vec<u8> {
         match self {
             Self::Pointer(pointer) => {
@@ -146,6 +155,21 @@ impl<'a> Record<'a> {
 /// that it replaces, so a Release or a delete always fits.
 pub(crate) fn charge_bytes(key: &[u8], value: Option<&[u8]>) -> u64 {
     (key.len() + value.map_or(0, <[u8]>::len)) as u64 + RECORD_OVERHEAD_BYTES
+}
+
+/// What an item section holds under each of the keys, as far as [`Table::lend`] goes.
+pub(super) fn lend_all(
+    table: &dyn Table,
+    section: Section,
+    keys: &[ItemKey<'_>],
+    bytes_max: usize,
+) -> Vec<Option<Bytes>> {
+    let name_bytes = |key: &ItemKey<'_>| 1 + size_of::<KeyHash>() + key.bytes.len();
+    let mut all = Vec::with_capacity(keys.iter().map(name_bytes).sum());
+    keys.iter().for_each(|key| key.within(section, |name| all.extend_from_slice(name)));
+    let mut rest = &all[..];
+    let names = keys.iter().map(|key| rest.split_off(..name_bytes(key)).expect("joined above"));
+    table.lend(&names.collect::<Vec<_>>(), bytes_max)
 }
 
 /// Visits the keys of an item section, from the hash `from` upward, until `visit` returns false.

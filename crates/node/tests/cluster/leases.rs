@@ -7,8 +7,7 @@ use huddle_router::{Options, Reads};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
 use huddle_wire::data::{
-    Answer, CopyOffer, CopyStamp, Lookup, Read, Refusal, Reply, ReplyBody, Request, RequestBody,
-    Warrant,
+    Answer, CopyOffer, CopyStamp, Lookup, Read, Reply, ReplyBody, Request, RequestBody, Warrant,
 };
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::replica::{Body, ReplicaMessage};
@@ -141,15 +140,8 @@ fn a_follower_never_answers_past_a_write_that_it_has_not_applied() {
         _ => false,
     });
     shop.write(item..item + 1);
-    assert_eq!(ask(&mut shop, follower, item, Warrant::Lease), None, "the read is parked");
-
-    // It gives up rather than wait for long, and the router then asks another.
-    let refused = |packet: &Packet| {
-        matches!(packet, Packet::Reply(to, reply) if *to == Cluster::operator(follower)
-            && reply.body == ReplyBody::Refused(Refusal::NotLeader))
-    };
-    shop.wait_until("it is refused", |cluster| cluster.network.iter().any(refused));
-    shop.network.retain(|packet| !refused(packet));
+    let reply = ask(&mut shop, follower, item, Warrant::Lease).unwrap();
+    assert_eq!(reply.body, ReplyBody::Read { answers: vec![Answer::AskLeader], grant: None });
     (0..10).for_each(|_| assert!(shop.read(item..item + 1) <= 2));
 }
 

@@ -7,6 +7,7 @@ mod harness;
 mod hostile;
 mod leases;
 mod moves;
+mod overload;
 mod shop;
 
 use std::time::Duration;

@@ -38,6 +38,26 @@ fn a_write_waits_for_two_disks() {
 }
 
 #[test]
+fn an_unhurried_entry_waits_for_the_disk_to_rest_or_for_an_ordinary_one() {
+    let mut group = Group::started();
+    group.servers.iter_mut().for_each(|server| server.sync_millis = 5);
+    let unhurried = |group: &mut Group| {
+        group.write(1);
+        let entry = group.replica_mut(0).propose_unhurried(Bytes::from("a move")).unwrap();
+        group.run(20);
+        assert!(!group.checker.is_applied(entry));
+        entry
+    };
+
+    let entry = unhurried(&mut group);
+    assert!(group.wait_until("it goes alone", |group| group.checker.is_applied(entry)) < 100);
+
+    unhurried(&mut group);
+    let write = group.propose(0).unwrap();
+    assert!(group.wait_until("both go", |group| group.checker.is_applied(write)) < 12);
+}
+
+#[test]
 fn proposals_made_together_share_one_write() {
     let mut group = Group::started();
     for _ in 0..20 {

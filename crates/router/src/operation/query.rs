@@ -124,10 +124,11 @@ impl Query {
         let lookups = self.lookups(&positions, |trail| {
             may_copy && trail.basis != Basis::Guess && shared.copies.wants(now, cell, trail.hash)
         });
-        let wants_copy = lookups.iter().any(|lookup| lookup.wants_copy);
+        let needs_leader = lookups.iter().any(|lookup| lookup.wants_copy)
+            || positions.iter().any(|&position| self.search.trails[position as usize].needs_leader);
         let (need, warrant, except) = match shared.options.reads {
             Reads::Quorum => (Need::Leader, Warrant::Quorum, None),
-            Reads::AnyReplica if !wants_copy => (Need::Any, Warrant::Lease, slow),
+            Reads::AnyReplica if !needs_leader => (Need::Any, Warrant::Lease, slow),
             Reads::AnyReplica | Reads::Leader => (Need::Leader, Warrant::Lease, slow),
         };
         let Some(server) = shared.cluster.pick(now, cell, need, except) else { return };
@@ -263,6 +264,7 @@ impl Query {
                         _ if !still_here => {}
                         Answer::Redirect(redirect) => trail.follow(now, redirect, shared),
                         Answer::Again => trail.stage = Stage::NOW,
+                        Answer::AskLeader => trail.ask_leader(now),
                         _ => trail.retry(now),
                     }
                     continue;

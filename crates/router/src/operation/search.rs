@@ -39,8 +39,9 @@ impl Search {
         let mask = (count * 4).next_power_of_two() - 1;
         let mut seen = vec![EMPTY; mask + 1];
         let mut trails: Vec<Trail> = Vec::with_capacity(count);
-        for position in 0..count {
-            let hash = KeyHash::of(key(position));
+        // In a loop of their own, the keys' cache misses overlap.
+        let hashes: Vec<_> = (0..count).map(|position| KeyHash::of(key(position))).collect();
+        for (position, hash) in hashes.into_iter().enumerate() {
             let mut trail = Trail::new(hash, shared.cluster.home(hash));
             let mut place = hash.0 as usize & mask;
             while seen[place] != EMPTY {

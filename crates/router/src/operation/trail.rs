@@ -55,6 +55,8 @@ pub(super) struct Trail {
     pub basis: Basis,
     pub stage: Stage,
     pub proof: Option<MoveId>,
+    /// Whether a follower has said that only the leader can answer.
+    pub needs_leader: bool,
     redirects: u8,
     failures: u8,
     /// Whether the hinted cell knew nothing of the key.
@@ -69,6 +71,7 @@ impl Trail {
             basis: Basis::Home,
             stage: Stage::NOW,
             proof: None,
+            needs_leader: false,
             redirects: 0,
             failures: 0,
             misled: false,
@@ -92,6 +95,15 @@ impl Trail {
     pub fn retry(&mut self, now: Time) {
         self.failures = self.failures.saturating_add(1);
         self.stage = ready_after(now, self.failures.saturating_sub(PROMPT_FAILURES));
+    }
+
+    /// A follower can't answer. If that is no news, the leader wasn't to be had, so it is a failure.
+    pub fn ask_leader(&mut self, now: Time) {
+        if std::mem::replace(&mut self.needs_leader, true) {
+            self.retry(now);
+        } else {
+            self.stage = Stage::NOW;
+        }
     }
 
     pub fn follow(&mut self, now: Time, redirect: Redirect, shared: &mut Shared) {

@@ -11,11 +11,15 @@ use std::fs;
 use std::io::Write;
 use std::ops::Bound;
 use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::{ptr, slice};
 
+use bytes::Bytes;
 use heed::types::Bytes as Raw;
 use heed::{Database, Env, EnvFlags, EnvOpenOptions, MdbError, RoRange, RoTxn, RwTxn, WithoutTls};
 use rustix::mm::{Advice, madvise};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use twox_hash::XxHash3_64;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::inspect::inspect;
 use super::layer::Change;
@@ -27,8 +31,8 @@ use crate::{DiskError, KEY_BYTES_MAX};
 /// Longer and higher than any caller's key, so it ends every scan.
 pub(super) const SUMMARY_KEY: &[u8] = &[0xff; KEY_BYTES_MAX + 1];
 const CHECKSUM_BYTES: usize = 8;
-/// Snapshots, and checkpoints that the caller has not yet noticed, each hold one.
-const VIEWS_MAX: u32 = 1000;
+/// Snapshots, and checkpoints that the caller has not yet noticed, each hold one or two.
+const VIEWS_MAX: u32 = 2000;
 
 pub(super) struct TableFile {
     pub manifest: Manifest,
@@ -43,6 +47,40 @@ pub(super) struct View {
     transaction: RoTxn<'static, WithoutTls>,
     environment: Env<WithoutTls>,
     pairs: Database<Raw, Raw>,
+    /// A second transaction, of the same commit, that lent values share. A snapshot lends nothing.
+    pin: Option<Pin>,
+}
+
+/// Nobody locks it: the mutex only lets a transaction that is never used be shared.
+type Pin = Arc<Mutex<RoTxn<'static, WithoutTls>>>;
+
+/// A value and its checksum, which haven't been compared yet.
+#[derive(Clone, Copy)]
+pub(super) struct Unchecked<'a> {
+    pub stored: &'a [u8],
+    key_hash: u64,
+}
+
+/// A stretch of the memory map, and what keeps it there.
+struct Stretch {
+    bytes: &'static [u8],
+    _pin: Pin,
+}
+
+impl AsRef<[u8]> for Stretch {
+    fn as_ref(&self) -> &[u8] {
+        self.bytes
+    }
+}
+
+/// Shares some of a view's values, even beyond the view's life, with one allocation for them all.
+pub(super) struct Loan(Bytes);
+
+impl Loan {
+    /// Checks one of the values that the loan was made for.
+    pub fn check(&self, Unchecked { stored, key_hash }: Unchecked<'_>) -> Result<Bytes, DiskError> {
+        Ok(self.0.slice_ref(checked(key_hash, stored)?.0))
+    }
 }
 
 /// A scan of a view.
@@ -125,7 +163,7 @@ impl TableFile {
 
     /// Returns the pair's checksum.
     fn put(&self, transaction: &mut RwTxn, key: &[u8], value: &[u8]) -> Result<u64, DiskError> {
-        let checksum = xxh3_64_with_seed(value, xxh3_64(key));
+        let checksum = checksum(xxh3_64(key), value);
         self.pairs.put_reserved(transaction, key, value.len() + CHECKSUM_BYTES, |space| {
             space.write_all(value)?;
             space.write_all(&checksum.to_le_bytes())
@@ -134,7 +172,9 @@ impl TableFile {
     }
 
     pub fn view(&self) -> Result<View, DiskError> {
-        View::of(&self.environment, self.pairs)
+        // Commits need `&mut self`, so none comes between the two transactions.
+        let pin = Arc::new(Mutex::new(self.environment.clone().static_read_txn()?));
+        Ok(View { pin: Some(pin), ..View::of(&self.environment, self.pairs)? })
     }
 
     /// Views of the file go on working. Its space is freed with the last of them.
@@ -162,6 +202,7 @@ impl View {
             transaction: environment.clone().static_read_txn()?,
             environment: environment.clone(),
             pairs,
+            pin: None,
         })
     }
 
@@ -171,11 +212,30 @@ impl View {
     }
 
     pub fn get(&self, key: &[u8], key_hash: u64) -> Result<Option<&[u8]>, DiskError> {
+        self.locate(key, key_hash)?.map(|it| Ok(checked(key_hash, it.stored)?.0)).transpose()
+    }
+
+    /// Prepares to share values that this view has located.
+    pub fn lend<'a>(&'a self, values: impl Iterator<Item = Unchecked<'a>>) -> Loan {
+        let (mut start, mut end) = (usize::MAX, 0);
+        for range in values.map(|value| value.stored.as_ptr_range()) {
+            (start, end) = (start.min(range.start.expose_provenance()), end.max(range.end.addr()));
+        }
+        let Some(length) = end.checked_sub(start) else { return Loan(Bytes::new()) };
+        let pin = Arc::clone(self.pin.as_ref().expect("only the table's own view lends"));
+        // SAFETY: a read transaction's values all lie in the one memory map. The pin is such a
+        // transaction, of the same commit, and owns the environment: while it lives, LMDB neither
+        // unmaps nor reuses their pages. The pages between them are never read.
+        let bytes = unsafe { slice::from_raw_parts(ptr::with_exposed_provenance(start), length) };
+        Loan(Bytes::from_owner(Stretch { bytes, _pin: pin }))
+    }
+
+    pub fn locate(&self, key: &[u8], key_hash: u64) -> Result<Option<Unchecked<'_>>, DiskError> {
         if !(1..=KEY_BYTES_MAX).contains(&key.len()) {
             return Ok(None);
         }
         match self.pairs.get(&self.transaction, key)? {
-            Some(stored) => Ok(Some(checked(key_hash, stored)?.0)),
+            Some(stored) => Ok(Some(Unchecked { stored, key_hash })),
             None => self.confirm_absent(key).map(|()| None),
         }
     }
@@ -243,9 +303,14 @@ fn split(stored: &[u8]) -> Result<(&[u8], u64), DiskError> {
 
 /// A stored value and its checksum, if they agree.
 pub(super) fn checked(key_hash: u64, stored: &[u8]) -> Result<(&[u8], u64), DiskError> {
-    let (value, checksum) = split(stored)?;
-    require(xxh3_64_with_seed(value, key_hash) == checksum, "a value doesn't match its checksum")?;
-    Ok((value, checksum))
+    let (value, expected) = split(stored)?;
+    require(checksum(key_hash, value) == expected, "a value doesn't match its checksum")?;
+    Ok((value, expected))
+}
+
+/// The same XXH3 as elsewhere, from a library that picks its vector instructions at run time.
+fn checksum(key_hash: u64, value: &[u8]) -> u64 {
+    XxHash3_64::oneshot_with_seed(key_hash, value)
 }
 
 impl From<heed::Error> for DiskError {

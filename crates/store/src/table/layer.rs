@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use rustc_hash::FxHashSet;
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
 
 use super::file::View;
 use crate::{DiskError, Visitor};
@@ -13,26 +14,27 @@ pub(super) type Change<'a> = (&'a [u8], Option<&'a [u8]>);
 
 #[derive(Default)]
 pub(super) struct Layer {
-    changes: BTreeMap<Box<[u8]>, Option<Vec<u8>>>,
-    /// Most reads are of unchanged keys. This spares them the tree.
-    key_hashes: FxHashSet<u64>,
+    changes: BTreeMap<Bytes, Option<Bytes>>,
+    /// The last change under each key's hash. It spares reads the tree, unless two keys collide.
+    by_hash: FxHashMap<u64, (Bytes, Option<Bytes>)>,
     bytes: usize,
 }
 
 impl Layer {
-    pub fn set(&mut self, key: &[u8], key_hash: u64, value: Option<Vec<u8>>) {
-        let size = |value: &Option<Vec<u8>>| key.len() + value.as_ref().map_or(0, Vec::len);
+    pub fn set(&mut self, key: &[u8], key_hash: u64, value: Option<Bytes>) {
+        let key_bytes = key.len();
+        let size = |value: &Option<Bytes>| key_bytes + value.as_ref().map_or(0, Bytes::len);
         self.bytes += size(&value);
-        self.bytes -= self.changes.insert(key.into(), value).as_ref().map_or(0, size);
-        self.key_hashes.insert(key_hash);
+        let key = Bytes::copy_from_slice(key);
+        self.by_hash.insert(key_hash, (key.clone(), value.clone()));
+        self.bytes -= self.changes.insert(key, value).as_ref().map_or(0, size);
     }
 
     /// What this layer did to the key, if anything.
-    pub fn get(&self, key: &[u8], key_hash: u64) -> Option<Option<&[u8]>> {
-        if self.key_hashes.contains(&key_hash) {
-            self.changes.get(key).map(Option::as_deref)
-        } else {
-            None
+    pub fn get(&self, key: &[u8], key_hash: u64) -> Option<Option<&Bytes>> {
+        match self.by_hash.get(&key_hash)? {
+            (last_key, value) if last_key == key => Some(value.as_ref()),
+            _ => self.changes.get(key).map(Option::as_ref),
         }
     }
 

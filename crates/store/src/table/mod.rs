@@ -9,6 +9,7 @@
 mod file;
 mod inspect;
 mod layer;
+mod lending;
 mod writer;
 
 use std::collections::VecDeque;
@@ -79,9 +80,14 @@ impl FileTable {
         std::iter::once(&self.open).chain(self.sealed.iter().rev().map(|(_, layer)| &**layer))
     }
 
+    /// What the layers have done to a key, if anything.
+    fn changed(&self, key: &[u8], key_hash: u64) -> Option<Option<&Bytes>> {
+        self.layers().find_map(|layer| layer.get(key, key_hash))
+    }
+
     fn change(&mut self, key: &[u8], value: Option<Vec<u8>>) {
         assert!((1..=KEY_BYTES_MAX).contains(&key.len()), "a table key of {} bytes", key.len());
-        self.open.set(key, xxh3_64(key), value);
+        self.open.set(key, xxh3_64(key), value.map(Bytes::from));
     }
 
     fn seal(&mut self) {
@@ -101,8 +107,14 @@ impl FileTable {
 impl Table for FileTable {
     fn get(&self, key: &[u8]) -> Option<&[u8]> {
         let key_hash = xxh3_64(key);
-        let changed = self.layers().find_map(|layer| layer.get(key, key_hash));
-        changed.unwrap_or_else(|| self.context.or_stop(self.view.get(key, key_hash)))
+        match self.changed(key, key_hash) {
+            Some(value) => value.map(|value| &value[..]),
+            None => self.context.or_stop(self.view.get(key, key_hash)),
+        }
+    }
+
+    fn lend(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
+        self.lend_overlapped(keys, bytes_max)
     }
 
     fn scan(&self, from: &[u8], visit: Visitor<'_>) {

@@ -3,6 +3,7 @@
 mod agreement;
 mod damage;
 mod failure;
+mod lending;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex};

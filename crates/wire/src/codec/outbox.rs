@@ -16,6 +16,8 @@ const KEPT_BYTES_MAX: usize = 16 << 10;
 #[derive(Debug, Default)]
 pub struct Outbox {
     pieces: VecDeque<Bytes>,
+    /// How many of the last pieces may still be shared with whoever attached them.
+    shared_pieces: usize,
     /// Follows the pieces.
     tail: BytesMut,
     queued_bytes: usize,
@@ -62,6 +64,13 @@ impl Outbox {
         }
     }
 
+    /// Copies the values that are still queued, so that a slow reader holds up nobody's memory.
+    pub fn unshare(&mut self) {
+        for piece in self.pieces.iter_mut().rev().take(std::mem::take(&mut self.shared_pieces)) {
+            *piece = Bytes::copy_from_slice(piece);
+        }
+    }
+
     /// Bytes queued.
     pub fn len(&self) -> usize {
         self.queued_bytes
@@ -80,8 +89,10 @@ impl Outbox {
         }
         if !self.tail.is_empty() {
             self.pieces.push_back(self.tail.split().freeze());
+            self.shared_pieces += 1;
         }
         self.pieces.push_back(attachment.clone());
+        self.shared_pieces += 1;
     }
 }
 

@@ -28,6 +28,7 @@ const PRESENT: u8 = 3;
 const ABSENT: u8 = 4;
 const REDIRECT: u8 = 5;
 const AGAIN: u8 = 6;
+const ASK_LEADER: u8 = 7;
 
 /// Far above the limit on a request's keys, so that a cell can refuse a long request in words,
 /// and low enough that a frame of empty keys can't make us allocate much.
@@ -141,6 +142,7 @@ fn put_answer(head: &mut BytesMut, answer: &Answer) {
             put_postcard(head, redirect);
         }
         Answer::Again => head.put_u8(AGAIN),
+        Answer::AskLeader => head.put_u8(ASK_LEADER),
     }
 }
 
@@ -154,6 +156,7 @@ fn take_answer(frame: &Bytes, head: &mut Cursor, values: &mut Cursor) -> Result<
         ABSENT => return Ok(Answer::Absent),
         REDIRECT => return head.postcard().map(Answer::Redirect),
         AGAIN => return Ok(Answer::Again),
+        ASK_LEADER => return Ok(Answer::AskLeader),
         _ => return Err(Malformed),
     };
     Ok(Answer::Value { value: frame.slice_ref(values.take(head.length()?)?), copy })
