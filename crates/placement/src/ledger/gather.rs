@@ -18,9 +18,9 @@ use crate::{Holdings, price};
 /// Bids are low by this many standard errors. Among thousands of estimates the highest is mostly
 /// luck, and a few more reads cost far less than a scarce permit spent on the wrong item.
 const BID_SIGMAS: f32 = 5.0;
-/// So that looking them over takes little time, only this many items wait for permits, and as many
-/// for room, unless the cell's share of the budget would move more within a few seconds.
-const WAITING_MIN: usize = 128;
+/// So that looking them over takes little time, only this many items wait for permits, and four
+/// times as many for room, unless the cell's share of the budget would move more within a few seconds.
+const WAITING_MIN: usize = 32;
 
 /// An item that would move now, given a permit.
 struct Candidate {
@@ -85,7 +85,7 @@ impl Ledger {
             };
             match self.candidate(now, (hash, index), &entry, queues) {
                 Some(candidate) => candidates.push(candidate),
-                None if kept_out < waiting_max => kept_out += 1,
+                None if kept_out < 4 * waiting_max => kept_out += 1,
                 None => self.table.set_due(index, false),
             }
         }

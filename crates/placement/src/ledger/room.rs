@@ -16,6 +16,9 @@ use crate::{Held, Holdings, Kind, room_bytes};
 /// How often a cell looks whether it has cold items, and at how many of each kind.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(5);
 const SURVEY_ITEMS: usize = 32;
+/// While it has room for this many more, the answer hardly matters.
+const ROOMY_ITEMS: i64 = 1024;
+const ROOMY_SURVEY_INTERVAL: Duration = Duration::from_secs(60);
 /// A cell keeps room for this many items to come, or for a hundredth of its capacity if less.
 const HEADROOM_ITEMS: u64 = 256;
 const BATCH_ITEMS_MAX: u64 = 256;
@@ -28,7 +31,7 @@ pub(super) struct Room {
     mean_item_bytes: u64,
     /// Where the next sample of natives starts.
     sweep: KeyHash,
-    survey_at: Time,
+    surveyed_at: Option<Time>,
 }
 
 impl Room {
@@ -45,7 +48,9 @@ impl Ledger {
     /// Now and then, finds how big the items are and whether many are cold. A few cold ones are
     /// more likely unlucky than unread, so they don't count.
     pub(super) fn survey(&mut self, now: Time, holdings: &impl Holdings) {
-        if now < self.room.survey_at {
+        let is_roomy = self.room.mean_item_bytes > 0 && self.room.items(holdings) > ROOMY_ITEMS;
+        let interval = if is_roomy { ROOMY_SURVEY_INTERVAL } else { SURVEY_INTERVAL };
+        if self.room.surveyed_at.is_some_and(|at| now - at < interval) {
             return;
         }
         let sample = self.sample(holdings, SURVEY_ITEMS);
@@ -53,7 +58,7 @@ impl Ledger {
         let bytes: u64 = sample.iter().map(|held| held.bytes).sum();
         self.room.mean_item_bytes = bytes / sample.len().max(1) as u64;
         self.room.holds_cold_items = cold * 8 > sample.len();
-        self.room.survey_at = now + SURVEY_INTERVAL;
+        self.room.surveyed_at = Some(now);
     }
 
     pub(super) fn make_room(&mut self, now: Time, holdings: &impl Holdings) {
