@@ -195,7 +195,8 @@ impl Entry {
         if gaps == 0.0 {
             return rent.min(1.0) / 10.0 / (age_millis + usual_gap_millis);
         }
-        let confidence = gaps / (gaps + 4.0);
+        // A long record is surer, and would take long to build again.
+        let confidence = gaps / (gaps + 4.0) * (1.0 + gaps.sqrt() / 2.0);
         let silence_millis = self.rhythm.idle_millis(millis) as f32 * gaps / 4.0;
         rent.min(gaps) * confidence / (age_millis + silence_millis + 1.0)
     }

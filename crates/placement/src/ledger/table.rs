@@ -91,7 +91,8 @@ impl Table {
         let rhythm = self.entries[index].rhythm;
         let was_useful = f32::from(u8::from(rhythm.gaps() >= 2.0));
         self.useful += (was_useful - self.useful) / 256.0;
-        if let Some(gap_millis) = rhythm.mean_gap_millis() {
+        // In a crowded table only the lucky are read twice, so their gaps would be far too short.
+        if let Some(gap_millis) = rhythm.mean_gap_millis().filter(|_| rhythm.gaps() >= 4.0) {
             // Nudging it up or down finds the median, which a few long gaps can't drag away.
             let nudge = if gap_millis > self.usual_gap_millis { 1.02 } else { 0.98 };
             self.usual_gap_millis = (self.usual_gap_millis * nudge).max(1.0);
