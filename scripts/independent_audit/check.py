@@ -1,0 +1,221 @@
+#!/usr/bin/env python3
+"""Checks a record made by `load.py` against Huddle's promises. Exits with 1 on a breach."""
+
+import argparse
+import multiprocessing
+from collections import Counter, defaultdict
+
+from linearize import ANY, IS, IS_NOT, KEEP, Step, first_impossible
+from record import keys_by_word, keys_of, lines_of
+
+READS = ("GET", "EXISTS", "MGET", "HUDDLE.FETCH")
+WRITES = ("SET", "DEL", "MSET")
+WINDOW = 60
+ITEM_OVERHEAD = 16
+
+
+def read_steps(line, named):
+    """What a read's reply claims, as (key, test, operand)."""
+    verb, *keys = line["command"]
+    if "reply" not in line:
+        missing = named.get("MISSING", [])
+        yield from ((key, IS, None) for key in missing)
+        if verb == "HUDDLE.FETCH" and named:  # its error names *every* absent or unreachable key
+            excused = set(missing + named.get("UNAVAILABLE", []))
+            yield from ((key, IS_NOT, None) for key in keys if key not in excused)
+    elif verb == "EXISTS":
+        yield keys[0], IS_NOT if line["reply"] else IS, None
+    else:
+        reply = line["reply"]
+        values = [reply] if verb == "GET" else reply if verb == "MGET" else reply[1]
+        yield from ((key, IS, value) for key, value in zip(keys, values))
+
+
+def write_steps(line, named):
+    """What a write's reply claims, as (key, Step). A refused write claims to have done nothing."""
+    verb, *words = line["command"]
+    start, end = line["start"], line["end"]
+    refused = named.get("UNAVAILABLE", []) + named.get("FULL", [])
+    unknown = named.get("UNKNOWN", []) if named or "reply" in line else words
+    if verb == "MSET":
+        for key, value in zip(words[::2], words[1::2]):
+            if key not in refused:
+                yield key, Step(start, None if key in unknown else end, ANY, None, value)
+        return
+    key = words[0]
+    if key in refused:
+        return
+    if verb == "DEL":
+        test, operand, result = IS_NOT, None, None
+    else:
+        tests = {"": ANY, "NX": IS, "XX": IS_NOT, "IFEQ": IS}
+        test, operand, result = tests["".join(words[2:3])], (words[3:] or [None])[0], words[1]
+    if "reply" not in line:
+        yield key, Step(start, None, test, operand, result)
+    elif line["reply"]:
+        yield key, Step(start, end, test, operand, result)
+    else:
+        yield key, Step(start, end, IS_NOT if test == IS else IS, operand, KEEP)
+
+
+def is_malformed(line, named):
+    """Whether a reply drops a key, or an error isn't of the contract's form."""
+    command, reply = line["command"], line.get("reply")
+    verb, keys = command[0], keys_of(command)
+    if "error" in line:
+        allowed = {"UNKNOWN", "UNAVAILABLE", "FULL"} if verb in WRITES else {"UNAVAILABLE", "MISSING"}
+        blamed = {key for group in named.values() for key in group}
+        return not (blamed and blamed <= set(keys) and set(named) <= allowed)
+    if "broken" in line:
+        return False
+    if verb == "HUDDLE.FETCH":
+        return len(reply[1]) != len(keys) or None in reply[1]
+    if verb == "MSET" or verb == "SET" and len(command) == 3:
+        return reply != "OK"
+    return verb == "MGET" and len(reply) != len(keys)
+
+
+def busiest_window(spans):
+    """The largest total of (start, end, count) spans that lie wholly inside one window."""
+    edges = []
+    for start, end, count in spans:
+        if end - start < WINDOW:  # it is inside the windows that open from end - WINDOW to start
+            edges += [(end - WINDOW, count), (start, -count)]
+    peak = total = 0
+    for _, change in sorted(edges):
+        total += change
+        peak = max(peak, total)
+    return peak
+
+
+class Audit:
+    """Reads a record once, and then gives a list of breaches for each promise."""
+
+    def __init__(self, lines):
+        self.steps, self.sightings = defaultdict(list), defaultdict(list)
+        self.counts, self.malformed, self.forced, self.statuses = Counter(), [], [], []
+        self.last_values, self.last_owners, self.last_status = {}, defaultdict(set), None
+        self.located, self.counted = Counter(), Counter()
+        for line in lines:
+            verb = line["command"][0]
+            if verb in READS + WRITES:
+                self.add_access(line)
+            if "reply" in line:
+                self.add_observation(line)
+        self.statuses.sort(key=lambda line: line["start"])
+
+    def add_access(self, line):
+        named = keys_by_word(line.get("error", "")) or {}
+        kind = "reads" if line["command"][0] in READS else "writes"
+        outcome = "broken" if "broken" in line else line.get("error", "answered").split()[0]
+        self.counts[f"{kind} {outcome}"] += 1
+        if is_malformed(line, named):
+            self.malformed.append(str(line)[:600])
+        if kind == "reads":
+            for key, test, operand in read_steps(line, named):
+                self.steps[key].append(Step(line["start"], line["end"], test, operand, KEEP))
+        else:
+            for key, step in write_steps(line, named):
+                self.steps[key].append(step)
+
+    def add_observation(self, line):
+        (verb, *keys), reply, final = line["command"], line["reply"], line.get("final")
+        if line.get("census") and verb == "HUDDLE.LOCATE":
+            self.located.update(reply)
+        elif line.get("census"):
+            self.counted = Counter({cell["id"]: cell["items"] for cell in reply["cells"]})
+        elif verb == "HUDDLE.MOVE":
+            self.forced.append((line["start"], line["end"], reply))
+        elif verb == "HUDDLE.STATUS":
+            self.statuses.append(line)
+            self.last_status = reply if final else self.last_status
+        elif verb == "MGET" and final:
+            self.last_values.update(zip(keys, reply))
+        elif verb == "HUDDLE.LOCATE":
+            for key, cell in zip(keys, reply):
+                if final:
+                    self.last_owners[key].add(cell)
+                else:
+                    self.sightings[key].append((line["start"], line["end"], cell))
+
+    def latest_values(self):
+        with multiprocessing.Pool(6) as pool:
+            reasons = pool.map(first_impossible, self.steps.values(), chunksize=8)
+        self.counts["keys"] = len(self.steps)
+        self.counts["steps checked"] = sum(map(len, self.steps.values()))
+        return [f"{key}: {reason}" for key, reason in zip(self.steps, reasons) if reason]
+
+    def read_back(self):
+        """Without this, a lost write that nobody read again would go unnoticed."""
+        breaches = [] if self.last_status else ["the cluster didn't serve again at the end"]
+        unread = [key for key in self.steps if key not in self.last_values]
+        return breaches + [f"{key} couldn't be read back" for key in unread]
+
+    def live_items(self):
+        """By cell, the sizes of the items that it owned at the end, from the clients' own view."""
+        sizes = defaultdict(list)
+        for key, name in self.last_values.items():
+            if name and not name.startswith("DAMAGED") and self.last_owners[key]:
+                size = len(key) + int(name.rsplit(".", 1)[1]) + ITEM_OVERHEAD
+                sizes[min(self.last_owners[key])].append(size)
+        return sizes
+
+    def one_owner(self):
+        """At rest, gateways agree on each owner, and no cell counts an item that isn't its own."""
+        breaches = [f"{key} is at {cells}" for key, cells in self.last_owners.items() if len(cells) > 1]
+        if self.counted != self.located or self.located.total() != len(self.steps):
+            breaches.append(f"of {len(self.steps)} keys, cells count {self.counted} but own {self.located}")
+        return breaches
+
+    def capacity(self):
+        held = [
+            (server["bytes"], line["reply"]["capacity"], f"server {server['id']} at {line['start']}")
+            for line in self.statuses
+            for server in line["reply"]["servers"]
+        ]
+        if self.last_status:
+            limit = self.last_status["capacity"]
+            held += [(sum(sizes), limit, f"cell {n} at the end") for n, sizes in self.live_items().items()]
+        self.counts["peak fill, per mille"] = max((1000 * b // limit for b, limit, _ in held), default=0)
+        return [f"{who} holds {size} of {limit}" for size, limit, who in held if size > limit]
+
+    def budget(self):
+        """Two lower bounds on the busiest minute that don't use the cluster's own counter."""
+        changes = []
+        for sightings in self.sightings.values():
+            sightings.sort()
+            changes += [(a[0], b[1], 1) for a, b in zip(sightings, sightings[1:]) if a[2] != b[2]]
+        peaks = {"forced moves": busiest_window(self.forced), "owner changes": busiest_window(changes)}
+        limit = max((line["reply"]["move_budget"] for line in self.statuses), default=0)
+        self.counts.update({f"busiest minute, {name}": peak for name, peak in peaks.items()})
+        self.counts["budget"] = limit
+        self.counts["moves forced"] = sum(count for _, _, count in self.forced)
+        self.counts["moves reported"] = max((line["reply"]["moves"] for line in self.statuses), default=0)
+        return [f"{peak} {name} in a minute, over {limit}" for name, peak in peaks.items() if peak > limit]
+
+    def verdicts(self):
+        return {
+            "each key is linearizable, and refused writes do nothing (1, 2, 6)": self.latest_values(),
+            "every key is read back at the end (1, 6)": self.read_back(),
+            "a reply holds every key, or an error names it (2)": self.malformed,
+            "each item has one owner (3)": self.one_owner(),
+            "no server exceeds its capacity (4)": self.capacity(),
+            "no minute exceeds the budget (4)": self.budget(),
+        }
+
+
+def report(verdicts, counts):
+    """Prints the verdicts, and returns whether all were kept."""
+    print("; ".join(f"{name}: {count}" for name, count in sorted(counts.items())))
+    for promise, breaches in verdicts.items():
+        print(f"BREACH x{len(breaches)}" if breaches else "kept", promise, sep="\t")
+        for breach in breaches[:5]:
+            print("\t\t" + breach)
+    return not any(verdicts.values())
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("record", help="the record's folder")
+    audit = Audit(lines_of(parser.parse_args().record))
+    raise SystemExit(0 if report(audit.verdicts(), audit.counts) else 1)

@@ -1,0 +1,110 @@
+"""Counts each query's fan-out from a packet capture, and compares it with what the gateway said.
+
+One client takes groups of keys in turn, and nobody else uses those keys. So a packet that holds
+`fan:GROUP:` belongs to the last command that was begun on that group.
+"""
+
+import bisect
+import random
+import re
+import struct
+import subprocess
+import threading
+import time
+from collections import Counter, defaultdict
+
+from record import Client
+
+GROUPS = 300
+
+
+def group_keys(group):
+    return [f"fan:{group}:{n}" for n in range(1 + group % 16)]
+
+
+def packets(path):
+    """(Unix time, destination port, payload) for each TCP segment, without retransmissions."""
+    seen = set()
+    with open(path, "rb") as file:
+        file.read(24)
+        while len(header := file.read(16)) == 16:
+            seconds, micros, length, _ = struct.unpack("=IIII", header)
+            ip = file.read(length)[14:]
+            tcp = ip[(ip[0] & 15) * 4 :]
+            if tcp[:8] not in seen:  # both ports and the sequence number
+                seen.add(tcp[:8])
+                yield seconds + micros / 1e6, int.from_bytes(tcp[2:4], "big"), tcp[(tcp[12] >> 4) * 4 :]
+
+
+def compare(commands, captured):
+    """`commands` are (Unix time, group, fan-out reported or None), in order. Returns the mismatches."""
+    starts, ports = defaultdict(list), defaultdict(set)
+    for start, group, _ in commands:
+        starts[group].append(start)
+    for when, port, payload in captured:
+        for group in set(map(int, re.findall(rb"fan:(\d+):", payload))):
+            if at := bisect.bisect(starts[group], when):
+                ports[starts[group][at - 1], group].add(port)
+    return [
+        f"group {group} at {start:.6f}: reported {said}, but sent to ports {sorted(ports[start, group])}"
+        for start, group, said in commands
+        if said is not None and said != len(ports[start, group])
+    ]
+
+
+class Observer:
+    """Runs tcpdump and the probing client until `finish`."""
+
+    def __init__(self, cluster, folder, cells):
+        self.gateways = [gateway.address for gateway in cluster.gateways]
+        self.path, self.cells = folder / "capture.pcap", cells
+        self.commands, self.counts, self.breaches = [], Counter(), []
+        self.client = Client(folder / "record", "prober")
+        ports = " or ".join(server.address.rsplit(":")[1] for server in cluster.servers)
+        has_payload = "ip[2:2] - ((ip[0] & 15) << 2) - ((tcp[12] & 240) >> 2) > 0"
+        with open(self.path, "wb") as file:
+            self.tcpdump = subprocess.Popen(
+                ["tcpdump", "-i", "lo", "-B", "131072", "-w", "-", f"tcp dst port ({ports}) and {has_payload}"],
+                stdout=file,
+                stderr=subprocess.PIPE,
+                text=True,
+            )
+        if "listening" not in (greeting := self.tcpdump.stderr.readline()):
+            raise RuntimeError(f"no capture: {greeting}")
+        self.stopping = threading.Event()
+        self.thread = threading.Thread(target=self.probe, daemon=True)
+        self.thread.start()
+
+    def probe(self):
+        rng, turn = random.Random(1), 0
+        while not self.stopping.wait(0.003):
+            group, gateway = turn % GROUPS, rng.choice(self.gateways)
+            keys, start, said = group_keys(group), time.time(), None
+            if turn < GROUPS:
+                self.client.call(gateway, "MSET", *[w for key in keys for w in (key, self.client.fresh(40))])
+            elif rng.random() < 0.1:
+                self.client.call(gateway, "HUDDLE.MOVE", rng.randrange(self.cells), *keys[::2])
+            else:
+                said = self.read(gateway, rng.choice(["MGET", "HUDDLE.FETCH"]), keys)
+            self.commands.append((start, group, said))
+            turn += 1
+
+    def read(self, gateway, verb, keys):
+        line = self.client.call(gateway, verb, *keys)
+        if "reply" not in line and "error" not in line:
+            return None
+        said = self.client.call(gateway, "HUDDLE.LAST").get("reply")
+        if said is not None:
+            self.counts[f"fan-out probes {'answered' if 'reply' in line else 'failed'}"] += 1
+            if verb == "HUDDLE.FETCH" and "reply" in line and line["reply"][0] != said:
+                self.breaches.append(f"HUDDLE.LAST says {said} after {line}")
+        return said
+
+    def finish(self):
+        self.stopping.set()
+        self.thread.join()
+        time.sleep(2)
+        self.tcpdump.terminate()
+        if not re.search(r"\b0 packets dropped by kernel", self.tcpdump.communicate()[1]):
+            return ["no verdict: the capture dropped packets"]
+        return self.breaches + compare(self.commands, packets(self.path))

@@ -1,0 +1,170 @@
+"""A Redis client that writes down everything it sends and gets back.
+
+A record is a folder of `*.jsonl` files, one line a command:
+
+    {"start": s, "end": s, "gateway": "HOST:PORT", "command": [...], "reply": ...}
+
+with "error" (the gateway's text) or "broken" (no reply came) in place of "reply". Times are the
+monotonic clock's, so all the clients of one record must run on one machine. A value is written
+down as its name, after each of its bytes has been compared with what that name stands for.
+"""
+
+import hashlib
+import json
+import socket
+import time
+from pathlib import Path
+
+REPLY_TIMEOUT = 15
+
+
+class GatewayError(Exception):
+    """An error reply."""
+
+
+def value_of(key, name):
+    """The bytes that `name`, which is `writer.serial.size`, stands for under `key`."""
+    size = int(name.rsplit(".", 1)[1])
+    filler = hashlib.md5(f"{key} {name}".encode()).hexdigest() * (size // 32 + 1)
+    return f"{name}|{filler}"[:size]
+
+
+def name_of(key, value):
+    """The inverse of `value_of`. Damaged bytes get a name that nobody has written."""
+    if value is None:
+        return None
+    name = str(value).partition("|")[0]
+    try:
+        if value == value_of(key, name):
+            return name
+    except (ValueError, IndexError):
+        pass
+    return f"DAMAGED {value!r}"
+
+
+class Connection:
+    """Just enough of RESP2."""
+
+    def __init__(self, address):
+        host, port = address.rsplit(":", 1)
+        self.socket = socket.create_connection((host, int(port)), REPLY_TIMEOUT)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.input = self.socket.makefile("rb")
+
+    def call(self, words):
+        parts = "".join(f"${len(word)}\r\n{word}\r\n" for word in words)
+        self.socket.sendall(f"*{len(words)}\r\n{parts}".encode())
+        return self.read()
+
+    def read(self):
+        line = self.input.readline()
+        if not line.endswith(b"\r\n"):
+            raise ConnectionError("closed")
+        kind, rest = line[:1], line[1:-2].decode("latin-1")
+        if kind == b"-":
+            raise GatewayError(rest)
+        if kind == b"+":
+            return rest
+        number = int(rest)
+        if kind == b":":
+            return number
+        if number < 0:
+            return None
+        if kind == b"*":
+            return [self.read() for _ in range(number)]
+        data = self.input.read(number + 2)
+        if len(data) < number + 2:
+            raise ConnectionError("closed")
+        return data[:-2].decode("latin-1")
+
+
+def expand(command):
+    """The command as it is sent: with values in place of their names."""
+    words = list(command)
+    if words[0] == "SET":
+        for at in range(2, len(words), 2):
+            words[at] = value_of(words[1], words[at])
+    elif words[0] == "MSET":
+        for at in range(2, len(words), 2):
+            words[at] = value_of(words[at - 1], words[at])
+    return words
+
+
+def shorten(command, reply):
+    """The reply as it is written down: with names in place of values."""
+
+    def names(values):
+        keys = command[1:] + [""] * len(values)
+        return [name_of(key, value) for key, value in zip(keys, values)]
+
+    if command[0] == "GET":
+        return name_of(command[1], reply)
+    if command[0] == "MGET":
+        return names(reply)
+    if command[0] == "HUDDLE.FETCH":
+        return [reply[0], names(reply[1])]
+    if command[0] == "HUDDLE.STATUS":
+        return json.loads(reply)
+    return reply
+
+
+class Client:
+    """One sequential client. It reconnects, but never sends a command twice."""
+
+    def __init__(self, folder, name):
+        self.name = name
+        self.serial = 0
+        self.connections = {}
+        self.log = open(Path(folder) / f"{name}.jsonl", "a", buffering=1)
+
+    def fresh(self, size):
+        """The name of a value that nobody else will ever write."""
+        self.serial += 1
+        return f"{self.name}.{self.serial}.{size}"
+
+    def call(self, gateway, *command, **notes):
+        """Sends one command, and returns its line of the record; {} if it couldn't connect."""
+        command = [str(word) for word in command]
+        if gateway not in self.connections:
+            try:
+                self.connections[gateway] = Connection(gateway)
+            except OSError:
+                time.sleep(0.02)
+                return {}
+        words = expand(command)
+        line = {"start": time.monotonic(), "gateway": gateway, "command": command, **notes}
+        try:
+            reply = self.connections[gateway].call(words)
+            line["end"] = time.monotonic()
+            line["reply"] = shorten(command, reply)
+        except GatewayError as error:
+            line.update(end=time.monotonic(), error=str(error))
+        except OSError as error:
+            line.update(end=time.monotonic(), broken=repr(error))
+            del self.connections[gateway]
+        self.log.write(json.dumps(line, separators=(",", ":")) + "\n")
+        return line
+
+
+def lines_of(folder):
+    """Every line of a record, in no particular order."""
+    for path in sorted(Path(folder).glob("*.jsonl")):
+        with open(path) as file:
+            yield from map(json.loads, file)
+
+
+def keys_of(command):
+    return command[1:2] if command[0] == "SET" else command[1::2] if command[0] == "MSET" else command[1:]
+
+
+def keys_by_word(error):
+    """Splits 'UNAVAILABLE a b MISSING c (why)' into {word: keys}; None if it has another form."""
+    groups, keys = {}, None
+    for word in error.split(" (")[0].split():
+        if word in ("UNKNOWN", "UNAVAILABLE", "FULL", "MISSING"):
+            keys = groups.setdefault(word, [])
+        elif keys is None:
+            return None
+        else:
+            keys.append(word)
+    return groups
