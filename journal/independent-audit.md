@@ -31,7 +31,7 @@ key is read back through each.
 gateways. Power cuts that drop unsynced writes hit a follower, two leaders, three whole cells, and
 all servers seven times (once during recovery, once on slowed disks). There were eight partitions
 (three one-way), slow disks, a full disk, a cell of full disks, a lossy network, jumps in the time of
-day, and a leader's machine lost for good. The record was checked where it was made, and not kept.
+day, and a machine lost for good. The record was checked where it was made, and not kept.
 
 **One machine,** with data in memory and a load average of 35 to 390 from other work: the 19 faults
 in `faults.py` (kills, pauses, and empty, old, truncated or corrupt disks, on servers, coordinator
@@ -51,10 +51,10 @@ search on 3,000 random ones. With `fsync` stubbed out, one power cut broke 1,592
 | `UNAVAILABLE` and `FULL` change nothing; `UNKNOWN` applies at most once; an `MSET`'s unnamed keys are written | part of linearizability | kept |
 | 3. One owner | at rest, gateways agree and each cell counts exactly its own; mid-move, only through linearizability | kept, as far as it shows |
 | 4. Capacity | reported bytes, sampled, peaked at 99.8%; also summed from the values at the end | kept |
-| 4. Budget | at most 251 observed changes of owner a minute, of 300: a lower bound | kept |
+| 4. Budget | at most 246 observed changes of owner a minute, of 300: a lower bound | kept |
 | 5. Fan-out is what an observer counts | 44,957 queries, 17 of them failed, against a packet capture: no difference | kept |
 | 6. Faults cost time, never a right answer; a server with a bad disk returns by itself | all of the above; every process ready again | kept |
-| Damage found while running restarts the server | `live_damage`, 54 times | kept |
+| Damage found while running restarts the server | `live_damage`: 54 faults, no process died; 10 of one run's 27 restarted themselves | kept |
 | Two or three empty disks make a cell wait | `empty_disks` | kept |
 | The override serves again | `two_down` | kept |
 | One server down: served within 2 s | `one_down`: at worst 0.83 s | kept |
@@ -85,7 +85,7 @@ They aren't counted above.
 - In that same first round, two frozen servers got a SIGHUP as the shell that had launched the audit
   ended. The round was repeated, detached from the shell, with the same seed.
 - On `389b7e7`, `tight` lost a restarting server's port to another cluster. Its record was
-  linearizable up to there. It passed on `9eb1050`, with the same seed.
+  linearizable up to there, but that cell stayed down, so nothing was read back. It passed on `9eb1050`, with the same seed.
 
 ## Not covered
 
