@@ -15,6 +15,9 @@ use crate::Cell;
 use crate::purpose::Asker;
 use crate::state::{Found, ItemKey, State};
 
+/// A value's checksum is checked even if only its presence is asked. Gigabytes would cost the lease.
+const CHECKED_BYTES_MAX: usize = 32 << 20;
+
 impl Cell {
     pub(crate) fn read(&mut self, now: Time, asker: Asker, read: Read) {
         if let Err(refusal) = self.check_read(now, &read) {
@@ -80,7 +83,7 @@ impl Cell {
     /// The answers, and the hashes of those that are values.
     fn look_up(&self, read: &Read) -> (Vec<Answer>, Vec<KeyHash>) {
         let keys: Vec<_> = read.lookups.iter().map(|lookup| ItemKey::new(&lookup.key)).collect();
-        let bytes_max = if read.wants_values { REPLY_BYTES_MAX } else { usize::MAX };
+        let bytes_max = if read.wants_values { REPLY_BYTES_MAX } else { CHECKED_BYTES_MAX };
         let mut values = State::lend_values(self.base.replica.table(), &keys, bytes_max);
         let mut served = Vec::with_capacity(keys.len());
         let mut reply_bytes = 0;

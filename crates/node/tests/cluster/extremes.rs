@@ -119,6 +119,8 @@ fn a_cell_of_large_values_is_drained_a_few_at_a_time() {
         assert!(bytes <= FRAME_BYTES_MAX, "{bytes} bytes at once are more than a link queues");
         cluster.map().live_cells().count() == 1
     });
+    let found = shop.query_keys(keys.clone(), Want::Presence).found;
+    assert_eq!(found, vec![Found::Present(CellId(0)); 40]);
     let found = shop.query_keys(keys, Want::Values).found;
     assert!(found.iter().all(|found| *found == Found::Value(value.clone())));
 }
