@@ -13,22 +13,13 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
 
-use crate::server::{Link, Server};
+use crate::server::{Link, Need, Server};
 use crate::{Output, Port};
 
 /// Homes are remembered for runs of this many slots: few enough runs to stay in the cache.
 const SLOTS_PER_RUN: u16 = 16;
 /// A leader that refused, or is slow to accept a connection, is passed over after or for this long.
 const LEADER_PATIENCE: Duration = Duration::from_millis(50);
-
-/// Which replica a request needs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Need {
-    /// The leader, or else whoever may know where it is.
-    Leader,
-    /// Any that holds a lease.
-    Any,
-}
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Leadership {

@@ -23,14 +23,14 @@ pub(crate) struct Flight {
     pub cell: CellId,
     /// The keys that it is about, as positions in its query or write.
     pub positions: Vec<u32>,
-    pub errand: Errand,
+    pub purpose: Purpose,
     pub sent_at: Time,
     /// Whether it has been found slow already.
     pub late: bool,
 }
 
 #[derive(Debug)]
-pub(crate) enum Errand {
+pub(crate) enum Purpose {
     Read {
         carries_summary: bool,
     },
@@ -49,7 +49,7 @@ pub(crate) struct Claim {
 
 impl Flight {
     pub fn is_read(&self) -> bool {
-        !matches!(self.errand, Errand::Write)
+        !matches!(self.purpose, Purpose::Write)
     }
 }
 
@@ -97,9 +97,9 @@ impl Flights {
     /// fan-out, so the bar rises when the whole machine is slow.
     pub fn newly_late(&mut self, now: Time) -> Vec<RequestId> {
         let read_patience = (self.slowest * 2).clamp(HEDGE_AFTER_MIN, HEDGE_AFTER_MAX);
-        let patience = |flight: &Flight| match flight.errand {
-            Errand::Write => HEDGE_AFTER_MAX,
-            Errand::Read { .. } | Errand::Witness(_) => read_patience,
+        let patience = |flight: &Flight| match flight.purpose {
+            Purpose::Write => HEDGE_AFTER_MAX,
+            Purpose::Read { .. } | Purpose::Witness(_) => read_patience,
         };
         let old = self.by_id.iter_mut().take_while(|(_, old)| now - old.sent_at >= read_patience);
         old.filter(|(_, flight)| !flight.late && now - flight.sent_at >= patience(flight))

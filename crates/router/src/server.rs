@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use huddle_wire::Time;
 
-use crate::cluster::Need;
-
 const OPENING_TIMEOUT: Duration = Duration::from_secs(2);
 const REOPEN_WAIT_MIN: Duration = Duration::from_millis(20);
 const REOPEN_WAIT_MAX: Duration = Duration::from_millis(500);
@@ -13,6 +11,15 @@ const REOPEN_WAIT_MAX: Duration = Duration::from_millis(500);
 const STALL: Duration = Duration::from_secs(1);
 const SHUN_MIN: Duration = Duration::from_millis(100);
 const SHUN_MAX: Duration = Duration::from_secs(3);
+
+/// Which replica a request needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Need {
+    /// The leader, or else whoever may know where it is.
+    Leader,
+    /// Any that holds a lease.
+    Any,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Link {

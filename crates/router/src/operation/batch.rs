@@ -12,8 +12,8 @@ use huddle_wire::{CellId, RequestId, Time, probe};
 use super::Failure;
 use super::search::{Search, Share};
 use super::trail::{Basis, Stage, Trail};
-use crate::cluster::Need;
-use crate::flights::{Errand, Flight};
+use crate::flights::{Flight, Purpose};
+use crate::server::Need;
 use crate::shared::Shared;
 use crate::{Change, Output, Ticket, Written};
 
@@ -66,7 +66,7 @@ impl Batch {
                 let positions: Vec<u32> = request.iter().map(|&(_, position)| position).collect();
                 let writes = positions.iter().map(|&position| self.write(position)).collect();
                 let share = Share { cell, server, positions };
-                self.search.send(now, share, Errand::Write, RequestBody::Write(writes), shared);
+                self.search.send(now, share, Purpose::Write, RequestBody::Write(writes), shared);
             }
         }
     }

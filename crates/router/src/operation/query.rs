@@ -17,8 +17,8 @@ use super::Failure;
 use super::pilots::Pilots;
 use super::search::{Search, Share};
 use super::trail::{Basis, Stage, Trail};
-use crate::cluster::Need;
-use crate::flights::{Claim, Errand, Flight};
+use crate::flights::{Claim, Flight, Purpose};
+use crate::server::Need;
 use crate::shared::Shared;
 use crate::{Answered, Found, Output, Reads, Ticket, Want};
 
@@ -141,11 +141,11 @@ impl Query {
         } else {
             None
         };
-        let errand = Errand::Read { carries_summary: summary.is_some() };
+        let purpose = Purpose::Read { carries_summary: summary.is_some() };
         let wants_values = self.want == Want::Values;
         let read = Read { router: shared.id, warrant, wants_values, lookups, summary };
         let share = Share { cell, server, positions };
-        self.search.send(now, share, errand, RequestBody::Read(read), shared);
+        self.search.send(now, share, purpose, RequestBody::Read(read), shared);
     }
 
     fn lookups(
@@ -198,7 +198,7 @@ impl Query {
             let (router, warrant) = (shared.id, Warrant::Witness);
             let read = Read { router, warrant, wants_values: false, lookups, summary: None };
             let share = Share { cell, server, positions };
-            self.search.send(now, share, Errand::Witness(claim), RequestBody::Read(read), shared);
+            self.search.send(now, share, Purpose::Witness(claim), RequestBody::Read(read), shared);
         }
     }
 
@@ -206,13 +206,13 @@ impl Query {
         let ReplyBody::Read { answers, grant } = reply.body else {
             return self.handle_failure(now, reply.id, &flight, Failure::Lost);
         };
-        match flight.errand {
-            Errand::Witness(claim)
+        match flight.purpose {
+            Purpose::Witness(claim)
                 if claim.stamp.is_some() && claim.stamp == reply.quorum_stamp =>
             {
                 self.take_answers(now, flight.cell, &flight.positions, claim.answers, None, shared);
             }
-            Errand::Read { .. } if answers.len() == flight.positions.len() => {
+            Purpose::Read { .. } if answers.len() == flight.positions.len() => {
                 if shared.options.reads == Reads::Quorum {
                     let claim = Claim { leader: flight.server, stamp: reply.quorum_stamp, answers };
                     self.unwitnessed.push((flight.cell, flight.positions, claim));
@@ -281,7 +281,7 @@ impl Query {
         if failure == Failure::Unsent {
             self.search.uncount(flight.server);
         }
-        let told = matches!(flight.errand, Errand::Read { carries_summary: true });
+        let told = matches!(flight.purpose, Purpose::Read { carries_summary: true });
         if told && matches!(failure, Failure::Unsent | Failure::Refused) {
             self.told.retain(|&cell| cell != flight.cell);
         }

@@ -6,7 +6,7 @@ use huddle_wire::planted::{self, Bug};
 use huddle_wire::{CellId, KeyHash, RequestId, ServerId, Time};
 
 use super::trail::{Basis, Stage, Trail};
-use crate::flights::{Errand, Flight};
+use crate::flights::{Flight, Purpose};
 use crate::shared::Shared;
 use crate::{Output, Ticket};
 
@@ -111,7 +111,7 @@ impl Search {
         &mut self,
         now: Time,
         share: Share,
-        errand: Errand,
+        purpose: Purpose,
         body: RequestBody,
         shared: &mut Shared,
     ) {
@@ -121,7 +121,7 @@ impl Search {
             self.contacted.push(server);
         }
         let ticket = self.ticket;
-        let flight = Flight { ticket, server, cell, positions, errand, sent_at: now, late: false };
+        let flight = Flight { ticket, server, cell, positions, purpose, sent_at: now, late: false };
         shared.cluster.server(server).reads_awaited += u32::from(flight.is_read());
         let (id, flight) = shared.flights.add(flight);
         for &position in &flight.positions {
