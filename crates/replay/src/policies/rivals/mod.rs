@@ -2,8 +2,8 @@
 //!
 //! They keep the same capacity and budget, and get the same copies. In all else they are favoured:
 //! each decides in one place, knows every item's rate of reads and every cell's load at once, and
-//! gets permits without waiting for a round. They refuse to gather onto a cell that is at the read
-//! limit, but none sheds load afterwards.
+//! gets permits without waiting for a round. All keep the read limit the same way, which is
+//! simpler than Huddle's.
 
 mod at_once;
 mod groups;

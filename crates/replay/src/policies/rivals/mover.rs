@@ -11,7 +11,13 @@ use huddle_wire::{CellId, KeyHash, Time};
 use super::Shape;
 use crate::cluster::{Cluster, Move};
 
-const LOAD_MEMORY_SECONDS: f32 = 20.0;
+const LOAD_MEMORY_SECONDS: f32 = 90.0;
+/// Parts of the read limit: below which a cell is a target, up to which it takes items, and above
+/// which it sheds them.
+const OPEN_PART_OF_LIMIT: f32 = 0.9;
+const ADMIT_PART_OF_LIMIT: f32 = 0.95;
+const SHED_PART_OF_LIMIT: f32 = 1.05;
+const SHED_INTERVAL_SECONDS: f32 = 2.0;
 /// A new set's load isn't known yet, so it starts only on a cell below this part of the limit.
 const QUIET_PART_OF_LIMIT: f32 = 0.5;
 const COLD_SECONDS: f32 = 60.0;
@@ -33,6 +39,7 @@ struct Cell {
     bytes: u64,
     /// Until when it is known to have neither room nor anything to evict.
     stuck_until: f32,
+    shed_at: f32,
 }
 
 pub struct Mover {
@@ -77,6 +84,22 @@ impl Mover {
                     if is_same { usage.changes / 2 } else { (usage.changes + 1).min(16) };
             }
         }
+        if let Some(&cell) = gathered_at {
+            self.shed(cell, shape);
+        }
+    }
+
+    /// A cell that is too busy sends one query's items to the quietest. The rule moves the rest.
+    fn shed(&mut self, cell: CellId, shape: &Shape) {
+        let Cell { reads_per_second, shed_at, .. } = self.cell(cell);
+        if reads_per_second > SHED_PART_OF_LIMIT * self.limit
+            && self.seconds - shed_at > SHED_INTERVAL_SECONDS
+            && let Some(target) = self.quietest()
+        {
+            self.cells[usize::from(cell.0)].shed_at = self.seconds;
+            let here = shape.reads.iter().filter(|read| read.cell == cell);
+            self.wishes.splice(0..0, here.map(|read| (read.item, target)));
+        }
     }
 
     pub fn is_shared(&self, item: Item) -> bool {
@@ -94,7 +117,7 @@ impl Mover {
     /// Whether a cell could take more of what is read.
     pub fn is_open(&self, cell: CellId) -> bool {
         let Cell { reads_per_second, stuck_until, .. } = self.cell(cell);
-        reads_per_second < 0.95 * self.limit && stuck_until <= self.seconds
+        reads_per_second < OPEN_PART_OF_LIMIT * self.limit && stuck_until <= self.seconds
     }
 
     /// The open cell that serves least.
@@ -137,7 +160,8 @@ impl Mover {
     /// Begins a move, or an eviction that makes room for it. False if trying again soon is no use.
     pub fn gather(&mut self, now: Time, item: Item, target: CellId, cluster: &mut Cluster) -> bool {
         let Cell { reads_per_second, stuck_until, .. } = self.cell(target);
-        if reads_per_second + self.reads_per_second(item) > self.limit || stuck_until > self.seconds
+        if reads_per_second + self.reads_per_second(item) > ADMIT_PART_OF_LIMIT * self.limit
+            || stuck_until > self.seconds
         {
             return false;
         }
