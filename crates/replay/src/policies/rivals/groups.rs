@@ -62,7 +62,7 @@ impl Group {
     /// Notes a sighting of a stranger, and says whether it has become a regular.
     fn sight(&mut self, hash: KeyHash) -> bool {
         let fingerprint = (hash.0 >> 8) as u16 & !3;
-        let pair = &mut self.strangers[hash.0 as usize % STRANGERS & !1..][..2];
+        let pair = &mut self.strangers[(hash.0 as usize % STRANGERS) & !1..][..2];
         if let Some(slot) = pair.iter_mut().find(|slot| **slot & !3 == fingerprint) {
             let sightings = *slot & 3;
             *slot = fingerprint | (sightings + 1).min(3);
@@ -75,7 +75,7 @@ impl Group {
 
     fn forget(&mut self, hash: KeyHash) {
         let fingerprint = (hash.0 >> 8) as u16 & !3;
-        let pair = &mut self.strangers[hash.0 as usize % STRANGERS & !1..][..2];
+        let pair = &mut self.strangers[(hash.0 as usize % STRANGERS) & !1..][..2];
         pair.iter_mut().filter(|slot| **slot & !3 == fingerprint).for_each(|slot| *slot = 0);
     }
 }
