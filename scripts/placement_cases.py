@@ -1,0 +1,89 @@
+"""The runs that placement.py makes. A case is a trace and the options of `huddle simulate`."""
+
+from pathlib import Path
+from typing import NamedTuple
+
+DOCS = Path(__file__).resolve().parent.parent / "docs"
+MOVING = ["at-once", "ski-rental", "periodic", "groups"]
+POLICIES = ["adaptive", "hash", "triples", *MOVING]
+BUDGETS = [300, 750, 3000, 30_000]
+BUSIEST_MAX = 220
+HARD_SCALE = 0.3
+REAL = {"ego-facebook": 3.8, "online-retail": 11.0}
+
+
+class Row(NamedTuple):
+    """A workload, and the goals that were set for it before the policy was written."""
+
+    workload: str
+    copies: int = 0
+    budget: int = 3000
+    fanout_max: float = None
+    moves_max: float = None
+    item_moves_max: int = None
+
+
+ROWS = [
+    Row("steady", fanout_max=1.1, moves_max=0.005),
+    Row("drift", fanout_max=1.3, moves_max=0.09),
+    Row("popular", fanout_max=3.0, item_moves_max=10),
+    Row("popular", 2000, fanout_max=1.15),
+    Row("tallow", fanout_max=3.5),
+    Row("tallow", 2000, fanout_max=1.65, moves_max=0.09),
+    Row("tallow", 0, 750),
+    Row("tallow", 2000, 750, fanout_max=20),
+    Row("random", moves_max=0.002),
+]
+HARD = """storm fleeting bait hot flash diurnal giant sparse chain overlap flip-flop tiny huge contended
+noisy skewed long-tail""".split()
+# Each is a label, a workload, and options that replace the usual ones.
+HARD = [(f"`{name}`", name, {}) for name in HARD] + [
+    ("`contended`, 2,000 copies", "contended", {"copies": 2000}),
+    ("`storm`, no read limit", "storm", {"read-limit": None}),
+    ("`giant`, no read limit", "giant", {"read-limit": None}),
+    ("`tallow`, 95% full", "tallow", {"slack": 0.053}),
+    ("`steady`, no slack", "steady", {"slack": 0}),
+    ("`drift`, 9 servers", "drift", {"servers": 9, "read-limit": None, "evidence-bytes": 200_000}),
+    ("`drift`, 999 servers", "drift", {"servers": 999}),
+]
+HARD_AT_FULL_SIZE = [row for row in HARD if row[0] in ("`storm`", "`hot`", "`giant`", "`tallow`, 95% full")]
+
+
+def case(trace, policy, scale=1, **changes):
+    usual = {"servers": round(133 * scale) * 3, "rate": round(300 * scale), "move-budget": round(3000 * scale)}
+    options = {**usual, "read-limit": 200, "evidence-bytes": 16384, "copies": 0, **changes, "policy": policy}
+    return " ".join([trace, *(f"--{name} {value}" for name, value in options.items() if value is not None)])
+
+
+def reference(row, policy="adaptive", trace=None):
+    trace = trace or f"builtin:{row.workload},seed=1"
+    return case(trace, policy, **{"copies": row.copies, "move-budget": row.budget})
+
+
+def seeds(row):
+    traces = [f"builtin:{row.workload},seed=1", f"builtin:{row.workload},seed=2", f"file:{row.workload}-1"]
+    return [reference(row, trace=trace) for trace in traces]
+
+
+def hard(row, policy, scale=HARD_SCALE):
+    return case(f"builtin:{row[1]},scale={scale}", policy, scale, **row[2])
+
+
+def real(name, policy):
+    passes = "" if policy == "offline" else " --passes 100"
+    return f"real:{name} --servers 120 --slack 0.1{passes} --policy {policy}"
+
+
+def sweep(budget, copies, policy):
+    return reference(Row("tallow", copies, budget), policy)
+
+
+def all_cases():
+    cases = [case for row in ROWS for case in seeds(row)]
+    cases += [real(name, policy) for name in REAL for policy in [*POLICIES, "offline"]]
+    cases += [reference(row, policy) for row in ROWS for policy in POLICIES]
+    cases += [sweep(budget, 0, policy) for budget in BUDGETS for policy in ["adaptive", *MOVING]]
+    cases += [sweep(budget, 2000, "adaptive") for budget in BUDGETS]
+    cases += [hard(row, "adaptive", 1) for row in HARD_AT_FULL_SIZE]
+    cases += [hard(row, policy) for row in HARD for policy in ["adaptive", *MOVING]]
+    return list(dict.fromkeys(cases))
