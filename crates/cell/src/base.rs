@@ -46,10 +46,7 @@ impl Base {
     }
 
     pub fn propose(&mut self, command: &Command, purpose: Purpose) -> Result<(), ProposeError> {
-        let position = match purpose {
-            Purpose::Write(_) => self.replica.propose(command.encode())?,
-            Purpose::Leader(_) => self.replica.propose_unhurried(command.encode())?,
-        };
+        let position = self.replica.propose_with(purpose.urgency(), command.encode())?;
         self.proposals.push_back((position, purpose));
         self.has_proposed = true;
         Ok(())

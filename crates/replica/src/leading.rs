@@ -72,7 +72,10 @@ impl Replica {
             progress.become_probe();
             progress.next_idx = trimmed.index + 1;
         }
-        self.step_bare(MessageType::MsgHeartbeatResponse, peer, term, 0);
+        // Raft would answer by sending what lingers.
+        if !(self.is_lingering() && self.matched(peer) >= self.raft.raft_log.persisted) {
+            self.step_bare(MessageType::MsgHeartbeatResponse, peer, term, 0);
+        }
     }
 
     /// Stops counting on anything that a seat has acknowledged.

@@ -55,6 +55,7 @@ use serving::Transfer;
 
 pub use config::{Config, Timing};
 pub use huddle_wire::replica::Position;
+pub use proposing::Urgency;
 
 /// A place in [`Seats::servers`].
 type Seat = usize;

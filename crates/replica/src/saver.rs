@@ -17,9 +17,6 @@ use crate::recovery::State;
 use crate::retained::RetainedLog;
 
 const WAITING_MAX: usize = 1024;
-/// Unhurried entries leave the disk alone for this many times as long as its last write took.
-const REST_PER_WRITE: u32 = 10;
-const REST_MAX: Duration = Duration::from_millis(80);
 
 pub(crate) struct Saver {
     disk: Box<dyn Log>,
@@ -28,9 +25,10 @@ pub(crate) struct Saver {
     held: Vec<Event>,
     held_count: usize,
     unsynced: VecDeque<Write>,
-    written_at: Time,
+    /// When the last write began.
+    pub written_at: Time,
     /// How long the last write took.
-    write_span: Duration,
+    pub write_span: Duration,
 }
 
 /// One write, and what waits for it.
@@ -99,11 +97,6 @@ impl Saver {
             self.write_span = now - write.began;
         }
         Some(write)
-    }
-
-    /// When an entry that is in no hurry may have a write of its own.
-    pub fn rested_at(&self) -> Time {
-        self.written_at + (self.write_span * REST_PER_WRITE).min(REST_MAX)
     }
 
     /// Whether the disk has too many writes to take another.

@@ -24,7 +24,7 @@ const IDLE_MAX: Duration = Duration::from_secs(20);
 /// How long to wait for an answer before asking for a lease again.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// A lease is renewed when this much of it is left.
-const RENEW_AHEAD: Duration = Duration::from_millis(250);
+const RENEW_AHEAD: Duration = Duration::from_millis(120);
 /// Larger values aren't copied, which bounds the memory that copies take.
 const VALUE_BYTES_MAX: usize = 64 << 10;
 
@@ -145,7 +145,7 @@ impl Copies {
         lease.until = lease.until.max(until);
         if let Some(ask_at) = &mut lease.ask_at {
             let left = lease.until - now;
-            *ask_at = now + left.saturating_sub(RENEW_AHEAD).max(RENEW_AHEAD / 5);
+            *ask_at = now + left.saturating_sub(RENEW_AHEAD).max(RENEW_AHEAD / 2);
             self.due = self.due.min(*ask_at);
         }
         let missed_revocations = skipped && stamp.revocations > 0;
@@ -183,7 +183,7 @@ impl Copies {
         for (&cell, lease) in &mut self.leases {
             let idle = now - lease.useful_at > IDLE_MAX;
             // Asking a little early lets one wake-up serve many cells.
-            if lease.ask_at.is_some_and(|ask_at| ask_at <= now + RENEW_AHEAD / 10) {
+            if lease.ask_at.is_some_and(|ask_at| ask_at <= now + RENEW_AHEAD / 5) {
                 lease.ask_at = (!idle).then_some(now + ASK_AGAIN_AFTER);
                 asking.extend((!idle).then_some(cell));
             }

@@ -1,7 +1,7 @@
 //! Writes, checkpoints, the log's bounds, and followers that fall behind it.
 
 use bytes::Bytes;
-use huddle_replica::ProposeError;
+use huddle_replica::{ProposeError, Urgency};
 use huddle_wire::Time;
 use huddle_wire::replica::{
     Body, Page, Ping, Position, Pull, Pulled, RaftMessage, ReplicaMessage, Run,
@@ -43,7 +43,8 @@ fn an_unhurried_entry_waits_for_the_disk_to_rest_or_for_an_ordinary_one() {
     group.servers.iter_mut().for_each(|server| server.sync_millis = 5);
     let unhurried = |group: &mut Group| {
         group.write(1);
-        let entry = group.replica_mut(0).propose_unhurried(Bytes::from("a move")).unwrap();
+        let entry =
+            group.replica_mut(0).propose_with(Urgency::Soon, Bytes::from("a move")).unwrap();
         group.run(20);
         assert!(!group.checker.is_applied(entry));
         entry
