@@ -1,0 +1,30 @@
+# Which items a router copies
+
+**The problem.** A best-seller is read with every set, so no move helps it, and it costs a visit
+each time. A copy saves that visit, but there are few copies, and a write must revoke each one.
+
+**What was chosen.** The owner advises, and the router decides.
+
+- The ledger calls an item *shared* when its best cell would save it less than half of what it
+  pays. The owner sees every router's reads, so it knows this first. Each write counts against it.
+- A router asks for a copy at the next read. If the copy is revoked before it has saved two visits,
+  the router doubles the reads that it waits next time, up to 256. If it paid, it halves them.
+- When the copies are all in use, a newcomer must be twice as hot as the one that it replaces.
+
+| `--servers 399 --read-limit 200 --evidence-bytes 16384`, 8 routers | no copies | `--copies 2000` |
+|---|---|---|
+| `popular` | POP0 | POP2 |
+| `tallow` | TAL0 | TAL2 |
+
+Of the half visit that is left in `tallow`, 0.3 is stray items, which nothing can help.
+
+**Rejected on paper.** A router could judge alone, from the rent that it sees. But it would copy the
+items of every new set, and a copy hides its reads from the ledger, so the set would never gather.
+
+**A mistake that did just that.** For one commit (`cad2368`) an item at its own anchor counted as
+paying rent that nobody claimed. After a few hundred reads, gathered items were advised, and took
+the copies from the best-sellers: `tallow` went from 1.49 to 1.87. The mean server's reads fell from
+78 to 75, which gave it away.
+
+**Still weak.** Only a leader has a ledger, so two reads in three bring no advice. A router counts
+every hit as a whole visit, even for an item that shares its visit with others.
