@@ -4,7 +4,7 @@
 //! router asks for a copy after some reads, and a copy that is revoked before it has paid for the
 //! revocation doubles that number. When there are too many, the least read give way.
 
-use huddle_wire::{KeyHash, Time};
+use huddle_wire::{CellId, KeyHash};
 use rustc_hash::FxHashMap;
 
 /// What a revocation costs, in visits: a round trip, and a write that waits for it.
@@ -16,6 +16,8 @@ const SAMPLE: usize = 8;
 #[derive(Clone, Copy, Debug)]
 struct Candidate {
     hash: KeyHash,
+    /// Who advised it. An item that has moved since may have found its set, and needs new advice.
+    cell: CellId,
     is_kept: bool,
     /// Reads, halved now and then.
     heat: u32,
@@ -44,13 +46,14 @@ impl CopyChooser {
         Self { copies_max, kept: 0, candidates, positions, hand: 0, reads_since_halving: 0 }
     }
 
-    /// Whether to ask for a copy of an item that is about to be read from a server.
+    /// Whether to ask for a copy of an item that is about to be read at `cell`.
     #[inline]
-    pub fn wants(&mut self, _now: Time, hash: KeyHash) -> bool {
-        let Some(&Candidate { heat, reads, patience, .. }) = self.count_read(hash) else {
+    pub fn wants(&mut self, cell: CellId, hash: KeyHash) -> bool {
+        let Some(&Candidate { cell: adviser, heat, reads, patience, .. }) = self.count_read(hash)
+        else {
             return false;
         };
-        if reads <= patience {
+        if cell != adviser || reads <= patience {
             return false;
         }
         // It must be clearly hotter than what it would replace, or copies would only churn.
@@ -61,11 +64,12 @@ impl CopyChooser {
     }
 
     /// A cell answered a read of this item with the advice to copy it.
-    pub fn advised(&mut self, _now: Time, hash: KeyHash) {
-        if self.copies_max == 0 || self.positions.contains_key(&hash) {
+    pub fn advised(&mut self, cell: CellId, hash: KeyHash) {
+        if let Some(&position) = self.positions.get(&hash) {
+            self.candidates[position].cell = cell;
             return;
         }
-        let candidate = Candidate { hash, is_kept: false, heat: 1, reads: 0, patience: 0 };
+        let candidate = Candidate { hash, cell, is_kept: false, heat: 1, reads: 0, patience: 0 };
         if self.candidates.len() < self.copies_max.saturating_mul(2) {
             self.positions.insert(hash, self.candidates.len());
             self.candidates.push(candidate);
@@ -78,7 +82,7 @@ impl CopyChooser {
 
     /// The router now keeps a copy of this item. It must drop the one returned, which may be the
     /// same.
-    pub fn granted(&mut self, _now: Time, hash: KeyHash) -> Option<KeyHash> {
+    pub fn granted(&mut self, hash: KeyHash) -> Option<KeyHash> {
         let Some(&position) = self.positions.get(&hash) else { return Some(hash) };
         if self.candidates[position].is_kept {
             return None;
@@ -96,12 +100,12 @@ impl CopyChooser {
 
     /// A read was served from this copy.
     #[inline]
-    pub fn hit(&mut self, _now: Time, hash: KeyHash) {
+    pub fn hit(&mut self, hash: KeyHash) {
         self.count_read(hash);
     }
 
     /// A write or a move revoked this copy.
-    pub fn revoked(&mut self, _now: Time, hash: KeyHash) {
+    pub fn revoked(&mut self, hash: KeyHash) {
         let Some(&position) = self.positions.get(&hash) else { return };
         let Candidate { reads, patience, .. } = &mut self.candidates[position];
         *patience = if std::mem::take(reads) >= REVOCATION_VISITS {

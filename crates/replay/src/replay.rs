@@ -51,7 +51,7 @@ pub fn replay(
                 Operation::Write(item) => {
                     let place = cluster.place(item);
                     cluster.write(item);
-                    routers.revoke(now, place.hash);
+                    routers.revoke(place.hash);
                     policy.written(now, place.owner, place.hash);
                 }
             }

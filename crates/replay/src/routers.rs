@@ -84,7 +84,7 @@ impl Routers {
         self.hints.prefetch(self.places.iter().map(|place| place.hash));
         for (index, &item) in items.iter().enumerate() {
             let place = self.places[index];
-            if !self.keeps_copies || !self.read_copy(now, router, item, place, policy) {
+            if !self.keeps_copies || !self.read_copy(router, item, place, policy) {
                 self.items.push(item);
                 self.read(router, place);
             }
@@ -112,30 +112,23 @@ impl Routers {
     }
 
     /// Serves an item from a copy if there is one. If not, it may get one for next time.
-    fn read_copy(
-        &mut self,
-        now: Time,
-        router: usize,
-        item: Item,
-        place: Place,
-        policy: &dyn Policy,
-    ) -> bool {
+    fn read_copy(&mut self, router: usize, item: Item, place: Place, policy: &dyn Policy) -> bool {
         // Only a leader has a ledger to advise from.
         let [leader, second, third] = self.served[usize::from(place.owner.0)];
         let leader_is_next = leader <= second.min(third);
         let Router { chooser, copies, .. } = &mut self.routers[router];
         if copies.contains(&place.hash) {
-            chooser.hit(now, place.hash);
+            chooser.hit(place.hash);
             return true;
         }
-        if chooser.wants(now, place.hash) {
+        if chooser.wants(place.owner, place.hash) {
             copies.insert(place.hash);
-            if let Some(evicted) = chooser.granted(now, place.hash) {
+            if let Some(evicted) = chooser.granted(place.hash) {
                 copies.remove(&evicted);
             }
             self.visit(place.owner).wants_leader = true;
         } else if leader_is_next && policy.is_shared(item, place) {
-            chooser.advised(now, place.hash);
+            chooser.advised(place.owner, place.hash);
         }
         false
     }
@@ -167,10 +160,10 @@ impl Routers {
     }
 
     /// A write or a Release revokes every copy of the item.
-    pub fn revoke(&mut self, now: Time, hash: KeyHash) {
+    pub fn revoke(&mut self, hash: KeyHash) {
         for router in &mut self.routers {
             if router.copies.remove(&hash) {
-                router.chooser.revoked(now, hash);
+                router.chooser.revoked(hash);
             }
         }
     }
@@ -178,7 +171,7 @@ impl Routers {
     pub fn released(&mut self, now: Time, released: &Move, cluster: &Cluster) {
         for &(item, _) in &released.items {
             let place = cluster.place(item);
-            self.revoke(now, place.hash);
+            self.revoke(place.hash);
             self.feed.push_back((now + FEED_DELAY, place));
         }
     }

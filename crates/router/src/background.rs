@@ -111,7 +111,7 @@ impl Background {
                 }
             }
             Notice::Revoke { cell, stamp, items } => {
-                shared.counters.copies_revoked += shared.copies.revoke(now, cell, stamp, &items);
+                shared.counters.copies_revoked += shared.copies.revoke(cell, stamp, &items);
                 let obeyed = Control::Revoked { router: shared.id, stamp };
                 shared.cluster.outputs.push_back(Output::Control(from, obeyed));
             }

@@ -78,19 +78,19 @@ impl Copies {
         let copy = self.held.get(&hash).filter(|copy| copy.key == key)?;
         let lease = self.leases.get_mut(&copy.cell).filter(|lease| now < lease.until)?;
         lease.useful_at = now;
-        self.chooser.hit(now, hash);
+        self.chooser.hit(hash);
         Some(copy.value.clone())
     }
 
     /// Whether to ask `cell` for a copy of an item that is about to be read there.
     #[inline]
     pub fn wants(&mut self, now: Time, cell: CellId, hash: KeyHash) -> bool {
-        self.enabled && self.chooser.wants(now, hash) && self.keep_lease(now, cell)
+        self.enabled && self.chooser.wants(cell, hash) && self.keep_lease(now, cell)
     }
 
     pub fn advised(&mut self, now: Time, cell: CellId, hash: KeyHash) {
         if self.enabled {
-            self.chooser.advised(now, hash);
+            self.chooser.advised(cell, hash);
             self.keep_lease(now, cell);
         }
     }
@@ -116,7 +116,7 @@ impl Copies {
     }
 
     /// Keeps a copy, of a grant that [`Self::accepts`] has just passed.
-    pub fn keep(&mut self, now: Time, cell: CellId, hash: KeyHash, key: &[u8], value: &[u8]) {
+    pub fn keep(&mut self, cell: CellId, hash: KeyHash, key: &[u8], value: &[u8]) {
         if value.len() > VALUE_BYTES_MAX {
             return;
         }
@@ -125,7 +125,7 @@ impl Copies {
         let (key, value) = (Bytes::copy_from_slice(key), Bytes::copy_from_slice(value));
         self.held.insert(hash, Copy { key, value, cell });
         self.leases.entry(cell).or_default().items.insert(hash);
-        if let Some(unwanted) = self.chooser.granted(now, hash) {
+        if let Some(unwanted) = self.chooser.granted(hash) {
             self.forget(unwanted);
         }
     }
@@ -156,11 +156,11 @@ impl Copies {
     }
 
     /// Obeys a revocation and all before it. Says how many of the items were held.
-    pub fn revoke(&mut self, now: Time, cell: CellId, stamp: CopyStamp, items: &[KeyHash]) -> u64 {
+    pub fn revoke(&mut self, cell: CellId, stamp: CopyStamp, items: &[KeyHash]) -> u64 {
         let mut revoked = 0;
         for &hash in items {
             if self.forget(hash) {
-                self.chooser.revoked(now, hash);
+                self.chooser.revoked(hash);
                 revoked += 1;
             }
         }

@@ -22,6 +22,8 @@ const RENT_MAX_VISITS: f32 = 64.0;
 const SIGMAS: f32 = 2.5;
 const SIGMAS_PER_STRIKE: f32 = 0.25;
 const SIGMAS_DOUBT_MIN: f32 = 0.6;
+/// Trust is earned by items that are read often, so it isn't extended to rent of fewer reads.
+const TRUSTED_READS: u16 = 16;
 /// How many queries in a row must share an anchor. An item that many sets share sees two agree by
 /// chance all the time, so it needs more.
 const STREAK: u8 = 2;
@@ -157,7 +159,8 @@ impl Entry {
             return false;
         }
         let sigmas = SIGMAS + SIGMAS_PER_STRIKE * f32::from(self.strikes());
-        let sigmas = sigmas * bar.doubt.max(SIGMAS_DOUBT_MIN);
+        let doubt_min = if slot.reads < TRUSTED_READS { 1.0 } else { SIGMAS_DOUBT_MIN };
+        let sigmas = sigmas * bar.doubt.max(doubt_min);
         let stands_out = slot.rent * slot.rent >= sigmas * sigmas * slot.squares;
         let price = PRICE_VISITS * bar.doubt * self.strike_factor();
         self.is_anchored(slot) || (slot.rent >= price && stands_out)
@@ -203,8 +206,13 @@ impl Entry {
 
     /// Whether no one cell would save the item even half of what it pays.
     #[inline]
-    pub fn is_shared(&self) -> bool {
+    fn is_shared(&self) -> bool {
         self.unclaimed >= SHARED_VISITS
+    }
+
+    /// A copy would hide the item's reads, so one whose queries have begun to agree gets none.
+    pub fn deserves_copies(&self) -> bool {
+        self.is_shared() && self.streak < STREAK
     }
 
     /// A write would have revoked a copy, so it counts against advising one.

@@ -194,7 +194,7 @@ impl Ledger {
                 continue;
             }
             self.fates.consider(hash, entry, &visit);
-            self.trials.consider(hash, entry, visit.millis);
+            self.trials.consider(hash, entry, self.bar, visit.millis);
             if entry.can_afford_any(self.bar) {
                 self.table.set_due(index, true);
                 self.has_bids = true;
@@ -243,7 +243,7 @@ impl Ledger {
 
     /// Whether no one cell claims this item, so that routers should be advised to copy it.
     pub fn is_shared(&self, hash: KeyHash) -> bool {
-        self.table.get(hash).is_some_and(|entry| entry.is_shared())
+        self.table.get(hash).is_some_and(|entry| entry.deserves_copies())
     }
 
     /// Whether there may be anything to spend permits on. It is cheap enough to ask on every turn.

@@ -9,6 +9,7 @@ use huddle_wire::{CellId, KeyHash};
 use super::entry::{Entry, Slot};
 use super::visit::Visit;
 
+use crate::PRICE_VISITS;
 use crate::price::Bar;
 
 const TRIALS: usize = 4;
@@ -37,16 +38,16 @@ fn place(hash: KeyHash) -> usize {
 }
 
 impl Trials {
-    /// Gives an item its one chance of a trial, when it could first move if there were no doubt. So
-    /// trials go on while doubt stops every move, and show when it may lift.
+    /// Gives an item its one chance of a trial, when it could first move, or could if there were no
+    /// doubt. So trials go on while doubt stops every move, and show when it may lift.
     #[inline]
-    pub fn consider(&mut self, hash: KeyHash, entry: &mut Entry, millis: u32) {
+    pub fn consider(&mut self, hash: KeyHash, entry: &mut Entry, bar: Bar, millis: u32) {
         if entry.was_tried {
             return;
         }
 
-        let is_ready =
-            |slot: &&Slot| entry.can_afford(slot, Bar::PLAIN) && !entry.is_anchored(slot);
+        let bar = Bar { threshold: bar.threshold.min(PRICE_VISITS), doubt: bar.doubt.min(1.0) };
+        let is_ready = |slot: &&Slot| entry.can_afford(slot, bar) && !entry.is_anchored(slot);
         let Some(&slot) = entry.slots.iter().find(is_ready) else { return };
         entry.was_tried = true;
         self.trials[place(hash)].get_or_insert(Trial {

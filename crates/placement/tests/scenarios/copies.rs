@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use huddle_placement::CopyChooser;
-use huddle_wire::{KeyHash, Time};
+use huddle_wire::{CellId, KeyHash};
 
 /// A router whose cells advise it to copy everything.
 struct Router {
@@ -19,36 +19,45 @@ impl Router {
 
     /// Returns whether a copy served the read.
     fn read(&mut self, item: u64) -> bool {
-        let (now, hash) = (Time::ZERO, KeyHash(item));
+        let (cell, hash) = (CellId(0), KeyHash(item));
         if self.copies.contains(&hash) {
-            self.chooser.hit(now, hash);
+            self.chooser.hit(hash);
             return true;
         }
-        if self.chooser.wants(now, hash) {
+        if self.chooser.wants(cell, hash) {
             self.grants += 1;
             self.copies.insert(hash);
-            if let Some(evicted) = self.chooser.granted(now, hash) {
+            if let Some(evicted) = self.chooser.granted(hash) {
                 self.copies.remove(&evicted);
             }
         } else {
-            self.chooser.advised(now, hash);
+            self.chooser.advised(cell, hash);
         }
         false
     }
 
     fn write(&mut self, item: u64) {
         if self.copies.remove(&KeyHash(item)) {
-            self.chooser.revoked(Time::ZERO, KeyHash(item));
+            self.chooser.revoked(KeyHash(item));
         }
     }
 }
 
 #[test]
 fn only_advised_items_are_copied_and_none_when_copies_are_off() {
-    assert!(!CopyChooser::new(10).wants(Time::ZERO, KeyHash(1)));
+    assert!(!CopyChooser::new(10).wants(CellId(0), KeyHash(1)));
     assert_eq!([(); 3].map(|()| Router::new(0).read(1)), [false; 3]);
     let mut router = Router::new(10);
     assert_eq!([(); 3].map(|()| router.read(1)), [false, false, true]);
+}
+
+#[test]
+fn an_item_that_has_moved_needs_new_advice() {
+    let (mut chooser, item) = (CopyChooser::new(10), KeyHash(1));
+    chooser.advised(CellId(0), item);
+    assert!(!chooser.wants(CellId(1), item));
+    chooser.advised(CellId(1), item);
+    assert!(chooser.wants(CellId(1), item));
 }
 
 #[test]

@@ -251,7 +251,7 @@ impl Query {
                     if copy == CopyOffer::Advised {
                         shared.copies.advised(now, cell, trail.hash);
                     } else if copy == CopyOffer::Granted && may_keep {
-                        shared.copies.keep(now, cell, trail.hash, &self.keys[position], &value);
+                        shared.copies.keep(cell, trail.hash, &self.keys[position], &value);
                     }
                     self.value_bytes += value.len();
                     shared.value_bytes += value.len();
