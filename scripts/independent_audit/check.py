@@ -75,6 +75,26 @@ def is_malformed(line, named):
     return verb == "MGET" and len(reply) != len(keys)
 
 
+def out_of_order(lines):
+    """In a pipeline, a write is ordered with every other command on its key.
+
+    Only one client writes a `piped:` key, so its history must still be linearizable when real time
+    gives way to the order of sending. Reads with no write between them share an instant.
+    """
+    steps, writes = defaultdict(list), Counter()
+    for line in lines:
+        verb, named = line["command"][0], keys_by_word(line.get("error", "")) or {}
+        if line.get("piped") and verb in READS:
+            for key, test, operand in read_steps(line, named):
+                steps[key].append(Step(writes[key] + 0.5, writes[key] + 0.6, test, operand, KEEP))
+        elif line.get("piped") and verb in WRITES:
+            for key, step in write_steps(line, named):
+                writes[key] += 1
+                steps[key].append(step._replace(start=writes[key], end=step.end and writes[key] + 0.1))
+    reasons = {key: first_impossible(history) for key, history in steps.items() if key.startswith("piped:")}
+    return [f"{key}: {reason}" for key, reason in reasons.items() if reason]
+
+
 def busiest_window(spans):
     """The largest total of (start, end, count) spans that lie wholly inside one window."""
     edges = []

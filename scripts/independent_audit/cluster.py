@@ -10,7 +10,7 @@ import time
 import urllib.request
 from pathlib import Path
 
-from record import Connection, GatewayError
+from record import Connection, GatewayError, credentials
 
 
 def wait_for(condition, seconds):
@@ -54,10 +54,18 @@ class Process:
         self.pid = self.child.pid
 
     def get(self, path):
+        tls, password = credentials()
+        url = f"{'https' if '--tls-key' in self.command else 'http'}://{self.http}{path}"
+        request = urllib.request.Request(url, headers={"Authorization": f"Bearer {password}"} if password else {})
         try:
-            return urllib.request.urlopen(f"http://{self.http}{path}", timeout=2).read().decode()
+            return urllib.request.urlopen(request, timeout=2, context=tls).read().decode()
         except (OSError, http.client.HTTPException):
             return None
+
+    def metric(self, name):
+        """None if the process doesn't answer."""
+        lines = (self.get("/metrics") or "").splitlines()
+        return next((float(line.split()[1]) for line in lines if line.startswith(name + " ")), None)
 
     def is_ready(self):
         return self.get("/ready") is not None

@@ -68,6 +68,29 @@ def writer(client, gateway, rng, options):
         update(client, gateway, rng, options, rng.choice(keys))
 
 
+def pipeliner(client, gateway, rng, options):
+    """Sends up to 40 commands at once: most on keys that only it writes, whose order can be checked."""
+    own, sizes = [f"piped:{client.name}:{n}" for n in range(12)], options.sizes
+
+    def command():
+        key, other = rng.sample(own, 2)
+        return rng.choice([
+            ["GET", key], ["GET", key], ["EXISTS", key], ["MGET", *rng.sample(own, 4)],
+            ["HUDDLE.FETCH", key, other], ["MGET", *query(rng)], ["DEL", key],
+            ["SET", key, client.fresh(rng.choice(sizes)), *rng.choice([[], [], ["NX"], ["XX"]])],
+            ["SET", key, client.fresh(rng.choice(sizes))],
+            ["MSET", key, client.fresh(40), other, client.fresh(40)],
+        ])  # fmt: skip
+
+    commands = [command() for _ in range(rng.choice([3, 12, 38]))]
+    if rng.random() < 0.3:
+        commands.insert(rng.randrange(3), ["SET", rng.choice(CONTENDED), client.fresh(40)])
+    if rng.random() < 0.1:
+        commands.insert(rng.randrange(3), ["HUDDLE.MOVE", str(rng.randrange(options.cells)), *rng.sample(own, 6)])
+    client.pipeline(gateway(), commands)
+    time.sleep(0.02)
+
+
 def mover(client, gateway, rng, options):
     keys = rng.sample(ITEMS, 4) + rng.sample(CONTENDED, 2)
     if rng.random() < 0.1:
@@ -154,6 +177,7 @@ def main():
     parser.add_argument("--cells", type=int, default=4, help="forced moves go to cells below this")
     parser.add_argument("--seconds", type=float, default=3600)
     parser.add_argument("--clients", type=int, default=12, help="readers, and as many writers")
+    parser.add_argument("--pipeliners", type=int, default=0, help="clients that send many commands at once")
     parser.add_argument("--think", type=float, default=0.01, help="a client's rest between steps")
     parser.add_argument("--write-once", type=float, default=0.1, help="share of writes to new keys")
     parser.add_argument("--sizes", type=int, nargs="+", default=[40, 200, 600, 2000], help="of values")
@@ -170,6 +194,7 @@ def main():
         loader.call(options.gateways[0], "MSET", *pairs)
 
     steps = [reader, writer] * options.clients + [single_reader] * 4 + [mover, mover, watcher, locator]
+    steps += [pipeliner] * options.pipeliners
     clients = [
         multiprocessing.Process(target=run_client, args=(step, number, options))
         for number, step in enumerate(steps)

@@ -11,11 +11,14 @@ down as its name, after each of its bytes has been compared with what that name 
 
 import hashlib
 import json
+import os
 import socket
+import ssl
 import time
 from pathlib import Path
 
 REPLY_TIMEOUT = 15
+SECRETS = "AUDIT_SECRETS"  # this variable names a folder with `ca.pem` and `password`, if the cluster wants them
 
 
 class GatewayError(Exception):
@@ -42,18 +45,35 @@ def name_of(key, value):
     return f"DAMAGED {value!r}"
 
 
+def credentials():
+    """The TLS context and the password; both None for an open cluster."""
+    if SECRETS not in os.environ:
+        return None, None
+    folder = Path(os.environ[SECRETS])
+    return ssl.create_default_context(cafile=folder / "ca.pem"), (folder / "password").read_text()
+
+
+def encode(words):
+    parts = "".join(f"${len(word)}\r\n{word}\r\n" for word in words)
+    return f"*{len(words)}\r\n{parts}".encode()
+
+
 class Connection:
     """Just enough of RESP2."""
 
-    def __init__(self, address):
+    def __init__(self, address, log_in=True):
         host, port = address.rsplit(":", 1)
         self.socket = socket.create_connection((host, int(port)), REPLY_TIMEOUT)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        tls, password = credentials()
+        if tls:
+            self.socket = tls.wrap_socket(self.socket, server_hostname=host)
         self.input = self.socket.makefile("rb")
+        if password and log_in:
+            self.call(["AUTH", password])
 
     def call(self, words):
-        parts = "".join(f"${len(word)}\r\n{word}\r\n" for word in words)
-        self.socket.sendall(f"*{len(words)}\r\n{parts}".encode())
+        self.socket.sendall(encode(words))
         return self.read()
 
     def read(self):
@@ -122,15 +142,19 @@ class Client:
         self.serial += 1
         return f"{self.name}.{self.serial}.{size}"
 
-    def call(self, gateway, *command, **notes):
-        """Sends one command, and returns its line of the record; {} if it couldn't connect."""
-        command = [str(word) for word in command]
+    def connect(self, gateway):
         if gateway not in self.connections:
             try:
                 self.connections[gateway] = Connection(gateway)
             except OSError:
                 time.sleep(0.02)
-                return {}
+        return self.connections.get(gateway)
+
+    def call(self, gateway, *command, **notes):
+        """Sends one command, and returns its line of the record; {} if it couldn't connect."""
+        command = [str(word) for word in command]
+        if not self.connect(gateway):
+            return {}
         words = expand(command)
         line = {"start": time.monotonic(), "gateway": gateway, "command": command, **notes}
         try:
@@ -144,6 +168,29 @@ class Client:
             del self.connections[gateway]
         self.log.write(json.dumps(line, separators=(",", ":")) + "\n")
         return line
+
+    def pipeline(self, gateway, commands):
+        """Sends all the commands before reading any reply, and returns their lines of the record."""
+        if not (connection := self.connect(gateway)):
+            return []
+        start = time.monotonic()
+        lines = [{"start": start, "gateway": gateway, "command": command} for command in commands]
+        try:
+            connection.socket.sendall(b"".join(encode(expand(command)) for command in commands))
+            for line in lines:
+                try:
+                    line["reply"] = shorten(line["command"], connection.read())
+                except GatewayError as error:
+                    line["error"] = str(error)
+                line["end"] = time.monotonic()
+        except OSError as error:
+            del self.connections[gateway]
+            for line in lines:
+                if "end" not in line:
+                    line.update(end=time.monotonic(), broken=repr(error))
+        for line in lines:
+            self.log.write(json.dumps(line | {"piped": True}, separators=(",", ":")) + "\n")
+        return lines
 
 
 def lines_of(folder):

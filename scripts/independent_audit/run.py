@@ -7,6 +7,7 @@ Records, logs and the list of faults stay in --dir. It needs Linux; `fanout` nee
 
 import argparse
 import json
+import os
 import random
 import subprocess
 import sys
@@ -15,14 +16,15 @@ import time
 from pathlib import Path
 
 import faults
+import harder
 import scenarios
 from check import Audit, report
 from cluster import Cluster, wait_for
-from record import lines_of
+from record import SECRETS, lines_of
 from scenarios import COMEBACK_SECONDS
 
 HERE = Path(__file__).parent
-SCENARIOS = {scenario.__name__: scenario for scenario in scenarios.ALL}
+SCENARIOS = {scenario.__name__: scenario for scenario in scenarios.ALL + harder.ALL}
 
 
 class Run:
@@ -98,6 +100,7 @@ def perform(scenario, options):
     finally:
         if run.cluster:
             run.cluster.close()
+        os.environ.pop(SECRETS, None)
     panics = [log.name for log in run.folder.glob("cluster/logs/*") if b"panicked" in log.read_bytes()]
     run.expect("no process panics", not panics, str(panics))
     if not run.load:

@@ -33,13 +33,18 @@ def growth(run):
     """Cells are added and drained, with faults in the middle of each change."""
     run.start("--servers", 12, "--server-arg=--replace-after=0")
     run.start_load("--write-once", "0.02", "--cells", "8")
+    drain_and_add(run, most_cells=4)
+
+
+def drain_and_add(run, most_cells):
     cluster, end = run.cluster, time.monotonic() + run.options.seconds
 
     def has_active(count):
         return [cell["stage"] for cell in cluster.status()["cells"] if cell["servers"]] == ["active"] * count
 
     while time.monotonic() < end:
-        for order, cells in (["DRAIN", run.rng.choice(list(cluster.cells()))], 3), (["ADD-CELL"], 4):
+        drain = ["DRAIN", run.rng.choice(list(cluster.cells()))]
+        for order, cells in (drain, most_cells - 1), (["ADD-CELL"], most_cells):
             cluster.call("HUDDLE.ADMIN", *order)
             for fault in run.rng.sample(faults.ALL, 2):
                 run.inflict(fault)

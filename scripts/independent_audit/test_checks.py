@@ -5,7 +5,7 @@ import itertools
 import random
 import unittest
 
-from check import Audit, busiest_window
+from check import Audit, busiest_window, out_of_order
 from fanout import compare
 from linearize import ANY, IS, IS_NOT, KEEP, Step, first_impossible, passes
 from record import name_of, value_of
@@ -94,6 +94,16 @@ class Checks(unittest.TestCase):
             good += expected
             self.assertEqual(first_impossible(steps) is None, expected, steps)
         self.assertTrue(300 < good < 2700, good)
+
+    def test_pipeline_order(self):
+        def piped(*pairs):
+            line = {"start": 1, "end": 2, "piped": True}
+            return out_of_order(line | {"command": words.split(), "reply": reply} for words, reply in pairs)
+
+        a, b = ("SET piped:k a", "OK"), ("SET piped:k b", "OK")
+        self.assertFalse(piped(a, ("GET piped:k", "a"), b, ("GET piped:k", "b")))
+        self.assertTrue(piped(a, b, ("GET piped:k", "a")))
+        self.assertTrue(piped(a, ("GET piped:k", "b"), b))
 
     def test_damaged_or_misplaced_value(self):
         value = value_of("k", "w.1.40")
