@@ -30,9 +30,10 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     cluster.apply_changed_settings()?;
 
     let gateway = &cluster.manifest.gateways[0];
+    let scheme = if options.client_tls { "https" } else { "http" };
     writeln!(
         std::io::stdout(),
-        "ready: {} servers; Redis clients connect to {}; the dashboard is at http://{}/",
+        "ready: {} servers; Redis clients connect to {}; the dashboard is at {scheme}://{}/",
         options.servers,
         gateway.address,
         gateway.http

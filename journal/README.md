@@ -1,0 +1,53 @@
+# The journal
+
+One file for each key decision: the problem, the options with their numbers, why one won, and the
+wrong guesses. Figures belong to the commit at which they were taken; the current ones are in
+[BENCHMARKS.md](../BENCHMARKS.md), [placement](../docs/placement.md) and [sizing](../docs/sizing.md).
+Where an option lost by argument and was never built, its entry says so.
+
+## Placement
+
+| entry | the question |
+|---|---|
+| [rent-or-buy](rent-or-buy.md) | When does an item move, and how bad can that be? |
+| [move-price](move-price.md) | What does a move really cost? |
+| [short-budget](short-budget.md) | Who gets permits when there are too few? |
+| [space-prices](space-prices.md) | Who gets room in a full cell? |
+| [read-limit](read-limit.md) | How is gathering kept from making a hot spot? |
+| [copy-choice](copy-choice.md) | Which items does a router copy? |
+| [rivals](rivals.md) | Would another design do better, and what traffic hurts? |
+
+## The protocol
+
+| entry | the question |
+|---|---|
+| [moving](moving.md) | How does an item change owner? |
+| [permits](permits.md) | How is the budget kept across the cluster? |
+| [coming-back](coming-back.md) | What does a server do with a disk that may be old? |
+| [leases](leases.md) | When may one server answer alone? |
+| [follower-reads-and-copies](follower-reads-and-copies.md) | How do several readers never go back in time? |
+| [hints](hints.md) | How does a router find an item that has moved? |
+| [choosing-a-replica](choosing-a-replica.md) | Which replica is asked, and when is another? |
+| [growth](growth.md) | How are cells added, drained and healed? |
+
+## The machinery
+
+| entry | the question |
+|---|---|
+| [storage-engines](storage-engines.md) | Which engines keep the log and the table? |
+| [server-shell](server-shell.md) | How does a server use threads and sockets? |
+| [gateway-protocol](gateway-protocol.md) | How are Redis commands parsed, pipelined and bounded? |
+| [speed](speed.md) | Where did the time go? |
+| [scale](scale.md) | What broke on the way to a thousand servers? |
+
+## The checks
+
+| entry | the question |
+|---|---|
+| [bugs](bugs.md) | What did the checks find? |
+| [simulation](simulation.md) | Do the promises hold under 200,000 seeds of faults? |
+| [audit](audit.md) | Do they hold on real processes? |
+| [independent-audit](independent-audit.md) | Do they hold for someone who hasn't read the code, and through real power cuts? |
+| [fuzzing](fuzzing.md) | What does junk do to each parser? |
+| [benchmark](benchmark.md) | How is speed measured fairly? |
+| [first-version](first-version.md) | What did 0.1.0 show? |
