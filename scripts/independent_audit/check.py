@@ -188,11 +188,15 @@ class Audit:
         return breaches
 
     def capacity(self):
-        held = [
-            (server["bytes"], line["reply"]["capacity"], f"server {server['id']} at {line['start']}")
-            for line in self.statuses
-            for server in line["reply"]["servers"]
-        ]
+        """A server that is still catching up may be at an earlier capacity, but not at one of its own making."""
+        held, earlier = [], set()
+        for line in self.statuses:
+            current = line["reply"]["capacity"]
+            earlier.add(current)
+            for server in line["reply"]["servers"]:
+                behind = not server["ready"] and server["capacity"] in earlier
+                limit = max(current, server["capacity"]) if behind else current
+                held.append((server["bytes"], limit, f"server {server['id']} at {line['start']}"))
         if self.last_status:
             limit = self.last_status["capacity"]
             held += [(sum(sizes), limit, f"cell {n} at the end") for n, sizes in self.live_items().items()]

@@ -25,9 +25,9 @@ def is_linearizable(*lines):
     return not any(map(first_impossible, history(*lines).steps.values()))
 
 
-def status(items=0, held=0):
-    servers, cells = [{"id": 0, "bytes": held}], [{"id": 0, "items": items}]
-    return {"capacity": 100, "move_budget": 2, "moves": 0, "servers": servers, "cells": cells}
+def status(items=0, held=0, capacity=100, own=100, ready=True):
+    servers, cells = [{"id": 0, "bytes": held, "capacity": own, "ready": ready}], [{"id": 0, "items": items}]
+    return {"capacity": capacity, "move_budget": 2, "moves": 0, "servers": servers, "cells": cells}
 
 
 def by_brute_force(steps):
@@ -129,6 +129,13 @@ class Checks(unittest.TestCase):
         self.assertTrue(history((0, 1, "HUDDLE.STATUS", status(held=101))).capacity())
         hidden = [(100, 101, "MGET k", ["w.1.90"]), (100, 101, "HUDDLE.LOCATE k", [0])]
         self.assertTrue(history(*hidden, (102, 103, "HUDDLE.STATUS", status())).capacity())
+
+    def test_lowered_capacity(self):
+        for held, own, ready, kept in (
+            (90, 100, False, True), (90, 100, True, False), (101, 100, False, False), (90, 200, False, False),
+        ):  # fmt: skip
+            audit = history((0, 1, "HUDDLE.STATUS", status()), (2, 3, "HUDDLE.STATUS", status(0, held, 80, own, ready)))
+            self.assertEqual(not audit.capacity(), kept, (held, own, ready))
 
     def test_over_budget(self):
         limit = (0, 1, "HUDDLE.STATUS", status())
