@@ -108,3 +108,23 @@ class Observer:
         if not re.search(r"\b0 packets dropped by kernel", self.tcpdump.communicate()[1]):
             return ["no verdict: the capture dropped packets"]
         return self.breaches + compare(self.commands, packets(self.path))
+
+
+class CopyObserver(Observer):
+    """Reads sets that share keys. It is the only client, so all its keys can be of one group."""
+
+    def probe(self):
+        rng, shared = random.Random(1), [f"fan:0:shared:{n}" for n in range(3)]
+        sets = [[f"fan:0:{first}:{n}" for n in range(16)] for first in range(12)]
+        for number, keys in enumerate(sets):
+            self.client.call(self.gateways[0], "MSET", *[w for key in keys + shared for w in (key, self.client.fresh(40))])
+            self.client.call(self.gateways[0], "HUDDLE.MOVE", number % self.cells, *keys)
+        while not self.stopping.wait(0.003):
+            gateway, start, said, dice = rng.choice(self.gateways[:2]), time.time(), None, rng.random()
+            if dice < 0.01:
+                self.client.call(gateway, "SET", rng.choice(shared), self.client.fresh(40))
+            else:
+                keys = shared if dice < 0.1 else rng.choice(sets) + shared
+                said = self.read(gateway, rng.choice(["MGET", "HUDDLE.FETCH"]), keys)
+                self.counts["probes that read no server"] += said == 0
+            self.commands.append((start, 0, said))

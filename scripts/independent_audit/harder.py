@@ -11,6 +11,7 @@ import time
 
 import faults
 from check import out_of_order
+from fanout import CopyObserver
 from record import SECRETS, Client, Connection, GatewayError, lines_of
 from scenarios import drain_and_add
 
@@ -115,6 +116,16 @@ def growth_with_copies(run):
         drain_and_add(run, most_cells=6)
 
 
+def fanout_with_copies(run):
+    """Fan-out is counted from a capture, while copies answer some or all of each query. No faults."""
+    run.start("--servers", 12)
+    observer = CopyObserver(run.cluster, run.folder, cells=4)
+    with copies_in_use(run):
+        time.sleep(40)
+        run.verdicts["an observer counts the same fan-out (5)"] = observer.finish()
+    run.counts.update(observer.counts)
+
+
 def flood(run, name, *arguments):
     """Starts `huddle bench` in a closed loop, on keys of its own, and returns it with those keys."""
     sets = [[f"{name}:{first + n}" for n in range(50)] for first in range(0, 1000, 50)]
@@ -196,4 +207,4 @@ def limits(run):
     run.expect(promise, connection.call(["MGET", *map(str, range(65_536))]) == [None] * 65_536, "65,536 keys")
 
 
-ALL = [secured, pipelines, growth_with_copies, saturation, steering, limits]
+ALL = [secured, pipelines, growth_with_copies, fanout_with_copies, saturation, steering, limits]
