@@ -4,7 +4,7 @@ use crate::price::DOUBT_MAX;
 
 /// Old evidence fades by half in this long, and whenever more than this was promised.
 const HALF_LIFE_SECONDS: f32 = 300.0;
-const PROMISED_MAX_VISITS: f32 = 8192.0;
+const PROMISED_MAX_VISITS: f32 = 512.0;
 /// Rent is chosen for being high, so even true rent keeps only part of its promise.
 const FAIR_SHARE: f32 = 0.4;
 const PRIOR_VISITS: f32 = 32.0;

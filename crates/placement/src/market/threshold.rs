@@ -9,7 +9,7 @@ use crate::{PRICE_VISITS, THRESHOLD_MAX_VISITS};
 
 /// Old evidence fades by half in this long, and whenever there is more than this much of it.
 const HALF_LIFE_SECONDS: f32 = 300.0;
-const EVIDENCE_MAX: f32 = 4096.0;
+const EVIDENCE_MAX: f32 = 1024.0;
 /// A step with no evidence is taken to be a toss-up between renting and buying, with this weight.
 const PRIOR_ITEMS: f32 = 8.0;
 
