@@ -13,8 +13,8 @@ each time. A copy saves that visit, but there are few copies, and a write must r
 
 | `--servers 399 --read-limit 200 --evidence-bytes 16384`, 8 routers | no copies | `--copies 2000` |
 |---|---|---|
-| `popular` | POP0 | POP2 |
-| `tallow` | TAL0 | TAL2 |
+| `popular` | 2.43 | 1.03 |
+| `tallow` | 2.90 | 1.51 |
 
 Of the half visit that is left in `tallow`, 0.3 is stray items, which nothing can help.
 
@@ -25,6 +25,11 @@ items of every new set, and a copy hides its reads from the ledger, so the set w
 paying rent that nobody claimed. After a few hundred reads, gathered items were advised, and took
 the copies from the best-sellers: `tallow` went from 1.49 to 1.87. The mean server's reads fell from
 78 to 75, which gave it away.
+
+**And a slower one.** An item that was advised while it waited for a permit was copied again after
+its move, for ever. On some seeds such items crowded out the rarer best-sellers, and `popular` rose
+to 1.13 (`8956a2e`). Advice now holds only while the cell that gave it owns the item, and none is
+given while an item's queries agree on an anchor.
 
 **Still weak.** Only a leader has a ledger, so two reads in three bring no advice. A router counts
 every hit as a whole visit, even for an item that shares its visit with others.

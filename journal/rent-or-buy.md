@@ -60,6 +60,12 @@ that multiplies both the price and the significance required.
 The second row is the cost. Packing a small catalogue into fewer cells is a real gain, but a faint
 one, and doubt is slow to believe it.
 
+Real sets mixed with many stray items fooled it at first (`8956a2e`). The sets earned trust, and the
+strays, each read a few times, spent the whole budget on it without ever being tried. Trials now
+take whatever could really move, rent of under 16 reads gets no discount, and old trials fade after
+512 visits rather than 8,192. We first blamed the threshold, and counted reads with another anchor
+against a bet. That changed nothing there, and slowed sets that are read in small parts.
+
 ## The worst case
 
 `cargo test -p huddle-placement bounds -- --nocapture` counts visits wasted plus 4 for each move,
