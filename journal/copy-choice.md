@@ -32,4 +32,6 @@ to 1.13 (`8956a2e`). Advice now holds only while the cell that gave it owns the 
 given while an item's queries agree on an anchor.
 
 **Still weak.** Only a leader has a ledger, so two reads in three bring no advice. A router counts
-every hit as a whole visit, even for an item that shares its visit with others.
+every hit as a whole visit, even for an item that shares its visit with others. On three cells, a
+best-seller's owner may hold so many of the sets that it never advises: an audit saw a restarted
+gateway stay at 1.7 to 1.85 servers a query, beside 1.5 to 1.65 for one that had kept its copies.

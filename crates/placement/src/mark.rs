@@ -54,7 +54,8 @@ impl Terms {
         let units =
             (seconds / CLOCK_UNIT_SECONDS).wrapping_sub(self.moved_at_seconds / CLOCK_UNIT_SECONDS);
         let stayed_seconds = (units & CLOCK_MASK) * CLOCK_UNIT_SECONDS;
-        // Cells hear of the clock at different times, so a fresh mark may seem to be from the future.
+        // Cells hear of the clock at different times, so a fresh mark may seem to be from the
+        // future.
         let is_early = units & CLOCK_MASK == CLOCK_MASK;
         let probation = if self.steps == 0 { STRAY_PROBATION_SECONDS } else { PROBATION_SECONDS };
         if is_early || stayed_seconds < (probation << self.strikes).min(PROBATION_MAX_SECONDS) {

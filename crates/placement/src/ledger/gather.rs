@@ -19,7 +19,8 @@ use crate::{Holdings, price};
 /// luck, and a few more reads cost far less than a scarce permit spent on the wrong item.
 const BID_SIGMAS: f32 = 5.0;
 /// So that looking them over takes little time, only this many items wait for permits, and four
-/// times as many for room, unless the cell's share of the budget would move more within a few seconds.
+/// times as many for room, unless the cell's share of the budget would move more within a few
+/// seconds.
 const WAITING_MIN: usize = 32;
 
 /// An item that would move now, given a permit.

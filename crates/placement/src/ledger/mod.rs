@@ -1,8 +1,8 @@
 //! A cell leader's part: rent, and the moves that it buys.
 //!
 //! This file takes evidence in: each `visit` adds rent to the `entry` of each of its items, in a
-//! `table` of fixed size. `gather` turns rent into bids and plans. `room` and `shed` choose items to
-//! `evict`. `fates` and `trials` find out whether bets pay.
+//! `table` of fixed size. `gather` turns rent into bids and plans. `room` and `shed` choose items
+//! to `evict`. `fates` and `trials` find out whether bets pay.
 //!
 //! Invariants: serving a read never asks the store. It allocates nothing, and memory stays within
 //! `evidence_bytes`, but for the one `group` that an overloaded cell is about to shed.

@@ -82,7 +82,8 @@ impl Table {
     }
 
     /// The share of unknown items that should be given entries. When hardly any is read twice, few
-    /// are: then entries last long enough to be read again, and a flood of strays costs little time.
+    /// are: then entries last long enough to be read again, and a flood of strays costs little
+    /// time.
     pub fn welcome(&self) -> f32 {
         (self.useful * 16.0).clamp(1.0 / 128.0, 1.0)
     }

@@ -2,7 +2,8 @@
 //!
 //! Among thousands of items and cells, some rent reaches the price by luck. So now and then an item
 //! that could move, other than to its anchor, is held back for as long again as its rent took to
-//! gather. What it then gains, beside what its rent promised, shows how far such rent can be trusted.
+//! gather. What it then gains, beside what its rent promised, shows how far such rent can be
+//! trusted.
 
 use huddle_wire::{CellId, KeyHash};
 
@@ -77,7 +78,8 @@ impl Trials {
         self.trials[place(hash)].take_if(|trial| trial.hash == hash);
     }
 
-    /// The visits promised and gained since the last report. An item that isn't read still promises.
+    /// The visits promised and gained since the last report. An item that isn't read still
+    /// promises.
     pub fn report(&mut self, millis: u32) -> (f32, f32) {
         for place in &mut self.trials {
             let Some(trial) = place else { continue };

@@ -1,4 +1,5 @@
-//! The coordinator's part: who gets the free permits, and what everyone is told of prices and loads.
+//! The coordinator's part: who gets the free permits, and what everyone is told of prices and
+//! loads.
 
 mod auction;
 mod doubt;
@@ -13,7 +14,8 @@ use self::doubt::Doubt;
 use self::threshold::Threshold;
 use crate::price::cell_read_limit;
 
-/// A new set's own load isn't known yet, so it is steered toward cells that are below both of these.
+/// A new set's own load isn't known yet, so it is steered toward cells that are below both of
+/// these.
 const QUIET_PART_OF_LIMIT: f32 = 0.7;
 const QUIET_TIMES_MEAN: f32 = 1.5;
 
