@@ -24,6 +24,11 @@ const EPOCH_MAX: u64 = u64::MAX / 2;
 /// The inbound rate may be passed by this much of it at once, and by one move.
 const BURST: Duration = Duration::from_millis(100);
 
+/// How much any cell admits at once.
+pub(super) fn burst_bytes(base: &Base) -> u64 {
+    base.map.settings.inbound_bytes_per_second.saturating_mul(BURST.as_millis() as u64) / 1000
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Intake {
     /// Moves with a Stage in the log, and with a Settle. A repeated message adds no second one.

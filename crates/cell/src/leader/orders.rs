@@ -1,4 +1,7 @@
 //! Operators' moves. They wait a little for permits, and are answered with how many items went.
+//!
+//! An offer carries its values, so a target pays for it even when it refuses. Orders therefore
+//! wait here while this cell has its share of what the target admits at once already under way.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -10,11 +13,12 @@ use huddle_wire::policy::Reason;
 use huddle_wire::{CellId, CellStage, Time};
 
 use super::Leader;
+use super::intake::burst_bytes;
 use crate::base::Base;
 use crate::purpose::Asker;
 use crate::state::{ItemKey, Record, State, charge_bytes};
 
-/// Long enough for a few rounds with the coordinator. What has no permit by then stays.
+/// Long enough for a few rounds with the coordinator. What hasn't set out by then stays.
 const PERMIT_WAIT: Duration = Duration::from_millis(1200);
 const ORDERS_MAX: usize = 256;
 
@@ -30,6 +34,7 @@ struct Order {
     waiting: Vec<Bytes>,
     until: Time,
     open_moves: u32,
+    offered_bytes: u64,
     moved: u32,
     not_owned: Vec<Bytes>,
 }
@@ -53,13 +58,24 @@ impl Leader {
             return base
                 .notify(asker.connection, Notice::Moved { id: asker.id, count: 0, not_owned });
         }
-        let until = now + PERMIT_WAIT;
-        let order = Order { asker, target, waiting, until, open_moves: 0, moved: 0, not_owned };
-        self.orders.queue.push_back(order);
+        self.orders.queue.push_back(Order {
+            asker,
+            target,
+            waiting,
+            until: now + PERMIT_WAIT,
+            open_moves: 0,
+            offered_bytes: 0,
+            moved: 0,
+            not_owned,
+        });
     }
 
     pub(super) fn spend_on_orders(&mut self, now: Time, base: &mut Base) {
+        let share_bytes = burst_bytes(base) / base.map.live_cells().count().max(1) as u64;
         for position in 0..self.orders.queue.len() {
+            if self.orders.bytes_ahead_of(position) > share_bytes {
+                continue;
+            }
             let mut allowance = self.allowance(base);
             let order = &mut self.orders.queue[position];
             let mut items = Vec::new();
@@ -71,6 +87,7 @@ impl Leader {
                         if !self.moving.contains(item_key.hash)
                             && allowance.take(charge_bytes(&key, item.value)) =>
                     {
+                        order.offered_bytes += charge_bytes(&key, item.value);
                         items.push((key, item.mark));
                     }
                     Some(_) => order.waiting.push(key),
@@ -83,6 +100,13 @@ impl Leader {
 }
 
 impl Orders {
+    /// What earlier orders have under way to the same target.
+    fn bytes_ahead_of(&self, position: usize) -> u64 {
+        let target = self.queue[position].target;
+        let ahead = self.queue.range(..position).filter(|order| order.target == target);
+        ahead.filter(|order| order.open_moves > 0).map(|order| order.offered_bytes).sum()
+    }
+
     pub fn items_waiting(&self) -> u64 {
         self.queue.iter().map(|order| order.waiting.len() as u64).sum()
     }
