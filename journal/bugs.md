@@ -37,6 +37,7 @@ and it retires. `coming-back.md` says what is left of this.
 Found by reading the code, not by a test. A quorum read counted if the leader and a witness gave the
 same term. A server that had lost its seat without knowing it could thus vouch for a leader that had
 been replaced. Replies now carry a stamp of both the term and the seats, and those must agree.
+
 ## A paused coordinator replaced a healthy server
 
 Found by the scenario `a_new_leader_takes_nobody_for_silent`. A leader that was paused together with

@@ -8,15 +8,16 @@ already there, and so is an early form of the learned threshold, with switches f
 
     cargo build --release && pip install redis && scripts/check_basics.py
 
-| check | asked | found |
+| check | goal | found |
 |---|---|---|
 | 30 servers, 20 sets of 100 read 70 at a time by redis-py | fan-out 1.2 within 40 s | from 10.00 to 1.20 in 4.7 s, with 1,805 moves |
 | 39 servers, `tallow` at scale 0.1, a budget of one move per six queries | 3.0 in the second half, no wrong answer | 2.35, at 0.058 moves a query; no error, no wrong answer |
 | a leader killed under that load | nothing acknowledged is lost; it rejoins | 2,677 writes acknowledged and none lost; 18 not acknowledged; no failed read; rejoined |
 | a follower killed | the same | 2,695 writes acknowledged and none lost; no failed read; rejoined |
 
-The trace in this run came from the original Python generator, given with `--trace`. The built-in
-one has the same statistics, and gave 2.19 and 2.23 on commits shortly before.
+The trace in this run came from an earlier generator, which isn't in this repository. The built-in
+one, which the command above uses, has the same statistics, and gave 2.19 and 2.23 on commits shortly
+before.
 
 The machine had 32 cores and was heavily shared: its load average was over 100. So the run says
 nothing about speed. Its p99 was 4.1 s, and the longest read around the leader's death took 2.6 s.

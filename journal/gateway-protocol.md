@@ -33,9 +33,9 @@ a router shared between threads.
 ## Pipelines
 
 Run one at a time, each pipelined write would wait for its own sync. Instead a connection takes all
-the commands that have come, up to the first read and write of the same key, as one *round*. Its
-writes go as one batch, and its reads beside them. With `redis-benchmark -c 1 -d 2048 -r 100000
--t set,get -P N`, on 30 servers with their folders in memory, one run each:
+the commands that have come, up to the first read and write of the same key or 16 writes of one, as
+one *round*. Its writes go as one batch, and its reads beside them. With `redis-benchmark -c 1 -d
+2048 -r 100000 -t set,get -P N`, on 30 servers with their folders in memory, one run each:
 
 | pipeline | `SET`s a second | `GET`s a second |
 |---|---|---|

@@ -10,10 +10,10 @@ written: a drain ordered during a growth makes chains (A to B, B to C), and "B h
 slots" then reads as "done" before B has ever had them.
 
 So the coordinator keeps only a *goal*: where each slot should be. It compares each cell's report
-with the goal, and names the first slots that are in the wrong place. The map follows the cells'
-reports, and the claim with the highest count of hands wins, so their order doesn't matter. Nothing
-has to be resumed, and the goal may change at any time. Only the slots of the cell that comes or
-goes change hands. A drained cell is removed once it has sealed itself *and* the map knows its
+with the goal, and names the longest run of slots that is in the wrong place. The map follows the
+cells' reports, and the claim with the highest count of hands wins, so their order doesn't matter.
+Nothing has to be resumed, and the goal may change at any time. Only the slots of the cell that comes
+or goes change hands. A drained cell is removed once it has sealed itself *and* the map knows its
 slots' new homes, because until then routers need its redirects.
 
 ## Changing a seat

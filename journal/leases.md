@@ -18,8 +18,8 @@ pause. No clock may run over 2% faster than another.
   it asked, and ends before the leader's lease. So no old lease is alive when a new leader begins.
 - **The second watermark is the apply index.** The leader applies an entry only when every lease
   holder has it, and followers apply only what the leader has applied. Acknowledgements, "absent"
-  and proofs all come from applied state, so none needs a check of its own. A follower waits on
-  keys that its unapplied entries touch.
+  and proofs all come from applied state, so none needs a check of its own. For a key that
+  its unapplied entries touch, a follower sends the reader to the leader.
 - A grant names a *floor*: what the leader had applied when that run of leases began. Those entries
   didn't wait for this follower, so it must apply them before it reads.
 

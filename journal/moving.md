@@ -37,11 +37,12 @@ and they follow by ordinary moves. The slots have no home for one commit, in whi
 
 ## What it costs
 
-A move is four entries, and a fifth at the home if the item wasn't leaving home, whatever the
-number of items in it. Closes and Repoints of many moves share entries, in ticks of 100 ms.
+A move is five entries, whatever the number of items in it, and one more at each home that must be
+told. Closes and Repoints of many moves share entries, in ticks of 100 ms.
 
-A write never waits for a move: an item written after Begin simply stays. The price is that an item
-written every few milliseconds can't be moved at all.
+A write doesn't wait for a move: an item written after Begin simply stays. The price is that an item
+written every few milliseconds can't be gathered. A drain must move it all the same, and so may delay
+its writes for up to 0.5 s.
 
 ## How it was checked
 
@@ -68,5 +69,5 @@ directory doesn't list.
 
 ## Wrong guesses
 
-Both bugs that the simulation found in this code were about waiting, not safety: see `bugs.md`. We
-had spent all our care on the safety argument.
+The bugs that the simulation found in this code were about waiting, not safety: see
+[bugs.md](bugs.md). We had spent all our care on the safety argument.

@@ -59,7 +59,7 @@ def write_steps(line, named):
 
 
 def is_malformed(line, named):
-    """Whether a reply drops a key, or an error isn't of the contract's form."""
+    """Whether a reply drops a key, or an error isn't of the documented form."""
     command, reply = line["command"], line.get("reply")
     verb, keys = command[0], keys_of(command)
     if "error" in line:
