@@ -23,6 +23,8 @@ struct Plan {
     script: Arc<Script>,
     sets: Vec<Set>,
     cells: Vec<u16>,
+    /// Differs from run to run, or a second run would send the sets to where they already are.
+    salt: usize,
     turn_interval: Duration,
     start: Instant,
     next_turn: AtomicUsize,
@@ -50,6 +52,7 @@ impl Mover {
             script,
             sets,
             cells: cells.into_iter().collect(),
+            salt: std::process::id() as usize,
             turn_interval: Duration::from_secs_f64(mean_items as f64 / items_per_second),
             start: Instant::now(),
             next_turn: AtomicUsize::new(0),
@@ -78,7 +81,8 @@ impl Plan {
             let Some(left) = due.checked_duration_since(Instant::now()) else {
                 // Each lap sends a set one cell further, so that only its first move can be idle.
                 let (lap, index) = (turn / self.sets.len(), turn % self.sets.len());
-                let first_cell = xxh3_64(&index.to_le_bytes()) as usize % self.cells.len();
+                let first_cell =
+                    xxh3_64(&(index ^ (self.salt << 8)).to_le_bytes()) as usize % self.cells.len();
                 let cell = self.cells[(first_cell + lap) % self.cells.len()];
                 let catalogue = self.script.trace().catalogue();
                 let keys = self.sets[index].items.iter().map(|&item| catalogue.key(item));
