@@ -1,0 +1,85 @@
+# What broke on the way to Tallow
+
+**The problem.** Every part had been tried on a few dozen servers with a few thousand items each.
+We listed what we expected to break at full size, and measured each. The figures and their commands
+are in [sizing](../docs/sizing.md). This is what we changed, and what we got wrong.
+
+## Suspects that were innocent
+
+| we expected trouble from | what we found |
+|---|---|
+| 400 routers, each connected to 333 cells | 0.16% of a core for a server, and 4.5% for the coordinator |
+| whole maps, outlooks and overviews being sent | they are in those figures |
+| a feed of 50,000 moves a second | 1.3% of a router's core |
+| all gateways restarting together | 40 took four leaders to 58% of a core, for 5 s |
+
+Hint snapshots still page through every displaced item. We left that, and name it as a next limit.
+
+## A restart would have ended in a rebuild
+
+A server checks its whole table when it starts: 22 s for 5 million items, so about 65 s for 15 million.
+Its peers kept 32 MiB of log for it, which is 27 s of Tallow's writes and moves. So every restart would
+have ended in a snapshot, with seven more minutes away and twice the disk.
+
+Peers now keep a sixty-fourth of the table's size, up to 1 GiB, and only while somebody lacks it. The
+check and the allowance then grow together. We found this by arithmetic. The largest cell that we
+could run restarts just inside the old bound, so only a scenario test shows the fix.
+
+## A snapshot waited for the disk once for each value
+
+Values of 2 KB lie on pages of their own, all over the file, and LMDB's read-ahead is off. The server
+that gives a snapshot now asks the kernel for the next page's values while this page travels. Two idle
+cells, side by side, each with 21 GB on disk and 16 GB of memory, over the same 15 s:
+
+| the giver | the new table grew by |
+|---|---|
+| `a2f532d` | 53 MB/s |
+| with the prefetch, `0b09bd8` | 144 MB/s |
+
+They were different machines, and their caches held different things, so the ratio is rough. It
+matters because a rebuild that outlasts 1 GiB of log, about 14 minutes at Tallow, starts again.
+
+We saw that happen. While we loaded 120 MB a second into a cell, one follower fell behind, and began
+its snapshot nearly twenty times. It finished only after the load. Nothing slows writes for a follower's sake.
+
+## A collapse, and a fix that wasn't one
+
+Our first run on the large cells offered the full rate at once, to cold caches, while every set was
+gathering. Answers fell to a few a second, with both leaders at 100% of a core. We guessed that a
+backlog of reads delayed the followers' leases, and ended each router's turn after 100 µs. On one
+machine with 8 cores:
+
+    huddle up --servers 6 --dir cluster --move-budget 1000000 --capacity 16GB
+    huddle bench builtin:tallow,scale=0.25,hours=1 --gateway 127.0.0.1:6379 --direct --copies 0 \
+        --clients 12 --rate 12000 --warmup 0 --seconds 12 --force-moves 750
+
+| | answered a second | errors |
+|---|---|---|
+| `0b09bd8` | 4,308 | 78,871 |
+| short turns (never committed) | 4,338 | 79,296 |
+| `08fb2ce`: cheaper reads, and moves that give way | 11,999 | 0 |
+
+So the guess was wrong, and we dropped it. We didn't repeat the cold start at the full rate.
+
+## A refused offer still costs its target
+
+In a storm, the target's capacity and inbound rate held, and its p99 rose ninefold. An offer carries
+its values, so the limit on what a cell *admits* was no limit on what it *receives*. A source now
+holds an operator's orders back while it has its share of the target's burst under way.
+
+| read p99: before, while filling, when full | at 16 MiB/s | at 1.5 MB/s |
+|---|---|---|
+| `08fb2ce` | 3.0, 27.7, 30.8 ms | 3.6, 13.8, 7.7 ms |
+| paced, `6987c97` | 3.9, 20.0, 8.9 ms | 3.3, 11.9, 11.9 ms |
+
+One run each. It helps at the default rate, shows no gain at the low one, and doesn't reach 2x.
+
+Asking before sending the values would bound this properly, for the ledger's moves too. It costs
+every move a round trip, and we didn't build it.
+
+## Mistakes in measuring
+
+- We ran 1,000 servers at a fan-out of 95 on a machine that others had already filled. Twice.
+  Queries timed out, their evidence was lost, and gathering lagged the simulator's by minutes.
+- `--force-moves` starts from the same sets each time, so a second run orders them to where they
+  already are. We asked for 750 moves a second and got 183. The tables give the moves that happened.
