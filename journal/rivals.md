@@ -18,8 +18,8 @@ Seventeen workloads, on the policy of `cad2368`, which did well on all the kind 
 | `drift` on 9 servers | never gathered: 2.86 of 3 | fixed |
 | `long-tail` with 1 MB of evidence | 277 s to replay, not 5: the ledger looked over every bid each time | fixed |
 | `storm` at full size | the busiest server served 889 items a second, with a limit of 200 | fixed |
-| `giant` at full size | never gathered: 70.4 | see the tables |
-| `steady`, `SMALL` with no slack | 22.9: no cell had room to begin a swap | see the tables |
+| `giant` at full size | never gathered: 70.4 | 5.6 |
+| `steady`, `SMALL` with no slack | 22.9: no cell had room to begin a swap | in part: 2.6, at scale 0.3 |
 
 The first was the worst, since no read limit is the default. Every reference run has a limit, and the
 limit had been hiding it.
@@ -32,7 +32,7 @@ moves did pay. A set now dies after six reads.
 
 `groups` is the design that we didn't choose. A cell keeps a record for each group that it wants, not
 for each item that it holds, and pulls in a whole query's items at once. We expected it to win where
-evidence is scarce, and it does. Both at `ba92a53`, `SMALL`:
+evidence is scarce, and at first it did; Huddle has since caught up on `long-tail` and `storm`. Both at `ba92a53`, `SMALL`:
 
 | | Huddle | `groups` |
 |---|---|---|
