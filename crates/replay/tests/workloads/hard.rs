@@ -53,10 +53,9 @@ fn sets_that_sleep_stay_gathered() {
         .keeps_the_read_limit();
 }
 
-/// A known weakness: these sets could gather, but their queries share too few items to agree where.
 #[test]
-fn giant_sets_come_to_no_harm() {
-    run("giant", "").does_as_well_as_hashing();
+fn a_set_larger_than_the_slack_makes_room() {
+    run("giant", "").touches_at_most(2.0);
 }
 
 #[test]
