@@ -79,7 +79,7 @@ every move a round trip, and we didn't build it.
 
 ## Mistakes in measuring
 
-- We ran 1,000 servers at a fan-out of 95 on a machine that others had already filled. Twice.
-  Queries timed out, their evidence was lost, and gathering lagged the simulator's by minutes.
+- We ran 1,000 servers at a fan-out of 95 on a machine that other work kept filling, three times with
+  the same options. Queries timed out, and gathering lagged the simulator's. All three are reported.
 - `--force-moves` starts from the same sets each time, so a second run orders them to where they
   already are. We asked for 750 moves a second and got 183. The tables give the moves that happened.
