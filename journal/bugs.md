@@ -126,3 +126,11 @@ Found by reading the code, and shown by sending `SET k v` 3,000 times in one pip
 sync slowed by 2 ms (`strace -f -e inject=fdatasync,fsync:delay_enter=2000 huddle up ...`). Writes to
 one key go one after another, and 2,048 commands shared one deadline, so a healthy cluster answered
 1,839 of them `UNAVAILABLE`. The gateway now starts a new round after 16 writes to one key.
+
+## Damage to a running server's table killed it without a word
+
+Found by the independent audit's `live_damage` (seed 4, one fault of 27). Bits flipped in the live
+files, and the server died with nothing in its log, where the guide says that it restarts by itself.
+No answer was wrong, and the same command brought it back. LMDB trusts its pages, so a bad one can
+fault before our checksum is compared. A memory fault now logs a line and starts the server again,
+which checks the whole file.

@@ -10,6 +10,7 @@ mod disks;
 mod event_loop;
 mod folder;
 mod links;
+mod memory_faults;
 mod metrics;
 mod ports;
 
@@ -69,6 +70,8 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let capacity_bytes = config.settings.capacity_bytes;
     let disks = Disks { folder, capacity_bytes, wake: wake.clone() };
     let node = Node::new(config, Box::new(disks), clock::now());
+    // Only now, so that a fault in opening the disks ends the process instead of repeating.
+    memory_faults::restart_on_fault()?;
     let links = Links::new(me.clone(), security.clone());
     let server = Rc::new(RefCell::new(Server::new(node, links, wake)));
 

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
-use huddle_launch::Process;
+use huddle_launch::{Process, Signal};
 use redis::Commands;
 
 use crate::load::Load;
@@ -53,6 +53,24 @@ fn a_leader_whose_table_rots_while_it_runs_starts_again_by_itself() {
     });
     cluster.wait_ready().unwrap();
     wait_until("the items can be read", || try_fetch(&mut redis, &keys).is_ok());
+}
+
+#[test]
+fn a_server_that_meets_a_memory_fault_starts_again_by_itself() {
+    let mut cluster = TestCluster::start(3);
+    let keys = keys("item", 50);
+    fill(&mut cluster.redis(), &keys);
+    let (server, log) = (Process::Server(1), cluster.log_path(Process::Server(1)));
+    for (faults, signal) in (1..).zip([Signal::BUS, Signal::BUS, Signal::SEGV]) {
+        cluster.signal(server, signal);
+        wait_until("the server has begun its next life", || {
+            let log = fs::read_to_string(&log).unwrap();
+            let last_life = log.rsplit("starting again").next().unwrap();
+            log.matches("a memory fault").count() == faults && last_life.contains("starting")
+        });
+        cluster.wait_ready().unwrap();
+    }
+    wait_until("the items can be read", || try_fetch(&mut cluster.redis(), &keys).is_ok());
 }
 
 #[test]
