@@ -10,7 +10,7 @@ cluster is broken under load, and its own checker judges the record.
 On other machines, run `load.py --gateways A,B,C --record DIR` against a new cluster, break it by
 any means, and then run `check.py DIR`. `costs.py` shows what each fault cost.
 
-**No promise was found broken.** See [other findings](#other-findings) and
+[The release](#the-release) was audited again. In the first audit, **no promise was found broken.** See [other findings](#other-findings) and
 [what wasn't covered](#not-covered).
 
 ## What was run
@@ -94,3 +94,68 @@ passwords. Pipelines, the client library, and the gateway's limits. Changing the
 the capacity. More than four cells, or saturating load: it was 1,000 to 3,000 commands a second.
 The fan-out of queries served from copies wasn't aimed at. Two owners at one instant, or an excess
 of capacity between two samples, can't be seen from outside unless an answer goes wrong.
+
+# The release
+
+A second auditor, who also read no source, checked the release, `4167404`, and added the seven
+scenarios of `harder.py`. This part supersedes the list above.
+
+**On `4167404`, no promise was found broken,** as they are now worded. Two were on earlier commits:
+one was fixed, and one narrowed. See [what was broken](#what-was-broken).
+
+| where | commit | seed | faults | reads | writes | items moved |
+|---|---|---|---|---|---|---|
+| one machine, all 18 scenarios at once | `df83bd0` | 4 | 452 | 1,854,079 | 764,919 | 172,890 |
+| 15 virtual machines | `df83bd0` | 3 | 13 | 325,606 | 157,984 | 23,590 |
+| one machine, all 18 scenarios at once | `4167404` | 4 | 439 | 1,658,121 | 662,539 | 157,912 |
+| 15 virtual machines | `4167404` | 3 | 13 | 257,484 | 126,548 | 19,528 |
+
+The separate machines had eight power cuts that drop unsynced writes (three single servers, two whole
+cells, and all servers three times) and five partitions (one of them one-way). Follower reads, copies,
+moves and pipelines were on. On one machine, data was in memory.
+
+## What was broken
+
+- **Damage could kill a running server.** On `df83bd0`, one of `live_damage`'s 27 faults made a server
+  die without a word, where it should restart by itself. Repeating that fault 132 times killed one
+  more, with SIGSEGV. No answer was wrong. `4167404` restarts on a memory fault.
+  In 552 more such faults, it did so 4 times, and no server died.
+- **Promise 4 was narrowed, not fixed.** On `df95fa0` (`steering`, seed 3), a server that was replaying
+  its log held 282,099 bytes, after the capacity had been lowered from 311,974 to 277,214. The
+  promises now say that a lower capacity binds a server once it has caught up. The check was loosened
+  to match: a server that isn't ready is held to the capacity that its peers had at its place in the log.
+
+## Verdicts on `4167404`
+
+| promise | evidence | verdict |
+|---|---|---|
+| 1. Acknowledged writes survive crashes, moves and power cuts | linearizability, and reading all back | kept |
+| 2. Reads return the latest value; every key is returned or named | the same; 309,614 copy hits in the runs that count them | kept |
+| 3. One owner | a census at rest; mid-move, only through linearizability | kept, as far as it shows |
+| 4. Capacity | peaked at 99.9%, while it was set anew 33 times | kept, as narrowed |
+| 4. Budget | at most 261 observed changes of owner a minute, of 300 | kept |
+| 5. Fan-out | 17,546 queries against a capture, with and without copies: no difference | kept |
+| 6. Faults cost time, never a right answer | all of the above, also with TLS and a password, and with saturated servers | kept |
+| One server down: served within 2 s; two down: failing within 3 s | at worst 0.92 s; 2.95 s | kept |
+| A pipeline is ordered by key | 270,029 pipelined commands, under faults | kept |
+| Adding and draining cells finishes | 19 of each, under faults, some with copies in use | kept |
+| Strangers are kept out; no password in a log; limits on keys, values and commands | `secured`, `limits` | kept |
+| Live damage, empty disks, the override, spares, rolling restarts | their scenarios | kept |
+
+## Other findings
+
+- **A restarted gateway may get no copies** while its twin keeps some. It isn't that everything gathers
+  on one cell: the largest held about half. With three cells, the shared keys' rents stay near zero,
+  probably because their owner's own queries vote against, so no copy is advised. It cost 0.1 to 0.2
+  servers a query. A read limit didn't help; with four cells, copies came back within 14 s.
+- `HUDDLE.MOVE` may take 15 s to fail when its cell is down, and holds up the replies behind it in a
+  pipeline. Its error then begins with `UNAVAILABLE`, although it says that the move may have happened.
+- The change to the first audit's owner check is sound: deleted keys that are away from home do count.
+
+## Still not covered
+
+Clocks that run at different rates, or stop. Full and slow disks, and a lossy network, since `61f0ea4`.
+TLS between separate machines, changing certificates, and the operator's own password. Changing the
+budget. The gateway's limits on clients and buffers. RESP3. More than six cells. The client library
+was judged only by `huddle bench`'s own check. Two owners at one instant, or an excess of capacity
+between two samples, still can't be seen from outside unless an answer goes wrong.
