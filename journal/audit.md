@@ -60,6 +60,16 @@ hit a free page, a file that is rebuilt, or the log's tail.
 - **Two down.** All 16 errors named exactly that cell's keys, after 3,001 to 3,012 ms, and other
   queries went on. The deadline is 3 s, so the reply came just after it. Routers now give up 2% early.
 
+## Again, after the speed work
+
+Commit `4167404`, five minutes each, side by side:
+
+    huddle audit --seconds 300 --seed 1
+    huddle audit --seconds 300 --seed 2 --servers 10 --capacity 300000 --move-budget 100
+
+No promise was broken, over 292 faults and 26.0 million checked operations. With one server down,
+recovery took at most 705 ms. With two down, the errors came within 2,950 ms.
+
 ## Can it fail?
 
 It has found no bug in Huddle so far: nor did eight shorter runs before this one, with 796 faults. So

@@ -1,0 +1,56 @@
+# The fault simulation
+
+## The problem
+
+The bugs that matter need three or four unlucky things at once, and real processes meet them too
+seldom, and never twice. So `crates/sim` runs the production `Node` and `Router` in one thread, on a
+simulated network, disks and clocks. A seed picks everything, and replays exactly.
+
+## Choices
+
+- **Our own event loop, not turmoil or madsim.** The logic does no I/O, so there was no runtime to
+  replace. We built only this one.
+- **Each seed leaves out about half the kinds of fault.** A few kinds at a high rate reach states that
+  all kinds at a low rate don't.
+- **Faults are aimed.** Half the victims are leaders. A server may crash at the very step in which it
+  applies a step of a move. A key is read again within 50 microseconds of anybody seeing a new value.
+- **Runs are short:** 6 to 13 s of faults. One in 25 lasts 100 s, since only that sees a permit reused.
+- **Porcupine checks the histories.** An unknown write would stay open for ever and double its search,
+  so `crates/history` turns those that nobody saw into spares, each of which may explain one answer.
+
+## What went wrong
+
+The very first run gave no verdict: it used 113 GB and was stopped. While a cell was down, writers
+went on sending, a hundred writes to one key overlapped, and the search exploded. Each key now has
+four writers who wait for their answers, and a search that takes 30 s fails the run. That is a
+lighter load during a stall than before. Scripts in `crates/node/tests/cluster/extremes.rs` cover
+piles of writes instead.
+
+Probes twice showed that a path we took for tested had hardly run: copies (see
+[that entry](follower-reads-and-copies.md)), and a router's requests that never leave. Both now have
+faults of their own, and the test fails if their probes stay at zero.
+
+We had expected it to find lost writes. Every [bug](bugs.md) that it found was something that never
+finished. The one wrong answer, a write sent twice under TLS, lay in a shell that it doesn't run,
+and was found by reading.
+
+## The long run
+
+    cargo run --profile checked -p huddle-sim -- --seeds 200000 --probes
+
+At `c404ad5`, in 3.4 hours of CPU. **No seed broke a promise.**
+
+| seeds | steps | faults | operations checked | items moved |
+|---|---|---|---|---|
+| 200,000 | 4,162,141,273 | 2,546,249 | 309,676,190 | 4,534,188 |
+
+| a crash at | Begin | Stage | Release | Cancel | Settle | Repoint | Close |
+|---|---|---|---|---|---|---|---|
+| times | 30,267 | 23,543 | 21,140 | 7,623 | 21,747 | 1,855 | 16,902 |
+
+Servers came back with an empty disk 166,320 times, and with an old one 122,217 times. The rarest
+paths that ran were a log that doesn't continue its table (292 times), and a new home dropping a
+pointer to a deleted key (350). `cargo test` runs the first 2,000 seeds, and each planted bug.
+
+It leaves out sockets, TLS, the storage engines, the gateway, values over 120 bytes, and more than
+40 keys. [The audit](audit.md) covers those.
