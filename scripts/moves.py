@@ -3,8 +3,9 @@
 
   rate    orders sets of 100 items from cell to cell as fast as they go, for longer than a permit
           cools. Also gives the CPU of a gateway that does nothing but follow the feeds.
-  storm   orders every item to one cell while that cell serves reads. Give --gateway to use a new
-          cluster that is running elsewhere, founded with the same --inbound-rate.
+  storm   aims every item at one cell while that cell serves reads. Give --gateway to use a new
+          cluster that is running elsewhere, founded with the same --inbound-rate. On one machine,
+          run it under taskset, and give the target and its reader other cores.
   herd    displaces every item, then restarts all gateways at once while a bystander reads.
 
 Set TMPDIR to say where the data goes. It prints one JSON object.
@@ -29,6 +30,10 @@ BUDGET = 10_000_000
 READ_SETS = 20
 # The storm fills its target in this long, at the inbound rate.
 FILL_SECONDS = 12
+# So many items at one cell make it a query's anchor.
+BAIT_ITEMS = 25
+# The checkpoints of the loading are over by then.
+SETTLE_SECONDS = 6
 
 
 def status(gateway):
@@ -40,18 +45,17 @@ def keys_of(number):
 
 
 @contextlib.contextmanager
-def trace_of(options, sets):
-    """A trace whose queries each read one of `sets`, whole."""
+def trace_of(options, queries):
     with tempfile.NamedTemporaryFile("w", suffix=".trace") as trace:
         print(f"# items={options.items}", file=trace)
-        for number in sets:
-            print(*keys_of(number), file=trace)
+        for keys in queries:
+            print(*keys, file=trace)
         trace.flush()
         yield trace.name
 
 
-def bench(options, sets, gateways, *more, load="none", on_line=None):
-    with trace_of(options, sets) as trace:
+def bench(options, queries, gateways, *more, load="none", on_line=None):
+    with trace_of(options, queries) as trace:
         common = ["--gateway", ",".join(gateways), "--value-bytes", options.value_bytes, "--load", load]
         return lab.bench(options.program, trace, *common, *more, on_line=on_line)
 
@@ -91,7 +95,8 @@ def rate(options, cluster, gateways):
     with ordering(gateways[:-1], sets, lambda: random.randrange(cells), options.movers):
         time.sleep(5)
         began, moves_before, cpu_before = sample()
-        reads = bench(options, sets, gateways[:-1], "--rate", 100, "--clients", 4, "--warmup", 0, "--seconds", 70)
+        load = ["--rate", 100, "--clients", 4, "--warmup", 0, "--seconds", options.seconds]
+        reads = bench(options, map(keys_of, sets), gateways[:-1], *load)
         ended, moves_after, cpu_after = sample()
     seconds, moves = ended - began, moves_after - moves_before
     feed, *servers = [after - before for before, after in zip(cpu_before, cpu_after)]
@@ -106,8 +111,10 @@ def rate(options, cluster, gateways):
     } | {name: reads[name] for name in ("fanout", "errors", "wrong_answers")}
 
 
-def storm(options, _, gateways):
+def storm(options, cluster, gateways):
     sets = range(options.items // SET_ITEMS)
+    if options.target_cores:
+        pin_target(cluster, options.target_cores)
     for number in sets[:READ_SETS]:
         lab.call(gateways[0], "HUDDLE.MOVE", 0, *keys_of(number))
     held = max(cell["bytes"] for cell in status(gateways[0])["cells"])
@@ -123,13 +130,20 @@ def storm(options, _, gateways):
 
     def read():
         load = ["--direct", "--clients", 4, "--rate", options.rate, "--warmup", 1, "--seconds", 9]
-        run = bench(options, sets[:READ_SETS], gateways, *load)
-        return {name: run[name] for name in ("p50_ms", "p99_ms", "fanout", "errors", "wrong_answers")}
+        first = samples[-1]
+        with on_cores(options.reader_cores):
+            run = bench(options, map(keys_of, sets[:READ_SETS]), gateways, *load)
+        taken_in = (samples[-1][2] - first[2]) / (samples[-1][1] - first[0])
+        figures = {name: run[name] for name in ("p50_ms", "p99_ms", "fanout", "errors", "wrong_answers")}
+        return figures | {"share_of_inbound_rate": round(taken_in / options.inbound_rate, 3)}
 
-    watcher = threading.Thread(target=watch)
+    watcher = threading.Thread(target=watch, daemon=True)
     watcher.start()
-    runs = {"before": read()}
-    with ordering(gateways, sets[READ_SETS:], lambda: 0, options.movers):
+    aiming = ledgers_aiming if options.by == "ledgers" else orders_aiming
+    with aiming(options, gateways, sets[READ_SETS:]) as begin:
+        time.sleep(SETTLE_SECONDS)
+        runs = {"before": read()}
+        begin()
         runs["filling"] = read()
         time.sleep(FILL_SECONDS)
         runs["full"] = read()
@@ -142,6 +156,64 @@ def storm(options, _, gateways):
     return runs | {"most_of_capacity": fullest / capacity, "most_of_inbound_rate": fastest / options.inbound_rate}
 
 
+@contextlib.contextmanager
+def orders_aiming(options, gateways, sets):
+    """Yields a function that has operators order `sets` to cell 0, over and over."""
+    with contextlib.ExitStack() as stack:
+        yield lambda: stack.enter_context(ordering(gateways, sets, lambda: 0, options.movers))
+
+
+@contextlib.contextmanager
+def ledgers_aiming(options, gateways, sets):
+    """Reads each of `sets` together with items of cell 0, while moves are paused, until every ledger
+    wants it there. Those reads go on gently throughout. Yields a function that lets the moves go."""
+    queries = [[*keys_of(number % READ_SETS)[:BAIT_ITEMS], *keys_of(number)] for number in sets]
+    lab.call(gateways[0], "HUDDLE.ADMIN", "PAUSE")
+    bench(options, queries, gateways, "--clients", 8, "--rate", len(sets), "--warmup", 0, "--seconds", 30)
+    stop = threading.Event()
+
+    def keep_reading():
+        start = 0
+        while not stop.is_set():
+            load = ["--clients", 2, "--rate", 200, "--warmup", 0, "--seconds", 5, "--from", start]
+            start = bench(options, queries, gateways, *load)["next_query"]
+
+    reader = threading.Thread(target=keep_reading)
+    reader.start()
+    try:
+        yield lambda: lab.call(gateways[0], "HUDDLE.ADMIN", "RESUME")
+    finally:
+        lab.call(gateways[0], "HUDDLE.ADMIN", "PAUSE")
+        stop.set()
+        reader.join()
+
+
+def pin_target(cluster, cores):
+    for server in cluster.servers.values():
+        if server["cell"] == 0:
+            for thread in os.listdir(f"/proc/{server['pid']}/task"):
+                os.sched_setaffinity(int(thread), cores)
+
+
+@contextlib.contextmanager
+def on_cores(cores):
+    """What this thread starts meanwhile runs on `cores`, if there are any."""
+    if not cores:
+        yield
+        return
+    usual = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cores)
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, usual)
+
+
+def core_range(text):
+    first, _, last = text.partition("-")
+    return range(int(first), int(last or first) + 1)
+
+
 def herd(options, cluster, gateways):
     sets, cells = range(options.items // SET_ITEMS), options.servers // 3
     with ordering(gateways, sets, lambda: random.randrange(cells), options.movers, laps=1) as threads:
@@ -150,7 +222,7 @@ def herd(options, cluster, gateways):
     displaced = cluster.status()["moves"]
     lab.note(f"{displaced} items are displaced")
     cpu, found = [], {}
-    queries = random.sample(sets, len(sets))
+    queries = [keys_of(number) for number in random.sample(sets, len(sets))]
 
     def restart_and_read():
         for gateway in cluster.gateways[1:]:
@@ -199,6 +271,10 @@ def main():
     parser.add_argument("--movers", type=int, default=256, help="orders under way at once")
     parser.add_argument("--rate", type=int, default=1000, help="queries a second beside a storm or a herd")
     parser.add_argument("--inbound-rate", type=int, default=16 << 20)
+    parser.add_argument("--seconds", type=int, default=70, help="how long a rate is measured")
+    parser.add_argument("--by", choices=("orders", "ledgers"), default="orders", help="who makes the storm")
+    parser.add_argument("--target-cores", type=core_range, help="FIRST-LAST, for the storm's target alone")
+    parser.add_argument("--reader-cores", type=core_range, help="FIRST-LAST, for the client that times it")
     parser.add_argument("--program", default=lab.PROGRAM)
     options = parser.parse_args()
     lab.prepare()
@@ -208,7 +284,7 @@ def main():
     with local as cluster:
         gateways = (options.gateway or cluster.addresses).split(",")
         lab.call(gateways[0], "HUDDLE.ADMIN", "BUDGET", BUDGET)
-        bench(options, [0], gateways, "--load-only", load="all")
+        bench(options, [keys_of(0)], gateways, "--load-only", load="all")
         print(json.dumps(rows[options.row](options, cluster, gateways)))
 
 
