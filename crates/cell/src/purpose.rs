@@ -1,6 +1,7 @@
 //! Why a replica proposed an entry, and so what it must do once that entry is applied.
 
 use huddle_replica::Urgency;
+use huddle_wire::moves::Size;
 use huddle_wire::policy::Reason;
 use huddle_wire::{CellId, ConnectionId, KeyHash, MoveId, RequestId};
 
@@ -49,6 +50,7 @@ pub(crate) struct Departure {
     pub target: CellId,
     pub reason: Reason,
     pub items: Vec<KeyHash>,
+    pub size: Size,
     /// The operator who waits for them.
     pub order: Option<Asker>,
 }

@@ -10,6 +10,10 @@ use crate::{CellId, KeyHash, MoveId, SlotRange};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum MoveMessage {
+    /// Source to target: may it offer items of this size?
+    Ask { id: MoveId, reason: Reason, size: Size },
+    /// Target to source: offer them now.
+    Invite { id: MoveId },
     /// Source to target: please stage this cargo.
     Offer { id: MoveId, reason: Reason, cargo: Cargo },
     /// Target to source: the items at these positions of the move are staged, or the room for its
@@ -28,6 +32,27 @@ pub enum MoveMessage {
     Repointed { keys: Vec<(Bytes, u64)> },
     /// Former home to source: the slots of these keys have gone to other cells.
     HomesMoved { homes: Vec<(KeyHash, CellId)> },
+}
+
+/// What the items of a move count toward capacity.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Size {
+    /// All of them.
+    pub bytes: u64,
+    /// The smallest. A target without room for it has none for any.
+    pub least_bytes: u64,
+}
+
+impl Size {
+    /// The size of items that count for so much each.
+    pub fn of(items_bytes: impl IntoIterator<Item = u64>) -> Self {
+        let items = items_bytes.into_iter().map(|bytes| Self { bytes, least_bytes: bytes });
+        let join = |some: Self, more: Self| Self {
+            bytes: some.bytes + more.bytes,
+            least_bytes: some.least_bytes.min(more.least_bytes),
+        };
+        items.reduce(join).unwrap_or_default()
+    }
 }
 
 /// What a move carries.

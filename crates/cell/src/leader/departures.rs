@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_wire::moves::Size;
 use huddle_wire::policy::{Mark, Reason};
 use huddle_wire::{CellId, KeyHash, Time};
 use rustc_hash::FxHashSet;
@@ -62,12 +63,12 @@ impl Leader {
         let insists = reason == Reason::Homing && base.is_draining() && self.homing.has_failed();
         let frozen_until = if insists { now + FREEZE_MAX } else { Time::ZERO };
         let mut begun = 0;
-        for items in split(base, items) {
+        for (items, sizes) in split(base, items) {
             let hashes: Vec<_> = items.iter().map(|(key, _)| KeyHash::of(key)).collect();
-            let sizes: Vec<_> = items.iter().map(|(key, _)| stored_bytes(base, key)).collect();
+            let size = Size::of(sizes.iter().copied());
             let command =
                 Command::Begin { target, reason, items, granted_total: self.granted_total };
-            let departure = Departure { target, reason, items: hashes.clone(), order };
+            let departure = Departure { target, reason, items: hashes.clone(), size, order };
             let may_go = target != base.state.id && self.moving.room_bytes() > 0;
             if may_go && base.propose_errand(&command, Errand::Begin(departure)) {
                 self.permits_proposed += hashes.len() as u64;
@@ -84,13 +85,13 @@ impl Leader {
     }
 
     pub(super) fn begun(&mut self, now: Time, base: &mut Base, index: u64, departure: Departure) {
-        let Departure { target, reason, mut items, order } = departure;
+        let Departure { target, reason, mut items, size, order } = departure;
         self.permits_proposed -= items.len() as u64;
         if let Some(outgoing) = base.state.outgoing.get(&index) {
             let taken: FxHashSet<_> =
                 outgoing.items().iter().map(|at| KeyHash::of(&at.key)).collect();
             items.retain(|hash| !taken.contains(hash));
-            self.mover.begun(now, base, index, order);
+            self.mover.begun(now, base, index, size, order);
         } else if let Some(asker) = order {
             self.orders.move_ended(asker);
         }
@@ -132,17 +133,24 @@ pub(super) fn may_begin(base: &Base) -> bool {
         && base.proposals.len() < BACKLOG_ENTRIES_MAX
 }
 
+/// The items of one move, and what each counts toward capacity.
+type Slice = (Vec<(Bytes, Mark)>, Vec<u64>);
+
 /// Cuts items into moves of bounded size.
-fn split(base: &Base, items: Vec<(Bytes, Mark)>) -> Vec<Vec<(Bytes, Mark)>> {
-    let mut moves: Vec<Vec<_>> = Vec::new();
+fn split(base: &Base, items: Vec<(Bytes, Mark)>) -> Vec<Slice> {
+    let mut moves: Vec<Slice> = Vec::new();
     let mut bytes = 0;
     for (key, mark) in items {
-        if bytes >= MOVE_BYTES || moves.last().is_none_or(|last| last.len() >= MOVE_ITEMS_MAX) {
-            moves.push(Vec::new());
+        if bytes >= MOVE_BYTES || moves.last().is_none_or(|(last, _)| last.len() >= MOVE_ITEMS_MAX)
+        {
+            moves.push(Slice::default());
             bytes = 0;
         }
-        bytes += stored_bytes(base, &key);
-        moves.last_mut().expect("pushed just above").push((key, mark));
+        let (items, sizes) = moves.last_mut().expect("pushed just above");
+        let item_bytes = stored_bytes(base, &key);
+        bytes += item_bytes;
+        items.push((key, mark));
+        sizes.push(item_bytes);
     }
     moves
 }

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_placement::room_bytes;
-use huddle_wire::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
-use huddle_wire::moves::{Cargo, MoveMessage, Parcel, Pointer, Verdict};
+use huddle_wire::limits::{FRAME_BYTES_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
+use huddle_wire::moves::{Cargo, MoveMessage, Parcel, Pointer, Size, Verdict};
 use huddle_wire::policy::Reason;
 use huddle_wire::{CellId, KeyHash, MoveId, Time, probe};
 
+use super::invitations::Invitations;
 use super::{BACKLOG_ENTRIES_MAX, Leader};
 use crate::base::Base;
 use crate::purpose::Errand;
@@ -23,10 +24,31 @@ const EPOCH_MAX: u64 = u64::MAX / 2;
 
 /// The inbound rate may be passed by this much of it at once, and by one move.
 const BURST: Duration = Duration::from_millis(100);
+/// Invitations are put off by this much at a time while the log is backed up.
+const BACKLOG_WAIT: Duration = Duration::from_millis(2);
 
-/// How much any cell admits at once.
-pub(super) fn burst_bytes(base: &Base) -> u64 {
-    base.map.settings.inbound_bytes_per_second.saturating_mul(BURST.as_millis() as u64) / 1000
+/// One source's share of what any cell admits at once.
+pub(super) fn share_bytes(base: &Base) -> u64 {
+    let rate = base.map.settings.inbound_bytes_per_second;
+    let burst_bytes = rate.saturating_mul(BURST.as_millis() as u64) / 1000;
+    burst_bytes / base.map.live_cells().count().max(1) as u64
+}
+
+/// How long so many bytes take at the inbound rate.
+fn span_of(base: &Base, bytes: u64) -> Duration {
+    let rate = base.map.settings.inbound_bytes_per_second.max(1);
+    Duration::from_micros(bytes.min(FRAME_BYTES_MAX as u64) * 1_000_000 / rate)
+}
+
+/// Whether anything of a move could be staged now. It spares the log what would only be refused.
+fn has_room(base: &Base, reason: Reason, size: Size) -> bool {
+    let room_bytes = room_bytes(base.capacity_bytes(), Some(reason));
+    !base.is_draining() && base.state.totals.bytes.saturating_add(size.least_bytes) <= room_bytes
+}
+
+fn decline(base: &mut Base, id: MoveId) {
+    probe::hit("cell: an offer was declined");
+    base.send_move(id.source, MoveMessage::Declined { id });
 }
 
 #[derive(Debug, Default)]
@@ -36,6 +58,7 @@ pub(super) struct Intake {
     settling: BTreeSet<MoveId>,
     /// When the bytes admitted so far will have been earned, at the inbound rate.
     earned_at: Time,
+    invitations: Invitations,
 }
 
 impl Leader {
@@ -47,41 +70,81 @@ impl Leader {
         reason: Reason,
         cargo: Cargo,
     ) {
-        if let Some(incoming) = base.state.incoming.get(&id) {
-            let positions = incoming.positions();
-            return base.send_move(id.source, MoveMessage::Staged { id, positions });
-        }
-        if self.intake.staging.contains(&id) || !is_well_formed(&cargo) {
+        if self.intake.answer_repeat(base, id) || !is_well_formed(&cargo) {
             return;
         }
-        let is_rushed = self.intake.earned_at > now + BURST;
-        let is_busy = is_rushed || base.proposals.len() >= BACKLOG_ENTRIES_MAX;
-        if is_busy && matches!(reason, Reason::Order | Reason::Homing) {
-            // These have nowhere else to go, so the source had best simply offer them again.
-            return;
-        }
-        let (bytes, is_welcome) = match &cargo {
-            Cargo::Slots { reserve_bytes } => (*reserve_bytes, true),
+        let size = match &cargo {
+            Cargo::Slots { reserve_bytes } => Size::of([*reserve_bytes]),
             Cargo::Items(parcels) => {
-                let bytes = parcels.iter().map(|p| charge_bytes(&p.key, p.value.as_deref())).sum();
-                (bytes, !is_busy && bytes > 0 && self.admits(now, reason, parcels))
+                Size::of(parcels.iter().map(|it| charge_bytes(&it.key, it.value.as_deref())))
             }
         };
-        if !is_welcome || base.is_draining() {
-            probe::hit("cell: an offer was declined");
-            return base.send_move(id.source, MoveMessage::Declined { id });
+        if self.intake.earned_at > now + BURST || base.proposals.len() >= BACKLOG_ENTRIES_MAX {
+            return turn_away(base, id, reason);
+        }
+        let is_welcome = match &cargo {
+            Cargo::Slots { .. } => true,
+            Cargo::Items(parcels) => size.bytes > 0 && self.admits(now, reason, parcels),
+        };
+        if !is_welcome || !has_room(base, reason, size) {
+            return decline(base, id);
         }
         let room_bytes = room_bytes(base.capacity_bytes(), Some(reason));
         if base.propose_errand(&Command::Stage { id, cargo, room_bytes }, Errand::Stage(id)) {
-            let rate = base.map.settings.inbound_bytes_per_second.max(1);
-            let cost = Duration::from_micros(bytes.saturating_mul(1_000_000) / rate);
-            self.intake.earned_at = self.intake.earned_at.max(now) + cost;
+            self.intake.earned_at = self.intake.earned_at.max(now) + span_of(base, size.bytes);
             self.intake.staging.insert(id);
         }
     }
 }
 
+/// Answers a move that comes while the cell is too busy.
+fn turn_away(base: &mut Base, id: MoveId, reason: Reason) {
+    // These have nowhere else to go, so the source had best simply try again.
+    if !matches!(reason, Reason::Order | Reason::Homing) {
+        decline(base, id);
+    }
+}
+
 impl Intake {
+    pub fn ask(&mut self, base: &mut Base, id: MoveId, reason: Reason, size: Size) {
+        if self.answer_repeat(base, id) {
+            return;
+        }
+        if !has_room(base, reason, size) {
+            probe::hit("cell: an ask found no room");
+            decline(base, id);
+        } else if !self.invitations.join(id, span_of(base, size.bytes)) {
+            turn_away(base, id, reason);
+        }
+    }
+
+    /// Invites the offers whose turn has come, while there is still time and log to admit them.
+    pub fn invite(&mut self, now: Time, base: &mut Base) {
+        if base.proposals.len() >= BACKLOG_ENTRIES_MAX / 2 {
+            self.invitations.put_off(now + BACKLOG_WAIT);
+        }
+        if self.earned_at > now + BURST / 2 {
+            self.invitations.put_off(now + (self.earned_at - now - BURST / 2));
+        }
+        while let Some(id) = self.invitations.take_due(now) {
+            base.send_move(id.source, MoveMessage::Invite { id });
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.invitations.poll_timeout()
+    }
+
+    /// Says whether the move has been taken in already, and if it is staged, tells its source again.
+    fn answer_repeat(&self, base: &mut Base, id: MoveId) -> bool {
+        let Some(incoming) = base.state.incoming.get(&id) else {
+            return self.staging.contains(&id);
+        };
+        let positions = incoming.positions();
+        base.send_move(id.source, MoveMessage::Staged { id, positions });
+        true
+    }
+
     pub fn staged(&mut self, base: &mut Base, id: MoveId, applied: Applied) {
         self.staging.remove(&id);
         let answer = match applied {

@@ -8,6 +8,7 @@ mod crowding;
 mod departures;
 mod homing;
 mod intake;
+mod invitations;
 mod mover;
 mod moving;
 mod orders;
@@ -22,7 +23,7 @@ use std::time::Duration;
 use huddle_placement::Ledger;
 use huddle_wire::control::Notice;
 use huddle_wire::coordination::{Directive, Report};
-use huddle_wire::moves::MoveMessage;
+use huddle_wire::moves::{MoveMessage, Size};
 use huddle_wire::policy::Outlook;
 use huddle_wire::{CellId, KeyHash, RequestId, SlotRange, Time};
 
@@ -114,13 +115,20 @@ impl Leader {
 
     pub fn handle_move(&mut self, now: Time, base: &mut Base, from: CellId, message: MoveMessage) {
         match message {
+            MoveMessage::Ask { id, reason, size } => self.intake.ask(base, id, reason, size),
+            MoveMessage::Invite { id } => self.mover.invited(base, id),
             MoveMessage::Offer { id, reason, cargo } => self.consider(now, base, id, reason, cargo),
             MoveMessage::Settle { id, verdict, oldest_open } => {
                 self.intake.settle(base, id, verdict, oldest_open);
             }
             MoveMessage::Repoint { pointers } => intake::repoint(base, from, pointers),
             MoveMessage::Staged { id, positions } => self.mover.staged(base, id, &positions),
-            MoveMessage::Declined { id } => self.mover.declined(base, id),
+            MoveMessage::Declined { id } => {
+                if let Some(outgoing) = base.state.outgoing.get(&id.index) {
+                    self.orders.stay_away(now, outgoing.target);
+                }
+                self.mover.declined(base, id);
+            }
             MoveMessage::Settled { id } => self.mover.settled(base, id),
             MoveMessage::Repointed { keys } => self.mover.repointing.confirmed(keys),
             MoveMessage::HomesMoved { homes } => self.mover.repointing.homes_moved(&homes),
@@ -140,7 +148,7 @@ impl Leader {
             (Errand::Begin(departure), _) => self.begun(now, base, index, departure),
             (Errand::BeginHandover, _) => {
                 self.homing.handover_proposed = false;
-                self.mover.begun(now, base, index, None);
+                self.mover.begun(now, base, index, Size::default(), None);
             }
             (Errand::Decide, Applied::Decided(index)) => self.decided(now, base, index),
             (Errand::Stage(id), did) => self.intake.staged(base, id, did),
@@ -153,6 +161,7 @@ impl Leader {
 
     pub fn advance(&mut self, now: Time, base: &mut Base) {
         self.round_items_max = self.crowding.end_batch(now);
+        self.intake.invite(now, base);
         self.mover.advance(now, base);
         for asker in self.mover.take_orders_settled() {
             self.orders.move_ended(asker);
@@ -173,7 +182,12 @@ impl Leader {
 
     pub fn poll_timeout(&self) -> Time {
         let spend_at = if self.wants_to_spend { self.spend_at } else { Time::NEVER };
-        let timeouts = [self.mover.poll_timeout(), self.orders.poll_timeout(), spend_at];
+        let timeouts = [
+            self.intake.poll_timeout(),
+            self.mover.poll_timeout(),
+            self.orders.poll_timeout(),
+            spend_at,
+        ];
         timeouts.into_iter().fold(self.upkeep.poll_timeout(), Time::min)
     }
 

@@ -3,15 +3,20 @@
 //! offer, until the target answers; commit the verdict; tell the target, until it confirms; tell
 //! the homes, until they confirm; close.
 //!
+//! Receiving values costs a target whether or not it takes them. So only a few go uninvited, which
+//! is enough for most moves. For the rest this cell asks first, and offers when its turn comes.
+//!
 //! Every step may be repeated, so a new leader resumes from the state alone. An offer may be given
 //! up. A verdict may not: it is repeated, at a bounded rate, for as long as the target exists.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use huddle_wire::moves::MoveMessage;
-use huddle_wire::{CellStage, KeyHash, MoveId, Time, probe};
+use huddle_wire::moves::{MoveMessage, Size};
+use huddle_wire::{CellId, CellStage, KeyHash, MoveId, Time, probe};
 
+use super::intake::share_bytes;
+use super::moving::stored_bytes;
 use super::repointing::Repointing;
 use super::retry::Retry;
 use crate::base::Base;
@@ -22,28 +27,45 @@ use crate::state::{Command, Shipment};
 const TICK: Duration = Duration::from_millis(100);
 /// After this many unanswered offers the move is cancelled, which frees its permits.
 const OFFERS_MAX: u32 = 5;
+/// The most that one target is sent uninvited in a tick, however large this cell's share of it is.
+const UNINVITED_BYTES_MAX: u64 = 16 << 10;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Mover {
     drives: BTreeMap<u64, Drive>,
     pub repointing: Repointing,
     tick_at: Time,
+    /// What each target has been sent uninvited in this tick.
+    uninvited_bytes: BTreeMap<CellId, u64>,
     orders_settled: Vec<Asker>,
 }
 
 #[derive(Debug)]
 struct Drive {
     step: Step,
+    size: Size,
     order: Option<Asker>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
+    /// It waits for an invitation.
+    Asking(Retry),
     Offering(Retry),
     /// The verdict is in the log.
     Deciding,
     Settling(Retry),
     Repointing,
+}
+
+impl Step {
+    /// None for a step at which the target has nothing to answer.
+    fn retry(self) -> Option<Retry> {
+        match self {
+            Self::Asking(retry) | Self::Offering(retry) | Self::Settling(retry) => Some(retry),
+            Self::Deciding | Self::Repointing => None,
+        }
+    }
 }
 
 impl Mover {
@@ -54,15 +76,34 @@ impl Mover {
                 None => Step::Offering(Retry::default()),
                 Some(_) => Step::Settling(Retry::default()),
             };
-            (index, Drive { step, order: None })
+            let undecided = outgoing.items().iter().filter(|_| outgoing.verdict.is_none());
+            let size = Size::of(undecided.map(|item| stored_bytes(base, &item.key)));
+            (index, Drive { step, size, order: None })
         });
-        let (drives, repointing) = (drives.collect(), Repointing::default());
-        Self { drives, repointing, tick_at: now, orders_settled: Vec::new() }
+        Self { drives: drives.collect(), tick_at: now, ..Self::default() }
     }
 
-    pub fn begun(&mut self, now: Time, base: &mut Base, index: u64, order: Option<Asker>) {
-        self.drives.insert(index, Drive { step: Step::Offering(Retry::default()), order });
+    pub fn begun(
+        &mut self,
+        now: Time,
+        base: &mut Base,
+        index: u64,
+        size: Size,
+        order: Option<Asker>,
+    ) {
+        self.drives.insert(index, Drive { step: Step::Offering(Retry::default()), size, order });
         self.speak(now, base, index);
+    }
+
+    pub fn invited(&mut self, base: &mut Base, id: MoveId) {
+        if let Some(drive) = self.drives.get_mut(&id.index)
+            && id.source == base.state.id
+            && let Step::Asking(retry) = drive.step
+        {
+            probe::hit("cell: an offer was invited");
+            drive.step = Step::Offering(retry);
+            base.send_move(base.state.outgoing[&id.index].target, offer(base, id));
+        }
     }
 
     pub fn staged(&mut self, base: &mut Base, id: MoveId, positions: &[u32]) {
@@ -87,7 +128,7 @@ impl Mover {
     fn decide(&mut self, base: &mut Base, id: MoveId, verdict: &Command) {
         if let Some(drive) = self.drives.get_mut(&id.index)
             && id.source == base.state.id
-            && matches!(drive.step, Step::Offering(_))
+            && matches!(drive.step, Step::Asking(_) | Step::Offering(_))
             && base.propose_errand(verdict, Errand::Decide)
         {
             drive.step = Step::Deciding;
@@ -124,8 +165,8 @@ impl Mover {
             return;
         }
         self.tick_at = now + TICK;
-        let is_due = |drive: &Drive| matches!(drive.step, Step::Offering(retry) | Step::Settling(retry) if retry.at <= now);
-        for index in self.indexes(|_, drive| is_due(drive)) {
+        self.uninvited_bytes.clear();
+        for index in self.indexes(|_, drive| drive.step.retry().is_some_and(|it| it.at <= now)) {
             self.speak(now, base, index);
         }
         self.repointing.send(now, base);
@@ -158,27 +199,46 @@ impl Mover {
         let target = outgoing.target;
         // A cell is removed only once it has sealed itself with nothing staged.
         let is_gone = base.stage_of(target) == Some(CellStage::Removed);
-        let step = &mut self.drives.get_mut(&index).expect("the caller has its drive").step;
-        let (retry, message) = match (step, &outgoing.verdict) {
-            (Step::Offering(retry), _) if is_gone || retry.sent >= OFFERS_MAX => {
+        let Drive { step, size, .. } = self.drives[&index];
+        let mut retry = step.retry().expect("only such a step has something to say");
+        let attempt = retry.sent;
+        retry.note_sent(now);
+        let (step, message) = match &outgoing.verdict {
+            None if is_gone || attempt >= OFFERS_MAX => {
                 probe::hit("cell: an offer was given up");
                 return self.declined(base, id);
             }
-            (Step::Settling(_), _) if is_gone => return self.settled(base, id),
-            (Step::Offering(retry), None) => {
-                let cargo = outgoing.cargo(base.replica.table());
-                (retry, MoveMessage::Offer { id, reason: outgoing.reason, cargo })
+            None if self.goes_uninvited(base, target, size) => {
+                (Step::Offering(retry), offer(base, id))
             }
-            (Step::Settling(retry), Some(verdict)) => {
+            None => (Step::Asking(retry), MoveMessage::Ask { id, reason: outgoing.reason, size }),
+            Some(_) if is_gone => return self.settled(base, id),
+            Some(verdict) => {
                 let oldest_open = base.state.oldest_open_to(target).unwrap_or(index);
-                (retry, MoveMessage::Settle { id, verdict: verdict.clone(), oldest_open })
+                let settle = MoveMessage::Settle { id, verdict: verdict.clone(), oldest_open };
+                (Step::Settling(retry), settle)
             }
-            (step, _) => unreachable!("a move has nothing to say at {step:?}"),
         };
-        if retry.sent > 0 {
-            base.contacts.doubt(&base.map, target, retry.sent);
+        self.drives.get_mut(&index).expect("the caller has its drive").step = step;
+        if attempt > 0 {
+            base.contacts.doubt(&base.map, target, attempt);
         }
-        retry.note_sent(now);
         base.send_move(target, message);
     }
+
+    /// Counts a move toward what its target may be sent uninvited, if that leaves room for it. All
+    /// cells together then send no more than the inbound rate.
+    fn goes_uninvited(&mut self, base: &Base, target: CellId, size: Size) -> bool {
+        let sent_bytes = self.uninvited_bytes.entry(target).or_default();
+        let fits = *sent_bytes + size.bytes <= share_bytes(base).min(UNINVITED_BYTES_MAX);
+        if fits {
+            *sent_bytes += size.bytes;
+        }
+        fits || size.bytes == 0
+    }
+}
+
+fn offer(base: &Base, id: MoveId) -> MoveMessage {
+    let outgoing = &base.state.outgoing[&id.index];
+    MoveMessage::Offer { id, reason: outgoing.reason, cargo: outgoing.cargo(base.replica.table()) }
 }

@@ -1,9 +1,9 @@
 //! Operators' moves. They wait a little for permits, and are answered with how many items went.
 //!
-//! An offer carries its values, so a target pays for it even when it refuses. Orders therefore
-//! wait here while this cell has its share of what the target admits at once already under way.
+//! Operators can ask for any amount, as often as they like. So orders wait here while this cell has
+//! its share of what the target admits at once under way, and for a while after a refusal.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,18 +13,21 @@ use huddle_wire::policy::Reason;
 use huddle_wire::{CellId, CellStage, Time};
 
 use super::Leader;
-use super::intake::burst_bytes;
+use super::intake::share_bytes;
 use crate::base::Base;
 use crate::purpose::Asker;
 use crate::state::{ItemKey, Record, State, charge_bytes};
 
 /// Long enough for a few rounds with the coordinator. What hasn't set out by then stays.
 const PERMIT_WAIT: Duration = Duration::from_millis(1200);
+/// A target that has refused is left alone for this long. An order outlasts that twice.
+const STAY_AWAY: Duration = Duration::from_millis(500);
 const ORDERS_MAX: usize = 256;
 
 #[derive(Debug, Default)]
 pub(super) struct Orders {
     queue: VecDeque<Order>,
+    away_until: BTreeMap<CellId, Time>,
 }
 
 #[derive(Debug)]
@@ -71,9 +74,11 @@ impl Leader {
     }
 
     pub(super) fn spend_on_orders(&mut self, now: Time, base: &mut Base) {
-        let share_bytes = burst_bytes(base) / base.map.live_cells().count().max(1) as u64;
+        let share_bytes = share_bytes(base);
+        self.orders.away_until.retain(|_, until| *until > now);
         for position in 0..self.orders.queue.len() {
-            if self.orders.bytes_ahead_of(position) > share_bytes {
+            let is_away = self.orders.away_until.contains_key(&self.orders.queue[position].target);
+            if is_away || self.orders.bytes_ahead_of(position) > share_bytes {
                 continue;
             }
             let mut allowance = self.allowance(base);
@@ -105,6 +110,10 @@ impl Orders {
         let target = self.queue[position].target;
         let ahead = self.queue.range(..position).filter(|order| order.target == target);
         ahead.filter(|order| order.open_moves > 0).map(|order| order.offered_bytes).sum()
+    }
+
+    pub fn stay_away(&mut self, now: Time, target: CellId) {
+        self.away_until.insert(target, now + STAY_AWAY);
     }
 
     pub fn items_waiting(&self) -> u64 {

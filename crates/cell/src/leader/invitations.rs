@@ -1,0 +1,55 @@
+//! The sources that have asked to send their values here, and whose turn it is.
+//!
+//! Turns come one by one at the inbound rate, so the work of a storm lies evenly between reads. An
+//! invitation promises nothing: the offer that follows is judged like any other.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use huddle_wire::{MoveId, Time};
+
+/// Nobody joins a queue that would take longer than this, or that has this many in it.
+const WAIT_MAX: Duration = Duration::from_secs(1);
+const QUEUE_MOVES_MAX: usize = 1024;
+/// A turn that comes this late doesn't delay the next. Timers are no finer.
+const LATENESS: Duration = Duration::from_millis(2);
+
+#[derive(Debug, Default)]
+pub(super) struct Invitations {
+    /// Each with the time that its bytes take at the inbound rate.
+    queue: VecDeque<(MoveId, Duration)>,
+    queue_span: Duration,
+    next_at: Time,
+}
+
+impl Invitations {
+    /// Gives a move a place in the queue, unless it has one. False if there is none to give.
+    pub fn join(&mut self, id: MoveId, span: Duration) -> bool {
+        if self.queue.iter().any(|&(queued, _)| queued == id) {
+            return true;
+        }
+        let has_place = self.queue_span < WAIT_MAX && self.queue.len() < QUEUE_MOVES_MAX;
+        if has_place {
+            self.queue.push_back((id, span));
+            self.queue_span += span;
+        }
+        has_place
+    }
+
+    /// The move whose turn has come.
+    pub fn take_due(&mut self, now: Time) -> Option<MoveId> {
+        let (id, span) = self.queue.pop_front_if(|_| self.next_at <= now)?;
+        self.queue_span -= span;
+        self.next_at = if now - self.next_at > LATENESS { now } else { self.next_at } + span;
+        Some(id)
+    }
+
+    /// Gives nobody a turn before `at`.
+    pub fn put_off(&mut self, at: Time) {
+        self.next_at = self.next_at.max(at);
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        if self.queue.is_empty() { Time::NEVER } else { self.next_at }
+    }
+}
