@@ -84,6 +84,7 @@ pub struct Cluster {
     value_bytes: u64,
     under_way: VecDeque<(Time, Move)>,
     moves: u64,
+    batches: u64,
     peak_bytes: u64,
 }
 
@@ -126,6 +127,7 @@ impl Cluster {
             value_bytes: config.value_bytes,
             under_way: VecDeque::new(),
             moves: 0,
+            batches: 0,
             peak_bytes: fullest,
         }
     }
@@ -184,6 +186,7 @@ impl Cluster {
         });
         self.peak_bytes = self.peak_bytes.max(self.cells[target].bytes);
         if !offer.items.is_empty() {
+            self.batches += 1;
             self.under_way.push_back((now + MOVE_DELAY, offer));
         }
         declined
@@ -229,6 +232,11 @@ impl Cluster {
     /// Items moved so far.
     pub fn moves(&self) -> u64 {
         self.moves
+    }
+
+    /// Moves begun so far, of any number of items.
+    pub fn batches(&self) -> u64 {
+        self.batches
     }
 
     pub fn most_moves_of_one_item(&self) -> u32 {

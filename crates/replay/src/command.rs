@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use huddle_trace::Trace;
 
-use crate::{Config, Outcome, Sample, replay, report};
+use crate::{Causes, Config, Outcome, Sample, replay, report};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -69,14 +69,26 @@ fn describe(outcome: &Outcome) -> String {
         outcome;
     let Outcome { busiest_server_reads, mean_server_reads, peak_moves_per_minute, .. } = outcome;
     let (peak_percent, most_moves) = (outcome.peak_fill * 100.0, outcome.most_moves_of_one_item);
+    let causes = outcome.causes.map(describe_causes).unwrap_or_default();
     format!(
         "Second half of the queries
-  fan-out         {fanout:.2} servers a query (p99 {fanout_p99}); hashing would touch {fanout_hashed:.2}
+  fan-out         {fanout:.2} servers a query (p99 {fanout_p99}); hashing would touch {fanout_hashed:.2}{causes}
   moves           {moves_per_query:.4} items a query
   busiest server  {busiest_server_reads:.0} items a second (mean {mean_server_reads:.0})
 Whole run
   fan-out         {fanout_whole:.2} servers a query
   moves           {moves} items, at most {peak_moves_per_minute} in a minute and {most_moves} of one item
   fullest cell    {peak_percent:.1}% of capacity"
+    )
+}
+
+fn describe_causes(Causes { scattered, new, shared, waiting, redirects }: Causes) -> String {
+    format!(
+        "
+    {scattered:6.2}  in queries that have not gathered
+    {new:6.2}  for items never read before
+    {shared:6.2}  for items last read in other company
+    {waiting:6.2}  for items that have yet to join their company
+    {redirects:6.2}  for wrong hints"
     )
 }

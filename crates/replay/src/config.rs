@@ -45,6 +45,9 @@ pub struct Config {
     /// How often the `periodic` policy repartitions.
     #[arg(long, default_value_t = 60)]
     pub period_seconds: u64,
+    /// Also say why queries touch more than one cell.
+    #[arg(long)]
+    pub causes: bool,
     /// Seeds the shuffles and the choice of routers.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,

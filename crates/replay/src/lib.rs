@@ -8,6 +8,7 @@
 //! It leaves out faults, queueing and the size of values: all are alike. A run is deterministic.
 
 mod budget;
+mod causes;
 mod cluster;
 mod command;
 mod config;
@@ -17,6 +18,7 @@ mod replay;
 mod report;
 mod routers;
 
+pub use causes::Causes;
 pub use command::{Args, run};
 pub use config::Config;
 pub use outcome::{Outcome, Sample};

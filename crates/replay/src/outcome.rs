@@ -6,7 +6,7 @@ use huddle_wire::Time;
 use serde::Serialize;
 
 use crate::cluster::Cluster;
-use crate::{Config, PolicyName};
+use crate::{Causes, Config, PolicyName};
 
 /// The timeline has about this many samples.
 const SAMPLES: u64 = 240;
@@ -26,6 +26,11 @@ pub struct Outcome {
     pub fanout_hashed: f64,
     /// Items moved for each query, over the second half.
     pub moves_per_query: f64,
+    /// Moves for each query, over the second half. A move is a batch of items, with a fixed cost.
+    pub batches_per_query: f64,
+    /// Why queries touched more than one cell in the second half, if that was asked for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub causes: Option<Causes>,
     /// Items a second served by the busiest server, over the second half.
     pub busiest_server_reads: f64,
     /// Items a second served by the mean server, over the second half.
@@ -71,6 +76,7 @@ struct Totals {
     visits: u64,
     visits_hashed: u64,
     moves: u64,
+    batches: u64,
     moves_last_minute: u64,
     served: Vec<u64>,
 }
@@ -125,6 +131,10 @@ impl Tally {
         Time { micros: (self.current.queries as f64 * 1e6 / self.rate) as u64 }
     }
 
+    pub fn is_at_half(&self) -> bool {
+        self.current.queries == self.queries_in_all / 2
+    }
+
     /// Counts one query. At the end of a stretch, it returns the part of the run that is done.
     pub fn count(
         &mut self,
@@ -149,6 +159,7 @@ impl Tally {
             || queries - self.at_sample.queries >= self.queries_in_all.div_ceil(SAMPLES);
         if queries == half || stretch_ends {
             (self.current.moves, self.current.served) = (cluster.moves(), served.to_vec());
+            self.current.batches = cluster.batches();
             self.current.moves_last_minute = cluster.budget.last_minute(self.now());
         }
         if queries == half {
@@ -162,7 +173,8 @@ impl Tally {
         })
     }
 
-    pub fn finish(self, config: &Config, cluster: &Cluster) -> Outcome {
+    pub fn finish(self, config: &Config, cluster: &Cluster, causes: Option<Causes>) -> Outcome {
+        let batches = self.current.batches - self.at_half.batches;
         let second_half = self.current.since(&self.at_half, self.rate);
         Outcome {
             policy: config.policy,
@@ -171,6 +183,9 @@ impl Tally {
             fanout_p99: self.fanouts.value_at_quantile(0.99),
             fanout_hashed: second_half.fanout_hashed,
             moves_per_query: second_half.moves_per_query,
+            batches_per_query: batches as f64
+                / (self.current.queries - self.at_half.queries) as f64,
+            causes,
             busiest_server_reads: second_half.busiest_server_reads,
             mean_server_reads: second_half.mean_server_reads,
             fanout_whole: self.current.since(&Totals::default(), self.rate).fanout,

@@ -9,6 +9,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use crate::causes::Blame;
 use crate::cluster::Cluster;
 use crate::outcome::Tally;
 use crate::policies::Policy;
@@ -40,6 +41,9 @@ pub fn replay(
             let World { cluster, routers, policy, .. } = &mut world;
             match trace.operation(index) {
                 Operation::Query(items) => {
+                    if tally.is_at_half() {
+                        routers.blame.as_mut().map(Blame::take);
+                    }
                     let router = random.random_range(0..config.routers);
                     let fanout = routers.query(now, router, items, cluster, policy.as_mut());
                     if let Some((done, sample)) =
@@ -57,7 +61,8 @@ pub fn replay(
             }
         }
     }
-    Ok(tally.finish(config, &world.cluster))
+    let causes = world.routers.blame.as_mut().map(Blame::take);
+    Ok(tally.finish(config, &world.cluster, causes))
 }
 
 struct World {
@@ -71,7 +76,8 @@ impl World {
     fn new(trace: &Trace, config: &Config) -> Self {
         let cluster = Cluster::new(config, trace.catalogue());
         let policy = config.policy.build(config, &cluster);
-        Self { cluster, routers: Routers::new(config), policy, next_tick: Time::ZERO + TICK }
+        let routers = Routers::new(config, &cluster);
+        Self { cluster, routers, policy, next_tick: Time::ZERO + TICK }
     }
 
     fn advance(&mut self, until: Time) {

@@ -13,6 +13,7 @@ use huddle_wire::{CellId, KeyHash, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Config;
+use crate::causes::Blame;
 use crate::cluster::{Cluster, Move, Place};
 use crate::policies::{Policy, Query, Visit};
 
@@ -28,6 +29,8 @@ struct Router {
 
 /// Every router, and the load that they put on servers.
 pub struct Routers {
+    /// Only kept if asked for, since it slows a replay.
+    pub blame: Option<Blame>,
     routers: Vec<Router>,
     keeps_copies: bool,
     /// All routers hear the same feeds, so one table stands for all of theirs.
@@ -44,13 +47,14 @@ pub struct Routers {
 }
 
 impl Routers {
-    pub fn new(config: &Config) -> Self {
+    pub fn new(config: &Config, cluster: &Cluster) -> Self {
         let router = |_| Router {
             learned: FxHashMap::default(),
             chooser: CopyChooser::new(config.copies),
             copies: FxHashSet::default(),
         };
         Self {
+            blame: config.causes.then(|| Blame::new(cluster)),
             routers: (0..config.routers).map(router).collect(),
             keeps_copies: config.copies > 0,
             hints: Hints::new(Options::default().hint_bytes_max),
@@ -92,6 +96,9 @@ impl Routers {
         let (asked, touched, visits) = (&self.asked, &self.touched, &self.visits);
         let query = Query { router, items: &self.items, asked, touched, visits };
         policy.query(now, &query);
+        if let Some(blame) = &mut self.blame {
+            blame.count(&self.items, touched, cluster);
+        }
 
         let routed = policy.route(&query, self.served.as_flattened_mut());
         let fanout = routed.unwrap_or(self.touched.len());

@@ -9,6 +9,7 @@
 
 pub mod command;
 mod draw;
+mod drawn;
 mod hard;
 mod parse;
 mod shop;

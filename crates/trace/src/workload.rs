@@ -8,7 +8,7 @@ use std::str::FromStr;
 
 use clap::ValueEnum;
 
-use crate::{Catalogue, Operation, Trace, hard, shop};
+use crate::{Catalogue, Operation, Trace, drawn, hard, shop};
 
 const ITEMS: f64 = 2_000_000.0;
 const QUERIES_PER_HOUR: f64 = 1_080_000.0;
@@ -61,6 +61,8 @@ pub enum Mix {
     Skewed,
     /// Every item is in a set, and most sets are seldom read.
     LongTail,
+    /// Each seed draws its own sizes, overlap, noise and kinds of drift.
+    Drawn,
 }
 
 /// A recipe for a trace. As text: `NAME[,scale=X][,seed=N][,hours=N]`.
@@ -137,6 +139,7 @@ impl Workload {
         use Mix::{Drift, Popular, Random, Steady, Tallow};
         match self.mix {
             Steady | Drift | Popular | Tallow | Random => shop::generate(self, sink),
+            Mix::Drawn => drawn::generate(self, sink),
             _ => hard::generate(self, sink),
         }
     }
