@@ -1,7 +1,7 @@
 //! A family of workloads whose every habit is drawn from the seed, so that each seed is a new test.
 //!
 //! Sets overlap, have a core and a fringe, and change in five ways: they die, swap an item, split,
-//! merge, or trade popularity. Each trouble is absent from about half of the seeds.
+//! merge, or trade popularity. Some are gone after a few reads. Each trouble is absent from about half of the seeds.
 
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -47,6 +47,9 @@ struct Habits {
     swap_odds: f64,
     regroup_odds: f64,
     trade_odds: f64,
+    /// Queries for a passing fancy: a set of any items at all, read about so many times.
+    fancy_odds: f64,
+    fancy_reads: f64,
 }
 
 impl Habits {
@@ -64,6 +67,8 @@ impl Habits {
             swap_odds: maybe(random, (0.005, 0.08)),
             regroup_odds: maybe(random, (0.000_1, 0.001)),
             trade_odds: maybe(random, (0.000_1, 0.003)),
+            fancy_odds: maybe(random, (0.002, 0.05)),
+            fancy_reads: between(random, (0.5, 8.0)).max(1.0),
         }
     }
 }
@@ -87,6 +92,7 @@ struct Town {
     /// In order of popularity.
     sets: Vec<Vec<Item>>,
     set_ranking: Ranking,
+    fancy: Vec<Item>,
     favourites: Vec<Item>,
     favourite_ranking: Ranking,
 }
@@ -102,6 +108,7 @@ impl Town {
             habits: Habits::draw(&mut random),
             item_count,
             unused: 0,
+            fancy: Vec::new(),
             sets: Vec::new(),
             set_ranking: Ranking::new(set_count, set_skew, offset),
             favourites: (0..favourite_count).map(|_| random.random_range(0..item_count)).collect(),
@@ -182,6 +189,9 @@ impl Town {
 
     fn fill_query(&mut self, query: &mut Vec<Item>) {
         query.clear();
+        if self.random.random_bool(self.habits.fancy_odds) {
+            return self.read_the_fancy(query);
+        }
         while query.is_empty() {
             self.read_a_set(|item| query.push(item));
         }
@@ -194,6 +204,17 @@ impl Town {
         for _ in 0..self.random.random_range(0..=self.habits.strays_max) {
             add_once(query, self.any_item());
         }
+    }
+
+    fn read_the_fancy(&mut self, query: &mut Vec<Item>) {
+        if self.fancy.is_empty() || self.random.random_bool(1.0 / self.habits.fancy_reads) {
+            self.fancy.clear();
+            for _ in 0..between(&mut self.random, SET_ITEMS) as usize {
+                let item = self.any_item();
+                add_once(&mut self.fancy, item);
+            }
+        }
+        query.extend(&self.fancy);
     }
 
     fn read_a_set(&mut self, mut read: impl FnMut(Item)) {
