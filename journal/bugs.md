@@ -103,10 +103,30 @@ move items, it now turns their writes away while they move, for up to 0.5 s. Rou
 
 ## A cell could ignore a lower capacity
 
-Found by reading the code, and shown by
-`a_cell_that_a_lower_capacity_finds_too_full_grows_no_further`. The coordinator judges a new capacity
-by reports that may be a second old. A cell that had passed it meanwhile kept its old capacity, and
-went on filling up to that. It now admits bytes only within the lower of the two.
+Found by reading the code. The coordinator judged a new capacity by reports that may be a second old.
+A cell that had passed it meanwhile kept its old capacity, and went on filling up to that. Our first
+fix only stopped it growing. Such a capacity is now refused:
+`a_capacity_that_a_cell_has_passed_since_its_last_report_is_refused`.
+
+## A server could hold more than a capacity that had been lowered
+
+Found by the independent audit's `steering` (seed 3): a server that was replaying its log held 282,099
+bytes of 277,214. A capacity was judged by what the leaders held at that moment, and a server that is
+down or behind holds what they held earlier. At first we narrowed the promise, which was the wrong way
+round. A capacity below the most that any cell has ever held is now refused
+([lowering-limits](lowering-limits.md)).
+
+## A lower budget was shown before it held
+
+Known from the design, and once listed among the assumptions. Permits that were already out could
+pass it. It is now pending until they can't ([lowering-limits](lowering-limits.md)).
+
+## A move that may have happened was called `UNAVAILABLE`
+
+Found by reading the code, and shown by `a_move_that_fails_says_whether_it_may_have_happened`. That
+word promises that nothing was changed, but the client library used one error for "nobody was asked"
+and "nobody answered". The second is now `UNKNOWN`, as is any failure after some items have moved.
+Operators' orders had the same fault.
 
 ## A drain offered any number of bytes at once
 

@@ -124,6 +124,8 @@ moves and pipelines were on. On one machine, data was in memory.
   its log held 282,099 bytes, after the capacity had been lowered from 311,974 to 277,214. The
   promises now say that a lower capacity binds a server once it has caught up. The check was loosened
   to match: a server that isn't ready is held to the capacity that its peers had at its place in the log.
+  Both were later undone: [the system was fixed](lowering-limits.md), and the promise and the check
+  are again as first written.
 
 ## Verdicts on `4167404`
 

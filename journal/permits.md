@@ -25,7 +25,7 @@ change of leader loses. Permits are counted in running totals, so no message nee
 
 **What it costs.** A permit cools for 61.95 s: the minute, 2% for drift, and 0.75 s of slack and
 batching. So at most 96.8% of the budget can be used. A cell that is down keeps the permits that it
-held until it is back. After the budget is lowered, permits that are already out may still be spent.
+held until it is back. A lower budget [waits for the permits that are out](lowering-limits.md).
 
 `cargo test --release -p huddle-coordinator --test scenarios -- --include-ignored --nocapture`, at
 `caff6b7`, in virtual time:

@@ -187,29 +187,12 @@ class Audit:
             breaches.append(f"of {len(self.steps)} keys, cells count {self.counted} but own {self.located}")
         return breaches
 
-    def capacity_at(self, cell, applied):
-        """What ready servers of the cell were held to, in the samples either side of that log index."""
-        seen = [
-            (server["applied"], server["capacity"])
+    def capacity(self):
+        held = [
+            (server["bytes"], line["reply"]["capacity"], f"server {server['id']} at {line['start']}")
             for line in self.statuses
             for server in line["reply"]["servers"]
-            if server["ready"] and server["cell"] == cell
         ]
-        before = max((sample for sample in seen if sample[0] <= applied), default=(0, 0))
-        after = min((sample for sample in seen if sample[0] >= applied), default=(0, 0))
-        return max(before[1], after[1])
-
-    def capacity(self):
-        """A server that is catching up is held to the capacity in force at its place in the log."""
-        held, earlier = [], set()
-        for line in self.statuses:
-            earlier.add(line["reply"]["capacity"])
-            for server in line["reply"]["servers"]:
-                limit = line["reply"]["capacity"]
-                if server["bytes"] > limit and not server["ready"] and server["capacity"] in earlier:
-                    limit = max(limit, min(server["capacity"], self.capacity_at(server["cell"], server["applied"])))
-                    self.counts["samples over a capacity lowered since"] += 1
-                held.append((server["bytes"], limit, f"server {server['id']} at {line['start']}"))
         if self.last_status:
             limit = self.last_status["capacity"]
             held += [(sum(sizes), limit, f"cell {n} at the end") for n, sizes in self.live_items().items()]

@@ -25,10 +25,9 @@ def is_linearizable(*lines):
     return not any(map(first_impossible, history(*lines).steps.values()))
 
 
-def status(items=0, held=0, capacity=100, own=100, ready=True, applied=0):
-    servers = [{"id": 0, "cell": 0, "bytes": held, "capacity": own, "ready": ready, "applied": applied}]
-    cells = [{"id": 0, "items": items}]
-    return {"capacity": capacity, "move_budget": 2, "moves": 0, "servers": servers, "cells": cells}
+def status(items=0, held=0):
+    servers, cells = [{"id": 0, "bytes": held}], [{"id": 0, "items": items}]
+    return {"capacity": 100, "move_budget": 2, "moves": 0, "servers": servers, "cells": cells}
 
 
 def by_brute_force(steps):
@@ -130,19 +129,6 @@ class Checks(unittest.TestCase):
         self.assertTrue(history((0, 1, "HUDDLE.STATUS", status(held=101))).capacity())
         hidden = [(100, 101, "MGET k", ["w.1.90"]), (100, 101, "HUDDLE.LOCATE k", [0])]
         self.assertTrue(history(*hidden, (102, 103, "HUDDLE.STATUS", status())).capacity())
-
-    def test_lowered_capacity(self):
-        lowered = [status(applied=10), status(0, 0, 80, 80, applied=20), status(0, 0, 80, 80, applied=30)]
-        for *server, kept in (
-            (90, 80, 100, False, 15, True),
-            (90, 80, 100, True, 15, False),
-            (90, 80, 100, False, 25, False),
-            (101, 80, 100, False, 15, False),
-            (90, 80, 200, False, 15, False),
-        ):
-            replies = [*lowered, status(0, *server)]
-            audit = history(*[(n, n + 0.5, "HUDDLE.STATUS", reply) for n, reply in enumerate(replies)])
-            self.assertEqual(not audit.capacity(), kept, server)
 
     def test_over_budget(self):
         limit = (0, 1, "HUDDLE.STATUS", status())

@@ -95,9 +95,9 @@ impl Base {
         self.outputs.push_back(Output::Peer(to, PeerMessage::Cell { cell, message }));
     }
 
-    /// What new bytes must fit in. The log takes a lower capacity only once the cell is under it.
+    /// What new bytes must fit in.
     pub fn capacity_bytes(&self) -> u64 {
-        self.state.totals.capacity_bytes.min(self.map.settings.capacity_bytes)
+        self.state.totals.capacity_bytes
     }
 
     pub fn stage_of(&self, cell: CellId) -> Option<CellStage> {

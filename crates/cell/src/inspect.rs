@@ -58,6 +58,7 @@ impl Cell {
             bytes: totals.bytes,
             staged_bytes: totals.staged_bytes,
             capacity_bytes: totals.capacity_bytes,
+            capacity_serial: totals.capacity_serial,
             items: totals.items,
             moved: totals.permits.moved_total,
             open_moves: self.base.state.outgoing.len() as u32,

@@ -49,7 +49,7 @@ use tokio::sync::{mpsc, oneshot};
 pub use bytes::Bytes;
 pub use huddle_net::Security;
 pub use huddle_router::{Change, Counters, Options as RouterOptions, Reads, Rejected, Written};
-pub use huddle_wire::coordination::Order;
+pub use huddle_wire::coordination::{Effect, Order};
 pub use huddle_wire::data::Condition;
 pub use huddle_wire::{CellId, Map, ServerId};
 pub use types::*;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_router::{Found, Want};
 use huddle_wire::control::{Control, Notice};
-use huddle_wire::coordination::{Order, Overview};
+use huddle_wire::coordination::{Effect, Order, Overview};
 use huddle_wire::limits::REQUEST_KEYS_MAX;
 use huddle_wire::{CellId, CellStage, KeyHash, ServerEntry};
 use tokio::task::JoinSet;
@@ -79,12 +79,15 @@ impl Client {
         }
     }
 
-    /// Has the coordinator change the cluster.
-    pub async fn order(&self, order: Order) -> Result<(), Error> {
+    /// Has the coordinator change the cluster. An unknown effect is returned as [`Error::Unknown`].
+    pub async fn order(&self, order: Order) -> Result<Effect, Error> {
         let (map, order) = (self.map(), Control::Order { id: ID, order });
         let deadline = Instant::now() + self.inner.deadline;
         let console = &self.inner.console;
         match console.ask_leader(&map, map.coordinator, &order, CHANGE_TIMEOUT, deadline).await {
+            Ok(Notice::Ordered { result: Ok(Effect::Unknown), .. }) => Err(Error::Unknown(
+                "the coordinator changed leaders: the order may or may not be carried out".into(),
+            )),
             Ok(Notice::Ordered { result, .. }) => result.map_err(Error::Refused),
             other => Err(unanswered("the coordinator", other)),
         }
@@ -99,12 +102,13 @@ impl Client {
             Ok(Notice::Explained { rents, price, .. }) => {
                 Ok(Explanation { exists, cell, home, rents, price })
             }
-            other => Err(unanswered(&format!("cell {cell}"), other)),
+            _ => Err(Error::Unavailable(format!("cell {cell} has no leader that answers"))),
         }
     }
 
     /// Moves keys to `target` by the usual protocol, and says how many moved. A key stays if it is
     /// absent or there already, if it is written meanwhile, or if the budget or the room runs out.
+    /// After [`Error::Unknown`] some may have moved, or may yet; after any other error none has.
     pub async fn move_to(&self, target: CellId, keys: Vec<Bytes>) -> Result<u64, Error> {
         if !self.map().cell(target).is_some_and(|cell| cell.stage == CellStage::Active) {
             return Err(Error::Refused(format!("there is no cell {target} that takes items")));
@@ -113,15 +117,26 @@ impl Client {
         let mut moved = 0;
         for _ in 0..MOVE_ROUNDS_MAX {
             let mut moving = JoinSet::new();
-            for (source, keys) in self.by_owner(std::mem::take(&mut keys)).await? {
+            let owners = self.by_owner(std::mem::take(&mut keys)).await;
+            for (source, keys) in owners.map_err(|error| after_moving(moved, error))? {
                 if source != target {
                     moving.spawn(self.clone().move_from(source, target, keys));
                 }
             }
+            let mut errors = Vec::new();
             for result in moving.join_all().await {
-                let (count, not_owned) = result?;
-                moved += count;
-                keys.extend(not_owned);
+                match result {
+                    Ok((count, not_owned)) => {
+                        moved += count;
+                        keys.extend(not_owned);
+                    }
+                    Err(error) => errors.push(error),
+                }
+            }
+            if let Some(gravest) =
+                errors.into_iter().max_by_key(|it| matches!(it, Error::Unknown(_)))
+            {
+                return Err(after_moving(moved, gravest));
             }
         }
         Ok(moved)
@@ -155,7 +170,9 @@ impl Client {
                     moved += u64::from(count);
                     elsewhere.extend(not_owned);
                 }
-                other => return Err(unanswered(&format!("cell {source}"), other)),
+                other => {
+                    return Err(after_moving(moved, unanswered(&format!("cell {source}"), other)));
+                }
             }
         }
         Ok((moved, elsewhere))
@@ -175,8 +192,17 @@ impl Client {
 }
 
 fn unanswered(whom: &str, result: Result<Notice, Silence>) -> Error {
-    Error::Unavailable(match result {
-        Err(Silence::NotAsked) => format!("{whom} has no leader that can be reached"),
-        _ => format!("{whom} didn't answer, and may or may not have done what was asked"),
-    })
+    match result {
+        Err(Silence::NotAsked) => {
+            Error::Unavailable(format!("{whom} has no leader that can be reached"))
+        }
+        _ => Error::Unknown(format!(
+            "{whom} didn't answer, and may or may not have done what was asked"
+        )),
+    }
+}
+
+/// Once items have moved, no error may say that nothing was changed.
+fn after_moving(moved: u64, error: Error) -> Error {
+    if moved == 0 { error } else { Error::Unknown(format!("at least {moved} moved, but {error}")) }
 }

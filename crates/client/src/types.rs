@@ -70,7 +70,10 @@ pub enum Error {
     /// The cluster refused an order or a move, for this reason.
     #[error("{0}")]
     Refused(String),
-    /// The servers that were needed didn't answer.
+    /// An order or a move may or may not have been carried out, wholly or in part.
+    #[error("{0}")]
+    Unknown(String),
+    /// The servers that were needed didn't answer, and nothing was changed.
     #[error("{0}")]
     Unavailable(String),
     /// The runtime on which the client was connected has shut down. A write's outcome is unknown.
@@ -118,6 +121,15 @@ pub struct ClusterStatus {
     pub servers: Vec<ServerState>,
     /// The coordinator's view; none if it didn't answer.
     pub overview: Option<Overview>,
+}
+
+impl ClusterStatus {
+    /// The capacity that is promised. A server may know of a higher one sooner than the map does.
+    pub fn capacity_bytes(&self) -> u64 {
+        let replicas = self.servers.iter().flat_map(|server| &server.replica);
+        let ahead = replicas.filter(|replica| replica.capacity_serial > self.map.capacity_serial);
+        ahead.map(|replica| replica.capacity_bytes).fold(self.map.promised.capacity_bytes, u64::max)
+    }
 }
 
 /// One server.

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use huddle_wire::control::Notice;
-use huddle_wire::coordination::Order;
+use huddle_wire::coordination::{Effect, Order};
 use huddle_wire::peer::Output;
 use huddle_wire::{ConnectionId, RequestId, ServerId, Time};
 
@@ -18,15 +18,15 @@ use crate::orders::{Objection, Survey};
 const PATIENCE: Duration = Duration::from_secs(3);
 const WAITING_MAX: usize = 64;
 
-struct Pending {
+struct Taken {
     connection: ConnectionId,
     id: RequestId,
     order: Order,
     deadline: Time,
 }
 
-impl Pending {
-    fn answer(&self, result: Result<(), String>) -> Output {
+impl Taken {
+    fn answer(&self, result: Result<Effect, String>) -> Output {
         Output::Notice(self.connection, Notice::Ordered { id: self.id, result })
     }
 
@@ -37,9 +37,9 @@ impl Pending {
 
 #[derive(Default)]
 pub(crate) struct Docket {
-    waiting: Vec<Pending>,
+    waiting: Vec<Taken>,
     /// The orders that the round in flight carries out.
-    obeyed: Vec<Pending>,
+    obeyed: Vec<(Taken, Effect)>,
     vacating: Option<ServerId>,
 }
 
@@ -52,16 +52,21 @@ impl Docket {
         id: RequestId,
         order: Order,
     ) -> Option<Output> {
-        let pending = Pending { connection, id, order, deadline: now + PATIENCE };
+        let taken = Taken { connection, id, order, deadline: now + PATIENCE };
         if self.waiting.len() >= WAITING_MAX {
-            return Some(pending.answer(Err("too many orders are waiting".into())));
+            return Some(taken.answer(Err("too many orders are waiting".into())));
         }
-        self.waiting.push(pending);
+        self.waiting.push(taken);
         None
     }
 
     pub fn has_waiting(&self) -> bool {
         !self.waiting.is_empty()
+    }
+
+    /// Whether an order is waiting for the cells to accept this capacity.
+    pub fn awaits_capacity(&self, bytes: u64) -> bool {
+        self.waiting.iter().any(|taken| taken.order == Order::SetCapacity(bytes))
     }
 
     /// The server that a waiting order wants out of its cell.
@@ -77,40 +82,39 @@ impl Docket {
         outputs: &mut VecDeque<Output>,
     ) {
         self.vacating = None;
-        for pending in std::mem::take(&mut self.waiting) {
+        for taken in std::mem::take(&mut self.waiting) {
             // One server at a time, lest two of one cell stop serving for the same spare.
-            if matches!(pending.order, Order::Replace(_)) && self.vacating.is_some() {
-                self.waiting.push(pending);
+            if matches!(taken.order, Order::Replace(_)) && self.vacating.is_some() {
+                self.waiting.push(taken);
                 continue;
             }
-            let overdue = survey.now >= pending.deadline;
-            match survey.obey(draft, &pending.order, overdue) {
-                Ok(()) => self.obeyed.push(pending),
-                Err(Objection::NotYet(_)) if !overdue => self.waiting.push(pending),
+            let overdue = survey.now >= taken.deadline;
+            match survey.obey(draft, &taken.order, overdue) {
+                Ok(effect) => self.obeyed.push((taken, effect)),
+                Err(Objection::NotYet(_)) if !overdue => self.waiting.push(taken),
                 Err(Objection::Never(reason) | Objection::NotYet(reason)) => {
-                    outputs.push_back(pending.answer(Err(reason)));
+                    outputs.push_back(taken.answer(Err(reason)));
                 }
                 Err(Objection::Occupied(server)) => {
                     self.vacating = Some(server);
-                    self.waiting.push(pending);
+                    self.waiting.push(taken);
                 }
             }
         }
     }
 
     pub fn round_committed(&mut self, outputs: &mut VecDeque<Output>) {
-        outputs.extend(self.obeyed.drain(..).map(|pending| pending.answer(Ok(()))));
+        outputs.extend(self.obeyed.drain(..).map(|(taken, effect)| taken.answer(Ok(effect))));
     }
 
     /// The round never entered the log, so its orders may safely be given again.
     pub fn round_refused(&mut self, outputs: &mut VecDeque<Output>) {
-        outputs.extend(self.obeyed.drain(..).map(|pending| pending.turn_away(None)));
+        outputs.extend(self.obeyed.drain(..).map(|(taken, _)| taken.turn_away(None)));
     }
 
     /// Answers everything, because the leader is deposed.
     pub fn abandon(self, successor: Option<ServerId>, outputs: &mut VecDeque<Output>) {
-        let unknown = "the coordinator changed leaders: the order may or may not be carried out";
-        outputs.extend(self.obeyed.iter().map(|pending| pending.answer(Err(unknown.into()))));
-        outputs.extend(self.waiting.iter().map(|pending| pending.turn_away(successor)));
+        outputs.extend(self.obeyed.iter().map(|(taken, _)| taken.answer(Ok(Effect::Unknown))));
+        outputs.extend(self.waiting.iter().map(|taken| taken.turn_away(successor)));
     }
 }

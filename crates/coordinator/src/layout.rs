@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use huddle_wire::coordination::Report;
 use huddle_wire::{
-    CellEntry, CellId, CellStage, Group, Homes, Map, Seats, ServerEntry, ServerId, Settings, Time,
-    probe,
+    CellEntry, CellId, CellStage, Group, Homes, Map, Promised, Seats, ServerEntry, ServerId,
+    Settings, Time, probe,
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,8 @@ pub(crate) struct Layout {
     pub goal: Homes,
     /// Servers that lost a seat and have had none since. Somebody may be about to switch them off.
     pub replaced: BTreeSet<ServerId>,
+    /// The most bytes that any removed cell ever held. An old disk may still have them.
+    pub removed_peak_bytes: u64,
     hands: Hands,
 }
 
@@ -47,8 +49,24 @@ impl Layout {
             founding_slots: Some(slots),
         });
         let (cells, goal) = (cells.collect(), homes.clone());
-        let map = Map { version: 1, servers, cells, coordinator, homes, settings };
-        Self { map: Arc::new(map), goal, replaced: BTreeSet::new(), hands: Hands::default() }
+        let promised = Promised::from(&settings);
+        let map = Map {
+            version: 1,
+            servers,
+            cells,
+            coordinator,
+            homes,
+            settings,
+            capacity_serial: 0,
+            promised,
+        };
+        Self {
+            map: Arc::new(map),
+            goal,
+            replaced: BTreeSet::new(),
+            removed_peak_bytes: 0,
+            hands: Hands::default(),
+        }
     }
 
     pub fn map_mut(&mut self) -> &mut Map {
@@ -131,7 +149,9 @@ pub(crate) fn follow_stage(draft: &mut Draft<'_>, now: Time, roster: &Roster, re
             if report.drained && draft.map.homes.runs().all(|(_, home)| home != report.cell) =>
         {
             probe::hit("coordinator: removed a drained cell");
-            draft.to_mut().set_stage(report.cell, CellStage::Removed);
+            let layout = draft.to_mut();
+            layout.removed_peak_bytes = layout.removed_peak_bytes.max(report.peak_bytes);
+            layout.set_stage(report.cell, CellStage::Removed);
         }
         _ => {}
     }

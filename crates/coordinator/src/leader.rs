@@ -17,6 +17,7 @@ use huddle_wire::{CellStage, ConnectionId, Map, RequestId, Seats, ServerId, Time
 use crate::bids::{self, Bids};
 use crate::docket::Docket;
 use crate::layout::{self, Draft, Layout};
+use crate::limits;
 use crate::orders::Survey;
 use crate::permits::Posting;
 use crate::roster::Roster;
@@ -279,18 +280,23 @@ impl Leader {
             }
             layout::follow_stage(&mut draft, context.now, &self.roster, report);
         }
-        self.obey_orders(context, &mut draft);
+        let (now, permits) = (context.now, &context.state.permits);
+        let permits_taken = permits.outstanding() + permits.cooling(self.clock(now));
+        let survey = Survey { now, roster: &self.roster, bids: &self.bids, permits_taken };
+        self.docket.work_through(survey, &mut draft, context.outputs);
+        if !self.docket.awaits_capacity(draft.map.settings.capacity_bytes) {
+            limits::restore_capacity(&mut draft);
+        }
+        survey.promise_move_budget(&mut draft);
         if let Some(span) = context.config.replace_after {
-            let survey = Survey { now: context.now, roster: &self.roster, bids: &self.bids };
             survey.replace_silent(&mut draft, span.max(SILENCE));
         }
+        self.press_waiting_orders(context);
         draft
     }
 
-    fn obey_orders(&mut self, context: &mut Context<'_>, draft: &mut Draft<'_>) {
+    fn press_waiting_orders(&mut self, context: &mut Context<'_>) {
         let now = context.now;
-        let survey = Survey { now, roster: &self.roster, bids: &self.bids };
-        self.docket.work_through(survey, draft, context.outputs);
         if let Some(heartbeat) = self.docket.vacating().and_then(|it| self.roster.alive(now, it)) {
             self.echo(context, heartbeat);
         }

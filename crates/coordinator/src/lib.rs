@@ -7,6 +7,7 @@
 //! Invariants:
 //! - Every map and every grant that leaves here is committed.
 //! - No 60 seconds see more moves than the budget (`permits`).
+//! - A lower capacity or budget is promised only once nothing can pass it (`limits`).
 //! - A seat changes hands only while its group's other two holders are caught up (`seating`).
 //!
 //! It never sees an item or a query, and no answer depends on it: while it is down, only moves and
@@ -17,6 +18,7 @@ mod docket;
 mod homes;
 mod layout;
 mod leader;
+mod limits;
 mod orders;
 mod permits;
 mod roster;

@@ -1,10 +1,11 @@
 //! Operators' orders: whether each may be carried out, and what it does to the layout.
 //!
-//! An order changes the layout wholly or not at all.
+//! An order changes the layout wholly or not at all. Only a lower capacity takes two steps, and
+//! the first is undone if the second fails (`limits`).
 
 use std::time::Duration;
 
-use huddle_wire::coordination::{Order, Report};
+use huddle_wire::coordination::{Effect, Order, Report};
 use huddle_wire::{CellId, CellStage, Group, Map, ServerId, Time, probe};
 
 use crate::bids::Bids;
@@ -33,6 +34,8 @@ pub(crate) struct Survey<'a> {
     pub now: Time,
     pub roster: &'a Roster,
     pub bids: &'a Bids,
+    /// Permits that are outstanding or cooling.
+    pub permits_taken: u64,
 }
 
 impl<'a> Survey<'a> {
@@ -42,25 +45,18 @@ impl<'a> Survey<'a> {
         draft: &mut Draft<'_>,
         order: &Order,
         overdue: bool,
-    ) -> Result<(), Objection> {
-        let mut settings = draft.map.settings.clone();
+    ) -> Result<Effect, Objection> {
         match *order {
-            Order::SetMoveBudget(budget) => settings.move_budget = budget,
+            Order::SetMoveBudget(budget) => return Ok(self.set_move_budget(draft, budget)),
+            Order::SetCapacity(bytes) => self.set_capacity(draft, bytes)?,
             Order::SetReadLimit(Some(0)) => return Err(Never("a read limit can't be zero".into())),
-            Order::SetReadLimit(limit) => settings.read_limit = limit,
-            Order::PauseMoves(paused) => settings.moves_paused = paused,
-            Order::SetCapacity(bytes) => {
-                self.check_capacity(&draft.map, bytes)?;
-                settings.capacity_bytes = bytes;
-            }
-            Order::AddCell => return self.add_cell(draft),
-            Order::DrainCell(cell) => return self.drain_cell(draft, cell),
-            Order::Replace(server) => return self.replace(draft, server, overdue),
+            Order::SetReadLimit(limit) => draft.to_mut().map_mut().settings.read_limit = limit,
+            Order::PauseMoves(paused) => draft.to_mut().map_mut().settings.moves_paused = paused,
+            Order::AddCell => self.add_cell(draft)?,
+            Order::DrainCell(cell) => self.drain_cell(draft, cell)?,
+            Order::Replace(server) => self.replace(draft, server, overdue)?,
         }
-        if settings != draft.map.settings {
-            draft.to_mut().map_mut().settings = settings;
-        }
-        Ok(())
+        Ok(Effect::Done)
     }
 
     /// Gives away whichever seats it safely can of the servers that have been silent for `span`.
@@ -83,27 +79,13 @@ impl<'a> Survey<'a> {
     }
 
     /// A recent report from every cell that may hold anything.
-    fn reports(self, map: &Map) -> Result<Vec<&'a Report>, Objection> {
+    pub fn reports(self, map: &Map) -> Result<Vec<&'a Report>, Objection> {
         let report = |cell| {
             let unknown = || NotYet(format!("cell {cell} hasn't said lately how much it holds"));
             self.bids.recent(self.now, cell).ok_or_else(unknown)
         };
         let cells = map.live_cells().filter(|(_, cell)| cell.stage != CellStage::New);
         cells.map(|(id, _)| report(id)).collect()
-    }
-
-    fn check_capacity(self, map: &Map, capacity_bytes: u64) -> Result<(), Objection> {
-        if capacity_bytes >= map.settings.capacity_bytes {
-            return Ok(());
-        }
-        match self.reports(map)?.into_iter().max_by_key(|report| report.bytes) {
-            Some(Report { cell, bytes, .. }) if *bytes > capacity_bytes => Err(Never(format!(
-                "the servers of cell {cell} hold {bytes} bytes, more than a capacity of \
-                 {capacity_bytes}"
-            ))),
-            _ if capacity_bytes == 0 => Err(Never("a capacity can't be zero".into())),
-            _ => Ok(()),
-        }
     }
 
     fn add_cell(self, draft: &mut Draft<'_>) -> Result<(), Objection> {

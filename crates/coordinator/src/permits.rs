@@ -10,7 +10,8 @@
 //! only ever slow: it needs no agreement on the time of day.
 //!
 //! A grant can't be taken back. After the budget is lowered, permits that were already outstanding
-//! may still be spent, and nothing more is granted until the total is under the new budget.
+//! may still be spent, so nothing more is granted, nor is the new budget promised, until the total
+//! is under it (`limits`).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

@@ -1,11 +1,11 @@
 //! The commands that ask about the cluster, or steer it. Those that ask answer in JSON.
 
 use bytes::Bytes;
-use huddle_client::{Client, Error, Explanation};
+use huddle_client::{Client, Effect, Error, Explanation};
 use serde_json::{Value, json};
 
 use crate::command::Operation;
-use crate::failure::{Failure, name_keys};
+use crate::failure::{Failure, name_all, name_keys};
 use crate::gateway::{Gateway, Worker};
 use crate::observe::Status;
 use crate::resp::Reply;
@@ -24,12 +24,21 @@ async fn attempt(worker: &Worker, operation: Operation) -> Result<Reply, Error> 
         Operation::Cluster => cluster(&worker.gateway, client),
         Operation::Explain(key) => explanation(&key, &client.explain(key.clone()).await?),
         Operation::Move(target, keys) => {
-            return Ok(Reply::Integer(client.move_to(target, keys).await? as i64));
+            return match client.move_to(target, keys.clone()).await {
+                Err(Error::Unknown(reason)) => {
+                    Ok(Reply::Error(name_all(Failure::Unknown, &keys, &reason)))
+                }
+                moved => Ok(Reply::Integer(moved? as i64)),
+            };
         }
         Operation::Order(order) => {
             let result = client.order(order.clone()).await;
             tracing::info!(?order, ?result, "passed on an operator's order");
-            return result.map(|()| Reply::OK);
+            return Ok(if result? == Effect::Pending {
+                Reply::Simple("PENDING")
+            } else {
+                Reply::OK
+            });
         }
     };
     Ok(Reply::bulk(answer.to_string()))
@@ -62,6 +71,7 @@ fn explanation(key: &Bytes, explanation: &Explanation) -> Value {
 fn describe(error: &Error) -> String {
     let named = match error {
         Error::Refused(reason) => return format!("ERR {reason}"),
+        Error::Unknown(reason) => return format!("UNKNOWN ({reason})"),
         Error::Unreachable { keys, .. } => {
             name_keys(keys.iter().map(|key| (Failure::Unavailable, key)))
         }

@@ -48,7 +48,7 @@ pub struct Args {
 enum Order {
     /// Set how many items the cluster may move in any 60 seconds
     MoveBudget { items: u64 },
-    /// Set what one server may hold; less than a server holds now is refused
+    /// Set what one server may hold; less than any has ever held is refused
     Capacity {
         #[arg(value_parser = parse_bytes)]
         bytes: u64,
@@ -73,6 +73,8 @@ enum Order {
 /// Gives the order, and returns once the coordinator has committed it.
 pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
     const UNDER_WAY: &str = "under way; `huddle status` shows how far it has got";
+    const PENDING: &str =
+        "pending: `huddle status` shows the new budget once the last minute fits it";
     let (name, value, outcome) = match order {
         Order::MoveBudget { items } => ("BUDGET", Some(items.to_string()), "done"),
         Order::Capacity { bytes } => ("CAPACITY", Some(bytes.to_string()), "done"),
@@ -84,7 +86,7 @@ pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
         Order::Replace { server } => ("REPLACE", Some(server.to_string()), UNDER_WAY),
     };
     let words: Vec<_> = ["HUDDLE.ADMIN", name].into_iter().chain(value.as_deref()).collect();
-    target.connect()?.call(&words)?;
-    println!("{outcome}");
+    let is_pending = target.connect()?.call(&words)? == "PENDING";
+    println!("{}", if is_pending { PENDING } else { outcome });
     Ok(())
 }

@@ -22,6 +22,7 @@ struct Status {
     moves: u64,
     moves_last_minute: Option<u64>,
     move_budget: u64,
+    move_budget_pending: Option<u64>,
     moves_paused: bool,
     placement: String,
     read_limit: Option<u64>,
@@ -88,7 +89,11 @@ fn write_summary(output: &mut impl Write, status: &Status) -> io::Result<()> {
 
     let recent = status.moves_last_minute.map_or("?".to_owned(), |recent| recent.to_string());
     let paused = if status.moves_paused { "; PAUSED" } else { "" };
-    writeln!(output, "moves        {moves} so far; {recent} of {move_budget} this minute{paused}")
+    write!(output, "moves        {moves} so far; {recent} of {move_budget} this minute")?;
+    if let Some(pending) = status.move_budget_pending {
+        write!(output, "; falling to {pending}")?;
+    }
+    writeln!(output, "{paused}")
 }
 
 fn write_cells(output: &mut impl Write, status: &Status) -> io::Result<()> {

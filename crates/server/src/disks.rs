@@ -61,11 +61,11 @@ impl Storage for Disks {
     }
 
     fn load_map(&mut self) -> Option<Map> {
-        self.folder.load_map().inspect(|map| self.capacity_bytes = map.settings.capacity_bytes)
+        self.folder.load_map().inspect(|map| self.capacity_bytes = map.promised.capacity_bytes)
     }
 
     fn save_map(&mut self, map: &Arc<Map>) {
-        self.capacity_bytes = map.settings.capacity_bytes;
+        self.capacity_bytes = map.promised.capacity_bytes;
         if let Err(error) = self.folder.save_map(map) {
             tracing::warn!(%error, "can't save the map");
         }

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Rises with every change to what a folder holds.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const IDENTITY_FILE: &str = "identity";
 const MAP_FILE: &str = "map";
 const DAMAGED_FOLDER: &str = "damaged";
@@ -205,9 +205,9 @@ mod tests {
         assert!(refusal(path, "shop", 2).contains("belongs to server 1"));
 
         let folder = Folder::claim(path, "shop", ServerId(1)).unwrap();
-        folder.write(IDENTITY_FILE, br#"{"format": 2, "owner": "who knows"}"#).unwrap();
+        folder.write(IDENTITY_FILE, br#"{"format": 1, "owner": "who knows"}"#).unwrap();
         drop(folder);
-        assert!(refusal(path, "shop", 1).contains("format 2"));
+        assert!(refusal(path, "shop", 1).contains("format 1"));
     }
 
     #[test]
@@ -242,6 +242,8 @@ mod tests {
             coordinator: seats,
             homes: Homes::even(1),
             settings: Settings::default(),
+            capacity_serial: 0,
+            promised: (&Settings::default()).into(),
         };
         let map = postcard::to_extend(&map, WIRE_VERSION.to_le_bytes().to_vec()).unwrap();
         let examples = [serde_json::to_vec(&me).unwrap(), map];

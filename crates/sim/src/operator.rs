@@ -33,6 +33,7 @@ impl World {
             let capacity_bytes = self.scenario.settings.capacity_bytes;
             orders.extend([Order::AddCell, Order::AddCell, Order::DrainCell(cell)]);
             orders.push(Order::SetCapacity(capacity_bytes / self.random.random_range(1..=2)));
+            orders.extend(self.squeezes());
             orders.push(Order::PauseMoves(
                 !map.settings.moves_paused && self.random.random_bool(0.3),
             ));
@@ -44,6 +45,21 @@ impl World {
         let Some(order) = orders.into_iter().choose(&mut self.random) else { return Ok(()) };
         let leads = |node: &Node| node.coordinator().is_some_and(|coordinator| coordinator.leads());
         self.tell(leads, Control::Order { id: RequestId(self.tally.steps), order })
+    }
+
+    /// Limits so near to what is in use that writes and moves race to pass them.
+    fn squeezes(&mut self) -> [Order; 2] {
+        let fullest_bytes =
+            self.nodes().filter_map(|(_, node)| Some(node.cell()?.count_bytes())).max();
+        let capacity_bytes = fullest_bytes.unwrap_or(0) * self.random.random_range(100..150) / 100;
+        let budget = self.tally.moves + self.random.random_range(1..10);
+        let founding = &self.scenario.settings;
+        [
+            Order::SetCapacity(capacity_bytes.min(founding.capacity_bytes)),
+            Order::SetMoveBudget(
+                (budget / self.random.random_range(1..=2)).clamp(1, founding.move_budget),
+            ),
+        ]
     }
 
     /// Sends to any one running server that `suits`.

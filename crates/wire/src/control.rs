@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::coordination::{Order, Overview};
+use crate::coordination::{Effect, Order, Overview};
 use crate::data::CopyStamp;
 use crate::policy::Outlook;
 use crate::{CellId, KeyHash, Map, RequestId, RouterId, ServerId, Time};
@@ -72,7 +72,7 @@ pub enum Notice {
     /// The coordinator's view.
     Overview { id: RequestId, overview: Overview },
     /// An order was committed, or refused for the reason given.
-    Ordered { id: RequestId, result: Result<(), String> },
+    Ordered { id: RequestId, result: Result<Effect, String> },
     /// This server doesn't lead the group that was asked. `id` is the request's, if it had one.
     NotLeader { id: Option<RequestId>, leader: Option<ServerId> },
 }
@@ -105,8 +105,10 @@ pub struct CellStatus {
     pub bytes: u64,
     /// The staged part of those.
     pub staged_bytes: u64,
-    /// The capacity in force.
+    /// The capacity at this place in the log.
     pub capacity_bytes: u64,
+    /// The map's `capacity_serial` that goes with it.
+    pub capacity_serial: u64,
     /// Items that the cell owns, tombstones included.
     pub items: u64,
     /// Items that have left the cell, ever.

@@ -53,8 +53,10 @@ pub struct Report {
     pub founded: bool,
     /// Bytes that count toward capacity.
     pub bytes: u64,
-    /// The capacity in force.
-    pub capacity_bytes: u64,
+    /// The most bytes that it has ever held.
+    pub peak_bytes: u64,
+    /// The map's `capacity_serial`, as of the last capacity in its log.
+    pub capacity_serial: u64,
     /// Items owned, tombstones included.
     pub items: u64,
     /// Whether it holds nothing, is home to nothing, has no move open, and has shut itself to new
@@ -103,6 +105,17 @@ pub enum Order {
     DrainCell(CellId),
     /// Gives a server's seat to a spare.
     Replace(ServerId),
+}
+
+/// What became of an order that wasn't refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Effect {
+    /// The map has the change.
+    Done,
+    /// Grants obey the lower budget, but it isn't promised until the permits already taken fit in it.
+    Pending,
+    /// The leader was deposed before it knew whether the order was committed.
+    Unknown,
 }
 
 /// What the coordinator knows of the cluster.

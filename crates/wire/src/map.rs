@@ -22,6 +22,11 @@ pub struct Map {
     pub homes: Homes,
     /// What operators may change while the cluster runs.
     pub settings: Settings,
+    /// Rises each time that the capacity in `settings` changes, so that no cell goes back to an
+    /// earlier one.
+    pub capacity_serial: u64,
+    /// The limits that hold now. They are above those in `settings` while one is being lowered.
+    pub promised: Promised,
 }
 
 impl Map {
@@ -206,6 +211,21 @@ impl Default for Settings {
             inbound_bytes_per_second: 16 << 20,
             moves_paused: false,
         }
+    }
+}
+
+/// The two limits that are never passed, and that operators are shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promised {
+    /// No server holds more, nor has any ever.
+    pub capacity_bytes: u64,
+    /// No 60 seconds that end from now on see more moves.
+    pub move_budget: u64,
+}
+
+impl From<&Settings> for Promised {
+    fn from(settings: &Settings) -> Self {
+        Self { capacity_bytes: settings.capacity_bytes, move_budget: settings.move_budget }
     }
 }
 

@@ -10,7 +10,7 @@ use huddle_wire::{CellStage, Time};
 use super::Leader;
 use crate::base::Base;
 use crate::purpose::Errand;
-use crate::state::{Command, Life, Slots};
+use crate::state::{Capacity, Command, Life, Slots};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// The least time between reports, when the cell lacks permits or has news for the map.
@@ -27,7 +27,8 @@ pub(super) struct Upkeep {
     pub is_proposing: bool,
     report_at: Time,
     urgent_report_at: Time,
-    reported: (Life, Slots),
+    /// The life, capacity serial and slots in the last report: the coordinator waits for each.
+    reported: (Life, u64, Slots),
 }
 
 impl Upkeep {
@@ -56,14 +57,16 @@ impl Leader {
         {
             self.upkeep.is_proposing = base.propose_errand(&command, Errand::Upkeep);
         }
-        let (life, slots) = (base.state.totals.life, &base.state.slots);
-        let has_news = life != self.upkeep.reported.0 || *slots != self.upkeep.reported.1;
+        let (totals, slots, reported) =
+            (&base.state.totals, &base.state.slots, &self.upkeep.reported);
+        let (life, serial) = (totals.life, totals.capacity_serial);
+        let has_news = (life, serial, slots) != (reported.0, reported.1, &reported.2);
         if has_news || (has_work && self.free_permits(base) == 0) {
             self.upkeep.report_at = self.upkeep.report_at.min(self.upkeep.urgent_report_at);
         }
         if now >= self.upkeep.report_at {
             self.upkeep.report = Some(self.report(now, base));
-            self.upkeep.reported = (life, slots.clone());
+            self.upkeep.reported = (life, serial, slots.clone());
             self.upkeep.report_at = now + REPORT_INTERVAL;
             self.upkeep.urgent_report_at = now + URGENT_REPORT_INTERVAL;
             if planted::is_on(Bug::DropStagedOnTimeout) {
@@ -76,14 +79,15 @@ impl Leader {
 
     fn chore(&self, now: Time, base: &Base) -> Option<Command> {
         let (totals, entry) = (&base.state.totals, base.map.cell(base.state.id)?);
-        let capacity_bytes = base.map.settings.capacity_bytes;
+        let capacity =
+            Capacity { serial: base.map.capacity_serial, bytes: base.map.settings.capacity_bytes };
         if totals.life == Life::Unfounded {
             // Until the coordinator knows that the cell has begun, three empty disks could begin it
             // afresh. So until then it must be home to nothing.
-            let found = Command::Found { slots: entry.founding_slots, capacity_bytes };
+            let found = Command::Found { slots: entry.founding_slots, capacity };
             (entry.stage != CellStage::New).then_some(found)
-        } else if totals.capacity_bytes != capacity_bytes && totals.bytes <= capacity_bytes {
-            Some(Command::SetCapacity(capacity_bytes))
+        } else if totals.capacity_serial < capacity.serial {
+            Some(Command::SetCapacity(capacity))
         } else if self.upkeep.permits_idle_since.is_some_and(|at| now - at >= PERMITS_IDLE_MAX) {
             Some(Command::ReturnPermits { granted_total: self.granted_total })
         } else {
@@ -100,7 +104,8 @@ impl Leader {
             applied: base.replica.applied(),
             founded: totals.life != Life::Unfounded,
             bytes: totals.bytes,
-            capacity_bytes: totals.capacity_bytes,
+            peak_bytes: totals.peak_bytes,
+            capacity_serial: totals.capacity_serial,
             items: totals.items,
             drained: totals.life == Life::Sealed,
             moved_total: totals.permits.moved_total,

@@ -13,10 +13,10 @@ pub(crate) enum Command {
     /// Takes up the first slots, once the coordinator knows that the cell is no longer new.
     Found {
         slots: Option<SlotRange>,
-        capacity_bytes: u64,
+        capacity: Capacity,
     },
-    /// Changes the capacity, unless the cell holds more.
-    SetCapacity(u64),
+    /// Takes up a later capacity, unless the cell has ever held more.
+    SetCapacity(Capacity),
     Write {
         writes: Vec<Write>,
         room_bytes: u64,
@@ -69,6 +69,13 @@ pub(crate) enum Command {
     },
     /// Shuts an empty cell for good.
     Seal,
+}
+
+/// The capacity that a map asks for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Capacity {
+    pub serial: u64,
+    pub bytes: u64,
 }
 
 /// The answers that an entry may turn from right to wrong.

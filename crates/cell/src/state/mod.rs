@@ -4,7 +4,7 @@
 //! *applied*, because other entries may have landed since it was proposed. Every command may be
 //! applied twice, or late, without harm.
 //!
-//! Invariants: `bytes` never exceeds the capacity; a key of a slot that this cell is home to has a
+//! Invariants: `bytes` never has exceeded the capacity; a key of a slot that this cell is home to has a
 //! record here if it exists anywhere; permits spent, returned and in use never exceed those granted.
 //!
 //! All of it lives in the table. [`State`] only caches the small parts. Nothing here knows about
@@ -27,7 +27,7 @@ use huddle_store::Table;
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use command::{Applied, Command, Touched};
+pub(crate) use command::{Applied, Capacity, Command, Touched};
 pub(crate) use home::{NoHandover, plan_handover};
 pub(crate) use items::Found;
 pub(crate) use layout::{Item, ItemKey, Record, Section, charge_bytes, scan_keys};
@@ -53,8 +53,12 @@ pub(crate) struct State {
 pub(crate) struct Totals {
     pub life: Life,
     pub capacity_bytes: u64,
+    /// The serial of the last capacity that was taken up, or found too low.
+    pub capacity_serial: u64,
     /// Everything that counts toward capacity.
     pub bytes: u64,
+    /// The most that `bytes` has ever been.
+    pub peak_bytes: u64,
     /// The part of `bytes` that is staged.
     pub staged_bytes: u64,
     /// Items owned, tombstones included.
@@ -117,6 +121,7 @@ impl State {
     ) -> Applied {
         let before = self.totals.clone();
         let applied = Change { state: self, table, index, arrived }.run(command);
+        self.totals.peak_bytes = self.totals.peak_bytes.max(self.totals.bytes);
         if self.totals != before {
             layout::save(table, Section::Totals, (), &self.totals);
         }
@@ -161,27 +166,33 @@ impl Change<'_> {
             Command::Settle { id, verdict, oldest_open } => self.settle(id, verdict, oldest_open),
             Command::Close { indexes } => indexes.into_iter().for_each(|index| self.close(index)),
             Command::ReturnPermits { granted_total } => self.return_permits(granted_total),
-            Command::Found { slots, capacity_bytes } => self.found(slots, capacity_bytes),
-            Command::SetCapacity(capacity_bytes) => self.set_capacity(capacity_bytes),
+            Command::Found { slots, capacity } => self.found(slots, capacity),
+            Command::SetCapacity(capacity) => self.set_capacity(capacity),
             Command::Seal => self.seal(),
         }
         Applied::Done
     }
 
-    fn found(&mut self, slots: Option<SlotRange>, capacity_bytes: u64) {
+    fn found(&mut self, slots: Option<SlotRange>, capacity: Capacity) {
         if self.state.totals.life != Life::Unfounded {
             return;
         }
-        self.state.totals.life = Life::Founded;
-        self.set_capacity(capacity_bytes);
+        let totals = &mut self.state.totals;
+        totals.life = Life::Founded;
+        (totals.capacity_serial, totals.capacity_bytes) = (capacity.serial, capacity.bytes);
         if let Some(slots) = slots {
             self.set_tenure(slots, Tenure::Home { hands: 0 });
         }
     }
 
-    fn set_capacity(&mut self, capacity_bytes: u64) {
-        if self.state.totals.bytes <= capacity_bytes {
-            self.state.totals.capacity_bytes = capacity_bytes;
+    /// If the capacity is too low, the next report shows it, and the coordinator never promises it.
+    fn set_capacity(&mut self, capacity: Capacity) {
+        let totals = &mut self.state.totals;
+        if capacity.serial > totals.capacity_serial {
+            totals.capacity_serial = capacity.serial;
+            if totals.peak_bytes <= capacity.bytes {
+                totals.capacity_bytes = capacity.bytes;
+            }
         }
     }
 

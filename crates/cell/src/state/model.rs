@@ -207,7 +207,8 @@ impl Model for Bounds {
         let mut cluster = Cluster::default();
         for cell in CELLS {
             let slots = (cell == CELLS[0]).then_some(SLOTS);
-            cluster.run(cell, Command::Found { slots, capacity_bytes: ROOM_BYTES });
+            let capacity = super::Capacity { serial: 0, bytes: ROOM_BYTES };
+            cluster.run(cell, Command::Found { slots, capacity });
         }
         cluster.run(CELLS[0], write(Some(0), None));
         vec![Cluster { writes: 0, ..cluster }]

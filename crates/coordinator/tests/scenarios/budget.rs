@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use huddle_wire::coordination::Order;
+use huddle_wire::coordination::{Effect, Order};
 use huddle_wire::planted::{self, Bug};
 
 use crate::world::{World, seconds};
@@ -85,6 +85,45 @@ fn an_operator_can_pause_moves_and_change_the_budget() {
     world.order(Order::PauseMoves(false)).unwrap();
     world.run(seconds(59));
     assert_eq!(world.moved(), 200);
+}
+
+#[test]
+fn a_lower_budget_is_promised_only_once_the_last_minute_fits_in_it() {
+    let mut world = greedy();
+    world.run(seconds(30));
+    assert_eq!(world.order(Order::SetMoveBudget(100)), Ok(Effect::Pending));
+    world.run(seconds(1));
+    let moved = world.moved();
+    world.run(seconds(20));
+    assert_eq!((world.map().promised.move_budget, world.moved()), (1000, moved));
+
+    while world.map().promised.move_budget != 100 {
+        assert!(world.elapsed < seconds(120), "the budget never fell");
+        world.run(Duration::from_millis(10));
+    }
+    let minute_ago = world.elapsed - seconds(60);
+    world.moves.retain(|&(at, _)| at >= minute_ago);
+    world.run(seconds(200));
+    assert!(world.busiest_minute() <= 100 && world.moved() >= 200);
+    assert_eq!(world.order(Order::SetMoveBudget(500)), Ok(Effect::Done));
+}
+
+#[test]
+fn a_lower_budget_waits_for_the_permits_of_a_frozen_cell() {
+    let mut world = World::founded(9, 9, 1000);
+    world.cell(0).wants = 1000;
+    while world.cell(0).directive.as_ref().is_none_or(|it| it.granted_total == 0) {
+        world.run(Duration::from_millis(10));
+    }
+    (world.cell(0).frozen, world.cell(0).wants) = (true, 0);
+    assert_eq!(world.order(Order::SetMoveBudget(1)), Ok(Effect::Pending));
+    world.start(world.leader().unwrap());
+    world.run(seconds(200));
+    assert_eq!(world.map().promised.move_budget, 1000);
+
+    world.cell(0).frozen = false;
+    world.run(seconds(70));
+    assert_eq!(world.map().promised.move_budget, 1);
 }
 
 #[test]

@@ -45,10 +45,10 @@ fn a_capacity_below_what_a_server_holds_is_refused_with_the_reason() {
     world.cell(1).bytes = 5000;
     world.run(seconds(2));
     let reason = world.order(Order::SetCapacity(4999)).unwrap_err();
-    assert!(reason.contains("cell 1 hold 5000 bytes"), "{reason}");
+    assert!(reason.contains("cell 1 has held 5000 bytes"), "{reason}");
 
     world.order(Order::SetCapacity(5000)).unwrap();
-    assert_eq!(world.map().settings.capacity_bytes, 5000);
+    assert_eq!(world.map().promised.capacity_bytes, 5000);
 
     world.cell(0).frozen = true;
     world.run(seconds(5));

@@ -8,7 +8,7 @@ use huddle_coordinator::{Config, Coordinator};
 use huddle_replica::Replica;
 use huddle_store::memory::MemoryDisk;
 use huddle_wire::control::Notice;
-use huddle_wire::coordination::{Directive, Echo, Heartbeat, Order, Report};
+use huddle_wire::coordination::{Directive, Echo, Effect, Heartbeat, Order, Report};
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::policy::Demand;
 use huddle_wire::{
@@ -158,7 +158,7 @@ impl World {
         self.moves.iter().map(minute_from).max().unwrap_or(0)
     }
 
-    pub fn order(&mut self, order: Order) -> Result<(), String> {
+    pub fn order(&mut self, order: Order) -> Result<Effect, String> {
         let host = &mut self.hosts[self.leader().expect("there is a leader")];
         let coordinator = host.coordinator.as_mut().expect("the leader runs");
         coordinator.handle_order(host.clock, ConnectionId(1), RequestId(1), order);
@@ -252,7 +252,8 @@ impl World {
                 applied: puppet.applied,
                 founded: entry.stage != CellStage::New,
                 bytes: puppet.bytes,
-                capacity_bytes: map.settings.capacity_bytes,
+                peak_bytes: puppet.bytes,
+                capacity_serial: map.capacity_serial,
                 items: 0,
                 drained: puppet.drained,
                 moved_total: puppet.moved,

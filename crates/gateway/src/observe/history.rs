@@ -48,7 +48,7 @@ impl History {
             query_micros: gateway.metrics.query_micros.get(),
             writes: routers.sum(|all| all.changes),
             moves_last_minute,
-            move_budget: gateway.clients[0].get().map(|client| client.map().settings.move_budget),
+            move_budget: gateway.clients[0].get().map(|client| client.map().promised.move_budget),
         });
         new_queries
     }

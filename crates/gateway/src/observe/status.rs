@@ -13,6 +13,8 @@ pub struct Status {
     /// None while the coordinator is out of reach.
     moves_last_minute: Option<u64>,
     move_budget: u64,
+    /// A lower budget that grants already obey, and that will soon be promised.
+    move_budget_pending: Option<u64>,
     moves_paused: bool,
     placement: Placement,
     capacity: u64,
@@ -72,10 +74,12 @@ impl Status {
         Self {
             moves: *moves,
             moves_last_minute: overview.as_ref().map(|overview| overview.moved_last_minute),
-            move_budget: settings.move_budget,
+            move_budget: map.promised.move_budget,
+            move_budget_pending: Some(settings.move_budget)
+                .filter(|&asked| asked < map.promised.move_budget),
             moves_paused: settings.moves_paused,
             placement: settings.placement,
-            capacity: settings.capacity_bytes,
+            capacity: cluster.capacity_bytes(),
             read_limit: settings.read_limit,
             map_version: map.version,
             coordinator: Coordinator { up: overview.is_some(), servers: map.coordinator.servers },
@@ -144,8 +148,8 @@ impl Server {
     }
 }
 
-/// The capacity in force at a replica, or the configured one if it has none yet.
+/// The capacity in a replica's log, or the promised one if it has none yet.
 fn capacity(replica: Option<&CellStatus>, cluster: &ClusterStatus) -> u64 {
     let in_force = replica.map(|replica| replica.capacity_bytes).filter(|&bytes| bytes > 0);
-    in_force.unwrap_or(cluster.map.settings.capacity_bytes)
+    in_force.unwrap_or(cluster.map.promised.capacity_bytes)
 }

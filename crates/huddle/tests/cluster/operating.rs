@@ -5,6 +5,7 @@ use serde_json::Value;
 
 use crate::load::Load;
 use crate::support::*;
+use crate::talk::Talk;
 
 const NO_ERRORS: [&str; 0] = [];
 
@@ -116,8 +117,29 @@ fn settings_change_while_the_cluster_runs() {
         cluster.servers().iter().all(|server| server["capacity"] == 50_000_000)
     });
     fails_saying(cluster.command("admin capacity 1000"), "more than a capacity of 1000");
+    assert!(succeeds(cluster.command("admin move-budget 1")).starts_with("pending"));
+    wait_until("the old budget is shown, with the new one beside it", || {
+        let status = cluster.status();
+        status["move_budget"] == 5000 && status["move_budget_pending"] == 1
+    });
     fails_saying(cluster.command("admin drain 9"), "cell");
     assert!(succeeds(cluster.command("status")).contains("6 of 6 servers"));
+}
+
+#[test]
+fn a_move_that_fails_says_whether_it_may_have_happened() {
+    let mut cluster = TestCluster::start(6);
+    let keys = keys("item", 40);
+    fill(&mut cluster.redis(), &keys);
+    let owners = owners(&cluster, &keys);
+    let key_in = |cell| &keys[owners.iter().position(|&owner| owner == cell).unwrap()];
+    (3..6).for_each(|server| cluster.kill(Process::Server(server)));
+
+    let mut talk = Talk::open(cluster.address());
+    let never_asked = talk.ask(&format!("HUDDLE.MOVE 0 {}", key_in(1)));
+    assert_eq!(never_asked, format!("-UNAVAILABLE {}", key_in(1)));
+    let never_answered = talk.ask(&format!("HUDDLE.MOVE 1 {}", key_in(0)));
+    assert!(never_answered.starts_with(&format!("-UNKNOWN {} (", key_in(0))), "{never_answered}");
 }
 
 #[test]

@@ -13,7 +13,6 @@ use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::{CellId, KeyHash, RequestId};
 
 use crate::harness::Packet;
-use crate::seconds;
 use crate::shop::{ITEMS, Shop, key};
 
 /// Keys of the greatest length that all have one hash. Where half of a word equals the hash's
@@ -142,27 +141,6 @@ fn a_key_that_is_written_without_a_break_does_not_hold_up_a_drain() {
             Output::Written(_, written) if written == [Written::Applied { existed: true }]));
     }
     shop.read(ITEMS);
-}
-
-#[test]
-fn a_cell_that_a_lower_capacity_finds_too_full_grows_no_further() {
-    let mut shop = Shop::open(3, 3);
-    let set = |item| vec![Change::set(key(item), vec![7; 60_000])];
-    let host = shop.coordinator_leader().unwrap();
-
-    // The order is judged by the cell's last report, which these writes come after.
-    shop.run(seconds(2));
-    shop.loses =
-        Box::new(|packet| matches!(packet, Packet::Peer { message: PeerMessage::Report(_), .. }));
-    shop.change([set(1000), set(1001)].concat());
-    shop.tell(host, Control::Order { id: RequestId(1), order: Order::SetCapacity(100_000) });
-    shop.run(seconds(2));
-    assert!(matches!(shop.notices[..], [Notice::Ordered { result: Ok(()), .. }]));
-
-    assert_eq!(shop.try_change(set(1002)), [Written::Full]);
-    shop.change(vec![Change::delete(key(1000))]);
-    shop.run(seconds(1));
-    assert_eq!(shop.status_of(CellId(0)).capacity_bytes, 100_000);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //!
 //! These show that the parts fit together. Random faults are the fault simulation's job.
 
+mod capacity;
 mod extremes;
 mod harness;
 mod hostile;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_router::{Change, Found, Output, Ticket, Want, Written};
 use huddle_wire::control::{CellStatus, Control, Notice};
-use huddle_wire::coordination::{Order, Overview};
+use huddle_wire::coordination::{Effect, Order, Overview};
 use huddle_wire::{CellId, CellStage, KeyHash, Placement, RequestId, Settings};
 
 use crate::harness::Cluster;
@@ -173,7 +173,7 @@ impl Shop {
     }
 
     /// Gives an order, and trades until it is answered.
-    pub fn order(&mut self, order: Order) -> Result<(), String> {
+    pub fn order(&mut self, order: Order) -> Result<Effect, String> {
         self.trade_until("the coordinator leads", |shop| shop.coordinator_leader().is_some());
         let leader = self.coordinator_leader().expect("it leads");
         self.tell(leader, Control::Order { id: ID, order });

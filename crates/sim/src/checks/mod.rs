@@ -3,9 +3,9 @@
 //! A cell's state is taken from whichever replica has applied the most. Promise 2, that reads are
 //! linearizable, is checked from the clients' records instead.
 
-mod budget;
 mod durability;
 mod fanout;
+mod limits;
 mod ownership;
 mod rest;
 
@@ -81,7 +81,7 @@ pub(crate) struct Checks {
     /// The replicas that have caught up since their disk was last spoilt.
     pub sound_disks: BTreeSet<(usize, Group)>,
     ownership: ownership::Ownership,
-    budget: budget::Budget,
+    limits: limits::Limits,
 }
 
 impl Checks {
@@ -91,7 +91,7 @@ impl Checks {
             fanout: fanout::Observer::default(),
             sound_disks: BTreeSet::new(),
             ownership: ownership::Ownership::default(),
-            budget: budget::Budget::new(scenario.settings.move_budget),
+            limits: limits::Limits::new((&scenario.settings).into()),
         }
     }
 }
@@ -101,6 +101,9 @@ impl World {
     pub fn check_server(&mut self, server: usize) -> Checked<Option<MoveEvent>> {
         let (host, checks) = (&self.servers[server], &mut self.checks);
         let Some(node) = &host.node else { return Ok(None) };
+        if let Some(map) = node.map() {
+            checks.limits.note_map(self.now, map)?;
+        }
         if node.coordinator().is_some_and(|coordinator| coordinator.replica().joined()) {
             checks.sound_disks.insert((server, Group::Coordinator));
         }
@@ -120,10 +123,10 @@ impl World {
             return Ok(None);
         }
         checks.durability.check_applied(server, group, status.applied)?;
-        let (counted, limit) = (cell.count_bytes(), self.scenario.settings.capacity_bytes);
-        let fits = counted == status.bytes && counted <= status.capacity_bytes.min(limit);
+        let counted = cell.count_bytes();
+        let fits = counted == status.bytes && counted <= status.capacity_bytes;
         ensure(fits, Promise::Capacity, || format!("server {server} holds {counted}: {status:?}"))?;
-        self.tally.moves += checks.budget.note(self.now, status.id, status.moved)?;
+        self.tally.moves += checks.limits.note_replica(self.now, &status)?;
         checks.ownership.note(cell, &status, &self.clients.keys)
     }
 }

@@ -11,7 +11,11 @@ impl World {
         if !(processes_awake && routers_up && self.clients.is_idle()) {
             return Some("a router is down, or an operation has no answer".into());
         }
-        let version = self.newest_map().map(|map| map.version);
+        let map = self.newest_map();
+        if map.as_ref().is_some_and(|it| it.settings.capacity_bytes != it.promised.capacity_bytes) {
+            return Some("a lower capacity is neither promised nor given up".into());
+        }
+        let version = map.map(|map| map.version);
         let mut overview = None;
         for (server, host) in self.servers.iter().enumerate() {
             let now = host.clock.read(self.now);

@@ -77,6 +77,8 @@ impl Stage {
             coordinator: entry(0).seats,
             homes: Homes::even(cells),
             settings: Settings::default(),
+            capacity_serial: 0,
+            promised: (&Settings::default()).into(),
         };
         let now = Time::ZERO + Duration::from_secs(100);
         Self {

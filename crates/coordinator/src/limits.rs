@@ -1,0 +1,94 @@
+//! Changing the capacity and the move budget without ever breaking the figure that is promised.
+//!
+//! The map has two of each. Cells and grants obey its `settings`, which an order changes at once.
+//! Operators are shown its `promised` figures, which are never lower. A higher figure is promised at
+//! once, and a lower one only when nothing can pass it any more:
+//!
+//! - A **capacity**, once every cell has logged it, and none has ever held more. The most that a
+//!   cell has ever held bounds every old disk and every replay of a log, so no server has to be
+//!   heard from, or to catch up. If its order fails, the setting goes back.
+//! - A **budget**, once the permits that are outstanding or cooling fit in it. Every move of the
+//!   last minute, and every move that may yet happen without a new grant, holds one of those.
+
+use huddle_wire::coordination::Effect;
+use huddle_wire::probe;
+
+use crate::layout::{Draft, Layout};
+use crate::orders::Objection::{self, Never, NotYet};
+use crate::orders::Survey;
+
+impl Survey<'_> {
+    pub fn set_capacity(self, draft: &mut Draft<'_>, bytes: u64) -> Result<(), Objection> {
+        let (promised, asked) = (draft.map.promised, draft.map.settings.capacity_bytes);
+        if bytes < promised.capacity_bytes {
+            self.check_peaks(draft, bytes)?;
+            if asked != bytes && asked != promised.capacity_bytes {
+                return Err(NotYet("the capacity is already being lowered".into()));
+            }
+            ask_capacity(draft, bytes);
+            self.check_logged(draft)?;
+            probe::hit("coordinator: promised a lower capacity");
+        }
+        ask_capacity(draft, bytes);
+        draft.to_mut().map_mut().promised.capacity_bytes = bytes;
+        Ok(())
+    }
+
+    pub fn set_move_budget(self, draft: &mut Draft<'_>, budget: u64) -> Effect {
+        draft.to_mut().map_mut().settings.move_budget = budget;
+        self.promise_move_budget(draft);
+        if draft.map.promised.move_budget == budget { Effect::Done } else { Effect::Pending }
+    }
+
+    /// Promises the budget that was asked for, as soon as that is safe.
+    pub fn promise_move_budget(self, draft: &mut Draft<'_>) {
+        let (promised, asked) = (draft.map.promised.move_budget, draft.map.settings.move_budget);
+        if asked < promised && self.permits_taken > asked {
+            probe::hit("coordinator: a lower budget waited for permits");
+        } else if asked != promised {
+            draft.to_mut().map_mut().promised.move_budget = asked;
+        }
+    }
+
+    fn check_peaks(self, layout: &Layout, bytes: u64) -> Result<(), Objection> {
+        let too_low = |holder: String, peak_bytes| {
+            Never(format!("{holder} has held {peak_bytes} bytes, more than a capacity of {bytes}"))
+        };
+        match self.reports(&layout.map)?.into_iter().max_by_key(|report| report.peak_bytes) {
+            Some(fullest) if fullest.peak_bytes > bytes => {
+                Err(too_low(format!("cell {}", fullest.cell), fullest.peak_bytes))
+            }
+            _ if layout.removed_peak_bytes > bytes => {
+                Err(too_low("a cell that was since removed".into(), layout.removed_peak_bytes))
+            }
+            _ if bytes == 0 => Err(Never("a capacity can't be zero".into())),
+            _ => Ok(()),
+        }
+    }
+
+    /// A new cell isn't asked: it takes its first capacity from a later map than this.
+    fn check_logged(self, layout: &Layout) -> Result<(), Objection> {
+        let serial = layout.map.capacity_serial;
+        match self.reports(&layout.map)?.iter().find(|report| report.capacity_serial < serial) {
+            Some(late) => Err(NotYet(format!("cell {} hasn't accepted the capacity", late.cell))),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Lets cells fill up to the promised capacity again, because no order waits to lower it.
+pub(crate) fn restore_capacity(draft: &mut Draft<'_>) {
+    let promised = draft.map.promised.capacity_bytes;
+    if draft.map.settings.capacity_bytes != promised {
+        probe::hit("coordinator: gave up a lower capacity");
+        ask_capacity(draft, promised);
+    }
+}
+
+fn ask_capacity(draft: &mut Draft<'_>, bytes: u64) {
+    if draft.map.settings.capacity_bytes != bytes {
+        let map = draft.to_mut().map_mut();
+        map.settings.capacity_bytes = bytes;
+        map.capacity_serial += 1;
+    }
+}

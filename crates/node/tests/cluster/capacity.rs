@@ -1,0 +1,129 @@
+//! A lower capacity is promised only if no server can ever pass it. Otherwise nothing changes.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use huddle_router::{Change, Written};
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::coordination::{Effect, Order};
+use huddle_wire::peer::PeerMessage;
+use huddle_wire::{CellId, KeyHash, RequestId, Settings};
+
+use crate::harness::Packet;
+use crate::seconds;
+use crate::shop::{Shop, key};
+
+const LOWER: Order = Order::SetCapacity(100_000);
+
+/// The cell that is filled. It doesn't host the coordinator, so its reports can be lost.
+const CELL: CellId = CellId(1);
+
+fn keys_in_cell(shop: &Shop) -> impl Iterator<Item = Bytes> + use<> {
+    let map = shop.map();
+    (1000..).map(key).filter(move |key| map.home(KeyHash::of(key)) == CELL)
+}
+
+/// Writes 60,000 bytes under each of these keys of the cell, and says whether all of them fitted.
+fn fill(shop: &mut Shop, positions: Range<usize>) -> bool {
+    let keys = keys_in_cell(shop).take(positions.end).skip(positions.start);
+    let changes = keys.map(|key| Change::set(key, vec![7; 60_000])).collect();
+    shop.try_change(changes).iter().all(|written| match written {
+        Written::Applied { .. } => true,
+        Written::Full => false,
+        other => panic!("a write was {other:?}"),
+    })
+}
+
+fn lose_reports(shop: &mut Shop, loses: bool) {
+    shop.loses = Box::new(move |packet| {
+        loses && matches!(packet, Packet::Peer { message: PeerMessage::Report(_), .. })
+    });
+}
+
+fn assert_nothing_changed(shop: &mut Shop) {
+    shop.run(seconds(3));
+    let founding_bytes = Settings::default().capacity_bytes;
+    assert_eq!(shop.map().promised.capacity_bytes, founding_bytes);
+    assert_eq!(shop.status_of(CELL).capacity_bytes, founding_bytes);
+    assert!(fill(shop, 2..4));
+}
+
+#[test]
+fn a_lower_capacity_binds_from_the_moment_that_it_is_acknowledged() {
+    let mut shop = Shop::open(6, 6);
+    assert!(fill(&mut shop, 0..1));
+    assert_eq!(shop.order(LOWER), Ok(Effect::Done));
+    let leader = shop.leader_of(CELL).unwrap();
+    shop.kill(leader);
+    shop.run(seconds(2));
+    assert!(!fill(&mut shop, 1..2));
+}
+
+#[test]
+fn a_capacity_that_a_cell_has_passed_since_its_last_report_is_refused() {
+    let mut shop = Shop::open(6, 6);
+    shop.run(seconds(2));
+    lose_reports(&mut shop, true);
+    assert!(fill(&mut shop, 0..2));
+    let host = shop.coordinator_leader().unwrap();
+    shop.tell(host, Control::Order { id: RequestId(1), order: LOWER });
+    shop.run(seconds(1));
+    assert!(shop.notices.is_empty());
+
+    lose_reports(&mut shop, false);
+    shop.run(seconds(2));
+    let [Notice::Ordered { result: Err(reason), .. }] = &shop.notices[..] else {
+        panic!("the order got {:?}", shop.notices)
+    };
+    assert!(reason.contains("cell 1 has held"), "{reason}");
+    assert_nothing_changed(&mut shop);
+}
+
+#[test]
+fn a_capacity_that_a_stopped_server_still_passes_is_refused() {
+    let mut shop = Shop::open(6, 6);
+    assert!(fill(&mut shop, 0..2));
+    shop.kill(5);
+    shop.run(seconds(2));
+    let deletes = keys_in_cell(&shop).take(2).map(Change::delete).collect();
+    shop.change(deletes);
+    shop.run(seconds(2));
+    assert!(shop.status_of(CELL).bytes < 100_000);
+    assert!(shop.order(LOWER).unwrap_err().contains("cell 1 has held"));
+    assert_nothing_changed(&mut shop);
+}
+
+#[test]
+fn a_capacity_that_a_removed_cell_once_passed_is_refused() {
+    let mut shop = Shop::open(6, 6);
+    let item = shop.native_of(CELL);
+    shop.change(vec![Change::set(key(item), vec![7; 200_000])]);
+    shop.write(item..item + 1);
+    shop.order(Order::DrainCell(CELL)).unwrap();
+    shop.trade_until("the cell is gone", |shop| shop.is_removed(CELL));
+    assert!(shop.order(LOWER).unwrap_err().contains("since removed"));
+}
+
+#[test]
+fn a_lower_capacity_is_undone_if_a_cell_never_confirms_it() {
+    let mut shop = Shop::open(6, 6);
+    shop.run(seconds(2));
+    lose_reports(&mut shop, true);
+    assert!(shop.order(LOWER).unwrap_err().contains("hasn't"));
+    assert_nothing_changed(&mut shop);
+}
+
+#[test]
+fn a_lower_capacity_is_undone_if_the_coordinator_dies_halfway() {
+    let mut shop = Shop::open(6, 6);
+    shop.run(seconds(2));
+    lose_reports(&mut shop, true);
+    let host = shop.coordinator_leader().unwrap();
+    shop.tell(host, Control::Order { id: RequestId(1), order: LOWER });
+    shop.run(seconds(1));
+    assert_eq!(shop.status_of(CELL).capacity_bytes, 100_000);
+    shop.kill(host);
+    lose_reports(&mut shop, false);
+    shop.run(seconds(2));
+    assert_nothing_changed(&mut shop);
+}

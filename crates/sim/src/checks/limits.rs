@@ -1,0 +1,68 @@
+//! Promise 4, against the limits in the latest map that any server has had.
+//!
+//! No server has ever held more than the capacity: an old disk could bring any past back. And in no
+//! 60 seconds of true time do more items change owner than the budget allows at their end.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use huddle_wire::control::CellStatus;
+use huddle_wire::{CellId, Map, Promised};
+
+use super::{Checked, Promise, ensure};
+use crate::world::{Micros, SECOND};
+
+pub(super) struct Limits {
+    /// The operator never asks for more than this.
+    founding: Promised,
+    promised: Promised,
+    map_version: u64,
+    peak_bytes: u64,
+    moved_total: BTreeMap<CellId, u64>,
+    /// When each of the last minute's items was released.
+    released_at: VecDeque<Micros>,
+}
+
+impl Limits {
+    pub fn new(founding: Promised) -> Self {
+        let (moved_total, released_at) = Default::default();
+        Self {
+            founding,
+            promised: founding,
+            map_version: 0,
+            peak_bytes: 0,
+            moved_total,
+            released_at,
+        }
+    }
+
+    pub fn note_map(&mut self, now: Micros, map: &Map) -> Checked {
+        if map.version <= self.map_version {
+            return Ok(());
+        }
+        (self.map_version, self.promised) = (map.version, map.promised);
+        self.check(now)
+    }
+
+    /// Takes what a replica holds and what has left its cell, and returns how many moves are new.
+    pub fn note_replica(&mut self, now: Micros, status: &CellStatus) -> Checked<u64> {
+        self.peak_bytes = self.peak_bytes.max(status.bytes);
+        let known = self.moved_total.entry(status.id).or_default();
+        let new = status.moved.saturating_sub(*known);
+        *known += new;
+        self.released_at.extend((0..new).map(|_| now));
+        self.check(now).map(|()| new)
+    }
+
+    fn check(&mut self, now: Micros) -> Checked {
+        let capacity_bytes = self.promised.capacity_bytes.min(self.founding.capacity_bytes);
+        ensure(self.peak_bytes <= capacity_bytes, Promise::Capacity, || {
+            format!("a server has held {} bytes, of {capacity_bytes}", self.peak_bytes)
+        })?;
+        while self.released_at.pop_front_if(|at| *at + 60 * SECOND < now).is_some() {}
+        let moved = self.released_at.len() as u64;
+        let budget = self.promised.move_budget.min(self.founding.move_budget);
+        ensure(moved <= budget, Promise::Budget, || {
+            format!("{moved} moves in a minute, of {budget}")
+        })
+    }
+}
