@@ -2,6 +2,7 @@
 //!
 //! Inputs come in numbered batches, and a batch's number is its seed, so a failure replays exactly.
 //! `HUDDLE_FUZZ_INPUTS` sets how many inputs each test gets; by default they take a moment.
+//! `HUDDLE_FUZZ_SKIP` passes over that many first, so that a long run can be made in parts.
 //!
 //! It leaves out coverage feedback, so that it runs in `cargo test` on a stable compiler. Instead it
 //! starts from valid inputs, breeds from the mutants that a parser accepts, and insists that a test
@@ -63,12 +64,12 @@ pub fn mutants(
 
 /// Runs `batch` once for each seed. It tries [`BATCH_INPUTS`] inputs, and counts those accepted.
 pub fn fuzz_batches(name: &str, batch: impl Fn(&mut SmallRng) -> u64 + Sync) {
-    let inputs = std::env::var("HUDDLE_FUZZ_INPUTS")
-        .map_or(USUAL_INPUTS, |inputs| inputs.parse().expect("HUDDLE_FUZZ_INPUTS is a number"));
-    let batches = inputs.div_ceil(BATCH_INPUTS);
-    let [next_seed, accepted, failed] = [0; 3].map(AtomicU64::new);
+    let batches = batches_in("HUDDLE_FUZZ_INPUTS", USUAL_INPUTS);
+    let first_seed = batches_in("HUDDLE_FUZZ_SKIP", 0);
+    let [next_seed, accepted, failed] = [first_seed, 0, 0].map(AtomicU64::new);
     let work = || {
-        while let Some(seed) = Some(next_seed.fetch_add(1, Relaxed)).filter(|&seed| seed < batches)
+        while let Some(seed) =
+            Some(next_seed.fetch_add(1, Relaxed)).filter(|&seed| seed < first_seed + batches)
         {
             match catch_unwind(AssertUnwindSafe(|| batch(&mut SmallRng::seed_from_u64(seed)))) {
                 Ok(count) => accepted.fetch_add(count, Relaxed),
@@ -86,4 +87,10 @@ pub fn fuzz_batches(name: &str, batch: impl Fn(&mut SmallRng) -> u64 + Sync) {
     assert_eq!(failed.into_inner(), 0, "batches of {name} failed");
     println!("fuzz {name}: {tried} inputs, {accepted} accepted");
     assert!(0 < accepted && accepted < tried, "the mutants of {name} tell nothing");
+}
+
+/// How many batches hold the number of inputs that this environment variable gives.
+fn batches_in(variable: &str, usual_inputs: u64) -> u64 {
+    let inputs = std::env::var(variable).map_or(Ok(usual_inputs), |inputs| inputs.parse());
+    inputs.unwrap_or_else(|_| panic!("{variable} must be a number")).div_ceil(BATCH_INPUTS)
 }
