@@ -2,6 +2,7 @@
 //! layout that never changes, so that any two versions can tell each other apart.
 
 use std::future::poll_fn;
+use std::io;
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
@@ -15,8 +16,12 @@ use tokio::time::timeout;
 
 use crate::{Connection, Error, FrameReader, Security};
 
-/// How long either end waits for TCP, TLS and the greetings together.
-pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the other machine may take to answer. Short, because TCP's own retries grow further
+/// and further apart.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1800);
+/// How long either end then waits for TLS and the greetings. Long, because a process that is too
+/// busy to greet would only be made busier by another call.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 
 const MAGIC: &[u8] = b"huddle";
 const GREETING_BYTES_MAX: usize = 1024;
@@ -53,14 +58,16 @@ pub struct Welcome {
     pub server: ServerId,
 }
 
-/// Calls `HOST:PORT`, and waits up to [`HANDSHAKE_TIMEOUT`] to be welcomed.
+/// Calls `HOST:PORT`, and waits a bounded time to be welcomed.
 pub async fn connect(
     address: &str,
     security: &Security,
     hello: &Hello,
 ) -> Result<(Connection, Welcome), Error> {
+    let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
+    let socket = socket.map_err(io::Error::from)??;
     let handshake = async {
-        let mut connection = security.connect(TcpStream::connect(address).await?).await?;
+        let mut connection = security.connect(socket).await?;
         connection.writer.send(&Greeting(hello.clone())).await?;
         let answer: Result<Welcome, String> = receive_greeting(&mut connection.reader).await?;
         Ok((connection, answer.map_err(Error::Refused)?))

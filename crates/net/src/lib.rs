@@ -27,7 +27,7 @@ mod security;
 mod sockets;
 
 pub use frames::{Connection, FrameReader, FrameWriter};
-pub use hello::{Caller, HANDSHAKE_TIMEOUT, Hello, Welcome, accept, connect};
+pub use hello::{Caller, Hello, Welcome, accept, connect};
 pub use huddle_wire::Port;
 pub use password::{Password, read_password};
 pub use security::{

@@ -165,7 +165,7 @@ impl Cluster {
         let server = self.servers.entry(id).or_default();
         if server.opening_is_overdue(now) {
             self.outputs.push_back(Output::Close(id, Port::Data));
-            server.closed(now);
+            server.give_up_opening(now);
         }
         if matches!(server.link, Link::Closed { retry_at } if retry_at <= now) {
             self.outputs.push_back(Output::Connect(id, Port::Data));

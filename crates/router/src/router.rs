@@ -19,7 +19,6 @@ use crate::cluster::Cluster;
 use crate::copies::Copies;
 use crate::flights::{Flight, Flights};
 use crate::operation::{Batch, Failure, Operation, Query};
-use crate::server::Link;
 use crate::shared::Shared;
 use crate::{
     Change, Counters, Hints, OPERATION_KEYS_MAX, Options, Output, Port, Reads, Rejected, Ticket,
@@ -123,7 +122,7 @@ impl Router {
     pub fn handle_connected(&mut self, now: Time, server: ServerId, port: Port) {
         let (cluster, watches) = (&mut self.shared.cluster, &mut self.background.watches);
         if port == Port::Data {
-            cluster.server(server).link = Link::Open;
+            cluster.server(server).opened();
             self.sweep_at = now;
         } else if let Some(cell) = watches.cell_at(server) {
             watches.handle_connected(now, cell, cluster);

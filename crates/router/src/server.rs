@@ -5,6 +5,9 @@ use std::time::Duration;
 use huddle_wire::Time;
 
 const OPENING_TIMEOUT: Duration = Duration::from_secs(2);
+/// The wait for a new connection doubles, up to this, each time that it runs out. Otherwise a
+/// server that is busy with many handshakes would finish none, and be sent them all again.
+pub(crate) const OPENING_TIMEOUT_MAX: Duration = Duration::from_secs(16);
 const REOPEN_WAIT_MIN: Duration = Duration::from_millis(20);
 const REOPEN_WAIT_MAX: Duration = Duration::from_millis(500);
 /// A silent server is sent nothing for this long, or until it speaks. An election takes less.
@@ -56,6 +59,8 @@ pub(crate) struct Server {
     failures: u32,
     failed_at: Time,
     closings: u32,
+    /// How many openings in a row were given up.
+    slow_openings: u32,
 }
 
 /// `least`, doubled for each failure after the first, up to `most`.
@@ -73,7 +78,8 @@ impl Server {
     }
 
     pub fn opening_is_overdue(&self, now: Time) -> bool {
-        matches!(self.link, Link::Opening { since } if now - since >= OPENING_TIMEOUT)
+        let timeout = || backoff(OPENING_TIMEOUT, OPENING_TIMEOUT_MAX, self.slow_openings + 1);
+        matches!(self.link, Link::Opening { since } if now - since >= timeout())
     }
 
     /// How good a choice it is; none if nothing can be sent to it. `chance` is random.
@@ -122,7 +128,18 @@ impl Server {
         self.stalled_until = now + STALL;
     }
 
+    pub fn opened(&mut self) {
+        (self.link, self.slow_openings) = (Link::Open, 0);
+    }
+
+    pub fn give_up_opening(&mut self, now: Time) {
+        let slow_openings = self.slow_openings.min(u32::BITS) + 1;
+        self.closed(now);
+        self.slow_openings = slow_openings;
+    }
+
     pub fn closed(&mut self, now: Time) {
+        self.slow_openings = 0;
         self.closings = self.closings.saturating_add(1);
         let wait = backoff(REOPEN_WAIT_MIN, REOPEN_WAIT_MAX, self.closings);
         self.link = Link::Closed { retry_at: now + wait };

@@ -10,7 +10,7 @@ use huddle_wire::{CellId, RequestId, ServerId, Time};
 use rand::Rng;
 
 use crate::cluster::Cluster;
-use crate::server::backoff;
+use crate::server::{OPENING_TIMEOUT_MAX, backoff};
 use crate::{Output, Port};
 
 /// How long a server may take to accept a connection, and then to answer for the first time.
@@ -47,6 +47,8 @@ struct Watch {
     due: Time,
     asked_at: Time,
     misses: u32,
+    /// The misses in a row in which a server was too slow. Each doubles the wait for a greeting.
+    timeouts: u32,
     subscribed: bool,
     /// The log index up to which the cell's feed has been seen.
     fed_through: Option<u64>,
@@ -61,6 +63,10 @@ impl Watch {
         backoff(SEARCH_PAUSE, SEARCH_PAUSE_MAX, self.misses.saturating_sub(EAGER_MISSES))
     }
 
+    fn greeting_timeout(&self) -> Duration {
+        backoff(GREETING_TIMEOUT, OPENING_TIMEOUT_MAX, self.timeouts.saturating_add(1))
+    }
+
     fn send(&self, cluster: &mut Cluster, control: Control) {
         cluster.outputs.push_back(Output::Control(self.server, control));
     }
@@ -70,7 +76,7 @@ impl Watch {
         let seat = seats.iter().position(|&server| server == self.server).unwrap_or(0);
         self.server = live_leader(now, cell, cluster).unwrap_or(seats[(seat + 1) % seats.len()]);
         cluster.outputs.push_back(Output::Connect(self.server, Port::Peer));
-        (self.phase, self.due) = (Phase::Opening, now + GREETING_TIMEOUT);
+        (self.phase, self.due) = (Phase::Opening, now + self.greeting_timeout());
     }
 
     fn ask(&mut self, now: Time, timeout: Duration, cluster: &mut Cluster) {
@@ -99,6 +105,7 @@ impl Watch {
             Phase::Opening | Phase::Asking => {
                 cluster.server(self.server).stall(now);
                 self.misses = self.misses.saturating_add(1);
+                self.timeouts = self.timeouts.saturating_add(1);
                 self.close(now, cluster);
             }
             Phase::Following | Phase::Leading => self.ask(now, ANSWER_TIMEOUT, cluster),
@@ -133,6 +140,7 @@ impl Watches {
                 due: now,
                 asked_at: Time::ZERO,
                 misses: 0,
+                timeouts: 0,
                 subscribed: false,
                 fed_through: None,
             });
@@ -180,7 +188,7 @@ impl Watches {
     }
 
     pub fn handle_connected(&mut self, now: Time, cell: CellId, cluster: &mut Cluster) {
-        self.change(cell, |watch| watch.ask(now, GREETING_TIMEOUT, cluster));
+        self.change(cell, |watch| watch.ask(now, watch.greeting_timeout(), cluster));
     }
 
     pub fn handle_closed(&mut self, now: Time, cell: CellId, cluster: &mut Cluster) {
@@ -188,7 +196,7 @@ impl Watches {
             if matches!(watch.phase, Phase::Opening | Phase::Asking) {
                 cluster.server(watch.server).stall(now);
             }
-            watch.misses = watch.misses.saturating_add(1);
+            (watch.misses, watch.timeouts) = (watch.misses.saturating_add(1), 0);
             watch.closed(now);
         });
     }
@@ -220,6 +228,7 @@ impl Watches {
     ) {
         let status = status.filter(|status| status.id == cell);
         self.change(cell, |watch| {
+            watch.timeouts = 0;
             if let Some(status) = status.filter(|status| status.leads) {
                 cluster.learn_leader(cell, watch.server, status.term, Some(watch.server));
                 if cluster.leader(cell).is_none_or(|leader| leader == watch.server) {

@@ -19,8 +19,10 @@ use tokio::time::{sleep, timeout};
 
 /// Messages for a server that has this much unsent are dropped.
 const QUEUED_BYTES_MAX: usize = 16 << 20;
-/// Short, because TCP's own retries grow further and further apart.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a call may take. It doubles each time that it runs out, or a server that is busy with
+/// many calls would finish none.
+const PATIENCE_MIN: Duration = Duration::from_secs(2);
+const PATIENCE_MAX: Duration = Duration::from_secs(16);
 const RETRY_MIN: Duration = Duration::from_millis(10);
 const RETRY_MAX: Duration = Duration::from_millis(160);
 
@@ -119,11 +121,13 @@ impl Links {
 
 async fn run(address: String, security: Security, hello: Hello, queue: Rc<RefCell<Queue>>) {
     let mut retry = RETRY_MIN;
+    let mut patience = PATIENCE_MIN;
     let mut complained = false;
     loop {
         has_frames(&queue).await;
-        let call = timeout(CONNECT_TIMEOUT, huddle_net::connect(&address, &security, &hello));
-        match call.await.unwrap_or(Err(Error::TimedOut)) {
+        let call = timeout(patience, huddle_net::connect(&address, &security, &hello)).await;
+        patience = if call.is_err() { PATIENCE_MAX.min(patience * 2) } else { PATIENCE_MIN };
+        match call.unwrap_or(Err(Error::TimedOut)) {
             Ok((connection, _)) => {
                 (retry, complained) = (RETRY_MIN, false);
                 let error = carry(connection, &queue).await;

@@ -141,3 +141,15 @@ fn the_planted_bugs_do_what_they_say() {
     stage.paused.extend(seats(away));
     assert!(matches!(stage.read(&key).found[..], [Found::Absent(_)]));
 }
+
+#[test]
+fn handshakes_that_are_slower_than_the_first_timeout_still_end() {
+    let (mut stage, set) = (Stage::cold(1, plain()), keys("a", 10));
+    stage.handshake = millis(5000);
+    stage.put(&set, None);
+    for _ in 0..5 {
+        stage.read(&set);
+    }
+    assert_whole(&stage.read(&set));
+    assert!(!stage.controls.is_empty(), "the watch never got through");
+}

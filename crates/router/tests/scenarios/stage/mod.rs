@@ -51,12 +51,15 @@ pub struct Stage {
     /// Servers that keep to an old term, and still believe that they lead.
     pub deposed: BTreeMap<ServerId, u64>,
     pub loads: BTreeMap<ServerId, u32>,
+    /// How long a connection takes to open.
+    pub handshake: Duration,
     /// The stamp of every lease and grant; none refuses leases.
     pub stamp: Option<CopyStamp>,
     /// Everything written to a socket.
     pub requests: Vec<(ServerId, Request)>,
     pub controls: Vec<(ServerId, Control)>,
     open: BTreeSet<(ServerId, Port)>,
+    called_at: BTreeMap<(ServerId, Port), Time>,
     in_transit: Vec<Output>,
     answered: BTreeMap<Ticket, Answered>,
     written: BTreeMap<Ticket, Vec<Written>>,
@@ -92,10 +95,12 @@ impl Stage {
             clogged: BTreeSet::new(),
             deposed: BTreeMap::new(),
             loads: BTreeMap::new(),
+            handshake: Duration::ZERO,
             stamp: None,
             requests: Vec::new(),
             controls: Vec::new(),
             open: BTreeSet::new(),
+            called_at: BTreeMap::new(),
             in_transit: Vec::new(),
             answered: BTreeMap::new(),
             written: BTreeMap::new(),
@@ -233,7 +238,9 @@ impl Stage {
                     self.in_transit.retain(|output| destination(output) != Some((*server, *port)));
                     continue;
                 }
-                Output::Connect(..) => {}
+                Output::Connect(server, port) => {
+                    _ = self.called_at.insert((*server, *port), self.now)
+                }
             }
             self.in_transit.push(output);
         }
@@ -249,6 +256,10 @@ impl Stage {
             }
             _ if self.dead.contains(&server) => return None,
             _ if self.paused.contains(&server) => {
+                self.in_transit.push(output);
+                return None;
+            }
+            Output::Connect(..) if now < self.called_at[&(server, port)] + self.handshake => {
                 self.in_transit.push(output);
                 return None;
             }
