@@ -40,9 +40,9 @@ pub fn run(Args { dir, mut hosts }: Args) -> anyhow::Result<()> {
     let mut parameters = named("Huddle authority", Vec::new())?;
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    let authority = CertifiedIssuer::self_signed(parameters, KeyPair::generate()?)?;
+    let authority = CertifiedIssuer::self_signed(parameters, new_key()?)?;
     let sign = |name, hosts, purposes: &[ExtendedKeyUsagePurpose]| {
-        let (mut parameters, key) = (named(name, hosts)?, KeyPair::generate()?);
+        let (mut parameters, key) = (named(name, hosts)?, new_key()?);
         parameters.extended_key_usages = purposes.to_vec();
         parameters.use_authority_key_identifier_extension = true;
         anyhow::Ok((parameters.signed_by(&key, &authority)?.pem(), key.serialize_pem()))
@@ -79,6 +79,11 @@ pub fn run(Args { dir, mut hosts }: Args) -> anyhow::Result<()> {
         dir.display()
     );
     Ok(())
+}
+
+/// The library's default, P-384, makes each handshake many times dearer: see `journal/handshakes.md`.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn named(name: &str, hosts: Vec<String>) -> anyhow::Result<CertificateParams> {
