@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use huddle_wire::control::Notice;
 use huddle_wire::data::CopyStamp;
 use huddle_wire::planted::{self, Bug};
-use huddle_wire::{ConnectionId, KeyHash, RouterId, Time, probe, shrunk};
+use huddle_wire::{ConnectionId, KeyHash, RouterId, Time, probe, stretched};
 use rustc_hash::FxHashSet;
 
 use crate::base::Base;
@@ -72,9 +72,10 @@ impl Copies {
             return;
         }
         lease.connection = connection;
-        lease.until = lease.until.max(now + span);
+        // The router counts `span` on its own clock, which may be the slower.
+        lease.until = lease.until.max(now + stretched(span));
         let (cell, stamp) = (base.state.id, lease.stamp);
-        base.notify(connection, Notice::CopyLease { cell, stamp, asked_at, span: shrunk(span) });
+        base.notify(connection, Notice::CopyLease { cell, stamp, asked_at, span });
     }
 
     /// Notes that `router` may keep the item's present value, if it has a lease of this term.

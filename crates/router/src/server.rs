@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use huddle_wire::Time;
+use huddle_wire::{Time, backoff};
 
 const OPENING_TIMEOUT: Duration = Duration::from_secs(2);
 /// The wait for a new connection doubles, up to this, each time that it runs out. Otherwise a
@@ -61,11 +61,6 @@ pub(crate) struct Server {
     closings: u32,
     /// How many openings in a row were given up.
     slow_openings: u32,
-}
-
-/// `least`, doubled for each failure after the first, up to `most`.
-pub(crate) fn backoff(least: Duration, most: Duration, failures: u32) -> Duration {
-    (least * (1 << failures.saturating_sub(1).min(10))).min(most)
 }
 
 impl Server {

@@ -49,3 +49,8 @@ pub fn stretched(span: Duration) -> Duration {
 pub fn shrunk(span: Duration) -> Duration {
     span - span * CLOCK_DRIFT_PERCENT_MAX / 100
 }
+
+/// A wait that starts at `first` and doubles with each failure after the first, up to `most`.
+pub fn backoff(first: Duration, most: Duration, failures: u32) -> Duration {
+    first.saturating_mul(2_u32.saturating_pow(failures.saturating_sub(1))).min(most)
+}

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_wire::moves::Verdict;
 use huddle_wire::policy::Reason;
-use huddle_wire::{CellId, CellStage, KeyHash, Time};
+use huddle_wire::{backoff, CellId, CellStage, KeyHash, Time};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
@@ -32,22 +32,23 @@ const REST_MAX: Duration = Duration::from_secs(25);
 pub(super) struct Homing {
     /// Where the sweep has got to. It goes round, so that one full home doesn't block the rest.
     sweep: KeyHash,
-    items: Backoff,
-    slots: Backoff,
+    items: Rest,
+    slots: Rest,
     pub handover_proposed: bool,
     random: SmallRng,
 }
 
+/// A wait after moves that came to nothing.
 #[derive(Debug, Default)]
-struct Backoff {
+struct Rest {
     failures: u32,
     until: Time,
 }
 
-impl Backoff {
-    fn rest(&mut self, now: Time) {
-        self.until = now + (REST_FIRST * (1 << self.failures.min(7))).min(REST_MAX);
+impl Rest {
+    fn begin(&mut self, now: Time) {
         self.failures += 1;
+        self.until = now + backoff(REST_FIRST, REST_MAX, self.failures);
     }
 }
 
@@ -55,8 +56,8 @@ impl Homing {
     pub fn new(seed: u64) -> Self {
         Self {
             sweep: KeyHash(0),
-            items: Backoff::default(),
-            slots: Backoff::default(),
+            items: Rest::default(),
+            slots: Rest::default(),
             handover_proposed: false,
             random: SmallRng::seed_from_u64(seed),
         }
@@ -79,14 +80,14 @@ impl Homing {
     }
 
     pub fn ended(&mut self, now: Time, outgoing: &Outgoing) {
-        let backoff = match outgoing.shipment {
+        let rest = match outgoing.shipment {
             Shipment::Items(_) => &mut self.items,
             Shipment::Slots { .. } => &mut self.slots,
         };
         if outgoing.verdict == Some(Verdict::Items(Vec::new())) {
-            backoff.rest(now);
+            rest.begin(now);
         } else {
-            *backoff = Backoff::default();
+            *rest = Rest::default();
         }
     }
 
@@ -132,7 +133,7 @@ impl Leader {
         });
         if moves.is_empty() && self.moving.count() == 0 {
             // Their homes are draining. Asking on would keep permits from cells that can use them.
-            self.homing.items.rest(now);
+            self.homing.items.begin(now);
         }
         for (target, items) in moves {
             self.begin(now, base, (target, Reason::Homing, None), items);
@@ -152,7 +153,7 @@ impl Leader {
         {
             Ok(plan) => plan,
             Err(NoHandover::NotHeld) => return self.handover = None,
-            Err(NoHandover::TooCrowded) => return self.homing.slots.rest(now),
+            Err(NoHandover::TooCrowded) => return self.homing.slots.begin(now),
         };
         let command = Command::BeginHandover { target, slots, reserve_bytes };
         self.homing.handover_proposed = base.propose_errand(&command, Errand::BeginHandover);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use huddle_wire::Time;
+use huddle_wire::{Time, backoff};
 
 const RETRY_FIRST: Duration = Duration::from_millis(400);
 const RETRY_MAX: Duration = Duration::from_millis(1600);
@@ -16,7 +16,7 @@ pub(super) struct Retry {
 
 impl Retry {
     pub fn note_sent(&mut self, now: Time) {
-        self.at = now + (RETRY_FIRST * (1 << self.sent.min(4))).min(RETRY_MAX);
         self.sent += 1;
+        self.at = now + backoff(RETRY_FIRST, RETRY_MAX, self.sent);
     }
 }

@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use huddle_wire::data::Redirect;
-use huddle_wire::{CellId, KeyHash, MoveId, RequestId, Time, probe};
+use huddle_wire::{backoff, CellId, KeyHash, MoveId, RequestId, Time, probe};
 
-use crate::server::backoff;
 use crate::shared::Shared;
 
 /// An old hint, the home and the owner, and then a move during the query: more is a loop.

@@ -57,10 +57,8 @@ impl Message for Request {
 
     fn decode(frame: Bytes) -> Result<Self, Malformed> {
         let mut cursor = Cursor(&frame);
-        match cursor.byte()? {
-            POSTCARD => return from_postcard(cursor.0),
-            READ => {}
-            _ => return Err(Malformed),
+        if !cursor.is_read()? {
+            return from_postcard(cursor.0);
         }
         let (id, cell, router, warrant, wants_values, summary) = cursor.postcard()?;
         let count = cursor.count()?;
@@ -105,10 +103,8 @@ impl Message for Reply {
 
     fn decode(frame: Bytes) -> Result<Self, Malformed> {
         let mut cursor = Cursor(&frame);
-        match cursor.byte()? {
-            POSTCARD => return from_postcard(cursor.0),
-            READ => {}
-            _ => return Err(Malformed),
+        if !cursor.is_read()? {
+            return from_postcard(cursor.0);
         }
         let (id, term, quorum_stamp, leader, load, grant) = cursor.postcard()?;
         let count = cursor.count()?;
@@ -168,6 +164,15 @@ struct Cursor<'a>(&'a [u8]);
 impl<'a> Cursor<'a> {
     fn byte(&mut self) -> Result<u8, Malformed> {
         self.0.try_get_u8().map_err(|_| Malformed)
+    }
+
+    /// Takes the frame's first byte.
+    fn is_read(&mut self) -> Result<bool, Malformed> {
+        match self.byte()? {
+            READ => Ok(true),
+            POSTCARD => Ok(false),
+            _ => Err(Malformed),
+        }
     }
 
     fn length(&mut self) -> Result<usize, Malformed> {
