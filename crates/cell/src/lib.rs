@@ -9,6 +9,7 @@
 //! *after* it received the input that it hands in: a lease that holds at `now` then shows that the
 //! state was current at an instant when the request was already waiting.
 
+mod applying;
 mod base;
 mod contacts;
 mod copies;
@@ -24,10 +25,10 @@ mod writing;
 
 use std::sync::Arc;
 
-use huddle_replica::{Event, Replica};
+use huddle_replica::Replica;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Report;
-use huddle_wire::data::{Refusal, ReplyBody, Request, RequestBody};
+use huddle_wire::data::{Refusal, Request, RequestBody};
 use huddle_wire::peer::{CellMessage, Output};
 use huddle_wire::{CellId, ConnectionId, Map, ServerId, Time};
 
@@ -38,11 +39,7 @@ use feed::Feed;
 pub use inspect::{Inspection, MoveStep, OpenMove};
 use leader::Leader;
 use pending::Pending;
-use purpose::{Asker, Purpose};
-use state::{Applied, Command, State, Touched};
-
-/// Applying stops after this much in one turn, so that a backlog doesn't hold up reads.
-const APPLY_BYTES_PER_TURN: usize = 1 << 20;
+use purpose::Asker;
 
 /// Which replica this is.
 #[derive(Clone, Copy, Debug)]
@@ -210,81 +207,6 @@ impl Cell {
     /// The same, to let it bootstrap or resign.
     pub fn replica_mut(&mut self) -> &mut Replica {
         &mut self.base.replica
-    }
-
-    /// Lets the replica work, and takes note of new entries before anybody can hear of them from
-    /// this server: an acknowledgement promises that it will not answer for their keys.
-    fn advance_replica(&mut self, now: Time) {
-        self.base.replica.advance(now);
-        while let Some(event) = self.base.replica.poll_event() {
-            match event {
-                Event::Send(to, message) => self.base.send(to, CellMessage::Replica(message)),
-                Event::Truncated => self.pending = Pending::default(),
-                Event::TableReplaced => self.reload(),
-            }
-        }
-        for (index, touched) in self.pending.track(&self.base.replica) {
-            if let Touched::Items(items) = touched {
-                self.copies.revoke(now, &mut self.base, index, &items);
-            }
-        }
-    }
-
-    fn reload(&mut self) {
-        self.base.state = State::load(self.base.state.id, self.base.replica.table());
-        self.pending = Pending::default();
-        self.leader = None;
-        self.feed.restart(self.base.replica.applied());
-        for (_, purpose) in std::mem::take(&mut self.base.proposals) {
-            if let Purpose::Write(asker) = purpose {
-                self.base.reply(asker, ReplyBody::Unknown);
-            }
-        }
-    }
-
-    fn apply_entries(&mut self, now: Time) -> bool {
-        let limit_index = self.pending.tracked_through().min(self.copies.apply_limit(now));
-        let (mut applied_any, mut bytes, mut arrived) = (false, 0, Vec::new());
-        while bytes < APPLY_BYTES_PER_TURN
-            && let Some(entry) = self.base.replica.next_to_apply(now, limit_index)
-        {
-            let Base { state, replica, .. } = &mut self.base;
-            let applied = Command::decode(&entry.command).map_or(Applied::Done, |command| {
-                state.apply(replica.table_mut(), entry.index, command, &mut arrived)
-            });
-            self.pending.applied(entry.index);
-            self.feed.record(entry.index, &arrived);
-            if let Some(leader) = &mut self.leader {
-                leader.welcome(now, &self.base, &arrived);
-            }
-            self.conclude(now, entry.term, entry.index, applied);
-            arrived.clear();
-            applied_any = true;
-            bytes += entry.command.len();
-        }
-        self.has_backlog = bytes >= APPLY_BYTES_PER_TURN;
-        applied_any
-    }
-
-    /// Tells whoever proposed the entry just applied what it did.
-    fn conclude(&mut self, now: Time, term: u64, index: u64, applied: Applied) {
-        // Terms never fall along a log, so what an earlier term proposed and is still waiting for
-        // will never be applied.
-        while let Some((_, purpose)) = self.base.proposals.pop_front_if(|(at, _)| at.term < term) {
-            if let Purpose::Write(asker) = purpose {
-                self.base.refuse(asker, Refusal::NotLeader);
-            }
-        }
-        let own = self.base.proposals.pop_front_if(|(at, _)| (at.term, at.index) == (term, index));
-        match (own, applied, &mut self.leader) {
-            (Some((_, Purpose::Write(asker))), Applied::Written(outcomes), _) => {
-                self.base.reply(asker, ReplyBody::Write(outcomes));
-            }
-            (Some((_, Purpose::Leader(errand))), applied, Some(leader)) if leader.term == term => {
-                leader.conclude(now, &mut self.base, index, errand, applied);
-            }
-            _ => {}
-        }
     }
 
     fn follow_role(&mut self, now: Time) {

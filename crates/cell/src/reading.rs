@@ -13,7 +13,7 @@ use huddle_wire::{KeyHash, Time, probe};
 
 use crate::Cell;
 use crate::purpose::Asker;
-use crate::state::{Found, ItemKey, State};
+use crate::state::{Whereabouts, ItemKey, State};
 
 /// A value's checksum is checked even if only its presence is asked. Gigabytes would cost the lease.
 const CHECKED_BYTES_MAX: usize = 32 << 20;
@@ -114,13 +114,13 @@ impl Cell {
             return Answer::Value { value, copy: CopyOffer::None };
         }
         let value = match self.base.state.find(self.base.replica.table(), key, lookup.proof) {
-            Found::Owned(item) => item.value,
-            Found::Released(_, item) => {
+            Whereabouts::Owned(item) => item.value,
+            Whereabouts::Released(_, item) => {
                 probe::hit("cell: served on a reader's proof");
                 item.value
             }
-            Found::Absent => None,
-            Found::Elsewhere(redirect) => return Answer::Redirect(redirect),
+            Whereabouts::Absent => None,
+            Whereabouts::Elsewhere(redirect) => return Answer::Redirect(redirect),
         };
         value.map_or(Answer::Absent, |value| Answer::Value {
             value: Bytes::copy_from_slice(value),

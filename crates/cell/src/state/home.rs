@@ -15,7 +15,7 @@ use huddle_wire::{CellId, KeyHash, Slot, SlotRange, probe};
 
 use super::layout::{self, ItemKey, Record, Section, charge_bytes, scan_keys};
 use super::slots::Tenure;
-use super::{Applied, Change, Outgoing, Shipment, State};
+use super::{Applied, Applier, Outgoing, Shipment, State};
 
 /// A handover stops at the first slot's end after this many keys, to keep its entries short.
 const HANDOVER_KEYS: usize = 2048;
@@ -76,7 +76,7 @@ fn first_hash(slot: Slot) -> KeyHash {
     KeyHash(u64::from(slot.0) << 48)
 }
 
-impl Change<'_> {
+impl Applier<'_> {
     /// Only ever replaces a pointer of a lower epoch: anything else here is newer than the news.
     pub(super) fn repoint(&mut self, pointers: Vec<(Bytes, Pointer)>) -> Applied {
         let (mut keys, mut homes) = (Vec::new(), Vec::new());
@@ -110,22 +110,22 @@ impl Change<'_> {
     }
 
     pub(super) fn release_slots(&mut self, index: u64) -> Applied {
-        self.decide(index, |change, outgoing| {
+        self.decide(index, |applier, outgoing| {
             let Shipment::Slots { slots, reserve_bytes } = outgoing.shipment else {
                 unreachable!("the mover releases slots only for a handover")
             };
-            let pointers = change.directory(slots);
+            let pointers = applier.directory(slots);
             let bytes: u64 = pointers.iter().map(|(key, _)| charge_bytes(key, None)).sum();
-            let Some(hands) = change.state.slots.hands(slots).filter(|_| bytes <= reserve_bytes)
+            let Some(hands) = applier.state.slots.hands(slots).filter(|_| bytes <= reserve_bytes)
             else {
                 probe::hit("cell: a handover was cancelled at its Release");
                 return Verdict::Items(Vec::new());
             };
-            change.set_tenure(slots, Tenure::GoneTo(outgoing.target));
+            applier.set_tenure(slots, Tenure::GoneTo(outgoing.target));
             for (key, _) in &pointers {
-                change.stop_being_home(ItemKey::new(key));
+                applier.stop_being_home(ItemKey::new(key));
             }
-            let epoch_floor = change.state.totals.epoch_floor;
+            let epoch_floor = applier.state.totals.epoch_floor;
             Verdict::Slots(Directory { slots, hands: hands + 1, epoch_floor, pointers })
         })
     }

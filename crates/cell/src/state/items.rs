@@ -7,11 +7,11 @@ use huddle_wire::{KeyHash, MoveId};
 
 use super::layout::{Item, ItemKey, Record, Section, charge_bytes, lend_all, scan_keys};
 use super::slots::Tenure;
-use super::{Change, State};
+use super::{Applier, State};
 
 /// What a cell can say about a key.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Found<'a> {
+pub(crate) enum Whereabouts<'a> {
     /// It owns the item.
     Owned(Item<'a>),
     /// It owns the item, as the proof shows, but still holds it as staged by this move.
@@ -64,9 +64,9 @@ impl State {
         table: &'t dyn Table,
         key: ItemKey<'_>,
         proof: Option<MoveId>,
-    ) -> Found<'t> {
+    ) -> Whereabouts<'t> {
         let pointer = match Self::record(table, key) {
-            Some(Record::Owned(item)) => return Found::Owned(item),
+            Some(Record::Owned(item)) => return Whereabouts::Owned(item),
             Some(Record::Pointer(pointer)) => Some(pointer),
             None => None,
         };
@@ -74,19 +74,19 @@ impl State {
         let own_proof = pointer.filter(|pointer| pointer.cell == self.id).and_then(|p| p.proof);
         for id in proof.into_iter().chain(own_proof) {
             if let Some(item) = Self::staged(table, id, key) {
-                return Found::Released(id, item);
+                return Whereabouts::Released(id, item);
             }
         }
-        Found::Elsewhere(match (pointer, self.slots.tenure(key.hash.slot())) {
+        Whereabouts::Elsewhere(match (pointer, self.slots.tenure(key.hash.slot())) {
             (Some(pointer), _) => Redirect::Moved { cell: pointer.cell, proof: pointer.proof },
-            (None, Some(Tenure::Home { .. })) => return Found::Absent,
+            (None, Some(Tenure::Home { .. })) => return Whereabouts::Absent,
             (None, Some(Tenure::GoneTo(cell))) => Redirect::HomeMoved(cell),
             (None, None) => Redirect::AskHome,
         })
     }
 }
 
-impl Change<'_> {
+impl Applier<'_> {
     /// Replaces whatever the cell holds under `key`. The caller has checked that it fits.
     pub(super) fn replace(&mut self, key: ItemKey<'_>, new: Option<Record<'_>>) {
         let at_home = self.state.slots.is_home(key.hash.slot());

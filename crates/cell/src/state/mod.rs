@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use command::{Applied, Capacity, Command, Touched};
 pub(crate) use home::{NoHandover, plan_handover};
-pub(crate) use items::Found;
+pub(crate) use items::Whereabouts;
 pub(crate) use layout::{Item, ItemKey, Record, Section, charge_bytes, scan_keys};
 pub(crate) use slots::{Slots, Tenure};
 pub(crate) use source::{Outgoing, Shipment};
@@ -120,7 +120,7 @@ impl State {
         arrived: &mut Vec<KeyHash>,
     ) -> Applied {
         let before = self.totals.clone();
-        let applied = Change { state: self, table, index, arrived }.run(command);
+        let applied = Applier { state: self, table, index, arrived }.run(command);
         self.totals.peak_bytes = self.totals.peak_bytes.max(self.totals.bytes);
         if self.totals != before {
             layout::save(table, Section::Totals, (), &self.totals);
@@ -138,15 +138,15 @@ impl State {
     }
 }
 
-/// One entry being applied.
-struct Change<'a> {
+/// Applies one entry.
+struct Applier<'a> {
     state: &'a mut State,
     table: &'a mut dyn Table,
     index: u64,
     arrived: &'a mut Vec<KeyHash>,
 }
 
-impl Change<'_> {
+impl Applier<'_> {
     fn run(&mut self, command: Command) -> Applied {
         match command {
             Command::Write { writes, room_bytes } => {

@@ -12,7 +12,7 @@ use huddle_wire::{CellId, KeyHash, MoveId, SlotRange, probe};
 use serde::{Deserialize, Serialize};
 
 use super::layout::{self, ItemKey, Record, Section};
-use super::{Applied, Change, State};
+use super::{Applied, Applier, State};
 
 /// A move from this cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -87,7 +87,7 @@ impl State {
     }
 }
 
-impl Change<'_> {
+impl Applier<'_> {
     pub(super) fn begin(
         &mut self,
         target: CellId,
@@ -117,13 +117,13 @@ impl Change<'_> {
     }
 
     pub(super) fn release(&mut self, index: u64, staged: &[(u32, KeyHash)]) -> Applied {
-        self.decide(index, |change, outgoing| {
-            let proof = Some(MoveId { source: change.state.id, index });
+        self.decide(index, |applier, outgoing| {
+            let proof = Some(MoveId { source: applier.state.id, index });
             let mut released = Vec::new();
             for &(position, _) in staged {
                 let leaving = &outgoing.items()[position as usize];
                 let key = ItemKey::new(&leaving.key);
-                let item = State::record(change.table, key).and_then(Record::owned);
+                let item = State::record(applier.table, key).and_then(Record::owned);
                 let unchanged = item.is_some_and(|item| {
                     item.version == leaving.version || planted::is_on(Bug::ReleaseChangedItem)
                 });
@@ -132,10 +132,10 @@ impl Change<'_> {
                     continue;
                 }
                 let pointer = Pointer { cell: outgoing.target, epoch: leaving.epoch, proof };
-                change.replace(key, Some(Record::Pointer(pointer)));
+                applier.replace(key, Some(Record::Pointer(pointer)));
                 released.push(position);
             }
-            let permits = &mut change.state.totals.permits;
+            let permits = &mut applier.state.totals.permits;
             permits.in_use -= outgoing.items().len() as u64;
             permits.moved_total += released.len() as u64;
             Verdict::Items(released)

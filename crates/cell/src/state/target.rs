@@ -12,7 +12,7 @@ use huddle_wire::{MoveId, probe};
 use serde::{Deserialize, Serialize};
 
 use super::layout::{self, Item, ItemKey, Record, Section, charge_bytes};
-use super::{Applied, Change, Life, State};
+use super::{Applied, Applier, Life, State};
 
 /// A move to this cell.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -44,7 +44,7 @@ impl State {
     }
 }
 
-impl Change<'_> {
+impl Applier<'_> {
     pub(super) fn stage(&mut self, id: MoveId, cargo: Cargo, room_bytes: u64) -> Applied {
         if let Some(incoming) = self.state.incoming.get(&id) {
             return Applied::Staged(incoming.positions());

@@ -4,22 +4,22 @@ use huddle_wire::data::{Condition, Outcome, Write};
 use huddle_wire::policy::Mark;
 use huddle_wire::probe;
 
-use super::Change;
-use super::items::Found;
+use super::Applier;
+use super::items::Whereabouts;
 use super::layout::{Item, ItemKey, Record, charge_bytes};
 
-impl Change<'_> {
+impl Applier<'_> {
     pub(super) fn write(&mut self, write: Write, room_bytes: u64) -> Outcome {
         let key = ItemKey::new(&write.key);
-        if let Found::Released(id, _) = self.state.find(self.table, key, write.proof) {
+        if let Whereabouts::Released(id, _) = self.state.find(self.table, key, write.proof) {
             probe::hit("cell: adopted on a writer's proof");
             self.adopt(id, key);
         }
         let old = match self.state.find(self.table, key, None) {
-            Found::Owned(item) => Some(item),
-            Found::Absent => None,
-            Found::Elsewhere(redirect) => return Outcome::Redirect(redirect),
-            Found::Released(..) => unreachable!("adopted just above"),
+            Whereabouts::Owned(item) => Some(item),
+            Whereabouts::Absent => None,
+            Whereabouts::Elsewhere(redirect) => return Outcome::Redirect(redirect),
+            Whereabouts::Released(..) => unreachable!("adopted just above"),
         };
         let old_value = old.and_then(|item| item.value);
         if !holds(&write.condition, old_value) {

@@ -18,12 +18,12 @@ use crate::resp::Outbox;
 pub struct Answer<'a> {
     /// The servers that it contacted, failed or not.
     pub fanout: u32,
-    found: Result<Found, Error>,
+    found: Result<PerKey, Error>,
     loan: Option<Loan<'a>>,
 }
 
 /// One entry for each key, in order.
-enum Found {
+enum PerKey {
     Values(Vec<Option<Bytes>>),
     Existence(Vec<bool>),
     Cells(Vec<CellId>),
@@ -38,16 +38,16 @@ pub async fn query<'a>(
 ) -> Answer<'a> {
     let started = Instant::now();
     let mut answer = match worker.client().await {
-        Err(error) => Answer::new(Err(error), Found::Cells),
+        Err(error) => Answer::new(Err(error), PerKey::Cells),
         Ok(client) => match form {
-            ReadForm::Exists => Answer::new(client.exists(keys.to_vec()).await, Found::Existence),
-            ReadForm::Locate => Answer::new(client.locate(keys.to_vec()).await, Found::Cells),
-            _ => Answer::new(client.fetch(keys.to_vec()).await, Found::Values),
+            ReadForm::Exists => Answer::new(client.exists(keys.to_vec()).await, PerKey::Existence),
+            ReadForm::Locate => Answer::new(client.locate(keys.to_vec()).await, PerKey::Cells),
+            _ => Answer::new(client.fetch(keys.to_vec()).await, PerKey::Values),
         },
     };
     worker.gateway.metrics.observe_query(answer.fanout, started.elapsed());
     worker.gateway.sharing.observe_query(keys, huddle_net::clock::now());
-    if let Ok(Found::Values(values)) = &answer.found {
+    if let Ok(PerKey::Values(values)) = &answer.found {
         let bytes = values.iter().flatten().map(Bytes::len).sum();
         if round_bytes.fetch_add(bytes, Relaxed) + bytes > 2 * VALUE_BYTES_USUAL {
             answer.loan = worker.gateway.memory.lend(bytes);
@@ -60,7 +60,7 @@ pub async fn query<'a>(
 }
 
 impl Answer<'_> {
-    fn new<T>(result: Result<Fetched<T>, Error>, wrap: fn(Vec<T>) -> Found) -> Self {
+    fn new<T>(result: Result<Fetched<T>, Error>, wrap: fn(Vec<T>) -> PerKey) -> Self {
         let fanout = result.as_ref().map_or_else(Error::fanout, |fetched| fetched.fanout);
         Self { fanout, found: result.map(|fetched| wrap(fetched.values)), loan: None }
     }
@@ -68,12 +68,12 @@ impl Answer<'_> {
     pub fn reply(self, form: ReadForm, keys: &[Bytes], outbox: &mut Outbox) {
         match self.found {
             Err(error) => outbox.error(&describe(&error, form, keys)),
-            Ok(Found::Existence(each)) => outbox.integer(each.iter().filter(|&&is| is).count()),
-            Ok(Found::Cells(cells)) => {
+            Ok(PerKey::Existence(each)) => outbox.integer(each.iter().filter(|&&is| is).count()),
+            Ok(PerKey::Cells(cells)) => {
                 outbox.array(cells.len());
                 cells.iter().for_each(|cell| outbox.integer(cell.0));
             }
-            Ok(Found::Values(values)) => {
+            Ok(PerKey::Values(values)) => {
                 if form == ReadForm::Fetch {
                     let absent = keys.iter().zip(&values).filter(|(_, value)| value.is_none());
                     if let Some(error) = name_keys(absent.map(|(key, _)| (Failure::Missing, key))) {

@@ -1,0 +1,95 @@
+//! An entry's way from the log into the state, and the answer to whoever proposed it.
+//!
+//! Invariant: an entry is applied only after its keys were noted as `pending`, and its `copies`
+//! have been given up or have run out. What an entry does is in `state`.
+
+use huddle_replica::Event;
+use huddle_wire::Time;
+use huddle_wire::data::{Refusal, ReplyBody};
+use huddle_wire::peer::CellMessage;
+
+use crate::Cell;
+use crate::base::Base;
+use crate::pending::Pending;
+use crate::purpose::Purpose;
+use crate::state::{Applied, Command, State, Touched};
+
+/// Applying stops after this much in one turn, so that a backlog doesn't hold up reads.
+const APPLY_BYTES_PER_TURN: usize = 1 << 20;
+
+impl Cell {
+    /// Lets the replica work, and takes note of new entries before anybody can hear of them from
+    /// this server: an acknowledgement promises that it will not answer for their keys.
+    pub(crate) fn advance_replica(&mut self, now: Time) {
+        self.base.replica.advance(now);
+        while let Some(event) = self.base.replica.poll_event() {
+            match event {
+                Event::Send(to, message) => self.base.send(to, CellMessage::Replica(message)),
+                Event::Truncated => self.pending = Pending::default(),
+                Event::TableReplaced => self.reload(),
+            }
+        }
+        for (index, touched) in self.pending.track(&self.base.replica) {
+            if let Touched::Items(items) = touched {
+                self.copies.revoke(now, &mut self.base, index, &items);
+            }
+        }
+    }
+
+    fn reload(&mut self) {
+        self.base.state = State::load(self.base.state.id, self.base.replica.table());
+        self.pending = Pending::default();
+        self.leader = None;
+        self.feed.restart(self.base.replica.applied());
+        for (_, purpose) in std::mem::take(&mut self.base.proposals) {
+            if let Purpose::Write(asker) = purpose {
+                self.base.reply(asker, ReplyBody::Unknown);
+            }
+        }
+    }
+
+    pub(crate) fn apply_entries(&mut self, now: Time) -> bool {
+        let limit_index = self.pending.tracked_through().min(self.copies.apply_limit(now));
+        let (mut applied_any, mut bytes, mut arrived) = (false, 0, Vec::new());
+        while bytes < APPLY_BYTES_PER_TURN
+            && let Some(entry) = self.base.replica.next_to_apply(now, limit_index)
+        {
+            let Base { state, replica, .. } = &mut self.base;
+            let applied = Command::decode(&entry.command).map_or(Applied::Done, |command| {
+                state.apply(replica.table_mut(), entry.index, command, &mut arrived)
+            });
+            self.pending.applied(entry.index);
+            self.feed.record(entry.index, &arrived);
+            if let Some(leader) = &mut self.leader {
+                leader.welcome(now, &self.base, &arrived);
+            }
+            self.conclude(now, entry.term, entry.index, applied);
+            arrived.clear();
+            applied_any = true;
+            bytes += entry.command.len();
+        }
+        self.has_backlog = bytes >= APPLY_BYTES_PER_TURN;
+        applied_any
+    }
+
+    /// Tells whoever proposed the entry just applied what it did.
+    fn conclude(&mut self, now: Time, term: u64, index: u64, applied: Applied) {
+        // Terms never fall along a log, so what an earlier term proposed and is still waiting for
+        // will never be applied.
+        while let Some((_, purpose)) = self.base.proposals.pop_front_if(|(at, _)| at.term < term) {
+            if let Purpose::Write(asker) = purpose {
+                self.base.refuse(asker, Refusal::NotLeader);
+            }
+        }
+        let own = self.base.proposals.pop_front_if(|(at, _)| (at.term, at.index) == (term, index));
+        match (own, applied, &mut self.leader) {
+            (Some((_, Purpose::Write(asker))), Applied::Written(outcomes), _) => {
+                self.base.reply(asker, ReplyBody::Write(outcomes));
+            }
+            (Some((_, Purpose::Leader(errand))), applied, Some(leader)) if leader.term == term => {
+                leader.conclude(now, &mut self.base, index, errand, applied);
+            }
+            _ => {}
+        }
+    }
+}
