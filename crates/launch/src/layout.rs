@@ -70,7 +70,7 @@ impl Manifest {
     pub fn load(dir: &Path) -> anyhow::Result<Self> {
         let path = dir.join(MANIFEST_FILE);
         let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
-        read().with_context(|| format!("can't read {}", path.display()))
+        read().with_context(|| unreadable(&path))
     }
 
     pub(crate) fn save(&self, dir: &Path) -> anyhow::Result<()> {
@@ -134,13 +134,16 @@ impl Layout {
 
     fn load(options: &Options) -> anyhow::Result<Option<Self>> {
         let path = options.dir.join(LAYOUT_FILE);
-        let unreadable = || format!("can't read {}", path.display());
-        let layout: Self = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            text => {
-                serde_json::from_slice(&text.with_context(unreadable)?).with_context(unreadable)?
-            }
-        };
+        match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            text => Self::parse(&text.with_context(|| unreadable(&path))?, options).map(Some),
+        }
+    }
+
+    /// Refuses a layout that is damaged, or that `options` can't resume.
+    fn parse(text: &[u8], options: &Options) -> anyhow::Result<Self> {
+        let unreadable = || unreadable(&options.dir.join(LAYOUT_FILE));
+        let layout: Self = serde_json::from_slice(text).with_context(unreadable)?;
         let Self { format, founders, .. } = layout;
         let (dir, servers) = (options.dir.display(), layout.servers.len());
         ensure!(format == FORMAT, "{dir} is in format {format}, and this version reads {FORMAT}");
@@ -158,7 +161,7 @@ impl Layout {
             "the cluster in {dir} was founded with another --placement, --evidence-bytes or \
              --inbound-rate, and those can't change"
         );
-        Ok(Some(layout))
+        Ok(layout)
     }
 
     /// Takes ports for one more server.
@@ -257,6 +260,10 @@ impl Layout {
     }
 }
 
+fn unreadable(path: &Path) -> String {
+    format!("can't read {}", path.display())
+}
+
 /// A command must work from any folder, and be written as JSON.
 fn absolute(path: &Path) -> anyhow::Result<String> {
     let text = path::absolute(path)?.into_os_string().into_string().ok();
@@ -273,4 +280,42 @@ fn save(path: &Path, contents: &impl Serialize) -> anyhow::Result<()> {
         fs::rename(draft, path)
     };
     write().with_context(|| format!("can't write {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn example(servers: u16) -> (Layout, Options) {
+        let mut options = Options::new(servers.into(), "/shop");
+        (options.program, options.settings.capacity) = (Some("/huddle".into()), Some(1 << 30));
+        let mut layout = Layout::new(&options).unwrap();
+        layout.cluster = "shop".into();
+        layout.servers = (0..servers).map(|id| [100 + id, 200 + id, 300 + id]).collect();
+        layout.gateways = vec![[6379, 8080]];
+        // Otherwise each input would ask the system for its number of cores.
+        options.gateway_args = vec!["--threads=1".into()];
+        (layout, options)
+    }
+
+    /// Whatever is accepted as a layout is enough to describe every process.
+    #[test]
+    fn fuzz_layouts() {
+        let (layout, options) = example(7);
+        huddle_fuzz::fuzz("layout.json", &[serde_json::to_vec(&layout).unwrap()], |text| {
+            let parsed = Layout::parse(text, &options).map_err(|error| format!("{error:#}"));
+            let Ok(layout) = parsed else { return false };
+            assert_eq!(layout.manifest(&options).unwrap().servers.len(), 7);
+            true
+        });
+    }
+
+    #[test]
+    fn fuzz_manifests() {
+        let (layout, options) = example(3);
+        let example = serde_json::to_vec(&layout.manifest(&options).unwrap()).unwrap();
+        huddle_fuzz::fuzz("cluster.json", &[example], |text| {
+            serde_json::from_slice::<Manifest>(text).is_ok()
+        });
+    }
 }

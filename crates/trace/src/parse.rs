@@ -9,6 +9,7 @@ use std::path::Path;
 
 use huddle_wire::limits::KEY_BYTES_MAX;
 use indexmap::IndexSet;
+use liblzma::bufread::XzDecoder;
 use rayon::prelude::*;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
@@ -75,15 +76,21 @@ impl Trace {
         let named =
             |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
         let mut file = BufReader::new(File::open(path).map_err(named)?);
-        if file.fill_buf().map_err(named)?.starts_with(XZ_MAGIC) {
-            Self::read(BufReader::new(liblzma::bufread::XzDecoder::new_multi_decoder(file)))
+        // A folder opens, and fails only here.
+        file.fill_buf().map_err(named)?;
+        Self::read(file)
+    }
+
+    /// Parses text, plain or xz.
+    pub fn read(mut input: impl BufRead) -> Result<Self, TraceError> {
+        if input.fill_buf()?.starts_with(XZ_MAGIC) {
+            Self::read_plain(BufReader::new(XzDecoder::new_multi_decoder(input)))
         } else {
-            Self::read(file)
+            Self::read_plain(input)
         }
     }
 
-    /// Parses plain text.
-    pub fn read(mut input: impl BufRead) -> Result<Self, TraceError> {
+    fn read_plain(mut input: impl BufRead) -> Result<Self, TraceError> {
         let mut texts = read_blocks(&mut input)?;
         let declared = header(texts.first().map_or(&[], Vec::as_slice))
             .map_err(|problem| TraceError::Line { line: 1, problem })?;

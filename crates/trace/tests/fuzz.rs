@@ -1,6 +1,10 @@
 //! Fuzzes the reader of traces.
 
+use std::io::Read;
+
 use huddle_trace::Trace;
+use liblzma::read::XzEncoder;
+use liblzma::stream::{Check, Stream};
 
 #[test]
 fn fuzz_traces() {
@@ -17,6 +21,33 @@ fn fuzz_traces() {
         }
         true
     });
+}
+
+const BASKETS: &[u8] = b"milk bread milk\n!set tea\nmilk bread jam\nbread milk jam tea\n";
+
+fn compress(check: Check) -> Vec<u8> {
+    let (stream, mut compressed) = (Stream::new_easy_encoder(0, check).unwrap(), Vec::new());
+    XzEncoder::new_stream(BASKETS, stream).read_to_end(&mut compressed).unwrap();
+    compressed
+}
+
+/// Without a checksum, damage gets past the decompressor and reaches the parser.
+#[test]
+fn fuzz_compressed_traces() {
+    let (checked, unchecked) = (compress(Check::Crc64), compress(Check::None));
+    let examples = [[&checked[..], &unchecked].concat(), checked, unchecked];
+    huddle_fuzz::fuzz("compressed traces", &examples, |bytes| {
+        // What no longer looks like xz is plain text, and `fuzz_traces` has that.
+        bytes.starts_with(b"\xfd7zXZ\0")
+            && Trace::read(bytes).map_err(|error| error.to_string()).is_ok()
+    });
+}
+
+#[test]
+fn a_compressed_trace_that_is_cut_short_is_refused() {
+    let whole = compress(Check::Crc64);
+    assert_eq!(Trace::read(&whole[..]).unwrap().queries().count(), 3);
+    assert!((6..whole.len()).all(|length| Trace::read(&whole[..length]).is_err()));
 }
 
 /// A catalogue takes the memory that its header asks for, up to a limit of several gigabytes.
