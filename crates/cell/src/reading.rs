@@ -13,7 +13,7 @@ use huddle_wire::{KeyHash, Time, probe};
 
 use crate::Cell;
 use crate::purpose::Asker;
-use crate::state::{Whereabouts, ItemKey, State};
+use crate::state::{ItemKey, State, Whereabouts};
 
 /// A value's checksum is checked even if only its presence is asked. Gigabytes would cost the lease.
 const CHECKED_BYTES_MAX: usize = 32 << 20;

@@ -54,11 +54,6 @@ pub struct Config {
 }
 
 impl Config {
-    /// The command line's defaults, on that many servers.
-    pub fn new(servers: u32) -> Self {
-        Self::parse_from(["simulate", "--servers", &servers.to_string()])
-    }
-
     pub(crate) fn cells(&self) -> usize {
         self.servers as usize / 3
     }

@@ -6,11 +6,11 @@
 use std::time::Duration;
 
 use huddle_wire::control::{CellStatus, Control};
-use huddle_wire::{backoff, CellId, RequestId, ServerId, Time};
+use huddle_wire::{CellId, RequestId, ServerId, Time, backoff};
 use rand::Rng;
 
 use crate::cluster::Cluster;
-use crate::server::{OPENING_TIMEOUT_MAX};
+use crate::server::OPENING_TIMEOUT_MAX;
 use crate::{Output, Port};
 
 /// How long a server may take to accept a connection, and then to answer for the first time.

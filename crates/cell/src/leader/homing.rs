@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_wire::moves::Verdict;
 use huddle_wire::policy::Reason;
-use huddle_wire::{backoff, CellId, CellStage, KeyHash, Time};
+use huddle_wire::{CellId, CellStage, KeyHash, Time, backoff};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;

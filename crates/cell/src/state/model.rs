@@ -16,7 +16,7 @@ use huddle_wire::policy::{Mark, Reason};
 use huddle_wire::{CellId, KeyHash, MoveId, Slot, SlotRange};
 use stateright::{Checker, Model, Property};
 
-use super::{Applied, Command, Whereabouts, ItemKey, Record, Shipment, State};
+use super::{Applied, Command, ItemKey, Record, Shipment, State, Whereabouts};
 
 const KEY: &[u8] = b"k";
 const CELLS: [CellId; 3] = [CellId(0), CellId(1), CellId(2)];
@@ -147,7 +147,9 @@ impl Cluster {
     fn ask(&self, cell: CellId, proof: Option<MoveId>) -> Result<Option<u8>, Redirect> {
         let (state, table) = self.state(cell);
         match state.find(table, ItemKey::new(KEY), proof) {
-            Whereabouts::Owned(item) | Whereabouts::Released(_, item) => Ok(item.value.map(|value| value[0])),
+            Whereabouts::Owned(item) | Whereabouts::Released(_, item) => {
+                Ok(item.value.map(|value| value[0]))
+            }
             Whereabouts::Absent => Ok(None),
             Whereabouts::Elsewhere(redirect) => Err(redirect),
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use huddle_wire::data::Redirect;
-use huddle_wire::{backoff, CellId, KeyHash, MoveId, RequestId, Time, probe};
+use huddle_wire::{CellId, KeyHash, MoveId, RequestId, Time, backoff, probe};
 
 use crate::shared::Shared;
 
