@@ -147,8 +147,10 @@ fn handshakes_that_are_slower_than_the_first_timeout_still_end() {
     let (mut stage, set) = (Stage::cold(1, plain()), keys("a", 10));
     stage.handshake = millis(5000);
     stage.put(&set, None);
+    // Calls of 2 s and 4 s are given up, and the third has 8 s.
     for _ in 0..5 {
         stage.read(&set);
+        stage.wait(millis(1500));
     }
     assert_whole(&stage.read(&set));
     assert!(!stage.controls.is_empty(), "the watch never got through");
