@@ -24,7 +24,10 @@ impl Cell {
         self.base.replica.advance(now);
         while let Some(event) = self.base.replica.poll_event() {
             match event {
-                Event::Send(to, message) => self.base.send(to, CellMessage::Replica(message)),
+                Event::Send(to, message) => {
+                    self.base.send(to, CellMessage::Replica(message));
+                    self.evidence.send(&mut self.base);
+                }
                 Event::Truncated => self.pending = Pending::default(),
                 Event::TableReplaced => self.reload(),
             }

@@ -174,7 +174,7 @@ impl Cell {
             self.advance_replica(now);
         }
         self.feed.advance(now, &mut self.base);
-        self.evidence.advance(now, &mut self.base);
+        self.evidence.measure_load(now, &mut self.base);
     }
 
     /// The next thing to send.
@@ -196,7 +196,6 @@ impl Cell {
             .min(self.leader.as_ref().map_or(Time::NEVER, Leader::poll_timeout))
             .min(self.copies.poll_timeout())
             .min(self.feed.poll_timeout())
-            .min(self.evidence.poll_timeout())
     }
 
     /// The replica that the cell runs on.

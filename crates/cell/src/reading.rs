@@ -76,8 +76,7 @@ impl Cell {
             }
         }
         self.base.reply(asker, ReplyBody::Read { answers, grant });
-        let cell = self.base.state.id;
-        self.evidence.record(now, cell, &mut self.leader, read.summary.as_ref(), served);
+        self.evidence.record(now, &mut self.leader, read.summary.as_ref(), served);
     }
 
     /// The answers, and the hashes of those that are values.
