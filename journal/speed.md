@@ -79,8 +79,38 @@ the p99 while moving was 3.1 ms.
 - A lower priority for the disk's threads. At 18,000 a second, reads still had spikes of 27 ms, and
   the median write went from 7 ms to 23.
 
-**Small things, not measured alone:** followers send evidence that pays no rent every 200 ms instead
-of 20; routers renew copies' leases 120 ms ahead instead of 250; recent changes have a hash index.
+**Small things, not measured alone:** routers renew copies' leases 120 ms ahead instead of 250; recent
+changes have a hash index.
+
+## `tallow` again: no one thing is left
+
+A profile of the servers at 399 was flat: waking and sleeping 16%, finding and checking values 17%,
+writing to sockets 14%, the allocator 10%. The log's threads added 15% more. For each query the servers
+woke about six times. Alternating runs can't see a few percent, so we ran the variants *at the same
+time*, on 48 servers at 1,500 queries a second, where noise costs them alike:
+
+    scripts/cpu_cost.py OLD NEW
+
+A query of `steady` took 520 µs of the servers' CPU, and one of `tallow` 1,050. From `drift`, each moved
+item costs about 4 ms of that, so moves are nearly a third of it. Two or three rounds each:
+
+| option | servers' CPU a query | fan-out | |
+|---|---|---|---|
+| a follower's evidence rides with its next word to the leader, instead of a 20 ms timer | -1% to -7% | within 0.03 | kept: it is also less code |
+| mimalloc; jemalloc; glibc with huge pages | +3% to -5% | same | no |
+| feeds every 200 ms instead of 40 | no change | +0.06 | no |
+| don't advance the node after a read or a renewal | -1% to -6% | same | no: the shell would need to know which inputs matter |
+| entries that only tidy up wait 250 ms from when they are proposed | 0 to -2% | same | no |
+| and a move's other entries rest the disk for 60 ms, however fast it is | -7% to -8% | +0.01 to +0.06 | no |
+| and wait at least 30 ms | -8% to -11% | -0.01 to +0.04 | no |
+
+The last two help only while the disk is idle. At the peak, entries linger that long already, and at
+Tallow's 225 writes a second in each cell they always find a write to share. They would also add
+0.2 s to every operator's move.
+
+We had expected to gain from *fewer, larger moves*. But a new set of 110 items comes from about 75
+cells, and a move has one source. Two sets seldom share a source and a target within a second, so there
+is nothing to gather them with. What is left is to take entries out of the move itself.
 
 ## Overload
 
