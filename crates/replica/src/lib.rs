@@ -25,6 +25,7 @@ mod following;
 mod leadership;
 mod leading;
 mod links;
+mod pacing;
 mod proposing;
 mod pulling;
 mod recovery;
@@ -66,7 +67,7 @@ pub enum ProposeError {
     /// This replica doesn't lead, or is about to hand over.
     #[error("this replica doesn't lead")]
     NotLeader,
-    /// Too much is waiting to be applied.
+    /// Too much is waiting to be applied, or for a peer that is being rebuilt.
     #[error("too many commands are waiting")]
     Busy,
 }
@@ -121,6 +122,8 @@ pub struct Replica {
     transfers_begun: u64,
     /// The snapshots that peers are pulling from this replica.
     transfers: [Option<Transfer>; 3],
+    /// The commands that a leader let through while it was slowing them are paid for by then.
+    trickled_until: Time,
     events: VecDeque<Event>,
 }
 
@@ -150,6 +153,7 @@ impl Replica {
             pulling: None,
             transfers_begun: 0,
             transfers: [None, None, None],
+            trickled_until: Time::ZERO,
             events: VecDeque::new(),
             random,
             config,

@@ -65,6 +65,10 @@ impl Replica {
             probe::hit("replica: a proposal is refused as too much is unapplied");
             return Err(ProposeError::Busy);
         }
+        if !self.pace(command.len()) {
+            probe::hit("replica: a proposal is refused for a rebuilding peer's sake");
+            return Err(ProposeError::Busy);
+        }
         self.append_own(command);
         Ok(self.log().last())
     }

@@ -10,6 +10,7 @@ use huddle_store::Snapshot;
 use huddle_wire::replica::{Body, Page, Position, Pull, Pulled, Run};
 use huddle_wire::{Time, probe};
 
+use crate::pacing::Allowance;
 use crate::{Replica, Seat};
 
 /// How long a transfer is kept without progress. The puller may be syncing a large table.
@@ -26,6 +27,9 @@ pub(crate) struct Transfer {
     snapshot: Option<Box<dyn Snapshot>>,
     /// The peer still needs the entries after this one.
     needed_after: u64,
+    /// The highest key that the peer has asked for the pairs after.
+    taken_through: Bytes,
+    allowance: Allowance,
     expires: Time,
 }
 
@@ -43,6 +47,9 @@ impl Replica {
             let Some(mut transfer) = self.transfers[peer].take() else { continue };
             let matched = if self.leadership.is_some() { self.matched(peer) } else { 0 };
             if matched > transfer.needed_after {
+                let log = self.log();
+                let taken_bytes = log.bytes_after(transfer.needed_after) - log.bytes_after(matched);
+                transfer.allowance.note_entries_taken(taken_bytes);
                 transfer.snapshot = None;
                 transfer.needed_after = matched;
                 transfer.expires = self.now + QUIET_MAX;
@@ -50,7 +57,8 @@ impl Replica {
             let pinned_bytes = self.log().bytes_after(transfer.needed_after);
             let has_caught_up = matched >= transfer.needed_after.max(1)
                 && pinned_bytes <= self.config.log_bytes_max / 2;
-            if pinned_bytes > self.config.pinned_log_bytes_max() || self.now >= transfer.expires {
+            let pinned_bytes_max = self.config.pinned_log_bytes_max(self.table_bytes);
+            if pinned_bytes > pinned_bytes_max || self.now >= transfer.expires {
                 probe::hit("replica: a transfer is dropped");
             } else if !has_caught_up {
                 self.transfers[peer] = Some(transfer);
@@ -64,6 +72,13 @@ impl Replica {
             .flatten()
             .map(|transfer| transfer.expires)
             .fold(Time::NEVER, Time::min)
+    }
+
+    pub(crate) fn is_outrunning_a_transfer(&self) -> bool {
+        self.transfers.iter().flatten().any(|transfer| {
+            let allowed_bytes = transfer.allowance.bytes.max(self.config.log_bytes_max / 2);
+            self.log().bytes_after(transfer.needed_after) > allowed_bytes
+        })
     }
 
     /// Entries after this index must stay in the log.
@@ -88,11 +103,14 @@ impl Replica {
     fn page(&mut self, peer: Seat, number: u64, after: &Bytes) -> Option<Pulled> {
         let is_new = self.transfers[peer].as_ref().is_none_or(|transfer| transfer.number < number);
         if is_new && after.is_empty() && !self.is_swapping_table() {
+            let pinned_bytes_max = self.config.pinned_log_bytes_max(self.table_bytes);
             self.transfers[peer] = Some(Transfer {
                 number,
                 applied: self.applied,
                 snapshot: Some(self.table.snapshot()),
                 needed_after: self.applied.index,
+                taken_through: Bytes::new(),
+                allowance: Allowance::new(pinned_bytes_max, self.table_bytes),
                 expires: self.now,
             });
         }
@@ -100,6 +118,10 @@ impl Replica {
             self.transfers[peer].as_mut().filter(|transfer| transfer.number == number)?;
         transfer.expires = self.now + QUIET_MAX;
         let (snapshot, page_bytes) = (transfer.snapshot.as_deref()?, self.config.page_bytes());
+        if *after > transfer.taken_through {
+            transfer.taken_through = after.clone();
+            transfer.allowance.note_page_taken(page_bytes);
+        }
         let (pairs, is_last) = read_page(snapshot, after, page_bytes);
         if let Some((last_key, _)) = pairs.last() {
             // The disk reads the next page while this one travels.

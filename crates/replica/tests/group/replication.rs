@@ -134,6 +134,47 @@ fn a_follower_behind_the_log_pulls_a_snapshot_without_the_third_server() {
     group.checker.check_table(group.replica(2));
 }
 
+/// Offers more entries than any log is kept for while one snapshot travels. Returns how many passed.
+fn flood(group: &mut Group, millis: u64) -> usize {
+    let one_millisecond = |_| {
+        group.run(1);
+        (0..2).filter(|_| group.propose(0).is_ok()).count()
+    };
+    (0..millis).map(one_millisecond).sum()
+}
+
+#[test]
+fn a_flood_of_writes_is_slowed_until_a_rebuilt_follower_has_caught_up() {
+    let mut group = Group::started();
+    group.write(500);
+    group.wipe(2);
+    group.delay_millis = 40..=40;
+    group.start(2);
+
+    for _ in 0..200 {
+        if !group.may_read(2) {
+            flood(&mut group, 100);
+        }
+    }
+    assert!(group.may_read(2));
+    group.settle();
+}
+
+#[test]
+fn a_follower_that_dies_while_it_is_rebuilt_never_stops_the_writes() {
+    let mut group = Group::started();
+    group.write(500);
+    group.wipe(2);
+    group.delay_millis = 40..=40;
+    group.start(2);
+    group.run(1500);
+    group.crash(2);
+
+    let passed: Vec<_> = (0..40).map(|_| flood(&mut group, 1000)).collect();
+    assert!(passed.iter().all(|count| *count > 0), "{passed:?}");
+    assert!(passed[20] * 10 < passed[39], "it was slowed, and is no longer: {passed:?}");
+}
+
 #[test]
 fn the_log_is_kept_for_a_slow_snapshot() {
     let mut group = Group::started();
