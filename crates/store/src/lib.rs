@@ -114,6 +114,8 @@ pub trait Table {
         let values = keys.iter().map(|key| self.get(key).map(Bytes::copy_from_slice));
         take_bytes(values, bytes_max)
     }
+    /// Starts to read from the disk what a look-up of `key` will need, and doesn't wait for it.
+    fn prefetch(&self, _key: &[u8]) {}
     /// Visits the pairs from the key `from` upward.
     fn scan(&self, from: &[u8], visit: Visitor<'_>);
     /// Sets a key, of 1 to 511 bytes.

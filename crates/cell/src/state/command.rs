@@ -1,11 +1,14 @@
 //! The entries of a cell's log, and what applying one tells the leader that proposed it.
 
 use bytes::Bytes;
+use huddle_store::Table;
 use huddle_wire::data::{Outcome, Write};
 use huddle_wire::moves::{Cargo, Pointer, Verdict};
 use huddle_wire::policy::{Mark, Reason};
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
 use serde::{Deserialize, Serialize};
+
+use super::layout::{ItemKey, Section};
 
 /// One log entry. `room_bytes` is the fill up to which placement admits the entry's bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,6 +97,23 @@ impl Command {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         // Skipping an entry that other replicas understand would part this one from them.
         (!bytes.is_empty()).then(|| postcard::from_bytes(bytes).expect("a log entry is a command"))
+    }
+
+    /// Lets the disk read all its records at once, where applying it would read them in turn.
+    pub fn prefetch(&self, table: &dyn Table) {
+        let fetch = |key: ItemKey<'_>| key.within(Section::Records, |name| table.prefetch(name));
+        match self {
+            Self::Write { writes, .. } if writes.len() > 1 => {
+                writes.iter().for_each(|write| fetch(ItemKey::new(&write.key)));
+            }
+            Self::Begin { items, .. } => items.iter().for_each(|(key, _)| fetch(ItemKey::new(key))),
+            // For the Settle that will follow, after which a leader looks each item up by its hash.
+            Self::Stage { cargo: Cargo::Items(parcels), .. } => {
+                let hashes = parcels.iter().map(|parcel| KeyHash::of(&parcel.key));
+                hashes.for_each(|hash| fetch(ItemKey { hash, bytes: &[] }));
+            }
+            _ => {}
+        }
     }
 
     /// The other commands make an answer out of date only by turning a redirect into a better

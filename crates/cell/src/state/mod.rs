@@ -120,6 +120,7 @@ impl State {
         arrived: &mut Vec<KeyHash>,
     ) -> Applied {
         let before = self.totals.clone();
+        command.prefetch(table);
         let applied = Applier { state: self, table, index, arrived }.run(command);
         self.totals.peak_bytes = self.totals.peak_bytes.max(self.totals.bytes);
         if self.totals != before {

@@ -31,6 +31,8 @@ use crate::{DiskError, KEY_BYTES_MAX};
 /// Longer and higher than any caller's key, so it ends every scan.
 pub(super) const SUMMARY_KEY: &[u8] = &[0xff; KEY_BYTES_MAX + 1];
 const CHECKSUM_BYTES: usize = 8;
+/// For one key. Thousands may be asked for at once, and not all be read.
+const PREFETCH_BYTES_MAX: usize = 32 << 10;
 /// Snapshots, and checkpoints that the caller has not yet noticed, each hold one or two.
 const VIEWS_MAX: u32 = 2000;
 
@@ -240,6 +242,22 @@ impl View {
         }
     }
 
+    /// Asks the kernel for the key's value, or else for the two that will prove it absent.
+    pub fn prefetch(&self, key: &[u8]) -> Result<(), DiskError> {
+        if !(1..=KEY_BYTES_MAX).contains(&key.len()) {
+            return Ok(());
+        }
+        let above = self.pairs.get_greater_than_or_equal_to(&self.transaction, key)?;
+        let below = match above {
+            Some((found, _)) if found == key => None,
+            _ => self.pairs.get_lower_than(&self.transaction, key)?,
+        };
+        for (_, stored) in above.into_iter().chain(below) {
+            read_ahead(&stored[..stored.len().min(PREFETCH_BYTES_MAX)]);
+        }
+        Ok(())
+    }
+
     /// A corrupt key that misleads a search is one of the two that it ends between, or leaves it
     /// between the wrong two.
     fn confirm_absent(&self, key: &[u8]) -> Result<(), DiskError> {
@@ -270,14 +288,8 @@ impl<'a> Pairs<'a> {
     /// Asks the kernel for the next `bytes` of values, without touching them. Large ones lie all
     /// over the file, so a scan would otherwise wait for the disk once for each.
     pub fn prefetch(self, mut bytes: usize) {
-        let page_bytes = rustix::param::page_size();
         for (key, stored) in self.range.map_while(Result::ok) {
-            if stored.len() > page_bytes / 4 {
-                let offset = stored.as_ptr().addr() % page_bytes;
-                let page = stored.as_ptr().wrapping_sub(offset).cast_mut().cast();
-                // SAFETY: this advice changes no memory, wherever it points.
-                _ = unsafe { madvise(page, offset + stored.len(), Advice::WillNeed) };
-            }
+            read_ahead(stored);
             let Some(left) = bytes.checked_sub(key.len() + stored.len()) else { return };
             bytes = left;
         }
@@ -292,6 +304,17 @@ impl<'a> Pairs<'a> {
             "the table's keys are out of order",
         )?;
         Ok((key != SUMMARY_KEY).then_some((key, value)))
+    }
+}
+
+/// Has the kernel start to read a value, unless it is so small that it came with its key.
+pub(super) fn read_ahead(stored: &[u8]) {
+    let page_bytes = rustix::param::page_size();
+    if stored.len() > page_bytes / 4 {
+        let offset = stored.as_ptr().addr() % page_bytes;
+        let page = stored.as_ptr().wrapping_sub(offset).cast_mut().cast();
+        // SAFETY: this advice changes no memory, wherever it points.
+        _ = unsafe { madvise(page, offset + stored.len(), Advice::WillNeed) };
     }
 }
 

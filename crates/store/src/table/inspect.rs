@@ -82,6 +82,8 @@ struct Pages {
     page_bytes: usize,
     file_bytes: u64,
     claimed: Vec<bool>,
+    /// The branches and leaves that have been read.
+    walked: Vec<u64>,
 }
 
 pub(super) fn inspect(path: &Path) -> Result<Found, DiskError> {
@@ -97,6 +99,7 @@ pub(super) fn inspect(path: &Path) -> Result<Found, DiskError> {
         page_bytes: meta.page_bytes,
         file_bytes,
         claimed: vec![false; meta.last_page as usize + 1],
+        walked: Vec::new(),
     };
     pages.claim(0, 2)?;
     check_free_list(&mut pages, &meta)?;
@@ -122,6 +125,9 @@ pub(super) fn inspect(path: &Path) -> Result<Found, DiskError> {
             .digest
             .wrapping_add(checked(key_hash, &pages.overflow(page, bytes)?[PAGE_HEADER_BYTES..])?.1);
     }
+    // The values of a large table have pushed its tree out of the cache. A query can ask for all its
+    // values at once, but would wait for each of its leaves in turn.
+    pages.walked.iter().for_each(|page| pages.read_ahead(*page));
     Ok(found)
 }
 
@@ -198,8 +204,10 @@ impl Pages {
         let mut level = vec![Subtree { page: tree.root, lowest: Vec::new(), below: None }];
         for height in (0..tree.depth).rev() {
             level.sort_unstable_by_key(|subtree| subtree.page);
+            level.iter().for_each(|subtree| self.read_ahead(subtree.page));
             for subtree in std::mem::take(&mut level) {
                 self.claim(subtree.page, 1)?;
+                self.walked.push(subtree.page);
                 let kind = if height == 0 { LEAF_PAGE } else { BRANCH_PAGE };
                 let page = self.read(subtree.page, kind, self.page_bytes)?;
                 let nodes = nodes(&page, kind, tree)?;
@@ -225,6 +233,16 @@ impl Pages {
         pages.fill(true);
         Ok(())
     }
+
+    #[cfg(target_os = "linux")]
+    fn read_ahead(&self, page: u64) {
+        let page_bytes = self.page_bytes as u64;
+        let (offset, bytes) = (page.saturating_mul(page_bytes), page_bytes.try_into().ok());
+        _ = rustix::fs::fadvise(&self.file, offset, bytes, rustix::fs::Advice::WillNeed);
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn read_ahead(&self, _: u64) {}
 
     fn read(&self, page: u64, kind: u64, bytes: usize) -> Result<Vec<u8>, DiskError> {
         let offset = page * self.page_bytes as u64;

@@ -117,6 +117,10 @@ impl Table for FileTable {
         self.lend_overlapped(keys, bytes_max)
     }
 
+    fn prefetch(&self, key: &[u8]) {
+        self.context.or_stop(self.view.prefetch(key));
+    }
+
     fn scan(&self, from: &[u8], visit: Visitor<'_>) {
         self.context.or_stop(layer::scan(self.layers(), &self.view, from, visit));
     }

@@ -26,6 +26,22 @@ fn a_batch_agrees_with_single_reads_and_stops_at_its_limit() {
     assert_eq!(disk.table.lend(&keys[1..4], usize::MAX), singly[1..4]);
 }
 
+/// Large values take as long to check as small ones take to come from a disk.
+#[test]
+fn a_batch_that_stalls_reads_ahead_and_gives_the_same_answers() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut disk = open(folder.path()).unwrap();
+    let keys = keys();
+    keys.iter().step_by(3).for_each(|key| disk.table.put(key, vec![key[0]; 1 << 19]));
+    checkpoint(&mut disk);
+    let mut keys: Vec<_> = keys.iter().map(Vec::as_slice).collect();
+    keys.extend([&[][..], &[0xff; 600]]);
+    keys.iter().for_each(|key| disk.table.prefetch(key));
+
+    let singly = keys.iter().map(|key| disk.table.get(key).map(Bytes::copy_from_slice));
+    assert!(disk.table.lend(&keys, usize::MAX).into_iter().eq(singly));
+}
+
 #[test]
 fn a_lent_value_outlives_overwrites_a_replacement_and_the_disk() {
     let folder = tempfile::tempdir().unwrap();
