@@ -25,6 +25,7 @@ use tokio::time::sleep_until;
 use crate::callers::Callers;
 use crate::diary::Diary;
 use crate::links::Links;
+use crate::rounds::ROUND;
 
 /// The most frames taken from one connection before the others get a turn.
 const TURN_FRAMES_MAX: usize = 64;
@@ -99,6 +100,7 @@ impl Server {
         Source { id, port, caller }: Source,
         reader: &mut FrameReader,
     ) -> Poll<Result<(), Error>> {
+        let ends = clock::now() + ROUND;
         for _ in 0..TURN_FRAMES_MAX {
             if !self.callers.has_room(id).ok_or(Error::Closed)? {
                 return Poll::Pending;
@@ -120,6 +122,9 @@ impl Server {
             }
             self.queue_outputs();
             self.wake.notify_one();
+            if port == Port::Data && clock::now() >= ends {
+                break;
+            }
         }
         context.waker().wake_by_ref();
         Poll::Pending

@@ -13,6 +13,7 @@ mod links;
 mod memory_faults;
 mod metrics;
 mod ports;
+mod rounds;
 
 use std::cell::RefCell;
 use std::io::{self, ErrorKind};
@@ -33,6 +34,7 @@ use crate::event_loop::{Server, Shared};
 use crate::folder::{Folder, Locked};
 use crate::links::Links;
 use crate::ports::Door;
+use crate::rounds::Rounds;
 
 /// A process that was just killed may hold its ports and its folder for a moment longer.
 const PREDECESSOR_WAIT: Duration = Duration::from_secs(1);
@@ -78,7 +80,11 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let open_files_max = usize::try_from(huddle_net::raise_open_file_limit()).unwrap_or(usize::MAX);
-    let door = Rc::new(Door { server: server.clone(), me, security, open_files_max });
+    let rounds = Rc::new(Rounds::default());
+    let door =
+        Door { server: server.clone(), rounds: rounds.clone(), me, security, open_files_max };
+    let door = Rc::new(door);
+    spawn_local(async move { rounds.run().await });
     spawn_local(ports::serve(door.clone(), data_port, Port::Data));
     spawn_local(ports::serve(door, peer_port, Port::Peer));
     if let Some(http_port) = http_port {

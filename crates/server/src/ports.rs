@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::rc::Rc;
-use std::task::Poll;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use huddle_net::{Caller, Connection, Error, Port, Security, Welcome};
@@ -14,6 +14,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{JoinHandle, spawn_local};
 
 use crate::event_loop::{Shared, Source};
+use crate::rounds::Rounds;
 
 const CONNECTIONS_MAX: usize = 32_768;
 const HANDSHAKES_MAX: usize = 1024;
@@ -24,6 +25,8 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 pub struct Door {
     /// Whom the callers reach.
     pub server: Shared,
+    /// When those on the data port may work.
+    pub rounds: Rc<Rounds>,
     /// What they are told.
     pub me: Welcome,
     /// How they prove themselves.
@@ -61,7 +64,7 @@ pub async fn serve(door: Rc<Door>, listener: TcpListener, port: Port) {
 async fn greet(door: Rc<Door>, socket: TcpStream, port: Port) {
     match huddle_net::accept(socket, &door.security, &door.me, port).await {
         Ok((connection, caller)) if door.has_room_for(caller) => {
-            spawn_local(read(door.server.clone(), connection, port, caller));
+            spawn_local(read(door.clone(), connection, port, caller));
         }
         Ok(_) => tracing::debug!(?port, "too many connections"),
         // The caller is told why, and logs it. Logging here would let strangers fill the disk.
@@ -69,12 +72,18 @@ async fn greet(door: Rc<Door>, socket: TcpStream, port: Port) {
     }
 }
 
-async fn read(server: Shared, connection: Connection, port: Port, caller: Caller) {
+async fn read(door: Rc<Door>, connection: Connection, port: Port, caller: Caller) {
+    let Door { server, rounds, .. } = &*door;
     let Connection { mut reader, writer } = connection;
     let task = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
     let id = server.borrow_mut().callers.add(writer, task);
     let source = Source { id, port, caller };
-    let ended = poll_fn(|context| server.borrow_mut().poll_input(context, source, &mut reader));
+    let mut turn =
+        |context: &mut Context| server.borrow_mut().poll_input(context, source, &mut reader);
+    let ended = poll_fn(|context| match port {
+        Port::Data => rounds.poll_turn(context, &mut turn),
+        Port::Peer => turn(context),
+    });
     if let Err(error @ (Error::Malformed(_) | Error::TooLong(_))) = ended.await {
         tracing::debug!(?port, ?caller, %error, "closing a connection");
     }
