@@ -30,7 +30,7 @@ use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Report;
 use huddle_wire::data::{Refusal, Request, RequestBody};
 use huddle_wire::peer::{CellMessage, Output};
-use huddle_wire::{CellId, ConnectionId, Map, ServerId, Time};
+use huddle_wire::{CellId, ConnectionId, Map, RequestId, ServerId, Time, probe};
 
 use base::Base;
 use copies::Copies;
@@ -125,6 +125,12 @@ impl Cell {
             RequestBody::Read(read) => self.read(now, asker, read),
             RequestBody::Write(writes) => self.write(now, asker, writes),
         }
+    }
+
+    /// Refuses a request unseen, because the server is too far behind.
+    pub fn turn_away(&mut self, connection: ConnectionId, id: RequestId) {
+        probe::hit("cell: an old read was turned away");
+        self.base.refuse(Asker { connection, id }, Refusal::Overloaded);
     }
 
     /// Takes a router's or an operator's message that concerns the cell.

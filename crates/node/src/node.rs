@@ -108,6 +108,18 @@ impl Node {
         self.outputs.push_back(Output::Reply(connection, reply));
     }
 
+    /// Takes a request that has waited long. A read is refused: its router has asked elsewhere or
+    /// given up by now, and answering it would only make the next one late too.
+    pub fn handle_old_request(&mut self, now: Time, connection: ConnectionId, request: Request) {
+        match (&mut self.replicas.seat, &request.body) {
+            (Some(seat), RequestBody::Read(_)) if seat.id == request.cell => {
+                seat.cell.turn_away(connection, request.id);
+                self.collect_outputs();
+            }
+            _ => self.handle_request(now, connection, request),
+        }
+    }
+
     /// Takes a router's or an operator's message from the peer port.
     pub fn handle_control(&mut self, now: Time, connection: ConnectionId, control: Control) {
         let notice = match control {

@@ -168,12 +168,15 @@ impl Router {
             if flight.is_read() || refusal != Refusal::NotLeader {
                 cluster.server(server).fail(now);
             }
+            if flight.is_read() && refusal == Refusal::Overloaded {
+                cluster.server(server).turned_read_away();
+            }
             return self.fail(now, reply.id, Failure::Refused);
         }
         let Some(flight) = self.land(reply.id) else { return };
         if flight.is_read() {
             self.shared.flights.measure(now - flight.sent_at);
-            self.shared.cluster.server(server).forgive();
+            self.shared.cluster.server(server).served_read();
         }
         if let Some(operation) = self.operations.get_mut(&flight.ticket) {
             self.stirred.push(flight.ticket);

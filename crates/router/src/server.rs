@@ -14,6 +14,8 @@ const REOPEN_WAIT_MAX: Duration = Duration::from_millis(500);
 const STALL: Duration = Duration::from_secs(1);
 const SHUN_MIN: Duration = Duration::from_millis(100);
 const SHUN_MAX: Duration = Duration::from_secs(3);
+/// How many reads a server may owe once it has refused one for overload.
+const READS_ALLOWED_MIN: u32 = 4;
 
 /// Which replica a request needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +53,9 @@ pub(crate) struct Rank {
 pub(crate) struct Server {
     pub link: Link,
     pub reads_awaited: u32,
+    /// Set by a refusal for overload, and raised by each read served. So the reads that it refuses
+    /// are never many more than those that it serves, and the rest wait here, where they cost it nothing.
+    reads_allowed: Option<u32>,
     /// When it last replied on its data port.
     pub replied_at: Time,
     load: u32,
@@ -68,6 +73,10 @@ impl Server {
         now < self.stalled_until
     }
 
+    pub fn owes_enough_reads(&self) -> bool {
+        self.reads_allowed.is_some_and(|allowed| self.reads_awaited >= allowed)
+    }
+
     pub fn refused_within(&self, now: Time, span: Duration) -> bool {
         self.failures > 0 && now - self.failed_at < span
     }
@@ -79,7 +88,8 @@ impl Server {
 
     /// How good a choice it is; none if nothing can be sent to it. `chance` is random.
     pub fn rank(&self, now: Time, need: Need, chance: u8) -> Option<Rank> {
-        if self.link != Link::Open || self.is_stalled(now) {
+        let is_full = need == Need::Any && self.owes_enough_reads();
+        if self.link != Link::Open || self.is_stalled(now) || is_full {
             return None;
         }
         let shunned = match need {
@@ -105,6 +115,15 @@ impl Server {
 
     pub fn spoke(&mut self) {
         self.stalled_until = Time::ZERO;
+    }
+
+    pub fn served_read(&mut self) {
+        self.reads_allowed = self.reads_allowed.map(|allowed| allowed.saturating_add(1));
+        self.forgive();
+    }
+
+    pub fn turned_read_away(&mut self) {
+        self.reads_allowed = Some(READS_ALLOWED_MIN);
     }
 
     pub fn forgive(&mut self) {

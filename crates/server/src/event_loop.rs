@@ -11,7 +11,7 @@ use std::cell::RefCell;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use huddle_net::{Caller, Error, FrameReader, Port, clock};
@@ -29,6 +29,9 @@ use crate::rounds::ROUND;
 
 /// The most frames taken from one connection before the others get a turn.
 const TURN_FRAMES_MAX: usize = 64;
+/// A connection that has been behind for this long has its reads refused until it is empty. This is
+/// sooner than a router asks a second server under load, so little work is done twice.
+const BEHIND_MAX: Duration = Duration::from_millis(100);
 /// A link is closed after one to two of these without a message.
 const LINK_IDLE: Duration = Duration::from_secs(30);
 
@@ -49,6 +52,8 @@ pub struct Server {
     pub wake: Arc<Notify>,
     /// Frames taken on the data port, ever.
     pub requests: u64,
+    /// Those of them that found their connection far behind.
+    pub requests_old: u64,
     /// Frames taken from routers on the peer port, ever.
     pub controls: u64,
     /// The last map sent to a server, by version. A new one goes to all, and they share its bytes.
@@ -56,7 +61,6 @@ pub struct Server {
 }
 
 /// One connection, as its reading task knows it.
-#[derive(Clone, Copy)]
 pub struct Source {
     /// Its number.
     pub id: ConnectionId,
@@ -64,6 +68,8 @@ pub struct Source {
     pub port: Port,
     /// Who opened it.
     pub caller: Caller,
+    /// Since when requests have been waiting on it without a break.
+    pub behind_since: Option<Time>,
 }
 
 impl Server {
@@ -75,6 +81,7 @@ impl Server {
             links,
             wake,
             requests: 0,
+            requests_old: 0,
             controls: 0,
             map_frame: Default::default(),
         }
@@ -84,7 +91,7 @@ impl Server {
     pub fn poll_input(
         &mut self,
         context: &mut Context,
-        source: Source,
+        source: &mut Source,
         reader: &mut FrameReader,
     ) -> Poll<Result<(), Error>> {
         self.callers.flush(source.id);
@@ -97,7 +104,7 @@ impl Server {
     fn take_frames(
         &mut self,
         context: &mut Context,
-        Source { id, port, caller }: Source,
+        &mut Source { id, port, caller, ref mut behind_since }: &mut Source,
         reader: &mut FrameReader,
     ) -> Poll<Result<(), Error>> {
         let ends = clock::now() + ROUND;
@@ -105,12 +112,20 @@ impl Server {
             if !self.callers.has_room(id).ok_or(Error::Closed)? {
                 return Poll::Pending;
             }
-            let frame = ready!(reader.poll_frame(context))?;
+            let Poll::Ready(frame) = reader.poll_frame(context)? else {
+                *behind_since = None;
+                return Poll::Pending;
+            };
             let now = clock::now();
             match (port, caller) {
                 (Port::Data, _) => {
                     self.requests += 1;
-                    self.node.handle_request(now, id, Message::decode(frame)?);
+                    if now - *behind_since.get_or_insert(now) > BEHIND_MAX {
+                        self.requests_old += 1;
+                        self.node.handle_old_request(now, id, Message::decode(frame)?);
+                    } else {
+                        self.node.handle_request(now, id, Message::decode(frame)?);
+                    }
                 }
                 (_, Caller::Router) => {
                     self.controls += 1;

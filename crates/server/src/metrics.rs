@@ -54,6 +54,7 @@ fn measure(server: &Server) -> Registry {
     ];
     let mut counters = vec![
         ("requests", "Reads and writes received from routers", server.requests),
+        ("requests_old", "Those that had waited long: the reads were refused", server.requests_old),
         ("controls", "Other messages received from routers and operators", server.controls),
         ("peer_messages_sent", "Messages for other servers", links.sent),
         ("peer_messages_dropped", "Messages for other servers that found no room", links.dropped),

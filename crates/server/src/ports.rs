@@ -77,9 +77,9 @@ async fn read(door: Rc<Door>, connection: Connection, port: Port, caller: Caller
     let Connection { mut reader, writer } = connection;
     let task = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
     let id = server.borrow_mut().callers.add(writer, task);
-    let source = Source { id, port, caller };
+    let mut source = Source { id, port, caller, behind_since: None };
     let mut turn =
-        |context: &mut Context| server.borrow_mut().poll_input(context, source, &mut reader);
+        |context: &mut Context| server.borrow_mut().poll_input(context, &mut source, &mut reader);
     let ended = poll_fn(|context| match port {
         Port::Data => rounds.poll_turn(context, &mut turn),
         Port::Peer => turn(context),

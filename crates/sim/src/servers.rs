@@ -275,6 +275,7 @@ impl World {
         let Some(what) = self.network.links[link].to_server.pop_front() else { return Ok(()) };
         self.note(format_args!("router {router} -> server {server}: {what:?}"));
         let (is_up, connection) = (self.servers[server].node.is_some(), ConnectionId(link as u64));
+        let has_just_woken = self.now < self.servers[server].paused_until + 20 * MILLISECOND;
         let is_accepted = &mut self.network.links[link].is_accepted;
         match what {
             ToServer::Open if is_up => {
@@ -286,6 +287,9 @@ impl World {
                 self.send_to_router(link, ToRouter::Closed);
                 Ok(())
             }
+            // What piled up during a pause.
+            ToServer::Request(request) if has_just_woken => self
+                .step_server(server, |node, now| node.handle_old_request(now, connection, request)),
             ToServer::Request(request) => {
                 self.step_server(server, |node, now| node.handle_request(now, connection, request))
             }

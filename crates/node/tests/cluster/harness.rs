@@ -80,6 +80,8 @@ pub struct Cluster {
     pub network: VecDeque<Packet>,
     /// Picks the packets that never arrive.
     pub loses: Box<dyn Fn(&Packet) -> bool>,
+    /// Makes every request count as one that has waited long.
+    pub servers_are_behind: bool,
     connections: BTreeMap<ConnectionId, (ServerId, Port)>,
     /// Numbers lives and connections.
     counter: u64,
@@ -98,6 +100,7 @@ impl Cluster {
             settings,
             network: VecDeque::new(),
             loses: Box::new(|_| false),
+            servers_are_behind: false,
             connections: BTreeMap::new(),
             counter: 0,
         };
@@ -231,6 +234,9 @@ impl Cluster {
         };
         match packet {
             Packet::Peer { from, to, message } => self.running(to)?.handle_peer(now, from, message),
+            Packet::Request(connection, request) if self.servers_are_behind => {
+                self.running(server_of(connection)?)?.handle_old_request(now, connection, request);
+            }
             Packet::Request(connection, request) => {
                 self.running(server_of(connection)?)?.handle_request(now, connection, request);
             }

@@ -49,3 +49,25 @@ fn under_overload_excess_reads_are_refused_and_moves_give_way_but_still_end() {
     assert!(!calm_was_refused && crowded_was_refused);
     assert!(crowded_steps > 2 * calm_steps, "{crowded_steps} steps against {calm_steps}");
 }
+
+#[test]
+fn reads_that_are_turned_away_wait_in_the_router_and_are_answered_later() {
+    for reads in [Reads::AnyReplica, Reads::Leader] {
+        let mut shop = Shop::open(3, 3);
+        shop.restart_router(Options { reads, ..Options::default() });
+        shop.servers_are_behind = true;
+        let began = shop.now;
+        for _ in 0..READS_WAITING_MAX {
+            shop.router().read(began, vec![key(0)], Want::Values).unwrap();
+        }
+        shop.wait_until("a second is over", |cluster| (cluster.now - began).as_secs() >= 1);
+        assert!(shop.finished.is_empty());
+        // Unchecked, each read would have been sent fifty times.
+        let retries = shop.router().counters().retries;
+        assert!(retries < 15 * READS_WAITING_MAX as u64, "{retries}");
+
+        shop.servers_are_behind = false;
+        shop.wait_until("all are answered", |cluster| cluster.finished.len() == READS_WAITING_MAX);
+        assert_eq!(shop.router().counters().queries_failed, 0);
+    }
+}

@@ -132,6 +132,9 @@ impl Query {
             Reads::AnyReplica | Reads::Leader => (Need::Leader, Warrant::Lease, slow),
         };
         let Some(server) = shared.cluster.pick(now, cell, need, except) else { return };
+        if shared.cluster.server(server).owes_enough_reads() {
+            return probe::hit("router: a read waits for a busy leader");
+        }
         shared.counters.hedges += u64::from(except.is_some());
         self.slow.retain(|slow| slow.0 != cell);
 

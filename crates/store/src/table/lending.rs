@@ -22,16 +22,16 @@ const FETCH_AHEAD_VALUES: usize = 2;
 const FETCH_AHEAD_BYTES_MAX: usize = 4096;
 const CACHE_LINE_BYTES: usize = 64;
 /// A batch reads the clock after its first two values, and then after this many more.
-const LAP_VALUES: usize = 16;
-/// Several times what a lap takes from memory, and less than one read of a fast disk.
-const LAP_MAX: Duration = Duration::from_micros(40);
+const LAP_VALUES: usize = 8;
+/// Two reads of a fast disk. From memory a lap takes a quarter of this, even in a large table.
+const LAP_MAX: Duration = Duration::from_micros(100);
 
 /// Times a pass over a batch, until the first stall.
 struct Stopwatch(Option<Instant>);
 
 impl Stopwatch {
     fn start(values: usize) -> Self {
-        Self((values > LAP_VALUES / 4).then(Instant::now))
+        Self((values > LAP_VALUES / 2).then(Instant::now))
     }
 
     /// True at most once. A wrong guess costs only some needless advice to the kernel.
