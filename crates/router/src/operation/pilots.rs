@@ -16,6 +16,7 @@ use crate::cluster::Cluster;
 /// Fewer keys than this just go home.
 const UNPLACED_MIN: usize = 6;
 const PILOTS_MAX: u8 = 3;
+/// So many guesses may follow hints, which may all be of best-sellers, and as many may follow pilots.
 const GUESSES_MAX: usize = 3;
 /// A round that takes longer is waiting for a cell that is down, which mustn't hold up other keys.
 const ROUND_TIMEOUT: Duration = Duration::from_millis(250);
@@ -24,6 +25,7 @@ const ROUND_TIMEOUT: Duration = Duration::from_millis(250);
 pub(super) struct Pilots {
     pilots: u8,
     guessed: Vec<CellId>,
+    guesses_before_pilots: usize,
     round_ends_at: Time,
 }
 
@@ -57,12 +59,18 @@ impl Pilots {
         }
         self.round_ends_at = now + ROUND_TIMEOUT;
 
-        let worthwhile =
-            unplaced(trails).count() >= UNPLACED_MIN && self.guessed.len() < GUESSES_MAX;
-        if worthwhile && let Some(cell) = self.best_guess(trails, cluster) {
+        let worthwhile = unplaced(trails).count() >= UNPLACED_MIN;
+        let may_guess = self.guessed.len() - self.guesses_before_pilots < GUESSES_MAX;
+        if worthwhile
+            && may_guess
+            && let Some(cell) = self.best_guess(trails, cluster)
+        {
             self.guessed.push(cell);
             unplaced(trails).for_each(|trail| trail.aim(cell, Basis::Guess));
-        } else if worthwhile && self.pilots < PILOTS_MAX {
+        } else if worthwhile && (self.pilots == 0 || may_guess && self.pilots < PILOTS_MAX) {
+            if self.pilots == 0 {
+                self.guesses_before_pilots = self.guessed.len();
+            }
             self.pilots += 1;
             let home = commonest(unplaced(trails).map(|trail| trail.cell));
             let pilots = unplaced(trails).filter(|trail| Some(trail.cell) == home);

@@ -109,6 +109,24 @@ fn without_hints_pilots_find_a_gathered_set_and_only_its_cell_gets_evidence() {
 }
 
 #[test]
+fn hints_for_a_few_best_sellers_dont_use_up_the_guesses() {
+    let mut stage = Stage::warm(133, Options { hint_bytes_max: 1000, ..plain() });
+    stage.feed(CellId(0), 0, &keys("enough to overflow", 1000));
+    let best_sellers = keys("best", 4);
+    for (key, cell) in best_sellers.chunks(1).zip(100..) {
+        stage.put(key, Some(CellId(cell)));
+        stage.read(key);
+    }
+    for number in 0..40 {
+        let set = keys(&format!("set{number}:"), 60);
+        stage.put(&set, Some(CellId(number)));
+        let answered = stage.read(&[set, best_sellers.clone()].concat());
+        assert_whole(&answered);
+        assert!(answered.fanout <= 6, "fan-out was {}", answered.fanout);
+    }
+}
+
+#[test]
 fn pilots_cost_no_fanout_where_nothing_has_moved() {
     let mut stage = Stage::warm(133, Options { hint_bytes_max: 0, ..plain() });
     let set = keys("a", 110);
