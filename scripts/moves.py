@@ -7,6 +7,7 @@
           cluster that is running elsewhere, founded with the same --inbound-rate. On one machine,
           run it under taskset, and give the target and its reader other cores.
   herd    displaces every item, then restarts all gateways at once while a bystander reads.
+          Only --read-percent of the sets are ever read.
 
 Set TMPDIR to say where the data goes. It prints one JSON object.
 """
@@ -16,12 +17,14 @@ import contextlib
 import json
 import os
 import random
+import re
 import signal
 import statistics
 import subprocess
 import tempfile
 import threading
 import time
+import urllib.request
 
 import lab
 
@@ -34,6 +37,7 @@ FILL_SECONDS = 12
 BAIT_ITEMS = 25
 # The checkpoints of the loading are over by then.
 SETTLE_SECONDS = 6
+EARLIER_READS, EARLIER_RATE = 20, 5000
 
 
 def status(gateway):
@@ -216,13 +220,17 @@ def core_range(text):
 
 def herd(options, cluster, gateways):
     sets, cells = range(options.items // SET_ITEMS), options.servers // 3
-    with ordering(gateways, sets, lambda: random.randrange(cells), options.movers, laps=1) as threads:
+    with ordering(gateways[:5], sets, lambda: random.randrange(cells), options.movers, laps=1) as threads:
         for thread in threads:
             thread.join()
     displaced = cluster.status()["moves"]
     lab.note(f"{displaced} items are displaced")
-    cpu, found = [], {}
-    queries = [keys_of(number) for number in random.sample(sets, len(sets))]
+    living = [keys_of(number) for number in random.sample(sets, round(len(sets) * options.read_percent / 100))]
+    # Each set is first read about as often as Tallow's average set is in 40 s.
+    seconds = max(5, len(living) * EARLIER_READS // EARLIER_RATE)
+    bench(options, living, gateways[:4], "--clients", 4, "--rate", EARLIER_RATE, "--warmup", 0, "--seconds", seconds)
+    cpu, found, loading = [], {}, []
+    queries = random.choices(living, k=50_000)
 
     def restart_and_read():
         for gateway in cluster.gateways[1:]:
@@ -230,10 +238,13 @@ def herd(options, cluster, gateways):
         time.sleep(0.5)
         for gateway in cluster.gateways[1:]:
             restarted = subprocess.Popen(gateway["command"], stderr=subprocess.DEVNULL)
-            cluster.restarted[gateway["address"]] = restarted
-        lab.wait_until(lambda: all(map(answers, gateways[1:5])), "the gateways")
-        load = ["--clients", 4, "--rate", 200, "--warmup", 0, "--seconds", 30]
-        found.update(bench(options, queries, gateways[1:5], *load))
+            cluster.restarted[gateway["address"]], gateway["pid"] = restarted, restarted.pid
+        lab.wait_until(lambda: all(map(answers, gateways[1:])), "the gateways")
+        # The last gateway gets no queries, so all that it does is load hints.
+        readers, idle = gateways[1:-1], cluster.gateways[-1]
+        load = ["--clients", len(readers), "--rate", 200, "--warmup", 0, "--seconds", 30]
+        found.update(bench(options, queries, readers, *load, on_line=lambda _: loading.append(hints_of(idle))))
+        found.update(bytes=bytes_received(idle), cpu=lab.cpu_seconds(idle))
 
     restarter = threading.Thread(target=restart_and_read)
     start = lab.at_second(5, restarter.start)
@@ -243,15 +254,28 @@ def herd(options, cluster, gateways):
         start(line)
 
     load = ["--clients", 2, "--rate", options.rate, "--warmup", 0, "--seconds", 40]
-    bystander = bench(options, queries, gateways[:1], *load, on_line=on_line)
+    bystander = bench(options, queries[::-1], gateways[:1], *load, on_line=on_line)
     restarter.join()
     busiest = [max(b - a for a, b in zip(old, new)) / (t1 - t0) for (t0, old), (t1, new) in zip(cpu, cpu[1:])]
     return {
         "displaced": displaced,
         "busiest_server_cpu_percent": [round(100 * share) for share in busiest],
         "bystander_longest_ms": [round(second["max_ms"]) for second in bystander["timeline"]],
+        "bystander_fanout": round(bystander["fanout"], 2),
         "restarted_fanout": [round(second["fanout"], 2) for second in found["timeline"]],
+        "idle_gateway": {"hints": loading, "bytes_received": found["bytes"], "cpu_seconds": round(found["cpu"], 2)},
     } | {name: bystander[name] + found[name] for name in ("errors", "wrong_answers")}
+
+
+def hints_of(gateway):
+    with urllib.request.urlopen(f"http://{gateway['http']}/metrics") as page:
+        return int(re.search(r"^huddle_\w*hints (\d+)", page.read().decode(), re.MULTILINE)[1])
+
+
+def bytes_received(process):
+    """On the connections that it has open. It needs `ss`."""
+    sockets = subprocess.run(["ss", "-tinpHO"], capture_output=True, text=True, check=True).stdout
+    return sum(map(int, re.findall(rf"pid={process['pid']},.* bytes_received:(\d+)", sockets)))
 
 
 def answers(gateway):
@@ -270,6 +294,8 @@ def main():
     parser.add_argument("--value-bytes", type=int, default=2048)
     parser.add_argument("--movers", type=int, default=256, help="orders under way at once")
     parser.add_argument("--rate", type=int, default=1000, help="queries a second beside a storm or a herd")
+    parser.add_argument("--read-percent", type=float, default=100)
+    parser.add_argument("--hint-bytes", type=int, default=64 << 20, help="for each gateway")
     parser.add_argument("--inbound-rate", type=int, default=16 << 20)
     parser.add_argument("--seconds", type=int, default=70, help="how long a rate is measured")
     parser.add_argument("--by", choices=("orders", "ledgers"), default="orders", help="who makes the storm")
@@ -280,6 +306,7 @@ def main():
     lab.prepare()
 
     settings = ["--inbound-rate", options.inbound_rate, "--gateways", options.gateways, "--gateway-arg=--threads=1"]
+    settings.append(f"--gateway-arg=--hint-bytes={options.hint_bytes}")
     local = contextlib.nullcontext() if options.gateway else lab.Huddle(options.program, options.servers, *settings)
     with local as cluster:
         gateways = (options.gateway or cluster.addresses).split(",")

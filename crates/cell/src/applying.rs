@@ -4,12 +4,13 @@
 //! have been given up or have run out. What an entry does is in `state`.
 
 use huddle_replica::Event;
-use huddle_wire::Time;
 use huddle_wire::data::{Refusal, ReplyBody};
 use huddle_wire::peer::CellMessage;
+use huddle_wire::{KeyHash, Time};
 
 use crate::Cell;
 use crate::base::Base;
+use crate::hints::Recent;
 use crate::pending::Pending;
 use crate::purpose::Purpose;
 use crate::state::{Applied, Command, State, Touched};
@@ -29,7 +30,7 @@ impl Cell {
                     self.evidence.send(&mut self.base);
                 }
                 Event::Truncated => self.pending = Pending::default(),
-                Event::TableReplaced => self.reload(),
+                Event::TableReplaced => self.reload(now),
             }
         }
         for (index, touched) in self.pending.track(&self.base.replica) {
@@ -39,10 +40,11 @@ impl Cell {
         }
     }
 
-    fn reload(&mut self) {
+    fn reload(&mut self, now: Time) {
         self.base.state = State::load(self.base.state.id, self.base.replica.table());
         self.pending = Pending::default();
         self.leader = None;
+        self.recent = Recent::new(now);
         self.feed.restart(self.base.replica.applied());
         for (_, purpose) in std::mem::take(&mut self.base.proposals) {
             if let Purpose::Write(asker) = purpose {
@@ -63,6 +65,10 @@ impl Cell {
             });
             self.pending.applied(entry.index);
             self.feed.record(entry.index, &arrived);
+            if let Applied::Decided(index) = applied {
+                let released = self.base.state.outgoing[&index].released();
+                released.for_each(|(key, _)| self.recent.forget(KeyHash::of(key)));
+            }
             if let Some(leader) = &mut self.leader {
                 leader.welcome(now, &self.base, &arrived);
             }

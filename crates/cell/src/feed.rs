@@ -10,14 +10,12 @@ use huddle_wire::control::Notice;
 use huddle_wire::{ConnectionId, KeyHash, Time};
 
 use crate::base::Base;
-use crate::state::{Section, scan_keys};
 
 /// Arrivals wait at most this long, to share a message.
 const BATCH_INTERVAL: Duration = Duration::from_millis(40);
 /// A quiet feed shows this often that it is alive.
 const IDLE_INTERVAL: Duration = Duration::from_secs(3);
 const TAIL_ITEMS_MAX: usize = 16_384;
-const PAGE_ITEMS_MAX: usize = 4096;
 
 #[derive(Debug, Default)]
 pub(crate) struct Feed {
@@ -87,18 +85,4 @@ impl Feed {
         let arrived = self.tail.range(first..).map(|&(_, hash)| hash).collect();
         Notice::Feed { cell: base.state.id, map_version: base.map.version, after, through, arrived }
     }
-}
-
-/// A page of the displaced items that the cell owns.
-pub(crate) fn hints(base: &Base, from: KeyHash) -> Notice {
-    let mut owned = Vec::new();
-    scan_keys(base.replica.table(), Section::Displaced, from, |key, _| {
-        // Or a page of keys with one hash would end where it began.
-        if owned.last() != Some(&key.hash) {
-            owned.push(key.hash);
-        }
-        owned.len() <= PAGE_ITEMS_MAX
-    });
-    let next = if owned.len() > PAGE_ITEMS_MAX { owned.pop() } else { None };
-    Notice::Hints { cell: base.state.id, owned, next }
 }

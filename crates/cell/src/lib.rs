@@ -15,6 +15,7 @@ mod contacts;
 mod copies;
 mod evidence;
 mod feed;
+mod hints;
 mod inspect;
 mod leader;
 mod pending;
@@ -36,6 +37,7 @@ use base::Base;
 use copies::Copies;
 use evidence::Evidence;
 use feed::Feed;
+use hints::Recent;
 pub use inspect::{Inspection, MoveStep, OpenMove};
 use leader::Leader;
 use pending::Pending;
@@ -60,6 +62,7 @@ pub struct Cell {
     last_writes: writing::LastWrites,
     copies: Copies,
     feed: Feed,
+    recent: Recent,
     evidence: Evidence,
     leader: Option<Leader>,
     /// Whether the last turn left entries that could have been applied.
@@ -72,6 +75,7 @@ impl Cell {
         let mut cell = Self {
             feed: Feed::new(replica.applied()),
             base: Base::new(config, replica, map.clone()),
+            recent: Recent::new(now),
             pending: Pending::default(),
             last_writes: writing::LastWrites::default(),
             copies: Copies::default(),
@@ -139,7 +143,9 @@ impl Cell {
         match (control, &mut self.leader) {
             (Control::Subscribe { after }, _) => self.feed.subscribe(base, connection, after),
             (Control::Unsubscribe, _) => self.feed.unsubscribe(connection),
-            (Control::GetHints { from }, _) => base.notify(connection, feed::hints(base, from)),
+            (Control::GetHints { list, from }, _) => {
+                base.notify(connection, hints::page(base, &self.recent, list, from));
+            }
             (Control::Revoked { router, stamp }, _) => self.copies.confirm(router, stamp),
             (Control::RenewCopies { router, asked_at }, Some(_)) => {
                 self.copies.renew(now, base, connection, router, asked_at);

@@ -76,6 +76,8 @@ impl Cell {
             }
         }
         self.base.reply(asker, ReplyBody::Read { answers, grant });
+        let is_displaced = |hash: &KeyHash| !self.base.state.slots.is_home(hash.slot());
+        self.recent.record(now, served.iter().copied().filter(is_displaced));
         self.evidence.record(now, &mut self.leader, read.summary.as_ref(), served);
     }
 

@@ -1,4 +1,4 @@
-//! Measures the hint table: memory, false matches, look-ups, and the cost of a feed.
+//! Measures the hint table: memory, false matches, look-ups, and the costs of a feed and a snapshot.
 //!
 //!     cargo run --release -p huddle-router --example measure_hints -- ENTRIES [CAP_BYTES]
 //!
@@ -17,6 +17,8 @@ const QUERY_KEYS: u64 = 110;
 /// At 50,000 moves a second over 133 cells, a feed's message brings about this many.
 const FEED_ITEMS: u64 = 15;
 const MOVES_PER_SECOND: f64 = 50_000.0;
+const CELLS: u64 = 133;
+const PAGE_ITEMS: u64 = 9000;
 
 fn hash(item: u64) -> KeyHash {
     KeyHash::of(&item.to_le_bytes())
@@ -46,6 +48,25 @@ fn time(
         batch.for_each(|item| work(hints, item));
     }
     began.elapsed().as_nanos() as f64 / (items.end - items.start) as f64
+}
+
+/// Fills a table as a snapshot does: each cell in turn gives a page from the same range of hashes.
+/// Gives the seconds in all, and the longest for one page.
+fn time_snapshot(mut hints: Hints, entries: u64) -> (f64, f64) {
+    let rounds = entries.div_ceil(CELLS * PAGE_ITEMS);
+    let (span, mut all, mut longest) = (u64::MAX / rounds, 0.0, 0.0);
+    for page in 0..rounds * CELLS {
+        let items = page * PAGE_ITEMS..(page + 1) * PAGE_ITEMS;
+        let in_range = |item| KeyHash(page / CELLS * span + hash(item).0 % span);
+        let mut hashes: Vec<_> = items.map(in_range).collect();
+        hashes.sort_by_key(|hash| hash.0 >> 56);
+        let began = Instant::now();
+        hints.prefetch(hashes.iter().copied());
+        hashes.into_iter().for_each(|hash| hints.renew(hash, cell(page)));
+        let seconds = began.elapsed().as_secs_f64();
+        (all, longest) = (all + seconds, seconds.max(longest));
+    }
+    (all, longest)
 }
 
 fn main() {
@@ -79,4 +100,11 @@ fn main() {
     let nanos = time(&mut hints, entries..entries + SAMPLE, FEED_ITEMS, insert);
     let percent = nanos * MOVES_PER_SECOND / 1e7;
     println!("feed: {nanos:.0} ns a move, or {percent:.1}% of a core at 50,000 moves a second");
+
+    drop(hints);
+    let (all, longest) = time_snapshot(Hints::new(cap_bytes as usize), entries);
+    println!(
+        "snapshot: {all:.1} s of a core in all, and at most {:.1} ms for a page",
+        longest * 1e3
+    );
 }

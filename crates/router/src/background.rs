@@ -4,13 +4,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_wire::control::{Control, Notice};
+use huddle_wire::control::{Control, HintList, Notice};
 use huddle_wire::{CellId, KeyHash, Map, Placement, ServerId, Time, probe};
 
-use crate::Output;
+use crate::renewals::Renewals;
 use crate::shared::Shared;
-use crate::snapshots::Snapshots;
+use crate::snapshots::{Cursor, Snapshots};
 use crate::watches::Watches;
+use crate::{Hints, Output};
 
 const OUTLOOK_INTERVAL: Duration = Duration::from_secs(1);
 const MAP_INTERVAL_MIN: Duration = Duration::from_millis(50);
@@ -21,6 +22,7 @@ const PILOT_CELLS_MIN: usize = 5;
 pub(crate) struct Background {
     pub watches: Watches,
     snapshots: Snapshots,
+    renewals: Renewals,
     live_cells: usize,
     outlook_at: Time,
     map_at: Time,
@@ -42,16 +44,16 @@ impl Background {
 
     pub fn due(&self, shared: &Shared) -> Time {
         let map_at = if shared.cluster.map_is_old { self.map_at } else { Time::NEVER };
-        let timers = [self.watches.due(), self.snapshots.due(), shared.copies.due(), map_at];
+        let hints_at = self.snapshots.due().min(self.renewals.due());
+        let timers = [self.watches.due(), hints_at, shared.copies.due(), map_at];
         timers.into_iter().fold(self.outlook_at, Time::min)
     }
 
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
+        self.watches.advance(now, &mut shared.cluster);
+        self.ask_for_hints(now, shared);
         let Shared { cluster, copies, .. } = shared;
-        self.watches.advance(now, cluster);
         let watches = &self.watches;
-        self.snapshots
-            .advance(now, |cell, from| watches.send(cell, Control::GetHints { from }, cluster));
         if copies.due() <= now {
             for cell in copies.leases_to_renew(now) {
                 let renewal = Control::RenewCopies { router: shared.id, asked_at: now };
@@ -102,7 +104,16 @@ impl Background {
                 shared.hints.prefetch(arrived.iter().copied());
                 arrived.into_iter().for_each(|hash| shared.learn_place(hash, cell));
             }
-            Notice::Hints { cell, owned, next } => self.handle_page(now, cell, owned, next, shared),
+            Notice::Hints { cell, list, owned, next } if cell == watched => {
+                take_page(cell, list, &owned, &mut shared.hints);
+                if !self.snapshots.handle_page(now, cell, list, next) {
+                    self.renewals.handle_page(cell, list, next);
+                }
+                // What room there is goes to the items that are being read.
+                if shared.hints.has_overflowed() {
+                    self.snapshots.retain(|cursor| cursor.list != HintList::All);
+                }
+            }
             Notice::CopyLease { cell, stamp, asked_at, span } => {
                 let until = asked_at.min(now) + span;
                 if shared.copies.handle_lease(now, cell, stamp, until) {
@@ -120,26 +131,32 @@ impl Background {
         }
     }
 
-    fn begin_snapshot(&mut self, cell: CellId, shared: &Shared) {
-        if !shared.hints.has_overflowed() {
-            self.snapshots.begin(cell);
+    fn ask_for_hints(&mut self, now: Time, shared: &mut Shared) {
+        let (list, cells) = (self.recent_list(shared), shared.cluster.map().cells.len());
+        let needs_renewing = shared.hints.has_overflowed() && shared.hints.capacity() > 0;
+        let mut ask = |Cursor { cell, list, from }| {
+            self.watches.send(cell, Control::GetHints { list, from }, &mut shared.cluster)
+        };
+        self.snapshots.advance(now, &mut ask);
+        if needs_renewing
+            && let Some((cell, from)) = self.renewals.advance(now, cells)
+            && !self.snapshots.is_reading(cell)
+        {
+            probe::hit("router: a full table was renewed");
+            ask(Cursor { cell, list, from });
         }
     }
 
-    fn handle_page(
-        &mut self,
-        now: Time,
-        cell: CellId,
-        owned: Vec<KeyHash>,
-        next: Option<KeyHash>,
-        shared: &mut Shared,
-    ) {
-        shared.hints.prefetch(owned.iter().copied());
-        owned.into_iter().for_each(|hash| shared.hints.offer(hash, cell));
-        self.snapshots.handle_page(now, cell, next);
-        // What room there is goes to the items that are being read.
-        if shared.hints.has_overflowed() {
-            self.snapshots.retain(|_| false);
+    /// The items that are being read, or as many of them as make one cell's share of the table.
+    fn recent_list(&self, shared: &Shared) -> HintList {
+        let share = shared.hints.capacity() / self.live_cells.max(1);
+        HintList::Recent { items_max: u32::try_from(share).unwrap_or(u32::MAX) }
+    }
+
+    /// A full table is left to its renewals.
+    fn begin_snapshot(&mut self, cell: CellId, shared: &Shared) {
+        if shared.hints.len() < shared.hints.capacity() {
+            self.snapshots.begin(cell, self.recent_list(shared));
         }
     }
 
@@ -165,6 +182,14 @@ impl Background {
         self.live_cells = shared.cluster.map().live_cells().count();
         shared.planner.set_cells(self.live_cells);
         self.watches.follow_map(now, &mut shared.cluster);
-        self.snapshots.retain(|cell| shared.cluster.seats(cell).is_some());
+        self.snapshots.retain(|cursor| shared.cluster.seats(cursor.cell).is_some());
+    }
+}
+
+fn take_page(cell: CellId, list: HintList, owned: &[KeyHash], hints: &mut Hints) {
+    hints.prefetch(owned.iter().copied());
+    match list {
+        HintList::Recent { .. } => owned.iter().for_each(|&hash| hints.renew(hash, cell)),
+        HintList::All => owned.iter().for_each(|&hash| hints.offer(hash, cell)),
     }
 }

@@ -14,7 +14,7 @@
 //! | `operation` | one query or write: following each key, pilots, and the results |
 //! | `cluster`, `server`, `flights` | choosing a replica, and noticing a slow one |
 //! | `hints`, `copies` | where displaced items are, and leased copies of shared ones |
-//! | `background`, `watches`, `snapshots` | keeping all that fresh, over peer ports |
+//! | `background`, `watches`, `snapshots`, `renewals` | keeping all that fresh, over peer ports |
 
 mod background;
 mod cluster;
@@ -23,6 +23,7 @@ mod flights;
 mod hints;
 mod operation;
 mod options;
+mod renewals;
 mod router;
 mod server;
 mod shared;

@@ -1,11 +1,15 @@
 //! Fetching the hints that no feed will bring: those from before a subscription, or from a gap.
 //!
+//! A cell is asked for the items that are being read, and then for all the others. Both lists run in
+//! the order of the table's pages, so one that won't fit overflows the table at once, and is dropped.
+//!
 //! One page is asked for at a time, of each cell in turn, and the pause after it grows with the
 //! time that it took. So when every router restarts at once, busy servers are asked less.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use huddle_wire::control::HintList;
 use huddle_wire::{CellId, KeyHash, Time};
 
 const PAUSE_MIN: Duration = Duration::from_millis(2);
@@ -13,10 +17,18 @@ const PAUSE_MIN: Duration = Duration::from_millis(2);
 const PAUSE_FACTOR: u32 = 3;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Where the next page of one cell's hints starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Cursor {
+    pub cell: CellId,
+    pub list: HintList,
+    pub from: KeyHash,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Snapshots {
-    /// The cells still to be read, and where each goes on from.
-    queue: VecDeque<(CellId, KeyHash)>,
+    /// The cells still to be read.
+    queue: VecDeque<Cursor>,
     /// When the first of them was asked, while its page is awaited.
     asked_at: Option<Time>,
     next_at: Time,
@@ -33,26 +45,31 @@ impl Snapshots {
         self.finished * 10 >= cells * 9 && self.queue.len() * 10 <= cells
     }
 
-    /// Reads `cell` from the start.
-    pub fn begin(&mut self, cell: CellId) {
-        match self.queue.iter().position(|&(queued, _)| queued == cell) {
+    pub fn is_reading(&self, cell: CellId) -> bool {
+        self.queue.iter().any(|cursor| cursor.cell == cell)
+    }
+
+    /// Reads `cell` from the start of `list`.
+    pub fn begin(&mut self, cell: CellId, list: HintList) {
+        let start = Cursor { cell, list, from: KeyHash(0) };
+        match self.queue.iter().position(|cursor| cursor.cell == cell) {
             Some(position) => {
-                self.queue[position].1 = KeyHash(0);
+                self.queue[position] = start;
                 self.asked_at = self.asked_at.filter(|_| position != 0);
             }
-            None => self.queue.push_back((cell, KeyHash(0))),
+            None => self.queue.push_back(start),
         }
     }
 
     /// Forgets the cells for which `wanted` is false.
-    pub fn retain(&mut self, wanted: impl Fn(CellId) -> bool) {
+    pub fn retain(&mut self, wanted: impl Fn(&Cursor) -> bool) {
         let first = self.queue.front().copied();
-        self.queue.retain(|&(cell, _)| wanted(cell));
+        self.queue.retain(wanted);
         self.asked_at = self.asked_at.filter(|_| self.queue.front().copied() == first);
     }
 
     /// Asks for the next page through `ask`, which says whether the cell could be asked.
-    pub fn advance(&mut self, now: Time, mut ask: impl FnMut(CellId, KeyHash) -> bool) {
+    pub fn advance(&mut self, now: Time, mut ask: impl FnMut(Cursor) -> bool) {
         if now < self.due() {
             return;
         }
@@ -60,20 +77,29 @@ impl Snapshots {
             self.queue.rotate_left(1);
         }
         self.next_at = now + PAGE_TIMEOUT;
-        if let Some(position) = self.queue.iter().position(|&(cell, from)| ask(cell, from)) {
+        if let Some(position) = self.queue.iter().position(|&cursor| ask(cursor)) {
             self.queue.rotate_left(position);
             self.asked_at = Some(now);
         }
     }
 
-    pub fn handle_page(&mut self, now: Time, cell: CellId, next: Option<KeyHash>) {
-        let awaited = self.queue.front().is_some_and(|&(first, _)| first == cell);
-        let Some(asked_at) = self.asked_at.take_if(|_| awaited) else { return };
+    /// Says whether this is the page that was awaited.
+    pub fn handle_page(
+        &mut self,
+        now: Time,
+        cell: CellId,
+        list: HintList,
+        next: Option<KeyHash>,
+    ) -> bool {
+        let awaited = self.queue.front().is_some_and(|it| (it.cell, it.list) == (cell, list));
+        let Some(asked_at) = self.asked_at.take_if(|_| awaited) else { return false };
         self.queue.pop_front();
-        match next {
-            Some(from) => self.queue.push_back((cell, from)),
-            None => self.finished += 1,
+        match (next, list) {
+            (Some(from), _) => self.queue.push_back(Cursor { cell, list, from }),
+            (None, HintList::Recent { .. }) => self.begin(cell, HintList::All),
+            (None, HintList::All) => self.finished += 1,
         }
         self.next_at = now + ((now - asked_at) * PAUSE_FACTOR).max(PAUSE_MIN);
+        true
     }
 }

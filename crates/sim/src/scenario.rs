@@ -93,7 +93,7 @@ fn router_options(random: &mut SmallRng) -> huddle_router::Options {
     huddle_router::Options {
         reads: pick(random, &[Reads::Leader, Reads::AnyReplica, Reads::AnyReplica, Reads::Quorum]),
         copies: pick(random, &[0, 3, 100]),
-        hint_bytes_max: pick(random, &[0, 1 << 16, 1 << 16, 1 << 16]),
+        hint_bytes_max: pick(random, &[0, 80, 1 << 16, 1 << 16]),
         ..Default::default()
     }
 }

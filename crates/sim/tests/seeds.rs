@@ -38,6 +38,7 @@ fn every_promise_holds_and_the_rare_paths_run() {
         "node: lost a seat in a cell",
         "router: a request never left",
         "router: a grant came too late",
+        "router: a full table was renewed",
         "router: a renewal showed missed revocations",
     ];
     for probe in crashes.iter().map(String::as_str).chain(others) {

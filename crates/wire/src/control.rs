@@ -26,8 +26,8 @@ pub enum Control {
     Subscribe { after: Option<u64> },
     /// Ends that subscription.
     Unsubscribe,
-    /// Asks for a page of the displaced items that this cell owns, from the hash `from` upward.
-    GetHints { from: KeyHash },
+    /// Asks for a page of a list of displaced items that this cell owns, from the hash `from` upward.
+    GetHints { list: HintList, from: KeyHash },
     /// Asks a leader to start or extend the router's lease on copies.
     RenewCopies { router: RouterId, asked_at: Time },
     /// Confirms that every revocation up to `stamp` has been obeyed.
@@ -44,6 +44,18 @@ pub enum Control {
     Order { id: RequestId, order: Order },
 }
 
+/// Which of a cell's displaced items a router wants hints for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HintList {
+    /// Those that are being read.
+    Recent {
+        /// If there are more than this, the list is an even sample of about so many.
+        items_max: u32,
+    },
+    /// Every one.
+    All,
+}
+
 /// From a server to a router or an operator.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
@@ -56,8 +68,8 @@ pub enum Notice {
     /// what the router has seen, the rest is lost. A subscription is confirmed by one of these at
     /// once, and an idle feed repeats one every few seconds.
     Feed { cell: CellId, map_version: u64, after: u64, through: u64, arrived: Vec<KeyHash> },
-    /// A page of the displaced items that `cell` owns, and where the next page starts.
-    Hints { cell: CellId, owned: Vec<KeyHash>, next: Option<KeyHash> },
+    /// A page of a list of displaced items that `cell` owns, and where the next page starts.
+    Hints { cell: CellId, list: HintList, owned: Vec<KeyHash>, next: Option<KeyHash> },
     /// Copies from `cell` hold until `span` after `asked_at`. The span allows for clock drift. A
     /// router that hasn't obeyed exactly the revocations in `stamp` must first drop them all.
     CopyLease { cell: CellId, stamp: CopyStamp, asked_at: Time, span: Duration },

@@ -5,6 +5,7 @@
 mod capacity;
 mod extremes;
 mod harness;
+mod hints;
 mod hostile;
 mod leases;
 mod moves;

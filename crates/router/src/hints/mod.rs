@@ -58,6 +58,11 @@ impl Hints {
         self.entries
     }
 
+    /// How many hints it can take before its fullest pages begin to overflow.
+    pub fn capacity(&self) -> usize {
+        self.pages.len() * self.page_entries_max * 9 / 10
+    }
+
     /// Whether it holds none.
     pub fn is_empty(&self) -> bool {
         self.entries == 0
@@ -96,6 +101,12 @@ impl Hints {
     /// The item is in `cell`, which isn't its home. Another hint may be dropped to make room.
     pub fn insert(&mut self, hash: KeyHash, cell: CellId) {
         self.put(hash, cell, true);
+    }
+
+    /// Like [`Self::insert`], for an item that is being read elsewhere: the hint counts as used.
+    pub fn renew(&mut self, hash: KeyHash, cell: CellId) {
+        self.insert(hash, cell);
+        self.get(hash);
     }
 
     /// Like [`Self::insert`], but only if there is room.

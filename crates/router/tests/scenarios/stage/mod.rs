@@ -42,6 +42,8 @@ pub struct Stage {
     /// The true map. The router gets it when it asks.
     pub map: Map,
     pub items: BTreeMap<Bytes, Item>,
+    /// The items that cells list as being read.
+    pub recent: Vec<Bytes>,
     /// Each cell's term and leader.
     pub leaders: Vec<(u64, Option<ServerId>)>,
     pub dead: BTreeSet<ServerId>,
@@ -90,6 +92,7 @@ impl Stage {
             map,
             leaders: (0..cells).map(|cell| (1, Some(seats(CellId(cell))[1]))).collect(),
             items: BTreeMap::new(),
+            recent: Vec::new(),
             dead: BTreeSet::new(),
             paused: BTreeSet::new(),
             clogged: BTreeSet::new(),

@@ -1,6 +1,6 @@
 //! What the pretend servers answer.
 
-use huddle_wire::control::{CellStatus, ServerStatus};
+use huddle_wire::control::{CellStatus, HintList, ServerStatus};
 
 use super::*;
 
@@ -79,6 +79,18 @@ impl Stage {
         Outcome::Applied { existed }
     }
 
+    fn page(&self, cell: CellId, list: HintList, from: KeyHash) -> Notice {
+        let (keys, items_max): (Vec<_>, _) = match list {
+            HintList::Recent { items_max } => (self.recent.iter().collect(), items_max as usize),
+            HintList::All => (self.items.keys().collect(), usize::MAX),
+        };
+        let displaced = |key: &&Bytes| self.items[*key].cell == cell && self.home(key) != cell;
+        let listed = keys.into_iter().filter(displaced).take(items_max);
+        let hashes: BTreeSet<_> = listed.map(|key| KeyHash::of(key)).collect();
+        let mut rest = hashes.range(from..).copied();
+        Notice::Hints { cell, list, owned: rest.by_ref().take(64).collect(), next: rest.next() }
+    }
+
     pub(super) fn answer(&self, server: ServerId, control: Control) -> Option<Notice> {
         let (cell, (term, leader)) = (cell_of(server), self.view(server));
         let (leads, map_version) = (leader == Some(server), self.map.version);
@@ -94,13 +106,7 @@ impl Stage {
                 let after = after.unwrap_or(0);
                 Notice::Feed { cell, map_version, after, through: after, arrived: Vec::new() }
             }
-            Control::GetHints { from } => {
-                let here = self.items.iter().filter(|(_, item)| item.cell == cell);
-                let displaced = here.filter(|(key, _)| self.home(key) != cell);
-                let hashes: BTreeSet<_> = displaced.map(|(key, _)| KeyHash::of(key)).collect();
-                let mut rest = hashes.range(from..).copied();
-                Notice::Hints { cell, owned: rest.by_ref().take(16).collect(), next: rest.next() }
-            }
+            Control::GetHints { list, from } => self.page(cell, list, from),
             Control::GetOutlook | Control::RenewCopies { .. } if !leads => {
                 Notice::NotLeader { id: None, leader }
             }

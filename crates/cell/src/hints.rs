@@ -1,0 +1,187 @@
+//! The lists from which routers fill their hints: the displaced items being read, and all of them.
+//!
+//! In an old cluster nearly every item is displaced, and few are read. So each replica keeps the
+//! hashes of those that it has served lately. It needs no word from the others, since routers spread
+//! a set's reads over all three, and so a new leader has its list ready.
+//!
+//! A listed item is one that the cell still owns: only a read adds one, and its Release removes it.
+//! Nothing here is durable. The list ages only while reads come, so an idle cell forgets nothing.
+
+use std::time::Duration;
+
+use huddle_wire::control::{HintList, Notice};
+use huddle_wire::{KeyHash, Time};
+use rustc_hash::FxHashMap;
+
+use crate::base::Base;
+use crate::state::{Section, scan_keys};
+
+/// Each shard holds one range of hashes, and is small enough to grow or cool between two reads.
+const SHARD_BITS: u32 = 8;
+const SHARDS: usize = 1 << SHARD_BITS;
+/// All shards together hold up to 1.8 million items, in 21 MB.
+const SHARD_ITEMS_MAX: usize = 7168;
+/// Every item loses one degree of heat in this time, and is forgotten at none.
+const COOLING_INTERVAL: Duration = Duration::from_secs(120);
+const HEAT_OF_A_READ: u8 = 2;
+const HEAT_MAX: u8 = 6;
+/// A page of recent items ends with the shard in which this many have been looked at.
+const RECENT_PAGE_ITEMS: usize = 8192;
+const ALL_PAGE_ITEMS_MAX: usize = 4096;
+
+/// A hash as bytes, so that no padding follows its heat.
+type Name = [u8; 8];
+
+/// The displaced items that this replica has served lately.
+#[derive(Debug)]
+pub(crate) struct Recent {
+    shards: Vec<FxHashMap<Name, u8>>,
+    next_to_cool: usize,
+    cooled_at: Time,
+}
+
+impl Recent {
+    pub fn new(now: Time) -> Self {
+        Self { shards: vec![FxHashMap::default(); SHARDS], next_to_cool: 0, cooled_at: now }
+    }
+
+    /// Takes note of one read's displaced items. A full shard takes no new ones until it has cooled.
+    pub fn record(&mut self, now: Time, served: impl Iterator<Item = KeyHash>) {
+        for hash in served {
+            let (shard, name) = (&mut self.shards[shard_of(hash)], hash.0.to_le_bytes());
+            if let Some(heat) = shard.get_mut(&name) {
+                *heat = (*heat + HEAT_OF_A_READ).min(HEAT_MAX);
+            } else if shard.len() < SHARD_ITEMS_MAX {
+                shard.insert(name, HEAT_OF_A_READ);
+            }
+        }
+        if now - self.cooled_at >= COOLING_INTERVAL / SHARDS as u32 {
+            self.cool_a_shard();
+            self.cooled_at = now;
+        }
+    }
+
+    pub fn forget(&mut self, hash: KeyHash) {
+        self.shards[shard_of(hash)].remove(&hash.0.to_le_bytes());
+    }
+
+    /// It builds the shard anew, since a map that is only ever removed from never gives room back.
+    fn cool_a_shard(&mut self) {
+        let shard = &mut self.shards[self.next_to_cool];
+        let warm = shard.iter().filter(|&(_, &heat)| heat > 1);
+        let warm: Vec<_> = warm.map(|(&name, &heat)| (name, heat - 1)).collect();
+        *shard = warm.into_iter().collect();
+        self.next_to_cool = (self.next_to_cool + 1) % SHARDS;
+    }
+
+    /// One read doesn't list an item, or strays would crowd the sets out. A list that must be cut
+    /// short loses items of every set alike: a router finds the rest beside those that it has.
+    fn page(&self, from: KeyHash, items_max: usize) -> (Vec<KeyHash>, Option<KeyHash>) {
+        let (mut owned, mut looked_at) = (Vec::new(), 0);
+        for (number, shard) in self.shards.iter().enumerate().skip(shard_of(from)) {
+            if looked_at >= RECENT_PAGE_ITEMS {
+                return (owned, Some(KeyHash((number as u64) << (u64::BITS - SHARD_BITS))));
+            }
+            looked_at += shard.len();
+            let share = items_max * (number + 1) / SHARDS - items_max * number / SHARDS;
+            let listed = shard.iter().filter(|&(_, &heat)| heat > HEAT_OF_A_READ).take(share);
+            owned.extend(listed.map(|(&name, _)| KeyHash(u64::from_le_bytes(name))));
+        }
+        (owned, None)
+    }
+}
+
+fn shard_of(hash: KeyHash) -> usize {
+    (hash.0 >> (u64::BITS - SHARD_BITS)) as usize
+}
+
+/// A page of either list.
+pub(crate) fn page(base: &Base, recent: &Recent, list: HintList, from: KeyHash) -> Notice {
+    let (owned, next) = match list {
+        HintList::Recent { items_max } => recent.page(from, items_max as usize),
+        HintList::All => page_of_all(base, from),
+    };
+    Notice::Hints { cell: base.state.id, list, owned, next }
+}
+
+fn page_of_all(base: &Base, from: KeyHash) -> (Vec<KeyHash>, Option<KeyHash>) {
+    let mut owned = Vec::new();
+    scan_keys(base.replica.table(), Section::Displaced, from, |key, _| {
+        // Or a page of keys with one hash would end where it began.
+        if owned.last() != Some(&key.hash) {
+            owned.push(key.hash);
+        }
+        owned.len() <= ALL_PAGE_ITEMS_MAX
+    });
+    let next = if owned.len() > ALL_PAGE_ITEMS_MAX { owned.pop() } else { None };
+    (owned, next)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    fn hashes(items: Range<u32>) -> impl Iterator<Item = KeyHash> {
+        items.map(|item| KeyHash::of(&item.to_le_bytes()))
+    }
+
+    fn having_read_twice(items: Range<u32>) -> Recent {
+        let mut recent = Recent::new(Time::ZERO);
+        recent.record(Time::ZERO, hashes(items.clone()).chain(hashes(items)));
+        recent
+    }
+
+    fn list(recent: &Recent, items_max: usize) -> Vec<KeyHash> {
+        let (mut all, mut next) = (Vec::new(), Some(KeyHash(0)));
+        while let Some(from) = next {
+            let owned;
+            (owned, next) = recent.page(from, items_max);
+            assert!(owned.len() < RECENT_PAGE_ITEMS + SHARD_ITEMS_MAX);
+            all.extend(owned);
+        }
+        all.sort_unstable();
+        all
+    }
+
+    fn count_listed(list: &[KeyHash], items: Range<u32>) -> usize {
+        hashes(items).filter(|hash| list.binary_search(hash).is_ok()).count()
+    }
+
+    #[test]
+    fn pages_list_what_was_read_twice_and_no_stray() {
+        let mut recent = having_read_twice(0..30_000);
+        recent.record(Time::ZERO, hashes(30_000..40_000));
+        let list = list(&recent, 1 << 30);
+        assert_eq!((list.len(), count_listed(&list, 0..30_000)), (30_000, 30_000));
+    }
+
+    #[test]
+    fn a_list_that_is_cut_short_keeps_some_of_every_set() {
+        let list = list(&having_read_twice(0..30_000), 6000);
+        assert_eq!(list.len(), 6000);
+        assert!((0..300).all(|set| count_listed(&list, set * 100..set * 100 + 100) > 0));
+    }
+
+    #[test]
+    fn a_set_that_is_no_longer_read_is_forgotten_but_not_for_an_idle_day() {
+        let mut recent = having_read_twice(0..200);
+        let morning = Time::ZERO + Duration::from_secs(86_400);
+        recent.record(morning, hashes(0..100));
+        assert_eq!(list(&recent, 1 << 30).len(), 200);
+        for tick in 0..1200 {
+            recent.record(morning + Duration::from_millis(500) * tick, hashes(0..100));
+        }
+        assert_eq!(count_listed(&list(&recent, 1 << 30), 0..100), 100);
+        assert_eq!(recent.shards.iter().map(FxHashMap::len).sum::<usize>(), 100);
+    }
+
+    #[test]
+    fn a_scan_fills_no_shard_beyond_its_bound_and_pushes_no_set_out() {
+        let mut recent = having_read_twice(0..100);
+        recent.record(Time::ZERO, (0..20_000).map(KeyHash));
+        assert_eq!(recent.shards[0].len(), SHARD_ITEMS_MAX);
+        assert_eq!(count_listed(&list(&recent, 1 << 30), 0..100), 100);
+    }
+}
