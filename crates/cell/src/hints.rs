@@ -23,6 +23,8 @@ const SHARDS: usize = 1 << SHARD_BITS;
 const SHARD_ITEMS_MAX: usize = 7168;
 /// Every item loses one degree of heat in this time, and is forgotten at none.
 const COOLING_INTERVAL: Duration = Duration::from_secs(120);
+/// After a read, no other is noted for this long for each item. That bounds the cost at any load.
+const REST_PER_ITEM: Duration = Duration::from_micros(25);
 const HEAT_OF_A_READ: u8 = 2;
 const HEAT_MAX: u8 = 6;
 /// A page of recent items ends with the shard in which this many have been looked at.
@@ -38,16 +40,23 @@ pub(crate) struct Recent {
     shards: Vec<FxHashMap<Name, u8>>,
     next_to_cool: usize,
     cooled_at: Time,
+    rests_until: Time,
 }
 
 impl Recent {
     pub fn new(now: Time) -> Self {
-        Self { shards: vec![FxHashMap::default(); SHARDS], next_to_cool: 0, cooled_at: now }
+        let shards = vec![FxHashMap::default(); SHARDS];
+        Self { shards, next_to_cool: 0, cooled_at: now, rests_until: now }
     }
 
     /// Takes note of one read's displaced items. A full shard takes no new ones until it has cooled.
     pub fn record(&mut self, now: Time, served: impl Iterator<Item = KeyHash>) {
+        if now < self.rests_until {
+            return;
+        }
+        self.rests_until = now;
         for hash in served {
+            self.rests_until = self.rests_until + REST_PER_ITEM;
             let (shard, name) = (&mut self.shards[shard_of(hash)], hash.0.to_le_bytes());
             if let Some(heat) = shard.get_mut(&name) {
                 *heat = (*heat + HEAT_OF_A_READ).min(HEAT_MAX);
@@ -123,6 +132,8 @@ mod tests {
 
     use super::*;
 
+    const LATER: Time = Time { micros: 10_000_000 };
+
     fn hashes(items: Range<u32>) -> impl Iterator<Item = KeyHash> {
         items.map(|item| KeyHash::of(&item.to_le_bytes()))
     }
@@ -152,7 +163,7 @@ mod tests {
     #[test]
     fn pages_list_what_was_read_twice_and_no_stray() {
         let mut recent = having_read_twice(0..30_000);
-        recent.record(Time::ZERO, hashes(30_000..40_000));
+        recent.record(LATER, hashes(30_000..40_000));
         let list = list(&recent, 1 << 30);
         assert_eq!((list.len(), count_listed(&list, 0..30_000)), (30_000, 30_000));
     }
@@ -180,7 +191,7 @@ mod tests {
     #[test]
     fn a_scan_fills_no_shard_beyond_its_bound_and_pushes_no_set_out() {
         let mut recent = having_read_twice(0..100);
-        recent.record(Time::ZERO, (0..20_000).map(KeyHash));
+        recent.record(LATER, (0..20_000).map(KeyHash));
         assert_eq!(recent.shards[0].len(), SHARD_ITEMS_MAX);
         assert_eq!(count_listed(&list(&recent, 1 << 30), 0..100), 100);
     }
