@@ -18,23 +18,22 @@ use bytes::Bytes;
 use heed::types::Bytes as Raw;
 use heed::{Database, Env, EnvFlags, EnvOpenOptions, MdbError, RoRange, RoTxn, RwTxn, WithoutTls};
 use rustix::mm::{Advice, madvise};
-use twox_hash::XxHash3_64;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::checksums::{CHECKSUM_BYTES, SUMMARY_KEY, checked, checksum, split};
 use super::inspect::inspect;
-use super::layer::Change;
 use crate::context::{Commits, Context, decode_numbers, encode_numbers};
 use crate::error::{damaged, require};
 use crate::manifest::Manifest;
 use crate::{DiskError, KEY_BYTES_MAX};
 
-/// Longer and higher than any caller's key, so it ends every scan.
-pub(super) const SUMMARY_KEY: &[u8] = &[0xff; KEY_BYTES_MAX + 1];
-const CHECKSUM_BYTES: usize = 8;
 /// For one key. Thousands may be asked for at once, and not all be read.
 const PREFETCH_BYTES_MAX: usize = 32 << 10;
 /// Snapshots, and checkpoints that the caller has not yet noticed, each hold one or two.
 const VIEWS_MAX: u32 = 2000;
+
+/// A key and its new value; none if it was deleted.
+pub(super) type Change<'a> = (&'a [u8], Option<&'a [u8]>);
 
 pub(super) struct TableFile {
     pub manifest: Manifest,
@@ -316,24 +315,6 @@ pub(super) fn read_ahead(stored: &[u8]) {
         // SAFETY: this advice changes no memory, wherever it points.
         _ = unsafe { madvise(page, offset + stored.len(), Advice::WillNeed) };
     }
-}
-
-fn split(stored: &[u8]) -> Result<(&[u8], u64), DiskError> {
-    let (value, checksum) =
-        stored.split_last_chunk().ok_or_else(|| damaged("a value has no checksum"))?;
-    Ok((value, u64::from_le_bytes(*checksum)))
-}
-
-/// A stored value and its checksum, if they agree.
-pub(super) fn checked(key_hash: u64, stored: &[u8]) -> Result<(&[u8], u64), DiskError> {
-    let (value, expected) = split(stored)?;
-    require(checksum(key_hash, value) == expected, "a value doesn't match its checksum")?;
-    Ok((value, expected))
-}
-
-/// The same XXH3 as elsewhere, from a library that picks its vector instructions at run time.
-fn checksum(key_hash: u64, value: &[u8]) -> u64 {
-    XxHash3_64::oneshot_with_seed(key_hash, value)
 }
 
 impl From<heed::Error> for DiskError {

@@ -13,7 +13,7 @@ use std::path::Path;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::file::{SUMMARY_KEY, checked};
+use super::checksums::{SUMMARY_KEY, checked};
 use crate::DiskError;
 use crate::error::{damaged, require};
 

@@ -6,11 +6,8 @@ use std::ops::Bound;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-use super::file::View;
+use super::file::{Change, View};
 use crate::{DiskError, Visitor};
-
-/// A key and its new value; none if it was deleted.
-pub(super) type Change<'a> = (&'a [u8], Option<&'a [u8]>);
 
 #[derive(Default)]
 pub(super) struct Layer {

@@ -6,6 +6,7 @@
 //!
 //! Reads borrow from the file's memory map. One that misses the kernel's cache waits for the disk.
 
+mod checksums;
 mod file;
 mod inspect;
 mod layer;
