@@ -142,7 +142,6 @@ impl Cell {
         let base = &mut self.base;
         match (control, &mut self.leader) {
             (Control::Subscribe { after }, _) => self.feed.subscribe(base, connection, after),
-            (Control::Unsubscribe, _) => self.feed.unsubscribe(connection),
             (Control::GetHints { list, from }, _) => {
                 base.notify(connection, hints::page(base, &self.recent, list, from));
             }

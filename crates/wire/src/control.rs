@@ -24,8 +24,6 @@ pub enum Control {
     /// Asks a replica for its cell's move feed, for as long as the connection lasts. It resumes
     /// after the log index `after`, or starts now. A new subscription replaces the last.
     Subscribe { after: Option<u64> },
-    /// Ends that subscription.
-    Unsubscribe,
     /// Asks for a page of a list of displaced items that this cell owns, from the hash `from` upward.
     GetHints { list: HintList, from: KeyHash },
     /// Asks a leader to start or extend the router's lease on copies.
