@@ -20,13 +20,18 @@ parser accepted. Arithmetic overflow counts as a failure.
 | replies and notices, into a running router | 10 million | 19% | no large allocation |
 | peer messages, into running servers | 30 million | 19% | damage is always refused; forgeries are delivered |
 | traces | 10 million | 73% | every key read is a word of the input |
+| traces in xz | 10 million | 2% | |
+| `layout.json` of `huddle up` | 10 million | 10% | what is accepted describes every process |
+| its `cluster.json` | 10 million | 19% | |
 | configuration files | 10 million | 7% | |
 | identity and map files | 10 million | 15% | damage is always refused |
 | store manifests | 10 million | 43% | |
 | table files | 10 million | 77% | |
-| log files | 2 million | 56% | refused as damaged, or missing only a tail |
+| log files | 10 million | 56% | refused as damaged, or missing only a tail |
 
-Log files fall short of ten million because each input starts the log engine, which takes 3 to 4 ms.
+Each log file starts the log engine and its threads. At first that took 3 to 4 ms, and we stopped at
+two million. With `--profile checked`, and one process pinned to each of two cores, all ten million
+took 18 minutes. `HUDDLE_FUZZ_SKIP` gives each process its own part.
 
 Tests with real processes send junk, huge lengths, slow clients and floods to every port:
 `cargo test -p huddle --test cluster -- floods junk`.
@@ -47,5 +52,7 @@ The parsers themselves held. All three findings were behind them, and `bugs.md` 
 - Records in a table and commands in a log are likewise decoded only behind their checksums.
 - `# items=N` makes a trace's catalogue as large as it says, up to 500 million keys. The fuzzer
   skips such headers.
-- TLS, certificates and xz are parsed by rustls and liblzma, and we didn't fuzz them. Nor did we
-  fuzz `huddle up`'s own JSON files, or the replies that `huddle bench` reads.
+- TLS and certificates are parsed by rustls, and we didn't fuzz them. Nor did we fuzz the replies
+  that `huddle bench` reads.
+- Checksums guard xz's headers, so few mutants get past them. A trace takes as much memory as it
+  holds once decompressed.

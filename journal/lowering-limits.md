@@ -39,6 +39,14 @@ outstanding or cooling fit in it.
 The simulation's operator now sets both limits close to what is in use. After each step, the most that
 any server has ever held, and the last minute's moves, are checked against the latest promised figures.
 
+That check can fail. With a budget promised at once, and a cell's present bytes reported for its peak,
+125 of 2,000 seeds broke the budget or the capacity. Without the wait for the cells' logs, 18 broke
+the capacity. As built, none of 3,000 does.
+
+The audit's run that had failed now passes the check as it was first written. Of its 36 orders, each for
+1% to 10% above the fullest server, 12 were accepted and 24 refused. The fullest server reached 98.9%.
+
+    scripts/independent_audit/run.py target/release/huddle --only steering --seed 3
     cargo run --profile checked -p huddle-sim -- --seeds 3000
     cargo test -p huddle-node capacity
     cargo test -p huddle-coordinator lower_budget
