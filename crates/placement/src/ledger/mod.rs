@@ -142,6 +142,7 @@ impl Ledger {
     /// Tells of new prices and loads.
     pub fn set_outlook(&mut self, outlook: Arc<Outlook>) {
         self.bar = Bar::of(&outlook);
+        entry::NEED.store((1.0 + (k!("ST", 1).ln() / (outlook.cells.len().max(2) as f32).ln()).ceil()).clamp(2.0, 4.0) as u8, std::sync::atomic::Ordering::Relaxed);
         self.cheapest = None;
         if visit::space_price(&outlook, self.me) > 0.0 {
             let cells = (0..=u16::MAX).map(CellId).zip(&outlook.cells);
@@ -168,6 +169,7 @@ impl Ledger {
             cost: 1.0 / items.len() as f32,
             anchor: summary.anchor.filter(|_| !is_anchor),
             is_at_anchor: is_anchor,
+            wary: (self.outlook.cells.len() as f32) < k!("WY", 0) && summary.cells.iter().any(|c| Some(c.0) == summary.anchor && c.1 as usize * 4 > 3 * summary.cells.iter().map(|c| c.1 as usize).sum::<usize>()),
             nominee: cheapest.or_else(|| visit::draw_cell(summary, self.me, draw)),
             luck,
             space_price: visit::space_price(&self.outlook, self.me),
@@ -184,7 +186,7 @@ impl Ledger {
             let is_welcome = door < if was_warm { 4.0 * welcome } else { welcome };
             let index = match self.table.find(hash) {
                 Some(index) => index,
-                None if is_welcome => self.table.insert(hash, visit.millis),
+                None if is_welcome => { let i = self.table.insert(hash, visit.millis); self.table.at(i).is_free = !was_warm || k!("ALL", 0) > 0.0; i }
                 None => continue,
             };
             let is_due = self.table.is_due(index);

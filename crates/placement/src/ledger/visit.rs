@@ -15,6 +15,7 @@ pub(super) struct Visit<'a> {
     /// The query's anchor, unless that is this cell.
     pub anchor: Option<CellId>,
     pub is_at_anchor: bool,
+    pub wary: bool,
     /// A cell that is worth trying if an item has a slot to spare.
     pub nominee: Option<CellId>,
     /// A random number below one.
