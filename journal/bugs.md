@@ -154,3 +154,11 @@ files, and the server died with nothing in its log, where the guide says that it
 No answer was wrong, and the same command brought it back. LMDB trusts its pages, so a bad one can
 fault before our checksum is compared. A memory fault now logs a line and starts the server again,
 which checks the whole file.
+
+## A hot item hopped faster than a busy router could follow
+
+Found by `scripts/cpu_cost.py` on an overloaded machine, and shown by
+`an_item_that_keeps_moving_must_rest_however_fast_it_pays`. With no fault, a read failed with
+"couldn't reach" one key. No answer was wrong. Each move doubles the rent for the next, but a
+best-seller pays any rent in milliseconds, and one moved five times or more in 3 s. An item now
+rests for 1 s after its second move in a row, and for 3 s after each later one.

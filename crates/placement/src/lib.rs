@@ -14,7 +14,6 @@
 //! those. All state may be lost at any time, at the cost of learning it again. There is no I/O, and
 //! time is an argument.
 
-macro_rules! k { ($n:literal, $d:expr) => {{ static V: std::sync::OnceLock<f32> = std::sync::OnceLock::new(); *V.get_or_init(|| std::env::var(concat!("K_", $n)).ok().map_or($d as f32, |v| v.parse().unwrap())) }} }
 mod copies;
 mod holdings;
 mod ledger;

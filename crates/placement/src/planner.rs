@@ -21,7 +21,6 @@ const RANKED_KEYS: usize = 4;
 pub struct Planner {
     outlook: Arc<Outlook>,
     cells: usize,
-    homes: Option<huddle_wire::Homes>,
     /// Items of the current query at each cell. All zero between queries.
     counts: Vec<u16>,
     /// The cells of the current query, with those counts.
@@ -31,7 +30,7 @@ pub struct Planner {
 impl Planner {
     /// A planner for a cluster of that many live cells.
     pub fn new(cells: usize) -> Self {
-        Self { cells, homes: Some(huddle_wire::Homes::even(cells.max(1) as u16)), ..Self::default() }
+        Self { cells, ..Self::default() }
     }
 
     /// Tells of a change in the number of live cells.
@@ -124,8 +123,7 @@ impl Planner {
         let mut first = [(u64::MAX, None); RANKED_KEYS];
         for &(hash, cell) in items {
             // The hash's top bits pick the home, so they can't also rank the keys.
-            let mut rank = hash.0.rotate_left(32);
-            if k!("D", 0) > 0.0 { rank = rank >> 2 | u64::from(self.homes.as_ref().unwrap().of(hash.slot()) == cell) << 62; }
+            let rank = hash.0.rotate_left(32);
             if rank < first[RANKED_KEYS - 1].0 {
                 first[RANKED_KEYS - 1] = (rank, Some(cell));
                 first.sort_unstable_by_key(|&(rank, _)| rank);
@@ -134,8 +132,11 @@ impl Planner {
         let lacking = |cell: CellId| items.len() - usize::from(self.counts[usize::from(cell.0)]);
         let cells = first.into_iter().filter_map(|(_, cell)| cell);
         let roomy = cells.filter(|&cell| self.outlook_of(cell).has_room_for(lacking(cell)));
-        let tight = |cell: CellId| k!("R", 0) > 0.0 && (self.outlook_of(cell).room_items as f32) < k!("R", 0) * lacking(cell) as f32;
-        roomy.min_by_key(|&cell| (self.outlook_of(cell).heat, tight(cell)))
+        // A cell that must evict first takes the set in slowly, and at two moves for each item.
+        roomy.min_by_key(|&cell| {
+            let outlook = self.outlook_of(cell);
+            (outlook.heat, usize::from(outlook.room_items) < lacking(cell) * 3 / 2)
+        })
     }
 
     /// Until it hears otherwise, a router takes a cell to be quiet and to have room.

@@ -7,7 +7,7 @@ use huddle_wire::policy::{Outlook, Worth};
 pub const PRICE_VISITS: f32 = 4.0;
 
 /// The rents at which an item may be bought, and then one more to tell long lives from short ones.
-pub(crate) const STEPS_VISITS: [f32; 12] = [0.25, 0.5, 1.1, 1.6, 2.2, 3.1, 4.0, 5.6, 8.0, 11.3, 16.0, 24.0];
+pub(crate) const STEPS_VISITS: [f32; 10] = [1.1, 1.6, 2.2, 3.1, 4.0, 5.6, 8.0, 11.3, 16.0, 24.0];
 
 /// However well bets have paid, no item moves before it has wasted this much. So a bet that is lost
 /// at once costs less than five times what hindsight would have paid.
@@ -37,7 +37,7 @@ impl Bar {
         let threshold = learned(outlook.threshold).unwrap_or(Self::PLAIN.threshold);
         let doubt = learned(Some(outlook.doubt)).unwrap_or(Self::PLAIN.doubt);
         Self {
-            threshold: (if k!("FORCE", 0) > 0.0 && threshold <= 1.1 { 0.0 } else { threshold }).clamp(k!("TF", 0.25), THRESHOLD_MAX_VISITS),
+            threshold: threshold.clamp(THRESHOLD_MIN_VISITS, THRESHOLD_MAX_VISITS),
             doubt: doubt.clamp(DOUBT_MIN, DOUBT_MAX),
         }
     }

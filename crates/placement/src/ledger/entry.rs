@@ -12,8 +12,9 @@ use super::visit::Visit;
 use crate::PRICE_VISITS;
 use crate::price::Bar;
 
-pub static NEED: std::sync::atomic::AtomicU8 = std::sync::atomic::AtomicU8::new(2);
 const SLOTS: usize = 3;
+/// A new entry's anchor, which no query names.
+const NO_CELL: CellId = CellId(u16::MAX);
 /// A cell must save at least this part of what the item pays, or its rent leaks away.
 const LEAK: f32 = 0.02;
 /// Rent this high is halved, so that a long wait doesn't outweigh the latest reads.
@@ -87,15 +88,14 @@ pub(super) struct Entry {
     pub is_leaving: bool,
     /// Whether it has had its one chance of a trial.
     pub was_tried: bool,
-    pub is_free: bool,
 }
 
 // With its hash, an entry is one cache line's worth.
-
+const _: () = assert!(size_of::<Entry>() == 56);
 
 impl Entry {
     pub fn new(millis: u32) -> Self {
-        Self { rhythm: Rhythm::new(millis), ..Self::default() }
+        Self { rhythm: Rhythm::new(millis), anchor: NO_CELL, ..Self::default() }
     }
 
     #[inline]
@@ -113,13 +113,13 @@ impl Entry {
         if leading_rent > RENT_MAX_VISITS * self.strike_factor() {
             self.slots.iter_mut().for_each(Slot::halve);
         }
-        self.is_free &= !visit.is_at_anchor && (k!("SH", 0) == 0.0 || !self.is_shared());
         let claimed = if visit.is_at_anchor { visit.cost } else { leading_gain.max(0.0) };
         self.unclaimed =
             (self.unclaimed + visit.cost / 2.0 - claimed).clamp(0.0, UNCLAIMED_MAX_VISITS);
 
         if let Some(anchor) = visit.anchor {
-            self.streak = if anchor == self.anchor { self.streak.saturating_add(1) } else { u8::from(!visit.wary) };
+            let first = u8::from(!visit.is_wary);
+            self.streak = if anchor == self.anchor { self.streak.saturating_add(1) } else { first };
             self.anchor = anchor;
             self.nominate(anchor, gain, f32::from(self.streak.max(1)).powi(2), visit.luck);
         } else {
@@ -152,14 +152,13 @@ impl Entry {
     #[inline]
     pub fn is_anchored(&self, slot: &Slot) -> bool {
         let is_shared = self.is_shared() || self.past.is_some_and(|past| past.strayed);
-        slot.cell == self.anchor && self.streak >= if is_shared { STREAK_IF_SHARED } else { NEED.load(std::sync::atomic::Ordering::Relaxed) }
+        slot.cell == self.anchor && self.streak >= if is_shared { STREAK_IF_SHARED } else { STREAK }
     }
 
     /// Whether a slot's rent has earned a move.
     #[inline]
     pub fn can_afford(&self, slot: &Slot, bar: Bar) -> bool {
-        let threshold = if self.is_free && self.is_anchored(slot) { bar.threshold * if k!("NK", 0) > 0.0 { 1.0 } else { self.strike_factor() } } else { bar.threshold.max(1.1) * self.strike_factor() };
-        if slot.rent < threshold {
+        if slot.rent < bar.threshold * self.strike_factor() {
             return false;
         }
         let sigmas = SIGMAS + SIGMAS_PER_STRIKE * f32::from(self.strikes());

@@ -49,8 +49,8 @@ impl Fates {
     /// Starts to watch an item whose rent toward its anchor has just passed the first step.
     #[inline]
     pub fn consider(&mut self, hash: KeyHash, entry: &Entry, visit: &Visit<'_>) {
-        let least: f32 = if entry.is_free { k!("TF", 0.25) } else { 1.1 };
-        let first_step = least..least.max(visit.cost * if visit.wary { 2.0 } else { 1.0 }) + visit.cost;
+        let paid_before_agreeing = if visit.is_wary { 2.0 * visit.cost } else { 0.0 };
+        let first_step = STEPS_VISITS[0]..STEPS_VISITS[0].max(paid_before_agreeing) + visit.cost;
         let is_new = |slot: &&Slot| first_step.contains(&slot.rent) && entry.is_anchored(slot);
         if let Some(slot) = entry.slots.iter().find(is_new) {
             let reads_per_second = entry.rhythm.reads_per_second(visit.millis, 1.0);

@@ -122,11 +122,14 @@ impl Ledger {
         entry: &Entry,
         queues: &mut Vec<Queue>,
     ) -> Option<Candidate> {
+        if self.rests.holds(now, hash) {
+            return None;
+        }
         let reads_per_second = entry.rhythm.reads_per_second(millis(now), 1.0);
         let terms = |slot: &Slot| Terms {
             moved_at_seconds: self.outlook.seconds,
             strikes: entry.strikes() + 1,
-            steps: if entry.is_anchored(slot) { steps_passed(slot.rent).max(1) } else { 0 },
+            steps: if entry.is_anchored(slot) { steps_passed(slot.rent) } else { 0 },
             reads_per_second,
             gain_per_read: slot.gain_per_read(),
         };
@@ -154,7 +157,7 @@ impl Ledger {
     /// must be room for the reads of as many such items as it takes to save a whole visit.
     fn welcomes(&self, cell: CellId, terms: Terms) -> bool {
         let outlook = self.outlook_of(cell);
-        let group_load = terms.reads_per_second / (if k!("G", 0) == 1.0 && terms.steps == 0 || k!("G", 0) == 2.0 { 1.0 } else { terms.gain_per_read.min(1.0) }) / self.load.limit;
+        let group_load = terms.reads_per_second / terms.gain_per_read.min(1.0) / self.load.limit;
         let load = f32::from(outlook.load_percent) / 100.0 + group_load;
         cell != self.me && outlook.open && load <= load::ceiling(terms)
     }

@@ -5,7 +5,8 @@
 //! to `evict`. `fates` and `trials` find out whether bets pay.
 //!
 //! Invariants: serving a read never asks the store. It allocates nothing, and memory stays within
-//! `evidence_bytes`, but for the one `group` that an overloaded cell is about to shed.
+//! `evidence_bytes`, but for the one `group` that an overloaded cell is about to shed, and the
+//! items that have just come and must `rest`.
 
 mod entry;
 mod evict;
@@ -14,6 +15,7 @@ mod gather;
 mod group;
 mod load;
 mod luck;
+mod rest;
 mod rhythm;
 mod room;
 mod shed;
@@ -33,6 +35,7 @@ use self::evict::Evictions;
 use self::fates::Fates;
 use self::load::Load;
 use self::luck::Luck;
+use self::rest::Rests;
 use self::room::Room;
 use self::shed::Shedding;
 use self::table::Table;
@@ -88,6 +91,7 @@ pub struct Ledger {
     room: Room,
     shedding: Shedding,
     evictions: Evictions,
+    rests: Rests,
     /// Cells that have declined a move, and until when they are left alone.
     declined: BTreeMap<CellId, Time>,
     luck: Luck,
@@ -117,6 +121,7 @@ impl Ledger {
             room: Room::default(),
             shedding: Shedding::default(),
             evictions: Evictions::default(),
+            rests: Rests::default(),
             declined: BTreeMap::new(),
             luck: Luck::new(me),
         };
@@ -142,7 +147,6 @@ impl Ledger {
     /// Tells of new prices and loads.
     pub fn set_outlook(&mut self, outlook: Arc<Outlook>) {
         self.bar = Bar::of(&outlook);
-        entry::NEED.store((1.0 + (k!("ST", 1).ln() / (outlook.cells.len().max(2) as f32).ln()).ceil()).clamp(2.0, 4.0) as u8, std::sync::atomic::Ordering::Relaxed);
         self.cheapest = None;
         if visit::space_price(&outlook, self.me) > 0.0 {
             let cells = (0..=u16::MAX).map(CellId).zip(&outlook.cells);
@@ -169,7 +173,7 @@ impl Ledger {
             cost: 1.0 / items.len() as f32,
             anchor: summary.anchor.filter(|_| !is_anchor),
             is_at_anchor: is_anchor,
-            wary: (self.outlook.cells.len() as f32) < k!("WY", 0) && summary.cells.iter().any(|c| Some(c.0) == summary.anchor && c.1 as usize * 4 > 3 * summary.cells.iter().map(|c| c.1 as usize).sum::<usize>()),
+            is_wary: !is_anchor && visit::is_wary(summary, &self.outlook),
             nominee: cheapest.or_else(|| visit::draw_cell(summary, self.me, draw)),
             luck,
             space_price: visit::space_price(&self.outlook, self.me),
@@ -186,7 +190,7 @@ impl Ledger {
             let is_welcome = door < if was_warm { 4.0 * welcome } else { welcome };
             let index = match self.table.find(hash) {
                 Some(index) => index,
-                None if is_welcome => { let i = self.table.insert(hash, visit.millis); self.table.at(i).is_free = !was_warm || k!("ALL", 0) > 0.0; i }
+                None if is_welcome => self.table.insert(hash, visit.millis),
                 None => continue,
             };
             let is_due = self.table.is_due(index);
@@ -220,7 +224,9 @@ impl Ledger {
     /// An item was adopted.
     pub fn arrived(&mut self, now: Time, hash: KeyHash, mark: Mark) {
         self.warmth.touch(hash);
-        self.fates.arrived(hash, self.me, Terms::of(mark), millis(now));
+        let terms = Terms::of(mark);
+        self.fates.arrived(hash, self.me, terms, millis(now));
+        self.rests.begin(now, hash, terms.strikes);
     }
 
     /// An item was released.
@@ -261,6 +267,7 @@ impl Ledger {
     /// What to report. Call [`Self::plan`] first, so that this asks only for what is still lacking.
     pub fn demand(&mut self, now: Time, holdings: &impl Holdings) -> Demand {
         self.load.advance(now);
+        self.rests.forget_ended(now);
         let mut demand =
             Demand { reads_per_second: self.load.with_expected(), ..Demand::default() };
         if !self.is_adaptive {

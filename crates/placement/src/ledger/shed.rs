@@ -53,7 +53,9 @@ impl Ledger {
         let is_last_try = shedding.tries >= TRIES;
         if let Some((target, items)) = self.relief(&group, is_last_try) {
             self.shedding.tries = 0;
-            items.into_iter().for_each(|(hash, reads)| self.evictions.choose(hash, target, reads));
+            for (hash, reads) in items.into_iter().filter(|it| !self.rests.holds(now, it.0)) {
+                self.evictions.choose(hash, target, reads);
+            }
         } else if is_last_try {
             (self.shedding.tries, self.shedding.retry_at) = (0, now + RETRY_AFTER);
         }

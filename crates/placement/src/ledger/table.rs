@@ -24,7 +24,7 @@ pub(super) struct Table {
 impl Table {
     /// A table of at most `bytes`, but at least one bucket.
     pub fn new(bytes: usize) -> Self {
-        let buckets = (bytes / (WAYS * 64 + 1)).max(1);
+        let buckets = (bytes / (WAYS * size_of::<(KeyHash, Entry)>() + 1)).max(1);
         Self {
             hashes: vec![[VACANT; WAYS]; buckets],
             entries: vec![Entry::default(); buckets * WAYS],
@@ -90,7 +90,7 @@ impl Table {
 
     fn retire(&mut self, index: usize) {
         let rhythm = self.entries[index].rhythm;
-        let was_useful = f32::from(u8::from(rhythm.gaps() >= 2.0 || self.entries[index].is_leaving));
+        let was_useful = f32::from(u8::from(rhythm.gaps() >= 2.0));
         self.useful += (was_useful - self.useful) / 256.0;
         // In a crowded table only the lucky are read twice, so their gaps would be far too short.
         if let Some(gap_millis) = rhythm.mean_gap_millis().filter(|_| rhythm.gaps() >= 4.0) {

@@ -7,6 +7,9 @@
 use huddle_wire::CellId;
 use huddle_wire::policy::{Outlook, Summary};
 
+/// Among fewer cells than this, over 2% of unrelated queries have the same anchor.
+const FEW_CELLS: usize = 48;
+
 /// What is the same for all items of one visit.
 pub(super) struct Visit<'a> {
     pub millis: u32,
@@ -15,7 +18,8 @@ pub(super) struct Visit<'a> {
     /// The query's anchor, unless that is this cell.
     pub anchor: Option<CellId>,
     pub is_at_anchor: bool,
-    pub wary: bool,
+    /// Whether it takes one more query than usual to agree on the anchor: see [`is_wary`].
+    pub is_wary: bool,
     /// A cell that is worth trying if an item has a slot to spare.
     pub nominee: Option<CellId>,
     /// A random number below one.
@@ -49,6 +53,18 @@ impl Visit<'_> {
 #[inline]
 pub(super) fn space_price(outlook: &Outlook, cell: CellId) -> f32 {
     outlook.cells.get(usize::from(cell.0)).map_or(0.0, |cell| cell.space_price)
+}
+
+/// Whether an item that the query reads away from its anchor may well be a stray, and would see
+/// that anchor again by chance. That is so if the rest has gathered, and there are few cells.
+#[inline]
+pub(super) fn is_wary(summary: &Summary, outlook: &Outlook) -> bool {
+    if outlook.cells.len() >= FEW_CELLS {
+        return false;
+    }
+    let size: u64 = summary.cells.iter().map(|&(_, count)| u64::from(count)).sum();
+    let anchor = summary.cells.iter().find(|&&(cell, _)| Some(cell) == summary.anchor);
+    anchor.is_some_and(|&(_, count)| u64::from(count) * 4 > size * 3)
 }
 
 /// One of the query's other cells: the fuller of two drawn at random.

@@ -91,7 +91,7 @@ fn describe_cells(settings: &Settings, bids: &[Bid<'_>]) -> Vec<CellOutlook> {
     let mut cells = vec![CellOutlook::default(); count];
     let limit = cell_read_limit(settings);
     let mean = bids.iter().map(|bid| bid.demand.reads_per_second).sum::<f32>() / bids.len() as f32;
-    let quiet = (QUIET_PART_OF_LIMIT * limit).min(k!("QM", 1.5) * mean);
+    let quiet = (QUIET_PART_OF_LIMIT * limit).min(QUIET_TIMES_MEAN * mean);
     for &Bid { cell, open, demand, .. } in bids {
         cells[usize::from(cell.0)] = CellOutlook {
             open,

@@ -1,6 +1,6 @@
 //! Sets gather, and what shouldn't move doesn't.
 
-use huddle_placement::{PRICE_VISITS, Planner};
+use huddle_placement::{PRICE_VISITS, Planner, THRESHOLD_MIN_VISITS};
 use huddle_wire::{CellId, KeyHash, Placement};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -94,4 +94,28 @@ fn a_summary_stays_small_and_does_not_depend_on_the_order_of_keys() {
     assert_eq!(Planner::new(300).summarize(&items).unwrap().anchor, summary.anchor);
     assert!(summary.anchor.is_some() && summary.cells.len() <= 16);
     assert_eq!(Planner::new(300).summarize(&[]), None);
+}
+
+#[test]
+fn an_item_that_keeps_moving_must_rest_however_fast_it_pays() {
+    // Item 0 is always read with the set that it has just left, ten times a second.
+    let mut toy = Toy::new(2, [[0; 10], [1; 10]].concat());
+    (toy.threshold, toy.minds_heat) = (Some(THRESHOLD_MIN_VISITS), false);
+    let reads_to_move = [(); 4].map(|()| {
+        let owner = toy.owner(0);
+        let others = if owner == 0 { 10..20 } else { 1..10 };
+        (1..100).find(|_| toy.read(others.clone().chain([0])) > 0 && toy.owner(0) != owner).unwrap()
+    });
+    let [_, second, third, fourth] = reads_to_move;
+    assert!(second < 10 && third >= 10 && fourth >= 30, "{reads_to_move:?}");
+}
+
+#[test]
+fn a_stray_must_be_read_with_a_set_three_times_among_few_cells_and_twice_among_many() {
+    for (cells, reads) in [(4, 3), (100, 2)] {
+        let mut toy = Toy::new(cells, [[0; 10].as_slice(), &[1]].concat());
+        (toy.threshold, toy.minds_heat) = (Some(THRESHOLD_MIN_VISITS), false);
+        toy.wait(2);
+        assert_eq!((0..10).filter(|_| toy.read(0..11) > 1).count(), reads, "on {cells} cells");
+    }
 }

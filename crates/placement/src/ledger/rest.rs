@@ -1,0 +1,35 @@
+//! Items that have moved twice or more in a row, and must stay a while before they move again.
+//!
+//! Strikes raise the rent for the next move, but a hot item pays any rent in milliseconds, and
+//! would hop faster than a busy router can follow it. So this is the one rule kept in seconds.
+//! It holds only the last few seconds' arrivals, which the move budget bounds.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use huddle_wire::{KeyHash, Time};
+
+#[derive(Debug, Default)]
+pub(super) struct Rests {
+    until: BTreeMap<KeyHash, Time>,
+}
+
+impl Rests {
+    /// A first move may have followed a poor guess at the anchor, so it can be put right at once.
+    pub fn begin(&mut self, now: Time, hash: KeyHash, strikes: u8) {
+        let seconds = match strikes {
+            0 | 1 => return,
+            2 => 1,
+            _ => 3,
+        };
+        self.until.insert(hash, now + Duration::from_secs(seconds));
+    }
+
+    pub fn holds(&self, now: Time, hash: KeyHash) -> bool {
+        self.until.get(&hash).is_some_and(|&until| now < until)
+    }
+
+    pub fn forget_ended(&mut self, now: Time) {
+        self.until.retain(|_, until| now < *until);
+    }
+}
