@@ -113,7 +113,10 @@ impl Entry {
         if leading_rent > RENT_MAX_VISITS * self.strike_factor() {
             self.slots.iter_mut().for_each(Slot::halve);
         }
-        let claimed = if visit.is_at_anchor { visit.cost } else { leading_gain.max(0.0) };
+        // Rent that the sets at this cell vote away was never another cell's to claim.
+        let voted_away = (-leading_gain).clamp(0.0, leading_rent);
+        let claimed =
+            if visit.is_at_anchor { visit.cost - voted_away } else { leading_gain.max(0.0) };
         self.unclaimed =
             (self.unclaimed + visit.cost / 2.0 - claimed).clamp(0.0, UNCLAIMED_MAX_VISITS);
 

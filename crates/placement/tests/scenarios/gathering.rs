@@ -86,6 +86,18 @@ fn an_item_that_every_set_reads_is_shared_until_it_is_written_often() {
 }
 
 #[test]
+fn an_item_is_shared_though_its_own_cell_holds_most_of_its_sets() {
+    // Two sets in three are beside item 60, and vote against the third's rent.
+    let mut toy = Toy::new(3, (0..61).map(|item| u16::from((40..60).contains(&item))));
+    let with_set = |set: usize| (set * 20..set * 20 + 20).chain([60]);
+    for set in [2, 2, 0, 1, 0, 1].repeat(10) {
+        toy.read(with_set(set));
+    }
+    assert!(toy.is_shared(60) && toy.moves == 0);
+    assert!(!(0..60).any(|item| toy.is_shared(item)));
+}
+
+#[test]
 fn a_summary_stays_small_and_does_not_depend_on_the_order_of_keys() {
     let item = |number: u16| (KeyHash::of(&number.to_le_bytes()), CellId(number % 300));
     let mut items: Vec<_> = (0..1000).map(item).collect();
