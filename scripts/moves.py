@@ -37,7 +37,7 @@ FILL_SECONDS = 12
 BAIT_ITEMS = 25
 # The checkpoints of the loading are over by then.
 SETTLE_SECONDS = 6
-EARLIER_READS, EARLIER_RATE = 20, 5000
+EARLIER_READS, EARLIER_RATE = 60, 5000
 
 
 def status(gateway):
@@ -226,10 +226,10 @@ def herd(options, cluster, gateways):
     displaced = cluster.status()["moves"]
     lab.note(f"{displaced} items are displaced")
     living = [keys_of(number) for number in random.sample(sets, round(len(sets) * options.read_percent / 100))]
-    # Each set is first read about as often as Tallow's average set is in 40 s.
+    # Each set is first read about as often as Tallow's average set is in two minutes.
     seconds = max(5, len(living) * EARLIER_READS // EARLIER_RATE)
     bench(options, living, gateways[:4], "--clients", 4, "--rate", EARLIER_RATE, "--warmup", 0, "--seconds", seconds)
-    cpu, found, loading = [], {}, []
+    cpu, found = [], {}
     queries = random.choices(living, k=50_000)
 
     def restart_and_read():
@@ -239,12 +239,14 @@ def herd(options, cluster, gateways):
         for gateway in cluster.gateways[1:]:
             restarted = subprocess.Popen(gateway["command"], stderr=subprocess.DEVNULL)
             cluster.restarted[gateway["address"]], gateway["pid"] = restarted, restarted.pid
-        lab.wait_until(lambda: all(map(answers, gateways[1:])), "the gateways")
         # The last gateway gets no queries, so all that it does is load hints.
-        readers, idle = gateways[1:-1], cluster.gateways[-1]
+        readers = gateways[1:-1]
+        watcher = threading.Thread(target=lambda: found.update(idle=watch_loading(cluster.gateways[-1])))
+        watcher.start()
+        lab.wait_until(lambda: all(map(answers, readers)), "the gateways")
         load = ["--clients", len(readers), "--rate", 200, "--warmup", 0, "--seconds", 30]
-        found.update(bench(options, queries, readers, *load, on_line=lambda _: loading.append(hints_of(idle))))
-        found.update(bytes=bytes_received(idle), cpu=lab.cpu_seconds(idle))
+        found.update(bench(options, queries, readers, *load))
+        watcher.join()
 
     restarter = threading.Thread(target=restart_and_read)
     start = lab.at_second(5, restarter.start)
@@ -263,13 +265,25 @@ def herd(options, cluster, gateways):
         "bystander_longest_ms": [round(second["max_ms"]) for second in bystander["timeline"]],
         "bystander_fanout": round(bystander["fanout"], 2),
         "restarted_fanout": [round(second["fanout"], 2) for second in found["timeline"]],
-        "idle_gateway": {"hints": loading, "bytes_received": found["bytes"], "cpu_seconds": round(found["cpu"], 2)},
+        "idle_gateway": found["idle"],
     } | {name: bystander[name] + found[name] for name in ("errors", "wrong_answers")}
 
 
-def hints_of(gateway):
-    with urllib.request.urlopen(f"http://{gateway['http']}/metrics") as page:
-        return int(re.search(r"^huddle_\w*hints (\d+)", page.read().decode(), re.MULTILINE)[1])
+def watch_loading(gateway):
+    """What a gateway that has just been started does in 20 s."""
+    began, samples = time.monotonic(), []
+    while time.monotonic() - began < 20:
+        with contextlib.suppress(OSError), urllib.request.urlopen(f"http://{gateway['http']}/metrics") as page:
+            hints = int(re.search(r"^huddle_\w*hints (\d+)", page.read().decode(), re.MULTILINE)[1])
+            samples.append((round(time.monotonic() - began, 1), hints))
+        time.sleep(0.1)
+    held = samples[-1][1]
+    return {
+        "hints": held,
+        "seconds_to_99_percent": next(seconds for seconds, hints in samples if hints >= 0.99 * held),
+        "bytes_received": bytes_received(gateway),
+        "cpu_seconds": round(lab.cpu_seconds(gateway), 2),
+    }
 
 
 def bytes_received(process):
