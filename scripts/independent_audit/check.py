@@ -5,12 +5,12 @@ import argparse
 import multiprocessing
 from collections import Counter, defaultdict
 
+from bounds import FIELDS, busiest_window, promised, shown_though_refused
 from linearize import ANY, IS, IS_NOT, KEEP, Step, first_impossible
 from record import keys_by_word, keys_of, lines_of
 
 READS = ("GET", "EXISTS", "MGET", "HUDDLE.FETCH")
 WRITES = ("SET", "DEL", "MSET")
-WINDOW = 60
 ITEM_OVERHEAD = 16
 
 
@@ -64,10 +64,11 @@ def is_malformed(line, named):
     verb, keys = command[0], keys_of(command)
     if "error" in line:
         allowed = {"UNKNOWN", "UNAVAILABLE", "FULL"} if verb in WRITES else {"UNAVAILABLE", "MISSING"}
+        allowed -= {"FULL"} if verb == "DEL" else set()  # a delete always fits
         blamed = {key for group in named.values() for key in group}
         return not (blamed and blamed <= set(keys) and set(named) <= allowed)
-    if "broken" in line:
-        return False
+    if "broken" in line:  # a gateway may die, but it may not leave a command unanswered
+        return "timed out" in line["broken"] and not line.get("piped")
     if verb == "HUDDLE.FETCH":
         return len(reply[1]) != len(keys) or None in reply[1]
     if verb == "MSET" or verb == "SET" and len(command) == 3:
@@ -95,17 +96,8 @@ def out_of_order(lines):
     return [f"{key}: {reason}" for key, reason in reasons.items() if reason]
 
 
-def busiest_window(spans):
-    """The largest total of (start, end, count) spans that lie wholly inside one window."""
-    edges = []
-    for start, end, count in spans:
-        if end - start < WINDOW:  # it is inside the windows that open from end - WINDOW to start
-            edges += [(end - WINDOW, count), (start, -count)]
-    peak = total = 0
-    for _, change in sorted(edges):
-        total += change
-        peak = max(peak, total)
-    return peak
+def outcome_of(line):
+    return "broken" if "broken" in line else str(line.get("error", line.get("reply"))).split()[0]
 
 
 class Audit:
@@ -116,13 +108,20 @@ class Audit:
         self.counts, self.malformed, self.forced, self.statuses = Counter(), [], [], []
         self.last_values, self.last_owners, self.last_status = {}, defaultdict(set), None
         self.located, self.counted = Counter(), Counter()
+        self.orders, self.held = [], []
         for line in lines:
             verb = line["command"][0]
             if verb in READS + WRITES:
                 self.add_access(line)
+            if verb == "HUDDLE.ADMIN" and line["command"][1] in FIELDS:
+                self.orders.append(line)
+                self.counts[f"{line['command'][1].lower()} orders, {outcome_of(line)}"] += 1
+            if verb == "HUDDLE.MOVE" and "reply" not in line:
+                self.counts[f"move orders, {outcome_of(line)}"] += 1
             if "reply" in line:
                 self.add_observation(line)
         self.statuses.sort(key=lambda line: line["start"])
+        self.orders.sort(key=lambda line: line["start"])
 
     def add_access(self, line):
         named = keys_by_word(line.get("error", "")) or {}
@@ -148,7 +147,10 @@ class Audit:
             self.forced.append((line["start"], line["end"], reply))
         elif verb == "HUDDLE.STATUS":
             self.statuses.append(line)
+            self.held += [(line["end"], server["bytes"], server["id"]) for server in reply["servers"]]
             self.last_status = reply if final else self.last_status
+        elif verb == "HELD":  # from a server's own metrics, which it serves while it catches up too
+            self.held.append((line["end"], reply, keys[0]))
         elif verb == "MGET" and final:
             self.last_values.update(zip(keys, reply))
         elif verb == "HUDDLE.LOCATE":
@@ -197,21 +199,34 @@ class Audit:
             limit = self.last_status["capacity"]
             held += [(sum(sizes), limit, f"cell {n} at the end") for n, sizes in self.live_items().items()]
         self.counts["peak fill, per mille"] = max((1000 * b // limit for b, limit, _ in held), default=0)
-        return [f"{who} holds {size} of {limit}" for size, limit, who in held if size > limit]
+        breaches = [f"{who} holds {size} of {limit}" for size, limit, who in held if size > limit]
+        for since, until, limit in promised("CAPACITY", self.orders, self.statuses):
+            # Earlier holdings count too: a server that is down, or an old disk, may still have them.
+            size, at, server = max(((size, at, who) for at, size, who in self.held if at < until), default=(0, 0, 0))
+            if size > limit:
+                breaches.append(f"server {server} held {size} at {at}; {limit} was promised from {since} to {until}")
+        return breaches + shown_though_refused(self.orders, self.statuses)
 
     def budget(self):
-        """Two lower bounds on the busiest minute that don't use the cluster's own counter."""
+        """Two lower bounds on the busiest minute that don't use the cluster's own counter, and that counter."""
         changes = []
         for sightings in self.sightings.values():
             sightings.sort()
             changes += [(a[0], b[1], 1) for a, b in zip(sightings, sightings[1:]) if a[2] != b[2]]
-        peaks = {"forced moves": busiest_window(self.forced), "owner changes": busiest_window(changes)}
-        limit = max((line["reply"]["move_budget"] for line in self.statuses), default=0)
-        self.counts.update({f"busiest minute, {name}": peak for name, peak in peaks.items()})
-        self.counts["budget"] = limit
+        breaches = []
+        for since, until, limit in promised("BUDGET", self.orders, self.statuses):
+            for name, spans in ("forced moves", self.forced), ("owner changes", changes):
+                peak, label = busiest_window(spans, since, until), f"busiest minute, {name}, per mille"
+                self.counts[label] = max(self.counts[label], 1000 * peak // limit)
+                if peak > limit:
+                    breaches.append(f"{peak} {name} in a minute; {limit} was promised from {since} to {until}")
+        for line in self.statuses:
+            moved, limit = line["reply"].get("moves_last_minute") or 0, line["reply"]["move_budget"]
+            if moved > limit:
+                breaches.append(f"the status at {line['start']} shows {moved} moves in a minute, of {limit}")
         self.counts["moves forced"] = sum(count for _, _, count in self.forced)
         self.counts["moves reported"] = max((line["reply"]["moves"] for line in self.statuses), default=0)
-        return [f"{peak} {name} in a minute, over {limit}" for name, peak in peaks.items() if peak > limit]
+        return breaches
 
     def verdicts(self):
         return {

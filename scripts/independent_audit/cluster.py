@@ -28,8 +28,9 @@ class Process:
     def __init__(self, entry, name, logs):
         self.name, self.command, self.pid = name, entry["command"], entry["pid"]
         self.address, self.http, self.dir = entry["address"], entry["http"], entry.get("dir")
+        self.peer_address = entry.get("peer_address")
         self.log = logs / f"{name}.log"
-        self.child = None
+        self.child = self.group = None
 
     def is_running(self):
         if self.child:
@@ -50,7 +51,7 @@ class Process:
 
     def start(self, *more):
         with open(self.log, "a") as log:
-            self.child = subprocess.Popen(self.command + list(more), stdout=log, stderr=log)
+            self.child = subprocess.Popen(self.command + list(more), stdout=log, stderr=log, group=self.group)
         self.pid = self.child.pid
 
     def get(self, path):

@@ -5,6 +5,7 @@ One client takes groups of keys in turn, and nobody else uses those keys. So a p
 """
 
 import bisect
+import math
 import random
 import re
 import struct
@@ -20,6 +21,14 @@ GROUPS = 300
 
 def group_keys(group):
     return [f"fan:{group}:{n}" for n in range(1 + group % 16)]
+
+
+def bound_for(ports):
+    """A filter that lets at least these ports through. It can't list a thousand."""
+    first, step = min(ports), math.gcd(*(port - min(ports) for port in ports))
+    if len(ports) > 100:
+        return f"tcp dst portrange {first}-{max(ports)} and tcp[2:2] % {step} = {first % step}"
+    return f"tcp dst port ({' or '.join(map(str, ports))})"
 
 
 def packets(path):
@@ -60,11 +69,11 @@ class Observer:
         self.path, self.cells = folder / "capture.pcap", cells
         self.commands, self.counts, self.breaches = [], Counter(), []
         self.client = Client(folder / "record", "prober")
-        ports = " or ".join(server.address.rsplit(":")[1] for server in cluster.servers)
+        self.ports = {int(server.address.rsplit(":")[1]) for server in cluster.servers}
         has_payload = "ip[2:2] - ((ip[0] & 15) << 2) - ((tcp[12] & 240) >> 2) > 0"
         with open(self.path, "wb") as file:
             self.tcpdump = subprocess.Popen(
-                ["tcpdump", "-i", "lo", "-B", "131072", "-w", "-", f"tcp dst port ({ports}) and {has_payload}"],
+                ["tcpdump", "-i", "lo", "-B", "131072", "-w", "-", f"{bound_for(self.ports)} and {has_payload}"],
                 stdout=file,
                 stderr=subprocess.PIPE,
                 text=True,
@@ -107,7 +116,7 @@ class Observer:
         self.tcpdump.terminate()
         if not re.search(r"\b0 packets dropped by kernel", self.tcpdump.communicate()[1]):
             return ["no verdict: the capture dropped packets"]
-        return self.breaches + compare(self.commands, packets(self.path))
+        return self.breaches + compare(self.commands, (p for p in packets(self.path) if p[1] in self.ports))
 
 
 class CopyObserver(Observer):

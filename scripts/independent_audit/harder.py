@@ -173,13 +173,12 @@ def steering(run):
     """Every kind of fault, while an operator squeezes the capacity, and pauses and resumes moves."""
     run.start("--servers", 12, "--read-limit", READ_LIMIT)
     run.start_load("--write-once", "0.02")
-    cluster = run.cluster
+    cluster, operator = run.cluster, Client(run.record, "operator")
 
     def squeeze():
         fullest = max(server["bytes"] for server in cluster.status()["servers"])
         order = "HUDDLE.ADMIN", "CAPACITY", str(round(fullest * run.rng.uniform(1.01, 1.1)))
-        outcome = "refused" if refusal(Connection(cluster.gateways[2].address), *order) else "accepted"
-        run.counts[f"capacities {outcome}"] = run.counts.get(f"capacities {outcome}", 0) + 1
+        operator.call(cluster.gateways[2].address, *order)
 
     end = time.monotonic() + run.options.seconds
     while time.monotonic() < end:

@@ -18,6 +18,7 @@ import time
 from pathlib import Path
 
 REPLY_TIMEOUT = 15
+ORDER_TIMEOUT = 30  # an operator's order may itself take 15 s to fail
 SECRETS = "AUDIT_SECRETS"  # this variable names a folder with `ca.pem` and `password`, if the cluster wants them
 
 
@@ -55,7 +56,7 @@ def credentials():
 
 def encode(words):
     parts = "".join(f"${len(word)}\r\n{word}\r\n" for word in words)
-    return f"*{len(words)}\r\n{parts}".encode()
+    return f"*{len(words)}\r\n{parts}".encode("latin-1")
 
 
 class Connection:
@@ -73,8 +74,12 @@ class Connection:
             self.call(["AUTH", password])
 
     def call(self, words):
+        self.socket.settimeout(ORDER_TIMEOUT if words[0] in ("HUDDLE.MOVE", "HUDDLE.ADMIN") else REPLY_TIMEOUT)
         self.socket.sendall(encode(words))
         return self.read()
+
+    def send_all(self, commands):
+        self.socket.sendall(b"".join(map(encode, commands)))
 
     def read(self):
         line = self.input.readline()
@@ -176,7 +181,7 @@ class Client:
         start = time.monotonic()
         lines = [{"start": start, "gateway": gateway, "command": command} for command in commands]
         try:
-            connection.socket.sendall(b"".join(encode(expand(command)) for command in commands))
+            connection.send_all(map(expand, commands))
             for line in lines:
                 try:
                     line["reply"] = shorten(line["command"], connection.read())

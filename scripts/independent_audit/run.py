@@ -2,7 +2,9 @@
 """Audits Huddle from outside, on this machine: `run.py target/release/huddle`.
 
 Each scenario starts a cluster, loads it with recording clients, breaks it, and checks the record.
-Records, logs and the list of faults stay in --dir. It needs Linux; `fanout` needs tcpdump and root.
+Records, logs and the list of faults stay in --dir. It needs Linux; Counting fan-out needs tcpdump and root.
+`cut_off` needs nft, and a network of its own: `unshare -n sh -c "ip link set lo up; run.py ..."`.
+`thousand` needs 8 GB of memory.
 """
 
 import argparse
@@ -15,8 +17,11 @@ import tempfile
 import time
 from pathlib import Path
 
+import changing
 import faults
 import harder
+import heavy
+import network
 import scenarios
 from check import Audit, report
 from cluster import Cluster, wait_for
@@ -24,7 +29,8 @@ from record import SECRETS, lines_of
 from scenarios import COMEBACK_SECONDS
 
 HERE = Path(__file__).parent
-SCENARIOS = {scenario.__name__: scenario for scenario in scenarios.ALL + harder.ALL}
+MODULES = scenarios, harder, changing, heavy, network
+SCENARIOS = {scenario.__name__: scenario for module in MODULES for scenario in module.ALL}
 
 
 class Run:
@@ -116,6 +122,7 @@ def main():
     parser.add_argument("--dir", type=Path, help="where to keep everything [default: a temporary folder]")
     parser.add_argument("--port", type=int, default=0, help="the first gateway's port [default: any]")
     parser.add_argument("--seconds", type=float, default=150, help="of faults, in each scenario")
+    parser.add_argument("--earlier", help="a huddle program with an earlier disk format, for `strange_folders`")
     parser.add_argument("--seed", default="1")
     options = parser.parse_args()
     options.dir = (options.dir or Path(tempfile.mkdtemp(prefix="huddle-audit-"))).resolve()

@@ -6,6 +6,7 @@ import threading
 import time
 
 import faults
+from beside import beside, gauges
 from check import READS, WRITES
 from cluster import wait_for
 from fanout import Observer
@@ -26,7 +27,8 @@ def tight(run):
     """The same with full cells and a tiny budget."""
     run.start("--servers", 12, "--capacity", 200_000, "--move-budget", 300)
     run.start_load("--write-once", "0.01")
-    run.inflict_all()
+    with beside(run, *gauges(run)):
+        run.inflict_all()
 
 
 def growth(run):
@@ -88,6 +90,7 @@ def two_down(run):
         named = keys_by_word(line.get("error", "")) or {}
         run.expect(promise, set(named.get("UNAVAILABLE", [])) == lost, str(line))
         run.counts[f"ms to fail, cell {number}"] = round(1000 * (line["end"] - line["start"]))
+        run.expect("two servers down: they fail within 3 s", line["end"] - line["start"] <= 3, str(line)[:80])
         line = client.call(gateways[number % 3], "HUDDLE.FETCH", *(set(keys) - lost))
         run.expect(promise, "reply" in line, str(line))
         line = client.call(gateways[0], "SET", min(lost), client.fresh(40))
@@ -170,11 +173,7 @@ def replacement(run):
     run.inflict_all([outstay, outstay, faults.kill_leader, faults.stutter])
 
 
-def live_damage(run):
-    """Bits flip in the files of running servers."""
-    run.start("--servers", 12)
-    run.start_load()
-
+def live_flips(run):
     def flip_while_running(cluster, rng):
         server = faults.any_server(cluster, rng)
         server.send(signal.SIGSTOP)
@@ -185,7 +184,14 @@ def live_damage(run):
         run.expect("damage makes a server restart by itself", server.is_running(), f"{server.name} died")
         faults.restart([server], 0)  # finds what is left, so that only one disk is ever bad
 
-    run.inflict_all([flip_while_running])
+    return flip_while_running
+
+
+def live_damage(run):
+    """Bits flip in the files of running servers."""
+    run.start("--servers", 12)
+    run.start_load()
+    run.inflict_all([live_flips(run)])
 
 
 def rolling(run):

@@ -5,7 +5,9 @@ import itertools
 import random
 import unittest
 
-from check import Audit, busiest_window, out_of_order
+from bounds import busiest_window
+from changing import misreported_moves
+from check import Audit, out_of_order
 from fanout import compare
 from linearize import ANY, IS, IS_NOT, KEEP, Step, first_impossible, passes
 from record import name_of, value_of
@@ -25,9 +27,9 @@ def is_linearizable(*lines):
     return not any(map(first_impossible, history(*lines).steps.values()))
 
 
-def status(items=0, held=0):
+def status(items=0, held=0, budget=2):
     servers, cells = [{"id": 0, "bytes": held}], [{"id": 0, "items": items}]
-    return {"capacity": 100, "move_budget": 2, "moves": 0, "servers": servers, "cells": cells}
+    return {"capacity": 100, "move_budget": budget, "moves": 0, "servers": servers, "cells": cells}
 
 
 def by_brute_force(steps):
@@ -135,6 +137,39 @@ class Checks(unittest.TestCase):
         self.assertTrue(history(limit, (0, 1, "HUDDLE.MOVE 1 j k", 2), (58, 59, "HUDDLE.MOVE 0 k", 1)).budget())
         self.assertTrue(history(limit, *[(n, n + 0.5, "HUDDLE.LOCATE k", [n % 2]) for n in range(4)]).budget())
         self.assertEqual(busiest_window([(0, 1, 2), (59, 61, 1)]), 2)
+
+    def test_lowered_capacity(self):
+        first, held = (0, 1, "HUDDLE.STATUS", status()), (2, 3, "HELD 0", 90)
+        for reply, is_breach in ("OK", True), ("-ERR no", False), ("-UNKNOWN", False):
+            self.assertEqual(bool(history(first, held, (4, 5, "HUDDLE.ADMIN CAPACITY 80", reply)).capacity()), is_breach)
+        lower, higher = (1, 1.5, "HUDDLE.ADMIN CAPACITY 80", "OK"), (2.5, 9, "HUDDLE.ADMIN CAPACITY 95", "OK")
+        self.assertTrue(history(first, lower, held).capacity())
+        self.assertFalse(history(first, lower, higher, held).capacity())
+        self.assertTrue(history(first, (4, 5, "HUDDLE.ADMIN CAPACITY 100", "-ERR no")).capacity())
+
+    def test_lowered_budget(self):
+        moved = (0, 1, "HUDDLE.STATUS", status()), (2, 3, "HUDDLE.MOVE 1 j k", 2)
+        pending = (4, 5, "HUDDLE.ADMIN BUDGET 1", "PENDING")
+        self.assertTrue(history(*moved, (4, 5, "HUDDLE.ADMIN BUDGET 1", "OK")).budget())
+        self.assertTrue(history(*moved, pending, (60, 61, "HUDDLE.STATUS", status(budget=1))).budget())
+        self.assertFalse(history(*moved, pending, (62, 63, "HUDDLE.STATUS", status(budget=1))).budget())
+
+    def test_misreported_move(self):
+        def breaches(outcome, owners):
+            return misreported_moves([
+                {"command": ["HUDDLE.LOCATE", "j", "k"], "reply": [0, 0]},
+                {"command": ["HUDDLE.MOVE", "1", "j", "k"], **outcome},
+                {"command": ["HUDDLE.LOCATE", "j", "k"], "reply": owners},
+            ])  # fmt: skip
+
+        for outcome, good, bad in (
+            ({"reply": 1}, [0, 1], [1, 1]),
+            ({"reply": 2}, [1, 1], [0, 1]),
+            ({"error": "UNAVAILABLE"}, [0, 0], [0, 1]),
+            ({"error": "UNKNOWN"}, [0, 1], [0, 2]),
+        ):
+            self.assertFalse(breaches(outcome, good))
+            self.assertTrue(breaches(outcome, bad))
 
     def test_uncounted_server(self):
         captured = [(1.1, 7000, b"..fan:3:0"), (1.2, 7003, b"fan:3:1.."), (1.3, 7006, b"fan:30:1")]

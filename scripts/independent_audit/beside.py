@@ -1,0 +1,58 @@
+"""Extra recording clients, which run beside a scenario's faults."""
+
+import contextlib
+import json
+import random
+import threading
+import time
+
+from record import Client
+
+
+@contextlib.contextmanager
+def beside(run, *steps):
+    """Repeats each `step(client, gateway, rng)` on a thread of its own."""
+    stopping, finished = threading.Event(), []
+
+    def repeat(step, name):
+        client, rng = Client(run.record, name), random.Random(f"{run.options.seed} {name}")
+        while not stopping.is_set():
+            step(client, lambda: rng.choice(run.cluster.gateways).address, rng)
+        finished.append(name)
+
+    names = [f"{step.__name__}{n}".replace("_", "") for n, step in enumerate(steps)]
+    threads = [threading.Thread(target=repeat, args=pair, daemon=True) for pair in zip(steps, names)]
+    for thread in threads:
+        thread.start()
+    try:
+        yield
+    finally:
+        stopping.set()
+        for thread in threads:
+            thread.join()
+        run.expect("the clients ran to the end", len(finished) == len(steps), "see their output")
+
+
+def gauges(run):
+    """For each server, a step that records what the server itself says that it holds."""
+
+    def of(server):
+        def gauge(client, _gateway, _rng):
+            start, held = time.monotonic(), server.metric("huddle_server_held_bytes")
+            if held is not None:
+                line = {"start": start, "end": time.monotonic(), "command": ["HELD", server.name.split("-")[1]]}
+                print(json.dumps(line | {"reply": int(held)}), file=client.log)
+            time.sleep(0.02 if held is None else 0.2)  # quick to catch it as it starts
+
+        return gauge
+
+    return [of(server) for server in run.cluster.servers]
+
+
+def write_all(run, client, keys, size):
+    """Writes each key until that is acknowledged."""
+    for key in keys:
+        for _ in range(60):
+            if "reply" in client.call(run.cluster.gateways[2].address, "SET", key, client.fresh(size)):
+                break
+            time.sleep(0.2)
