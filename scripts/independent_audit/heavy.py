@@ -90,8 +90,14 @@ def overload(run):
             pass
         time.sleep(0.5)
 
-    with beside(run, *[glutton] * 12, *[hoarder] * 12):
-        run.inflict_all()
+    observer = Observer(run.cluster, run.folder, cells=4)
+    try:
+        time.sleep(5)
+        with beside(run, *[glutton] * 12, *[hoarder] * 12):
+            run.inflict_all()
+    finally:
+        run.verdicts["an observer counts the same fan-out (5)"] = observer.finish()
+        run.counts.update(observer.counts)
     check_pipelines(run)
 
 
@@ -101,6 +107,7 @@ def mixed_sizes(run):
     sizes = [*range(900, 5200, 7), *EDGES, *[40] * 60, *range(9000, 40_000, 1500), LARGEST - 1, LARGEST]
     run.start_load("--pipeliners", "1", "--sizes", *map(str, sizes))
     run.inflict_all(faults.ALL + [faults.corrupt, faults.cut_logs] * 2 + [live_flips(run)] * 6)
+    check_pipelines(run)
 
 
 def every_size(run):
