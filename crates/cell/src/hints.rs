@@ -23,7 +23,7 @@ const SHARDS: usize = 1 << SHARD_BITS;
 const SHARD_ITEMS_MAX: usize = 7168;
 /// Every item loses one degree of heat in this time, and is forgotten at none.
 const COOLING_INTERVAL: Duration = Duration::from_secs(120);
-/// After a read, no other is noted for this long for each item. That bounds the cost at any load.
+/// After noting a read, it notes no other for this long for each item. That bounds the cost at any load.
 const REST_PER_ITEM: Duration = Duration::from_micros(25);
 const HEAT_OF_A_READ: u8 = 2;
 const HEAT_MAX: u8 = 6;
@@ -41,33 +41,53 @@ pub(crate) struct Recent {
     next_to_cool: usize,
     cooled_at: Time,
     rests_until: Time,
+    turns: usize,
 }
 
 impl Recent {
     pub fn new(now: Time) -> Self {
         let shards = vec![FxHashMap::default(); SHARDS];
-        Self { shards, next_to_cool: 0, cooled_at: now, rests_until: now }
+        Self { shards, next_to_cool: 0, cooled_at: now, rests_until: now, turns: 0 }
     }
 
-    /// Takes note of one read's displaced items. A full shard takes no new ones until it has cooled.
-    pub fn record(&mut self, now: Time, served: impl Iterator<Item = KeyHash>) {
-        if now < self.rests_until {
+    /// Takes note of one read. Its items are mostly alike, so if one of them, a different one each
+    /// time, is as hot as can be, the rest aren't looked at.
+    pub fn record(
+        &mut self,
+        now: Time,
+        served: &[KeyHash],
+        is_displaced: impl Fn(KeyHash) -> bool,
+    ) {
+        if now < self.rests_until || served.is_empty() {
             return;
         }
-        self.rests_until = now;
-        for hash in served {
-            self.rests_until = self.rests_until + REST_PER_ITEM;
-            let (shard, name) = (&mut self.shards[shard_of(hash)], hash.0.to_le_bytes());
-            if let Some(heat) = shard.get_mut(&name) {
-                *heat = (*heat + HEAT_OF_A_READ).min(HEAT_MAX);
-            } else if shard.len() < SHARD_ITEMS_MAX {
-                shard.insert(name, HEAT_OF_A_READ);
-            }
+        self.turns = self.turns.wrapping_add(1);
+        let (before, after) = served.split_at(self.turns % served.len());
+        let displaced = after.iter().chain(before).copied().filter(|&hash| is_displaced(hash));
+        let mut displaced = displaced.peekable();
+        if displaced.peek().is_some_and(|&hash| self.heat(hash) < HEAT_MAX) {
+            self.rests_until = now;
+            displaced.for_each(|hash| self.warm(hash));
         }
         if now - self.cooled_at >= COOLING_INTERVAL / SHARDS as u32 {
             self.cool_a_shard();
             self.cooled_at = now;
         }
+    }
+
+    fn heat(&self, hash: KeyHash) -> u8 {
+        self.shards[shard_of(hash)].get(&hash.0.to_le_bytes()).copied().unwrap_or(0)
+    }
+
+    /// A full shard takes no new item until it has cooled.
+    fn warm(&mut self, hash: KeyHash) {
+        let (shard, name) = (&mut self.shards[shard_of(hash)], hash.0.to_le_bytes());
+        if let Some(heat) = shard.get_mut(&name) {
+            *heat = (*heat + HEAT_OF_A_READ).min(HEAT_MAX);
+        } else if shard.len() < SHARD_ITEMS_MAX {
+            shard.insert(name, HEAT_OF_A_READ);
+        }
+        self.rests_until = self.rests_until + REST_PER_ITEM;
     }
 
     pub fn forget(&mut self, hash: KeyHash) {
@@ -138,9 +158,13 @@ mod tests {
         items.map(|item| KeyHash::of(&item.to_le_bytes()))
     }
 
+    fn read(recent: &mut Recent, now: Time, served: impl Iterator<Item = KeyHash>) {
+        recent.record(now, &served.collect::<Vec<_>>(), |_| true);
+    }
+
     fn having_read_twice(items: Range<u32>) -> Recent {
         let mut recent = Recent::new(Time::ZERO);
-        recent.record(Time::ZERO, hashes(items.clone()).chain(hashes(items)));
+        read(&mut recent, Time::ZERO, hashes(items.clone()).chain(hashes(items)));
         recent
     }
 
@@ -163,9 +187,19 @@ mod tests {
     #[test]
     fn pages_list_what_was_read_twice_and_no_stray() {
         let mut recent = having_read_twice(0..30_000);
-        recent.record(LATER, hashes(30_000..40_000));
+        read(&mut recent, LATER, hashes(30_000..40_000));
         let list = list(&recent, 1 << 30);
         assert_eq!((list.len(), count_listed(&list, 0..30_000)), (30_000, 30_000));
+    }
+
+    #[test]
+    fn a_set_that_is_read_in_parts_is_listed_though_its_first_key_is_always_hot() {
+        let mut recent = Recent::new(Time::ZERO);
+        for turn in 0..60 {
+            let part = hashes(1..100).skip(turn as usize * 17 % 50).take(50);
+            read(&mut recent, Time::ZERO + Duration::from_secs(1) * turn, hashes(0..1).chain(part));
+        }
+        assert!(list(&recent, 1 << 30).len() >= 90);
     }
 
     #[test]
@@ -179,10 +213,10 @@ mod tests {
     fn a_set_that_is_no_longer_read_is_forgotten_but_not_for_an_idle_day() {
         let mut recent = having_read_twice(0..200);
         let morning = Time::ZERO + Duration::from_secs(86_400);
-        recent.record(morning, hashes(0..100));
+        read(&mut recent, morning, hashes(0..100));
         assert_eq!(list(&recent, 1 << 30).len(), 200);
         for tick in 0..1200 {
-            recent.record(morning + Duration::from_millis(500) * tick, hashes(0..100));
+            read(&mut recent, morning + Duration::from_millis(500) * tick, hashes(0..100));
         }
         assert_eq!(count_listed(&list(&recent, 1 << 30), 0..100), 100);
         assert_eq!(recent.shards.iter().map(FxHashMap::len).sum::<usize>(), 100);
@@ -191,7 +225,7 @@ mod tests {
     #[test]
     fn a_scan_fills_no_shard_beyond_its_bound_and_pushes_no_set_out() {
         let mut recent = having_read_twice(0..100);
-        recent.record(LATER, (0..20_000).map(KeyHash));
+        read(&mut recent, LATER, (0..20_000).map(KeyHash));
         assert_eq!(recent.shards[0].len(), SHARD_ITEMS_MAX);
         assert_eq!(count_listed(&list(&recent, 1 << 30), 0..100), 100);
     }

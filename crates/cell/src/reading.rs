@@ -76,8 +76,7 @@ impl Cell {
             }
         }
         self.base.reply(asker, ReplyBody::Read { answers, grant });
-        let is_displaced = |hash: &KeyHash| !self.base.state.slots.is_home(hash.slot());
-        self.recent.record(now, served.iter().copied().filter(is_displaced));
+        self.recent.record(now, &served, |hash| !self.base.state.slots.is_home(hash.slot()));
         self.evidence.record(now, &mut self.leader, read.summary.as_ref(), served);
     }
 
