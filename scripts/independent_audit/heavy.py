@@ -20,7 +20,7 @@ EDGES = [size + step for size in (1024, 2048, 4096, 8192, 65_536) for step in ra
 
 def storm(run):
     """24 clients order large items to one cell that can't hold them, while it and their sources fail."""
-    target, size, batch, rate = 3, 100_000, 6, 4 << 20
+    target, size, batch, rate = 3, 100_000, 6, 1_500_000
     run.start("--servers", 12, "--capacity", 16_000_000, "--inbound-rate", rate, "--move-budget", 200_000)
     run.start_load("--write-once", "0.02")
     keys = [f"bulk:{n}" for n in range(300)]
@@ -72,13 +72,13 @@ def overload(run):
     cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:2]))
     run.start_load("--pipeliners", "4", "--write-once", "0.02")
     keys = [f"bulk:{n}" for n in range(150)]
-    write_all(run, Client(run.record, "bulkloader"), keys, 50_000)
+    write_all(run, Client(run.record, "bulkloader"), keys, 70_000)  # too large to be copied
     for server in run.cluster.servers:
         subprocess.run(["taskset", "-a", "-p", "-c", cores, str(server.pid)], check=True, capture_output=True)
         server.command = ["taskset", "-c", cores, *server.command]
 
     def glutton(client, gateway, rng):
-        commands = [["SET", key, client.fresh(50_000)] for key in rng.sample(keys, 4)]
+        commands = [["SET", key, client.fresh(70_000)] for key in rng.sample(keys, 4)]
         client.pipeline(gateway(), commands + [["MGET", *rng.sample(keys, 20)] for _ in range(6)])
 
     def hoarder(_client, gateway, _rng):
