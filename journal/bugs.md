@@ -162,3 +162,11 @@ Found by `scripts/cpu_cost.py` on an overloaded machine, and shown by
 "couldn't reach" one key. No answer was wrong. Each move doubles the rent for the next, but a
 best-seller pays any rent in milliseconds, and one moved five times or more in 3 s. An item now
 rests for 1 s after its second move in a row, and for 3 s after each later one.
+
+## Large moves never got their turn under a low inbound rate
+
+Found by reading the code, and shown by
+`moves_go_on_though_each_takes_longer_at_the_inbound_rate_than_a_source_waits`. No answer was wrong. A
+source asks for 6 s, and a value of 1 MB takes 10 s at 100 KB a second. The next move joined an empty
+queue and gave up before its turn. That unused turn put the one after it off by another 10 s, and so
+on. A move now joins only if its turn is less than a second away.

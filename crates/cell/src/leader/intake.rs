@@ -106,14 +106,14 @@ fn turn_away(base: &mut Base, id: MoveId, reason: Reason) {
 }
 
 impl Intake {
-    pub fn ask(&mut self, base: &mut Base, id: MoveId, reason: Reason, size: Size) {
+    pub fn ask(&mut self, now: Time, base: &mut Base, id: MoveId, reason: Reason, size: Size) {
         if self.answer_repeat(base, id) {
             return;
         }
         if !has_room(base, reason, size) {
             probe::hit("cell: an ask found no room");
             decline(base, id);
-        } else if !self.invitations.join(id, span_of(base, size.bytes)) {
+        } else if !self.invitations.join(now, id, span_of(base, size.bytes)) {
             turn_away(base, id, reason);
         }
     }

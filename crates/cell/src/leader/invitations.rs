@@ -24,11 +24,13 @@ pub(super) struct Invitations {
 
 impl Invitations {
     /// Gives a move a place in the queue, unless it has one. False if there is none to give.
-    pub fn join(&mut self, id: MoveId, span: Duration) -> bool {
+    pub fn join(&mut self, now: Time, id: MoveId, span: Duration) -> bool {
         if self.queue.iter().any(|&(queued, _)| queued == id) {
             return true;
         }
-        let has_place = self.queue_span < WAIT_MAX && self.queue.len() < QUEUE_MOVES_MAX;
+        // A turn that came after its source had given up would only put the next one off as long.
+        let wait = (self.next_at - now) + self.queue_span;
+        let has_place = wait < WAIT_MAX && self.queue.len() < QUEUE_MOVES_MAX;
         if has_place {
             self.queue.push_back((id, span));
             self.queue_span += span;

@@ -115,7 +115,7 @@ impl Leader {
 
     pub fn handle_move(&mut self, now: Time, base: &mut Base, from: CellId, message: MoveMessage) {
         match message {
-            MoveMessage::Ask { id, reason, size } => self.intake.ask(base, id, reason, size),
+            MoveMessage::Ask { id, reason, size } => self.intake.ask(now, base, id, reason, size),
             MoveMessage::Invite { id } => self.mover.invited(base, id),
             MoveMessage::Offer { id, reason, cargo } => self.consider(now, base, id, reason, cargo),
             MoveMessage::Settle { id, verdict, oldest_open } => {

@@ -10,10 +10,10 @@ use huddle_wire::control::{Control, HintList, Notice};
 use huddle_wire::coordination::Order;
 use huddle_wire::limits::{FRAME_BYTES_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use huddle_wire::peer::{CellMessage, PeerMessage};
-use huddle_wire::{CellId, KeyHash, RequestId};
+use huddle_wire::{CellId, KeyHash, RequestId, Settings};
 
 use crate::harness::Packet;
-use crate::shop::{ITEMS, Shop, key};
+use crate::shop::{ITEMS, Shop, hashed, key};
 
 /// Keys of the greatest length that all have one hash. Where half of a word equals the hash's
 /// public secret, the other half is merely added to a sum, so two such words can cancel out.
@@ -122,6 +122,19 @@ fn a_cell_of_large_values_is_drained_a_few_at_a_time() {
     assert_eq!(found, vec![Found::Present(CellId(0)); 40]);
     let found = shop.query_keys(keys, Want::Values).found;
     assert!(found.iter().all(|found| *found == Found::Value(value.clone())));
+}
+
+#[test]
+fn moves_go_on_though_each_takes_longer_at_the_inbound_rate_than_a_source_waits() {
+    let mut shop =
+        Shop::open_with(6, 6, Settings { inbound_bytes_per_second: 100_000, ..hashed() });
+    let (value, map) = (Bytes::from(vec![7; VALUE_BYTES_MAX]), shop.map());
+    let items = (1000..).filter(|&item| map.home(KeyHash::of(&key(item))) == CellId(1));
+    for item in items.take(4) {
+        shop.change(vec![Change::set(key(item), value.clone())]);
+        let moved = (0..20).any(|_| shop.gather(item..item + 1, CellId(0)) == 1);
+        assert!(moved, "item {item} never got a turn");
+    }
 }
 
 #[test]
