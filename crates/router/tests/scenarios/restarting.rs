@@ -15,6 +15,7 @@ const CELLS: u16 = 5;
 /// A table for about 2,000 hints, 10,000 displaced items that nobody reads, and `sets` that are read.
 fn old_cluster(sets: u16) -> (Stage, Vec<Vec<Bytes>>) {
     let mut stage = Stage::cold(CELLS, Options { hint_bytes_max: 10_000, ..plain() });
+    stage.page_items = 64;
     for cell in 0..CELLS {
         stage.put(&keys(&format!("old{cell}:"), 2500), Some(CellId(cell)));
     }

@@ -44,6 +44,8 @@ pub struct Stage {
     pub items: BTreeMap<Bytes, Item>,
     /// The items that cells list as being read.
     pub recent: Vec<Bytes>,
+    /// The most hints in one page.
+    pub page_items: usize,
     /// Each cell's term and leader.
     pub leaders: Vec<(u64, Option<ServerId>)>,
     pub dead: BTreeSet<ServerId>,
@@ -93,6 +95,7 @@ impl Stage {
             leaders: (0..cells).map(|cell| (1, Some(seats(CellId(cell))[1]))).collect(),
             items: BTreeMap::new(),
             recent: Vec::new(),
+            page_items: 16,
             dead: BTreeSet::new(),
             paused: BTreeSet::new(),
             clogged: BTreeSet::new(),

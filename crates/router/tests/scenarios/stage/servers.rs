@@ -88,7 +88,8 @@ impl Stage {
         let listed = keys.into_iter().filter(displaced).take(items_max);
         let hashes: BTreeSet<_> = listed.map(|key| KeyHash::of(key)).collect();
         let mut rest = hashes.range(from..).copied();
-        Notice::Hints { cell, list, owned: rest.by_ref().take(64).collect(), next: rest.next() }
+        let owned = rest.by_ref().take(self.page_items).collect();
+        Notice::Hints { cell, list, owned, next: rest.next() }
     }
 
     pub(super) fn answer(&self, server: ServerId, control: Control) -> Option<Notice> {
