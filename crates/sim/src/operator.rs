@@ -33,7 +33,6 @@ impl World {
             let capacity_bytes = self.scenario.settings.capacity_bytes;
             orders.extend([Order::AddCell, Order::AddCell, Order::DrainCell(cell)]);
             orders.push(Order::SetCapacity(capacity_bytes / self.random.random_range(1..=2)));
-            orders.extend(self.squeezes());
             orders.push(Order::PauseMoves(
                 !map.settings.moves_paused && self.random.random_bool(0.3),
             ));
@@ -43,6 +42,16 @@ impl World {
             orders.extend([Order::Replace(server), Order::Replace(server)]);
         }
         let Some(order) = orders.into_iter().choose(&mut self.random) else { return Ok(()) };
+        self.give(order)?;
+        // Beside the other orders, so that cells come and go no less often for them.
+        if self.scenario.reshapes && self.random.random_bool(0.3) {
+            let squeeze = self.squeezes().into_iter().choose(&mut self.random);
+            self.give(squeeze.expect("there are two"))?;
+        }
+        Ok(())
+    }
+
+    fn give(&mut self, order: Order) -> Checked {
         let leads = |node: &Node| node.coordinator().is_some_and(|coordinator| coordinator.leads());
         self.tell(leads, Control::Order { id: RequestId(self.tally.steps), order })
     }

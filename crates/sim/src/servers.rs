@@ -16,7 +16,7 @@ use rand::Rng;
 
 use crate::checks::Checked;
 use crate::network::{Process, ToRouter, ToServer};
-use crate::world::{Clock, Event, MILLISECOND, Micros, World};
+use crate::world::{Clock, Event, MILLISECOND, Micros, SECOND, World};
 
 /// A server's data folder. It outlives the process.
 #[derive(Default)]
@@ -275,7 +275,10 @@ impl World {
         let Some(what) = self.network.links[link].to_server.pop_front() else { return Ok(()) };
         self.note(format_args!("router {router} -> server {server}: {what:?}"));
         let (is_up, connection) = (self.servers[server].node.is_some(), ConnectionId(link as u64));
-        let has_just_woken = self.now < self.servers[server].paused_until + 20 * MILLISECOND;
+        // Not after a pause: the reads that piled up meanwhile must meet the check of the lease.
+        let is_behind = (self.now + server as Micros * SECOND / 7) % (2 * SECOND)
+            < 40 * MILLISECOND
+            && self.now > self.servers[server].paused_until + SECOND;
         let is_accepted = &mut self.network.links[link].is_accepted;
         match what {
             ToServer::Open if is_up => {
@@ -287,8 +290,7 @@ impl World {
                 self.send_to_router(link, ToRouter::Closed);
                 Ok(())
             }
-            // What piled up during a pause.
-            ToServer::Request(request) if has_just_woken => self
+            ToServer::Request(request) if is_behind => self
                 .step_server(server, |node, now| node.handle_old_request(now, connection, request)),
             ToServer::Request(request) => {
                 self.step_server(server, |node, now| node.handle_request(now, connection, request))
