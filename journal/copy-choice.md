@@ -31,7 +31,25 @@ its move, for ever. On some seeds such items crowded out the rarer best-sellers,
 to 1.13 (`8956a2e`). Advice now holds only while the cell that gave it owns the item, and none is
 given while an item's queries agree on an anchor.
 
+**Few cells gave no advice.** On three cells, an audit saw a restarted gateway stay at 1.7 to 1.85
+servers a query, beside 1.5 to 1.65 for one that had kept its copies. Another cell seemed to claim a
+best-seller's visits, and then the sets at its owner voted that rent away, so it was neither moved nor
+copied. Rent that is voted away now counts as unclaimed. This makes a trace like that audit's:
+
+    import random
+    r = random.Random(1)
+    for query in range(200_000):
+        first = r.randrange(40) * 30 + query // 1500
+        print(*r.sample([(first + n) % 1200 for n in range(32)], 24), *r.sample(range(1200, 1206), 3))
+        if r.random() < 0.01: print("!set", r.randrange(1200, 1206))
+
+| `huddle simulate TRACE --copies 2000` | 6 servers | 9 | 12 |
+|---|---|---|---|
+| `7db1288` | 1.49 | 1.56 | 1.68 |
+| with the change | 1.06 | 1.09 | 1.03 |
+
+Of fifteen other runs, with one seed each, thirteen changed by under 1%. Two got worse, at `scale=0.3`
+on 120 servers with no copies: `overlap` from 2.95 to 3.02, and `flip-flop` from 10.2 to 10.6.
+
 **Still weak.** Only a leader has a ledger, so two reads in three bring no advice. A router counts
-every hit as a whole visit, even for an item that shares its visit with others. On three cells, a
-best-seller's owner may hold so many of the sets that it never advises: an audit saw a restarted
-gateway stay at 1.7 to 1.85 servers a query, beside 1.5 to 1.65 for one that had kept its copies.
+every hit as a whole visit, even for an item that shares its visit with others.

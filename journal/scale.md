@@ -13,7 +13,8 @@ are in [sizing](../docs/sizing.md). This is what we changed, and what we got wro
 | a feed of 50,000 moves a second | 1.3% of a router's core |
 | all gateways restarting together | 40 took four leaders to 58% of a core, for 5 s |
 
-Hint snapshots still page through every displaced item. We left that, and name it as a next limit.
+Those gateways had room for every displaced item. Where they hadn't, they loaded almost no hints, and
+stayed at twice the usual fan-out. Cells now [list what is being read](hints.md#starting-in-an-old-cluster).
 
 ## A restart would have ended in a rebuild
 
