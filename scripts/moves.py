@@ -33,8 +33,8 @@ BUDGET = 10_000_000
 READ_SETS = 20
 # The storm fills its target in this long, at the inbound rate.
 FILL_SECONDS = 12
-# So many items at one cell make it a query's anchor.
-BAIT_ITEMS = 25
+# A busy cell is a query's anchor only if it holds most of it. So many may lie elsewhere.
+DRAWN_ITEMS = 90
 # The checkpoints of the loading are over by then.
 SETTLE_SECONDS = 6
 EARLIER_READS, EARLIER_RATE = 60, 5000
@@ -171,9 +171,9 @@ def orders_aiming(options, gateways, sets):
 def ledgers_aiming(options, gateways, sets):
     """Reads each of `sets` together with items of cell 0, while moves are paused, until every ledger
     wants it there. Those reads go on gently throughout. Yields a function that lets the moves go."""
-    queries = [[*keys_of(number % READ_SETS)[:BAIT_ITEMS], *keys_of(number)] for number in sets]
+    queries = [[*keys_of(number % READ_SETS), *keys_of(number)[:DRAWN_ITEMS]] for number in sets]
     lab.call(gateways[0], "HUDDLE.ADMIN", "PAUSE")
-    bench(options, queries, gateways, "--clients", 8, "--rate", len(sets), "--warmup", 0, "--seconds", 30)
+    bench(options, queries, gateways, "--clients", 8, "--rate", 2 * len(sets), "--warmup", 0, "--seconds", 20)
     stop = threading.Event()
 
     def keep_reading():
@@ -193,10 +193,11 @@ def ledgers_aiming(options, gateways, sets):
 
 
 def pin_target(cluster, cores):
-    for server in cluster.servers.values():
-        if server["cell"] == 0:
-            for thread in os.listdir(f"/proc/{server['pid']}/task"):
-                os.sched_setaffinity(int(thread), cores)
+    """Gives each event loop a core of its own, as separate machines would. Their disks share the rest."""
+    pids = [server["pid"] for server in cluster.servers.values() if server["cell"] == 0]
+    for pid, core in zip(pids, cores):
+        for thread in map(int, os.listdir(f"/proc/{pid}/task")):
+            os.sched_setaffinity(thread, [core] if thread == pid else cores[len(pids) :])
 
 
 @contextlib.contextmanager
@@ -313,7 +314,7 @@ def main():
     parser.add_argument("--inbound-rate", type=int, default=16 << 20)
     parser.add_argument("--seconds", type=int, default=70, help="how long a rate is measured")
     parser.add_argument("--by", choices=("orders", "ledgers"), default="orders", help="who makes the storm")
-    parser.add_argument("--target-cores", type=core_range, help="FIRST-LAST, for the storm's target alone")
+    parser.add_argument("--target-cores", type=core_range, help="FIRST-LAST: four or more, for the storm's target")
     parser.add_argument("--reader-cores", type=core_range, help="FIRST-LAST, for the client that times it")
     parser.add_argument("--program", default=lab.PROGRAM)
     options = parser.parse_args()
@@ -321,6 +322,9 @@ def main():
 
     settings = ["--inbound-rate", options.inbound_rate, "--gateways", options.gateways, "--gateway-arg=--threads=1"]
     settings.append(f"--gateway-arg=--hint-bytes={options.hint_bytes}")
+    if options.by == "ledgers":
+        # So that a ledger can want every item of its cell to move.
+        settings += ["--evidence-bytes", 16 << 20]
     local = contextlib.nullcontext() if options.gateway else lab.Huddle(options.program, options.servers, *settings)
     with local as cluster:
         gateways = (options.gateway or cluster.addresses).split(",")
