@@ -17,6 +17,10 @@ use crate::state::{Applied, Command, State, Touched};
 
 /// Applying stops after this much in one turn, so that a backlog doesn't hold up reads.
 const APPLY_BYTES_PER_TURN: usize = 1 << 20;
+/// It also stops once moves have dealt with this many items, which takes about as long as a query.
+const MOVED_ITEMS_PER_TURN: usize = 16;
+/// So many more for each request since the last turn, or a busy server would hardly apply at all.
+const MOVED_ITEMS_PER_REQUEST: usize = 4;
 
 impl Cell {
     /// Lets the replica work, and takes note of new entries before anybody can hear of them from
@@ -55,29 +59,34 @@ impl Cell {
 
     pub(crate) fn apply_entries(&mut self, now: Time) -> bool {
         let limit_index = self.pending.tracked_through().min(self.copies.apply_limit(now));
-        let (mut applied_any, mut bytes, mut arrived) = (false, 0, Vec::new());
-        while bytes < APPLY_BYTES_PER_TURN
+        let requests = std::mem::take(&mut self.requests);
+        let items_max = MOVED_ITEMS_PER_TURN + requests * MOVED_ITEMS_PER_REQUEST;
+        let (mut applied_any, mut bytes, mut items, mut arrived) = (false, 0, 0, Vec::new());
+        self.has_backlog = false;
+        while !self.has_backlog
             && let Some(entry) = self.base.replica.next_to_apply(now, limit_index)
         {
             let Base { state, replica, .. } = &mut self.base;
             let applied = Command::decode(&entry.command).map_or(Applied::Done, |command| {
+                items += state.items_moved_by(&command);
                 state.apply(replica.table_mut(), entry.index, command, &mut arrived)
             });
             self.pending.applied(entry.index);
-            self.feed.record(entry.index, &arrived);
             if let Applied::Decided(index) = applied {
                 let released = self.base.state.outgoing[&index].released();
                 released.for_each(|(key, _)| self.recent.forget(KeyHash::of(key)));
             }
-            if let Some(leader) = &mut self.leader {
-                leader.welcome(now, &self.base, &arrived);
+            for (hash, mark) in arrived.drain(..) {
+                self.feed.record(entry.index, hash);
+                if let Some(leader) = &mut self.leader {
+                    leader.ledger.arrived(now, hash, mark);
+                }
             }
             self.conclude(now, entry.term, entry.index, applied);
-            arrived.clear();
             applied_any = true;
             bytes += entry.command.len();
+            self.has_backlog = bytes >= APPLY_BYTES_PER_TURN || items >= items_max;
         }
-        self.has_backlog = bytes >= APPLY_BYTES_PER_TURN;
         applied_any
     }
 

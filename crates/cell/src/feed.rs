@@ -49,10 +49,10 @@ impl Feed {
         self.subscribers.remove(&connection);
     }
 
-    pub fn record(&mut self, index: u64, arrived: &[KeyHash]) {
-        self.has_news |= !arrived.is_empty();
-        self.tail.extend(arrived.iter().map(|&hash| (index, hash)));
-        while self.tail.len() > TAIL_ITEMS_MAX {
+    pub fn record(&mut self, index: u64, arrived: KeyHash) {
+        self.has_news = true;
+        self.tail.push_back((index, arrived));
+        if self.tail.len() > TAIL_ITEMS_MAX {
             (self.tail_after, _) = self.tail.pop_front().expect("the tail is long");
         }
     }

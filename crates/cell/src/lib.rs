@@ -67,6 +67,8 @@ pub struct Cell {
     leader: Option<Leader>,
     /// Whether the last turn left entries that could have been applied.
     has_backlog: bool,
+    /// Requests since the last turn.
+    requests: usize,
 }
 
 impl Cell {
@@ -82,6 +84,7 @@ impl Cell {
             evidence: Evidence::new(now),
             leader: None,
             has_backlog: false,
+            requests: 0,
         };
         cell.set_map(map);
         cell
@@ -124,6 +127,7 @@ impl Cell {
     /// Takes a request from the data port.
     pub fn handle_request(&mut self, now: Time, connection: ConnectionId, request: Request) {
         let asker = Asker { connection, id: request.id };
+        self.requests += 1;
         match request.body {
             _ if request.cell != self.base.state.id => self.base.refuse(asker, Refusal::WrongCell),
             RequestBody::Read(read) => self.read(now, asker, read),

@@ -89,6 +89,11 @@ impl FrameReader {
         self.buffer.capacity()
     }
 
+    /// Whether a whole frame has been read from the stream, and waits to be handed over.
+    pub fn has_frame(&self) -> bool {
+        self.declared_bytes().is_some_and(|length| self.buffer.len() >= LENGTH_BYTES + length)
+    }
+
     /// Refuses frames longer than this from now on.
     pub fn limit_frames(&mut self, frame_bytes_max: usize) {
         self.frame_bytes_max = frame_bytes_max;

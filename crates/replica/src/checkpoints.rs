@@ -104,8 +104,10 @@ impl Replica {
     }
 
     fn note_synced_checkpoint(&mut self) {
+        // Asked even when none is running, because the table tidies up a little each time.
+        let synced = self.table.synced();
         let Some(running) = &self.checkpoints.running else { return };
-        if self.table.synced() >= running.ticket {
+        if synced >= running.ticket {
             self.checkpoints = Checkpoints::new(running.index);
         }
     }

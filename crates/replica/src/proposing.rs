@@ -10,6 +10,9 @@ use huddle_wire::{Time, probe};
 
 use crate::{Position, ProposeError, Replica};
 
+/// So much is worth a sync of its own, and more would hold up reads while it is sent.
+const LINGERING_BYTES_MAX: usize = 64 << 10;
+
 /// How soon an entry is wanted. One that lingers goes along with any later one that is more urgent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
@@ -48,6 +51,8 @@ impl Replica {
     ) -> Result<Position, ProposeError> {
         let others_due = if self.log().is_dirty() { self.linger_until } else { Time::NEVER };
         let position = self.append(command)?;
+        let is_plenty = self.log().unwritten_bytes() >= LINGERING_BYTES_MAX;
+        let urgency = if is_plenty { Urgency::Now } else { urgency };
         self.linger_until =
             others_due.min(self.saver.written_at + urgency.rest(self.saver.write_span));
         Ok(position)

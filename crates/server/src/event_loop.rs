@@ -25,10 +25,11 @@ use tokio::time::sleep_until;
 use crate::callers::Callers;
 use crate::diary::Diary;
 use crate::links::Links;
-use crate::rounds::ROUND;
 
 /// The most frames taken from one connection before the others get a turn.
 const TURN_FRAMES_MAX: usize = 64;
+/// A turn on the data port ends after this long, so that one caller's burst delays no other's reads.
+const TURN: Duration = Duration::from_micros(100);
 /// A connection that has been behind for this long has its reads refused until it is empty. This is
 /// sooner than a router asks a second server under load, so little work is done twice.
 const BEHIND_MAX: Duration = Duration::from_millis(100);
@@ -107,7 +108,7 @@ impl Server {
         &mut Source { id, port, caller, ref mut behind_since }: &mut Source,
         reader: &mut FrameReader,
     ) -> Poll<Result<(), Error>> {
-        let ends = clock::now() + ROUND;
+        let ends = clock::now() + TURN;
         for _ in 0..TURN_FRAMES_MAX {
             if !self.callers.has_room(id).ok_or(Error::Closed)? {
                 return Poll::Pending;
@@ -137,11 +138,12 @@ impl Server {
             }
             self.queue_outputs();
             self.wake.notify_one();
-            if port == Port::Data && clock::now() >= ends {
+            if port == Port::Data && reader.has_frame() && clock::now() >= ends {
                 break;
             }
         }
-        context.waker().wake_by_ref();
+        // This wakes the task only after those whose sockets have become ready meanwhile.
+        _ = pin!(tokio::task::yield_now()).poll(context);
         Poll::Pending
     }
 

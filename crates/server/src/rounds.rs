@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 
 /// How long all data connections together may work before the rest is looked at.
-pub const ROUND: Duration = Duration::from_millis(2);
+const ROUND: Duration = Duration::from_millis(2);
 
 /// Shares the thread between the data port's connections and everything else.
 #[derive(Default)]

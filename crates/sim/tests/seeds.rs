@@ -25,6 +25,8 @@ fn every_promise_holds_and_the_rare_paths_run() {
         "cell: a home ignored old news",
         "cell: adopted on a writer's proof",
         "cell: served on a reader's proof",
+        "cell: an offer was invited",
+        "cell: an ask found no room",
         "cell: cargo found no room",
         "cell: a write found no room",
         "cell: slots changed hands",

@@ -16,9 +16,9 @@ use crate::base::Base;
 use crate::purpose::{Asker, Departure, Errand};
 use crate::state::Command;
 
-const MOVE_ITEMS_MAX: usize = 1024;
-/// A move stops growing at this size, so that applying its entries doesn't hold up reads.
-const MOVE_BYTES: u64 = 256 << 10;
+/// A move stops growing at either size, because reads wait while one of its entries is applied.
+const MOVE_ITEMS_MAX: usize = 16;
+const MOVE_BYTES: u64 = 64 << 10;
 /// While some cell is down, moves that need it pile up. At this many, no more begin.
 const OPEN_MOVES_MAX: usize = 1024;
 /// An item that is written all the time never survives a move, and would hold up a drain for ever.
@@ -48,7 +48,9 @@ impl Leader {
     pub(super) fn allowance(&self, base: &Base) -> Allowance {
         let bytes = self.moving.room_bytes();
         let items = if may_begin(base) && bytes > 0 { self.free_permits(base) } else { 0 };
-        Allowance { items: self.round_items_max.min(items as usize), bytes }
+        let places = BACKLOG_ENTRIES_MAX.saturating_sub(base.proposals.len());
+        let items_max = self.round_items_max.min(places * MOVE_ITEMS_MAX);
+        Allowance { items: items_max.min(items as usize), bytes }
     }
 
     /// Begins as many moves as `items` need, and returns how many it began. The items are owned,

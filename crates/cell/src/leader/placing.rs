@@ -62,15 +62,6 @@ impl Holdings for View<'_> {
 }
 
 impl Leader {
-    /// Tells the ledger of items that an entry has just adopted.
-    pub fn welcome(&mut self, now: Time, base: &Base, arrived: &[KeyHash]) {
-        for &hash in arrived {
-            if let Some(mark) = State::with_owned(base.replica.table(), hash, |_, item| item.mark) {
-                self.ledger.arrived(now, hash, mark);
-            }
-        }
-    }
-
     pub(super) fn spend_on_ledger(&mut self, now: Time, base: &mut Base) {
         let permits = u32::try_from(self.allowance(base).items).unwrap_or(u32::MAX);
         if permits == 0 {

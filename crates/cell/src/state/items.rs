@@ -111,10 +111,17 @@ impl Applier<'_> {
             Some(record) => self.table.put(name, record.encode()),
             None => self.table.delete(name),
         });
-        if !at_home && was_live != now_live {
-            self.set_displaced(key, now_live.is_some());
-            self.set_homing(key, now_live == Some(false));
+        if at_home || was_live == now_live {
+            return;
         }
+        if (was_live, now_live) == (None, Some(true)) {
+            // Only owned items are listed. To look would be the dearest part of an arrival.
+            let is_listed = |index| key.within(index, |name| self.table.get(name).is_some());
+            debug_assert!(!is_listed(Section::Displaced) && !is_listed(Section::Homing));
+            return key.within(Section::Displaced, |name| self.table.put(name, Vec::new()));
+        }
+        self.set_displaced(key, now_live.is_some());
+        self.set_homing(key, now_live == Some(false));
     }
 
     pub(super) fn set_displaced(&mut self, key: ItemKey<'_>, listed: bool) {

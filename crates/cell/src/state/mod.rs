@@ -24,6 +24,8 @@ mod write;
 use std::collections::BTreeMap;
 
 use huddle_store::Table;
+use huddle_wire::moves::Cargo;
+use huddle_wire::policy::Mark;
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
 use serde::{Deserialize, Serialize};
 
@@ -117,7 +119,7 @@ impl State {
         table: &mut dyn Table,
         index: u64,
         command: Command,
-        arrived: &mut Vec<KeyHash>,
+        arrived: &mut Vec<(KeyHash, Mark)>,
     ) -> Applied {
         let before = self.totals.clone();
         command.prefetch(table);
@@ -128,6 +130,23 @@ impl State {
         }
         assert!(self.totals.staged_bytes <= self.totals.bytes, "staged bytes are counted");
         applied
+    }
+
+    /// How many items an entry of a move deals with, which says how long applying it takes.
+    pub fn items_moved_by(&self, command: &Command) -> usize {
+        match command {
+            Command::Begin { items, .. } => items.len(),
+            Command::Stage { cargo: Cargo::Items(parcels), .. } => parcels.len(),
+            Command::Release { items, .. } => items.len(),
+            Command::Settle { id, .. } => self.incoming.get(id).map_or(0, |it| it.items.len()),
+            Command::Repoint { pointers } => pointers.len(),
+            Command::Close { indexes } => indexes
+                .iter()
+                .filter_map(|at| self.outgoing.get(at))
+                .map(|it| it.items().len())
+                .sum(),
+            _ => 0,
+        }
     }
 
     /// Whether the cell has nothing left to answer for.
@@ -144,7 +163,7 @@ struct Applier<'a> {
     state: &'a mut State,
     table: &'a mut dyn Table,
     index: u64,
-    arrived: &'a mut Vec<KeyHash>,
+    arrived: &'a mut Vec<(KeyHash, Mark)>,
 }
 
 impl Applier<'_> {

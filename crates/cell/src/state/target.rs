@@ -56,8 +56,13 @@ impl Applier<'_> {
         let mut incoming = Incoming::default();
         match cargo {
             Cargo::Items(parcels) => {
-                let staged = parcels.into_iter().filter(|p| self.stage_item(id, p, room_bytes));
-                incoming.items = staged.map(|parcel| (parcel.position, parcel.key)).collect();
+                let mut keys = BTreeSet::new();
+                for parcel in &parcels {
+                    if !keys.contains(&parcel.key) && self.stage_item(id, parcel, room_bytes) {
+                        keys.insert(&parcel.key);
+                        incoming.items.push((parcel.position, parcel.key.clone()));
+                    }
+                }
             }
             Cargo::Slots { reserve_bytes } => {
                 if self.reserve(reserve_bytes, room_bytes) {
@@ -76,8 +81,7 @@ impl Applier<'_> {
 
     fn stage_item(&mut self, id: MoveId, parcel: &Parcel, room_bytes: u64) -> bool {
         let (key, value) = (ItemKey::new(&parcel.key), parcel.value.as_deref());
-        let repeated = State::staged(self.table, id, key).is_some();
-        if repeated || !self.reserve(charge_bytes(key.bytes, value), room_bytes) {
+        if !self.reserve(charge_bytes(key.bytes, value), room_bytes) {
             return false;
         }
         let item = Item { epoch: parcel.epoch, version: 0, mark: parcel.mark, value };
@@ -128,7 +132,7 @@ impl Applier<'_> {
         let Some(stored) = self.unstage(id, key) else { return };
         let staged = Record::decode(&stored).owned().expect("only items are staged");
         self.replace(key, Some(Record::Owned(Item { version: self.index, ..staged })));
-        self.arrived.push(key.hash);
+        self.arrived.push((key.hash, staged.mark));
     }
 
     fn unstage(&mut self, id: MoveId, key: ItemKey<'_>) -> Option<Vec<u8>> {

@@ -11,6 +11,7 @@ mod leases;
 mod moves;
 mod overload;
 mod shop;
+mod storms;
 
 use std::time::Duration;
 

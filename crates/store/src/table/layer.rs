@@ -1,6 +1,6 @@
 //! A set of changes that the table's file doesn't hold yet, and scans that see through them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map, hash_map};
 use std::ops::Bound;
 
 use bytes::Bytes;
@@ -8,6 +8,8 @@ use rustc_hash::FxHashMap;
 
 use super::file::{Change, View};
 use crate::{DiskError, Visitor};
+
+const FREED_AT_ONCE: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Layer {
@@ -17,7 +19,24 @@ pub(super) struct Layer {
     bytes: usize,
 }
 
+/// A layer that is freed a little at a time. All at once takes milliseconds, which reads wait for.
+pub(super) struct Remains {
+    changes: btree_map::IntoIter<Bytes, Option<Bytes>>,
+    by_hash: hash_map::IntoValues<u64, (Bytes, Option<Bytes>)>,
+}
+
+impl Remains {
+    /// Says whether any may be left.
+    pub fn free_some(&mut self) -> bool {
+        self.by_hash.by_ref().chain(&mut self.changes).nth(FREED_AT_ONCE).is_some()
+    }
+}
+
 impl Layer {
+    pub fn into_remains(self) -> Remains {
+        Remains { changes: self.changes.into_iter(), by_hash: self.by_hash.into_values() }
+    }
+
     pub fn set(&mut self, key: &[u8], key_hash: u64, value: Option<Bytes>) {
         let key_bytes = key.len();
         let size = |value: &Option<Bytes>| key_bytes + value.as_ref().map_or(0, Bytes::len);

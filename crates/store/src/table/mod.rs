@@ -20,7 +20,7 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::file::{TableFile, View};
-use self::layer::Layer;
+use self::layer::{Layer, Remains};
 use self::writer::{Done, Job, Writer};
 use crate::context::{Commits, Context};
 use crate::manifest::Manifest;
@@ -33,6 +33,8 @@ pub(crate) struct FileTable {
     /// Oldest first, each with the ticket that will make it durable or obsolete.
     sealed: VecDeque<(Ticket, Arc<Layer>)>,
     open: Layer,
+    /// What is left of the last layer that was dropped.
+    remains: Option<Remains>,
     /// Bytes of a replacement that the writer has yet to store.
     replacement_bytes: usize,
     issued: Ticket,
@@ -69,6 +71,7 @@ impl FileTable {
             view,
             sealed: VecDeque::new(),
             open: Layer::default(),
+            remains: None,
             replacement_bytes: 0,
             issued: Ticket(0),
             synced: Ticket(0),
@@ -149,7 +152,10 @@ impl Table for FileTable {
                 Done::Reached(ticket, view) => (self.synced, self.view) = (ticket, view),
             }
         }
-        while self.sealed.pop_front_if(|(due, _)| *due <= self.synced).is_some() {}
+        while let Some((_, layer)) = self.sealed.pop_front_if(|(due, _)| *due <= self.synced) {
+            self.remains = Arc::into_inner(layer).map(Layer::into_remains);
+        }
+        self.remains.take_if(|remains| !remains.free_some());
         self.synced
     }
 

@@ -63,6 +63,8 @@ impl Writer {
                     let commits = self.next_commits();
                     self.file
                         .commit(layers.iter().flat_map(|layer| layer.changes_from(&[])), commits)?;
+                    // So that the reader has the last of each, and frees it at its own pace.
+                    drop(layers);
                     self.reach(ticket)?;
                 }
                 Job::BeginReplacement => {

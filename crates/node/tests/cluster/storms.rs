@@ -1,0 +1,133 @@
+//! Every cell aims large values at one, and the test counts those that reach it.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use huddle_router::{Change, Found, Want};
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::moves::{Cargo, MoveMessage};
+use huddle_wire::peer::{CellMessage, PeerMessage};
+use huddle_wire::{CellId, RequestId, Settings};
+
+use crate::harness::Packet;
+use crate::shop::{Shop, hashed, key};
+
+const TARGET: CellId = CellId(0);
+const SOURCES: [CellId; 3] = [CellId(1), CellId(2), CellId(3)];
+const LARGE: Range<u32> = 1000..1200;
+static VALUE: [u8; 2048] = [7; 2048];
+
+fn open(settings: Settings) -> Shop {
+    let mut shop = Shop::open_with(12, 12, settings);
+    shop.change(LARGE.map(|item| Change::set(key(item), Bytes::from_static(&VALUE))).collect());
+    shop
+}
+
+/// The step of a move that a packet brings from the leader that took it.
+fn step(packet: &Packet) -> Option<&MoveMessage> {
+    let Packet::Peer { from, message: PeerMessage::Cell { message, .. }, .. } = packet else {
+        return None;
+    };
+    let CellMessage::Move { sender, message, .. } = message else { return None };
+    (sender == from).then_some(message)
+}
+
+/// Counts the items that are offered from now on, and the asks.
+fn count_sent(shop: &mut Shop) -> Rc<Cell<(usize, usize)>> {
+    let counts = Rc::<Cell<(usize, usize)>>::default();
+    let shared = counts.clone();
+    shop.loses = Box::new(move |packet| {
+        shared.update(|(offered, asks)| match step(packet) {
+            Some(MoveMessage::Offer { cargo: Cargo::Items(parcels), .. }) => {
+                (offered + parcels.len(), asks)
+            }
+            Some(MoveMessage::Ask { .. }) => (offered, asks + 1),
+            _ => (offered, asks),
+        });
+        false
+    });
+    counts
+}
+
+fn order_all(shop: &mut Shop) {
+    for source in SOURCES {
+        let (leader, keys) = (shop.leader_of(source).unwrap(), LARGE.map(key).collect());
+        shop.tell(leader, Control::Move { id: RequestId(1), target: TARGET, keys });
+    }
+}
+
+/// Orders every large item to the target at once, and returns how many moved.
+fn storm(shop: &mut Shop) -> usize {
+    order_all(shop);
+    shop.wait_until("all are answered", |cluster| cluster.notices.len() == SOURCES.len());
+    let moved = shop.notices.drain(..).map(|notice| match notice {
+        Notice::Moved { count, .. } => count as usize,
+        other => panic!("an order got {other:?}"),
+    });
+    moved.sum()
+}
+
+fn check_values(shop: &mut Shop) {
+    let found = shop.query(LARGE, Want::Values).found;
+    assert!(found.iter().all(|found| *found == Found::Value(Bytes::from_static(&VALUE))));
+}
+
+#[test]
+fn a_slow_target_is_sent_each_value_once() {
+    let mut shop = open(Settings { inbound_bytes_per_second: 200_000, ..hashed() });
+    let (sent, began) = (count_sent(&mut shop), shop.now);
+    let moved = storm(&mut shop);
+    assert!(shop.now - began > crate::seconds(1), "the inbound rate holds");
+    assert!(shop.locate(LARGE).iter().all(|&cell| cell == TARGET));
+    assert_eq!(sent.get().0, moved);
+    check_values(&mut shop);
+}
+
+#[test]
+fn a_full_target_is_sent_no_values() {
+    let settings =
+        Settings { capacity_bytes: 200_000, inbound_bytes_per_second: 50_000, ..hashed() };
+    let mut shop = open(settings);
+    while storm(&mut shop) > 0 {}
+    let sent = count_sent(&mut shop);
+    assert_eq!(storm(&mut shop), 0);
+    assert!(matches!(sent.get(), (0, 1..)), "{:?} offered and asked", sent.get());
+    shop.settle();
+    check_values(&mut shop);
+}
+
+#[test]
+fn a_small_move_does_not_ask() {
+    let mut shop = open(hashed());
+    let sent = count_sent(&mut shop);
+    let moved = shop.gather(LARGE.start..LARGE.start + 6, TARGET);
+    assert!(moved > 0);
+    assert_eq!(sent.get(), (moved as usize, 0));
+}
+
+#[test]
+fn a_storm_ends_though_asks_or_invitations_are_lost_and_every_leader_dies() {
+    let lost: [fn(&Packet) -> bool; 2] = [
+        |packet| matches!(step(packet), Some(MoveMessage::Ask { .. })),
+        |packet| matches!(step(packet), Some(MoveMessage::Invite { .. })),
+    ];
+    for is_lost in lost {
+        let mut shop = open(hashed());
+        shop.loses = Box::new(is_lost);
+        order_all(&mut shop);
+        shop.wait_until("one is lost", |cluster| cluster.network.iter().any(is_lost));
+        shop.run(crate::seconds(1));
+        for cell in SOURCES.into_iter().chain([TARGET]) {
+            let leader = shop.leader_of(cell).unwrap();
+            shop.kill(leader);
+            shop.start(leader);
+        }
+        shop.loses = Box::new(|_| false);
+        shop.wait_until_ready();
+        shop.settle();
+        assert!(shop.locate(LARGE).iter().all(|&cell| cell == TARGET));
+        check_values(&mut shop);
+    }
+}
