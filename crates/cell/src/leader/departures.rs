@@ -17,8 +17,8 @@ use crate::purpose::{Asker, Departure, Errand};
 use crate::state::Command;
 
 /// A move stops growing at either size, because reads wait while one of its entries is applied.
-const MOVE_ITEMS_MAX: usize = 16;
-const MOVE_BYTES: u64 = 64 << 10;
+const MOVE_ITEMS_MAX: usize = 128;
+const MOVE_BYTES: u64 = 32 << 10;
 /// While some cell is down, moves that need it pile up. At this many, no more begin.
 const OPEN_MOVES_MAX: usize = 1024;
 /// An item that is written all the time never survives a move, and would hold up a drain for ever.
