@@ -35,8 +35,8 @@ pub(super) struct Mover {
     drives: BTreeMap<u64, Drive>,
     pub repointing: Repointing,
     tick_at: Time,
-    /// What each target has been sent uninvited in this tick.
-    uninvited_bytes: BTreeMap<CellId, u64>,
+    /// What has set out for each target in this tick.
+    begun_bytes: BTreeMap<CellId, u64>,
     orders_settled: Vec<Asker>,
 }
 
@@ -165,7 +165,7 @@ impl Mover {
             return;
         }
         self.tick_at = now + TICK;
-        self.uninvited_bytes.clear();
+        self.begun_bytes.clear();
         for index in self.indexes(|_, drive| drive.step.retry().is_some_and(|it| it.at <= now)) {
             self.speak(now, base, index);
         }
@@ -208,7 +208,7 @@ impl Mover {
                 probe::hit("cell: an offer was given up");
                 return self.declined(base, id);
             }
-            None if self.goes_uninvited(base, target, size) => {
+            None if size.bytes == 0 || attempt == 0 && self.goes_uninvited(base, target, size) => {
                 (Step::Offering(retry), offer(base, id))
             }
             None => (Step::Asking(retry), MoveMessage::Ask { id, reason: outgoing.reason, size }),
@@ -226,15 +226,12 @@ impl Mover {
         base.send_move(target, message);
     }
 
-    /// Counts a move toward what its target may be sent uninvited, if that leaves room for it. All
-    /// cells together then send no more than the inbound rate.
+    /// Counts a new move toward what its target may be sent uninvited, and says whether it fits. All
+    /// cells together then send no more than the inbound rate, and none overtakes its own asks.
     fn goes_uninvited(&mut self, base: &Base, target: CellId, size: Size) -> bool {
-        let sent_bytes = self.uninvited_bytes.entry(target).or_default();
-        let fits = *sent_bytes + size.bytes <= share_bytes(base).min(UNINVITED_BYTES_MAX);
-        if fits {
-            *sent_bytes += size.bytes;
-        }
-        fits || size.bytes == 0
+        let begun_bytes = self.begun_bytes.entry(target).or_default();
+        *begun_bytes += size.bytes;
+        *begun_bytes <= share_bytes(base).min(UNINVITED_BYTES_MAX)
     }
 }
 
