@@ -155,13 +155,17 @@ No answer was wrong, and the same command brought it back. LMDB trusts its pages
 fault before our checksum is compared. A memory fault now logs a line and starts the server again,
 which checks the whole file.
 
-## A hot item hopped faster than a busy router could follow
+## A starved router chased a hot item past its deadline
 
-Found by `scripts/cpu_cost.py` on an overloaded machine, and shown by
-`an_item_that_keeps_moving_must_rest_however_fast_it_pays`. With no fault, a read failed with
-"couldn't reach" one key. No answer was wrong. Each move doubles the rent for the next, but a
-best-seller pays any rent in milliseconds, and one moved five times or more in 3 s. An item now
-rests for 1 s after its second move in a row, and for 3 s after each later one.
+Found by `scripts/cpu_cost.py` with more clusters than the machine could run. With no fault, reads
+failed with "couldn't reach" one key. No answer was wrong. The router's record showed each hop taking
+most of a second, and a best-seller having moved on meanwhile. Each move doubles the rent for the next,
+but a best-seller pays any rent in milliseconds. An item now rests for 1 s after its second move in a
+row, and for 3 s after each later one: see `an_item_that_keeps_moving_must_rest_however_fast_it_pays`.
+
+That is only part of a cure. From the redirects we had guessed at five moves in 3 s. Polling
+`HUDDLE.LOCATE` for the keys that had failed showed at most three, and two with the rest. The main cause
+was the starvation, and on a machine that is starved enough, reads still miss their deadline.
 
 ## Large moves never got their turn under a low inbound rate
 
