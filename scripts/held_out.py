@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Compares programs or policies on workloads and clusters that are drawn from seeds.
 
-Seeds 1 to 40 were used to develop the policy. Use new ones to judge a change to it:
+Seeds 1 to 40 were used to develop the policy, and 101 to 140 to check it. Judge a change on new ones:
 
     scripts/held_out.py --seeds 201-260 OLD_PROGRAM target/release/huddle target/release/huddle:periodic
 """
@@ -16,6 +16,8 @@ from statistics import geometric_mean
 FIGURES = ["fanout", "moves_per_query", "batches_per_query", "busiest_server_reads"]
 # About how many items a query of `drawn` reads.
 QUERY_ITEMS = 45
+# Added to both sides of a ratio, so that next to no moves against none is not a great loss.
+FLOOR = 0.002
 
 
 def case(seed):
@@ -46,11 +48,11 @@ def run(entrant, words):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("entrants", nargs="+", metavar="PROGRAM[:POLICY]", help="the rest are compared with the first")
-    parser.add_argument("--seeds", default="1-40")
+    parser.add_argument("--seeds", default="1-40", help="such as 1,3-14")
     parser.add_argument("--jobs", type=int, default=4)
     options = parser.parse_args()
-    first, last = map(int, options.seeds.split("-"))
-    cases = [case(seed) for seed in range(first, last + 1)]
+    spans = [[int(end) for end in span.split("-")] for span in options.seeds.split(",")]
+    cases = [case(seed) for span in spans for seed in range(span[0], span[-1] + 1)]
     rows = []
     with ThreadPoolExecutor(options.jobs) as pool:
         for words, row in zip(cases, pool.map(lambda words: [run(it, words) for it in options.entrants], cases)):
@@ -59,7 +61,7 @@ def main():
     for index, entrant in enumerate(options.entrants):
         print(f"{entrant}: fan-out {geometric_mean(row[index]['fanout'] for row in rows):.2f} (geometric mean)")
         for figure in FIGURES if index else []:
-            ratios = [(row[index][figure] + 1e-4) / (row[0][figure] + 1e-4) for row in rows]
+            ratios = [(row[index][figure] + FLOOR) / (row[0][figure] + FLOOR) for row in rows]
             lower, higher = sum(it < 0.98 for it in ratios), sum(it > 1.02 for it in ratios)
             print(f"  {figure:21} x{geometric_mean(ratios):.3f}, from {min(ratios):.2f} to {max(ratios):.2f};", end=" ")
             print(f"2% lower on {lower}, 2% higher on {higher}")
