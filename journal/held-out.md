@@ -62,7 +62,7 @@ that must evict first. It mostly changes nothing. It gained 10% on seed 6 and 20
 nearly full. *It loses with no slack at all*, which we found late: on `steady` at scale 0.3, the mean
 of seeds 1 to 5 went from 3.2 to 3.7, and one seed from 2.4 to 3.8.
 
-**Rest** mends [a bug](bugs.md#a-hot-item-hopped-faster-than-a-busy-router-could-follow).
+**Rest** is part of the cure for [a bug](bugs.md#a-starved-router-chased-a-hot-item-past-its-deadline).
 
 **Buying earlier** does help pure drift: the third row takes `drift` at scale 0.3 from 1.15 to 1.10.
 But on the family it is within noise, and a rent of 0.25 would raise the worst case for one bet from
