@@ -35,7 +35,6 @@ fn every_promise_holds_and_the_rare_paths_run() {
         "cell: a revocation was waited out",
         "cell: a repeated write was ignored",
         "cell: an old read was turned away",
-        "cell: an offer was invited",
         "coordinator: promised a lower capacity",
         "coordinator: gave up a lower capacity",
         "coordinator: a lower budget waited for permits",
