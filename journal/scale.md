@@ -60,7 +60,8 @@ machine with 8 cores:
 | short turns (never committed) | 4,338 | 79,296 |
 | `08fb2ce`: cheaper reads, and moves that give way | 11,999 | 0 |
 
-So the guess was wrong, and we dropped it. We didn't repeat the cold start at the full rate.
+So we took the guess to be wrong, and dropped it. When we repeated the cold start on the large cells,
+they collapsed again, and the guess turned out to be [a third of the answer](cold-caches.md).
 
 ## A refused offer still costs its target
 

@@ -123,7 +123,8 @@ decline offers because of its reads.
     cargo test -p huddle-node overload
 
 Beyond the peak, Huddle does less than at it: offered 50,000 a second, a machine that could do about
-34,000 answered 29,000 to 30,000, seconds late. Servers don't shed requests that have grown old.
+34,000 answered 29,000 to 30,000, seconds late. Servers didn't shed requests that had grown old.
+[They now do](cold-caches.md); we didn't repeat this run.
 
 ## A mistake in measuring
 

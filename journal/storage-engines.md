@@ -45,11 +45,42 @@ and check everything, from a warm cache.
 ## Why
 
 - LMDB reads three times as fast as redb, and lends its pages, so the kernel's cache is the only one.
-- **The price: a value of 2 KB takes a page of 4 KB.** Disk and cache need twice the data, so a cell
+- **The price: a value of 2 KB takes a page of 4 KB.** The disk needs twice the data, so a cell
   of 15 million items needs 63 GB. redb pays the same. fjall doesn't, but with a cache this small
   its reads were 35 times slower.
 - A wrong guess: that LMDB would do for the log too, if its second sync could be saved. That helped
   one log, and did nothing for 64. The cost is the seven scattered pages that a tree writes per commit.
+
+## A value of 2 KB takes 4 KB, and we kept that
+
+Two such values just miss fitting in one page. We built four other layouts in LMDB itself:
+
+    cargo build --release -p huddle-store --example layouts
+    target/release/examples/layouts whole 4096 500000      # or halves, shelves; or larger pages
+
+500,000 items are inserted in random order, and 3% of them are read. Bytes are for each item, and
+were the same in every run. Reads are the range of three rounds, on a virtual machine whose speed
+drifted, each as a share of that round's first row (1.4 to 2.4 µs). At `ff5bda1`.
+
+| layout | disk | cache, for a hot item | written, for an update | a warm read |
+|---|---|---|---|---|
+| **a page for each value (ours)** | 4,178 | 5,673 | 7,868 | 1 |
+| two halves, in leaves | 4,573 | 6,966 | 9,326 | 1.34-1.45 |
+| in leaves of 8 KiB | 4,207 | 7,990 | 12,222 | 0.72-1.08 |
+| in leaves of 16 KiB | 3,633 | 11,216 | 18,391 | 0.67-0.92 |
+| in leaves of 32 KiB | 3,500 | 13,667 | 33,030 | 0.74-0.90 |
+| shelves of 15 values, and an index | 2,283 | 7,707 | 5,840 | 1.06-1.30 |
+
+- **A wrong guess: that packing would halve the cache too.** Hot items are few and scattered, so each
+  costs at least a page whatever lies beside it. Packed, it often straddles two. Every other layout
+  needs *more* cache.
+- Halves save nothing: three fit in a leaf, and random insertion leaves about two.
+- Larger pages save 16% of the disk at most, for 2.4 times the cache and four times the writes. Their
+  warm reads were faster here, though this program lacks the store's trick of fetching values ahead,
+  which hides the extra step to a value's page. We didn't try them in a server. LMDB has no setting
+  for them: the example forges a file's header.
+- Only shelves save much. They read more slowly, and are shown at their best: a replaced value leaves
+  a hole, and reclaiming those would be a storage engine of our own.
 
 ## Finding damage
 
