@@ -43,6 +43,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [gateway-protocol](gateway-protocol.md) | How are Redis commands parsed, pipelined and bounded? |
 | [speed](speed.md) | Where did the time go? |
 | [scale](scale.md) | What broke on the way to a thousand servers? |
+| [storms](storms.md) | What do reads wait for when every cell aims at one? |
 
 ## The checks
 

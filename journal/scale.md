@@ -76,8 +76,8 @@ holds an operator's orders back while it has its share of the target's burst und
 
 One run each. It helps at the default rate, shows no gain at the low one, and doesn't reach 2x.
 
-Asking before sending the values would bound this properly, for the ledger's moves too. It costs
-every move a round trip, and we didn't build it.
+We expected that asking before sending the values would cure it. We built that later, and it was the
+smaller part of the cure: see [storms](storms.md).
 
 ## Mistakes in measuring
 
