@@ -10,13 +10,13 @@ Offered Tallow's rate with nothing in the kernel's cache, [large cells](../docs/
 stopped answering. We expected the disk: a query waited for 110 values in turn, and those disks give
 19,000 reads a second one at a time, against 120,000 when asked for 110 together.
 
-That was only the trigger. Twenty seconds in, a follower was idle 85% of the time. It had lost its
-lease, so every read went to the leader, which was then too busy to renew it.
+That was only the trigger. Twenty seconds in, the server that we profiled was idle 85% of the time.
+Followers kept losing their leases, so reads went to the leader, which was too busy to renew them.
 
 ## What each step did
 
-Two cells of 5.5 million items, 4,500 queries a second, all six caches emptied. The command is in
-[sizing](../docs/sizing.md#large-cells). One run each, and each row adds to the one above.
+Two cells of 5.5 million items, 4,500 queries a second, all six caches emptied. The command is that of
+[sizing](../docs/sizing.md#large-cells), with no warm-up and `--force-moves 1600`. One run each, and each row adds to the one above.
 
 | | queries answered | times that a server lost or regained its lease or role | after a minute |
 |---|---|---|---|

@@ -22,7 +22,7 @@ A server checks its whole table when it starts: 22 s for 5 million items, so abo
 Its peers kept 32 MiB of log for it, which is 27 s of Tallow's writes and moves. So every restart would
 have ended in a snapshot, with seven more minutes away and twice the disk.
 
-Peers now keep a sixty-fourth of the table's size, up to 1 GiB, and only while somebody lacks it. The
+Peers now keep a sixty-fourth of the table's size, up to 512 MiB, and only while somebody lacks it. The
 check and the allowance then grow together. We found this by arithmetic. The largest cell that we
 could run restarts just inside the old bound, so only a scenario test shows the fix.
 
@@ -40,8 +40,29 @@ cells, side by side, each with 21 GB on disk and 16 GB of memory, over the same 
 They were different machines, and their caches held different things, so the ratio is rough. It
 matters because a rebuild that outlasts 1 GiB of log, about 14 minutes at Tallow, starts again.
 
+## A bulk load starved a rebuild
+
 We saw that happen. While we loaded 120 MB a second into a cell, one follower fell behind, and began
-its snapshot nearly twenty times. It finished only after the load. Nothing slows writes for a follower's sake.
+its snapshot nearly twenty times. It finished only after the load.
+
+Keeping more log would only put that off, since the log is in memory. So the leader now slows its
+proposals (`replica/src/pacing.rs`). A quarter of the log that it may keep is free. Half is earned as
+the peer takes the snapshot, and after that the peer must gain ground. A trickle of 1 MiB a second
+always passes, so that a slow or dead peer can't stop its cell. We built no other rule.
+
+In the next load, of 100 MB a second, one follower fell behind by itself, and we wiped the other. Each
+was rebuilt with one snapshot, the wiped one in 40 s, while the load fell to about a tenth.
+
+    cargo test -p huddle-replica rebuilt
+
+What is still weak:
+
+- Nothing keeps a follower from falling off the log in the first place. In a bulk load a hiccup of a
+  second or two is enough, and its snapshot then needs room beside its table.
+- A rebuild at Tallow's size and load would take 13 to 16 minutes on our machines. By arithmetic, its
+  writes would be held to the trickle from the sixth minute, and the log would run out near the end.
+  A second try would fare no better. Until that is measured, pause the moves for a rebuild.
+- The leader gives the snapshot, and is the busiest server already.
 
 ## A collapse, and a fix that wasn't one
 
@@ -81,6 +102,8 @@ smaller part of the cure: see [storms](storms.md).
 
 ## Mistakes in measuring
 
+- We sized the large cells to fill their disks, and forgot that a server grows while it gives a
+  snapshot. The leader ran out of room, so the rebuild was measured again on smaller cells.
 - We ran 1,000 servers at a fan-out of 95 on a machine that other work kept filling, three times with
   the same options. Queries timed out, and gathering lagged the simulator's. All three are reported.
 - `--force-moves` starts from the same sets each time, so a second run orders them to where they
