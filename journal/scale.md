@@ -38,7 +38,7 @@ cells, side by side, each with 21 GB on disk and 16 GB of memory, over the same 
 | with the prefetch, `0b09bd8` | 144 MB/s |
 
 They were different machines, and their caches held different things, so the ratio is rough. It
-matters because a rebuild that outlasts 1 GiB of log, about 14 minutes at Tallow, starts again.
+matters because a rebuild that outlasts the log kept for it starts again.
 
 ## A bulk load starved a rebuild
 
@@ -59,9 +59,11 @@ What is still weak:
 
 - Nothing keeps a follower from falling off the log in the first place. In a bulk load a hiccup of a
   second or two is enough, and its snapshot then needs room beside its table.
-- A rebuild at Tallow's size and load would take 13 to 16 minutes on our machines. By arithmetic, its
-  writes would be held to the trickle from the sixth minute, and the log would run out near the end.
-  A second try would fare no better. Until that is measured, pause the moves for a rebuild.
+- A rebuild at Tallow's size and load would take 13 to 16 minutes on our machines. With the 1 GiB of log
+  that we first allowed, its writes would have been slowed from the sixth minute, and the log would have
+  run out near the end, at every try. A rebuild may now keep a sixteenth of the table, up to 2 GiB. That
+  slows nothing for 18 minutes, and lasts for 25. This is arithmetic, and a test of it
+  (`cargo test -p huddle-replica tallow`): we had no disk that could hold such a cell.
 - The leader gives the snapshot, and is the busiest server already.
 
 ## A collapse, and a fix that wasn't one

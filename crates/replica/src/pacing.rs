@@ -58,3 +58,25 @@ impl Replica {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use huddle_wire::{Seats, ServerId};
+
+    use super::*;
+    use crate::Config;
+
+    /// The figures are those of `docs/sizing.md`, with the slowest rebuild that it expects.
+    #[test]
+    fn a_rebuild_at_tallows_size_and_load_slows_no_write() {
+        let (table_bytes, log_bytes_per_second, seconds) = (31_000_000_000, 1_300_000, 16 * 60);
+        let seats = Seats { generation: 0, servers: [0, 1, 2].map(ServerId) };
+        let config = Config { log_bytes_max: 16 << 20, ..Config::new(ServerId(0), seats, 1) };
+
+        let mut allowance = Allowance::new(config.pinned_log_bytes_max(table_bytes), table_bytes);
+        for second in 1..=seconds {
+            allowance.note_page_taken(table_bytes as usize / seconds);
+            assert!(second * log_bytes_per_second <= allowance.bytes, "slowed after {second} s");
+        }
+    }
+}
