@@ -4,7 +4,7 @@ This audit was written from the documents and the built program alone, without r
 It shares no code with `huddle audit`. Its clients record what they send and get back while the
 cluster is broken under load, and its own checker judges the record.
 
-    scripts/independent_audit/run.py target/release/huddle    # 18 scenarios, about 45 minutes
+    scripts/independent_audit/run.py target/release/huddle    # 31 scenarios, about 80 minutes
     scripts/independent_audit/test_checks.py                  # the checks, on known-bad histories
 
 On other machines, run `load.py --gateways A,B,C --record DIR` against a new cluster, break it by
@@ -97,67 +97,95 @@ of capacity between two samples, can't be seen from outside unless an answer goe
 
 # The release
 
-A second auditor, who also read no source, checked the release, `4167404`, and added the seven
-scenarios of `harder.py`. This part supersedes the list above.
+A second auditor checked `4167404`, and added `harder.py`. A third checked release 0.2, and added
+`changing.py`, `heavy.py` and `network.py`. Neither read the source. This part supersedes the list above.
 
-**On `4167404`, no promise was found broken,** as they are now worded. Two were on earlier commits:
-one was fixed, and one narrowed. See [what was broken](#what-was-broken).
+**On `0b89cd0`, no promise was found broken.** Each scenario was run on it once.
 
 | where | commit | seed | faults | reads | writes | items moved |
 |---|---|---|---|---|---|---|
-| one machine, all 18 scenarios at once | `df83bd0` | 4 | 452 | 1,854,079 | 764,919 | 172,890 |
-| 15 virtual machines | `df83bd0` | 3 | 13 | 325,606 | 157,984 | 23,590 |
-| one machine, all 18 scenarios at once | `4167404` | 4 | 439 | 1,658,121 | 662,539 | 157,912 |
-| 15 virtual machines | `4167404` | 3 | 13 | 257,484 | 126,548 | 19,528 |
+| one machine, all 31 scenarios, about 16 at a time | `0b89cd0` | 21 | 841 | 3,739,153 | 1,611,563 | 361,963 |
+| 16 virtual machines | `0b89cd0` | 22 | 20 | 363,177 | 167,346 | 43,965 |
 
-The separate machines had eight power cuts that drop unsynced writes (three single servers, two whole
-cells, and all servers three times) and five partitions (one of them one-way). Follower reads, copies,
-moves and pipelines were on. On one machine, data was in memory.
+**One machine** had 32 cores, a load average of 50 to 80, and data in memory. Each scenario had a
+network of its own, and `strange_folders` was given `--earlier`, a build of `4167404`.
 
-## What was broken
+**Separate machines:** 15 servers, one to a machine, with mutual TLS. Follower reads, copies, moves and
+pipelines were on. Eleven power cuts dropped unsynced writes: three single servers, four whole cells
+(one on slowed disks), and all servers four times (once 3 s into a recovery). There were six partitions
+(two one-way), a cell of full disks, and a lossy network. Meanwhile a cell was drained 15 times and
+added 14 times, and the capacity was changed 24 times. Records weren't kept.
 
-- **Damage could kill a running server.** On `df83bd0`, one of `live_damage`'s 27 faults made a server
-  die without a word, where it should restart by itself. Repeating that fault 132 times killed one
-  more, with SIGSEGV. No answer was wrong. `4167404` restarts on a memory fault.
-  In 552 more such faults, it did so 4 times, and no server died.
-- **Promise 4 was narrowed, not fixed.** On `df95fa0` (`steering`, seed 3), a server that was replaying
-  its log held 282,099 bytes, after the capacity had been lowered from 311,974 to 277,214. The
-  promises now say that a lower capacity binds a server once it has caught up. The check was loosened
-  to match: a server that isn't ready is held to the capacity that its peers had at its place in the log.
-  Both were later undone: [the system was fixed](lowering-limits.md), and the promise and the check
-  are again as first written.
+**The checks can fail.** On those machines with `fsync` stubbed out, one power cut broke 1,474 of 1,974
+keys. `test_checks.py` has known-bad histories for the checks of limits and of moves' replies too.
 
-## Verdicts on `4167404`
+## The checks were too lenient
+
+- Moves were held to the *highest* budget ever shown, so a lowered budget wasn't checked at all.
+  Now every minute is held to what was promised as it ended (`bounds.py`).
+- Bytes were compared only with the capacity in the same status. Now a confirmed capacity also binds
+  everything that any server has reported before it, in a status or in its own metrics.
+- A command that was never answered passed, as did `FULL` for a delete, and a failure later than 3 s
+  with two servers down. Nothing looked at an error from `HUDDLE.MOVE`.
+
+## Verdicts
+
+The figures are from the one machine, on `0b89cd0`.
 
 | promise | evidence | verdict |
 |---|---|---|
-| 1. Acknowledged writes survive crashes, moves and power cuts | linearizability, and reading all back | kept |
-| 2. Reads return the latest value; every key is returned or named | the same; 309,614 copy hits in the runs that count them | kept |
+| 1. Acknowledged writes survive crashes, moves and power cuts | linearizability, and reading all back; also on separate machines | kept |
+| 1. A lone server, or a full disk, acknowledges nothing | `two_down`; two machines with full disks stopped, and nothing was lost | kept |
+| 2. Reads return the latest value; every key is returned or named | the same; 614,964 copy hits in the runs that count them | kept |
+| `UNAVAILABLE` and `FULL` change nothing; `UNKNOWN` applies at most once; a delete always fits | 2,224, 9,011 and 2,624 such writes | kept |
 | 3. One owner | a census at rest; mid-move, only through linearizability | kept, as far as it shows |
-| 4. Capacity | peaked at 99.9%, while it was set anew 33 times | kept, as narrowed |
-| 4. Budget | at most 261 observed changes of owner a minute, of 300 | kept |
-| 5. Fan-out | 17,546 queries against a capture, with and without copies: no difference | kept |
-| 6. Faults cost time, never a right answer | all of the above, also with TLS and a password, and with saturated servers | kept |
-| One server down: served within 2 s; two down: failing within 3 s | at worst 0.92 s; 2.95 s | kept |
-| A pipeline is ordered by key | 270,029 pipelined commands, under faults | kept |
-| Adding and draining cells finishes | 19 of each, under faults, some with copies in use | kept |
-| Strangers are kept out; no password in a log; limits on keys, values and commands | `secured`, `limits` | kept |
-| Live damage, empty disks, the override, spares, rolling restarts | their scenarios | kept |
+| 4. Capacity, while it is raised and lowered | `capacities`, `steering`: 178 figures accepted and 101 refused, under faults; 99.4% full at most | kept |
+| 4. No capacity is confirmed below what an absent disk holds | `ebb`: refused with that server down, paused, rolled back, rebuilt, replaced, and drained | kept |
+| 4. Budget, while it is raised and lowered; `PENDING` ends | `budgets`: lowered three times, once while a cell was frozen for 68 s; at most 87% of it seen used | kept |
+| 4. A storm passes neither the capacity nor the inbound rate | `storm`: 99.9% of the one, and 81% of the other over 10 s | kept |
+| 5. Fan-out is what an observer counts | 36,483 queries, 97 of them failed, against a capture; with copies, overload and restarted gateways: no difference | kept |
+| 6. Faults cost time, never a right answer; bad disks heal by themselves | all of the above; `cut_off` adds partitions under TLS | kept |
+| All six, on 1,000 servers | `thousand`: 90 kills and 90 pauses in 160 s, a census, and 3,272 captured queries; no read was `UNAVAILABLE` | kept |
+| Overload is refused, never answered wrongly | `overload`: 3,865 reads and 1,763 writes refused; `saturation` | kept |
+| `HUDDLE.MOVE` counts truly, and nothing has moved after `UNAVAILABLE` | `move_orders`: 12,017 orders followed up | kept |
+| Any key and value within the limits comes back whole | `every_size`: each size below 8,400 bytes and some up to 1 MiB, rewritten, moved and damaged; `mixed_sizes`, `large_values` | kept |
+| A folder of another server, cluster or format is refused and untouched | `strange_folders` | kept |
+| One server down: served within 2 s; two down: exactly their keys fail, within 3 s | at worst 0.82 s; 2.95 s | kept |
+| A gateway may be restarted at any time | `cold_gateways`, also with 1 KiB of hints | kept |
+| A pipeline is ordered by key | 591,217 pipelined commands, under faults | kept |
+| Adding and draining cells finishes | 19 of each, under faults | kept |
+| A rolling restart, or a change of certificates, fails no read or write | `rolling`, `new_certificates`; a gateway's own restart breaks its connections | kept |
+| Strangers and old certificates are kept out; no password in a log; limits on commands | `secured`, `new_certificates`, `limits` | kept |
+| Live damage, empty disks, the override, spares | their scenarios | kept |
 
-## Other findings
+## What was broken on earlier commits
 
-- **A restarted gateway may get no copies** while its twin keeps some. It isn't that everything gathers
-  on one cell: the largest held about half. With three cells, the shared keys' rents stay near zero,
-  probably because their owner's own queries vote against, so no copy is advised. It cost 0.1 to 0.2
-  servers a query. A read limit didn't help; with four cells, copies came back within 14 s.
-- `HUDDLE.MOVE` may take 15 s to fail when its cell is down, and holds up the replies behind it in a
-  pipeline. Its error then begins with `UNAVAILABLE`, although it says that the move may have happened.
-- The change to the first audit's owner check is sound: deleted keys that are away from home do count.
+- **A rolling restart failed some requests.** The guide said that none fails. On `7aa1857` (`rolling`,
+  seed 15), five `HUDDLE.MOVE`s got `UNKNOWN` in 24 restarts, and so did five on `0b89cd0`. The system
+  wasn't changed: the guide now promises this only of reads and writes. Nothing else was found on
+  `5ac8800`, `b901397` or `7aa1857`, in 28 runs.
+- **Promise 4, after lowering the capacity.** On `df95fa0` (`steering`, seed 3), a server that was
+  replaying its log held 282,099 bytes, under a capacity of 277,214. For `4167404` the promise was
+  narrowed, and the check loosened to match. Both were undone: [the system was fixed](lowering-limits.md).
+- **Damage could kill a running server.** On `df83bd0`, 2 of 159 such faults killed one, where it should
+  restart by itself. No answer was wrong. `4167404` restarts on a memory fault, and none died in 552.
+- **On `4167404`,** `HUDDLE.MOVE` said `UNAVAILABLE` when items might have moved; it now says `UNKNOWN`.
+  A restarted gateway could get no copies among three cells. `growth`, which showed it, now ends with
+  47,727 copy hits, though it doesn't assert that.
+
+## Runs that gave no verdict
+
+On `5ac8800`, the first runs of `capacities`, `ebb`, `budgets`, `move_orders` and `storm` crashed the
+checker: `moves_last_minute` can be null. Their records were judged again with that mended, and showed no
+breach, but the scenarios' own expectations were lost. The first `storm` reached only half its inbound
+rate, and copies eased the first `overload`, so both were made harder.
 
 ## Still not covered
 
-Clocks that run at different rates, or stop. Full and slow disks, and a lossy network, since `61f0ea4`.
-TLS between separate machines, changing certificates, and the operator's own password. Changing the
-budget. The gateway's limits on clients and buffers. RESP3. More than six cells. The client library
-was judged only by `huddle bench`'s own check. Two owners at one instant, or an excess of capacity
-between two samples, still can't be seen from outside unless an answer goes wrong.
+Clocks that run at different rates, or stop. A machine lost for good, since `61f0ea4`. The operator's own
+password, the gateway's limit on clients, RESP3, and servers with different wire versions. The client
+library was judged only by `huddle bench`'s own check. Tables were tens of megabytes at most, so nothing
+here tests a cold cache or a long rebuild. The 1,000 servers held 11,428 keys, under a light load.
+Counts of moves from outside are lower bounds, so a small excess over the budget or the inbound rate could
+pass. Two owners at one instant, or an excess of capacity between two samples, still can't be seen
+unless an answer goes wrong.

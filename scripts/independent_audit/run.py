@@ -4,7 +4,7 @@
 Each scenario starts a cluster, loads it with recording clients, breaks it, and checks the record.
 Records, logs and the list of faults stay in --dir. It needs Linux; Counting fan-out needs tcpdump and root.
 `cut_off` needs nft, and a network of its own: `unshare -n sh -c "ip link set lo up; run.py ..."`.
-`thousand` needs 8 GB of memory.
+`thousand` needs about 8 GB of memory.
 """
 
 import argparse
