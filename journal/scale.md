@@ -107,6 +107,8 @@ smaller part of the cure: see [storms](storms.md).
 - We sized the large cells to fill their disks, and forgot that a server grows while it gives a
   snapshot. The leader ran out of room, so the rebuild was measured again on smaller cells.
 - We ran 1,000 servers at a fan-out of 95 on a machine that other work kept filling, three times with
-  the same options. Queries timed out, and gathering lagged the simulator's. All three are reported.
+  the same options. Its load reached 150 to 460. Fan-out was 6.2, 17.3 and 7.8 against the simulator's 3.3
+  (`61f0ea4`, `08fb2ce`, `39e3304`), and 11,000 to 81,000 reads failed. We feared a real overload. With the
+  machine nearly to itself, `1f52598` matched the simulator and failed nothing, with values eight times as large.
 - `--force-moves` starts from the same sets each time, so a second run orders them to where they
   already are. We asked for 750 moves a second and got 183. The tables give the moves that happened.
