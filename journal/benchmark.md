@@ -40,6 +40,32 @@ p99. A rate passes only with no error at all, in reads or writes.
 - A rate that overwhelmed Redis left a backlog, and the next, lower rate had a p50 of 546 ms. A
   phase now waits for its backlog before the next begins.
 
+## How long a peak is held
+
+At first each rate was held for 2 s, and `4cd2c13` had peaks of 47,230 on `steady` and 16,993 on `tallow`.
+That was 2.03 times `v0.1.0` (worst 1.41). But `tallow` is bursty, and 2 s can fall between its bursts.
+Every rate is now held for 10 s, which gives 44,803, 14,575 and 1.58 times. A rate that fails is cut short,
+so this costs little more than a short search followed by a long confirmation would.
+
+Other things had changed too, so we ran the program from before them, `1f52598`, alternately with the
+new one, at 399 servers. Its `tallow` peak is no higher when held for 10 s. `steady` may have lost 1 to 2%.
+
+    scripts/compare.py --seed 41 --servers 399 --rows tallow --seconds 10 --warmup 2 --settle 20 \
+        --systems huddle,baseline --baseline OLD --baseline-copies 2000
+    # The last three rows: --closed-only --seconds 5; --hours 1 for steady; --settle 16 for 89da5c2.
+
+| queries a second | new commit | its runs | `1f52598` |
+|---|---|---|---|
+| `tallow`, peak | `5ac8800` | 14,208; 15,256; 16,439 | 15,029; 13,987; 13,424 |
+| `tallow`, closed loop | `5ac8800` | 20,296; 21,793; 19,864 | 21,469; 18,374; 19,177 |
+| `tallow`, closed loop | `89da5c2` | 21,162; 20,634; 20,617 | 20,403; 20,667; 19,815 |
+| `steady`, closed loop | `5ac8800` | 39,966; 42,415; 43,216 | 42,543; 43,413; 43,385 |
+| `steady`, closed loop | `89da5c2` | 37,081; 40,677; 40,475 | 41,141; 41,963; 40,518 |
+
+With TLS, `5ac8800` did 30,783, 31,307 and 32,115 on `steady`. One trial of the script, `b901397` at 48
+servers with one run of each fault, had no failed read. Its longest wait was 553 ms, and the p99 of the
+second in which a leader was lost was 360 ms when killed and 176 ms when paused.
+
 ## Choices that affect the comparison
 
 - Redis gets the same pacing and checks. Its client writes from the caller's stack, and checks

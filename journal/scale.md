@@ -6,7 +6,7 @@ are in [sizing](../docs/sizing.md). This is what we changed, and what we got wro
 
 ## Suspects that were innocent
 
-| we expected trouble from | what we found |
+| we expected trouble from | what we found, on 8 cores at the time |
 |---|---|
 | 400 routers, each connected to 333 cells | 0.16% of a core for a server, and 4.5% for the coordinator |
 | whole maps, outlooks and overviews being sent | they are in those figures |
