@@ -100,23 +100,28 @@ of capacity between two samples, can't be seen from outside unless an answer goe
 A second auditor checked `4167404`, and added `harder.py`. A third checked release 0.2, and added
 `changing.py`, `heavy.py` and `network.py`. Neither read the source. This part supersedes the list above.
 
-**On `0b89cd0`, no promise was found broken.** Each scenario was run on it once.
+**On the release, `9d25702`, no promise was found broken,** nor on `0b89cd0` just before it. Each
+scenario was run once on each.
 
 | where | commit | seed | faults | reads | writes | items moved |
 |---|---|---|---|---|---|---|
 | one machine, all 31 scenarios, about 16 at a time | `0b89cd0` | 21 | 841 | 3,739,153 | 1,611,563 | 361,963 |
 | 16 virtual machines | `0b89cd0` | 22 | 20 | 363,177 | 167,346 | 43,965 |
+| one machine, the same | `9d25702` | 31 | 852 | 3,839,035 | 1,665,897 | 368,141 |
+| 16 virtual machines | `9d25702` | 32 | 20 | 350,686 | 161,150 | 39,119 |
 
-**One machine** had 32 cores, a load average of 50 to 80, and data in memory. Each scenario had a
+The figures below are for `9d25702`.
+
+**One machine** had 32 cores, a load average of 30 to 80, and data in memory. Each scenario had a
 network of its own, and `strange_folders` was given `--earlier`, a build of `4167404`.
 
 **Separate machines:** 15 servers, one to a machine, with mutual TLS. Follower reads, copies, moves and
-pipelines were on. Eleven power cuts dropped unsynced writes: three single servers, four whole cells
+pipelines were on. Eleven power cuts dropped unsynced writes: three single servers, a cell's three servers four times
 (one on slowed disks), and all servers four times (once 3 s into a recovery). There were six partitions
-(two one-way), a cell of full disks, and a lossy network. Meanwhile a cell was drained 15 times and
-added 14 times, and the capacity was changed 24 times. Records weren't kept.
+(two one-way), a cell of full disks, and a lossy network. Meanwhile a cell was drained 13 times and
+added 12 times, and the capacity was changed 17 times. Records weren't kept.
 
-**The checks can fail.** On those machines with `fsync` stubbed out, one power cut broke 1,474 of 1,974
+**The checks can fail.** On those machines with `fsync` stubbed out, one power cut broke 1,459 of 1,938
 keys. `test_checks.py` has known-bad histories for the checks of limits and of moves' replies too.
 
 ## The checks were too lenient
@@ -130,30 +135,30 @@ keys. `test_checks.py` has known-bad histories for the checks of limits and of m
 
 ## Verdicts
 
-The figures are from the one machine, on `0b89cd0`.
+The counts are from the one machine.
 
 | promise | evidence | verdict |
 |---|---|---|
 | 1. Acknowledged writes survive crashes, moves and power cuts | linearizability, and reading all back; also on separate machines | kept |
 | 1. A lone server, or a full disk, acknowledges nothing | `two_down`; two machines with full disks stopped, and nothing was lost | kept |
-| 2. Reads return the latest value; every key is returned or named | the same; 614,964 copy hits in the runs that count them | kept |
-| `UNAVAILABLE` and `FULL` change nothing; `UNKNOWN` applies at most once; a delete always fits | 2,224, 9,011 and 2,624 such writes | kept |
+| 2. Reads return the latest value; every key is returned or named | the same; 675,722 copy hits in the runs that count them | kept |
+| `UNAVAILABLE` and `FULL` change nothing; `UNKNOWN` applies at most once; a delete always fits | 2,305, 10,651 and 2,519 such writes | kept |
 | 3. One owner | a census at rest; mid-move, only through linearizability | kept, as far as it shows |
-| 4. Capacity, while it is raised and lowered | `capacities`, `steering`: 178 figures accepted and 101 refused, under faults; 99.4% full at most | kept |
+| 4. Capacity, while it is raised and lowered | `capacities`, `steering`: 181 figures accepted and 99 refused, under faults; 99.4% full at most | kept |
 | 4. No capacity is confirmed below what an absent disk holds | `ebb`: refused with that server down, paused, rolled back, rebuilt, replaced, and drained | kept |
-| 4. Budget, while it is raised and lowered; `PENDING` ends | `budgets`: lowered three times, once while a cell was frozen for 68 s; at most 87% of it seen used | kept |
-| 4. A storm passes neither the capacity nor the inbound rate | `storm`: 99.9% of the one, and 81% of the other over 10 s | kept |
-| 5. Fan-out is what an observer counts | 36,483 queries, 97 of them failed, against a capture; with copies, overload and restarted gateways: no difference | kept |
+| 4. Budget, while it is raised and lowered; `PENDING` ends | `budgets`: lowered three times, once while a cell was frozen for 68 s; at most 89% of it seen used | kept |
+| 4. A storm passes neither the capacity nor the inbound rate | `storm`: 99.9% of the one, and 94% of the other over 10 s | kept |
+| 5. Fan-out is what an observer counts | 37,401 queries, 89 of them failed, against a capture; with copies, overload and restarted gateways: no difference | kept |
 | 6. Faults cost time, never a right answer; bad disks heal by themselves | all of the above; `cut_off` adds partitions under TLS | kept |
-| All six, on 1,000 servers | `thousand`: 90 kills and 90 pauses in 160 s, a census, and 3,272 captured queries; no read was `UNAVAILABLE` | kept |
-| Overload is refused, never answered wrongly | `overload`: 3,865 reads and 1,763 writes refused; `saturation` | kept |
-| `HUDDLE.MOVE` counts truly, and nothing has moved after `UNAVAILABLE` | `move_orders`: 12,017 orders followed up | kept |
+| All six, on 1,000 servers | `thousand`: 80 kills and 80 pauses in 150 s, a census, and 2,990 captured queries; 9 reads were `UNAVAILABLE`, all while two servers of one cell were down | kept |
+| Overload is refused, never answered wrongly | `overload`: 4,502 reads and 1,760 writes were `UNAVAILABLE`, from load or faults; `saturation` | kept |
+| `HUDDLE.MOVE` counts truly, and nothing has moved after `UNAVAILABLE` | `move_orders`: 12,070 orders followed up | kept |
 | Any key and value within the limits comes back whole | `every_size`: each size below 8,400 bytes and some up to 1 MiB, rewritten, moved and damaged; `mixed_sizes`, `large_values` | kept |
 | A folder of another server, cluster or format is refused and untouched | `strange_folders` | kept |
-| One server down: served within 2 s; two down: exactly their keys fail, within 3 s | at worst 0.82 s; 2.95 s | kept |
+| One server down: served within 2 s; two down: exactly their keys fail, within 3 s | at worst 0.81 s; 2.95 s | kept |
 | A gateway may be restarted at any time | `cold_gateways`, also with 1 KiB of hints | kept |
-| A pipeline is ordered by key | 591,217 pipelined commands, under faults | kept |
-| Adding and draining cells finishes | 19 of each, under faults | kept |
+| A pipeline is ordered by key | 613,596 pipelined commands, under faults | kept |
+| Adding and draining cells finishes | 20 of each, under faults | kept |
 | A rolling restart, or a change of certificates, fails no read or write | `rolling`, `new_certificates`; a gateway's own restart breaks its connections | kept |
 | Strangers and old certificates are kept out; no password in a log; limits on commands | `secured`, `new_certificates`, `limits` | kept |
 | Live damage, empty disks, the override, spares | their scenarios | kept |
@@ -161,7 +166,7 @@ The figures are from the one machine, on `0b89cd0`.
 ## What was broken on earlier commits
 
 - **A rolling restart failed some requests.** The guide said that none fails. On `7aa1857` (`rolling`,
-  seed 15), five `HUDDLE.MOVE`s got `UNKNOWN` in 24 restarts, and so did five on `0b89cd0`. The system
+  seed 15), five `HUDDLE.MOVE`s got `UNKNOWN` in 24 restarts, and so did four on `9d25702`. The system
   wasn't changed: the guide now promises this only of reads and writes. Nothing else was found on
   `5ac8800`, `b901397` or `7aa1857`, in 28 runs.
 - **Promise 4, after lowering the capacity.** On `df95fa0` (`steering`, seed 3), a server that was
@@ -171,7 +176,7 @@ The figures are from the one machine, on `0b89cd0`.
   restart by itself. No answer was wrong. `4167404` restarts on a memory fault, and none died in 552.
 - **On `4167404`,** `HUDDLE.MOVE` said `UNAVAILABLE` when items might have moved; it now says `UNKNOWN`.
   A restarted gateway could get no copies among three cells. `growth`, which showed it, now ends with
-  47,727 copy hits, though it doesn't assert that.
+  70,601 copy hits, though it doesn't assert that.
 
 ## Runs that gave no verdict
 
@@ -185,7 +190,8 @@ rate, and copies eased the first `overload`, so both were made harder.
 Clocks that run at different rates, or stop. A machine lost for good, since `61f0ea4`. The operator's own
 password, the gateway's limit on clients, RESP3, and servers with different wire versions. The client
 library was judged only by `huddle bench`'s own check. Tables were tens of megabytes at most, so nothing
-here tests a cold cache or a long rebuild. The 1,000 servers held 11,428 keys, under a light load.
+here tests a cold cache or a long rebuild,
+nor the one constant that changed after `0b89cd0`, which matters only for tables over 8 GiB. The 1,000 servers held 11,508 keys, under a light load.
 Counts of moves from outside are lower bounds, so a small excess over the budget or the inbound rate could
 pass. Two owners at one instant, or an excess of capacity between two samples, still can't be seen
 unless an answer goes wrong.
