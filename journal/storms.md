@@ -98,6 +98,17 @@ Other moves are about as fast as they were, with `90bb44b`:
 
 That last p99 was worse in both runs, and we don't know why.
 
+## The release, on a quiet machine
+
+We measured `9d25702` again with nothing else running, and with the sources on 20 cores instead of 6.
+It was **worse than the table above**: 2.8 to 3.9 ms while filling, which is 4.3 to 5.4 times the p99
+before. With ledgers it was 1.1 to 2.3 times. [Sizing](../docs/sizing.md#moves) has each run.
+
+A quiet machine has a lower p99 to begin with, but that isn't all of it. We guess that operators with more
+cores send their look-ups in sharper bursts, since ledgers, which make none, fill as fast and hurt less.
+We didn't check that, nor run the old program this way. So the aim is missed, after three attempts:
+pacing orders, asking first, and smaller slices of work.
+
 ## Mistakes in measuring
 
 - With three servers on four shared cores, the kernel often ran one behind another for milliseconds.
