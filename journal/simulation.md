@@ -52,5 +52,8 @@ Servers came back with an empty disk 166,320 times, and with an old one 122,217 
 paths that ran were a log that doesn't continue its table (292 times), and a new home dropping a
 pointer to a deleted key (350). `cargo test` runs the first 2,000 seeds, and each planted bug.
 
+The release, `9d25702`, ran 200,000 new seeds (`--first 2000000`): 2,534,704 faults and 308,871,128
+operations, and none broke a promise. Nor did 200,000 others at `0b89cd0` (`--first 1000000`).
+
 It leaves out sockets, TLS, the storage engines, the gateway, values over 120 bytes, and more than
 40 keys. [The audit](audit.md) covers those.
