@@ -59,14 +59,16 @@ def refusal(connection, *words):
     return ""
 
 
-def admits_stranger(address):
-    """Whether a port keeps a TLS connection from somebody with no certificate."""
+def admits(address, certificates, wait_seconds):
+    """Whether a port keeps a TLS connection from somebody with these certificates, or with none."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    if certificates:
+        context.load_cert_chain(certificates / "member.pem", certificates / "member.key")
     host, port = address.rsplit(":", 1)
     try:
-        with context.wrap_socket(socket.create_connection((host, int(port)), 3)) as stranger:
-            return bool(stranger.recv(1))
+        with context.wrap_socket(socket.create_connection((host, int(port)), wait_seconds)) as caller:
+            return bool(caller.recv(1))
     except TimeoutError:
         return True
     except OSError:
@@ -89,7 +91,7 @@ def secured(run):
         run.expect(promise, refusal(stranger, "AUTH", "guess").startswith("WRONGPASS"), "a wrong password")
         run.expect(promise, refusal(stranger, *words).startswith("NOAUTH"), str(words))
     for address in manifest["servers"][0]["address"], manifest["servers"][0]["peer_address"]:
-        run.expect(promise, not admits_stranger(address), address)
+        run.expect(promise, not admits(address, None, wait_seconds=3), address)
 
     with copies_in_use(run):
         run.inflict_all()

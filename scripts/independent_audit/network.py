@@ -4,13 +4,12 @@ import itertools
 import shutil
 import signal
 import socket
-import ssl
 import subprocess
 import time
 
 import faults
 from fanout import Observer
-from harder import READ_LIMIT, check_pipelines, copies_in_use
+from harder import READ_LIMIT, admits, check_pipelines, copies_in_use
 from record import lines_of
 from scenarios import is_failure
 
@@ -93,21 +92,6 @@ def cut_off(run):
     check_pipelines(run)
 
 
-def admits(address, certificates):
-    """Whether a port keeps a TLS connection from somebody with these certificates."""
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-    context.load_cert_chain(certificates / "member.pem", certificates / "member.key")
-    host, port = address.rsplit(":", 1)
-    try:
-        with context.wrap_socket(socket.create_connection((host, int(port)), 2)) as caller:
-            return bool(caller.recv(1))
-    except TimeoutError:
-        return True
-    except OSError:
-        return False
-
-
 def new_certificates(run):
     """The certificates are changed under load, as the guide says. Only a gateway's own restart fails requests."""
     old, new = make_certificates(run, "old"), make_certificates(run, "new")
@@ -117,7 +101,7 @@ def new_certificates(run):
 
     def expect_only(member, stranger):
         for address in run.cluster.servers[0].address, run.cluster.servers[0].peer_address:
-            kept = admits(address, member) and not admits(address, stranger)
+            kept = admits(address, member, wait_seconds=2) and not admits(address, stranger, wait_seconds=2)
             run.expect("only the current authority's members get in", kept, f"{address}, for {member.name}")
 
     expect_only(old, new)
