@@ -7,6 +7,16 @@ use huddle_wire::planted::{self, Bug};
 
 use crate::world::{World, seconds};
 
+/// Cell 0 wants the whole budget, and has just heard of its first grant.
+fn just_granted() -> World {
+    let mut world = World::founded(9, 9, 1000);
+    world.cell(0).wants = 1000;
+    while world.cell(0).directive.as_ref().is_none_or(|it| it.granted_total == 0) {
+        world.run(Duration::from_millis(10));
+    }
+    world
+}
+
 fn greedy() -> World {
     let mut world = World::founded(9, 9, 1000);
     (0..3).for_each(|cell| world.cell(cell).wants = 50);
@@ -32,11 +42,7 @@ fn reusing_a_permit_early_is_caught() {
 
 #[test]
 fn a_permit_held_by_a_frozen_cell_is_not_granted_again() {
-    let mut world = World::founded(9, 9, 1000);
-    world.cell(0).wants = 1000;
-    while world.cell(0).directive.as_ref().is_none_or(|it| it.granted_total == 0) {
-        world.run(Duration::from_millis(10));
-    }
+    let mut world = just_granted();
     world.cell(0).frozen = true;
     world.cell(1).wants = 1000;
     world.run(seconds(200));
@@ -110,11 +116,7 @@ fn a_lower_budget_is_promised_only_once_the_last_minute_fits_in_it() {
 
 #[test]
 fn a_lower_budget_waits_for_the_permits_of_a_frozen_cell() {
-    let mut world = World::founded(9, 9, 1000);
-    world.cell(0).wants = 1000;
-    while world.cell(0).directive.as_ref().is_none_or(|it| it.granted_total == 0) {
-        world.run(Duration::from_millis(10));
-    }
+    let mut world = just_granted();
     (world.cell(0).frozen, world.cell(0).wants) = (true, 0);
     assert_eq!(world.order(Order::SetMoveBudget(1)), Ok(Effect::Pending));
     world.start(world.leader().unwrap());
