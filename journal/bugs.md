@@ -174,3 +174,17 @@ Found by reading the code, and shown by
 source asks for 6 s, and a value of 1 MB takes 10 s at 100 KB a second. The next move joined an empty
 queue and gave up before its turn. That unused turn put the one after it off by another 10 s, and so
 on. A move now joins only if its turn is less than a second away.
+
+## An error named a key that had been written
+
+Found from outside, and shown by `a_key_that_a_command_repeats_has_one_outcome`. The writes of a key
+that one `MSET` repeats went one round trip at a time, and the reply named the key if any of them
+failed. So 20,000 repeats ran out of time and said `UNAVAILABLE`, and a small value followed by a
+large one said `FULL`, both after writing. A command now keeps only its last change to each key. The
+router and the client library give each change its own outcome, and never had the fault.
+
+## A refused `SELECT` let writes land in database 0
+
+Found from outside, and shown by `after_a_refused_select_no_key_is_touched_until_one_succeeds`. Some
+clients log the error and carry on. Such a connection now has no database, and gets an error for
+every command on keys until a `SELECT` succeeds.

@@ -1,13 +1,15 @@
 //! The commands that the gateway knows, and the steps that the cluster's commands become.
 //!
 //! Invariant: a step is within every limit, so a bad command changes nothing, and can't spoil the
-//! commands that are sent to the cluster with it.
+//! commands that are sent to the cluster with it. A step changes each key at most once, so that
+//! what its reply says of a key is the whole truth about that key.
 
 use std::str::FromStr;
 
 use bytes::Bytes;
 use huddle_client::{CellId, Change, Condition, Order, Rejected, ServerId};
 use huddle_wire::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
+use rustc_hash::FxHashSet;
 
 use crate::resp::Reply;
 
@@ -168,7 +170,18 @@ pub fn changes(form: WriteForm, arguments: Vec<Bytes>) -> Result<Vec<Change>, Re
     };
     check_keys(changes.iter().map(|change| &change.key))?;
     changes.iter().flat_map(|change| &change.value).try_for_each(check_value)?;
-    Ok(changes)
+    Ok(keep_last_of_each_key(changes))
+}
+
+/// Nobody could see the earlier values of a key that one `MSET` repeats, in Redis or here.
+fn keep_last_of_each_key(mut changes: Vec<Change>) -> Vec<Change> {
+    if changes.len() > 1 {
+        let mut seen = FxHashSet::default();
+        changes.reverse();
+        changes.retain(|change| seen.insert(change.key.clone()));
+        changes.reverse();
+    }
+    changes
 }
 
 fn condition(options: &[Bytes]) -> Result<Condition, Refusal> {

@@ -26,6 +26,7 @@ const NAME_BYTES_MAX: usize = 256;
 const NO_AUTHENTICATION: &str = "NOAUTH Authentication required.";
 const NO_TRANSACTIONS: &str = "ERR Huddle has no transactions, and runs nothing from MULTI until \
     EXEC or DISCARD; use a plain pipeline (in redis-py, pipeline(transaction=False))";
+const NO_DATABASE: &str = "ERR no database is selected, since this connection's SELECT was refused";
 
 /// Who may do what.
 #[derive(Clone, Debug, Default)]
@@ -62,6 +63,8 @@ pub struct Session<'a> {
     name: Option<Bytes>,
     wrong_passwords: u32,
     in_transaction: bool,
+    /// Some clients log a refused `SELECT` and carry on, and must not reach another database.
+    select_was_refused: bool,
     ended: bool,
 }
 
@@ -75,6 +78,7 @@ impl<'a> Session<'a> {
             name: None,
             wrong_passwords: 0,
             in_transaction: false,
+            select_was_refused: false,
             ended: false,
         }
     }
@@ -111,6 +115,8 @@ impl<'a> Session<'a> {
         };
         let ends_transaction =
             matches!(spec.kind, Kind::Exec | Kind::Discard | Kind::Reset | Kind::Quit);
+        let names_keys =
+            matches!(spec.kind, Kind::Read(_) | Kind::Write(_) | Kind::Explain | Kind::Move);
         if self.in_transaction && !ends_transaction {
             Err(NO_TRANSACTIONS.into())
         } else if spec.right > self.right && self.is_stranger() {
@@ -119,6 +125,8 @@ impl<'a> Session<'a> {
             Err(format!("NOPERM '{}' needs the operator's password", spec.name))
         } else if !spec.takes(argument_count + 1) {
             Err(command::wrong_arity(spec.name))
+        } else if self.select_was_refused && names_keys {
+            Err(NO_DATABASE.into())
         } else {
             Ok(spec.kind)
         }
@@ -148,7 +156,11 @@ impl<'a> Session<'a> {
             }
             Kind::Ping => reply(handshake::ping(&arguments)?),
             Kind::Echo => reply(Reply::Bulk(arguments.remove(0))),
-            Kind::Select => reply(handshake::select(&arguments[0])?),
+            Kind::Select => {
+                let selected = handshake::select(&arguments[0]);
+                self.select_was_refused = selected.is_err();
+                reply(selected?)
+            }
             Kind::Client => reply(self.client(&arguments)?),
             Kind::Info => reply(handshake::info()),
             Kind::Command => reply(handshake::command(&arguments)?),

@@ -128,6 +128,38 @@ fn a_full_cell_names_the_keys_that_did_not_fit() {
 }
 
 #[test]
+fn a_key_that_a_command_repeats_has_one_outcome() {
+    let cluster = TestCluster::start_with(3, |options, _| options.settings.capacity = Some(50_000));
+    let large = "v".repeat(60_000);
+    let mut talk = Talk::open(cluster.address());
+    talk.script(&format!("MSET k 1 k {large} -> -FULL k \n GET k -> $-1"));
+    talk.script(&format!("MSET k {large} k 2 -> +OK \n GET k -> $1 2"));
+
+    // One at a time, these writes would outlast the deadline.
+    let pairs: Vec<_> = (0..60_000).map(|number| ("k", number)).collect();
+    redis::cmd("MSET").arg(pairs).exec(&mut cluster.redis()).unwrap();
+    talk.script("GET k -> $5 59999");
+    let deleted = redis::cmd("DEL").arg(vec!["k"; 60_000]).query(&mut cluster.redis());
+    assert_eq!(deleted, Ok(1));
+}
+
+#[test]
+fn after_a_refused_select_no_key_is_touched_until_one_succeeds() {
+    let cluster = TestCluster::start(3);
+    Talk::open(cluster.address()).script(
+        "
+        SET who production      -> +OK
+        SELECT 99               -> -ERR DB index is out of range...
+        SET who staging         -> -ERR no database is selected...
+        GET who                 -> -ERR no database is selected...
+        PING                    -> +PONG
+        SELECT 0                -> +OK
+        GET who                 -> $10 production
+        ",
+    );
+}
+
+#[test]
 fn only_the_operators_password_steers_the_cluster() {
     let cluster = TestCluster::start_with(3, |options, scratch| {
         let (client, operator) = (scratch.join("client"), scratch.join("operator"));
