@@ -147,6 +147,14 @@ sync slowed by 2 ms (`strace -f -e inject=fdatasync,fsync:delay_enter=2000 huddl
 one key go one after another, and 2,048 commands shared one deadline, so a healthy cluster answered
 1,839 of them `UNAVAILABLE`. The gateway now starts a new round after 16 writes to one key.
 
+## A crash as a log file was created lost the disk at the second restart
+
+Found from outside, by killing servers as they rotated their logs, and shown by
+`a_log_file_left_without_a_header_survives_two_restarts`. raft-engine gives a file that has no header
+the shorter header of its first version. The next restart read the first record as the header's
+alignment, and called the disk corrupt. Replicas rotate at the same write, so all three could be lost
+together. The store now writes the missing header itself (`store/src/log_files.rs`).
+
 ## Damage to a running server's table killed it without a word
 
 Found by the independent audit's `live_damage` (seed 4, one fault of 27). Bits flipped in the live

@@ -8,6 +8,7 @@ mod context;
 mod error;
 mod folder;
 mod log;
+mod log_files;
 mod manifest;
 pub mod memory;
 mod table;

@@ -8,10 +8,7 @@
 //! The engine answers a failed *sync* with a panic, so that is how one is reported.
 
 use std::collections::VecDeque;
-use std::fs::{self, File};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -19,10 +16,10 @@ use bytes::Bytes;
 use raft_engine::{Config, Engine, LogBatch, ReadableSize, RecoveryMode};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::context::{Commits, Context, decode_numbers, encode_numbers, sync_folder};
+use crate::context::{Commits, Context, decode_numbers, encode_numbers};
 use crate::error::{damaged, require};
 use crate::worker::Worker;
-use crate::{DiskError, Log, LogContents, LogEntry, LogWrite, Ticket};
+use crate::{DiskError, Log, LogContents, LogEntry, LogWrite, Ticket, log_files};
 
 /// The engine can hold many Raft groups. We use one.
 const GROUP: u64 = 1;
@@ -31,8 +28,6 @@ const SUMMARY_KEY: &[u8] = b"summary";
 const FILE_BYTES: u64 = 2 << 20;
 /// A purge copies what is live out of the oldest 70% of the files. At this ratio that is nothing.
 const PURGE_AT_TIMES_LIVE: u64 = 4;
-/// Where a file's header gives its alignment, after a magic string and a version. Ours is zero.
-const ALIGNMENT_OFFSET: u64 = 53 + 8;
 
 pub(crate) struct FileLog {
     recovered: LogContents,
@@ -63,7 +58,6 @@ struct Writer {
 impl FileLog {
     pub fn create(context: Arc<Context>) -> Result<OpenedLog, DiskError> {
         let writer = Writer::open(context)?;
-        sync_folder(writer.engine.path().as_ref())?;
         Ok(OpenedLog { writer, recovered: LogContents::default() })
     }
 
@@ -78,7 +72,7 @@ impl FileLog {
 impl OpenedLog {
     pub fn start(self) -> Result<FileLog, DiskError> {
         let Self { mut writer, recovered } = self;
-        // After a kill, what was just read may be only in the kernel's cache.
+        log_files::sync(writer.engine.path().as_ref())?;
         writer.commit()?;
         let synced = Arc::new(AtomicU64::new(0));
         let progress = synced.clone();
@@ -113,7 +107,7 @@ impl Log for FileLog {
 impl Writer {
     fn open(context: Arc<Context>) -> Result<Self, DiskError> {
         let folder = context.current.join("log");
-        check_alignments(&folder)?;
+        log_files::prepare(&folder)?;
         let engine = Engine::open(Config {
             dir: folder
                 .to_str()
@@ -251,19 +245,6 @@ impl Writer {
         }
         Ok(())
     }
-}
-
-/// No checksum covers a file's header, and the engine allocates as much as its alignment says.
-fn check_alignments(folder: &Path) -> Result<(), DiskError> {
-    if !folder.try_exists()? {
-        return Ok(());
-    }
-    for entry in fs::read_dir(folder)? {
-        let mut alignment = [0; 8];
-        File::open(entry?.path())?.read_at(&mut alignment, ALIGNMENT_OFFSET)?;
-        require(alignment == [0; 8], "a log file's header is corrupt")?;
-    }
-    Ok(())
 }
 
 impl From<raft_engine::Error> for DiskError {

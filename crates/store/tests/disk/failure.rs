@@ -95,6 +95,28 @@ fn a_kill_loses_nothing_that_was_confirmed() {
     }
 }
 
+/// The engine creates a file, allocates it, and only then writes its header.
+#[test]
+fn a_log_file_left_without_a_header_survives_two_restarts() {
+    let unfinished = [vec![], vec![0; 69], b"RAFT-LOG-FILE".to_vec()];
+    for name in ["0000000000000002.raftlog", "0000000000000002.rewrite"] {
+        for contents in &unfinished {
+            let folder = tempfile::tempdir().unwrap();
+            for round in 1..=3 {
+                let mut disk = open(folder.path()).unwrap();
+                assert_eq!(last_round(&mut disk, "log"), round - 1);
+                let command = vec![round as u8; 30_000].into();
+                let entries = vec![LogEntry { index: round, term: 1, command }];
+                disk.log.write(LogWrite { entries, ..Default::default() });
+                drop(disk);
+                if round == 1 {
+                    std::fs::write(folder.path().join("current/log").join(name), contents).unwrap();
+                }
+            }
+        }
+    }
+}
+
 #[test]
 fn a_folder_in_use_is_neither_opened_nor_discarded() {
     let folder = tempfile::tempdir().unwrap();
