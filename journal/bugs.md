@@ -196,3 +196,8 @@ router and the client library give each change its own outcome, and never had th
 Found from outside, and shown by `after_a_refused_select_no_key_is_touched_until_one_succeeds`. Some
 clients log the error and carry on. Such a connection now has no database, and gets an error for
 every command on keys until a `SELECT` succeeds.
+## `simulate` read any file as a trace
+
+Found by giving it a `MONITOR` capture, as a new user would. It took each time, address and command
+name for a key, and printed figures that meant nothing; so it did for CSV. It now detects the format,
+says how it understood the input, and refuses files of other kinds (the trace crate's `tests/inputs.rs`).

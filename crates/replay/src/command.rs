@@ -6,8 +6,9 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use huddle_trace::Trace;
+use huddle_trace::{Input, InputOptions};
 
+use crate::verdict::verdict;
 use crate::{Causes, Config, Outcome, Sample, replay, report};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
@@ -17,12 +18,16 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 #[command(after_help = "Examples:
   huddle simulate queries.trace --servers 120 --html report.html
   huddle simulate queries.trace --servers 120 --policy hash --json
+  timeout 60 redis-cli MONITOR | huddle simulate - --servers 39
   huddle simulate builtin:tallow --servers 399 --read-limit 200 --copies 2000")]
 pub struct Args {
-    /// A file with one query a line, plain or .xz; or a workload such as builtin:tallow,scale=0.1.
+    /// A file with one query a line, a Redis MONITOR capture or CSV, each plain, gzip or xz; `-` for
+    /// standard input; or a workload such as builtin:tallow,scale=0.1.
     trace: String,
     #[command(flatten)]
     config: Config,
+    #[command(flatten)]
+    input: InputOptions,
     /// Print one JSON object.
     #[arg(long)]
     json: bool,
@@ -31,16 +36,28 @@ pub struct Args {
     html: Option<PathBuf>,
 }
 
+#[derive(serde::Serialize)]
+struct Json<'a> {
+    verdict: &'a str,
+    input: &'a str,
+    #[serde(flatten)]
+    outcome: &'a Outcome,
+}
+
 /// Runs `huddle simulate`.
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.config.check()?;
-    let trace = Trace::open(&args.trace)?;
+    let input = Input::open(&args.trace, &args.input)?;
+    let understood = input.describe();
+    if args.json {
+        eprintln!("{understood}");
+    }
     // A bad path should be known before a long replay, not after it.
     let create = |path| File::create(path).with_context(|| format!("cannot write {path:?}"));
     let html = args.html.as_ref().map(create).transpose()?;
     let started = Instant::now();
     let mut shown = started;
-    let outcome = replay(&trace, &args.config, |done, sample| {
+    let outcome = replay(&input.trace, &args.config, |done, sample| {
         if shown.elapsed() >= PROGRESS_INTERVAL {
             shown = Instant::now();
             show_progress(done, sample);
@@ -48,11 +65,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     })?;
     let pace = outcome.queries as f64 / started.elapsed().as_secs_f64();
     eprintln!("replayed {} queries, {pace:.0} a second", outcome.queries);
+    let verdict = verdict(&args.config, &outcome);
+    let details = format!("{understood}\n\n{}", describe(&outcome));
     if let Some(mut file) = html {
-        let page = report::page(&args.trace, &args.config, &outcome, &describe(&outcome))?;
+        let page = report::page(&args.trace, &args.config, &outcome, &verdict, &details)?;
         file.write_all(page.as_bytes()).context("cannot write the report")?;
     }
-    let text = if args.json { serde_json::to_string(&outcome)? } else { describe(&outcome) };
+    let text = if args.json {
+        serde_json::to_string(&Json { verdict: &verdict, input: &understood, outcome: &outcome })?
+    } else {
+        format!("{verdict}\n\n{details}")
+    };
     Ok(writeln!(std::io::stdout(), "{text}")?)
 }
 
@@ -69,11 +92,13 @@ fn describe(outcome: &Outcome) -> String {
         outcome;
     let Outcome { busiest_server_reads, mean_server_reads, peak_moves_per_minute, .. } = outcome;
     let (peak_percent, most_moves) = (outcome.peak_fill * 100.0, outcome.most_moves_of_one_item);
+    let saved = outcome.visits_saved;
     let causes = outcome.causes.map(describe_causes).unwrap_or_default();
     format!(
         "Second half of the queries
   fan-out         {fanout:.2} servers a query (p99 {fanout_p99}); hashing would touch {fanout_hashed:.2}{causes}
   moves           {moves_per_query:.4} items a query
+  saved           {saved:.2} visits a query, after the cost of those moves
   busiest server  {busiest_server_reads:.0} items a second (mean {mean_server_reads:.0})
 Whole run
   fan-out         {fanout_whole:.2} servers a query

@@ -17,6 +17,7 @@ mod policies;
 mod replay;
 mod report;
 mod routers;
+mod verdict;
 
 pub use causes::Causes;
 pub use command::{Args, run};

@@ -24,6 +24,8 @@ pub struct Outcome {
     pub fanout_p99: u64,
     /// What the mean would have been with every item at home and no copies.
     pub fanout_hashed: f64,
+    /// Visits that a query saves against hashing, less the price of its moves, over the second half.
+    pub visits_saved: f64,
     /// Items moved for each query, over the second half.
     pub moves_per_query: f64,
     /// Moves for each query, over the second half. A move is a batch of items, with a fixed cost.
@@ -182,6 +184,9 @@ impl Tally {
             fanout: second_half.fanout,
             fanout_p99: self.fanouts.value_at_quantile(0.99),
             fanout_hashed: second_half.fanout_hashed,
+            visits_saved: second_half.fanout_hashed
+                - second_half.fanout
+                - f64::from(huddle_placement::PRICE_VISITS) * second_half.moves_per_query,
             moves_per_query: second_half.moves_per_query,
             batches_per_query: batches as f64
                 / (self.current.queries - self.at_half.queries) as f64,

@@ -10,7 +10,7 @@ const RED: RGBColor = RGBColor(0xc4, 0x3c, 0x2f);
 const STYLE: &str =
     "body { font: 15px/1.5 sans-serif; max-width: 860px; margin: 2em auto; color: #222 }
 h2 { font-size: 17px; margin: 1.2em 0 0 } svg { width: 100%; height: auto }
-pre { background: #f4f5f7; padding: 1em; overflow-x: auto } span { margin-right: 1.5em }";
+pre { background: #f4f5f7; padding: 1em; white-space: pre-wrap } span { margin-right: 1.5em }";
 
 struct Line {
     name: &'static str,
@@ -18,11 +18,12 @@ struct Line {
     values: Vec<f64>,
 }
 
-/// The whole page. `figures` is the text that the command prints.
+/// The whole page. `verdict` and `figures` are the text that the command prints.
 pub fn page(
     trace: &str,
     config: &Config,
     outcome: &Outcome,
+    verdict: &str,
     figures: &str,
 ) -> anyhow::Result<String> {
     let line = |name, colour, value: &dyn Fn(&Sample) -> f64| Line {
@@ -55,8 +56,10 @@ pub fn page(
     Ok(format!(
         "<!doctype html><html lang=en><meta charset=utf-8><title>Huddle: {trace}</title>
 <style>{STYLE}</style><h1>Huddle on {trace}</h1>
+<p><strong>{}</strong></p>
 <p>{} queries at {rate} a second, on {servers} simulated servers with a slack of {slack}.
 Policy {policy}, with {copies} copies a router.</p><pre>{}</pre>{}</html>\n",
+        escape(verdict),
         outcome.queries,
         escape(figures),
         plots.concat()

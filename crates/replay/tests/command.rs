@@ -22,6 +22,7 @@ fn the_report_is_one_page_with_three_plots() {
     simulate(&[trace, "--servers", "9", "--passes", "500", "--html", report]).unwrap();
     let page = std::fs::read_to_string(report).unwrap();
     assert_eq!(page.matches("<svg").count(), 3);
+    assert!(page.find("Verdict: ").unwrap() < page.find("Read as a trace").unwrap());
     assert!(page.contains("&lt;b>.trace") && !page.contains("NaN") && !page.contains("<script"));
 }
 

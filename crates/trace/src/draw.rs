@@ -40,3 +40,10 @@ pub fn add_once(query: &mut Vec<Item>, item: Item) {
         query.push(item);
     }
 }
+
+/// A number whose natural logarithm is normally distributed, by the Box-Muller transform.
+pub fn log_normal(mean: f64, deviation: f64, rng: &mut impl Rng) -> f64 {
+    let radius = (-2.0 * (1.0 - rng.random::<f64>()).ln()).sqrt();
+    let normal = radius * (std::f64::consts::TAU * rng.random::<f64>()).cos();
+    (mean + deviation * normal).exp()
+}

@@ -18,7 +18,7 @@ pub fn generate<E>(
 ) -> Result<(), E> {
     let mut town = Town::new(workload);
     let mut query = Vec::new();
-    for _ in 0..workload.hours * workload.queries_per_hour() {
+    for _ in 0..workload.query_count() {
         town.change();
         town.fill_query(&mut query);
         sink(Operation::Query(&query))?;

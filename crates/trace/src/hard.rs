@@ -29,7 +29,7 @@ pub fn generate<E>(
     let mut crowd = Crowd::new(workload);
     let mut query = Vec::new();
     let queries_per_hour = workload.queries_per_hour();
-    for index in 0..workload.hours * queries_per_hour {
+    for index in 0..workload.query_count() {
         query.clear();
         crowd.fill_query(index * 60 / queries_per_hour, &mut query);
         sink(Operation::Query(&query))?;
@@ -137,7 +137,7 @@ impl Crowd {
         let half = self.sets.len() / 2;
         match self.workload.mix {
             Mix::Fleeting => self.read_doomed(set, FLEETING_READS, query),
-            Mix::Bait if minute < self.workload.hours * 30 => {
+            Mix::Bait if minute < self.workload.hours() * 30 => {
                 self.read_doomed(set, LASTING_READS, query)
             }
             Mix::Bait => self.read_doomed(set, BAIT_READS, query),

@@ -21,7 +21,7 @@ pub fn generate<E>(
     let drifts = matches!(workload.mix, Mix::Drift | Mix::Tallow);
     let death_odds = if drifts { shop.sets.len() as f64 / queries_per_hour as f64 } else { 0.0 };
     let mut query = Vec::new();
-    for _ in 0..workload.hours * queries_per_hour {
+    for _ in 0..workload.query_count() {
         if shop.random.random_bool(death_odds) {
             shop.replace_a_set();
         }

@@ -8,13 +8,12 @@ use std::str::FromStr;
 
 use clap::ValueEnum;
 
-use crate::{Catalogue, Operation, Trace, drawn, hard, shop};
+use crate::{Catalogue, Operation, Trace, bazaar, drawn, hard, shop};
 
 const ITEMS: f64 = 2_000_000.0;
 const QUERIES_PER_HOUR: f64 = 1_080_000.0;
-const HOURS: usize = 2;
 
-/// What the shop's customers do. The first five are kind; the rest are meant to hurt.
+/// What the shop's customers do. The first six are the reference; the rest are meant to hurt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Mix {
     /// Separate sets that last for ever.
@@ -27,6 +26,8 @@ pub enum Mix {
     Tallow,
     /// Queries with nothing in common, so that no move can pay.
     Random,
+    /// Sets that are read 3 to 10,000 times, with members that change, among one-off queries.
+    Bazaar,
     /// Every set starts with a third of its items on the same cell, so all want to gather there.
     Storm,
     /// Sets that die after six reads, just as they seem worth buying.
@@ -77,9 +78,10 @@ pub struct Workload {
     /// Chooses among traces with the same statistics.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// How long the shop is open. A set that drifts lives for about one of these hours.
-    #[arg(long, default_value_t = HOURS, value_parser = parse_hours)]
-    pub hours: usize,
+    /// How long the shop is open. A set that drifts lives for about one of these hours
+    /// [default: 2, or 1 for bazaar].
+    #[arg(long, value_parser = parse_hours)]
+    pub hours: Option<usize>,
 }
 
 fn parse_scale(text: &str) -> Result<f64, String> {
@@ -103,11 +105,11 @@ impl FromStr for Workload {
             let names: Vec<_> = values.map(|value| value.get_name().to_owned()).collect();
             format!("no workload `{name}`; there are {}", names.join(", "))
         })?;
-        let mut workload = Self { mix, scale: 1.0, seed: 1, hours: HOURS };
+        let mut workload = Self { mix, scale: 1.0, seed: 1, hours: None };
         for part in parts {
             match part.split_once('=') {
                 Some(("scale", scale)) => workload.scale = parse_scale(scale)?,
-                Some(("hours", hours)) => workload.hours = parse_hours(hours)?,
+                Some(("hours", hours)) => workload.hours = Some(parse_hours(hours)?),
                 Some(("seed", seed)) => {
                     workload.seed = seed.parse().map_err(|_| format!("bad seed `{seed}`"))?;
                 }
@@ -139,9 +141,18 @@ impl Workload {
         use Mix::{Drift, Popular, Random, Steady, Tallow};
         match self.mix {
             Steady | Drift | Popular | Tallow | Random => shop::generate(self, sink),
+            Mix::Bazaar => bazaar::generate(self, sink),
             Mix::Drawn => drawn::generate(self, sink),
             _ => hard::generate(self, sink),
         }
+    }
+
+    pub(crate) fn hours(&self) -> usize {
+        self.hours.unwrap_or(if self.mix == Mix::Bazaar { 1 } else { 2 })
+    }
+
+    pub(crate) fn query_count(&self) -> usize {
+        self.hours() * self.queries_per_hour()
     }
 
     pub(crate) fn queries_per_hour(&self) -> usize {

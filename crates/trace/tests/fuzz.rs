@@ -2,7 +2,7 @@
 
 use std::io::Read;
 
-use huddle_trace::Trace;
+use huddle_trace::{Format, Input, InputOptions, Trace};
 use liblzma::read::XzEncoder;
 use liblzma::stream::{Check, Stream};
 
@@ -14,12 +14,26 @@ fn fuzz_traces() {
         if declares_a_large_catalogue(text) {
             return false;
         }
-        let Ok(trace) = Trace::read(text).map_err(|error| error.to_string()) else { return false };
+        let options = InputOptions { format: Some(Format::Trace), ..InputOptions::default() };
+        let read = Input::read(text, &options).map_err(|error| error.to_string());
+        let Ok(Input { trace, .. }) = read else { return false };
         for &item in trace.queries().flatten() {
             let key = trace.catalogue().key(item);
             assert!(text.split(u8::is_ascii_whitespace).any(|word| word == key));
         }
         true
+    });
+}
+
+#[test]
+fn fuzz_captures_and_tables() {
+    let examples = [
+        "OK\n1.000001 [0 a:1] \"MULTI\"\n1.000002 [0 a:1] \"MGET\" \"\\x41\" \"b\"\n",
+        "order,product\n1,tea\n1,\"milk, fresh\"\n2,tea\n",
+        "tea;milk\nmilk;bread;jam\n",
+    ];
+    huddle_fuzz::fuzz("captures and tables", &examples, |text| {
+        !declares_a_large_catalogue(text) && Trace::read(text).map_err(|e| e.to_string()).is_ok()
     });
 }
 

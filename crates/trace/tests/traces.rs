@@ -70,11 +70,20 @@ fn tallow_has_its_stated_shape() {
 #[test]
 fn every_workload_names_distinct_items_of_its_catalogue() {
     for &mix in Mix::value_variants() {
-        let trace = Workload { mix, scale: 0.001, seed: 1, hours: 2 }.trace();
+        let trace = Workload { mix, scale: 0.001, seed: 1, hours: Some(2) }.trace();
         assert_eq!(trace.query_count(), 2160, "{mix:?}");
         for query in trace.queries() {
             let distinct: BTreeSet<_> = query.iter().filter(|&&item| item < 2000).collect();
             assert_eq!(distinct.len(), query.len(), "{mix:?}");
         }
     }
+}
+
+#[test]
+fn bazaar_has_its_stated_shape() {
+    let trace = Trace::open("builtin:bazaar,scale=0.05").unwrap();
+    assert_eq!((trace.catalogue().len(), trace.query_count()), (100_000, 54_000));
+    assert!((10_300..11_300).contains(&(trace.len() - trace.query_count())));
+    let keys_read: usize = trace.queries().map(<[u32]>::len).sum();
+    assert!((65..90).contains(&(keys_read / trace.query_count())));
 }

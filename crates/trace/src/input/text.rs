@@ -3,108 +3,34 @@
 //! The result never depends on the number of threads. Without a header, items are numbered in the
 //! order of their first appearance. A key repeated within a query counts once.
 
-use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read};
-use std::path::Path;
+use std::io::{self, BufRead, Read};
 
 use huddle_wire::limits::KEY_BYTES_MAX;
 use indexmap::IndexSet;
-use liblzma::bufread::XzDecoder;
 use rayon::prelude::*;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
-use crate::{Catalogue, Item, Operation, Trace, Workload};
+use super::{LineError, TraceError, printable};
+use crate::{Catalogue, Item, Operation, Trace};
 
 const BLOCK_BYTES: u64 = 4 << 20;
 const BLOCKS_AT_ONCE: usize = 32;
-const XZ_MAGIC: &[u8] = b"\xfd7zXZ\0";
 /// Bounds the memory that a header alone can demand.
-const ITEMS_MAX: u32 = 500_000_000;
+pub const ITEMS_MAX: u32 = 500_000_000;
 
-/// Why a trace could not be read.
-#[derive(Debug, thiserror::Error)]
-pub enum TraceError {
-    /// The file could not be opened, read or decompressed.
-    #[error("cannot read the trace: {0}")]
-    Io(io::Error),
-    /// A line is malformed.
-    #[error("trace line {line}: {problem}")]
-    Line {
-        /// Counted from 1.
-        line: usize,
-        /// What is wrong with it.
-        problem: LineError,
-    },
-    /// There is nothing to replay.
-    #[error("the trace has no queries")]
-    NoQueries,
-    /// The name after `builtin:` is not a workload.
-    #[error("{0}")]
-    Builtin(String),
-}
-
-// Not derived: that would also make the error its own cause, and print it twice.
-impl From<io::Error> for TraceError {
-    fn from(error: io::Error) -> Self {
-        Self::Io(error)
-    }
-}
-
-/// What is wrong with one line.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs)]
-pub enum LineError {
-    #[error("unknown directive `{0}`; the only one is `!set KEY`")]
-    UnknownDirective(String),
-    #[error("`!set` takes exactly one key")]
-    WriteNeedsOneKey,
-    #[error("a key of {0} bytes is over the limit of {KEY_BYTES_MAX}")]
-    KeyTooLong(usize),
-    #[error("`# items=` needs a number from 1 to {ITEMS_MAX}")]
-    BadHeader,
-    #[error("key `{0}` is not in the catalogue that `# items=` declares")]
-    OutsideCatalogue(String),
-}
-
-impl Trace {
-    /// Reads a file, plain or xz, or generates `builtin:NAME[,scale=X][,seed=N][,hours=N]`.
-    pub fn open(source: impl AsRef<Path>) -> Result<Self, TraceError> {
-        let path = source.as_ref();
-        if let Some(name) = path.to_str().and_then(|text| text.strip_prefix("builtin:")) {
-            return Ok(name.parse::<Workload>().map_err(TraceError::Builtin)?.trace());
+pub fn read(mut input: impl BufRead) -> Result<Trace, TraceError> {
+    let mut texts = read_blocks(&mut input)?;
+    let declared = header(texts.first().map_or(&[], Vec::as_slice))
+        .map_err(|problem| TraceError::Line { line: 1, problem })?;
+    let mut whole = Joined::default();
+    while !texts.is_empty() {
+        let blocks: Vec<_> = texts.par_iter().map(|text| Block::parse(text, declared)).collect();
+        for block in blocks {
+            whole.append(block)?;
         }
-        let named =
-            |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
-        let mut file = BufReader::new(File::open(path).map_err(named)?);
-        // A folder opens, and fails only here.
-        file.fill_buf().map_err(named)?;
-        Self::read(file)
+        texts = read_blocks(&mut input)?;
     }
-
-    /// Parses text, plain or xz.
-    pub fn read(mut input: impl BufRead) -> Result<Self, TraceError> {
-        if input.fill_buf()?.starts_with(XZ_MAGIC) {
-            Self::read_plain(BufReader::new(XzDecoder::new_multi_decoder(input)))
-        } else {
-            Self::read_plain(input)
-        }
-    }
-
-    fn read_plain(mut input: impl BufRead) -> Result<Self, TraceError> {
-        let mut texts = read_blocks(&mut input)?;
-        let declared = header(texts.first().map_or(&[], Vec::as_slice))
-            .map_err(|problem| TraceError::Line { line: 1, problem })?;
-        let mut whole = Joined::default();
-        while !texts.is_empty() {
-            let blocks: Vec<_> =
-                texts.par_iter().map(|text| Block::parse(text, declared)).collect();
-            for block in blocks {
-                whole.append(block)?;
-            }
-            texts = read_blocks(&mut input)?;
-        }
-        whole.finish(declared)
-    }
+    Ok(whole.finish(declared))
 }
 
 fn read_blocks(input: &mut impl BufRead) -> io::Result<Vec<Vec<u8>>> {
@@ -136,10 +62,6 @@ fn decimal(word: &[u8]) -> Option<u32> {
     word.iter().try_fold(0, |number, &byte| {
         byte.is_ascii_digit().then(|| number * 10 + u32::from(byte - b'0'))
     })
-}
-
-fn printable(word: &[u8]) -> String {
-    word[..word.len().min(40)].escape_ascii().to_string()
 }
 
 /// Some lines of a trace. Without a header, its items are numbers in its own `keys`.
@@ -237,14 +159,11 @@ impl Joined {
         self.keys.get_index_of(key).unwrap_or_else(|| self.keys.insert_full(key.into()).0) as Item
     }
 
-    fn finish(mut self, declared: Option<u32>) -> Result<Trace, TraceError> {
-        if self.trace.query_count() == 0 {
-            return Err(TraceError::NoQueries);
-        }
+    fn finish(mut self, declared: Option<u32>) -> Trace {
         match declared {
             Some(count) => self.trace.catalogue = Catalogue::numbered(count),
             None => self.keys.iter().for_each(|key| self.trace.catalogue.push(key)),
         }
-        Ok(self.trace)
+        self.trace
     }
 }
