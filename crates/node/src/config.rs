@@ -63,6 +63,8 @@ pub trait Storage {
     fn groups(&self) -> Vec<Group>;
     /// Opens a group's disk, or makes an empty one. Any earlier [`Disk`] of it has been dropped.
     fn open(&mut self, group: Group) -> Disk;
+    /// Notes that a group's replica has caught up. Called at every advance from then on.
+    fn note_caught_up(&mut self, _group: Group) {}
     /// Deletes a group's disk, whose [`Disk`] has been dropped.
     fn discard(&mut self, group: Group);
     /// The map saved last, or an older one, or none if it is missing or damaged.

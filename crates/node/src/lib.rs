@@ -22,6 +22,6 @@ mod replicas;
 mod stopping;
 
 pub use config::{Config, Host, Storage};
-pub use huddle_replica::Timing;
+pub use huddle_replica::{Timing, last_applied};
 pub use huddle_wire::Group;
 pub use node::Node;

@@ -166,6 +166,7 @@ impl Node {
                 break;
             }
         }
+        self.replicas.note_caught_up();
         if let Some(stopping) = self.stopping.as_mut().filter(|_| self.replicas.have_resigned()) {
             stopping.note_resigned(now);
         }

@@ -110,6 +110,15 @@ impl Replicas {
         Replica::new(config, self.storage.open(group), now)
     }
 
+    /// Tells the storage which disks have caught up, before their replicas acknowledge anything.
+    pub fn note_caught_up(&mut self) {
+        let caught_up = {
+            let mut joined = self.each().filter(|(_, it)| it.joined()).map(|(group, _)| group);
+            [joined.next(), joined.next()]
+        };
+        caught_up.into_iter().flatten().for_each(|group| self.storage.note_caught_up(group));
+    }
+
     /// Deletes a disk, unless a replica runs on it.
     pub fn discard(&mut self, group: Group) {
         let in_use = self.each().any(|(running, _)| running == group);

@@ -57,6 +57,7 @@ use serving::Transfer;
 pub use config::{Config, Timing};
 pub use huddle_wire::replica::Position;
 pub use proposing::Urgency;
+pub use recovery::last_applied;
 
 /// A place in [`Seats::servers`].
 type Seat = usize;

@@ -4,7 +4,7 @@
 //! holds only committed entries. Nothing read here is believed to be recent; see `coming_back`.
 
 use bytes::Bytes;
-use huddle_store::{Disk, LogEntry};
+use huddle_store::{Applied, Disk, LogEntry, Table};
 use huddle_wire::replica::Position;
 use huddle_wire::{Seats, probe};
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,17 @@ pub(crate) fn encode_applied(applied: Position) -> Vec<u8> {
     postcard::to_stdvec(&applied).expect("numbers always encode")
 }
 
+fn applied_position(table: &dyn Table) -> Position {
+    let applied = table.get(APPLIED_KEY).and_then(|bytes| postcard::from_bytes(bytes).ok());
+    applied.filter(|applied| is_possible(*applied, NUMBER_MAX)).unwrap_or_default()
+}
+
+/// The last entry that a replica has applied to this table.
+pub fn last_applied(table: &dyn Table) -> Applied {
+    let Position { index, term } = applied_position(table);
+    Applied { index, term }
+}
+
 pub(crate) struct Recovered {
     pub saved_state: Option<State>,
     pub state: State,
@@ -47,10 +58,11 @@ pub(crate) fn recover(disk: &mut Disk, config: &Config) -> Recovered {
     let contents = disk.log.recover();
     let saved_state = contents.state.and_then(|bytes| postcard::from_bytes::<State>(&bytes).ok());
     let saved_state = saved_state.filter(|state| state.term < NUMBER_MAX);
-    let applied = disk.table.get(APPLIED_KEY).and_then(|bytes| postcard::from_bytes(bytes).ok());
-    let applied = applied.filter(|applied| is_possible(*applied, NUMBER_MAX)).unwrap_or_default();
+    let applied = applied_position(&*disk.table);
 
-    let empty = State { term: 0, vote: 0, trusted: false, seats: config.seats };
+    // A table that was salvaged without its log is old, but whole.
+    let trusted = config.trust_own_disk && applied.index > 0;
+    let empty = State { term: 0, vote: 0, trusted, seats: config.seats };
     let mut state = saved_state.unwrap_or(empty);
     if config.seats.generation > state.seats.generation {
         let seat_in = |seats: Seats| seats.servers.iter().position(|server| *server == config.me);

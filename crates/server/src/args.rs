@@ -68,7 +68,8 @@ pub struct Args {
     /// A spare takes the seat of a server that is silent this long; 0 is never
     #[arg(long, default_value_t = 300, value_name = "SECONDS")]
     pub replace_after: u64,
-    /// Come back without hearing from both peers. If this disk is old, saved writes are lost
+    /// Come back without hearing from both peers, on a disk that was given up if there is one. If
+    /// this disk is old, saved writes are lost
     #[arg(long)]
     pub trust_own_disk: bool,
 

@@ -1,31 +1,81 @@
 //! The node's storage, on real disks, and what the process does when one goes wrong.
 //!
-//! A damaged disk is given up, and its replica comes back empty and catches up from its peers. A
-//! disk that is full or failing stops the server, because its files may be the only good ones.
+//! A damaged disk is given up, and its replica comes back empty and catches up from its peers.
+//! Until it has, the damaged disk is kept, and the operator's override goes back to it. A disk that is
+//! full or failing stops the server, because its files may be the only good ones.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::Arc;
 
-use huddle_node::{Group, Storage};
+use huddle_node::{Config, Group, Storage};
 use huddle_store::{Disk, DiskError, Options};
 use huddle_wire::Map;
 use tokio::sync::Notify;
 
-use crate::folder::{Folder, or_missing};
+use crate::folder::Folder;
 
 /// Address space for a table is sized for at least this, since an operator may raise the capacity.
 const TABLE_BYTES_MIN: u64 = 256 << 30;
 
 /// The disks in one data folder.
 pub struct Disks {
-    /// Where they are.
-    pub folder: Folder,
+    folder: Folder,
     /// The capacity in force, as far as is known.
-    pub capacity_bytes: u64,
+    capacity_bytes: u64,
+    trust_own_disk: bool,
+    /// The groups whose open disk replaces a kept one, and has not caught up.
+    catching_up: BTreeSet<Group>,
     /// Told whenever a disk makes progress.
-    pub wake: Arc<Notify>,
+    wake: Arc<Notify>,
+}
+
+impl Disks {
+    pub fn new(folder: Folder, config: &Config, wake: Arc<Notify>) -> Self {
+        Self {
+            folder,
+            capacity_bytes: config.settings.capacity_bytes,
+            trust_own_disk: config.trust_own_disk,
+            catching_up: BTreeSet::new(),
+            wake,
+        }
+    }
+
+    fn open_or_replace(&mut self, group: Group, options: &Options) -> Result<Disk, DiskError> {
+        let mut disk = match huddle_store::open(options.clone()) {
+            Err(error @ DiskError::Damaged(_)) => {
+                tracing::warn!(?group, %error, "giving a disk up, to come back empty");
+                huddle_store::give_up(&options.folder)?;
+                huddle_store::open(options.clone())?
+            }
+            opened => opened?,
+        };
+        if huddle_store::has_kept_disk(&options.folder)? {
+            self.catching_up.insert(group);
+            if self.trust_own_disk {
+                drop(disk);
+                salvage(group, options)?;
+                disk = huddle_store::open(options.clone())?;
+            } else {
+                tracing::warn!(?group, "a disk that was given up is kept, for --trust-own-disk");
+            }
+        }
+        Ok(disk)
+    }
+}
+
+/// A server whose kept disk is beyond use carries on: the override needs a second server running.
+fn salvage(group: Group, options: &Options) -> Result<(), DiskError> {
+    match huddle_store::salvage(options.clone(), huddle_node::last_applied) {
+        Ok(()) => tracing::warn!(?group, "--trust-own-disk: using the disk that was given up"),
+        Err(error @ (DiskError::Damaged(_) | DiskError::UnknownFormat(_))) => {
+            tracing::error!(?group, %error, "--trust-own-disk can't use the disk that was given up");
+        }
+        Err(error) => return Err(error),
+    }
+    Ok(())
 }
 
 impl Storage for Disks {
@@ -44,20 +94,21 @@ impl Storage for Disks {
                 _ => stop(error),
             }),
         };
-        let opened = huddle_store::open(options.clone()).or_else(|error| {
-            let DiskError::Damaged(_) = error else { return Err(error) };
-            tracing::warn!(?group, %error, "giving a disk up, to come back empty");
-            huddle_store::discard(&options.folder)?;
-            huddle_store::open(options.clone())
-        });
+        let opened = self.open_or_replace(group, &options);
         opened.unwrap_or_else(|error| stop(format!("{}: {error}", options.folder.display())))
+    }
+
+    fn note_caught_up(&mut self, group: Group) {
+        if self.catching_up.remove(&group) {
+            let path = self.folder.disk_path(group);
+            huddle_store::note_caught_up(&path).unwrap_or_else(|error| stop(error));
+            tracing::info!(?group, "caught up: the disk that was given up may now be deleted");
+        }
     }
 
     fn discard(&mut self, group: Group) {
         tracing::info!(?group, "deleting the disk of a seat that this server no longer has");
-        let path = self.folder.disk_path(group);
-        huddle_store::discard(&path).unwrap_or_else(|error| stop(error));
-        or_missing(std::fs::remove_dir_all(path)).unwrap_or_else(|error| stop(error));
+        huddle_store::delete(&self.folder.disk_path(group)).unwrap_or_else(|error| stop(error));
     }
 
     fn load_map(&mut self) -> Option<Map> {

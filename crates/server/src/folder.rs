@@ -5,7 +5,6 @@
 //! map            the last cluster map
 //! cell-N/        a replica's disk, as the store lays it out
 //! coordinator/   likewise
-//! damaged/       disks found without a readable identity, kept for a person to look at
 //! ```
 //!
 //! The folder is locked while a server uses it. One that is refused is left exactly as it was.
@@ -25,7 +24,6 @@ use xxhash_rust::xxh3::xxh3_64;
 const FORMAT: u32 = 2;
 const IDENTITY_FILE: &str = "identity";
 const MAP_FILE: &str = "map";
-const DAMAGED_FOLDER: &str = "damaged";
 /// A file ends with a line of sixteen hexadecimal digits, between two newlines.
 const CHECKSUM_BYTES: usize = 18;
 
@@ -109,11 +107,8 @@ impl Folder {
     /// Makes a folder without an identity ours. Disks in it could be anybody's, so none is used.
     fn adopt(&self, me: &Identity) -> anyhow::Result<()> {
         for group in self.groups()? {
-            let aside = self.path.join(DAMAGED_FOLDER).join(disk_name(group));
-            tracing::warn!(to = %aside.display(), "the identity is lost: setting a disk aside");
-            fs::create_dir_all(self.path.join(DAMAGED_FOLDER))?;
-            or_missing(fs::remove_dir_all(&aside))?;
-            fs::rename(self.disk_path(group), aside)?;
+            tracing::warn!(?group, "the identity is lost: setting a disk aside");
+            huddle_store::give_up(&self.disk_path(group))?;
         }
         or_missing(fs::remove_file(self.path.join(MAP_FILE)))?;
         self.write(IDENTITY_FILE, &serde_json::to_vec(me)?)?.sync_all()?;
@@ -174,7 +169,7 @@ fn disk_name(group: Group) -> String {
 }
 
 /// Turns "no such file" into none.
-pub fn or_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+fn or_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
@@ -215,13 +210,12 @@ mod tests {
         let scratch = tempfile::tempdir().unwrap();
         let path = scratch.path();
         drop(Folder::claim(path, "shop", ServerId(1)).unwrap());
-        fs::create_dir(path.join("cell-7")).unwrap();
+        fs::create_dir_all(path.join("cell-7/current")).unwrap();
         let identity = fs::read_to_string(path.join(IDENTITY_FILE)).unwrap();
         fs::write(path.join(IDENTITY_FILE), identity.replace("shop", "shoq")).unwrap();
 
-        let folder = Folder::claim(path, "shop", ServerId(1)).unwrap();
-        assert_eq!(folder.groups().unwrap(), []);
-        assert!(path.join("damaged/cell-7").exists());
+        Folder::claim(path, "shop", ServerId(1)).unwrap();
+        assert!(path.join("cell-7/kept").exists() && !path.join("cell-7/current").exists());
     }
 
     /// Each mutant is read as it is, and then with a checksum that lets it reach the parsers.

@@ -69,8 +69,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     }
 
     let wake = Arc::new(Notify::new());
-    let capacity_bytes = config.settings.capacity_bytes;
-    let disks = Disks { folder, capacity_bytes, wake: wake.clone() };
+    let disks = Disks::new(folder, &config, wake.clone());
     let node = Node::new(config, Box::new(disks), clock::now());
     // Only now, so that a fault in opening the disks ends the process instead of repeating.
     memory_faults::restart_on_fault()?;

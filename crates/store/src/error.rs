@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 /// Why a disk can't be used.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DiskError {
-    /// The files are corrupt, cut short or partly missing. Call [`discard`], and start empty.
+    /// The files are corrupt, cut short or partly missing. Call [`give_up`](crate::give_up), and start empty.
     #[error("the disk is damaged: {0}")]
     Damaged(String),
     /// A read, write or sync failed, perhaps because the disk is full. The files may be fine.

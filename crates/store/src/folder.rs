@@ -1,13 +1,18 @@
-//! Opens the real disk in a folder.
+//! Opens the real disk in a folder, and sets aside one that is given up.
 //!
 //! ```text
 //! lock                  held by the one process that has the disk open
-//! current/manifest      the format and the table's file; written last, and replaced atomically
+//! current/manifest      the format and the table's file; replaced atomically
 //! current/log/          the log, on raft-engine
 //! current/table-N       the table, on LMDB
 //! current/damage        why a running process gave the disk up
-//! damaged/              the last `current` that was discarded; an operator may delete it
+//! draft/                a disk that is being made; it is renamed to `current` once it is whole
+//! kept/                 a disk that was given up, while its replacement has not caught up
+//! replaced/             the same disk afterwards; an operator may delete it
+//! abandoned/            the last replacement that was given up before it caught up; likewise
 //! ```
+//!
+//! `kept` may be the last copy of its data. Nothing here changes, overwrites or deletes it.
 //!
 //! A disk that opens has been read and checked in full. Its log and its table also each record how
 //! far the other had got, so one can't go back in time alone. Both going back together can't be
@@ -15,18 +20,22 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::Disk;
 use crate::context::{Context, DAMAGE_NOTE, Options, sync_folder};
 use crate::error::{DiskError, require};
 use crate::log::FileLog;
 use crate::manifest::Manifest;
 use crate::table::FileTable;
+use crate::{Disk, LogWrite};
 
 const CURRENT: &str = "current";
+pub(crate) const DRAFT: &str = "draft";
+pub(crate) const KEPT: &str = "kept";
+const REPLACED: &str = "replaced";
+const ABANDONED: &str = "abandoned";
 const LOCK_TRIES: u32 = 100;
 const LOCK_PAUSE: Duration = Duration::from_millis(20);
 
@@ -34,10 +43,12 @@ const LOCK_PAUSE: Duration = Duration::from_millis(20);
 pub fn open(options: Options) -> Result<Disk, DiskError> {
     let lock = lock(&options.folder)?;
     let current = options.folder.join(CURRENT);
-    let context = Arc::new(Context::new(options, current, lock));
-    if !context.current.try_exists()? {
-        return create(context);
+    if !current.try_exists()? {
+        create(&options, &lock)?;
     }
+    // On every start, since the life that made these folders may have been killed before it synced.
+    sync_names(&options.folder)?;
+    let context = Arc::new(Context::new(options, current, lock));
 
     let manifest = Manifest::read(&context.current)?;
     if let Ok(note) = fs::read(context.current.join(DAMAGE_NOTE)) {
@@ -50,17 +61,34 @@ pub fn open(options: Options) -> Result<Disk, DiskError> {
     Ok(Disk { log: Box::new(log.start()?), table: Box::new(table) })
 }
 
-fn create(context: Arc<Context>) -> Result<Disk, DiskError> {
-    fs::create_dir(&context.current)?;
+/// A crash meanwhile leaves no `current`, and so nothing that could be taken for damage.
+fn create(options: &Options, lock: &File) -> Result<(), DiskError> {
+    let draft = empty_draft(&options.folder)?;
+    let context = Arc::new(Context::new(options.clone(), draft, lock.try_clone()?));
     let manifest = Manifest { table_generation: 1 };
-    let table = FileTable::create(context.clone(), manifest)?;
-    let log = FileLog::create(context.clone())?.start()?;
+    FileTable::create(context.clone(), manifest)?;
+    FileLog::create(context.clone(), LogWrite::default())?;
     manifest.write(&context.current)?;
-    // The folder may be new, and so may those above it. One that we can't read is not ours.
-    for folder in context.options.folder.canonicalize()?.ancestors() {
+    promote_draft(&options.folder)
+}
+
+pub(crate) fn empty_draft(folder: &Path) -> Result<PathBuf, DiskError> {
+    let draft = folder.join(DRAFT);
+    remove_if_present(&draft)?;
+    fs::create_dir(&draft)?;
+    Ok(draft)
+}
+
+pub(crate) fn promote_draft(folder: &Path) -> Result<(), DiskError> {
+    rename(folder, DRAFT, CURRENT)
+}
+
+/// Syncs a folder and all above it. One that we can't read is not ours.
+fn sync_names(folder: &Path) -> io::Result<()> {
+    for folder in folder.canonicalize()?.ancestors() {
         File::open(folder).map_or(Ok(()), |folder| folder.sync_all()).or_else(ignore_read_only)?;
     }
-    Ok(Disk { log: Box::new(log), table: Box::new(table) })
+    Ok(())
 }
 
 fn ignore_read_only(error: io::Error) -> io::Result<()> {
@@ -71,20 +99,67 @@ fn ignore_read_only(error: io::Error) -> io::Result<()> {
     }
 }
 
-/// Sets a damaged disk's contents aside, so that the next [`open`] finds it empty.
-pub fn discard(folder: &Path) -> Result<(), DiskError> {
+/// Sets a disk that can't be trusted aside, so that the next [`open`] finds an empty one.
+pub fn give_up(folder: &Path) -> Result<(), DiskError> {
     let _lock = lock(folder)?;
-    let (current, damaged) = (folder.join(CURRENT), folder.join("damaged"));
-    if current.try_exists()? {
-        if damaged.try_exists()? {
-            fs::remove_dir_all(&damaged)?;
-        }
-        fs::rename(current, damaged)?;
+    set_current_aside(folder)
+}
+
+/// Whether a disk was given up here, and its replacement has not caught up yet.
+pub fn has_kept_disk(folder: &Path) -> Result<bool, DiskError> {
+    Ok(folder.join(KEPT).try_exists()?)
+}
+
+/// Notes that the open disk has caught up, so that the kept one is no longer the better of the two.
+pub fn note_caught_up(folder: &Path) -> Result<(), DiskError> {
+    if has_kept_disk(folder)? {
+        // Usually gone already, which keeps this quick.
+        remove_if_present(&folder.join(REPLACED))?;
+        rename(folder, KEPT, REPLACED)?;
     }
+    Ok(())
+}
+
+/// Deletes a disk that its group no longer needs. A kept disk stays, since nobody knows what it holds.
+pub fn delete(folder: &Path) -> Result<(), DiskError> {
+    let _lock = lock(folder)?;
+    if folder.join(CURRENT).try_exists()? {
+        // Renamed first, so that a crash doesn't leave half a disk in use.
+        remove_if_present(&folder.join(DRAFT))?;
+        rename(folder, CURRENT, DRAFT)?;
+    }
+    if has_kept_disk(folder)? {
+        return remove_if_present(&folder.join(DRAFT));
+    }
+    remove_if_present(folder)
+}
+
+pub(crate) fn set_current_aside(folder: &Path) -> Result<(), DiskError> {
+    if !folder.join(CURRENT).try_exists()? {
+        return Ok(());
+    }
+    remove_if_present(&folder.join(ABANDONED))?;
+    if has_kept_disk(folder)? {
+        return rename(folder, CURRENT, ABANDONED);
+    }
+    // The disk that is being given up had caught up beyond this one.
+    remove_if_present(&folder.join(REPLACED))?;
+    rename(folder, CURRENT, KEPT)
+}
+
+fn rename(folder: &Path, from: &str, to: &str) -> Result<(), DiskError> {
+    fs::rename(folder.join(from), folder.join(to))?;
     Ok(sync_folder(folder)?)
 }
 
-fn lock(folder: &Path) -> Result<File, DiskError> {
+pub(crate) fn remove_if_present(folder: &Path) -> Result<(), DiskError> {
+    match fs::remove_dir_all(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => Ok(result?),
+    }
+}
+
+pub(crate) fn lock(folder: &Path) -> Result<File, DiskError> {
     fs::create_dir_all(folder)?;
     let file = File::create(folder.join("lock"))?;
     // A process that was just killed holds its lock a little longer.
@@ -101,7 +176,7 @@ fn lock(folder: &Path) -> Result<File, DiskError> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Log, LogContents, LogEntry, LogWrite};
+    use crate::{Log, LogContents, LogEntry};
 
     fn context_in(folder: &Path) -> Arc<Context> {
         let options = Options {
@@ -121,7 +196,8 @@ mod tests {
         let folder = scratch();
         let entry = |index| LogEntry { index, term: 1, command: "command".into() };
         let entries: Vec<_> = (1..=3).map(entry).collect();
-        let mut log = FileLog::create(context_in(folder.path())).unwrap().start().unwrap();
+        FileLog::create(context_in(folder.path()), LogWrite::default()).unwrap();
+        let mut log = FileLog::open(context_in(folder.path())).unwrap().0.start().unwrap();
         for entry in &entries {
             let ticket = log.write(LogWrite { entries: vec![entry.clone()], ..Default::default() });
             while log.synced() < ticket {

@@ -11,6 +11,7 @@ mod log;
 mod log_files;
 mod manifest;
 pub mod memory;
+mod salvage;
 mod table;
 mod worker;
 
@@ -18,7 +19,8 @@ use bytes::Bytes;
 
 pub use context::Options;
 pub use error::DiskError;
-pub use folder::{discard, open};
+pub use folder::{delete, give_up, has_kept_disk, note_caught_up, open};
+pub use salvage::{Applied, salvage};
 
 /// The longest key that a table takes.
 pub const KEY_BYTES_MAX: usize = 511;

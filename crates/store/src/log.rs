@@ -21,6 +21,7 @@ use crate::error::{damaged, require};
 use crate::worker::Worker;
 use crate::{DiskError, Log, LogContents, LogEntry, LogWrite, Ticket, log_files};
 
+pub(crate) const LOG_FOLDER: &str = "log";
 /// The engine can hold many Raft groups. We use one.
 const GROUP: u64 = 1;
 const SUMMARY_KEY: &[u8] = b"summary";
@@ -56,13 +57,35 @@ struct Writer {
 }
 
 impl FileLog {
-    pub fn create(context: Arc<Context>) -> Result<OpenedLog, DiskError> {
-        let writer = Writer::open(context)?;
-        Ok(OpenedLog { writer, recovered: LogContents::default() })
+    /// Makes a log with one durable write in it, and closes it.
+    pub fn create(context: Arc<Context>, first: LogWrite) -> Result<(), DiskError> {
+        let mut writer = Writer::open(context, RecoveryMode::TolerateTailCorruption)?;
+        writer.add(first)?;
+        writer.commit()?;
+        log_files::sync(writer.engine.path().as_ref())
+    }
+
+    /// Whatever can be read of a copy of a damaged log, and whether that is all of it. If it isn't,
+    /// the entries are in order, but may have gaps.
+    pub fn read_despite_damage(context: Arc<Context>) -> Result<(LogContents, bool), DiskError> {
+        log_files::overwrite_headers(&context.current.join(LOG_FOLDER))?;
+        let mut writer = Writer::open(context, RecoveryMode::TolerateAnyCorruption)?;
+        if let Ok((contents, _)) = writer.recover() {
+            return Ok((contents, true));
+        }
+        let mut entries = Vec::new();
+        writer.engine.scan_raw_messages(GROUP, None, None, false, |key, record| {
+            if let (Ok(key), Ok(([term], command))) = (key.try_into(), decode_numbers(record)) {
+                let (index, command) = (u64::from_be_bytes(key), Bytes::copy_from_slice(command));
+                entries.push(LogEntry { index, term, command });
+            }
+            true
+        })?;
+        Ok((LogContents { state: writer.state, entries }, false))
     }
 
     pub fn open(context: Arc<Context>) -> Result<(OpenedLog, Commits), DiskError> {
-        let mut writer = Writer::open(context)?;
+        let mut writer = Writer::open(context, RecoveryMode::TolerateTailCorruption)?;
         let (recovered, commits) = writer.recover()?;
         writer.context.log_commits.store(commits.log, Ordering::Release);
         Ok((OpenedLog { writer, recovered }, commits))
@@ -105,15 +128,15 @@ impl Log for FileLog {
 }
 
 impl Writer {
-    fn open(context: Arc<Context>) -> Result<Self, DiskError> {
-        let folder = context.current.join("log");
+    fn open(context: Arc<Context>, recovery_mode: RecoveryMode) -> Result<Self, DiskError> {
+        let folder = context.current.join(LOG_FOLDER);
         log_files::prepare(&folder)?;
         let engine = Engine::open(Config {
             dir: folder
                 .to_str()
                 .ok_or_else(|| DiskError::Failed("the path is not UTF-8".to_owned()))?
                 .to_owned(),
-            recovery_mode: RecoveryMode::TolerateTailCorruption,
+            recovery_mode,
             recovery_threads: 1,
             batch_compression_threshold: ReadableSize(0),
             target_file_size: ReadableSize(FILE_BYTES),

@@ -43,6 +43,16 @@ pub(crate) fn prepare(folder: &Path) -> Result<(), DiskError> {
     Ok(())
 }
 
+/// Gives every file the right header, whatever it had. Only for a copy of a damaged log.
+pub(crate) fn overwrite_headers(folder: &Path) -> Result<(), DiskError> {
+    for queue in QUEUES {
+        for path in files_of(folder, queue)? {
+            File::options().write(true).open(path)?.write_all_at(HEADER, 0)?;
+        }
+    }
+    Ok(())
+}
+
 /// Makes durable what the engine has just read or created. After a kill, the newest files and their
 /// names may be only in the kernel's cache, and the engine doesn't sync the first file of a queue.
 pub(crate) fn sync(folder: &Path) -> Result<(), DiskError> {

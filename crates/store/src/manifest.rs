@@ -13,7 +13,7 @@ use crate::DiskError;
 use crate::context::sync_folder;
 use crate::error::damaged;
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const FILE: &str = "manifest";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,9 +66,9 @@ mod tests {
 
     #[test]
     fn a_newer_format_is_refused_but_a_changed_digit_is_damage() {
-        let newer = seal("huddle-store 2 more words");
-        assert_eq!(Manifest::parse(newer.as_bytes()), Some(Err(DiskError::UnknownFormat(2))));
-        let changed = seal("huddle-store 1 7").replace("store 1", "store 2");
+        let newer = seal("huddle-store 3 more words");
+        assert_eq!(Manifest::parse(newer.as_bytes()), Some(Err(DiskError::UnknownFormat(3))));
+        let changed = seal("huddle-store 2 7").replace("store 2", "store 3");
         assert_eq!(Manifest::parse(changed.as_bytes()), None);
     }
 
@@ -76,7 +76,7 @@ mod tests {
     fn fuzz_manifests() {
         huddle_fuzz::fuzz(
             "store manifests",
-            &["huddle-store 1 7", &seal("huddle-store 1 7")],
+            &["huddle-store 2 7", &seal("huddle-store 2 7")],
             |bytes| {
                 // Sealing a mutant takes it past the checksum.
                 let sealed = seal(&String::from_utf8_lossy(bytes));

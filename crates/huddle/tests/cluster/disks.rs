@@ -154,3 +154,31 @@ fn the_override_brings_back_a_cell_that_lost_two_disks() {
     cluster.wait_ready().unwrap();
     wait_until("the items can be read", || try_fetch(&mut redis, &keys).is_ok());
 }
+
+#[test]
+fn the_override_uses_a_disk_that_was_given_up() {
+    let mut cluster = TestCluster::start(3);
+    let (mut redis, keys) = (cluster.redis(), keys("item", 200));
+    fill(&mut redis, &keys);
+    let Process::Server(survivor) = cluster.leader(0) else { unreachable!() };
+    let disks = [0, 1, 2].map(|id| cluster.manifest.servers[id].dir.join("cell-0"));
+    // Twice, so that the empty replacements are given up too.
+    for life in 1..=2 {
+        (0..3).for_each(|id| cluster.kill(Process::Server(id)));
+        for (id, disk) in (0..).zip(&disks) {
+            fs::write(disk.join("current/manifest"), "rot").unwrap();
+            cluster.restart(Process::Server(id)).unwrap();
+            let log = cluster.log_path(Process::Server(id));
+            wait_until("the disk is given up", || {
+                fs::read_to_string(&log).unwrap().matches("is kept").count() == life
+            });
+        }
+    }
+    assert_eq!(try_fetch(&mut redis, &keys).unwrap_err().code(), Some("UNAVAILABLE"));
+
+    cluster.manifest.servers[survivor as usize].command.push("--trust-own-disk".into());
+    cluster.restart(Process::Server(survivor)).unwrap();
+    cluster.wait_ready().unwrap();
+    wait_until("the items can be read", || try_fetch(&mut redis, &keys).is_ok());
+    assert!(disks.iter().all(|disk| disk.join("replaced").exists() && !disk.join("kept").exists()));
+}

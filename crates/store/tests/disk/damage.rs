@@ -130,7 +130,7 @@ fn damage_at_random(log_entries: u64, runs: u64, is_target: impl Fn(&Path) -> bo
             }
             Err(DiskError::Damaged(_)) => {
                 refused += 1;
-                huddle_store::discard(folder.path()).unwrap();
+                huddle_store::give_up(folder.path()).unwrap();
                 assert_eq!(open(folder.path()).unwrap().log.recover(), LogContents::default());
             }
             Err(other) => panic!("seed {seed}: {other}"),
@@ -162,6 +162,73 @@ fn the_log_or_the_table_going_back_alone_is_damage() {
     for (mut mixed, other) in [(old.clone(), &new), (new.clone(), &old)] {
         mixed.0.insert(TABLE.into(), other.0[Path::new(TABLE)].clone());
         assert!(matches!(open(mixed.write().path()), Err(DiskError::Damaged(_))));
+    }
+}
+
+#[test]
+fn a_kept_disk_outlasts_damaged_replacements_and_the_loss_of_its_seat() {
+    let (files, ..) = used_disk(3);
+    let folder = files.write();
+    for _ in 0..3 {
+        huddle_store::give_up(folder.path()).unwrap();
+        open(folder.path()).unwrap();
+    }
+    huddle_store::delete(folder.path()).unwrap();
+    fs::rename(folder.path().join("kept"), folder.path().join("current")).unwrap();
+    assert!(Files::read(folder.path()).0 == files.0);
+}
+
+/// Gives the disk up, and salvages it as if its table had applied the log through `index`.
+fn salvaged<const INDEX: u64>(files: &Files) -> Result<(LogContents, Pairs), DiskError> {
+    let folder = files.write();
+    huddle_store::give_up(folder.path()).unwrap();
+    let options = options(folder.path(), Failures::default());
+    huddle_store::salvage(options, |_| huddle_store::Applied { index: INDEX, term: 1 })?;
+    for (path, bytes) in &files.0 {
+        let kept = folder.path().join("kept").join(path.strip_prefix("current").unwrap());
+        assert!(fs::read(kept).unwrap() == *bytes);
+    }
+    let mut disk = open(folder.path()).unwrap();
+    Ok((disk.log.recover(), all_pairs(&disk)))
+}
+
+#[test]
+fn salvage_keeps_a_sound_table_and_the_entries_that_continue_it() {
+    let (mut files, log, pairs) = used_disk(30);
+    let log_of = |indexes: std::ops::Range<usize>| LogContents {
+        state: log.state.clone(),
+        entries: log.entries[indexes.start - 1..indexes.end - 1].to_vec(),
+    };
+    let first_file = Path::new("current/log/0000000000000001.raftlog");
+    files.0.remove(Path::new("current/manifest"));
+    files.0.insert("current/damage".into(), "a false alarm".into());
+    files.0.get_mut(first_file).unwrap()[5] ^= 1;
+    assert!(salvaged::<0>(&files).unwrap() == (log.clone(), pairs.clone()));
+
+    // This is in the eleventh entry. The first file ends with the twenty-first.
+    files.0.get_mut(first_file).unwrap()[1_050_000] ^= 1;
+    assert!(salvaged::<4>(&files).unwrap() == (log_of(5..11), pairs.clone()));
+    assert!(salvaged::<24>(&files).unwrap() == (log_of(25..31), pairs.clone()));
+
+    files.0.retain(|path, _| path == Path::new(TABLE));
+    assert!(salvaged::<4>(&files).unwrap() == (LogContents::default(), pairs));
+
+    files.0.get_mut(Path::new(TABLE)).unwrap().truncate(5 * PAGE_BYTES);
+    assert!(matches!(salvaged::<4>(&files), Err(DiskError::Damaged(_))));
+}
+
+#[test]
+fn salvage_never_serves_random_damage() {
+    let (files, log, pairs) = used_disk(30);
+    let targets: Vec<_> = files.0.keys().filter(|path| !files.0[*path].is_empty()).collect();
+    for seed in 0..100 {
+        let (mut copy, mut random) = (files.clone(), SmallRng::seed_from_u64(seed));
+        let target = targets[random.random_range(0..targets.len())];
+        copy.damage(target, &mut random);
+        match salvaged::<0>(&copy) {
+            Ok(found) => assert!(log.entries.starts_with(&found.0.entries) && found.1 == pairs),
+            Err(error) => assert!(target == Path::new(TABLE), "seed {seed}: {error}"),
+        }
     }
 }
 

@@ -122,5 +122,5 @@ fn a_folder_in_use_is_neither_opened_nor_discarded() {
     let folder = tempfile::tempdir().unwrap();
     let _disk = open(folder.path()).unwrap();
     assert!(matches!(open(folder.path()), Err(DiskError::Failed(_))));
-    assert!(matches!(huddle_store::discard(folder.path()), Err(DiskError::Failed(_))));
+    assert!(matches!(huddle_store::give_up(folder.path()), Err(DiskError::Failed(_))));
 }

@@ -16,13 +16,17 @@ use rand::{Rng, rngs::SmallRng};
 type Pairs = Vec<(Bytes, Bytes)>;
 type Failures = Arc<Mutex<Vec<DiskError>>>;
 
-fn open_watched(folder: &Path, failures: Failures) -> Result<Disk, DiskError> {
-    huddle_store::open(Options {
+fn options(folder: &Path, failures: Failures) -> Options {
+    Options {
         folder: folder.to_owned(),
         table_bytes_max: 1 << 30,
         on_progress: Arc::new(|| {}),
         on_failure: Arc::new(move |error| failures.lock().unwrap().push(error)),
-    })
+    }
+}
+
+fn open_watched(folder: &Path, failures: Failures) -> Result<Disk, DiskError> {
+    huddle_store::open(options(folder, failures))
 }
 
 fn open(folder: &Path) -> Result<Disk, DiskError> {
