@@ -6,7 +6,7 @@ use huddle_wire::{CellId, KeyHash, MoveId, Time};
 
 use crate::Cell;
 use crate::purpose::Purpose;
-use crate::state::{ItemKey, Life, Record, Section, State, charge_bytes, scan_keys};
+use crate::state::{Header, ItemKey, Life, Record, Section, State, charge_bytes, scan_keys};
 
 /// What a replica holds for one key.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -113,12 +113,13 @@ impl Cell {
         self.base.state.incoming.keys().copied()
     }
 
-    /// Adds up what the table really holds, without the running totals. It reads every record.
+    /// Adds up what the table really holds, without the running totals. It visits every record,
+    /// so only tests and the simulation may call it.
     pub fn count_bytes(&self) -> u64 {
         let (state, table) = (&self.base.state, self.base.replica.table());
         let mut bytes = 0;
-        scan_keys(table, Section::Records, KeyHash(0), |key, stored| {
-            bytes += charge_bytes(key.bytes, Record::decode(stored).value());
+        scan_keys(table, Section::Records, KeyHash(0), |key, head| {
+            bytes += Header::decode(head).charge_bytes(key.bytes);
             true
         });
         for (&id, incoming) in &state.incoming {

@@ -7,15 +7,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use huddle_placement::{Bid, Market, Supply};
-use huddle_wire::coordination::{Directive, Report};
+use huddle_wire::coordination::{Directive, Drain, Report};
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::policy::Outlook;
 use huddle_wire::{CellId, CellStage, Map, ServerId, Time};
 
 use crate::SILENCE;
-use crate::homes;
 use crate::permits::{Account, Permits, Posting};
 use crate::state::State;
+use crate::{draining, homes};
 
 struct Latest {
     report: Report,
@@ -98,20 +98,42 @@ impl Bids {
     }
 
     /// Answers a cell's latest report, unless it must wait for a round.
-    pub fn answer(&self, cell: CellId, state: &State) -> Option<Output> {
-        self.latest.get(&cell).filter(|latest| !latest.waiting)?.directive(state, &self.outlook)
+    pub fn answer(&self, now: Time, cell: CellId, state: &State) -> Option<Output> {
+        self.directive(now, self.latest.get(&cell).filter(|latest| !latest.waiting)?, state)
     }
 
     /// Answers the reports that waited for the round that is now over.
-    pub fn finish_round(&mut self, state: &State, outputs: &mut impl Extend<Output>) {
+    pub fn finish_round(&mut self, now: Time, state: &State, outputs: &mut impl Extend<Output>) {
         self.latest.retain(|&cell, _| {
             let entry = state.map().and_then(|map| map.cell(cell));
             entry.is_some_and(|entry| entry.stage != CellStage::Removed)
         });
-        for latest in self.latest.values_mut().filter(|latest| latest.waiting && !latest.fresh) {
+        let is_due = |latest: &Latest| latest.waiting && !latest.fresh;
+        let due = self.latest.values().filter(|latest| is_due(latest));
+        outputs.extend(due.filter_map(|latest| self.directive(now, latest, state)));
+        for latest in self.latest.values_mut().filter(|latest| is_due(latest)) {
             (latest.granting, latest.waiting) = (false, false);
-            outputs.extend(latest.directive(state, &self.outlook));
         }
+    }
+
+    fn directive(&self, now: Time, latest: &Latest, state: &State) -> Option<Output> {
+        let (cell, layout) = (latest.report.cell, state.layout.as_ref()?);
+        let handover = homes::next_handover(&layout.goal, cell, &latest.report.slots);
+        let mut drain = Drain::default();
+        if layout.map.cell(cell)?.stage == CellStage::Draining {
+            let recent = self.latest.keys().filter_map(|&other| self.recent(now, other));
+            drain.rooms = draining::rooms(&layout.map, recent);
+            drain.may_seal = layout.final_drains.contains(&cell);
+        }
+        let directive = Directive {
+            cell,
+            granted_total: state.permits.account(cell).granted,
+            handover: handover.filter(|_| !layout.map.settings.moves_paused),
+            outlook: Arc::clone(&self.outlook),
+            drain,
+        };
+        let message = CellMessage::Directive(directive);
+        Some(Output::Peer(latest.from, PeerMessage::Cell { cell, message }))
     }
 }
 
@@ -126,18 +148,5 @@ impl Latest {
             permits_needed: report.permits_needed,
             fresh: self.fresh,
         })
-    }
-
-    fn directive(&self, state: &State, outlook: &Arc<Outlook>) -> Option<Output> {
-        let (cell, layout) = (self.report.cell, state.layout.as_ref()?);
-        let handover = homes::next_handover(&layout.goal, cell, &self.report.slots);
-        let directive = Directive {
-            cell,
-            granted_total: state.permits.account(cell).granted,
-            handover: handover.filter(|_| !layout.map.settings.moves_paused),
-            outlook: Arc::clone(outlook),
-        };
-        let message = CellMessage::Directive(directive);
-        Some(Output::Peer(self.from, PeerMessage::Cell { cell, message }))
     }
 }

@@ -22,7 +22,7 @@ struct Taken {
     connection: ConnectionId,
     id: RequestId,
     order: Order,
-    deadline: Time,
+    asked_at: Time,
 }
 
 impl Taken {
@@ -52,7 +52,7 @@ impl Docket {
         id: RequestId,
         order: Order,
     ) -> Option<Output> {
-        let taken = Taken { connection, id, order, deadline: now + PATIENCE };
+        let taken = Taken { connection, id, order, asked_at: now };
         if self.waiting.len() >= WAITING_MAX {
             return Some(taken.answer(Err("too many orders are waiting".into())));
         }
@@ -88,7 +88,8 @@ impl Docket {
                 self.waiting.push(taken);
                 continue;
             }
-            let overdue = survey.now >= taken.deadline;
+            let overdue = survey.now >= taken.asked_at + PATIENCE;
+            let survey = Survey { asked_at: taken.asked_at, ..survey };
             match survey.obey(draft, &taken.order, overdue) {
                 Ok(effect) => self.obeyed.push((taken, effect)),
                 Err(Objection::NotYet(_)) if !overdue => self.waiting.push(taken),

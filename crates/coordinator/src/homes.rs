@@ -4,44 +4,60 @@
 //! goal puts elsewhere, and copies into the map what the cells then report. The goal may change at
 //! any time: a slot on its way to an old goal merely changes hands twice.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use huddle_wire::{CellId, Homes, Slot, SlotRange};
 use serde::{Deserialize, Serialize};
 
 const SLOT_COUNT: usize = 1 << 16;
 
-/// Shares the slots evenly among `members`, changing the home of as few as possible.
-pub(crate) fn share_out(goal: &Homes, members: &[CellId]) -> Homes {
-    assert!(!members.is_empty(), "slots need a home");
-    let mut homes: Vec<_> = (0..=u16::MAX).map(|slot| goal.of(Slot(slot))).collect();
-    let mut room = shares(&homes, members);
-    let mut surplus = Vec::new();
-    for (slot, home) in homes.iter().enumerate() {
-        match room.get_mut(home) {
-            Some(room) if *room > 0 => *room -= 1,
-            _ => surplus.push(slot),
+/// The slots that `cell` should take to have an even share among `member_count` cells. They come
+/// from the cells that have the most, and no other slot changes hands.
+pub(crate) fn fair_share(goal: &Homes, cell: CellId, member_count: usize) -> Vec<SlotRange> {
+    let mut counts = BTreeMap::<CellId, usize>::new();
+    for (slots, home) in goal.runs() {
+        *counts.entry(home).or_default() += slot_count(slots);
+    }
+    let lacking = (SLOT_COUNT / member_count).saturating_sub(counts.remove(&cell).unwrap_or(0));
+    let mut largest: BinaryHeap<_> = counts.into_iter().map(|(it, count)| (count, it)).collect();
+    let mut owed = BTreeMap::<CellId, usize>::new();
+    for _ in 0..lacking {
+        let mut giver = largest.peek_mut().expect("other cells have the slots that it lacks");
+        giver.0 -= 1;
+        *owed.entry(giver.1).or_default() += 1;
+    }
+    let mut taken = Vec::new();
+    for (slots, home) in Vec::from_iter(goal.runs()).into_iter().rev() {
+        if let Some(owed) = owed.get_mut(&home).filter(|owed| **owed > 0) {
+            let count = slot_count(slots).min(*owed);
+            *owed -= count;
+            taken.push(SlotRange { first: Slot(slots.last.0 - (count - 1) as u16), ..slots });
         }
     }
-    let takers = room.into_iter().flat_map(|(cell, room)| std::iter::repeat_n(cell, room));
-    for (slot, taker) in surplus.into_iter().zip(takers) {
-        homes[slot] = taker;
+    taken
+}
+
+/// Shares the slots of `leaver` among other cells, in proportion to the bytes that each has room
+/// for. No other slot changes hands.
+pub(crate) fn share_by_room(goal: &Homes, leaver: CellId, rooms: &[(CellId, u64)]) -> Homes {
+    assert!(!rooms.is_empty(), "slots need a home");
+    let mut homes: Vec<_> = (0..=u16::MAX).map(|slot| goal.of(Slot(slot))).collect();
+    let mut given: Vec<_> = homes.iter_mut().filter(|home| **home == leaver).collect();
+    // One more byte each, so that cells that all lack room get even shares.
+    let weight = |&(_, room): &(CellId, u64)| u128::from(room) + 1;
+    let total: u128 = rooms.iter().map(weight).sum();
+    let (mut start, mut weight_so_far) = (0, 0);
+    for taker in rooms {
+        weight_so_far += weight(taker);
+        let end = (given.len() as u128 * weight_so_far / total) as usize;
+        given[start..end].iter_mut().for_each(|home| **home = taker.0);
+        start = end;
     }
     Homes::from_slots(homes)
 }
 
-/// The odd slots stay with the cells that have the most already.
-fn shares(homes: &[CellId], members: &[CellId]) -> BTreeMap<CellId, usize> {
-    let mut held = BTreeMap::<CellId, usize>::new();
-    for run in homes.chunk_by(|one, next| one == next) {
-        *held.entry(run[0]).or_default() += run.len();
-    }
-    let mut members = members.to_vec();
-    members.sort_by_key(|cell| Reverse(held.get(cell)));
-    let (share, odd) = (SLOT_COUNT / members.len(), SLOT_COUNT % members.len());
-    let ranked = members.into_iter().enumerate();
-    ranked.map(|(rank, cell)| (cell, share + usize::from(rank < odd))).collect()
+fn slot_count(slots: SlotRange) -> usize {
+    usize::from(slots.last.0 - slots.first.0) + 1
 }
 
 /// The longest run of slots that `cell` holds and the goal puts elsewhere. A slot that is too
@@ -116,15 +132,25 @@ mod tests {
     fn only_the_slots_of_a_cell_that_comes_or_goes_change_hands() {
         let before = Homes::even(7);
         let members: Vec<_> = (0..8).map(CellId).collect();
-        let grown = share_out(&before, &members);
+        let mut grown = before.clone();
+        fair_share(&before, CellId(7), 8).into_iter().for_each(|it| grown.assign(it, CellId(7)));
         assert!(homes_of(&before).zip(homes_of(&grown)).all(|(a, b)| a == b || b == CellId(7)));
         for cell in &members {
             assert_eq!(homes_of(&grown).filter(|home| home == cell).count(), 8192);
         }
 
-        let shrunk = share_out(&grown, &members[1..]);
+        let rooms: Vec<_> = members[1..].iter().map(|&cell| (cell, 0)).collect();
+        let shrunk = share_by_room(&grown, CellId(0), &rooms);
         assert!(homes_of(&grown).zip(homes_of(&shrunk)).all(|(a, b)| a == b || a == CellId(0)));
         assert!(homes_of(&shrunk).all(|home| home != CellId(0)));
+    }
+
+    #[test]
+    fn a_leavers_slots_are_shared_by_room() {
+        let rooms = [(CellId(0), 0), (CellId(2), 1 << 30), (CellId(3), 3 << 30)];
+        let shared = share_by_room(&Homes::even(4), CellId(1), &rooms);
+        let count = |cell| homes_of(&shared).filter(|&home| home == CellId(cell)).count();
+        assert_eq!([0, 1, 2, 3].map(count), [16_384, 0, 16_384 + 4096, 16_384 + 12_288]);
     }
 
     #[test]

@@ -1,7 +1,8 @@
 //! The map with what it takes to keep it, and each change that can be made to it.
 //!
-//! A cell only moves forward through its stages. The goal always shares the slots among the cells
-//! that are active or founding. Whether a change is wise is decided in `orders` and `seating`.
+//! A cell only moves forward through its stages, unless its drain is cancelled. The goal always
+//! shares the slots among the cells that are active or founding. Whether a change is wise is
+//! decided in `orders`, `draining` and `seating`.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -10,19 +11,24 @@ use std::sync::Arc;
 use huddle_wire::coordination::Report;
 use huddle_wire::{
     CellEntry, CellId, CellStage, Group, Homes, Map, Promised, Seats, ServerEntry, ServerId,
-    Settings, Time, probe,
+    Settings, Time,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::homes::{self, Hands};
 use crate::roster::Roster;
-use crate::seating;
+use crate::{draining, seating};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Layout {
     pub map: Arc<Map>,
     /// Where the slots should be.
     pub goal: Homes,
+    /// The same, but draining cells still have their slots. A cancelled drain gets those back,
+    /// because their items are the ones that are still in the cell.
+    goal_without_drains: Homes,
+    /// The draining cells that may seal themselves, whose drains can no longer be cancelled.
+    pub final_drains: BTreeSet<CellId>,
     /// Servers that lost a seat and have had none since. Somebody may be about to switch them off.
     pub replaced: BTreeSet<ServerId>,
     /// The most bytes that any removed cell ever held. An old disk may still have them.
@@ -62,7 +68,9 @@ impl Layout {
         };
         Self {
             map: Arc::new(map),
+            goal_without_drains: goal.clone(),
             goal,
+            final_drains: BTreeSet::new(),
             replaced: BTreeSet::new(),
             removed_peak_bytes: 0,
             hands: Hands::default(),
@@ -88,13 +96,42 @@ impl Layout {
         self.map_mut().cells.push(CellEntry { seats, stage: CellStage::New, founding_slots: None });
     }
 
-    pub fn set_stage(&mut self, cell: CellId, stage: CellStage) {
-        let members_before = self.members();
+    fn set_stage(&mut self, cell: CellId, stage: CellStage) {
         self.map_mut().cells[usize::from(cell.0)].stage = stage;
-        let members = self.members();
-        if members != members_before {
-            self.goal = homes::share_out(&self.goal, &members);
+    }
+
+    /// Makes a cell active, and gives it a fair share of the slots unless it was founded with one.
+    fn activate(&mut self, cell: CellId) {
+        let was_member = self.members().contains(&cell);
+        self.set_stage(cell, CellStage::Active);
+        if !was_member {
+            for slots in homes::fair_share(&self.goal, cell, self.members().len()) {
+                self.goal.assign(slots, cell);
+                self.goal_without_drains.assign(slots, cell);
+            }
         }
+    }
+
+    pub fn begin_drain(&mut self, cell: CellId, rooms: &[(CellId, u64)]) {
+        self.set_stage(cell, CellStage::Draining);
+        self.goal = homes::share_by_room(&self.goal, cell, rooms);
+    }
+
+    pub fn cancel_drain(&mut self, cell: CellId) {
+        for (slots, _) in self.goal_without_drains.runs().filter(|&(_, home)| home == cell) {
+            self.goal.assign(slots, cell);
+        }
+        self.activate(cell);
+    }
+
+    pub fn remove_cell(&mut self, cell: CellId, peak_bytes: u64) {
+        self.removed_peak_bytes = self.removed_peak_bytes.max(peak_bytes);
+        self.replaced.extend(self.map.cells[usize::from(cell.0)].seats.servers);
+        self.final_drains.remove(&cell);
+        self.set_stage(cell, CellStage::Removed);
+        let former = self.goal_without_drains.runs().filter(|&(_, home)| home == cell);
+        let given: Vec<_> = former.flat_map(|(slots, _)| self.goal.runs_within(slots)).collect();
+        given.into_iter().for_each(|(slots, home)| self.goal_without_drains.assign(slots, home));
     }
 
     /// The cells that should be homes.
@@ -141,18 +178,8 @@ pub(crate) fn follow_stage(draft: &mut Draft<'_>, now: Time, roster: &Roster, re
         seats.servers.iter().filter(is_ready).count() >= 2
     };
     match draft.map.cell(report.cell).map(|cell| (cell.stage, cell.seats)) {
-        Some((CellStage::New, seats)) if has_begun(seats) => {
-            draft.to_mut().set_stage(report.cell, CellStage::Active)
-        }
-        // Until the map knows its slots' new homes, routers still need this cell's redirects.
-        Some((CellStage::Draining, _))
-            if report.drained && draft.map.homes.runs().all(|(_, home)| home != report.cell) =>
-        {
-            probe::hit("coordinator: removed a drained cell");
-            let layout = draft.to_mut();
-            layout.removed_peak_bytes = layout.removed_peak_bytes.max(report.peak_bytes);
-            layout.set_stage(report.cell, CellStage::Removed);
-        }
+        Some((CellStage::New, seats)) if has_begun(seats) => draft.to_mut().activate(report.cell),
+        Some((CellStage::Draining, _)) => draining::follow(draft, report),
         _ => {}
     }
 }

@@ -16,6 +16,7 @@ use huddle_wire::{CellStage, ConnectionId, Map, RequestId, Seats, ServerId, Time
 
 use crate::bids::{self, Bids};
 use crate::docket::Docket;
+use crate::draining;
 use crate::layout::{self, Draft, Layout};
 use crate::limits;
 use crate::orders::Survey;
@@ -66,6 +67,8 @@ pub(crate) struct Leader {
     round_gap: Duration,
     next_homes: Time,
     next_greeting: Time,
+    /// Since when this leader has known of coordinator seats in draining cells.
+    hosts_leaving_since: Option<Time>,
 }
 
 impl Leader {
@@ -86,6 +89,7 @@ impl Leader {
             round_gap: ROUND_GAP_MIN,
             next_homes: now,
             next_greeting: now + SILENCE,
+            hosts_leaving_since: None,
         }
     }
 
@@ -132,7 +136,7 @@ impl Leader {
             self.hurry();
         }
         self.bids.record(context.now, from, report);
-        context.outputs.extend(self.bids.answer(cell, state));
+        context.outputs.extend(self.bids.answer(context.now, cell, state));
     }
 
     pub fn handle_order(
@@ -282,7 +286,8 @@ impl Leader {
         }
         let (now, permits) = (context.now, &context.state.permits);
         let permits_taken = permits.outstanding() + permits.cooling(self.clock(now));
-        let survey = Survey { now, roster: &self.roster, bids: &self.bids, permits_taken };
+        let (roster, bids) = (&self.roster, &self.bids);
+        let survey = Survey { now, asked_at: self.elected_at, roster, bids, permits_taken };
         self.docket.work_through(survey, &mut draft, context.outputs);
         if !self.docket.awaits_capacity(draft.map.settings.capacity_bytes) {
             limits::restore_capacity(&mut draft);
@@ -291,6 +296,10 @@ impl Leader {
         if let Some(span) = context.config.replace_after {
             survey.replace_silent(&mut draft, span.max(SILENCE));
         }
+        let has_leaving_hosts = !draining::leaving_hosts(&committed.map).is_empty();
+        let since = self.hosts_leaving_since.unwrap_or(now);
+        self.hosts_leaving_since = has_leaving_hosts.then_some(since);
+        Survey { asked_at: since, ..survey }.move_leaving_host(&mut draft);
         self.press_waiting_orders(context);
         draft
     }
@@ -306,7 +315,7 @@ impl Leader {
     }
 
     fn finish_round(&mut self, context: &mut Context<'_>) {
-        self.bids.finish_round(context.state, context.outputs);
+        self.bids.finish_round(context.now, context.state, context.outputs);
         self.docket.round_committed(context.outputs);
     }
 }

@@ -15,6 +15,7 @@
 
 mod bids;
 mod docket;
+mod draining;
 mod homes;
 mod layout;
 mod leader;

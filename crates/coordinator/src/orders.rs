@@ -6,15 +6,13 @@
 use std::time::Duration;
 
 use huddle_wire::coordination::{Effect, Order, Report};
-use huddle_wire::{CellId, CellStage, Group, Map, ServerId, Time, probe};
+use huddle_wire::{CellStage, Group, Map, ServerId, Time, probe};
 
 use crate::bids::Bids;
+use crate::draining;
 use crate::layout::{Draft, Layout};
 use crate::roster::Roster;
 use crate::seating::Seating;
-
-/// How full the remaining cells may be, on average, once a drain is over.
-const DRAINED_FILL_PERCENT_MAX: u128 = 90;
 
 /// Why an order wasn't carried out.
 pub(crate) enum Objection {
@@ -32,6 +30,8 @@ use Objection::{Never, NotYet};
 #[derive(Clone, Copy)]
 pub(crate) struct Survey<'a> {
     pub now: Time,
+    /// When the change in hand was asked for. See [`Seating::asked_at`].
+    pub asked_at: Time,
     pub roster: &'a Roster,
     pub bids: &'a Bids,
     /// Permits that are outstanding or cooling.
@@ -54,6 +54,7 @@ impl<'a> Survey<'a> {
             Order::PauseMoves(paused) => draft.to_mut().map_mut().settings.moves_paused = paused,
             Order::AddCell => self.add_cell(draft)?,
             Order::DrainCell(cell) => self.drain_cell(draft, cell)?,
+            Order::CancelDrain(cell) => draining::cancel(draft, cell)?,
             Order::Replace(server) => self.replace(draft, server, overdue)?,
         }
         Ok(Effect::Done)
@@ -74,8 +75,9 @@ impl<'a> Survey<'a> {
         }
     }
 
-    fn seating(self, layout: &'a Layout) -> Seating<'a> {
-        Seating { now: self.now, map: &layout.map, replaced: &layout.replaced, roster: self.roster }
+    pub fn seating(self, layout: &'a Layout) -> Seating<'a> {
+        let Self { now, asked_at, roster, .. } = self;
+        Seating { now, asked_at, map: &layout.map, replaced: &layout.replaced, roster }
     }
 
     /// A recent report from every cell that may hold anything.
@@ -94,33 +96,6 @@ impl<'a> Survey<'a> {
         }
         let trio = self.seating(draft).new_trio().map_err(NotYet)?;
         draft.to_mut().add_cell(trio);
-        Ok(())
-    }
-
-    fn drain_cell(self, draft: &mut Draft<'_>, cell: CellId) -> Result<(), Objection> {
-        match draft.map.cell(cell).map(|entry| entry.stage) {
-            None => return Err(Never(format!("there is no cell {cell}"))),
-            Some(CellStage::New) => return Err(NotYet(format!("cell {cell} hasn't started yet"))),
-            Some(CellStage::Draining | CellStage::Removed) => return Ok(()),
-            Some(CellStage::Active) => {}
-        }
-        let active = draft.map.live_cells().filter(|(_, entry)| entry.stage == CellStage::Active);
-        let remaining = active.count() as u128 - 1;
-        if remaining == 0 {
-            return Err(Never(format!("cell {cell} is the only active cell")));
-        }
-        let reports = self.reports(&draft.map)?;
-        if reports.iter().any(|report| report.cell == cell && !report.founded) {
-            return Err(NotYet(format!("cell {cell} hasn't started yet")));
-        }
-        let held: u128 = reports.iter().map(|report| u128::from(report.bytes)).sum();
-        let capacity = remaining * u128::from(draft.map.settings.capacity_bytes);
-        let room = capacity * DRAINED_FILL_PERCENT_MAX / 100;
-        if held > room {
-            let reason = format!("the cells hold {held} bytes, and the rest have room for {room}");
-            return Err(Never(reason));
-        }
-        draft.to_mut().set_stage(cell, CellStage::Draining);
         Ok(())
     }
 

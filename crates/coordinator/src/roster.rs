@@ -74,6 +74,11 @@ impl Roster {
         self.lately(now, server).map_or(Duration::ZERO, |heard| heard.at - heard.since)
     }
 
+    /// Whether a server's last heartbeat came after `since`.
+    pub fn is_heard_since(&self, since: Time, server: ServerId) -> bool {
+        self.heard.get(&server).is_some_and(|heard| heard.at > since)
+    }
+
     fn lately(&self, now: Time, server: ServerId) -> Option<&Heard> {
         self.heard.get(&server).filter(|heard| now - heard.at < SILENCE)
     }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use huddle_wire::{CellStage, Group, Map, ServerEntry, ServerId, Time};
 
+use crate::draining;
 use crate::roster::Roster;
 
 /// Forms as many trios as it can from `servers`, which is sorted by id. Where domains leave a
@@ -45,6 +46,9 @@ fn take_trio(queues: &mut [VecDeque<ServerId>]) -> [ServerId; 3] {
 #[derive(Clone, Copy)]
 pub(crate) struct Seating<'a> {
     pub now: Time,
+    /// A seat changes hands only on heartbeats that came after this. An earlier one may be from a
+    /// server that had already failed when the change was asked for.
+    pub asked_at: Time,
     pub map: &'a Map,
     pub replaced: &'a BTreeSet<ServerId>,
     pub roster: &'a Roster,
@@ -98,6 +102,10 @@ impl<'a> Seating<'a> {
         if let Some(other) = lagging.filter(|_| !self.is_new(group)) {
             return Err(format!("server {other}, which shares its group, is down or catching up"));
         }
+        let unheard = others().find(|&other| !self.roster.is_heard_since(self.asked_at, other));
+        if let Some(other) = unheard.filter(|_| !self.is_new(group)) {
+            return Err(format!("server {other}, which shares its group, has stopped answering"));
+        }
         let candidates = match group {
             Group::Cell(_) => self.spares(Some(group)),
             Group::Coordinator => (self.map.servers.iter())
@@ -109,9 +117,18 @@ impl<'a> Seating<'a> {
             let holders = others().filter_map(|other| self.map.server(other));
             holders.filter(|holder| holder.domain == candidate.domain).count()
         };
-        let best =
-            candidates.iter().min_by_key(|it| (self.replaced.contains(&it.id), crowding(it)));
+        let best = candidates.iter().min_by_key(|it| (self.transience(it.id), crowding(it)));
         best.map(|server| server.id).ok_or_else(|| "there is no spare server".to_owned())
+    }
+
+    /// How likely a server is to be switched off soon. The lowest is the best choice for a seat.
+    fn transience(self, server: ServerId) -> u8 {
+        match draining::stage_of_server(self.map, server) {
+            Some(CellStage::Active) => 0,
+            Some(CellStage::Draining) => 3,
+            _ if self.replaced.contains(&server) => 2,
+            _ => 1,
+        }
     }
 
     /// A new cell holds nothing, and can't become ready at all while one of its servers is dead.

@@ -64,8 +64,10 @@ enum Order {
     Resume,
     /// Form a cell from three spares, and give it a fair share
     AddCell,
-    /// Empty a cell, and then make spares of its servers
+    /// Empty a cell, move the coordinator off its servers, and then make spares of them
     Drain { cell: u16 },
+    /// Make a draining cell active again, and give it back its share
+    CancelDrain { cell: u16 },
     /// Give a server's seat to a spare
     Replace { server: u32 },
 }
@@ -83,6 +85,7 @@ pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
         Order::Resume => ("RESUME", None, "done"),
         Order::AddCell => ("ADD-CELL", None, UNDER_WAY),
         Order::Drain { cell } => ("DRAIN", Some(cell.to_string()), UNDER_WAY),
+        Order::CancelDrain { cell } => ("CANCEL-DRAIN", Some(cell.to_string()), "done"),
         Order::Replace { server } => ("REPLACE", Some(server.to_string()), UNDER_WAY),
     };
     let words: Vec<_> = ["HUDDLE.ADMIN", name].into_iter().chain(value.as_deref()).collect();

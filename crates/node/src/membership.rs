@@ -115,7 +115,7 @@ impl Membership {
     }
 
     /// An old map may call a cell new that has long held data. A map at least as late as one that
-    /// the leader vouched for in this life can't: stages only go forward.
+    /// the leader vouched for in this life can't: a cell never becomes new again.
     pub fn may_bootstrap(&self, cell: CellId) -> bool {
         let confirmed = self.confirmed_version.is_some_and(|version| version <= self.map_version());
         let entry = self.map.as_ref().and_then(|map| map.cell(cell));

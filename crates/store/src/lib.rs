@@ -106,6 +106,25 @@ pub trait Log {
 /// Called with each key and value of a scan, in key order, until it returns `false`.
 pub type Visitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
 
+/// The most bytes of a value that its [`Head`] has. Derived: it holds the header of any record.
+pub const HEAD_BYTES: usize = 64;
+
+/// The start of a value, and its length. Reading it costs the same however long the value is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Head<'a> {
+    /// The first [`HEAD_BYTES`] of the value, or all of a shorter one.
+    pub bytes: &'a [u8],
+    /// The length of the whole value.
+    pub value_bytes: usize,
+}
+
+impl<'a> Head<'a> {
+    /// The head of a value that is at hand.
+    pub fn of(value: &'a [u8]) -> Self {
+        Self { bytes: &value[..value.len().min(HEAD_BYTES)], value_bytes: value.len() }
+    }
+}
+
 /// A sorted map. Changes show at once; a crash takes it back to exactly some checkpoint, no older
 /// than the last one synced. It never returns damaged data: it stops the process instead.
 pub trait Table {
@@ -121,6 +140,14 @@ pub trait Table {
     fn prefetch(&self, _key: &[u8]) {}
     /// Visits the pairs from the key `from` upward.
     fn scan(&self, from: &[u8], visit: Visitor<'_>);
+    /// The head of the value of `key`. A table on a disk doesn't read the rest.
+    fn head(&self, key: &[u8]) -> Option<Head<'_>> {
+        self.get(key).map(Head::of)
+    }
+    /// Like [`Table::scan`], but visits only the head of each value.
+    fn scan_heads(&self, from: &[u8], visit: &mut dyn FnMut(&[u8], Head<'_>) -> bool) {
+        self.scan(from, &mut |key, value| visit(key, Head::of(value)));
+    }
     /// Sets a key, of 1 to 511 bytes.
     fn put(&mut self, key: &[u8], value: Vec<u8>);
     /// Removes a key.

@@ -13,7 +13,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 
-use crate::{Disk, Log, LogContents, LogWrite, Snapshot, Table, Ticket, Visitor};
+use crate::{Disk, Head, Log, LogContents, LogWrite, Snapshot, Table, Ticket, Visitor};
 
 /// Shared until written, so that snapshots and images cost nothing to take.
 type Pairs = Rc<BTreeMap<Bytes, Bytes>>;
@@ -47,6 +47,7 @@ struct Hardware {
     table_synced: Ticket,
     syncs_at_once: bool,
     life: u64,
+    value_bytes_read: u64,
 }
 
 enum TableWrite {
@@ -128,6 +129,12 @@ impl MemoryDisk {
     /// The index of the last durable log entry; zero if there is none.
     pub fn last_synced_index(&self) -> u64 {
         self.0.borrow().durable.log.entries.last().map_or(0, |entry| entry.index)
+    }
+
+    /// The bytes of all the values that its tables have returned whole, and so a real disk would
+    /// have had to read. Heads don't count.
+    pub fn value_bytes_read(&self) -> u64 {
+        self.0.borrow().value_bytes_read
     }
 
     /// A backup of what is durable now.
@@ -259,6 +266,11 @@ impl MemoryTable {
         self.issued
     }
 
+    fn count_read<'a>(&self, value: &'a [u8]) -> &'a [u8] {
+        self.link.disk.0.borrow_mut().value_bytes_read += value.len() as u64;
+        value
+    }
+
     fn note_change(&mut self, key: Bytes, value: Option<Bytes>) {
         assert!(self.swap_at.is_none(), "the table changed while it was being replaced");
         assert!(
@@ -273,11 +285,19 @@ impl MemoryTable {
 
 impl Table for MemoryTable {
     fn get(&self, key: &[u8]) -> Option<&[u8]> {
-        self.pairs.get(key).map(|value| &value[..])
+        self.pairs.get(key).map(|value| self.count_read(value))
     }
 
     fn scan(&self, from: &[u8], visit: Visitor<'_>) {
-        Snapshot::scan(&self.pairs, from, visit);
+        Snapshot::scan(&self.pairs, from, &mut |key, value| visit(key, self.count_read(value)));
+    }
+
+    fn head(&self, key: &[u8]) -> Option<Head<'_>> {
+        self.pairs.get(key).map(|value| Head::of(value))
+    }
+
+    fn scan_heads(&self, from: &[u8], visit: &mut dyn FnMut(&[u8], Head<'_>) -> bool) {
+        Snapshot::scan(&self.pairs, from, &mut |key, value| visit(key, Head::of(value)));
     }
 
     fn put(&mut self, key: &[u8], value: Vec<u8>) {

@@ -86,6 +86,18 @@ pub struct Directive {
     pub handover: Option<(SlotRange, CellId)>,
     /// Prices and loads, cluster-wide.
     pub outlook: Arc<Outlook>,
+    /// Empty unless the cell is draining.
+    pub drain: Drain,
+}
+
+/// What a draining cell needs to know.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Drain {
+    /// How many more bytes a drain should put into each active cell that has reported lately.
+    pub rooms: Vec<(CellId, u64)>,
+    /// The drain can no longer be cancelled, so the cell may shut itself for good once it is empty.
+    /// Once this has been true, it is true in every later state of the coordinator.
+    pub may_seal: bool,
 }
 
 /// An operator's change to the cluster.
@@ -101,8 +113,10 @@ pub enum Order {
     PauseMoves(bool),
     /// Forms a cell from three spares, and gives it a fair share.
     AddCell,
-    /// Empties a cell, and then makes spares of its servers.
+    /// Empties a cell, moves the coordinator off its servers, and then makes spares of them.
     DrainCell(CellId),
+    /// Makes a draining cell active again, and gives it back its slots.
+    CancelDrain(CellId),
     /// Gives a server's seat to a spare.
     Replace(ServerId),
 }

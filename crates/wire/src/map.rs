@@ -111,7 +111,7 @@ pub struct Seats {
     pub servers: [ServerId; 3],
 }
 
-/// A cell's life, in order.
+/// A cell's life, in order. Only a cancelled drain goes back, from draining to active.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CellStage {
     /// It has never held anything, so three empty disks may start it.

@@ -1,30 +1,36 @@
 //! Sends things where the map wants them: slots to their new homes, and then items after them.
 //!
 //! Tombstones go home to be dropped. Items of slots that were handed over follow them. A draining
-//! cell sends everything, and to any cell if a home has no room.
+//! cell sends everything. What doesn't fit in its home goes to the other cells, in proportion to
+//! the room that the coordinator says they have.
+//!
+//! Each round looks at a bounded number of keys, and reads no value.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_wire::coordination::Drain;
 use huddle_wire::moves::Verdict;
 use huddle_wire::policy::Reason;
-use huddle_wire::{CellId, CellStage, KeyHash, Time, backoff};
+use huddle_wire::{CellId, CellStage, KeyHash, Slot, SlotRange, Time, backoff};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use rand::seq::IteratorRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::Leader;
 use super::departures::may_begin;
 use crate::base::Base;
 use crate::purpose::Errand;
 use crate::state::{
-    Command, NoHandover, Outgoing, Record, Section, Shipment, State, charge_bytes, plan_handover,
-    scan_keys,
+    Command, Header, NoHandover, Outgoing, Section, Shipment, State, plan_handover, scan_keys,
 };
 
 /// At most this many items are on their way at once, so that homing never floods a target.
 const IN_FLIGHT_ITEMS_MAX: usize = 512;
+/// A round ends once its items add up to this, because offering them reads their values. Derived:
+/// at 20 rounds a second it is over twice the default inbound rate.
+const ROUND_BYTES_MAX: u64 = 2 << 20;
 const REST_FIRST: Duration = Duration::from_millis(200);
 const REST_MAX: Duration = Duration::from_secs(25);
 
@@ -34,6 +40,10 @@ pub(super) struct Homing {
     sweep: KeyHash,
     items: Rest,
     slots: Rest,
+    /// The last slot that was too crowded to be handed over. The next handover starts after it.
+    crowded: Option<Slot>,
+    /// The coordinator's latest word on this cell's drain, less the bytes sent since.
+    pub drain: Drain,
     pub handover_proposed: bool,
     random: SmallRng,
 }
@@ -58,6 +68,8 @@ impl Homing {
             sweep: KeyHash(0),
             items: Rest::default(),
             slots: Rest::default(),
+            crowded: None,
+            drain: Drain::default(),
             handover_proposed: false,
             random: SmallRng::seed_from_u64(seed),
         }
@@ -91,16 +103,54 @@ impl Homing {
         }
     }
 
-    fn target(&mut self, base: &Base, hash: KeyHash) -> Option<CellId> {
-        let is_open =
-            |cell| cell != base.state.id && base.stage_of(cell) == Some(CellStage::Active);
-        let home = Some(base.home(hash)).filter(|&home| is_open(home));
-        if base.is_draining() && (home.is_none() || self.items.failures % 2 == 1) {
-            let open = base.map.live_cells().map(|(cell, _)| cell).filter(|&cell| is_open(cell));
-            return open.choose(&mut self.random);
+    /// Where an item that counts for `bytes` should go.
+    fn target(&mut self, base: &Base, hash: KeyHash, bytes: u64) -> Option<CellId> {
+        let home = Some(base.home(hash)).filter(|&home| is_open(base, home));
+        if !base.is_draining() {
+            return home;
         }
-        home
+        let target = self.drain_target(base, home, bytes, self.items.failures)?;
+        if let Some((_, room_bytes)) = self.drain.rooms.iter_mut().find(|(it, _)| *it == target) {
+            *room_bytes = room_bytes.saturating_sub(bytes);
+        }
+        Some(target)
     }
+
+    /// The `preferred` cell if it has room, or else one drawn by room. After every second failure
+    /// it draws in any case, since the preferred cell may be down, or fuller than it last reported.
+    fn drain_target(
+        &mut self,
+        base: &Base,
+        preferred: Option<CellId>,
+        bytes: u64,
+        failures: u32,
+    ) -> Option<CellId> {
+        let preferred = preferred.filter(|_| failures.is_multiple_of(2));
+        let has_room = |&&(cell, room): &&(CellId, u64)| room >= bytes && is_open(base, cell);
+        let roomy = self.drain.rooms.iter().filter(has_room);
+        if roomy.clone().any(|&(cell, _)| Some(cell) == preferred) {
+            return preferred;
+        }
+        let roomy: Vec<_> = roomy.collect();
+        let drawn = roomy.choose_weighted(&mut self.random, |(_, room)| *room as f64);
+        drawn.ok().map(|(cell, _)| *cell).or(preferred).or_else(|| {
+            // Every cell is past the fill that a drain aims at, but some may still take this.
+            let cells = base.map.live_cells().map(|(cell, _)| cell);
+            cells.filter(|&cell| is_open(base, cell)).choose(&mut self.random)
+        })
+    }
+
+    /// The part of `wanted` that lies after the last crowded slot. Each plan may look at one
+    /// crowded slot, so a row of them is passed one at a time.
+    fn skip_crowded(&mut self, wanted: SlotRange) -> SlotRange {
+        self.crowded.take_if(|slot| !wanted.contains(*slot) || *slot == wanted.last);
+        SlotRange { first: self.crowded.map_or(wanted.first, |slot| Slot(slot.0 + 1)), ..wanted }
+    }
+}
+
+/// Whether `cell` is another cell, and takes things in.
+fn is_open(base: &Base, cell: CellId) -> bool {
+    cell != base.state.id && base.stage_of(cell) == Some(CellStage::Active)
 }
 
 impl Leader {
@@ -114,16 +164,19 @@ impl Leader {
         let index = if base.is_draining() { Section::Displaced } else { Section::Homing };
         let table = base.replica.table();
         let mut moves: BTreeMap<CellId, Vec<_>> = BTreeMap::new();
+        let mut round_bytes = 0;
         scan_keys(table, index, std::mem::take(&mut self.homing.sweep), |key, _| {
             if self.moving.contains(key.hash) {
                 return true;
             }
-            let item = State::record(table, key).and_then(Record::owned).expect("it is listed");
-            if !allowance.take(charge_bytes(key.bytes, item.value)) {
+            let item = State::header(table, key).and_then(Header::owned).expect("it is listed");
+            let bytes = Header::Owned(item).charge_bytes(key.bytes);
+            if round_bytes >= ROUND_BYTES_MAX || !allowance.take(bytes) {
                 self.homing.sweep = key.hash;
                 return false;
             }
-            if let Some(target) = self.homing.target(base, key.hash) {
+            round_bytes += bytes;
+            if let Some(target) = self.homing.target(base, key.hash, bytes) {
                 moves
                     .entry(target)
                     .or_default()
@@ -149,12 +202,24 @@ impl Leader {
         if is_busy || now < self.homing.slots.until || target == base.state.id || !may_begin(base) {
             return;
         }
+        let wanted = self.homing.skip_crowded(wanted);
         let (slots, reserve_bytes) = match plan_handover(&base.state, base.replica.table(), wanted)
         {
             Ok(plan) => plan,
-            Err(NoHandover::NotHeld) => return self.handover = None,
-            Err(NoHandover::TooCrowded) => return self.homing.slots.begin(now),
+            Err(NoHandover::NotHeld) => {
+                (self.handover, self.homing.crowded) = (None, None);
+                return;
+            }
+            Err(NoHandover::TooCrowded(slot)) => {
+                self.homing.crowded = Some(slot);
+                return self.homing.slots.begin(now);
+            }
         };
+        // A draining cell can't wait for one target. Another passes the slots on when it can.
+        let failures = self.homing.slots.failures;
+        let other = (base.is_draining() && !failures.is_multiple_of(2))
+            .then(|| self.homing.drain_target(base, None, reserve_bytes, failures));
+        let target = other.flatten().unwrap_or(target);
         let command = Command::BeginHandover { target, slots, reserve_bytes };
         self.homing.handover_proposed = base.propose_errand(&command, Errand::BeginHandover);
     }

@@ -104,6 +104,7 @@ impl Leader {
             self.spend_at = now;
         }
         self.handover = directive.handover;
+        self.homing.drain = directive.drain;
         self.outlook = directive.outlook;
         self.ledger.set_outlook(self.outlook.clone());
     }

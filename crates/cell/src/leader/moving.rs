@@ -4,7 +4,7 @@ use huddle_wire::{KeyHash, Time};
 use rustc_hash::FxHashMap;
 
 use crate::base::Base;
-use crate::state::{ItemKey, Record, State, charge_bytes};
+use crate::state::{ItemKey, State, charge_bytes};
 
 /// No move begins while this much is on offer. Every offer may be repeated in one turn, and a link
 /// must be able to queue them all.
@@ -62,6 +62,6 @@ impl Moving {
 }
 
 pub(super) fn stored_bytes(base: &Base, key: &[u8]) -> u64 {
-    let record = State::record(base.replica.table(), ItemKey::new(key));
-    charge_bytes(key, record.and_then(Record::value))
+    let header = State::header(base.replica.table(), ItemKey::new(key));
+    header.map_or(charge_bytes(key, None), |header| header.charge_bytes(key))
 }

@@ -9,7 +9,7 @@ use huddle_wire::{KeyHash, Time};
 use super::Leader;
 use super::moving::Moving;
 use crate::base::Base;
-use crate::state::{Item, ItemKey, Record, Section, State, charge_bytes, scan_keys};
+use crate::state::{Header, ItemHeader, ItemKey, Section, State, charge_bytes, scan_keys};
 
 /// A sample looks at no more than this many records for each item asked for.
 const SAMPLE_EFFORT: usize = 8;
@@ -20,8 +20,8 @@ struct View<'a> {
 }
 
 impl View<'_> {
-    fn held(&self, key: ItemKey<'_>, item: Item<'_>) -> Option<Held> {
-        let bytes = charge_bytes(key.bytes, Some(item.value?));
+    fn held(&self, key: ItemKey<'_>, item: ItemHeader) -> Option<Held> {
+        let bytes = charge_bytes(key.bytes, None) + item.value_bytes? as u64;
         let held = Held { hash: key.hash, bytes, mark: item.mark, home: self.base.home(key.hash) };
         (!self.moving.contains(key.hash)).then_some(held)
     }
@@ -50,7 +50,7 @@ impl Holdings for View<'_> {
                     return false;
                 }
                 effort -= 1;
-                let item = State::record(table, key).and_then(Record::owned);
+                let item = State::header(table, key).and_then(Header::owned);
                 let held = item.and_then(|item| self.held(key, item));
                 let is_native = |held: &Held| held.home == self.base.state.id;
                 sample.extend(held.filter(|held| is_native(held) == (kind == Kind::Native)));
@@ -69,7 +69,7 @@ impl Leader {
         }
         for plan in self.ledger.plan(now, permits, &View { base, moving: &self.moving }) {
             let key_of = |hash| {
-                let copy = |key: ItemKey<'_>, _: Item<'_>| Bytes::copy_from_slice(key.bytes);
+                let copy = |key: ItemKey<'_>, _: ItemHeader| Bytes::copy_from_slice(key.bytes);
                 State::with_owned(base.replica.table(), hash, copy)
             };
             let items = plan.items.iter().filter_map(|&(hash, mark)| Some((key_of(hash)?, mark)));

@@ -91,7 +91,8 @@ impl Leader {
         } else if self.upkeep.permits_idle_since.is_some_and(|at| now - at >= PERMITS_IDLE_MAX) {
             Some(Command::ReturnPermits { granted_total: self.granted_total })
         } else {
-            let is_drained = entry.stage == CellStage::Draining && base.state.is_empty();
+            // A seal is for good, so it waits until the drain can no longer be cancelled.
+            let is_drained = self.homing.drain.may_seal && base.state.is_empty();
             (is_drained && totals.life == Life::Founded).then_some(Command::Seal)
         }
     }

@@ -3,6 +3,8 @@
 //! A handover carries only the slots' directory. Their items stay where they are, and those that
 //! the old home owned follow by ordinary moves, within the budget. Between the old home's Release
 //! and the new home's Settle the slots have no home, so nobody says "absent" for them.
+//!
+//! Nothing here reads a value, and each handover covers a bounded number of keys.
 
 use std::collections::BTreeSet;
 
@@ -13,12 +15,13 @@ use huddle_wire::moves::{Directory, Pointer, Verdict};
 use huddle_wire::policy::Reason;
 use huddle_wire::{CellId, KeyHash, Slot, SlotRange, probe};
 
-use super::layout::{self, ItemKey, Record, Section, charge_bytes, scan_keys};
+use super::layout::{self, Header, ItemKey, Record, Section, charge_bytes, scan_keys};
 use super::slots::Tenure;
 use super::{Applied, Applier, Outgoing, Shipment, State};
 
-/// A handover stops at the first slot's end after this many keys, to keep its entries short.
-const HANDOVER_KEYS: usize = 2048;
+/// A handover ends with the slot in which it reaches this many keys. Guessed, so that applying one
+/// of its entries takes milliseconds, and reads at most a few hundred pages from a cold disk.
+const HANDOVER_KEYS_MAX: usize = 1024;
 /// Room for keys that are created while a handover is offered. If more are, it is cancelled.
 const HANDOVER_SLACK_BYTES: u64 = 256;
 /// A directory travels in one frame, and its slots have no home until it has arrived. So a slot
@@ -29,7 +32,8 @@ const DIRECTORY_BYTES_MAX: u64 = FRAME_BYTES_MAX as u64 / 16 * 7;
 /// Why none of some slots can be handed over.
 pub(crate) enum NoHandover {
     NotHeld,
-    TooCrowded,
+    /// The first of them has too many keys. Those after it may still be handed over.
+    TooCrowded(Slot),
 }
 
 /// The first of `wanted` that one handover can carry, and the room that their directory needs.
@@ -40,16 +44,14 @@ pub(crate) fn plan_handover(
 ) -> Result<(SlotRange, u64), NoHandover> {
     let overlaps = |run: &SlotRange| run.first <= wanted.last && wanted.first <= run.last;
     let run = state.slots.held().map(|(run, _)| run).find(overlaps).ok_or(NoHandover::NotHeld)?;
-    let mut slots =
-        SlotRange { first: run.first.max(wanted.first), last: run.last.min(wanted.last) };
-    let (slots, bytes) = loop {
-        match measure_directory(table, slots) {
-            Ok(measured) => break measured,
-            Err(crowded) if crowded > slots.first => slots.last = Slot(crowded.0 - 1),
-            Err(crowded) if crowded < slots.last => slots.first = Slot(crowded.0 + 1),
-            Err(_) => return Err(NoHandover::TooCrowded),
+    let slots = SlotRange { first: run.first.max(wanted.first), last: run.last.min(wanted.last) };
+    let (slots, bytes) = match measure_directory(table, slots) {
+        Err(crowded) if crowded > slots.first => {
+            measure_directory(table, SlotRange { last: Slot(crowded.0 - 1), ..slots })
         }
-    };
+        measured => measured,
+    }
+    .map_err(NoHandover::TooCrowded)?;
     let slack_bytes = HANDOVER_SLACK_BYTES.min(state.totals.capacity_bytes / 16 + 1);
     Ok((slots, bytes + bytes / 8 + slack_bytes))
 }
@@ -63,7 +65,7 @@ fn measure_directory(table: &dyn Table, mut slots: SlotRange) -> Result<(SlotRan
         if inside {
             (keys, slot) = (keys + 1, key.hash.slot());
             bytes += charge_bytes(key.bytes, None);
-            if keys == HANDOVER_KEYS {
+            if keys == HANDOVER_KEYS_MAX {
                 slots.last = slot;
             }
         }
@@ -84,8 +86,8 @@ impl Applier<'_> {
             let key = ItemKey::new(&name);
             match self.state.slots.tenure(key.hash.slot()) {
                 Some(Tenure::Home { .. }) => {
-                    match State::record(self.table, key) {
-                        Some(Record::Pointer(old)) if old.epoch < new.epoch => {
+                    match State::header(self.table, key) {
+                        Some(Header::Pointer(old)) if old.epoch < new.epoch => {
                             self.replace(key, Some(Record::Pointer(new)));
                         }
                         _ => probe::hit("cell: a home ignored old news"),
@@ -114,10 +116,8 @@ impl Applier<'_> {
             let Shipment::Slots { slots, reserve_bytes } = outgoing.shipment else {
                 unreachable!("the mover releases slots only for a handover")
             };
-            let pointers = applier.directory(slots);
-            let bytes: u64 = pointers.iter().map(|(key, _)| charge_bytes(key, None)).sum();
-            let Some(hands) = applier.state.slots.hands(slots).filter(|_| bytes <= reserve_bytes)
-            else {
+            let pointers = applier.directory(slots, reserve_bytes);
+            let Some((hands, pointers)) = applier.state.slots.hands(slots).zip(pointers) else {
                 probe::hit("cell: a handover was cancelled at its Release");
                 return Verdict::Items(Vec::new());
             };
@@ -131,7 +131,7 @@ impl Applier<'_> {
     }
 
     fn stop_being_home(&mut self, key: ItemKey<'_>) {
-        if State::record(self.table, key).and_then(Record::owned).is_some() {
+        if State::header(self.table, key).and_then(Header::owned).is_some() {
             self.set_displaced(key, true);
             self.set_homing(key, true);
         } else {
@@ -147,7 +147,8 @@ impl Applier<'_> {
         totals.epoch_floor = totals.epoch_floor.max(directory.epoch_floor);
         self.set_tenure(directory.slots, Tenure::Home { hands: directory.hands });
         let known: BTreeSet<_> = directory.pointers.iter().map(|(key, _)| key).collect();
-        for (key, _) in self.directory(directory.slots) {
+        // Its records are of the directory's keys, or are pointers kept for its own open moves.
+        for (key, _) in self.directory(directory.slots, u64::MAX).expect("there is no limit") {
             if !known.contains(&key) {
                 probe::hit("cell: a new home dropped a pointer to a deleted key");
                 let key = ItemKey::new(&key);
@@ -158,9 +159,9 @@ impl Applier<'_> {
         }
         for (key, pointer) in &directory.pointers {
             let key = ItemKey::new(key);
-            match State::record(self.table, key) {
-                Some(Record::Owned(item)) => {
-                    let tombstone = item.value.is_none().then_some(layout::Item {
+            match State::header(self.table, key) {
+                Some(Header::Owned(item)) => {
+                    let tombstone = item.value_bytes.is_none().then_some(layout::Item {
                         epoch: item.epoch,
                         version: item.version,
                         mark: item.mark,
@@ -173,29 +174,30 @@ impl Applier<'_> {
                         self.replace(key, Some(Record::Owned(tombstone)));
                     }
                 }
-                Some(own) if own.epoch() >= pointer.epoch => {}
+                Some(Header::Pointer(own)) if own.epoch >= pointer.epoch => {}
                 _ => self.replace(key, Some(Record::Pointer(*pointer))),
             }
         }
     }
 
-    /// Where this cell takes each key of `slots` to be.
-    fn directory(&self, slots: SlotRange) -> Vec<(Bytes, Pointer)> {
-        let mut pointers = Vec::new();
-        scan_keys(self.table, Section::Records, first_hash(slots.first), |key, stored| {
+    /// Where this cell takes each key of `slots` to be; none if that counts for over `bytes_max`.
+    fn directory(&self, slots: SlotRange, bytes_max: u64) -> Option<Vec<(Bytes, Pointer)>> {
+        let (mut pointers, mut bytes) = (Vec::new(), 0);
+        scan_keys(self.table, Section::Records, first_hash(slots.first), |key, head| {
             let inside = slots.contains(key.hash.slot());
             if inside {
-                let pointer = match Record::decode(stored) {
-                    Record::Pointer(pointer) => pointer,
-                    Record::Owned(item) => {
+                let pointer = match Header::decode(head) {
+                    Header::Pointer(pointer) => pointer,
+                    Header::Owned(item) => {
                         Pointer { cell: self.state.id, epoch: item.epoch, proof: None }
                     }
                 };
                 pointers.push((Bytes::copy_from_slice(key.bytes), pointer));
+                bytes += charge_bytes(key.bytes, None);
             }
-            inside
+            inside && bytes <= bytes_max
         });
-        pointers
+        (bytes <= bytes_max).then_some(pointers)
     }
 
     pub(super) fn set_tenure(&mut self, slots: SlotRange, tenure: Tenure) {

@@ -5,9 +5,15 @@ use huddle_store::Table;
 use huddle_wire::data::Redirect;
 use huddle_wire::{KeyHash, MoveId};
 
-use super::layout::{Item, ItemKey, Record, Section, charge_bytes, lend_all, scan_keys};
+use super::layout::{
+    Header, Item, ItemHeader, ItemKey, Record, Section, charge_bytes, lend_all, scan_keys,
+};
 use super::slots::Tenure;
 use super::{Applier, State};
+
+/// A look-up by hash alone gives up after this many keys with that hash. Guessed: only a client
+/// that chooses colliding keys makes more than two.
+const COLLIDING_KEYS_MAX: usize = 8;
 
 /// What a cell can say about a key.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -27,6 +33,11 @@ impl State {
         key.within(Section::Records, |name| table.get(name)).map(Record::decode)
     }
 
+    /// The same without reading the value.
+    pub fn header(table: &dyn Table, key: ItemKey<'_>) -> Option<Header> {
+        key.within(Section::Records, |name| table.head(name)).map(Header::decode)
+    }
+
     /// The values of those keys that are owned and have one, as [`Table::lend`] gives them.
     pub fn lend_values(
         table: &dyn Table,
@@ -41,18 +52,20 @@ impl State {
         Record::decode(key.staged_by(id, |name| table.get(name))?).owned()
     }
 
-    /// Calls `then` with an owned item that has this hash, if there is one.
+    /// Calls `then` with an owned item that has this hash, if there is one. It may miss one
+    /// among many colliding keys, so only placement may use it.
     pub fn with_owned<T>(
         table: &dyn Table,
         hash: KeyHash,
-        then: impl Fn(ItemKey<'_>, Item<'_>) -> T,
+        then: impl Fn(ItemKey<'_>, ItemHeader) -> T,
     ) -> Option<T> {
-        let mut result = None;
-        scan_keys(table, Section::Records, hash, |key, stored| {
+        let (mut result, mut looked_at) = (None, 0);
+        scan_keys(table, Section::Records, hash, |key, head| {
             if key.hash == hash {
-                result = Record::decode(stored).owned().map(|item| then(key, item));
+                result = Header::decode(head).owned().map(|item| then(key, item));
             }
-            key.hash == hash && result.is_none()
+            looked_at += 1;
+            key.hash == hash && result.is_none() && looked_at < COLLIDING_KEYS_MAX
         });
         result
     }
@@ -98,13 +111,12 @@ impl Applier<'_> {
         }
         let new = new.filter(|_| dropped.is_none());
 
-        let old = State::record(self.table, key);
-        let charge = |record: Option<Record<'_>>| {
-            record.map_or(0, |record| charge_bytes(key.bytes, record.value()))
-        };
-        totals.bytes = totals.bytes - charge(old) + charge(new);
-        let is_live = |record: Option<Record<'_>>| Some(record?.owned()?.value.is_some());
-        let (was_live, now_live) = (is_live(old), is_live(new));
+        let old = State::header(self.table, key);
+        let old_bytes = old.map_or(0, |header| header.charge_bytes(key.bytes));
+        let new_bytes = new.map_or(0, |record| charge_bytes(key.bytes, record.value()));
+        totals.bytes = totals.bytes - old_bytes + new_bytes;
+        let was_live = old.and_then(Header::owned).map(|item| item.value_bytes.is_some());
+        let now_live = new.and_then(Record::owned).map(|item| item.value.is_some());
         totals.items = totals.items - u64::from(was_live.is_some()) + u64::from(now_live.is_some());
 
         key.within(Section::Records, |name| match new {

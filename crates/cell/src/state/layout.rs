@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::{Buf, Bytes};
-use huddle_store::Table;
+use huddle_store::{Head, Table};
 use huddle_wire::limits::{KEY_BYTES_MAX, RECORD_OVERHEAD_BYTES};
 use huddle_wire::moves::Pointer;
 use huddle_wire::policy::Mark;
@@ -142,12 +142,52 @@ impl<'a> Record<'a> {
     pub fn value(self) -> Option<&'a [u8]> {
         self.owned()?.value
     }
+}
 
-    pub fn epoch(self) -> u64 {
-        match self {
-            Self::Owned(item) => item.epoch,
-            Self::Pointer(pointer) => pointer.epoch,
+/// A record without its value. Whatever looks at many records uses this, because values may be
+/// large and on the disk, and the server's one thread would wait for each.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Header {
+    Owned(ItemHeader),
+    Pointer(Pointer),
+}
+
+/// An [`Item`] without its value.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct ItemHeader {
+    pub epoch: u64,
+    pub version: u64,
+    pub mark: Mark,
+    /// None for a tombstone.
+    pub value_bytes: Option<usize>,
+}
+
+impl Header {
+    pub fn decode(head: Head<'_>) -> Self {
+        match Record::decode(head.bytes) {
+            Record::Pointer(pointer) => Self::Pointer(pointer),
+            Record::Owned(Item { epoch, version, mark, value }) => {
+                let unread_bytes = head.value_bytes - head.bytes.len();
+                let value_bytes = value.map(|start| start.len() + unread_bytes);
+                Self::Owned(ItemHeader { epoch, version, mark, value_bytes })
+            }
         }
+    }
+
+    pub fn owned(self) -> Option<ItemHeader> {
+        match self {
+            Self::Owned(item) => Some(item),
+            Self::Pointer(_) => None,
+        }
+    }
+
+    pub fn value_bytes(self) -> usize {
+        self.owned().and_then(|item| item.value_bytes).unwrap_or(0)
+    }
+
+    /// The same as [`charge_bytes`] gives for the whole record.
+    pub fn charge_bytes(self, key: &[u8]) -> u64 {
+        charge_bytes(key, None) + self.value_bytes() as u64
     }
 }
 
@@ -173,19 +213,20 @@ pub(super) fn lend_all(
 }
 
 /// Visits the keys of an item section, from the hash `from` upward, until `visit` returns false.
+/// It reads no value. The caller bounds how many keys it visits.
 pub(crate) fn scan_keys(
     table: &dyn Table,
     section: Section,
     from: KeyHash,
-    mut visit: impl FnMut(ItemKey<'_>, &[u8]) -> bool,
+    mut visit: impl FnMut(ItemKey<'_>, Head<'_>) -> bool,
 ) {
     ItemKey { hash: from, bytes: &[] }.within(section, |start| {
-        table.scan(start, &mut |name, stored| {
+        table.scan_heads(start, &mut |name, head| {
             if name[0] != section as u8 {
                 return false;
             }
             let (hash, bytes) = name[1..].split_first_chunk().expect("a name starts with a hash");
-            visit(ItemKey { hash: KeyHash(u64::from_be_bytes(*hash)), bytes }, stored)
+            visit(ItemKey { hash: KeyHash(u64::from_be_bytes(*hash)), bytes }, head)
         });
     });
 }

@@ -32,7 +32,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use command::{Applied, Capacity, Command, Touched};
 pub(crate) use home::{NoHandover, plan_handover};
 pub(crate) use items::Whereabouts;
-pub(crate) use layout::{Item, ItemKey, Record, Section, charge_bytes, scan_keys};
+pub(crate) use layout::{Header, ItemHeader, ItemKey, Record, Section, charge_bytes, scan_keys};
 pub(crate) use slots::{Slots, Tenure};
 pub(crate) use source::{Outgoing, Shipment};
 use target::{Finished, Incoming};

@@ -11,7 +11,7 @@ use huddle_wire::policy::{Mark, Reason};
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange, probe};
 use serde::{Deserialize, Serialize};
 
-use super::layout::{self, ItemKey, Record, Section};
+use super::layout::{self, Header, ItemKey, Record, Section};
 use super::{Applied, Applier, State};
 
 /// A move from this cell.
@@ -98,7 +98,7 @@ impl Applier<'_> {
         let permits = &mut self.state.totals.permits;
         permits.granted_total = permits.granted_total.max(granted_total);
         let owned = items.into_iter().filter_map(|(key, mark)| {
-            let item = State::record(self.table, ItemKey::new(&key))?.owned()?;
+            let item = State::header(self.table, ItemKey::new(&key))?.owned()?;
             Some(Leaving { version: item.version, epoch: item.epoch + 1, key, mark })
         });
         let leaving: Vec<_> = owned.take(permits.free(granted_total) as usize).collect();
@@ -123,7 +123,7 @@ impl Applier<'_> {
             for &(position, _) in staged {
                 let leaving = &outgoing.items()[position as usize];
                 let key = ItemKey::new(&leaving.key);
-                let item = State::record(applier.table, key).and_then(Record::owned);
+                let item = State::header(applier.table, key).and_then(Header::owned);
                 let unchanged = item.is_some_and(|item| {
                     item.version == leaving.version || planted::is_on(Bug::ReleaseChangedItem)
                 });
@@ -166,8 +166,8 @@ impl Applier<'_> {
         layout::remove(self.table, Section::Outgoing, index);
         for (key, released) in outgoing.released() {
             let key = ItemKey::new(key);
-            let still_ours = matches!(State::record(self.table, key),
-                Some(Record::Pointer(pointer)) if pointer.epoch == released.epoch);
+            let still_ours = matches!(State::header(self.table, key),
+                Some(Header::Pointer(pointer)) if pointer.epoch == released.epoch);
             if still_ours && !self.state.slots.is_home(key.hash.slot()) {
                 self.replace(key, None);
             }

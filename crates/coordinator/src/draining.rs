@@ -1,0 +1,127 @@
+//! A drain, from the operator's order to the cell's removal.
+//!
+//! 1. The order shares the cell's slots among the active cells, in proportion to their room. The
+//!    cell hands the slots over and sends its items after them, within the move budget.
+//! 2. Meanwhile any coordinator seats on its servers move to servers of active cells.
+//! 3. When the cell reports that it is empty, the drain becomes *final*. Until then it can be
+//!    cancelled. Only then is the cell told that it may seal itself, so a cancelled drain never
+//!    leaves an active cell that is sealed.
+//! 4. The cell is removed once it is sealed, the map knows its slots' new homes, and none of its
+//!    servers hosts the coordinator. So the servers may be switched off as soon as they are spares.
+
+use huddle_wire::coordination::Report;
+use huddle_wire::{CellId, CellStage, Group, Map, ServerId, probe};
+
+use crate::layout::Draft;
+use crate::orders::Objection::{self, Never, NotYet};
+use crate::orders::Survey;
+
+/// How full a drain may make the remaining cells. Guessed: it leaves clients room to write.
+const DRAINED_FILL_PERCENT_MAX: u128 = 90;
+
+fn fill_bytes_max(map: &Map) -> u64 {
+    (u128::from(map.settings.capacity_bytes) * DRAINED_FILL_PERCENT_MAX / 100) as u64
+}
+
+/// How many more bytes a drain should put into each of the active cells among `reports`.
+pub(crate) fn rooms<'a>(
+    map: &Map,
+    reports: impl IntoIterator<Item = &'a Report>,
+) -> Vec<(CellId, u64)> {
+    let active = reports.into_iter().filter(|it| stage(map, it.cell) == Some(CellStage::Active));
+    active.map(|it| (it.cell, fill_bytes_max(map).saturating_sub(it.bytes))).collect()
+}
+
+fn stage(map: &Map, cell: CellId) -> Option<CellStage> {
+    map.cell(cell).map(|entry| entry.stage)
+}
+
+/// The stage of the cell in which `server` has a seat; none for a spare.
+pub(crate) fn stage_of_server(map: &Map, server: ServerId) -> Option<CellStage> {
+    stage(map, map.cell_of(server)?)
+}
+
+/// The coordinator's hosts that sit in draining cells.
+pub(crate) fn leaving_hosts(map: &Map) -> Vec<ServerId> {
+    let is_leaving = |&host: &ServerId| stage_of_server(map, host) == Some(CellStage::Draining);
+    map.coordinator.servers.into_iter().filter(is_leaving).collect()
+}
+
+impl Survey<'_> {
+    pub fn drain_cell(self, draft: &mut Draft<'_>, cell: CellId) -> Result<(), Objection> {
+        match stage(&draft.map, cell) {
+            None => return Err(Never(format!("there is no cell {cell}"))),
+            Some(CellStage::New) => return Err(NotYet(format!("cell {cell} hasn't started yet"))),
+            Some(CellStage::Draining | CellStage::Removed) => return Ok(()),
+            Some(CellStage::Active) => {}
+        }
+        let active = draft.map.live_cells().filter(|(_, entry)| entry.stage == CellStage::Active);
+        let remaining = active.count() as u128 - 1;
+        if remaining == 0 {
+            return Err(Never(format!("cell {cell} is the only active cell")));
+        }
+        let reports = self.reports(&draft.map)?;
+        if reports.iter().any(|report| report.cell == cell && !report.founded) {
+            return Err(NotYet(format!("cell {cell} hasn't started yet")));
+        }
+        let held: u128 = reports.iter().map(|report| u128::from(report.bytes)).sum();
+        let room = remaining * u128::from(fill_bytes_max(&draft.map));
+        if held > room {
+            let reason = format!("the cells hold {held} bytes, and the rest have room for {room}");
+            return Err(Never(reason));
+        }
+        let rooms = rooms(&draft.map, reports.into_iter().filter(|report| report.cell != cell));
+        draft.to_mut().begin_drain(cell, &rooms);
+        Ok(())
+    }
+
+    /// Moves one of the coordinator's seats out of a draining cell, if that is safe now.
+    pub fn move_leaving_host(self, draft: &mut Draft<'_>) {
+        let seating = self.seating(draft);
+        let change = leaving_hosts(&draft.map).into_iter().find_map(|host| {
+            let successor = seating.successor(Group::Coordinator, host).ok()?;
+            // A spare might be switched off together with the drained cell's servers.
+            let will_stay = stage_of_server(&draft.map, successor) == Some(CellStage::Active);
+            will_stay.then_some((host, successor))
+        });
+        if let Some((host, successor)) = change {
+            probe::hit("coordinator: moved a seat out of a draining cell");
+            draft.to_mut().reseat(Group::Coordinator, host, successor);
+        }
+    }
+}
+
+pub(crate) fn cancel(draft: &mut Draft<'_>, cell: CellId) -> Result<(), Objection> {
+    match stage(&draft.map, cell) {
+        None => Err(Never(format!("there is no cell {cell}"))),
+        // An order of unknown outcome may be given again.
+        Some(CellStage::New | CellStage::Active) => Ok(()),
+        Some(CellStage::Draining) if !draft.final_drains.contains(&cell) => {
+            probe::hit("coordinator: cancelled a drain");
+            draft.to_mut().cancel_drain(cell);
+            Ok(())
+        }
+        Some(CellStage::Draining | CellStage::Removed) => {
+            probe::hit("coordinator: a drain was cancelled too late");
+            Err(Never(format!("cell {cell} has been emptied already; add a cell instead")))
+        }
+    }
+}
+
+/// Takes a draining cell as far as its report allows.
+pub(crate) fn follow(draft: &mut Draft<'_>, report: &Report) {
+    let (cell, map) = (report.cell, &draft.map);
+    if stage(map, cell) != Some(CellStage::Draining) {
+        return;
+    }
+    let is_empty = report.bytes == 0 && report.slots.is_empty();
+    // Until the map knows its slots' new homes, routers still need this cell's redirects.
+    let is_home = map.homes.runs().any(|(_, home)| home == cell);
+    let is_host = map.coordinator.servers.iter().any(|&host| map.cell_of(host) == Some(cell));
+    if report.drained && !is_home && !is_host {
+        probe::hit("coordinator: removed a drained cell");
+        draft.to_mut().remove_cell(cell, report.peak_bytes);
+    } else if is_empty && !is_host && !draft.final_drains.contains(&cell) {
+        draft.to_mut().final_drains.insert(cell);
+    }
+}

@@ -1,0 +1,156 @@
+//! Draining cells, cancelling drains, and replacing servers without taking a group down.
+
+use bytes::Bytes;
+use huddle_router::{Change, Found, Want};
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::coordination::Order;
+use huddle_wire::{CellId, CellStage, Group, KeyHash, RequestId, ServerId, Settings};
+
+use crate::harness::Cluster;
+use crate::seconds;
+use crate::shop::{ITEMS, Shop, hashed, key};
+
+/// Writes `count` values whose home is `cell`, and returns their keys.
+fn fill(shop: &mut Shop, cell: CellId, count: usize, value_bytes: usize) -> Vec<Bytes> {
+    let (value, map) = (Bytes::from(vec![7; value_bytes]), shop.map());
+    let keys = (1000..).map(key).filter(|key| map.home(KeyHash::of(key)) == cell);
+    let keys: Vec<_> = keys.take(count).collect();
+    for chunk in keys.chunks(20) {
+        shop.change(chunk.iter().map(|key| Change::set(key.clone(), value.clone())).collect());
+    }
+    keys
+}
+
+fn assert_present(shop: &mut Shop, keys: Vec<Bytes>) {
+    let found = shop.query_keys(keys, Want::Presence).found;
+    assert!(found.iter().all(|found| matches!(found, Found::Present(_))));
+}
+
+fn is_home_to_any(cluster: &Cluster, cell: CellId) -> bool {
+    cluster.map().homes.runs().any(|(_, home)| home == cell)
+}
+
+#[test]
+fn a_handover_reads_no_value() {
+    let mut shop = Shop::open_with(6, 6, Settings { move_budget: 0, ..hashed() });
+    let keys = fill(&mut shop, CellId(1), 1000, 20_000);
+    let bytes_read = |shop: &Shop| {
+        let on = |server: usize| {
+            shop.servers[server].folder.borrow().disks[&Group::Cell(CellId(1))].value_bytes_read()
+        };
+        (3..6).map(on).sum::<u64>()
+    };
+    let before = bytes_read(&shop);
+
+    shop.order(Order::DrainCell(CellId(1))).unwrap();
+    shop.wait_until("its slots have gone", |cluster| !is_home_to_any(cluster, CellId(1)));
+
+    let read = bytes_read(&shop) - before;
+    assert!(read < 1_000_000, "the handovers read {read} bytes, of 20 MB of values");
+    assert_present(&mut shop, keys);
+}
+
+#[test]
+fn the_servers_of_a_drained_cell_can_be_switched_off_though_they_hosted_the_coordinator() {
+    let mut shop = Shop::open(10, 9);
+    shop.order(Order::DrainCell(CellId(0))).unwrap();
+    shop.trade_until("the cell is gone", |shop| shop.is_removed(CellId(0)));
+
+    // The spare goes too: the operator can't tell it from the others.
+    [0, 1, 2, 9].into_iter().for_each(|server| shop.kill(server));
+    shop.trade_for(seconds(3));
+    shop.order(Order::SetMoveBudget(70_000)).unwrap();
+}
+
+#[test]
+fn a_drain_fills_cells_by_their_room() {
+    let capacity_bytes = 1 << 20;
+    let mut shop = Shop::open_with(12, 12, Settings { capacity_bytes, ..hashed() });
+    let mut keys = fill(&mut shop, CellId(0), 460, 2048);
+    keys.extend(fill(&mut shop, CellId(1), 400, 2048));
+    shop.run(seconds(2));
+    let full_bytes = shop.status_of(CellId(0)).bytes;
+    assert!(full_bytes > capacity_bytes / 10 * 9);
+
+    shop.order(Order::DrainCell(CellId(1))).unwrap();
+    shop.trade_until("the cell is gone", |shop| shop.is_removed(CellId(1)));
+
+    assert!(shop.status_of(CellId(0)).bytes < full_bytes + 2048, "the full cell took items");
+    assert_present(&mut shop, keys);
+}
+
+#[test]
+fn a_drain_ends_though_a_cell_fills_up_after_it_was_given_slots() {
+    let capacity_bytes = 1 << 20;
+    let mut shop = Shop::open_with(12, 12, Settings { capacity_bytes, ..hashed() });
+    let keys = fill(&mut shop, CellId(1), 3000, 100);
+    shop.order(Order::PauseMoves(true)).unwrap();
+    shop.order(Order::DrainCell(CellId(1))).unwrap();
+    fill(&mut shop, CellId(2), 495, 2048);
+
+    shop.order(Order::PauseMoves(false)).unwrap();
+    shop.wait_until("the cell is gone", |cluster| cluster.map().live_cells().count() == 3);
+    assert_present(&mut shop, keys);
+}
+
+#[test]
+fn a_cancelled_drain_gives_the_cell_its_own_slots_back() {
+    let mut shop = Shop::open_with(9, 9, Settings { move_budget: 10, ..hashed() });
+    let homes = shop.map().homes.clone();
+    shop.order(Order::DrainCell(CellId(1))).unwrap();
+    shop.trade_until("its slots have gone", |shop| !is_home_to_any(shop, CellId(1)));
+
+    shop.order(Order::CancelDrain(CellId(1))).unwrap();
+    assert_eq!(shop.map().cells[1].stage, CellStage::Active);
+    shop.trade_until("its slots are back", |shop| shop.map().homes == homes);
+
+    shop.order(Order::SetMoveBudget(60_000)).unwrap();
+    shop.order(Order::DrainCell(CellId(1))).unwrap();
+    shop.trade_until("the cell is gone", |shop| shop.is_removed(CellId(1)));
+    let reason = shop.order(Order::CancelDrain(CellId(1))).unwrap_err();
+    assert!(reason.contains("emptied already"), "{reason}");
+}
+
+#[test]
+fn a_drain_that_is_cancelled_at_any_moment_ends_or_leaves_a_working_cell() {
+    let (mut cancelled, mut too_late) = (0, 0);
+    for delay_ms in (0..3000).step_by(200) {
+        let mut shop = Shop::open(6, 6);
+        let homes = shop.map().homes.clone();
+        shop.order(Order::DrainCell(CellId(1))).unwrap();
+        shop.run(std::time::Duration::from_millis(delay_ms));
+        if shop.order(Order::CancelDrain(CellId(1))).is_ok() {
+            cancelled += 1;
+            shop.run(seconds(3));
+            shop.trade_until("its slots are back", |shop| shop.map().homes == homes);
+        } else {
+            too_late += 1;
+            shop.trade_until("the cell is gone", |shop| shop.is_removed(CellId(1)));
+        }
+    }
+    assert!(cancelled > 0 && too_late > 0, "{cancelled} were cancelled, and {too_late} too late");
+}
+
+#[test]
+fn a_server_is_not_replaced_just_after_another_of_its_group_has_died() {
+    // Servers 0 to 2 host the coordinator as well as their cell.
+    for first in [3, 0] {
+        let mut shop = Shop::open(7, 6);
+        shop.run(seconds(2));
+        let host = shop.coordinator_leader().unwrap();
+        let mut others = (first..first + 3).filter(|&server| server != host);
+        let (dead, leaver) = (others.next().unwrap(), others.next().unwrap());
+        let map = shop.map();
+
+        shop.kill(dead);
+        let order = Order::Replace(ServerId(leaver));
+        shop.tell(host, Control::Order { id: RequestId(1), order });
+        shop.wait_until("the order is answered", |cluster| !cluster.notices.is_empty());
+
+        let answer = shop.notices.remove(0);
+        assert!(matches!(answer, Notice::Ordered { result: Err(_), .. }), "{answer:?}");
+        assert_eq!(shop.map(), map);
+        shop.write(ITEMS);
+        shop.order(Order::SetMoveBudget(70_000)).unwrap();
+    }
+}
