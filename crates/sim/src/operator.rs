@@ -9,7 +9,7 @@ use rand::seq::IteratorRandom;
 
 use crate::checks::Checked;
 use crate::scenario::pick;
-use crate::world::World;
+use crate::world::{Event, SECOND, World};
 
 /// No link has this number, so the answers go nowhere.
 const CONNECTION: ConnectionId = ConnectionId(u64::MAX);
@@ -42,6 +42,12 @@ impl World {
             orders.extend([Order::Replace(server), Order::Replace(server)]);
         }
         let Some(order) = orders.into_iter().choose(&mut self.random) else { return Ok(()) };
+        if let Order::DrainCell(cell) = order
+            && self.random.random_bool(0.4)
+        {
+            let span = pick(&mut self.random, &[SECOND / 4, SECOND, 4 * SECOND]);
+            self.schedule_within(span, Event::CancelDrain(cell));
+        }
         self.give(order)?;
         // Beside the other orders, so that cells come and go no less often for them.
         if self.scenario.reshapes && self.random.random_bool(0.3) {
@@ -51,7 +57,7 @@ impl World {
         Ok(())
     }
 
-    fn give(&mut self, order: Order) -> Checked {
+    pub fn give(&mut self, order: Order) -> Checked {
         let leads = |node: &Node| node.coordinator().is_some_and(|coordinator| coordinator.leads());
         self.tell(leads, Control::Order { id: RequestId(self.tally.steps), order })
     }

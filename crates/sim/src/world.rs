@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
+use huddle_wire::coordination::Order;
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::{CLOCK_DRIFT_PERCENT_MAX, Time};
+use huddle_wire::{CLOCK_DRIFT_PERCENT_MAX, CellId, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxBuildHasher;
@@ -71,6 +72,7 @@ pub(crate) enum Event {
     Chase(usize),
     OperatorMove,
     OperatorOrder,
+    CancelDrain(CellId),
     Fault,
 }
 
@@ -127,6 +129,8 @@ impl World {
         self.run_for(self.scenario.storm)?;
         self.end_storm();
         self.come_to_rest()?;
+        self.await_drains()?;
+        self.come_to_rest()?;
         self.read_everything()?;
         self.check_histories()
     }
@@ -171,6 +175,7 @@ impl World {
             Event::Start(Process::Router(router)) => return self.start_router(router),
             _ if !self.is_stormy => return Ok(()),
             Event::Chase(key) => return self.chase(key),
+            Event::CancelDrain(cell) => return self.give(Order::CancelDrain(cell)),
             Event::Operation => self.operate()?,
             Event::OperatorMove => self.order_move()?,
             Event::OperatorOrder => self.order_change()?,

@@ -12,7 +12,7 @@ use super::{Checked, Promise, ensure};
 use crate::world::{Micros, SECOND};
 
 pub(super) struct Limits {
-    /// The operator never asks for more than this.
+    /// The operator has never asked for more than this.
     founding: Promised,
     promised: Promised,
     map_version: u64,
@@ -33,6 +33,11 @@ impl Limits {
             moved_total,
             released_at,
         }
+    }
+
+    /// The operator is about to ask for this capacity, which may be more than ever before.
+    pub fn allow_capacity(&mut self, bytes: u64) {
+        self.founding.capacity_bytes = self.founding.capacity_bytes.max(bytes);
     }
 
     pub fn note_map(&mut self, now: Micros, map: &Map) -> Checked {
