@@ -5,6 +5,8 @@
 //! until its synced log is as up to date as both answers; takes the highest term as voted in; and
 //! keeps for one lease whatever promise it may have forgotten.
 //!
+//! One answer is enough while the other peer is excluded from all quorums: see `exclusion`.
+//!
 //! Peers answer while they are coming back themselves, so a group that lost power needs no leader.
 //! Two disks that are old at once go unnoticed; two that are empty make the group wait.
 //! A replaced server's old disk counts as one, until that server has heard that it was replaced.
@@ -13,6 +15,7 @@ use huddle_wire::planted::{self, Bug};
 use huddle_wire::replica::{Position, Standing};
 use huddle_wire::{Time, probe, stretched};
 
+use crate::exclusion::Contacts;
 use crate::links::Links;
 use crate::{Phase, Replica, Seat, consensus};
 
@@ -38,6 +41,7 @@ impl Replica {
         self.transfers = [None, None, None];
         self.stop_pulling();
         self.links = Links::new(&mut self.random);
+        self.contacts = Contacts::new(self.now, self.config.timing);
         match self.state.seats.servers.iter().position(|server| *server == self.config.me) {
             Some(seat) => {
                 self.seat = seat;
@@ -72,7 +76,15 @@ impl Replica {
         if let Phase::ComingBack(ComingBack::Asking { since, answers }) = self.phase {
             if planted::is_on(Bug::VoteFromOldDisk) && self.state.trusted {
                 self.plan(&[None; 3]);
-            } else if self.answers_suffice(since, &answers) {
+            } else if self.answers_suffice(&answers) {
+                self.plan(&answers);
+            } else if self.is_overridden(since, &answers) {
+                for seat in (0..3)
+                    .filter(|seat| *seat == self.seat || answers[*seat].is_some())
+                    .collect::<Vec<_>>()
+                {
+                    self.include_unconditionally(seat);
+                }
                 self.plan(&answers);
             }
         }
@@ -105,8 +117,12 @@ impl Replica {
         !has_state && self.unapplied(0).all(|entry| entry.command.is_empty())
     }
 
-    fn answers_suffice(&self, since: Time, answers: &[Option<Standing>; 3]) -> bool {
-        let known: Vec<_> = answers.iter().flatten().copied().chain([self.standing()]).collect();
+    fn known(&self, answers: &[Option<Standing>; 3]) -> Vec<Standing> {
+        answers.iter().flatten().copied().chain([self.standing()]).collect()
+    }
+
+    fn answers_suffice(&self, answers: &[Option<Standing>; 3]) -> bool {
+        let known = self.known(answers);
         let trusted = known.iter().filter(|standing| standing.trusted).count();
         if known.len() == 3 {
             let all_blank = known.iter().all(|standing| standing.is_blank);
@@ -115,6 +131,18 @@ impl Replica {
             }
             probe::hit("replica: it waits, as two disks are empty");
         }
+        // The answer's records have been merged with this disk's, and either disk may be the good one.
+        let is_excused = |peer: Seat| answers[peer].is_none() && self.is_excluded(peer);
+        let suffices = known.len() == 2 && trusted >= 1 && self.peers().into_iter().any(is_excused);
+        if suffices {
+            probe::hit("replica: it rejoins without an excluded peer's answer");
+        }
+        suffices
+    }
+
+    fn is_overridden(&self, since: Time, answers: &[Option<Standing>; 3]) -> bool {
+        let known = self.known(answers);
+        let trusted = known.iter().filter(|standing| standing.trusted).count();
         let has_waited = self.now >= since + self.config.timing.lease * OVERRIDE_WAIT_LEASES;
         let overridden = known.iter().any(|standing| standing.overrides);
         overridden && has_waited && known.len() >= 2 && trusted >= 1

@@ -90,6 +90,8 @@ pub struct Timing {
     pub election_jitter: Duration,
     /// How long a log write may take before its replica stops leading.
     pub disk_stall: Duration,
+    /// How long a replica may be silent before the other two exclude it from their quorums.
+    pub exclude_after: Duration,
     /// How long the last applied entry may wait for a checkpoint of the table.
     pub checkpoint: Duration,
 }
@@ -101,6 +103,7 @@ impl Default for Timing {
             lease: Duration::from_millis(600),
             election_jitter: Duration::from_millis(150),
             disk_stall: Duration::from_secs(1),
+            exclude_after: Duration::from_secs(6),
             checkpoint: Duration::from_secs(5),
         }
     }

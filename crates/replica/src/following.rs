@@ -123,6 +123,9 @@ impl Replica {
         if let Some(grant) = ping.grant {
             self.take_grant(grant);
         }
+        if ping.misses_third {
+            self.consider_excluding_third(peer);
+        }
         let asked = self.wants_lease().then_some(self.now);
         self.vouched_index = self.vouched_index.max(self.last_index());
         self.send(peer, Body::Pong { sent: ping.sent, last: self.log().last(), asked });

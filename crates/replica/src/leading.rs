@@ -8,6 +8,7 @@ use huddle_wire::{Time, probe};
 use raft::eraftpb::MessageType;
 
 use crate::consensus::raft_id;
+use crate::exclusion::third_seat;
 use crate::following::Resignation;
 use crate::{Replica, Seat};
 
@@ -131,6 +132,7 @@ impl Replica {
                 committed: committed.min(self.matched(peer)),
                 applied: self.applied,
                 trimmed: self.log().trimmed(),
+                misses_third: self.contacts.is_missing(now, third_seat(self.seat, peer)),
             };
             self.send(peer, Body::Ping(ping));
         }

@@ -21,6 +21,7 @@ mod checkpoints;
 mod coming_back;
 mod config;
 mod consensus;
+mod exclusion;
 mod following;
 mod leadership;
 mod leading;
@@ -45,6 +46,7 @@ use rand::rngs::SmallRng;
 
 use checkpoints::Checkpoints;
 use coming_back::ComingBack;
+use exclusion::Contacts;
 use following::{Following, Resignation};
 use leadership::Leadership;
 use links::Links;
@@ -115,6 +117,7 @@ pub struct Replica {
     linger_until: Time,
     checkpoints: Checkpoints,
     links: Links,
+    contacts: Contacts,
     following: Following,
     /// Present exactly while Raft says that this replica leads.
     leadership: Option<Leadership>,
@@ -148,6 +151,7 @@ impl Replica {
             linger_until: Time::ZERO,
             checkpoints: Checkpoints::new(recovered.applied.index),
             links: Links::new(&mut random),
+            contacts: Contacts::new(now, config.timing),
             following: Following::default(),
             leadership: None,
             resignation: Resignation::None,
@@ -182,10 +186,12 @@ impl Replica {
     pub fn handle_message(&mut self, now: Time, from: ServerId, message: ReplicaMessage) {
         self.now = now;
         let Some((peer, term, body)) = self.admit(from, message) else { return };
+        self.contacts.note_heard(now, peer);
         match body {
+            Body::Exclusions(report) => self.handle_exclusions(peer, term, report),
             Body::Pull(pull) => self.handle_pull(peer, pull),
             Body::Pulled(pulled) => self.handle_pulled(peer, term, pulled),
-            _ if !self.joined() => {}
+            _ if !self.joined() || !self.is_included(peer) => {}
             Body::Raft(message) => self.handle_raft(peer, term, message),
             Body::Ping(ping) => self.handle_ping(peer, term, ping),
             Body::Pong { sent, last, asked } => self.handle_pong(peer, term, sent, last, asked),
@@ -207,6 +213,7 @@ impl Replica {
         } else if self.joined() {
             self.advance_following();
         }
+        self.advance_exclusions();
         self.advance_resignation();
         self.advance_transfers();
         self.advance_checkpoints();
@@ -227,6 +234,7 @@ impl Replica {
             self.hello_timeout(),
             self.pulling.as_ref().map_or(Time::NEVER, Pulling::timeout),
             self.role_timeout(),
+            self.exclusions_timeout(),
             self.resignation.timeout(),
             self.transfers_timeout(),
             self.checkpoint_timeout(),

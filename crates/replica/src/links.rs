@@ -87,6 +87,7 @@ impl Replica {
                     standing.term < NUMBER_MAX && is_possible(standing.last, standing.term);
                 if nonce == self.links.nonce && seats == self.state.seats && is_sound {
                     link.offered = Some(token);
+                    self.adopt_exclusions(standing.exclusions);
                     self.note_standing(peer, standing);
                 }
             }
@@ -182,6 +183,7 @@ impl Replica {
             is_blank: self.is_blank(),
             overrides: self.config.trust_own_disk,
             leads: self.leadership.is_some(),
+            exclusions: self.state.exclusions,
         }
     }
 
@@ -189,6 +191,7 @@ impl Replica {
     fn fence(&mut self, peer: Seat) {
         self.links.seats[peer] = Link::new(&mut self.random);
         self.transfers[peer] = None;
+        self.contacts.forget(self.now, peer);
         self.forget_progress(peer);
     }
 

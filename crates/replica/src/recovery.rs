@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use huddle_store::{Applied, Disk, LogEntry, Table};
-use huddle_wire::replica::Position;
+use huddle_wire::replica::{Exclusion, Position};
 use huddle_wire::{Seats, probe};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,7 @@ pub(crate) struct State {
     /// False from when the disk was empty until it first caught up.
     pub trusted: bool,
     pub seats: Seats,
+    pub exclusions: [Exclusion; 3],
 }
 
 impl State {
@@ -62,7 +63,8 @@ pub(crate) fn recover(disk: &mut Disk, config: &Config) -> Recovered {
 
     // A table that was salvaged without its log is old, but whole.
     let trusted = config.trust_own_disk && applied.index > 0;
-    let empty = State { term: 0, vote: 0, trusted, seats: config.seats };
+    let exclusions = Default::default();
+    let empty = State { term: 0, vote: 0, trusted, seats: config.seats, exclusions };
     let mut state = saved_state.unwrap_or(empty);
     if config.seats.generation > state.seats.generation {
         let seat_in = |seats: Seats| seats.servers.iter().position(|server| *server == config.me);

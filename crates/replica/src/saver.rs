@@ -21,6 +21,7 @@ const WAITING_MAX: usize = 1024;
 pub(crate) struct Saver {
     disk: Box<dyn Log>,
     written_state: Option<State>,
+    synced_state: Option<State>,
     /// Messages that wait for the next write.
     held: Vec<Event>,
     held_count: usize,
@@ -35,6 +36,7 @@ pub(crate) struct Saver {
 pub(crate) struct Write {
     ticket: Ticket,
     began: Time,
+    state: State,
     /// The end of the log that it leaves on disk.
     pub last: Position,
     pub held: Vec<Event>,
@@ -45,6 +47,7 @@ impl Saver {
         Self {
             disk,
             written_state,
+            synced_state: written_state,
             held: Vec::new(),
             held_count: 0,
             unsynced: VecDeque::new(),
@@ -82,7 +85,13 @@ impl Saver {
             Ticket(0)
         };
         let held = std::mem::take(&mut self.held);
-        self.unsynced.push_back(Write { ticket, began: now, last: log.last(), held });
+        self.unsynced.push_back(Write {
+            ticket,
+            began: now,
+            state: *state,
+            last: log.last(),
+            held,
+        });
     }
 
     /// The oldest write, once it is durable.
@@ -93,10 +102,16 @@ impl Saver {
         }
         let write = self.unsynced.pop_front()?;
         self.held_count -= write.held.len();
+        self.synced_state = Some(write.state);
         if ticket != Ticket(0) {
             self.write_span = now - write.began;
         }
         Some(write)
+    }
+
+    /// The state that a crash now would leave, or an earlier one.
+    pub fn synced_state(&self) -> Option<&State> {
+        self.synced_state.as_ref()
     }
 
     /// Whether the disk has too many writes to take another.

@@ -1,6 +1,9 @@
 //! What a seed chooses before its run begins. Each seed leaves out some kinds of fault, because a
 //! few kinds at a high rate reach states that all kinds at a low rate don't.
 
+use std::time::Duration;
+
+use huddle_node::Timing;
 use huddle_router::Reads;
 use huddle_wire::{Placement, Settings};
 use rand::Rng;
@@ -41,6 +44,8 @@ pub(crate) struct Scenario {
     /// Whether spares take over seats. A new holder starts with an empty disk, and the promises
     /// cover one bad disk in a group at a time, so such a run spoils no others.
     pub replaces: bool,
+    /// Faults last 5 s at most, so some runs exclude a silent replica sooner than a server would.
+    pub timing: Timing,
 }
 
 impl Scenario {
@@ -74,8 +79,15 @@ impl Scenario {
             sync_max: pick(random, &[300, 5000, 40_000]),
             reshapes,
             replaces,
+            timing: timing(random),
         }
     }
+}
+
+fn timing(random: &mut SmallRng) -> Timing {
+    let usual = Timing::default();
+    let [short, long] = [300, 1000].map(Duration::from_millis);
+    Timing { exclude_after: pick(random, &[short, long, usual.exclude_after]), ..usual }
 }
 
 fn settings(random: &mut SmallRng, keys_per_cell: usize, is_long: bool) -> Settings {

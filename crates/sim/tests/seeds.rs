@@ -39,6 +39,9 @@ fn every_promise_holds_and_the_rare_paths_run() {
         "coordinator: gave up a lower capacity",
         "coordinator: a lower budget waited for permits",
         "node: lost a seat in a cell",
+        "replica: a silent peer is excluded",
+        "replica: an excluded peer is readmitted",
+        "replica: it rejoins without an excluded peer's answer",
         "router: a request never left",
         "router: a grant came too late",
         "router: a full table was renewed",
@@ -67,7 +70,7 @@ fn every_planted_bug_is_caught() {
             | Bug::IgnoreLeaseHolders
             | Bug::SkipRevocation => &[Promise::Latest],
             Bug::DropStagedOnTimeout => &[Promise::OneOwner],
-            Bug::VoteFromOldDisk => &[Promise::ComingBack],
+            Bug::VoteFromOldDisk | Bug::CountExcludedReplica => &[Promise::ComingBack],
             Bug::ReusePermitEarly => &[Promise::Budget],
             Bug::UncountedRedirect => &[Promise::Fanout],
             Bug::StageBeyondCapacity => &[Promise::Capacity],

@@ -33,11 +33,13 @@ pub enum Bug {
     SkipRevocation,
     /// A target stages items that don't fit.
     StageBeyondCapacity,
+    /// Two replicas count a third again while their disks still say that it is excluded.
+    CountExcludedReplica,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::AcknowledgeBeforeSync,
         Self::ReadOnExpiredLease,
         Self::ReleaseChangedItem,
@@ -50,6 +52,7 @@ impl Bug {
         Self::IgnoreLeaseHolders,
         Self::SkipRevocation,
         Self::StageBeyondCapacity,
+        Self::CountExcludedReplica,
     ];
 
     /// The bug with this name.

@@ -58,6 +58,42 @@ pub struct Standing {
     pub overrides: bool,
     /// Whether it believes that it leads.
     pub leads: bool,
+    /// Its record for each seat.
+    pub exclusions: [Exclusion; 3],
+}
+
+/// Whether one seat takes part in quorums. Of two records, the greater is the later.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Exclusion {
+    /// How often the seat has been readmitted.
+    pub round: u64,
+    /// How far this round has got.
+    pub stage: ExclusionStage,
+}
+
+/// The stages of one round of exclusion, in order. Only an `Included` seat counts toward a quorum.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ExclusionStage {
+    /// The usual state.
+    #[default]
+    Included,
+    /// The other two replicas are saving that they no longer count the seat.
+    Excluding,
+    /// Both have, so either may rejoin after a restart with only the other's answer.
+    Excluded,
+    /// The other two replicas are saving that they will count the seat again.
+    Readmitting,
+}
+
+/// The exclusion records that the sender has on its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ExclusionReport {
+    /// Who sits where, as far as the sender knows.
+    pub seats: Seats,
+    /// One for each seat.
+    pub records: [Exclusion; 3],
+    /// Whether it answers a report, and so needs no answer itself.
+    pub is_reply: bool,
 }
 
 /// A message between replicas that have greeted each other.
@@ -75,6 +111,8 @@ pub enum Body {
     Applied(Position),
     /// The leader has resigned, and all its leases are over. A `successor` campaigns at once.
     Resigned { successor: bool },
+    /// From a replica whose exclusion records the receiver may lack.
+    Exclusions(ExclusionReport),
     /// From a replica that is catching up.
     Pull(Pull),
     /// To a replica that is catching up.
@@ -119,6 +157,8 @@ pub struct Ping {
     pub trimmed: Position,
     /// The answer to the receiver's last request for a read lease.
     pub grant: Option<Grant>,
+    /// Whether the leader has heard nothing from the third replica for long enough to exclude it.
+    pub misses_third: bool,
 }
 
 /// A follower's read lease.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use huddle_replica::{Config, Position, ProposeError, Replica};
+use huddle_replica::{Config, Position, ProposeError, Replica, Timing};
 use huddle_wire::replica::ReplicaMessage;
 use huddle_wire::{Seats, ServerId};
 use rand::rngs::SmallRng;
@@ -32,6 +32,8 @@ pub struct Group {
     pub cuts: BTreeSet<(usize, usize)>,
     /// What the cuts have swallowed.
     pub swallowed: Vec<Packet>,
+    /// What spares are started with.
+    pub timing: Timing,
     under_way: BTreeMap<u64, Vec<Packet>>,
     /// The term and the true end of the last promise to a third party.
     promise: (u64, u64),
@@ -56,6 +58,7 @@ impl Group {
             mishap_chance: 0.0,
             cuts: BTreeSet::new(),
             swallowed: Vec::new(),
+            timing: Timing::default(),
             under_way: BTreeMap::new(),
             promise: (0, 0),
         }
@@ -89,7 +92,8 @@ impl Group {
         self.seats.generation += 1;
         self.seats.servers[seat] = ServerId(spare as u32);
         let config = Config::new(self.seats.servers[seat], self.seats, 0);
-        self.servers.push(Server::new(Config { log_bytes_max: LOG_BYTES_MAX, ..config }));
+        let timing = self.timing;
+        self.servers.push(Server::new(Config { log_bytes_max: LOG_BYTES_MAX, timing, ..config }));
         self.start(spare);
         spare
     }

@@ -2,6 +2,7 @@
 
 mod checker;
 mod coming_back;
+mod exclusion;
 mod group;
 mod leases;
 mod random;

@@ -4,6 +4,7 @@
 
 use std::ops::Range;
 use std::panic::catch_unwind;
+use std::time::Duration;
 
 use huddle_store::memory::{Image, Writes};
 use huddle_wire::planted::{self, Bug};
@@ -24,7 +25,18 @@ struct Run {
 }
 
 fn run(seed: u64) -> u64 {
+    run_group(Group::unstarted(seed), seed)
+}
+
+/// Faults here last about a second, so only a short wait makes exclusions common.
+fn run_with_quick_exclusion(seed: u64) -> u64 {
     let mut group = Group::unstarted(seed);
+    group.timing.exclude_after = Duration::from_millis([150, 400][seed as usize / 54 % 2]);
+    group.servers.iter_mut().for_each(|server| server.config.timing = group.timing);
+    run_group(group, seed)
+}
+
+fn run_group(mut group: Group, seed: u64) -> u64 {
     group.delay_millis = 1..=[1, 5, 40][seed as usize % 3];
     group.mishap_chance = [0.0, 0.01, 0.1][seed as usize / 3 % 3];
     (0..3).for_each(|server| group.start(server));
@@ -146,6 +158,16 @@ fn no_write_is_lost_and_no_leased_read_is_stale() {
 }
 
 #[test]
+fn the_same_holds_while_silent_replicas_are_excluded_and_readmitted() {
+    let fails = |seed: &u64| catch_unwind(|| run_with_quick_exclusion(*seed)).is_err();
+    assert_eq!(seeds().filter(fails).collect::<Vec<_>>(), [], "these seeds failed");
+    let probes = probe::take();
+    println!("{probes:#?}");
+    let rejoined = "replica: it rejoins without an excluded peer's answer";
+    assert!(probes.contains_key(rejoined) || !cfg!(debug_assertions));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let outcome = |seed| (run(seed), probe::take());
     assert_eq!(outcome(53), outcome(53));
@@ -159,7 +181,9 @@ fn each_planted_bug_is_caught() {
         (Bug::ReadOnExpiredLease, "stale read"),
         (Bug::VoteFromOldDisk, "lost write"),
         (Bug::IgnoreLeaseHolders, "stale read"),
+        (Bug::CountExcludedReplica, "lost write"),
     ] {
+        let run = if bug == Bug::CountExcludedReplica { run_with_quick_exclusion } else { run };
         planted::plant(Some(bug));
         let shows_symptom = |seed: &u64| {
             let Err(panic) = catch_unwind(|| run(*seed)) else { return false };

@@ -280,6 +280,7 @@ fn nonsense(group: &mut Group) -> Body {
             applied: position,
             trimmed: other,
             grant: None,
+            misses_third: trial,
         }),
         6 => Body::Pong { sent, last: position, asked: Some(sent) },
         7 => Body::Applied(position),

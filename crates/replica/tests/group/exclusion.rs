@@ -1,0 +1,193 @@
+//! One server has been dead for a while, and the other two restart, with good disks or bad.
+
+use crate::group::Group;
+
+/// How long a server must have been dead, by `docs/promises.md`.
+const DEAD_MILLIS: u64 = 10_000;
+
+fn with_dead(server: usize) -> Group {
+    let mut group = Group::started();
+    group.write(5);
+    group.crash(server);
+    group.run(DEAD_MILLIS);
+    group.write(5);
+    group
+}
+
+#[track_caller]
+fn assert_serves_within_two_seconds(group: &mut Group) {
+    let began = group.millis;
+    group
+        .wait_until("the old lease ends", |group| group.leader().is_none_or(|_| two_joined(group)));
+    group.write(1);
+    assert!(group.millis - began < 2000, "it took {} ms", group.millis - began);
+}
+
+fn two_joined(group: &Group) -> bool {
+    group.seated().into_iter().filter(|server| group.joined(*server)).count() >= 2
+}
+
+#[test]
+fn either_survivor_or_both_may_restart_again_and_again() {
+    for dead in 0..3 {
+        let mut group = with_dead(dead);
+        let [first, second] = [(dead + 1) % 3, (dead + 2) % 3];
+        for restarted in [&[first][..], &[second], &[first, second], &[second], &[first]] {
+            restarted.iter().for_each(|server| group.start(*server));
+            assert_serves_within_two_seconds(&mut group);
+        }
+        group.start(dead);
+        group.settle();
+    }
+}
+
+#[test]
+fn a_spare_takes_the_dead_seat_after_a_restart_and_then_counts() {
+    let mut group = with_dead(2);
+    group.start(1);
+    assert_serves_within_two_seconds(&mut group);
+    group.replace(2);
+    group.settle();
+
+    group.crash(0);
+    group.write(1);
+}
+
+#[test]
+fn a_survivor_may_restart_empty_or_with_a_disk_from_before_or_after_the_exclusion() {
+    for (age, both_restart) in (0..3).flat_map(|age| [(age, false), (age, true)]) {
+        let mut group = Group::started();
+        let before = group.servers[1].disk.image();
+        group.crash(2);
+        group.run(DEAD_MILLIS);
+        let after = group.servers[1].disk.image();
+        group.write(300);
+
+        group.crash(1);
+        group.servers[1].disk.restore([Default::default(), before, after][age].clone());
+        group.start(1);
+        if both_restart {
+            group.start(0);
+        }
+        group.wait_until("it joins", |group| group.joined(1));
+        assert!(group.replica(1).last_index() >= group.checker.applied());
+        group.write(1);
+    }
+}
+
+#[test]
+fn a_disk_from_during_an_exclusion_that_has_ended_does_not_excuse_the_third() {
+    for both_restart in [false, true] {
+        let mut group = with_dead(2);
+        let during = group.servers[0].disk.image();
+        group.start(2);
+        group.settle();
+        group.isolate(1);
+        group.write(5);
+
+        // Servers 0 and 1 are now a majority that has never heard of those writes.
+        group.crash(2);
+        group.servers[0].disk.restore(during);
+        group.start(0);
+        if both_restart {
+            group.start(1);
+        }
+        group.heal();
+        group.run(20_000);
+        assert!(!group.joined(0));
+
+        group.start(2);
+        group.settle();
+    }
+}
+
+#[test]
+fn a_crash_at_any_moment_of_an_exclusion_or_a_readmission_is_harmless() {
+    for millis in 0..130 {
+        let mut group = Group::started();
+        group.isolate(2);
+        group.run(5950 + millis);
+        (0..2).for_each(|server| group.start(server));
+        group.heal();
+        group.settle();
+
+        group.isolate(2);
+        group.run(DEAD_MILLIS);
+        group.heal();
+        group.run(millis);
+        (0..3).for_each(|server| group.start(server));
+        group.settle();
+    }
+}
+
+#[test]
+fn an_excluded_server_that_was_only_cut_off_returns_by_itself() {
+    for away in 0..3 {
+        let mut group = Group::started();
+        group.isolate(away);
+        group.run(DEAD_MILLIS);
+        group.start((away + 1) % 3);
+        assert_serves_within_two_seconds(&mut group);
+        group.heal();
+        group.settle();
+
+        group.crash((away + 2) % 3);
+        group.run(1000);
+        group.write(1);
+    }
+}
+
+#[test]
+fn a_server_that_only_the_leader_cannot_reach_is_not_excluded() {
+    let mut group = Group::started();
+    group.cut(0, 2);
+    group.run(2 * DEAD_MILLIS);
+    group.crash(0);
+    group.run(1000);
+    group.write(1);
+}
+
+/// The price: server 0's disk says that server 2 is excluded, and would later be believed.
+#[test]
+fn one_survivor_cannot_readmit_without_the_other_or_the_override() {
+    let mut group = with_dead(2);
+    group.crash(0);
+    group.start(2);
+    group.run(20_000);
+    assert_eq!(group.leader(), None);
+
+    group.servers[1].config.trust_own_disk = true;
+    group.start(1);
+    group.write(1);
+}
+
+#[test]
+fn a_replaced_survivor_does_not_pair_with_the_readmitted_server() {
+    let mut group = Group::started();
+    group.isolate(2);
+    group.run(DEAD_MILLIS);
+    group.isolate(1);
+    let spare = group.replace(1);
+    group.isolate(1);
+    group.isolate(2);
+    group.wait_until("the spare joins", |group| group.joined(spare));
+    group.write(5);
+
+    // Server 2 is readmitted, and then meets only the former holder of seat 1.
+    group.cuts.retain(|cut| ![(0, 2), (2, 0)].contains(cut));
+    group.run(2000);
+    group.cut(0, 2);
+    group.cuts.retain(|cut| ![(1, 2), (2, 1)].contains(cut));
+    group.write(5);
+    group.run(3000);
+    assert!(!group.may_read(1) && !group.may_read(2));
+}
+
+#[test]
+fn a_group_with_an_excluded_server_writes_nothing_while_it_is_idle() {
+    let mut group = with_dead(2);
+    group.run(30_000);
+    group.servers.iter_mut().for_each(|server| server.syncs = 0);
+    group.run(30_000);
+    assert!(group.servers.iter().all(|server| server.syncs == 0));
+}
