@@ -82,12 +82,12 @@ impl Replica {
             }
             ReplicaMessage::Unseated(_) => {}
             ReplicaMessage::Hello { nonce, token, .. } => self.handle_hello(peer, nonce, token),
-            ReplicaMessage::Welcome { nonce, token, seats, standing } => {
+            ReplicaMessage::Welcome { nonce, token, seats, standing, exclusions } => {
                 let is_sound =
                     standing.term < NUMBER_MAX && is_possible(standing.last, standing.term);
                 if nonce == self.links.nonce && seats == self.state.seats && is_sound {
                     link.offered = Some(token);
-                    self.adopt_exclusions(standing.exclusions);
+                    self.adopt_exclusions(exclusions);
                     self.note_standing(peer, standing);
                 }
             }
@@ -170,7 +170,8 @@ impl Replica {
         link.offered = Some(token);
         let token = link.required;
         let standing = self.standing();
-        let welcome = ReplicaMessage::Welcome { nonce, token, seats: self.state.seats, standing };
+        let (seats, exclusions) = (self.state.seats, self.state.exclusions);
+        let welcome = ReplicaMessage::Welcome { nonce, token, seats, standing, exclusions };
         // Held, so that a crash can't make this replica listen to a former holder again.
         self.saver.hold(Event::Send(self.server(peer), welcome));
     }
@@ -183,7 +184,6 @@ impl Replica {
             is_blank: self.is_blank(),
             overrides: self.config.trust_own_disk,
             leads: self.leadership.is_some(),
-            exclusions: self.state.exclusions,
         }
     }
 

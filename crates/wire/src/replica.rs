@@ -34,7 +34,13 @@ pub enum ReplicaMessage {
     /// Asks the receiver to fence the sender's former lives, and to send `token` from now on.
     Hello { nonce: Nonce, token: Token, seats: Seats },
     /// Answers the hello that carried `nonce`. The former lives are fenced.
-    Welcome { nonce: Nonce, token: Token, seats: Seats, standing: Standing },
+    Welcome {
+        nonce: Nonce,
+        token: Token,
+        seats: Seats,
+        standing: Standing,
+        exclusions: [Exclusion; 3],
+    },
     /// A message with this token was dropped: say hello.
     Stranger(Token),
     /// The receiver has no seat in these, the newest that the sender knows.
@@ -58,8 +64,6 @@ pub struct Standing {
     pub overrides: bool,
     /// Whether it believes that it leads.
     pub leads: bool,
-    /// Its record for each seat.
-    pub exclusions: [Exclusion; 3],
 }
 
 /// Whether one seat takes part in quorums. Of two records, the greater is the later.
