@@ -84,7 +84,7 @@ impl Cell {
             }
             self.conclude(now, entry.term, entry.index, applied);
             applied_any = true;
-            bytes += entry.command.len();
+            bytes += entry.command.len().max(std::mem::take(&mut self.base.state.work_bytes));
             self.has_backlog = bytes >= APPLY_BYTES_PER_TURN || items >= items_max;
         }
         applied_any

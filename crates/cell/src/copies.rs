@@ -6,20 +6,25 @@
 //!
 //! A lease on copies ends within the leader's own, so a new leader inherits nothing. All of this
 //! outlives leadership here, though, so that a deposed leader keeps its word.
+//!
+//! A copy ends before its item's expiry, however far behind the sweep may be: an item that expires
+//! soon isn't granted, and is revoked before any lease on it is renewed.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use huddle_wire::control::Notice;
 use huddle_wire::data::CopyStamp;
 use huddle_wire::planted::{self, Bug};
-use huddle_wire::{ConnectionId, KeyHash, RouterId, Time, probe, stretched};
-use rustc_hash::FxHashSet;
+use huddle_wire::{ConnectionId, KeyHash, RouterId, Time, UnixMillis, probe, stretched};
+use rustc_hash::FxHashMap;
 
 use crate::base::Base;
 
 const ROUTERS_MAX: usize = 4096;
 /// A router doesn't say which copies it drops. At this many, its lease is left to run out.
 const COPIES_PER_LEASE_MAX: usize = 16_384;
+/// An item expires soon if it has less than this left. Derived: longer than any lease.
+const EXPIRES_SOON_MILLIS: i64 = 1000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Copies {
@@ -34,7 +39,10 @@ struct Lease {
     stamp: CopyStamp,
     connection: ConnectionId,
     until: Time,
-    items: FxHashSet<KeyHash>,
+    /// Each with its expiry.
+    items: FxHashMap<KeyHash, UnixMillis>,
+    /// None of them expires before this.
+    expiry_floor: UnixMillis,
 }
 
 #[derive(Debug)]
@@ -64,8 +72,9 @@ impl Copies {
             }
             self.leases_started += 1;
             let stamp = CopyStamp { term, lease: self.leases_started, revocations: 0 };
-            let items = FxHashSet::default();
-            self.leases.insert(router, Lease { stamp, connection, until: now, items });
+            let (items, expiry_floor) = (FxHashMap::default(), UnixMillis::NEVER);
+            self.leases
+                .insert(router, Lease { stamp, connection, until: now, items, expiry_floor });
         }
         let lease = self.leases.get_mut(&router).expect("inserted just above");
         if lease.stamp.term != term || lease.items.len() >= COPIES_PER_LEASE_MAX {
@@ -78,6 +87,31 @@ impl Copies {
         base.notify(connection, Notice::CopyLease { cell, stamp, asked_at, span });
     }
 
+    /// Whether an item has long enough to live for a copy to be granted.
+    pub fn may_copy(expires_at: UnixMillis, wall_time: UnixMillis) -> bool {
+        expires_at >= wall_time.plus(EXPIRES_SOON_MILLIS)
+    }
+
+    /// Revokes a router's copies of items that expire soon. Call it before renewing its lease.
+    pub fn revoke_expiring(&mut self, base: &mut Base, router: RouterId, wall_time: UnixMillis) {
+        let Some(lease) = self.leases.get_mut(&router) else { return };
+        if Self::may_copy(lease.expiry_floor, wall_time) {
+            return;
+        }
+        let expiring = lease.items.iter().filter(|&(_, &at)| !Self::may_copy(at, wall_time));
+        let mut items: Vec<_> = expiring.map(|(&hash, _)| hash).collect();
+        items.sort_unstable();
+        // They stay listed, so that a write still waits for the router to confirm a revocation.
+        lease.items.extend(items.iter().map(|&hash| (hash, UnixMillis::NEVER)));
+        lease.expiry_floor = lease.items.values().copied().min().unwrap_or(UnixMillis::NEVER);
+        if !items.is_empty() {
+            probe::hit("cell: a copy was revoked before its expiry");
+            lease.stamp.revocations += 1;
+            let (cell, stamp) = (base.state.id, lease.stamp);
+            base.notify(lease.connection, Notice::Revoke { cell, stamp, items });
+        }
+    }
+
     /// Notes that `router` may keep the item's present value, if it has a lease of this term.
     pub fn grant(
         &mut self,
@@ -85,12 +119,14 @@ impl Copies {
         term: u64,
         router: RouterId,
         item: KeyHash,
+        expires_at: UnixMillis,
     ) -> Option<CopyStamp> {
         let lease = self.leases.get_mut(&router)?;
         let is_open = lease.stamp.term == term && lease.items.len() < COPIES_PER_LEASE_MAX;
         (is_open && now < lease.until).then(|| {
             probe::hit("cell: a copy was granted");
-            lease.items.insert(item);
+            lease.items.insert(item, expires_at);
+            lease.expiry_floor = lease.expiry_floor.min(expires_at);
             lease.stamp
         })
     }
@@ -100,7 +136,7 @@ impl Copies {
         self.leases.retain(|_, lease| now < lease.until);
         for (&router, lease) in &mut self.leases {
             let items: Vec<_> =
-                touched.iter().copied().filter(|at| lease.items.remove(at)).collect();
+                touched.iter().copied().filter(|at| lease.items.remove(at).is_some()).collect();
             if items.is_empty() {
                 continue;
             }

@@ -13,7 +13,7 @@ use crate::state::{Header, ItemKey, Life, Record, Section, State, charge_bytes, 
 pub struct Inspection {
     /// Whether the cell is the key's home.
     pub is_home: bool,
-    /// The epoch and value of the item, if the cell owns it. A tombstone has no value.
+    /// The epoch and stored bytes of the item, if the cell owns it. A tombstone has no bytes.
     pub owned: Option<(u64, Option<Vec<u8>>)>,
     /// The cell and epoch that its pointer names, if it has one.
     pub pointer: Option<(CellId, u64)>,

@@ -14,10 +14,13 @@ mod base;
 mod contacts;
 mod copies;
 mod evidence;
+mod expiry;
 mod feed;
 mod hints;
 mod inspect;
+mod item;
 mod leader;
+mod listing;
 mod pending;
 mod purpose;
 mod reading;
@@ -31,11 +34,12 @@ use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Report;
 use huddle_wire::data::{Refusal, Request, RequestBody};
 use huddle_wire::peer::{CellMessage, Output};
-use huddle_wire::{CellId, ConnectionId, Map, RequestId, ServerId, Time, probe};
+use huddle_wire::{CellId, ConnectionId, Map, RequestId, ServerId, Time, WallClock, probe};
 
 use base::Base;
 use copies::Copies;
 use evidence::Evidence;
+use expiry::Expiry;
 use feed::Feed;
 use hints::Recent;
 pub use inspect::{Inspection, MoveStep, OpenMove};
@@ -64,6 +68,8 @@ pub struct Cell {
     feed: Feed,
     recent: Recent,
     evidence: Evidence,
+    expiry: Expiry,
+    wall_clock: WallClock,
     leader: Option<Leader>,
     /// Whether the last turn left entries that could have been applied.
     has_backlog: bool,
@@ -82,6 +88,8 @@ impl Cell {
             last_writes: writing::LastWrites::default(),
             copies: Copies::default(),
             evidence: Evidence::new(now),
+            expiry: Expiry::default(),
+            wall_clock: WallClock::default(),
             leader: None,
             has_backlog: false,
             requests: 0,
@@ -99,6 +107,11 @@ impl Cell {
         if let Some(leader) = &mut self.leader {
             leader.map_changed(&self.base);
         }
+    }
+
+    /// Says what the time of day is, from now until the next call.
+    pub fn set_wall_clock(&mut self, wall_clock: WallClock) {
+        self.wall_clock = wall_clock;
     }
 
     /// Takes a message from another server.
@@ -132,6 +145,7 @@ impl Cell {
             _ if request.cell != self.base.state.id => self.base.refuse(asker, Refusal::WrongCell),
             RequestBody::Read(read) => self.read(now, asker, read),
             RequestBody::Write(writes) => self.write(now, asker, writes),
+            RequestBody::List(list) => self.list(now, asker, list),
         }
     }
 
@@ -151,6 +165,7 @@ impl Cell {
             }
             (Control::Revoked { router, stamp }, _) => self.copies.confirm(router, stamp),
             (Control::RenewCopies { router, asked_at }, Some(_)) => {
+                self.copies.revoke_expiring(base, router, self.wall_clock.at(now));
                 self.copies.renew(now, base, connection, router, asked_at);
             }
             (Control::GetOutlook, Some(leader)) => {
@@ -162,7 +177,12 @@ impl Cell {
             (Control::Explain { id, key }, Some(leader)) => {
                 base.notify(connection, leader.explain(id, &key));
             }
-            (Control::Move { id, .. } | Control::Explain { id, .. }, None) => {
+            (Control::CountKeys { id }, Some(_)) if base.replica.may_read(now) => {
+                let counts = Box::new(base.state.totals.key_counts);
+                base.notify(connection, Notice::KeyCounts { id, counts });
+            }
+            (Control::Move { id, .. } | Control::Explain { id, .. }, None)
+            | (Control::CountKeys { id }, _) => {
                 base.notify_not_leader(connection, Some(id));
             }
             _ => base.notify_not_leader(connection, None),
@@ -182,6 +202,7 @@ impl Cell {
         self.advance_replica(now);
         let applied_any = self.apply_entries(now);
         self.follow_role(now);
+        self.advance_expiry(now);
         if let Some(leader) = &mut self.leader {
             leader.advance(now, &mut self.base);
         }
@@ -211,6 +232,7 @@ impl Cell {
             .min(self.leader.as_ref().map_or(Time::NEVER, Leader::poll_timeout))
             .min(self.copies.poll_timeout())
             .min(self.feed.poll_timeout())
+            .min(self.sweep_at())
     }
 
     /// The replica that the cell runs on.

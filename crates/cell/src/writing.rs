@@ -2,8 +2,9 @@
 
 use huddle_placement::room_bytes;
 use huddle_replica::ProposeError;
-use huddle_wire::data::{Condition, Refusal, Write};
-use huddle_wire::limits::{KEY_BYTES_MAX, REQUEST_KEYS_MAX, VALUE_BYTES_MAX, WRITE_BYTES_MAX};
+use huddle_wire::data::{Refusal, Write};
+use huddle_wire::keyspace;
+use huddle_wire::limits::{REQUEST_KEYS_MAX, WRITE_BYTES_MAX};
 use huddle_wire::{ConnectionId, KeyHash, RequestId, Time, probe};
 use rustc_hash::FxHashMap;
 
@@ -62,8 +63,8 @@ impl Cell {
         for write in &writes {
             leader.ledger.written(KeyHash::of(&write.key));
         }
-        let command =
-            Command::Write { writes, room_bytes: room_bytes(self.base.capacity_bytes(), None) };
+        let room_bytes = room_bytes(self.base.capacity_bytes(), None);
+        let command = Command::Write { writes, room_bytes, wall_time: self.wall_clock.at(now) };
         self.base.propose(&command, Purpose::Write(asker)).map_err(|error| match error {
             ProposeError::NotLeader => Refusal::NotLeader,
             ProposeError::Busy => Refusal::Overloaded,
@@ -74,15 +75,10 @@ impl Cell {
 fn is_within_limits(writes: &[Write]) -> bool {
     let mut total_bytes = 0;
     for write in writes {
-        let value_bytes = write.value.as_ref().map_or(0, |value| value.len());
-        let expected_bytes = match &write.condition {
-            Condition::Equals(expected) => expected.len(),
-            _ => 0,
-        };
-        if write.key.len() > KEY_BYTES_MAX || value_bytes.max(expected_bytes) > VALUE_BYTES_MAX {
+        if !keyspace::is_within_limit(&write.key) || !write.edit.is_within_limits() {
             return false;
         }
-        total_bytes += write.key.len() + value_bytes.max(expected_bytes);
+        total_bytes += write.key.len() + write.edit.size_bytes();
     }
     writes.len() == 1 || (writes.len() <= REQUEST_KEYS_MAX && total_bytes <= WRITE_BYTES_MAX)
 }

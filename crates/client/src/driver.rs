@@ -8,6 +8,8 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use huddle_net::clock;
 use huddle_router::{Answered, Change, Counters, Output, Rejected, Router, Ticket, Want, Written};
+use huddle_wire::item::Projection;
+use huddle_wire::keyspace::{List, Page};
 use huddle_wire::{Map, Time};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
@@ -23,7 +25,9 @@ pub(crate) type Caller<T> = oneshot::Sender<Result<T, Rejected>>;
 
 pub(crate) enum Call {
     Read(Vec<Bytes>, Want, Caller<Answered>),
+    Project(Vec<(Bytes, Projection)>, Want, Caller<Answered>),
     Write(Vec<Change>, Caller<Vec<Written>>),
+    List(List, Caller<Option<Page>>),
 }
 
 /// What the task shows to clients without being asked.
@@ -39,6 +43,7 @@ pub(crate) struct Driver {
     taken: Vec<Call>,
     readers: FxHashMap<Ticket, Caller<Answered>>,
     writers: FxHashMap<Ticket, Caller<Vec<Written>>>,
+    listers: FxHashMap<Ticket, Caller<Option<Page>>>,
     published: Arc<Mutex<Published>>,
     /// Dropped once the router has found the leaders.
     settling: Option<oneshot::Sender<()>>,
@@ -61,6 +66,7 @@ impl Driver {
             taken: Vec::new(),
             readers: FxHashMap::default(),
             writers: FxHashMap::default(),
+            listers: FxHashMap::default(),
             published,
             settling: Some(settling),
             timer: Box::pin(sleep_until(clock::instant(Time::NEVER))),
@@ -105,6 +111,12 @@ impl Driver {
                 Call::Read(keys, want, caller) => {
                     enrol(self.router.read(now, keys, want), caller, &mut self.readers);
                 }
+                Call::Project(asked, want, caller) => {
+                    enrol(self.router.project(now, asked, want), caller, &mut self.readers);
+                }
+                Call::List(list, caller) => {
+                    enrol(self.router.list(now, list), caller, &mut self.listers);
+                }
                 Call::Write(changes, caller) => {
                     enrol(self.router.write(now, changes), caller, &mut self.writers);
                 }
@@ -132,6 +144,7 @@ impl Driver {
                     answer(self.readers.remove(&ticket), answered)
                 }
                 Output::Written(ticket, written) => answer(self.writers.remove(&ticket), written),
+                Output::Listed(ticket, page) => answer(self.listers.remove(&ticket), page),
             }
         }
     }

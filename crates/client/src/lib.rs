@@ -15,6 +15,22 @@
 //! # Ok(()) }
 //! ```
 //!
+//! Hashes, counters and expiries are [`Operation`]s to write, and [`Projection`]s to read:
+//!
+//! ```no_run
+//! use huddle_client::{Change, Client, Deadline, ExpireIf, Operation, Projection};
+//!
+//! # async fn example(client: Client) -> Result<(), huddle_client::Error> {
+//! let add_tea = Operation::IncrementField { field: "tea".into(), by: 1 };
+//! let deadline = Deadline::AfterMillis(60_000);
+//! let keep_a_minute = Operation::Expire { deadline, only_if: ExpireIf::default() };
+//! let written = client.write(vec![Change::run("cart", vec![add_tea, keep_a_minute])]).await?;
+//!
+//! let cart = ("cart".into(), Projection::Fields(vec!["tea".into()]));
+//! let fetched = client.query(vec![cart, ("tea".into(), Projection::String)]).await?;
+//! # Ok(()) }
+//! ```
+//!
 //! # What it promises
 //!
 //! - Each key is linearizable. A query is not a snapshot, and a write of many keys is not atomic.
@@ -32,6 +48,8 @@
 mod console;
 mod dialer;
 mod driver;
+mod glob;
+mod keyspace;
 mod links;
 mod operating;
 mod types;
@@ -44,14 +62,21 @@ use std::time::{Duration, SystemTime};
 use huddle_net::clock;
 use huddle_router::{Answered, Found, Router, Want};
 use huddle_wire::RouterId;
+use huddle_wire::keyspace::unqualified;
 use tokio::sync::{mpsc, oneshot};
 
 pub use bytes::Bytes;
+pub use glob::glob_matches;
 pub use huddle_net::Security;
 pub use huddle_router::{Change, Counters, Options as RouterOptions, Reads, Rejected, Written};
 pub use huddle_wire::coordination::{Effect, Order};
-pub use huddle_wire::data::Condition;
-pub use huddle_wire::{CellId, Map, ServerId};
+pub use huddle_wire::data::{Condition, Edit};
+pub use huddle_wire::item::{
+    Contents, Deadline, ExpireIf, Expiry, Item, ItemError, Kind, Operation, Projection, Value,
+};
+pub use huddle_wire::keyspace::{DATABASES, Database, KeyCount};
+pub use huddle_wire::{CellId, Map, ServerId, UnixMillis};
+pub use keyspace::{ScanOptions, ScanPage};
 pub use types::*;
 
 use console::Console;
@@ -69,6 +94,7 @@ const SETTLE_TIMEOUT: Duration = Duration::from_millis(500);
 #[derive(Clone)]
 pub struct Client {
     inner: Arc<Inner>,
+    database: Database,
 }
 
 struct Inner {
@@ -95,13 +121,32 @@ impl Client {
         drop(tokio::time::timeout(SETTLE_TIMEOUT, settled).await);
 
         let (console, moves) = (Console::new(dialer), Mutex::default());
-        Ok(Self { inner: Arc::new(Inner { calls, published, console, moves, deadline }) })
+        let inner = Arc::new(Inner { calls, published, console, moves, deadline });
+        Ok(Self { inner, database: Database::default() })
     }
 
-    /// The latest value of each key; none where it is known to be absent.
+    /// A handle on the same router, whose keys are those of `database`. A new client's is 0.
+    #[must_use]
+    pub fn database(&self, database: Database) -> Self {
+        Self { inner: Arc::clone(&self.inner), database }
+    }
+
+    /// The latest value of each key; none where it is known to be absent, or is a hash.
     pub async fn fetch(&self, keys: Vec<Bytes>) -> Result<Fetched, Error> {
         let value = |found| if let Found::Value(value) = found { Some(value) } else { None };
         Ok(fetched(self.read(keys, Want::Values).await?, value))
+    }
+
+    /// One query, for a projection of each key. A key may come several times: all its projections
+    /// then see it at one instant.
+    pub async fn query(&self, asked: Vec<(Bytes, Projection)>) -> Result<Fetched<Value>, Error> {
+        self.project(asked, Want::Values).await
+    }
+
+    /// The same, but placement learns nothing from it. It is for tools that go through all keys:
+    /// with [`Projection::Item`] it reads what [`Operation::Put`] writes.
+    pub async fn peek(&self, asked: Vec<(Bytes, Projection)>) -> Result<Fetched<Value>, Error> {
+        self.project(asked, Want::Presence).await
     }
 
     /// Whether each key exists.
@@ -123,17 +168,18 @@ impl Client {
         value: Bytes,
         condition: Condition,
     ) -> Result<Written, Error> {
-        Ok(self.write(vec![Change::set(key, value).when(condition)]).await?[0])
+        Ok(self.write(vec![Change::set(key, value).when(condition)]).await?.remove(0))
     }
 
     /// Deletes one key.
     pub async fn delete(&self, key: Bytes) -> Result<Written, Error> {
-        Ok(self.write(vec![Change::delete(key)]).await?[0])
+        Ok(self.write(vec![Change::delete(key)]).await?.remove(0))
     }
 
     /// Makes many changes, not atomically, and gives each one's result. Changes to one key are
     /// applied in order.
-    pub async fn write(&self, changes: Vec<Change>) -> Result<Vec<Written>, Error> {
+    pub async fn write(&self, mut changes: Vec<Change>) -> Result<Vec<Written>, Error> {
+        changes.iter_mut().for_each(|change| self.database.qualify(&mut change.key));
         self.call(|caller| Call::Write(changes, caller)).await
     }
 
@@ -152,25 +198,50 @@ impl Client {
         lock(&self.inner.published).counters
     }
 
-    /// A query in which every key was reached.
-    async fn read(&self, keys: Vec<Bytes>, want: Want) -> Result<Answered, Error> {
-        let answered = self.call(|caller| Call::Read(keys, want, caller)).await?;
-        let fanout = answered.fanout;
-        if answered.too_large {
-            return Err(Error::TooLarge { fanout });
-        }
-        if answered.found.iter().any(|found| matches!(found, Found::Unreachable)) {
-            let keys = distinct_keys(&answered, |found| matches!(found, Found::Unreachable));
-            let absent = distinct_keys(&answered, |found| matches!(found, Found::Absent(_)));
-            return Err(Error::Unreachable { keys, absent, fanout });
-        }
-        Ok(answered)
+    /// A query in which every key was reached. The keys that it returns are qualified.
+    async fn read(&self, mut keys: Vec<Bytes>, want: Want) -> Result<Answered, Error> {
+        keys.iter_mut().for_each(|key| self.database.qualify(key));
+        complete(self.call(|caller| Call::Read(keys, want, caller)).await?)
+    }
+
+    async fn project(
+        &self,
+        mut asked: Vec<(Bytes, Projection)>,
+        want: Want,
+    ) -> Result<Fetched<Value>, Error> {
+        asked.iter_mut().for_each(|(key, _)| self.database.qualify(key));
+        let answered = self.call(|caller| Call::Project(asked, want, caller)).await?;
+        Ok(fetched(complete(answered)?, projected))
     }
 
     async fn call<T>(&self, call: impl FnOnce(Caller<T>) -> Call) -> Result<T, Error> {
         let (caller, result) = oneshot::channel();
         self.inner.calls.send(call(caller)).await.map_err(|_| Error::Stopped)?;
         Ok(result.await.map_err(|_| Error::Stopped)??)
+    }
+}
+
+/// A query in which every key was reached, or else the error.
+fn complete(answered: Answered) -> Result<Answered, Error> {
+    let fanout = answered.fanout;
+    if answered.too_large {
+        return Err(Error::TooLarge { fanout });
+    }
+    if answered.found.iter().any(|found| matches!(found, Found::Unreachable)) {
+        let keys = distinct_keys(&answered, |found| matches!(found, Found::Unreachable));
+        let absent = distinct_keys(&answered, |found| matches!(found, Found::Absent(_)));
+        return Err(Error::Unreachable { keys, absent, fanout });
+    }
+    Ok(answered)
+}
+
+fn projected(found: Found) -> Value {
+    match found {
+        Found::Value(value) => Value::Bytes(value),
+        Found::Projected(value) => value,
+        Found::NotAString => Value::Error(ItemError::WrongType),
+        Found::Absent(_) => Value::Absent,
+        Found::Present(_) | Found::Unreachable => unreachable!("it was projected, and answered"),
     }
 }
 
@@ -182,7 +253,7 @@ fn fetched<T>(answered: Answered, value: impl Fn(Found) -> T) -> Fetched<T> {
 fn answering_cell(found: &Found) -> CellId {
     match found {
         Found::Present(cell) | Found::Absent(cell) => *cell,
-        Found::Value(_) | Found::Unreachable => unreachable!("presence was asked, and answered"),
+        _ => unreachable!("presence was asked, and answered"),
     }
 }
 
@@ -190,7 +261,7 @@ fn distinct_keys(answered: &Answered, wanted: impl Fn(&Found) -> bool) -> Vec<By
     let mut seen = HashSet::new();
     let keys = answered.keys.iter().zip(&answered.found);
     keys.filter(|&(key, found)| wanted(found) && seen.insert(key))
-        .map(|(key, _)| key.clone())
+        .map(|(key, _)| unqualified(key))
         .collect()
 }
 

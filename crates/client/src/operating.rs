@@ -7,6 +7,7 @@ use bytes::Bytes;
 use huddle_router::{Found, Want};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::{Effect, Order, Overview};
+use huddle_wire::keyspace::unqualified;
 use huddle_wire::limits::REQUEST_KEYS_MAX;
 use huddle_wire::{CellId, CellStage, KeyHash, ServerEntry};
 use tokio::task::JoinSet;
@@ -94,9 +95,10 @@ impl Client {
     }
 
     /// Says where an item is, and the rent for moving it.
-    pub async fn explain(&self, key: Bytes) -> Result<Explanation, Error> {
+    pub async fn explain(&self, mut key: Bytes) -> Result<Explanation, Error> {
         let found = self.read(vec![key.clone()], Want::Presence).await?.found.remove(0);
         let (exists, cell) = (matches!(found, Found::Present(_)), crate::answering_cell(&found));
+        self.database.qualify(&mut key);
         let home = self.map().home(KeyHash::of(&key));
         match self.ask_cell(cell, &Control::Explain { id: ID, key }, ANSWER_TIMEOUT).await {
             Ok(Notice::Explained { rents, price, .. }) => {
@@ -128,7 +130,7 @@ impl Client {
                 match result {
                     Ok((count, not_owned)) => {
                         moved += count;
-                        keys.extend(not_owned);
+                        keys.extend(not_owned.iter().map(unqualified));
                     }
                     Err(error) => errors.push(error),
                 }
@@ -142,6 +144,7 @@ impl Client {
         Ok(moved)
     }
 
+    /// The qualified keys of those that exist.
     async fn by_owner(&self, keys: Vec<Bytes>) -> Result<BTreeMap<CellId, Vec<Bytes>>, Error> {
         let mut by_owner = BTreeMap::<_, Vec<_>>::new();
         if !keys.is_empty() {
@@ -178,7 +181,7 @@ impl Client {
         Ok((moved, elsewhere))
     }
 
-    async fn ask_cell(
+    pub(crate) async fn ask_cell(
         &self,
         cell: CellId,
         control: &Control,

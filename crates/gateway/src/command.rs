@@ -7,7 +7,7 @@
 use std::str::FromStr;
 
 use bytes::Bytes;
-use huddle_client::{CellId, Change, Condition, Order, Rejected, ServerId};
+use huddle_client::{CellId, Change, Condition, Edit, Order, Rejected, ServerId};
 use huddle_wire::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use rustc_hash::FxHashSet;
 
@@ -169,7 +169,11 @@ pub fn changes(form: WriteForm, arguments: Vec<Bytes>) -> Result<Vec<Change>, Re
         WriteForm::Delete => arguments.into_iter().map(Change::delete).collect(),
     };
     check_keys(changes.iter().map(|change| &change.key))?;
-    changes.iter().flat_map(|change| &change.value).try_for_each(check_value)?;
+    for change in &changes {
+        if let Edit::Replace { value: Some(value), .. } = &change.edit {
+            check_value(value)?;
+        }
+    }
     Ok(keep_last_of_each_key(changes))
 }
 

@@ -1,11 +1,11 @@
-//! The clock that leases are counted on.
+//! The clock that leases are counted on, and the time of day, which only expiries use.
 //!
-//! It must keep running while the machine is suspended, or a lease could outlive its term. Linux's
+//! The first must keep running while the machine is suspended, or a lease could outlive its term. Linux's
 //! `CLOCK_BOOTTIME` does, and so does `CLOCK_MONOTONIC` on macOS.
 
 use std::time::Duration;
 
-use huddle_wire::Time;
+use huddle_wire::{Time, WallClock};
 use rustix::time::{ClockId, clock_gettime};
 
 #[cfg(target_os = "linux")]
@@ -21,6 +21,14 @@ const WAIT_MAX: Duration = Duration::from_secs(3600);
 pub fn now() -> Time {
     let reading = clock_gettime(CLOCK);
     Time { micros: reading.tv_sec as u64 * 1_000_000 + reading.tv_nsec as u64 / 1_000 }
+}
+
+/// How the time of day stands against [`now`]. A stall during this call can make it seem earlier
+/// than it is, never later: so nothing expires early.
+pub fn wall_clock() -> WallClock {
+    let reading = clock_gettime(ClockId::Realtime);
+    let unix_micros = reading.tv_sec * 1_000_000 + reading.tv_nsec / 1_000;
+    WallClock { offset_micros: unix_micros.saturating_sub_unsigned(now().micros) }
 }
 
 /// A deadline as tokio's timers want it, at most an hour ahead.

@@ -9,7 +9,7 @@ use huddle_wire::control::{Control, Notice, ServerStatus};
 use huddle_wire::coordination::Echo;
 use huddle_wire::data::{Refusal, Reply, ReplyBody, Request, RequestBody};
 use huddle_wire::peer::{Output, PeerMessage};
-use huddle_wire::{ConnectionId, Map, RequestId, ServerId, Time};
+use huddle_wire::{ConnectionId, Map, RequestId, ServerId, Time, WallClock};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -29,6 +29,7 @@ pub struct Node {
     standing: Standing,
     stopping: Option<Stopping>,
     advanced_at: Time,
+    wall_clock: WallClock,
     to_self: VecDeque<PeerMessage>,
     outputs: VecDeque<Output>,
 }
@@ -47,9 +48,15 @@ impl Node {
             standing: Standing::default(),
             stopping: None,
             advanced_at: now,
+            wall_clock: WallClock::default(),
             to_self: VecDeque::new(),
             outputs: VecDeque::new(),
         }
+    }
+
+    /// Says what the time of day is, from the next [`Node::advance`] on. Only expiries depend on it.
+    pub fn set_wall_clock(&mut self, wall_clock: WallClock) {
+        self.wall_clock = wall_clock;
     }
 
     /// Takes a message from another server.
@@ -291,7 +298,9 @@ impl Node {
         if self.stopping.is_none() {
             self.replicas.reclaim_seat(now, &self.membership);
         }
+        let wall_clock = self.wall_clock;
         if let Some(cell) = self.cell_mut() {
+            cell.set_wall_clock(wall_clock);
             cell.advance(now);
         }
         self.collect_outputs();
@@ -344,7 +353,9 @@ impl Node {
 
 fn request_id(control: &Control) -> Option<RequestId> {
     match control {
-        Control::Move { id, .. } | Control::Explain { id, .. } => Some(*id),
+        Control::Move { id, .. } | Control::Explain { id, .. } | Control::CountKeys { id } => {
+            Some(*id)
+        }
         _ => None,
     }
 }

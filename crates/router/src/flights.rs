@@ -37,6 +37,8 @@ pub(crate) enum Purpose {
     /// Asks a second replica whether a leader's answers count.
     Witness(Claim),
     Write,
+    /// Asks for a page of a scan.
+    List,
 }
 
 /// What a server answered to a quorum read, believing that it led.
@@ -48,8 +50,9 @@ pub(crate) struct Claim {
 }
 
 impl Flight {
+    /// Whether it is part of a query.
     pub fn is_read(&self) -> bool {
-        !matches!(self.purpose, Purpose::Write)
+        !matches!(self.purpose, Purpose::Write | Purpose::List)
     }
 }
 
@@ -98,7 +101,7 @@ impl Flights {
     pub fn newly_late(&mut self, now: Time) -> Vec<RequestId> {
         let read_patience = (self.slowest * 2).clamp(HEDGE_AFTER_MIN, HEDGE_AFTER_MAX);
         let patience = |flight: &Flight| match flight.purpose {
-            Purpose::Write => HEDGE_AFTER_MAX,
+            Purpose::Write | Purpose::List => HEDGE_AFTER_MAX,
             Purpose::Read { .. } | Purpose::Witness(_) => read_patience,
         };
         let old = self.by_id.iter_mut().take_while(|(_, old)| now - old.sent_at >= read_patience);

@@ -11,7 +11,7 @@
 //! | module | what it does |
 //! |---|---|
 //! | `router` | inputs, timers and bounds |
-//! | `operation` | one query or write: following each key, pilots, and the results |
+//! | `operation` | one query, write or page of a scan: following each key, pilots, and the results |
 //! | `cluster`, `server`, `flights` | choosing a replica, and noticing a slow one |
 //! | `hints`, `copies` | where displaced items are, and leased copies of shared ones |
 //! | `background`, `watches`, `snapshots`, `renewals` | keeping all that fresh, over peer ports |

@@ -10,15 +10,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_placement::Planner;
 use huddle_wire::control::Notice;
-use huddle_wire::data::{Condition, Refusal, Reply, ReplyBody};
-use huddle_wire::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
+use huddle_wire::data::{Refusal, Reply, ReplyBody};
+use huddle_wire::item::Projection;
+use huddle_wire::keyspace::{self, List};
+use huddle_wire::limits::ARGUMENTS_BYTES_MAX;
 use huddle_wire::{Map, RequestId, RouterId, ServerId, Time, probe};
 
 use crate::background::Background;
 use crate::cluster::Cluster;
 use crate::copies::Copies;
 use crate::flights::{Flight, Flights};
-use crate::operation::{Batch, Failure, Operation, Query};
+use crate::operation::{Batch, Failure, Listing, Operation, Query};
 use crate::shared::Shared;
 use crate::{
     Change, Counters, Hints, OPERATION_KEYS_MAX, Options, Output, Port, Reads, Rejected, Ticket,
@@ -69,19 +71,50 @@ impl Router {
 
     /// Begins a query. Copies are checked against `now`, so it must be read after the query began.
     pub fn read(&mut self, now: Time, keys: Vec<Bytes>, want: Want) -> Result<Ticket, Rejected> {
+        self.query(now, keys, want, None)
+    }
+
+    /// Begins a query for a projection of each key. All those of one key see it at one instant.
+    /// Under [`Want::Values`], a key that is only read as a string is found as by [`Self::read`].
+    pub fn project(
+        &mut self,
+        now: Time,
+        asked: Vec<(Bytes, Projection)>,
+        want: Want,
+    ) -> Result<Ticket, Rejected> {
+        if want == Want::Values && asked.iter().all(|(_, it)| *it == Projection::String) {
+            return self.read(now, asked.into_iter().map(|(key, _)| key).collect(), want);
+        }
+        if asked.iter().map(|(_, it)| it.size_bytes()).sum::<usize>() > ARGUMENTS_BYTES_MAX {
+            return Err(Rejected::ValueTooLong);
+        }
+        let (keys, projections) = asked.into_iter().unzip();
+        self.query(now, keys, want, Some(projections))
+    }
+
+    /// Begins to get one page of a scan.
+    pub fn list(&mut self, now: Time, list: List) -> Result<Ticket, Rejected> {
+        let ticket = self.admit([].iter())?;
+        let listing = Listing::new(now, ticket, list, &self.shared);
+        Ok(self.begin(now, ticket, Operation::Listing(listing)))
+    }
+
+    fn query(
+        &mut self,
+        now: Time,
+        keys: Vec<Bytes>,
+        want: Want,
+        projections: Option<Vec<Projection>>,
+    ) -> Result<Ticket, Rejected> {
         let ticket = self.admit(keys.iter())?;
         let lacking = self.background.hints_are_lacking(&self.shared);
-        let query = Query::new(now, ticket, keys, want, lacking, &mut self.shared);
+        let query = Query::new(now, ticket, keys, want, projections, lacking, &mut self.shared);
         Ok(self.begin(now, ticket, Operation::Query(query)))
     }
 
     /// Begins a write. It isn't atomic, but changes to one key are applied in order.
     pub fn write(&mut self, now: Time, changes: Vec<Change>) -> Result<Ticket, Rejected> {
-        let too_long = |value: &Bytes| value.len() > VALUE_BYTES_MAX;
-        if changes.iter().any(|change| {
-            change.value.as_ref().is_some_and(too_long)
-                || matches!(&change.condition, Condition::Equals(value) if too_long(value))
-        }) {
+        if !changes.iter().all(|change| change.edit.is_within_limits()) {
             return Err(Rejected::ValueTooLong);
         }
         let ticket = self.admit(changes.iter().map(|change| &change.key))?;
@@ -97,7 +130,7 @@ impl Router {
         if count > OPERATION_KEYS_MAX {
             return Err(Rejected::TooManyKeys);
         }
-        if keys.any(|key| key.len() > KEY_BYTES_MAX) {
+        if keys.any(|key| !keyspace::is_within_limit(key)) {
             return Err(Rejected::KeyTooLong);
         }
         if self.keys_in_flight > 0

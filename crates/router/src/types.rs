@@ -2,23 +2,25 @@
 
 use bytes::Bytes;
 use huddle_wire::control::Control;
-use huddle_wire::data::{Condition, Request};
+use huddle_wire::data::{Condition, Edit, Request};
+use huddle_wire::item::{Operation, Value};
+use huddle_wire::keyspace::Page;
 use huddle_wire::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use huddle_wire::{CellId, Port, ServerId};
 
 /// The most keys in one query or write.
 pub const OPERATION_KEYS_MAX: usize = 1 << 16;
 
-/// Names one query or write. A router numbers them from one, in order.
+/// Names one query, write or page. A router numbers them from one, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
 
 /// What a query wants to know of each key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Want {
-    /// Its value. Only these queries are evidence for placement.
+    /// Its value, or its projections. Only these queries are evidence for placement.
     Values,
-    /// Whether it exists, and which cell says so. Copies are never used.
+    /// Whether it exists and which cell says so, or its projections. Copies are never used.
     Presence,
 }
 
@@ -27,6 +29,10 @@ pub enum Want {
 pub enum Found {
     /// Its latest value.
     Value(Bytes),
+    /// It was read as a string, and is a hash.
+    NotAString,
+    /// It exists, and this is the value of its projection.
+    Projected(Value),
     /// It exists, and this cell owns it.
     Present(CellId),
     /// It doesn't exist, says this cell: its owner or its home.
@@ -55,39 +61,51 @@ pub struct Answered {
 pub struct Change {
     /// The key.
     pub key: Bytes,
-    /// The new value; none deletes.
-    pub value: Option<Bytes>,
-    /// What must hold when the change is applied.
-    pub condition: Condition,
+    /// What to do to it.
+    pub edit: Edit,
 }
 
 impl Change {
-    /// Sets `key`, whatever it holds.
+    /// Makes `key` a string without an expiry, whatever it holds.
     pub fn set(key: impl Into<Bytes>, value: impl Into<Bytes>) -> Self {
-        Self { key: key.into(), value: Some(value.into()), condition: Condition::Always }
+        let edit = Edit::Replace { value: Some(value.into()), condition: Condition::Always };
+        Self { key: key.into(), edit }
     }
 
     /// Deletes `key`, whatever it holds.
     pub fn delete(key: impl Into<Bytes>) -> Self {
-        Self { key: key.into(), value: None, condition: Condition::Always }
+        Self { key: key.into(), edit: Edit::Replace { value: None, condition: Condition::Always } }
     }
 
-    /// Makes the change depend on `condition`.
+    /// Runs operations on `key`, in order and all at one instant. If there is no room for the
+    /// result, none of them takes effect.
+    pub fn run(key: impl Into<Bytes>, operations: Vec<Operation>) -> Self {
+        Self { key: key.into(), edit: Edit::Run(operations) }
+    }
+
+    /// Makes a set or a delete depend on `condition`.
+    ///
+    /// # Panics
+    ///
+    /// On a change made by [`Change::run`], whose operations carry their own conditions.
     #[must_use]
     pub fn when(self, condition: Condition) -> Self {
-        Self { condition, ..self }
+        let Edit::Replace { value, .. } = self.edit else { panic!("a run takes no condition") };
+        Self { key: self.key, edit: Edit::Replace { value, condition } }
     }
 }
 
 /// What became of one change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 #[must_use = "a change may not have been applied"]
 pub enum Written {
-    /// It is saved.
+    /// It was made by [`Change::set`] or [`Change::delete`], and is saved.
     Applied {
         /// Whether the key existed before.
         existed: bool,
     },
+    /// It was made by [`Change::run`], and is saved. Each operation yielded a value.
+    Ran(Vec<Value>),
     /// Its condition didn't hold, and nothing changed.
     ConditionFailed,
     /// There is no room, and nothing changed.
@@ -104,7 +122,7 @@ pub enum Rejected {
     /// A key breaks the limit.
     #[error("a key is longer than {KEY_BYTES_MAX} bytes")]
     KeyTooLong,
-    /// A value breaks the limit.
+    /// A value breaks the limit, or one key's operations or one query's projections break theirs.
     #[error("a value is longer than {VALUE_BYTES_MAX} bytes")]
     ValueTooLong,
     /// There are more than [`OPERATION_KEYS_MAX`] keys.
@@ -131,6 +149,8 @@ pub enum Output {
     Answered(Ticket, Answered),
     /// A write has ended, with one result for each change, in order.
     Written(Ticket, Vec<Written>),
+    /// A page of a scan has come, or else its deadline has.
+    Listed(Ticket, Option<Page>),
 }
 
 /// Running totals, and a few present sizes.

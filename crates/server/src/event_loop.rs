@@ -160,6 +160,7 @@ impl Server {
     }
 
     fn advance(&mut self, now: Time) {
+        self.node.set_wall_clock(clock::wall_clock());
         self.node.advance(now);
         self.queue_outputs();
         self.callers.flush_all();

@@ -76,8 +76,7 @@ impl Clients {
         };
         Change {
             key: self.keys[attempt.key].clone(),
-            value: attempt.value.map(bytes_of),
-            condition,
+            edit: data::Edit::Replace { value: attempt.value.map(bytes_of), condition },
         }
     }
 
@@ -176,6 +175,7 @@ impl World {
                     }
                     Action::Read(Some(number))
                 }
+                Found::NotAString | Found::Projected(_) => unreachable!("only strings are written"),
                 Found::Present(_) => Action::Exists,
                 Found::Absent(_) => Action::Read(None),
                 Found::Unreachable => {
@@ -195,13 +195,14 @@ impl World {
         assert_eq!(attempts.len(), results.len(), "each change has a result");
         let end = self.clients.tick();
         for (Attempt { key, value, condition }, result) in attempts.into_iter().zip(results) {
-            let action = match (*result, condition) {
+            let action = match (result.clone(), condition) {
                 (Written::Applied { existed }, Condition::Always) => {
                     let condition = if existed { Condition::Present } else { Condition::Absent };
                     Action::Applied { value, condition }
                 }
                 (Written::Applied { .. }, _) => Action::Applied { value, condition },
                 (Written::ConditionFailed, _) => Action::Failed(condition),
+                (Written::Ran(_), _) => unreachable!("no operations were sent"),
                 (Written::Unknown, _) => Action::Unknown(value),
                 (Written::Full | Written::NotApplied, _) => continue,
             };

@@ -123,6 +123,7 @@ impl World {
                 self.send_to_server(link, ToServer::Control(control));
             }
             Output::Answered(ticket, answered) => self.answered(router, ticket, &answered)?,
+            Output::Listed(..) => unreachable!("no client scans"),
             Output::Written(ticket, results) => self.written(router, ticket, &results),
         }
         Ok(())

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::coordination::{Effect, Order, Overview};
 use crate::data::CopyStamp;
+use crate::keyspace::{DATABASES, KeyCount};
 use crate::policy::Outlook;
 use crate::{CellId, KeyHash, Map, RequestId, RouterId, ServerId, Time};
 
@@ -34,6 +35,8 @@ pub enum Control {
     Move { id: RequestId, target: CellId, keys: Vec<Bytes> },
     /// Asks a leader what its ledger holds for `key`.
     Explain { id: RequestId, key: Bytes },
+    /// Asks a leader how many keys its cell owns.
+    CountKeys { id: RequestId },
     /// Asks any server about itself.
     GetStatus { id: RequestId },
     /// Asks the coordinator's leader what it knows of the cluster.
@@ -77,6 +80,8 @@ pub enum Notice {
     Moved { id: RequestId, count: u32, not_owned: Vec<Bytes> },
     /// The rent that an item has paid toward other cells, and the price of moving it, in visits.
     Explained { id: RequestId, rents: Vec<(CellId, f32)>, price: f32 },
+    /// How many keys of each database the cell owns.
+    KeyCounts { id: RequestId, counts: Box<[KeyCount; DATABASES]> },
     /// The server's own state.
     Status { id: RequestId, status: ServerStatus },
     /// The coordinator's view.

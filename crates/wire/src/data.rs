@@ -3,6 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::item::{Operation, Projection, Value};
+use crate::keyspace::{List, Page};
+use crate::limits::{ARGUMENTS_BYTES_MAX, VALUE_BYTES_MAX};
 use crate::policy::Summary;
 use crate::{CellId, MoveId, RequestId, RouterId, ServerId};
 
@@ -17,13 +20,15 @@ pub struct Request {
     pub body: RequestBody,
 }
 
-/// The two kinds of request.
+/// The kinds of request.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum RequestBody {
     /// One cell's share of a query.
     Read(Read),
     /// Writes, applied in order. Only the leader takes them.
     Write(Vec<Write>),
+    /// A page of a scan. Only the leader makes one.
+    List(List),
 }
 
 /// One cell's share of a query.
@@ -33,10 +38,13 @@ pub struct Read {
     pub router: RouterId,
     /// What lets the server answer.
     pub warrant: Warrant,
-    /// Whether to send values, or only [`Answer::Present`].
+    /// Whether this is an application's read, whose items count toward the server's load. If not, a
+    /// key without projections gets only [`Answer::Present`].
     pub wants_values: bool,
     /// The keys.
     pub lookups: Vec<Lookup>,
+    /// The projections of each key, in order. A key that has none here is read as a string.
+    pub projections: Vec<Vec<Projection>>,
     /// Evidence for the ledger. Hedges and repeats leave it out, so that a query counts once.
     pub summary: Option<Summary>,
 }
@@ -70,10 +78,44 @@ pub struct Write {
     pub key: Bytes,
     /// From a redirect: this move released the key to the cell now asked.
     pub proof: Option<MoveId>,
-    /// The new value; none deletes.
-    pub value: Option<Bytes>,
-    /// What must hold when the write is applied.
-    pub condition: Condition,
+    /// What to do to it.
+    pub edit: Edit,
+}
+
+/// What one write does to its key, all at one instant.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Edit {
+    /// Makes it a string without an expiry, or deletes it, whatever it held.
+    Replace {
+        /// The new value; none deletes.
+        value: Option<Bytes>,
+        /// What must hold when the write is applied.
+        condition: Condition,
+    },
+    /// Runs these in order. One that fails doesn't stop the rest, as in Redis's `MULTI`.
+    Run(Vec<Operation>),
+}
+
+impl Edit {
+    /// What it counts toward the size of a request.
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            Self::Replace { value, condition } => {
+                value.as_ref().map_or(0, Bytes::len) + condition.size_bytes()
+            }
+            Self::Run(operations) => operations.iter().map(Operation::size_bytes).sum(),
+        }
+    }
+
+    /// Whether it is small enough to be sent.
+    pub fn is_within_limits(&self) -> bool {
+        match self {
+            Self::Replace { value, condition } => {
+                value.as_ref().map_or(0, Bytes::len).max(condition.size_bytes()) <= VALUE_BYTES_MAX
+            }
+            Self::Run(_) => self.size_bytes() <= ARGUMENTS_BYTES_MAX,
+        }
+    }
 }
 
 /// What must hold for a write to take effect.
@@ -87,6 +129,12 @@ pub enum Condition {
     Present,
     /// The key has this value.
     Equals(Bytes),
+}
+
+impl Condition {
+    pub(crate) fn size_bytes(&self) -> usize {
+        if let Self::Equals(expected) = self { expected.len() } else { 0 }
+    }
 }
 
 /// A server's reply.
@@ -118,6 +166,8 @@ pub enum ReplyBody {
     },
     /// One outcome for each write, in order.
     Write(Vec<Outcome>),
+    /// The page, or where to ask for it.
+    List(Result<Page, Redirect>),
     /// Nothing was done, and nothing ever will be: the request may be sent again.
     Refused(Refusal),
     /// The writes entered the log, and this server can no longer tell what became of them.
@@ -151,6 +201,10 @@ pub enum Answer {
     },
     /// This cell owns the key, which exists.
     Present,
+    /// This cell owns the key, which was read as a string and is a hash.
+    NotAString,
+    /// This cell owns the key, and here is the value of each of its projections.
+    Projected(Vec<Value>),
     /// This cell is the key's owner or home, and the key doesn't exist.
     Absent,
     /// This cell can't say.
@@ -158,6 +212,7 @@ pub enum Answer {
     /// The reply is full: ask again for this key.
     Again,
     /// This follower holds a change to the key, which only the leader knows to be in force or not.
+    /// Or the item's expiry has passed, and the leader has yet to delete it.
     AskLeader,
 }
 
@@ -189,17 +244,21 @@ pub enum Redirect {
 }
 
 /// What became of one write.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     /// It is saved.
     Applied {
         /// Whether the key existed before.
         existed: bool,
     },
+    /// Its operations were run and saved, and yielded these values.
+    Ran(Vec<Value>),
     /// Its condition didn't hold, and nothing changed.
     ConditionFailed,
     /// There is no room, and nothing changed.
     Full,
+    /// Earlier writes of the request took all the work allowed, and nothing changed: send it again.
+    Again,
     /// This cell doesn't own the key, and nothing changed.
     Redirect(Redirect),
 }

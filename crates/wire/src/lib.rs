@@ -11,6 +11,8 @@ pub mod control;
 pub mod coordination;
 pub mod data;
 mod ids;
+pub mod item;
+pub mod keyspace;
 pub mod limits;
 mod map;
 pub mod moves;

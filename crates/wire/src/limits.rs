@@ -2,12 +2,18 @@
 
 /// The longest key.
 pub const KEY_BYTES_MAX: usize = 480;
-/// The longest value.
+/// The longest key with the prefix that names its database: what a cell may be asked to store.
+pub const QUALIFIED_KEY_BYTES_MAX: usize = KEY_BYTES_MAX + crate::keyspace::PREFIX_BYTES;
+/// The longest string, and the most that a hash's fields and values may take together.
 pub const VALUE_BYTES_MAX: usize = 1 << 20;
 /// The most keys in one request to one server. A router splits larger ones.
 pub const REQUEST_KEYS_MAX: usize = 4096;
 /// A write request holds at most this many bytes of keys and values, or else a single write.
 pub const WRITE_BYTES_MAX: usize = 1 << 20;
+/// The most bytes of operations in one write, and of projections in one query.
+pub const ARGUMENTS_BYTES_MAX: usize = 3 << 20;
+/// The most bytes that one key's operations or projections may yield. It fits any hash whole.
+pub const RESULTS_BYTES_MAX: usize = 8 << 20;
 /// A reply stops adding values once it holds this many bytes; the router asks again for the rest.
 pub const REPLY_BYTES_MAX: usize = 4 << 20;
 /// The longest frame on either port.

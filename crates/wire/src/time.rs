@@ -40,6 +40,44 @@ impl Sub for Time {
     }
 }
 
+/// A time of day, in milliseconds since 1970 began. Only items' expiries depend on it.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct UnixMillis(pub i64);
+
+impl UnixMillis {
+    /// Later than every reading.
+    pub const NEVER: Self = Self(i64::MAX);
+
+    /// So much later, or earlier if `millis` is negative.
+    #[must_use]
+    pub fn plus(self, millis: i64) -> Self {
+        Self(self.0.saturating_add(millis))
+    }
+}
+
+/// One process's time of day, as it stands against its monotonic clock until somebody sets it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct WallClock {
+    /// Microseconds since 1970 began, less the monotonic clock's reading.
+    pub offset_micros: i64,
+}
+
+impl WallClock {
+    /// The time of day when the monotonic clock reads `now`.
+    #[inline]
+    pub fn at(self, now: Time) -> UnixMillis {
+        UnixMillis(self.offset_micros.saturating_add_unsigned(now.micros).div_euclid(1000))
+    }
+
+    /// The first reading of the monotonic clock at which the time of day is `time`.
+    pub fn when(self, time: UnixMillis) -> Time {
+        let micros = i128::from(time.0) * 1000 - i128::from(self.offset_micros);
+        Time { micros: micros.clamp(0, i128::from(u64::MAX)) as u64 }
+    }
+}
+
 /// How long to wait so that `span` has surely passed on every other clock.
 pub fn stretched(span: Duration) -> Duration {
     span + span * CLOCK_DRIFT_PERCENT_MAX / 100

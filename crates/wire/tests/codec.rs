@@ -5,6 +5,7 @@ use std::fmt::Debug;
 use bytes::{Buf, Bytes};
 use huddle_wire::codec::{LENGTH_BYTES, Message, Outbox};
 use huddle_wire::data::*;
+use huddle_wire::item::{Projection, Value};
 use huddle_wire::{CellId, MoveId, RequestId, RouterId, ServerId};
 
 const PROOF: Option<MoveId> = Some(MoveId { source: CellId(300), index: 1 << 40 });
@@ -15,7 +16,9 @@ fn read_request() -> Request {
         Lookup { key: "".into(), proof: PROOF, wants_copy: false },
     ];
     let (router, summary) = (RouterId(u64::MAX), Some(Default::default()));
-    let read = Read { router, warrant: Warrant::Lease, wants_values: true, lookups, summary };
+    let projections = vec![vec![], vec![Projection::Fields(vec!["size".into()]), Projection::Kind]];
+    let read =
+        Read { router, warrant: Warrant::Lease, wants_values: true, lookups, projections, summary };
     Request { id: RequestId(7), cell: CellId(2), body: RequestBody::Read(read) }
 }
 
@@ -40,6 +43,8 @@ fn read_reply() -> Reply {
         Answer::Redirect(Redirect::Moved { cell: CellId(4), proof: PROOF }),
         value(1500, CopyOffer::None),
         Answer::Present,
+        Answer::NotAString,
+        Answer::Projected(vec![Value::List(vec![None, Some("large".into())]), Value::Integer(-1)]),
         Answer::Again,
         Answer::AskLeader,
     ];
@@ -63,7 +68,8 @@ fn check<M: Message + Debug + PartialEq>(message: M) {
 #[test]
 fn data_frames_round_trip_and_reject_any_other_length() {
     let (key, value) = ("colour".into(), Some("green".into()));
-    let write = Write { key, proof: PROOF, value, condition: Condition::Absent };
+    let write =
+        Write { key, proof: PROOF, edit: Edit::Replace { value, condition: Condition::Absent } };
     check(Request { body: RequestBody::Write(vec![write]), ..read_request() });
     check(read_request());
     check(read_reply());

@@ -52,6 +52,7 @@ async fn claims(audit: &Audit, manifest: &Manifest, status: &Status, keys: &[Key
         router: RouterId(0),
         warrant: Warrant::Lease,
         wants_values: false,
+        projections: Vec::new(),
         lookups,
         summary: None,
     };

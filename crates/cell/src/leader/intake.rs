@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_placement::room_bytes;
-use huddle_wire::limits::{FRAME_BYTES_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
+use huddle_wire::limits::{FRAME_BYTES_MAX, QUALIFIED_KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use huddle_wire::moves::{Cargo, MoveMessage, Parcel, Pointer, Size, Verdict};
 use huddle_wire::policy::Reason;
 use huddle_wire::{CellId, KeyHash, MoveId, Time, probe};
@@ -16,6 +16,7 @@ use huddle_wire::{CellId, KeyHash, MoveId, Time, probe};
 use super::invitations::Invitations;
 use super::{BACKLOG_ENTRIES_MAX, Leader};
 use crate::base::Base;
+use crate::item::HEAD_BYTES_MAX;
 use crate::purpose::Errand;
 use crate::state::{Applied, Command, charge_bytes};
 
@@ -160,7 +161,8 @@ impl Intake {
         }
         if let Verdict::Slots(directory) = &verdict {
             let belongs = |key: &[u8]| {
-                key.len() <= KEY_BYTES_MAX && directory.slots.contains(KeyHash::of(key).slot())
+                key.len() <= QUALIFIED_KEY_BYTES_MAX
+                    && directory.slots.contains(KeyHash::of(key).slot())
             };
             let is_run = directory.slots.first <= directory.slots.last;
             let can_rise = directory.epoch_floor <= EPOCH_MAX && directory.hands <= u32::MAX / 2;
@@ -181,7 +183,7 @@ impl Intake {
 }
 
 pub(super) fn repoint(base: &mut Base, source: CellId, pointers: Vec<(Bytes, Pointer)>) {
-    if pointers.iter().all(|(key, _)| key.len() <= KEY_BYTES_MAX) {
+    if pointers.iter().all(|(key, _)| key.len() <= QUALIFIED_KEY_BYTES_MAX) {
         base.propose_errand(&Command::Repoint { pointers }, Errand::Repoint(source));
     }
 }
@@ -197,8 +199,8 @@ pub(super) fn repointed(base: &mut Base, source: CellId, applied: Applied) {
 fn is_well_formed(cargo: &Cargo) -> bool {
     let fits = |parcel: &Parcel| {
         let value_bytes = parcel.value.as_ref().map_or(0, Bytes::len);
-        parcel.key.len() <= KEY_BYTES_MAX
-            && value_bytes <= VALUE_BYTES_MAX
+        parcel.key.len() <= QUALIFIED_KEY_BYTES_MAX
+            && value_bytes <= HEAD_BYTES_MAX + VALUE_BYTES_MAX
             && parcel.epoch <= EPOCH_MAX
     };
     match cargo {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_wire::control::Notice;
-use huddle_wire::limits::KEY_BYTES_MAX;
+use huddle_wire::limits::QUALIFIED_KEY_BYTES_MAX;
 use huddle_wire::policy::Reason;
 use huddle_wire::{CellId, CellStage, Time};
 
@@ -157,6 +157,6 @@ impl Orders {
 }
 
 fn is_live(base: &Base, key: &[u8]) -> bool {
-    key.len() <= KEY_BYTES_MAX
+    key.len() <= QUALIFIED_KEY_BYTES_MAX
         && State::record(base.replica.table(), ItemKey::new(key)).and_then(Record::value).is_some()
 }

@@ -5,7 +5,7 @@ use huddle_store::Table;
 use huddle_wire::data::{Outcome, Write};
 use huddle_wire::moves::{Cargo, Pointer, Verdict};
 use huddle_wire::policy::{Mark, Reason};
-use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
+use huddle_wire::{CellId, KeyHash, MoveId, SlotRange, UnixMillis};
 use serde::{Deserialize, Serialize};
 
 use super::layout::{ItemKey, Section};
@@ -14,62 +14,29 @@ use super::layout::{ItemKey, Section};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     /// Takes up the first slots, once the coordinator knows that the cell is no longer new.
-    Found {
-        slots: Option<SlotRange>,
-        capacity: Capacity,
-    },
+    Found { slots: Option<SlotRange>, capacity: Capacity },
     /// Takes up a later capacity, unless the cell has ever held more.
     SetCapacity(Capacity),
-    Write {
-        writes: Vec<Write>,
-        room_bytes: u64,
-    },
+    /// `wall_time` is the leader's time of day, by which expiries are set and found to have passed.
+    Write { writes: Vec<Write>, room_bytes: u64, wall_time: UnixMillis },
     /// Opens a move of those items that are owned and have a permit.
-    Begin {
-        target: CellId,
-        reason: Reason,
-        items: Vec<(Bytes, Mark)>,
-        granted_total: u64,
-    },
+    Begin { target: CellId, reason: Reason, items: Vec<(Bytes, Mark)>, granted_total: u64 },
     /// Opens a move of slots.
-    BeginHandover {
-        target: CellId,
-        slots: SlotRange,
-        reserve_bytes: u64,
-    },
+    BeginHandover { target: CellId, slots: SlotRange, reserve_bytes: u64 },
     /// Holds as much of another cell's cargo as fits.
-    Stage {
-        id: MoveId,
-        cargo: Cargo,
-        room_bytes: u64,
-    },
+    Stage { id: MoveId, cargo: Cargo, room_bytes: u64 },
     /// Gives up those of the staged items that are unchanged. With none, it cancels any move.
-    Release {
-        index: u64,
-        items: Vec<(u32, KeyHash)>,
-    },
+    Release { index: u64, items: Vec<(u32, KeyHash)> },
     /// Stops being home to a handover's slots.
-    ReleaseSlots {
-        index: u64,
-    },
+    ReleaseSlots { index: u64 },
     /// Adopts what another cell released, and drops the rest of its cargo.
-    Settle {
-        id: MoveId,
-        verdict: Verdict,
-        oldest_open: u64,
-    },
+    Settle { id: MoveId, verdict: Verdict, oldest_open: u64 },
     /// Brings this home's pointers up to date.
-    Repoint {
-        pointers: Vec<(Bytes, Pointer)>,
-    },
+    Repoint { pointers: Vec<(Bytes, Pointer)> },
     /// Forgets moves that the target and the homes have confirmed.
-    Close {
-        indexes: Vec<u64>,
-    },
+    Close { indexes: Vec<u64> },
     /// Gives back every free permit.
-    ReturnPermits {
-        granted_total: u64,
-    },
+    ReturnPermits { granted_total: u64 },
     /// Shuts an empty cell for good.
     Seal,
 }

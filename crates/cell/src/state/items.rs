@@ -118,6 +118,7 @@ impl Applier<'_> {
         let was_live = old.and_then(Header::owned).map(|item| item.value_bytes.is_some());
         let now_live = new.and_then(Record::owned).map(|item| item.value.is_some());
         totals.items = totals.items - u64::from(was_live.is_some()) + u64::from(now_live.is_some());
+        self.recount(key, old, new.map(Header::from));
 
         key.within(Section::Records, |name| match new {
             Some(record) => self.table.put(name, record.encode()),

@@ -7,12 +7,14 @@ use std::collections::BTreeMap;
 
 use bytes::{Buf, Bytes};
 use huddle_store::{Head, Table};
-use huddle_wire::limits::{KEY_BYTES_MAX, RECORD_OVERHEAD_BYTES};
+use huddle_wire::limits::{QUALIFIED_KEY_BYTES_MAX, RECORD_OVERHEAD_BYTES};
 use huddle_wire::moves::Pointer;
 use huddle_wire::policy::Mark;
-use huddle_wire::{KeyHash, MoveId};
+use huddle_wire::{KeyHash, MoveId, UnixMillis};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+use crate::item::{HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored};
 
 /// The first byte of a table key. Zero belongs to the replica.
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +32,8 @@ pub(crate) enum Section {
     Homing = 8,
     /// Items and pointers.
     Records = 9,
+    /// An index of the owned items that have an expiry, by that time and then by name.
+    Expiries = 10,
 }
 
 /// A key with its hash.
@@ -59,7 +63,7 @@ impl<'a> ItemKey<'a> {
 /// Joins parts on the stack, to spare each look-up an allocation.
 #[inline]
 fn joined<T>(parts: &[&[u8]], then: impl FnOnce(&[u8]) -> T) -> T {
-    let mut buffer = [0; KEY_BYTES_MAX + 11];
+    let mut buffer = [0; QUALIFIED_KEY_BYTES_MAX + 11];
     let mut length = 0;
     for part in parts {
         buffer[length..length + part.len()].copy_from_slice(part);
@@ -82,7 +86,7 @@ pub(crate) struct Item<'a> {
     /// The index of the entry that last wrote or adopted it.
     pub version: u64,
     pub mark: Mark,
-    /// None for a tombstone.
+    /// Its type, expiry and contents, as `item::Stored` encodes them. None for a tombstone.
     pub value: Option<&'a [u8]>,
 }
 
@@ -160,18 +164,31 @@ pub(crate) struct ItemHeader {
     pub mark: Mark,
     /// None for a tombstone.
     pub value_bytes: Option<usize>,
+    pub expires_at: Option<UnixMillis>,
+}
+
+const _: () = assert!(ITEM_HEADER_BYTES + HEAD_BYTES_MAX <= huddle_store::HEAD_BYTES);
+
+impl From<Record<'_>> for Header {
+    fn from(record: Record<'_>) -> Self {
+        match record {
+            Record::Pointer(pointer) => Self::Pointer(pointer),
+            Record::Owned(Item { epoch, version, mark, value }) => {
+                let value_bytes = value.map(<[u8]>::len);
+                let expires_at = value.and_then(|value| Stored::parse(value).expires_at);
+                Self::Owned(ItemHeader { epoch, version, mark, value_bytes, expires_at })
+            }
+        }
+    }
 }
 
 impl Header {
     pub fn decode(head: Head<'_>) -> Self {
-        match Record::decode(head.bytes) {
-            Record::Pointer(pointer) => Self::Pointer(pointer),
-            Record::Owned(Item { epoch, version, mark, value }) => {
-                let unread_bytes = head.value_bytes - head.bytes.len();
-                let value_bytes = value.map(|start| start.len() + unread_bytes);
-                Self::Owned(ItemHeader { epoch, version, mark, value_bytes })
-            }
+        let mut header = Self::from(Record::decode(head.bytes));
+        if let Self::Owned(ItemHeader { value_bytes: Some(value_bytes), .. }) = &mut header {
+            *value_bytes += head.value_bytes - head.bytes.len();
         }
+        header
     }
 
     pub fn owned(self) -> Option<ItemHeader> {
@@ -187,14 +204,15 @@ impl Header {
 
     /// The same as [`charge_bytes`] gives for the whole record.
     pub fn charge_bytes(self, key: &[u8]) -> u64 {
-        charge_bytes(key, None) + self.value_bytes() as u64
+        charge_bytes(key, None) + self.value_bytes().saturating_sub(HEAD_BYTES_MIN) as u64
     }
 }
 
 /// What a record counts toward capacity. A pointer or a tombstone never counts more than the item
 /// that it replaces, so a Release or a delete always fits.
 pub(crate) fn charge_bytes(key: &[u8], value: Option<&[u8]>) -> u64 {
-    (key.len() + value.map_or(0, <[u8]>::len)) as u64 + RECORD_OVERHEAD_BYTES
+    (key.len() + value.map_or(0, <[u8]>::len).saturating_sub(HEAD_BYTES_MIN)) as u64
+        + RECORD_OVERHEAD_BYTES
 }
 
 /// What an item section holds under each of the keys, as far as [`Table::lend`] goes.

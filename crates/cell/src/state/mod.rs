@@ -10,6 +10,7 @@
 //! All of it lives in the table. [`State`] only caches the small parts. Nothing here knows about
 //! time, leadership or other servers.
 
+mod census;
 mod command;
 mod home;
 mod items;
@@ -24,11 +25,13 @@ mod write;
 use std::collections::BTreeMap;
 
 use huddle_store::Table;
+use huddle_wire::keyspace::{DATABASES, KeyCount};
 use huddle_wire::moves::Cargo;
 use huddle_wire::policy::Mark;
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
 use serde::{Deserialize, Serialize};
 
+use census::ExpiryPlace;
 pub(crate) use command::{Applied, Capacity, Command, Touched};
 pub(crate) use home::{NoHandover, plan_handover};
 pub(crate) use items::Whereabouts;
@@ -48,6 +51,10 @@ pub(crate) struct State {
     /// Moves to this cell that are staged and haven't settled.
     pub incoming: BTreeMap<MoveId, Incoming>,
     finished: BTreeMap<CellId, Finished>,
+    /// The index of expiries has nothing before this. It isn't stored, and replicas may differ.
+    pub expiry_floor: ExpiryPlace,
+    /// Bytes that writes have read or made since this was last reset. It isn't stored.
+    pub work_bytes: usize,
 }
 
 /// The cell's running totals.
@@ -65,6 +72,8 @@ pub(crate) struct Totals {
     pub staged_bytes: u64,
     /// Items owned, tombstones included.
     pub items: u64,
+    /// Items owned that exist, by database.
+    pub key_counts: [KeyCount; DATABASES],
     /// Items that are waiting to go home.
     pub homing: u64,
     /// No key dropped from this cell's slots had a higher epoch, so a new key starts above it.
@@ -110,6 +119,8 @@ impl State {
             outgoing: layout::load_all(table, Section::Outgoing),
             incoming: layout::load_all(table, Section::Incoming),
             finished: layout::load_all(table, Section::Finished),
+            expiry_floor: ExpiryPlace::FIRST,
+            work_bytes: 0,
         }
     }
 
@@ -169,9 +180,8 @@ struct Applier<'a> {
 impl Applier<'_> {
     fn run(&mut self, command: Command) -> Applied {
         match command {
-            Command::Write { writes, room_bytes } => {
-                let outcomes = writes.into_iter().map(|write| self.write(write, room_bytes));
-                return Applied::Written(outcomes.collect());
+            Command::Write { writes, room_bytes, wall_time } => {
+                return Applied::Written(self.write_all(&writes, room_bytes, wall_time));
             }
             Command::Begin { target, reason, items, granted_total } => {
                 return self.begin(target, reason, items, granted_total);

@@ -9,14 +9,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use huddle_store::{Snapshot, Table, Ticket, Visitor};
-use huddle_wire::data::{Condition, Outcome, Redirect, Write};
+use huddle_wire::data::{Condition, Edit, Outcome, Redirect, Write};
 use huddle_wire::moves::Verdict;
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::policy::{Mark, Reason};
-use huddle_wire::{CellId, KeyHash, MoveId, Slot, SlotRange};
+use huddle_wire::{CellId, KeyHash, MoveId, Slot, SlotRange, UnixMillis};
 use stateright::{Checker, Model, Property};
 
 use super::{Applied, Command, ItemKey, Record, Shipment, State, Whereabouts};
+use crate::item::Stored;
 
 const KEY: &[u8] = b"k";
 const CELLS: [CellId; 3] = [CellId(0), CellId(1), CellId(2)];
@@ -97,7 +98,8 @@ impl Cluster {
             }
             (Applied::Written(outcomes), Command::Write { writes, .. }) => {
                 if matches!(outcomes[0], Outcome::Applied { .. }) {
-                    self.latest = writes[0].value.as_ref().map(|value| value[0]);
+                    let Edit::Replace { value, .. } = &writes[0].edit else { unreachable!() };
+                    self.latest = value.as_ref().map(|value| value[0]);
                     self.writes += 1;
                 }
             }
@@ -148,7 +150,7 @@ impl Cluster {
         let (state, table) = self.state(cell);
         match state.find(table, ItemKey::new(KEY), proof) {
             Whereabouts::Owned(item) | Whereabouts::Released(_, item) => {
-                Ok(item.value.map(|value| value[0]))
+                Ok(item.value.map(|value| Stored::parse(value).payload[0]))
             }
             Whereabouts::Absent => Ok(None),
             Whereabouts::Elsewhere(redirect) => Err(redirect),
@@ -276,8 +278,9 @@ impl Model for Bounds {
 
 fn write(value: Option<u8>, proof: Option<MoveId>) -> Command {
     let (key, value) = (Bytes::from_static(KEY), value.map(|value| vec![value].into()));
-    let writes = vec![Write { key, proof, value, condition: Condition::Always }];
-    Command::Write { writes, room_bytes: ROOM_BYTES }
+    let writes =
+        vec![Write { key, proof, edit: Edit::Replace { value, condition: Condition::Always } }];
+    Command::Write { writes, room_bytes: ROOM_BYTES, wall_time: UnixMillis(0) }
 }
 
 fn explore(bounds: Bounds) -> impl Checker<Bounds> {

@@ -1,54 +1,126 @@
-//! Applying a client's write.
+//! Applying clients' writes.
+//!
+//! The time of day comes from the entry, so every replica does the same. A write first deletes its
+//! item if the expiry has passed: that is the only way in which an item ever expires.
+//!
+//! Invariant: one entry's work and results are bounded. The writes that are left once it has handled
+//! [`ENTRY_WORK_BYTES_MAX`] do nothing, and their router sends them again.
 
-use huddle_wire::data::{Condition, Outcome, Write};
+use huddle_wire::data::{Condition, Edit, Outcome, Write};
+use huddle_wire::item::{Expiry, Operation, Value};
+use huddle_wire::limits::REPLY_BYTES_MAX;
 use huddle_wire::policy::Mark;
-use huddle_wire::probe;
+use huddle_wire::{UnixMillis, probe};
 
-use super::Applier;
 use super::items::Whereabouts;
-use super::layout::{Item, ItemKey, Record, charge_bytes};
+use super::layout::{Header, Item, ItemKey, Record, charge_bytes};
+use super::{Applier, State};
+use crate::item::{Draft, Stored};
+
+/// Derived: results count as work, so this keeps a reply within its limit.
+const ENTRY_WORK_BYTES_MAX: usize = REPLY_BYTES_MAX;
+
+/// What a write comes to, if there is room for it.
+struct Effect {
+    outcome: Outcome,
+    /// What the key is to hold, if that changes. The inner none is a delete.
+    new_value: Option<Option<Vec<u8>>>,
+    /// The bytes that were read or made, beyond those of the write itself.
+    work_bytes: usize,
+}
 
 impl Applier<'_> {
-    pub(super) fn write(&mut self, write: Write, room_bytes: u64) -> Outcome {
-        let key = ItemKey::new(&write.key);
-        if let Whereabouts::Released(id, _) = self.state.find(self.table, key, write.proof) {
-            probe::hit("cell: adopted on a writer's proof");
-            self.adopt(id, key);
-        }
-        let old = match self.state.find(self.table, key, None) {
-            Whereabouts::Owned(item) => Some(item),
-            Whereabouts::Absent => None,
-            Whereabouts::Elsewhere(redirect) => return Outcome::Redirect(redirect),
-            Whereabouts::Released(..) => unreachable!("adopted just above"),
+    pub(super) fn write_all(
+        &mut self,
+        writes: &[Write],
+        room_bytes: u64,
+        wall_time: UnixMillis,
+    ) -> Vec<Outcome> {
+        let work_bytes_max = self.state.work_bytes + ENTRY_WORK_BYTES_MAX;
+        let apply = |write| match self.state.work_bytes < work_bytes_max {
+            true => self.write(write, room_bytes, wall_time),
+            false => Outcome::Again,
         };
-        let old_value = old.and_then(|item| item.value);
-        if !holds(&write.condition, old_value) {
-            return Outcome::ConditionFailed;
-        }
-        let (value, existed) = (write.value.as_deref(), old_value.is_some());
-        if value.is_none() && !existed {
-            return Outcome::Applied { existed };
-        }
-        let old_bytes = old.map_or(0, |item| charge_bytes(key.bytes, item.value));
-        let extra_bytes = charge_bytes(key.bytes, value).saturating_sub(old_bytes);
-        if extra_bytes > 0 && !self.fits(extra_bytes, room_bytes) {
-            probe::hit("cell: a write found no room");
-            return Outcome::Full;
+        writes.iter().map(apply).collect()
+    }
+
+    fn write(&mut self, write: &Write, room_bytes: u64, wall_time: UnixMillis) -> Outcome {
+        let key = ItemKey::new(&write.key);
+        let old = State::header(self.table, key).and_then(Header::owned);
+        match old.is_none().then(|| self.state.find(self.table, key, write.proof)) {
+            Some(Whereabouts::Elsewhere(redirect)) => return Outcome::Redirect(redirect),
+            Some(Whereabouts::Released(id, _)) => {
+                probe::hit("cell: adopted on a writer's proof");
+                self.adopt(id, key);
+                return self.write(write, room_bytes, wall_time);
+            }
+            _ => {}
         }
         let (epoch, mark) = match old {
             Some(item) => (item.epoch, item.mark),
             None => (self.state.totals.epoch_floor + 1, Mark::default()),
         };
-        self.replace(key, Some(Record::Owned(Item { epoch, version: self.index, mark, value })));
-        Outcome::Applied { existed }
+        let tombstone = Item { epoch, version: self.index, mark, value: None };
+        if old.and_then(|item| item.expires_at).is_some_and(|at| at < wall_time) {
+            probe::hit("cell: an item expired");
+            self.replace(key, Some(Record::Owned(tombstone)));
+            return self.write(write, room_bytes, wall_time);
+        }
+        let exists = old.is_some_and(|item| item.value_bytes.is_some());
+        let stored = exists.then(|| match reads_value(&write.edit) {
+            true => State::record(self.table, key).and_then(Record::value).unwrap_or_default(),
+            false => &[],
+        });
+        let effect = evaluate(&write.edit, stored.map(Stored::parse), wall_time);
+        self.state.work_bytes += effect.work_bytes;
+        let Some(value) = effect.new_value.filter(|value| value.is_some() || exists) else {
+            return effect.outcome;
+        };
+        let old_bytes = old.map_or(0, |item| Header::Owned(item).charge_bytes(key.bytes));
+        let extra_bytes = charge_bytes(key.bytes, value.as_deref()).saturating_sub(old_bytes);
+        if extra_bytes > 0 && !self.fits(extra_bytes, room_bytes) {
+            probe::hit("cell: a write found no room");
+            return Outcome::Full;
+        }
+        self.replace(key, Some(Record::Owned(Item { value: value.as_deref(), ..tombstone })));
+        effect.outcome
     }
 }
 
-fn holds(condition: &Condition, value: Option<&[u8]>) -> bool {
-    match condition {
-        Condition::Always => true,
-        Condition::Absent => value.is_none(),
-        Condition::Present => value.is_some(),
-        Condition::Equals(expected) => value == Some(expected),
+/// Whether an edit depends on more than that the key exists. If not, an empty string stands in for
+/// the item, so that overwriting, deleting and expiring never wait for the disk to read a value.
+fn reads_value(edit: &Edit) -> bool {
+    let is_blind = |condition: &Condition| !matches!(condition, Condition::Equals(_));
+    match edit {
+        Edit::Replace { condition, .. } => !is_blind(condition),
+        Edit::Run(operations) => !operations.iter().all(|operation| match operation {
+            Operation::Set { condition, expiry, get, .. } => {
+                is_blind(condition) && *expiry != Expiry::Keep && !get
+            }
+            other => matches!(other, Operation::Delete | Operation::Put(_)),
+        }),
+    }
+}
+
+fn evaluate(edit: &Edit, stored: Option<Stored<'_>>, wall_time: UnixMillis) -> Effect {
+    let mut draft = Draft::new(stored, wall_time);
+    let read_bytes = stored.map_or(0, |stored| stored.payload.len());
+    match edit {
+        Edit::Replace { condition, .. } if !draft.satisfies(condition) => {
+            Effect { outcome: Outcome::ConditionFailed, new_value: None, work_bytes: read_bytes }
+        }
+        Edit::Replace { value, .. } => Effect {
+            outcome: Outcome::Applied { existed: stored.is_some() },
+            new_value: Some(value.as_deref().map(|value| Stored::string(value).encode())),
+            work_bytes: read_bytes,
+        },
+        Edit::Run(operations) => {
+            let results: Vec<_> = operations.iter().map(|operation| draft.run(operation)).collect();
+            let new_value = draft.is_changed().then(|| draft.encode());
+            let written_bytes = new_value.iter().flatten().map(Vec::len).sum::<usize>();
+            let result_bytes = results.iter().map(Value::size_bytes).sum::<usize>();
+            let work_bytes = read_bytes.max(written_bytes) + result_bytes.max(draft.spent_bytes());
+            Effect { outcome: Outcome::Ran(results), new_value, work_bytes }
+        }
     }
 }

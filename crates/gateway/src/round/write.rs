@@ -37,12 +37,12 @@ impl Batch {
         };
         self.replied += changes.len();
         let failed = outcomes.iter().zip(changes);
-        let failed = failed.filter_map(|(outcome, change)| Some((failure(*outcome)?, &change.key)));
+        let failed = failed.filter_map(|(outcome, change)| Some((failure(outcome)?, &change.key)));
         if let Some(error) = name_keys(failed) {
             outbox.error(&error);
         } else if form == WriteForm::Delete {
             let deleted = Written::Applied { existed: true };
-            outbox.integer(outcomes.iter().filter(|&&outcome| outcome == deleted).count());
+            outbox.integer(outcomes.iter().filter(|&outcome| *outcome == deleted).count());
         } else if outcomes == [Written::ConditionFailed] {
             outbox.null();
         } else {
@@ -51,9 +51,9 @@ impl Batch {
     }
 }
 
-fn failure(outcome: Written) -> Option<Failure> {
+fn failure(outcome: &Written) -> Option<Failure> {
     match outcome {
-        Written::Applied { .. } | Written::ConditionFailed => None,
+        Written::Applied { .. } | Written::Ran(_) | Written::ConditionFailed => None,
         Written::Full => Some(Failure::Full),
         Written::NotApplied => Some(Failure::Unavailable),
         Written::Unknown => Some(Failure::Unknown),

@@ -35,7 +35,14 @@ async fn a_caller_that_doesnt_read_is_made_to_wait_and_loses_nothing() {
     for id in (1..=READS).map(RequestId) {
         let lookups = vec![Lookup { key: "large".into(), proof: None, wants_copy: false }];
         let (router, warrant) = (RouterId(1), Warrant::Lease);
-        let read = Read { router, warrant, wants_values: true, lookups, summary: None };
+        let read = Read {
+            router,
+            warrant,
+            wants_values: true,
+            lookups,
+            projections: Vec::new(),
+            summary: None,
+        };
         caller.writer.push(&Request { id, cell: CellId(0), body: RequestBody::Read(read) });
     }
     caller.writer.flush().await.unwrap();

@@ -261,7 +261,7 @@ impl Cluster {
     }
 
     fn drive_router(&mut self) {
-        use huddle_router::Output::{Answered, Close, Connect, Control, Request, Written};
+        use huddle_router::Output::{Answered, Close, Connect, Control, Listed, Request, Written};
         let now = self.now;
         self.router.iter_mut().for_each(|router| router.advance(now));
         while let Some(output) = self.router.as_mut().and_then(Router::poll_output) {
@@ -287,7 +287,7 @@ impl Cluster {
                     let connection = self.connection(server, Port::Peer);
                     self.network.extend(connection.map(|it| Packet::Control(it, control)));
                 }
-                Answered(ticket, _) | Written(ticket, _) => {
+                Answered(ticket, _) | Written(ticket, _) | Listed(ticket, _) => {
                     self.finished.insert(ticket, output);
                 }
             }

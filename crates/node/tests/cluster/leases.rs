@@ -26,7 +26,14 @@ const MOMENT: Duration = Duration::from_millis(100);
 /// Asks a server for one item. None if it doesn't answer at once.
 fn ask(shop: &mut Shop, server: u32, item: u32, warrant: Warrant) -> Option<Reply> {
     let lookups = vec![Lookup { key: key(item), proof: None, wants_copy: true }];
-    let read = Read { router: READER, warrant, wants_values: true, lookups, summary: None };
+    let read = Read {
+        router: READER,
+        warrant,
+        wants_values: true,
+        lookups,
+        projections: Vec::new(),
+        summary: None,
+    };
     let request = Request { id: RequestId(1), cell: CELL, body: RequestBody::Read(read) };
     let (now, node) = (shop.now, shop.node(server));
     node.handle_request(now, Cluster::operator(server), request);

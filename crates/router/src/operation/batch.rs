@@ -5,7 +5,7 @@
 //! repeat could undo somebody's later write. A change to a key that comes twice waits for the
 //! earlier one, and is dropped if that one ends as unknown, since it could be overtaken by it.
 
-use huddle_wire::data::{Condition, Outcome, Reply, ReplyBody, RequestBody, Write};
+use huddle_wire::data::{Outcome, Reply, ReplyBody, RequestBody, Write};
 use huddle_wire::limits::{REQUEST_KEYS_MAX, WRITE_BYTES_MAX};
 use huddle_wire::{CellId, RequestId, Time, probe};
 
@@ -75,19 +75,16 @@ impl Batch {
     fn fitting(&self, keys: &[(CellId, u32)]) -> usize {
         let mut bytes = 0;
         let fitting = keys.iter().take(REQUEST_KEYS_MAX).take_while(|&&(_, position)| {
-            let Change { key, value, condition } = &self.changes[position as usize];
-            bytes += key.len() + value.as_ref().map_or(0, |value| value.len());
-            if let Condition::Equals(expected) = condition {
-                bytes += expected.len();
-            }
+            let Change { key, edit } = &self.changes[position as usize];
+            bytes += key.len() + edit.size_bytes();
             bytes <= WRITE_BYTES_MAX
         });
         fitting.count().max(1)
     }
 
     fn write(&self, position: u32) -> Write {
-        let Change { key, value, condition } = self.changes[position as usize].clone();
-        Write { key, proof: self.search.trails[position as usize].proof, value, condition }
+        let Change { key, edit } = self.changes[position as usize].clone();
+        Write { key, proof: self.search.trails[position as usize].proof, edit }
     }
 
     pub fn handle_reply(&mut self, now: Time, flight: Flight, reply: Reply, shared: &mut Shared) {
@@ -101,6 +98,12 @@ impl Batch {
             assert_eq!(trail.stage, Stage::Sent(reply.id), "a change is in one request at a time");
             let written = match outcome {
                 Outcome::Applied { existed } => Written::Applied { existed },
+                Outcome::Ran(values) => Written::Ran(values),
+                Outcome::Again => {
+                    probe::hit("router: a write waited for the next entry");
+                    trail.stage = Stage::NOW;
+                    continue;
+                }
                 Outcome::ConditionFailed => Written::ConditionFailed,
                 Outcome::Full => Written::Full,
                 Outcome::Redirect(redirect) => {

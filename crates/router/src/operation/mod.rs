@@ -1,7 +1,9 @@
 //! Queries and writes in progress. Only `advance` sends, and never for one that has ended.
 
 mod batch;
+mod listing;
 mod pilots;
+mod projections;
 mod query;
 mod search;
 mod trail;
@@ -10,6 +12,7 @@ use huddle_wire::data::Reply;
 use huddle_wire::{RequestId, Time};
 
 pub(crate) use batch::Batch;
+pub(crate) use listing::Listing;
 pub(crate) use query::Query;
 
 use crate::Output;
@@ -32,6 +35,7 @@ pub(crate) enum Failure {
 pub(crate) enum Operation {
     Query(Query),
     Batch(Batch),
+    Listing(Listing),
 }
 
 impl Operation {
@@ -40,6 +44,7 @@ impl Operation {
         match self {
             Self::Query(query) => query.len(),
             Self::Batch(batch) => batch.len(),
+            Self::Listing(_) => 0,
         }
     }
 
@@ -47,6 +52,7 @@ impl Operation {
         match self {
             Self::Query(query) => query.has_ended(now),
             Self::Batch(batch) => batch.has_ended(now),
+            Self::Listing(listing) => listing.has_ended(now),
         }
     }
 
@@ -54,6 +60,7 @@ impl Operation {
         match self {
             Self::Query(query) => query.advance(now, shared),
             Self::Batch(batch) => batch.advance(now, shared),
+            Self::Listing(listing) => listing.advance(now, shared),
         }
     }
 
@@ -62,6 +69,7 @@ impl Operation {
         match self {
             Self::Query(query) => query.handle_reply(now, flight, reply, shared),
             Self::Batch(batch) => batch.handle_reply(now, flight, reply, shared),
+            Self::Listing(listing) => listing.handle_reply(now, flight, reply, shared),
         }
     }
 
@@ -69,6 +77,7 @@ impl Operation {
         match self {
             Self::Query(query) => query.handle_failure(now, id, flight, failure),
             Self::Batch(batch) => batch.handle_failure(now, id, flight, failure),
+            Self::Listing(listing) => listing.handle_failure(now, id, flight),
         }
     }
 
@@ -76,6 +85,7 @@ impl Operation {
         match self {
             Self::Query(query) => query.end(shared),
             Self::Batch(batch) => batch.end(shared),
+            Self::Listing(listing) => listing.end(),
         }
     }
 }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use huddle_wire::data::{
     Answer, CopyOffer, CopyStamp, Lookup, Read, Reply, ReplyBody, RequestBody, Warrant,
 };
+use huddle_wire::item::{Projection, Value};
 use huddle_wire::limits::REQUEST_KEYS_MAX;
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::policy::Summary;
@@ -15,6 +16,7 @@ use huddle_wire::{CellId, Placement, RequestId, ServerId, Time, probe};
 
 use super::Failure;
 use super::pilots::Pilots;
+use super::projections::Projections;
 use super::search::{Search, Share};
 use super::trail::{Basis, Stage, Trail};
 use crate::flights::{Claim, Flight, Purpose};
@@ -27,6 +29,8 @@ pub(crate) struct Query {
     keys: Vec<Bytes>,
     found: Vec<Found>,
     want: Want,
+    /// None if every key is read as a string, or only for its presence.
+    projections: Option<Projections>,
     /// Distinct keys without an answer.
     unanswered: usize,
     hashed_fanout: u32,
@@ -47,20 +51,24 @@ impl Query {
         ticket: Ticket,
         keys: Vec<Bytes>,
         want: Want,
+        projections: Option<Vec<Projection>>,
         hints_are_lacking: bool,
         shared: &mut Shared,
     ) -> Self {
         let mut search = Search::new(now, ticket, keys.len(), |position| &keys[position], shared);
         let hashed_fanout = count_cells(&search.trails, shared.cluster.map().cells.len());
         let mut found = vec![Found::Unreachable; keys.len()];
+        let projections =
+            projections.map(|all| Projections::new(all, &search.trails, want == Want::Values));
         if want == Want::Values && shared.copies.len() > 0 {
-            for ((trail, key), found) in search.trails.iter_mut().zip(&keys).zip(&mut found) {
+            for (position, (trail, key)) in search.trails.iter_mut().zip(&keys).enumerate() {
                 if trail.stage == Stage::NOW
+                    && projections_of(&projections, position).is_empty()
                     && let Some(value) = shared.copies.get(now, trail.hash, key)
                 {
                     shared.counters.copy_hits += 1;
                     (trail.stage, trail.basis) = (Stage::Done, Basis::Copy);
-                    *found = Found::Value(value);
+                    found[position] = Found::Value(value);
                 }
             }
         }
@@ -74,6 +82,7 @@ impl Query {
             keys,
             found,
             want,
+            projections,
             unanswered,
             hashed_fanout,
             value_bytes: 0,
@@ -121,8 +130,11 @@ impl Query {
         let slow = self.slow.iter().rfind(|slow| slow.0 == cell).map(|slow| slow.1);
         let may_copy = self.want == Want::Values && slow.is_none();
         let positions: Vec<u32> = keys.iter().map(|&(_, position)| position).collect();
-        let lookups = self.lookups(&positions, |trail| {
-            may_copy && trail.basis != Basis::Guess && shared.copies.wants(now, cell, trail.hash)
+        let lookups = self.lookups(&positions, |position, trail| {
+            may_copy
+                && trail.basis != Basis::Guess
+                && projections_of(&self.projections, position).is_empty()
+                && shared.copies.wants(now, cell, trail.hash)
         });
         let needs_leader = lookups.iter().any(|lookup| lookup.wants_copy)
             || positions.iter().any(|&position| self.search.trails[position as usize].needs_leader);
@@ -146,7 +158,10 @@ impl Query {
         };
         let purpose = Purpose::Read { carries_summary: summary.is_some() };
         let wants_values = self.want == Want::Values;
-        let read = Read { router: shared.id, warrant, wants_values, lookups, summary };
+        let projections = self.projections.as_ref().map_or(Vec::new(), |all| {
+            positions.iter().map(|&position| all.of(position as usize).to_vec()).collect()
+        });
+        let read = Read { router: shared.id, warrant, wants_values, lookups, projections, summary };
         let share = Share { cell, server, positions };
         self.search.send(now, share, purpose, RequestBody::Read(read), shared);
     }
@@ -154,12 +169,16 @@ impl Query {
     fn lookups(
         &self,
         positions: &[u32],
-        mut wants_copy: impl FnMut(&Trail) -> bool,
+        mut wants_copy: impl FnMut(usize, &Trail) -> bool,
     ) -> Vec<Lookup> {
         let lookup = |&position: &u32| {
             let (key, trail) =
                 (&self.keys[position as usize], &self.search.trails[position as usize]);
-            Lookup { key: key.clone(), proof: trail.proof, wants_copy: wants_copy(trail) }
+            Lookup {
+                key: key.clone(),
+                proof: trail.proof,
+                wants_copy: wants_copy(position as usize, trail),
+            }
         };
         positions.iter().map(lookup).collect()
     }
@@ -197,9 +216,16 @@ impl Query {
                 continue;
             };
             // The witness ignores the keys. They tell a packet capture which query this is for.
-            let lookups = self.lookups(&positions, |_| false);
+            let lookups = self.lookups(&positions, |_, _| false);
             let (router, warrant) = (shared.id, Warrant::Witness);
-            let read = Read { router, warrant, wants_values: false, lookups, summary: None };
+            let read = Read {
+                router,
+                warrant,
+                wants_values: false,
+                lookups,
+                projections: Vec::new(),
+                summary: None,
+            };
             let share = Share { cell, server, positions };
             self.search.send(now, share, Purpose::Witness(claim), RequestBody::Read(read), shared);
         }
@@ -249,8 +275,17 @@ impl Query {
             }
             // A hedge's twin, or a detour, may have taken the key on from this cell already.
             let still_here = trail.is_under_way() && trail.cell == cell;
+            let asked = projections_of(&self.projections, position).len();
             self.found[position] = match (answer, self.want) {
-                (Answer::Value { value, copy }, Want::Values) => {
+                (Answer::Projected(values), _) if asked > 0 && values.len() == asked => {
+                    let value_bytes: usize = values.iter().map(Value::size_bytes).sum();
+                    self.value_bytes += value_bytes;
+                    shared.value_bytes += value_bytes;
+                    self.projections.as_mut().expect("some were asked").keep(position, values);
+                    Found::Present(cell)
+                }
+                (Answer::NotAString, Want::Values) if asked == 0 => Found::NotAString,
+                (Answer::Value { value, copy }, Want::Values) if asked == 0 => {
                     if copy == CopyOffer::Advised {
                         shared.copies.advised(now, cell, trail.hash);
                     } else if copy == CopyOffer::Granted && may_keep {
@@ -260,7 +295,9 @@ impl Query {
                     shared.value_bytes += value.len();
                     Found::Value(value)
                 }
-                (Answer::Value { .. } | Answer::Present, Want::Presence) => Found::Present(cell),
+                (Answer::Value { .. } | Answer::Present, Want::Presence) if asked == 0 => {
+                    Found::Present(cell)
+                }
                 (Answer::Absent, _) => Found::Absent(cell),
                 (other, _) => {
                     match other {
@@ -306,6 +343,9 @@ impl Query {
                 self.found[position] = self.found[earlier as usize].clone();
             }
         }
+        if let Some(projections) = self.projections {
+            projections.share_out(&mut self.found);
+        }
         let (fanout, hashed_fanout) = (self.search.fanout(), self.hashed_fanout);
         shared.value_bytes -= self.value_bytes;
         let counters = &mut shared.counters;
@@ -323,6 +363,11 @@ impl Query {
         };
         Output::Answered(self.search.ticket, answered)
     }
+}
+
+#[inline]
+fn projections_of(projections: &Option<Projections>, position: usize) -> &[Projection] {
+    projections.as_ref().map_or(&[], |all| all.of(position))
 }
 
 /// How many of the `cells` the trails are aimed at.

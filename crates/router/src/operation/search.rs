@@ -55,6 +55,10 @@ impl Search {
             seen[place] = position as u32;
             trails.push(trail);
         }
+        Self::along(now, ticket, trails, shared)
+    }
+
+    pub fn along(now: Time, ticket: Ticket, trails: Vec<Trail>, shared: &Shared) -> Self {
         let span = shared.options.deadline;
         // It gives up a little early, so that the error reaches the client within the deadline.
         let (deadline, detour_at) = (now + (span - span / 50), now + span / 3);

@@ -12,7 +12,7 @@ use crate::{assert_whole, plain};
 fn reads(stage: &Stage) -> Vec<(CellId, &Read)> {
     let reads = stage.requests.iter().filter_map(|(_, request)| match &request.body {
         RequestBody::Read(read) => Some((request.cell, read)),
-        RequestBody::Write(_) => None,
+        _ => None,
     });
     reads.collect()
 }

@@ -229,6 +229,7 @@ impl Stage {
         while let Some(output) = self.router.poll_output() {
             match &output {
                 Output::Answered(ticket, end) => drop(self.answered.insert(*ticket, end.clone())),
+                Output::Listed(..) => unimplemented!("scans"),
                 Output::Written(ticket, end) => drop(self.written.insert(*ticket, end.clone())),
                 Output::Request(server, request) if self.clogged.contains(server) => {
                     unsent.push(request.id);

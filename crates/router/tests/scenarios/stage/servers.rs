@@ -1,6 +1,7 @@
 //! What the pretend servers answer.
 
 use huddle_wire::control::{CellStatus, HintList, ServerStatus};
+use huddle_wire::data::Edit;
 
 use super::*;
 
@@ -40,6 +41,7 @@ impl Stage {
                     ReplyBody::Read { answers, grant: self.stamp }
                 }
             },
+            RequestBody::List(_) => ReplyBody::Refused(Refusal::Invalid),
             RequestBody::Write(_) if !leads => ReplyBody::Refused(Refusal::NotLeader),
             RequestBody::Write(writes) => {
                 ReplyBody::Write(writes.into_iter().map(|write| self.apply(cell, write)).collect())
@@ -67,10 +69,11 @@ impl Stage {
             return Outcome::Redirect(redirect);
         }
         let existed = self.items.contains_key(&write.key);
-        if write.condition == Condition::Absent && existed {
+        let Edit::Replace { value, condition } = write.edit else { unimplemented!("operations") };
+        if condition == Condition::Absent && existed {
             return Outcome::ConditionFailed;
         }
-        match write.value {
+        match value {
             Some(value) => {
                 self.items.insert(write.key, Item { value, cell, offer: CopyOffer::None })
             }

@@ -1,0 +1,124 @@
+//! Deleting items whose expiry has passed.
+//!
+//! Clocks differ, and can be set back. So no replica ever tells a reader that an item has expired
+//! on the strength of its own clock. An item expires only by a delete in the log, which the leader
+//! proposes, and which reaches followers, copies and moves as any other delete does. Once anybody
+//! has seen the key absent, the item is gone for good. A wrong clock can only make that happen early
+//! or late.
+//!
+//! Nor does a replica serve an item that is *due*: one whose expiry has passed on its own clock. A
+//! follower sends the reader to the leader. The leader deletes the item at once, and holds the read
+//! until then. This is rare, because the leader also *sweeps*: it deletes due items unasked, a batch
+//! at a time, in the order of their expiries.
+//!
+//! Nothing here is durable. A new leader starts from the index of expiries.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use huddle_replica::Position;
+use huddle_wire::data::{Edit, Read, Write};
+use huddle_wire::{Time, UnixMillis, probe};
+
+use crate::Cell;
+use crate::base::Base;
+use crate::purpose::Asker;
+use crate::state::Command;
+
+/// Guessed: applying so many deletes takes about as long as a large query.
+const SWEEP_KEYS_MAX: usize = 128;
+/// The least time between sweeps that find less than a full batch. Guessed: each costs a sync on
+/// three disks, and a read that gets to a due item first waits for one.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(25);
+/// Guessed. Any more are told to ask again, by which time their items have been deleted.
+const HELD_READS_MAX: usize = 64;
+
+#[derive(Debug, Default)]
+pub(crate) struct Expiry {
+    /// In the order of the log.
+    held: VecDeque<HeldRead>,
+    /// The last sweep's entry, until it is applied.
+    sweeping: Option<Position>,
+    next_sweep_at: Time,
+}
+
+#[derive(Debug)]
+struct HeldRead {
+    /// The entry that deletes its due items.
+    entry: Position,
+    asker: Asker,
+    read: Read,
+    /// The read is judged by this time again, so that it finds no further items due.
+    wall_time: UnixMillis,
+}
+
+impl Cell {
+    /// Has the items at the positions `due` of a read deleted. It takes the read, to be answered
+    /// afterwards, unless this replica doesn't lead or holds too many.
+    pub(crate) fn hold_read(
+        &mut self,
+        wall_time: UnixMillis,
+        asker: Asker,
+        read: &Read,
+        due: &[usize],
+    ) -> bool {
+        let lookups = due.iter().map(|&position| &read.lookups[position]);
+        let writes = lookups.map(|lookup| Write {
+            key: lookup.key.clone(),
+            proof: lookup.proof,
+            edit: Edit::Run(Vec::new()),
+        });
+        if self.leader.is_none() || self.expiry.held.len() >= HELD_READS_MAX {
+            return false;
+        }
+        let Some(entry) = propose(&mut self.base, writes.collect(), wall_time) else {
+            return false;
+        };
+        probe::hit("cell: a read waited for an item to expire");
+        self.expiry.held.push_back(HeldRead { entry, asker, read: read.clone(), wall_time });
+        true
+    }
+
+    /// Answers the held reads whose turn has come, and sweeps if it is time to.
+    pub(crate) fn advance_expiry(&mut self, now: Time) {
+        let (applied, term) = (self.base.replica.applied(), self.leader.as_ref().map(|it| it.term));
+        let is_over = |entry: Position| entry.index <= applied || Some(entry.term) != term;
+        while let Some(held) = self.expiry.held.pop_front_if(|held| is_over(held.entry)) {
+            self.read_again(now, held.wall_time, held.asker, &held.read);
+        }
+        self.expiry.sweeping.take_if(|entry| is_over(*entry));
+        if self.sweep_at() <= now {
+            self.sweep(now);
+        }
+    }
+
+    /// When the next sweep is due.
+    pub(crate) fn sweep_at(&self) -> Time {
+        if self.leader.is_none() || self.expiry.sweeping.is_some() {
+            return Time::NEVER;
+        }
+        let soonest = self.base.state.expiry_floor.expires_at;
+        self.wall_clock.when(soonest.plus(1)).max(self.expiry.next_sweep_at)
+    }
+
+    fn sweep(&mut self, now: Time) {
+        let (base, wall_time) = (&mut self.base, self.wall_clock.at(now));
+        let keys = base.state.due_keys(base.replica.table(), wall_time, SWEEP_KEYS_MAX);
+        let is_full = keys.len() == SWEEP_KEYS_MAX;
+        if !keys.is_empty() {
+            let expire = |key| Write { key, proof: None, edit: Edit::Run(Vec::new()) };
+            self.expiry.sweeping = propose(base, keys.into_iter().map(expire).collect(), wall_time);
+        }
+        let hurries = is_full && self.expiry.sweeping.is_some();
+        self.expiry.next_sweep_at = if hurries { now } else { now + SWEEP_INTERVAL };
+    }
+}
+
+/// Proposes writes that have no operations, and so only delete those of their items that are due.
+/// Returns the entry's place, if the log took it.
+fn propose(base: &mut Base, writes: Vec<Write>, wall_time: UnixMillis) -> Option<Position> {
+    let command = Command::Write { writes, room_bytes: 0, wall_time };
+    let position = base.replica.propose(command.encode()).ok()?;
+    base.has_proposed = true;
+    Some(position)
+}

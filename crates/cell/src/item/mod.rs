@@ -1,0 +1,77 @@
+//! What the bytes of an item mean: a string or a hash, and perhaps an expiry.
+//!
+//! The rest of the cell stores and moves these bytes without looking inside. Everything here is a
+//! pure function of the bytes and the time of day, so any thread may call it.
+//!
+//! | module | what it does |
+//! |---|---|
+//! | `stored` | the disk format |
+//! | `draft` | an item in a form that is cheap to query and change, and each projection of it |
+//! | `operations` | each operation on a draft |
+//! | `fields`, `numbers` | a hash's fields, and counters' arithmetic |
+//!
+//! Nothing here decides that an item has expired: only a delete in the log does (see `expiry`).
+
+mod draft;
+mod fields;
+mod numbers;
+mod operations;
+mod stored;
+#[cfg(test)]
+mod tests;
+
+use bytes::{Buf, Bytes};
+use huddle_wire::UnixMillis;
+use huddle_wire::data::{Answer, CopyOffer, Read};
+use huddle_wire::item::{Kind, Projection};
+
+pub(crate) use draft::Draft;
+pub(crate) use stored::{HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored};
+
+/// What a read wants of one key.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Question<'a> {
+    Presence,
+    String,
+    Projections(&'a [Projection]),
+}
+
+impl<'a> Question<'a> {
+    /// What `read` wants of its key at `position`.
+    #[inline]
+    pub fn of(read: &'a Read, position: usize) -> Self {
+        match read.projections.get(position) {
+            Some(projections) if !projections.is_empty() => Self::Projections(projections),
+            _ if read.wants_values => Self::String,
+            _ => Self::Presence,
+        }
+    }
+}
+
+/// Answers a question about the item that is stored as `bytes`. There is no answer if its expiry
+/// has passed: it must then be deleted first.
+#[inline]
+pub(crate) fn answer(
+    mut bytes: Bytes,
+    question: Question<'_>,
+    wall_time: UnixMillis,
+) -> Option<Answer> {
+    let stored = Stored::parse(&bytes);
+    if stored.is_due(wall_time) {
+        return None;
+    }
+    Some(match (question, stored.kind) {
+        (Question::String, Kind::String) => {
+            bytes.advance(bytes.len() - stored.payload.len());
+            Answer::Value { value: bytes, copy: CopyOffer::None }
+        }
+        (Question::String, Kind::Hash) => Answer::NotAString,
+        (Question::Presence, _) => Answer::Present,
+        (Question::Projections(projections), _) => project(stored, projections, wall_time),
+    })
+}
+
+fn project(stored: Stored<'_>, projections: &[Projection], wall_time: UnixMillis) -> Answer {
+    let mut draft = Draft::new(Some(stored), wall_time);
+    Answer::Projected(projections.iter().map(|projection| draft.project(projection)).collect())
+}

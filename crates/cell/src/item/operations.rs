@@ -1,0 +1,272 @@
+//! What each operation does to an item, as in Redis 7.
+//!
+//! Invariants: an operation that fails changes nothing; no payload grows past [`VALUE_BYTES_MAX`];
+//! a hash is never empty; a key that doesn't exist has no expiry.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+use huddle_wire::UnixMillis;
+use huddle_wire::data::Condition;
+use huddle_wire::item::{
+    Contents, Deadline, ExpireIf, Expiry, Item, ItemError, Operation, Projection, Value,
+};
+use huddle_wire::limits::VALUE_BYTES_MAX;
+
+use super::draft::{Body, Draft, count};
+use super::fields::Fields;
+use super::numbers::{Float, parse_integer};
+
+type Yield = Result<Value, ItemError>;
+
+impl<'a> Draft<'a> {
+    pub fn run(&mut self, operation: &'a Operation) -> Value {
+        self.try_run(operation).unwrap_or_else(Value::Error)
+    }
+
+    /// Whether `condition` is true of the item. A hash equals no string.
+    pub fn satisfies(&self, condition: &Condition) -> bool {
+        match condition {
+            Condition::Always => true,
+            Condition::Absent => !self.exists(),
+            Condition::Present => self.exists(),
+            Condition::Equals(expected) => self.body.string() == Ok(Some(expected)),
+        }
+    }
+
+    fn try_run(&mut self, operation: &'a Operation) -> Yield {
+        match operation {
+            Operation::Read(projection) => self.try_project(projection),
+            Operation::Set { value, condition, expiry, get } => {
+                self.set(value, condition, *expiry, *get)
+            }
+            Operation::Delete => Ok(flag(self.delete())),
+            Operation::GetDelete => self.try_project(&Projection::String).inspect(|_| {
+                self.delete();
+            }),
+            Operation::GetExpire(expiry) => {
+                self.try_project(&Projection::String).inspect(|_| self.set_expiry(*expiry))
+            }
+            Operation::Expire { deadline, only_if } => Ok(flag(self.expire(*deadline, *only_if))),
+            Operation::Persist => {
+                let had_expiry = self.expires_at.is_some();
+                self.set_expiry(Expiry::Never);
+                Ok(flag(had_expiry))
+            }
+            Operation::Increment(by) => self.increment(*by),
+            Operation::IncrementFloat(by) => self.increment_float(by),
+            Operation::Append(bytes) => self.overwrite(self.string_bytes()?, bytes),
+            Operation::SetRange { bytes, .. } if bytes.is_empty() => self.string_bytes().map(count),
+            Operation::SetRange { offset, bytes } => {
+                self.overwrite(usize::try_from(*offset).unwrap_or(usize::MAX), bytes)
+            }
+            Operation::SetFields(pairs) => self.set_fields(borrowed(pairs)).map(count),
+            Operation::AddField { field, value } => match self.field(field)? {
+                Some(_) => Ok(count(0)),
+                None => self.set_fields([(&field[..], Cow::Borrowed(&value[..]))]).map(count),
+            },
+            Operation::DeleteFields(names) => self.delete_fields(names),
+            Operation::IncrementField { field, by } => self.increment_field(field, *by),
+            Operation::IncrementFieldFloat { field, by } => self.increment_field_float(field, by),
+            Operation::Put(item) => self.put(item),
+        }
+    }
+
+    fn exists(&self) -> bool {
+        self.body.kind().is_some()
+    }
+
+    fn string_bytes(&self) -> Result<usize, ItemError> {
+        Ok(self.body.string()?.map_or(0, <[u8]>::len))
+    }
+
+    fn field(&mut self, name: &[u8]) -> Result<Option<&[u8]>, ItemError> {
+        Ok(self.body.fields()?.and_then(|fields| fields.get(name)))
+    }
+
+    fn set_body(&mut self, body: Body<'a>) {
+        (self.body, self.is_changed) = (body, true);
+    }
+
+    /// Says whether the key existed.
+    fn delete(&mut self) -> bool {
+        let existed = self.exists();
+        (self.body, self.expires_at) = (Body::Absent, None);
+        self.is_changed |= existed;
+        existed
+    }
+
+    fn set(&mut self, value: &'a [u8], condition: &Condition, expiry: Expiry, get: bool) -> Yield {
+        check_size(value.len())?;
+        if matches!(condition, Condition::Equals(_)) {
+            self.body.string()?;
+        }
+        let holds = self.satisfies(condition);
+        let result = if get { self.try_project(&Projection::String)? } else { flag(holds) };
+        if holds {
+            self.set_body(Body::String(Cow::Borrowed(value)));
+            self.set_expiry(expiry);
+        }
+        Ok(result)
+    }
+
+    fn put(&mut self, item: &'a Item) -> Yield {
+        let (body, payload_bytes) = match &item.contents {
+            Contents::String(string) => (Body::String(Cow::Borrowed(string)), string.len()),
+            Contents::Hash(pairs) if pairs.is_empty() => (Body::Absent, 0),
+            Contents::Hash(pairs) => {
+                let mut fields = Fields::default();
+                borrowed(pairs).for_each(|(field, value)| drop(fields.set(field, value)));
+                let payload_bytes = fields.encoded_bytes();
+                (Body::Hash(fields), payload_bytes)
+            }
+        };
+        check_size(payload_bytes)?;
+        self.delete();
+        self.set_body(body);
+        self.set_expiry(item.expires_at.map_or(Expiry::Never, |at| Expiry::Set(Deadline::At(at))));
+        Ok(flag(true))
+    }
+
+    fn time_of(&self, deadline: Deadline) -> UnixMillis {
+        match deadline {
+            Deadline::At(time) => time,
+            Deadline::AfterMillis(millis) => self.wall_time.plus(millis),
+        }
+    }
+
+    fn set_expiry(&mut self, expiry: Expiry) {
+        let expires_at = match expiry {
+            Expiry::Never => None,
+            Expiry::Keep => self.expires_at,
+            Expiry::Set(deadline) => Some(self.time_of(deadline)),
+        };
+        if matches!(expiry, Expiry::Set(_)) && expires_at <= Some(self.wall_time) {
+            self.delete();
+        } else if self.exists() && expires_at != self.expires_at {
+            (self.expires_at, self.is_changed) = (expires_at, true);
+        }
+    }
+
+    fn expire(&mut self, deadline: Deadline, only_if: ExpireIf) -> bool {
+        let (old, new) = (self.expires_at, self.time_of(deadline));
+        let holds = self.exists()
+            && (!only_if.has_none || old.is_none())
+            && (!only_if.has_one || old.is_some())
+            && (!only_if.is_later || old.is_some_and(|old| new > old))
+            && (!only_if.is_earlier || old.is_none_or(|old| new < old));
+        if holds {
+            self.set_expiry(Expiry::Set(deadline));
+        }
+        holds
+    }
+
+    fn increment(&mut self, by: i64) -> Yield {
+        let sum = add_integer(self.body.string()?, by, ItemError::NotAnInteger)?;
+        self.set_body(Body::String(sum.to_string().into_bytes().into()));
+        Ok(Value::Integer(sum))
+    }
+
+    fn increment_field(&mut self, field: &'a [u8], by: i64) -> Yield {
+        let sum = add_integer(self.field(field)?, by, ItemError::FieldNotAnInteger)?;
+        self.set_fields([(field, sum.to_string().into_bytes().into())])?;
+        Ok(Value::Integer(sum))
+    }
+
+    fn increment_float(&mut self, by: &[u8]) -> Yield {
+        self.allowance.spend(FLOAT_COST_BYTES)?;
+        let old = self.body.string()?.map_or(Some(Float::ZERO), Float::parse);
+        let (old, by) = old.zip(Float::parse(by)).ok_or(ItemError::NotAFloat)?;
+        let sum = old.add_as_text(by).ok_or(ItemError::SumNotFinite)?;
+        let result = self.allowance.copy(sum.as_bytes())?;
+        self.set_body(Body::String(sum.into_bytes().into()));
+        Ok(Value::Bytes(result))
+    }
+
+    fn increment_field_float(&mut self, field: &'a [u8], by: &[u8]) -> Yield {
+        self.allowance.spend(FLOAT_COST_BYTES)?;
+        let by = Float::parse(by).ok_or(ItemError::NotAFloat)?;
+        if !by.is_finite() {
+            return Err(ItemError::IncrementNotFinite);
+        }
+        let old = self.field(field)?.map_or(Some(Float::ZERO), Float::parse);
+        let sum = old.ok_or(ItemError::FieldNotAFloat)?.add_as_text(by);
+        let sum = sum.ok_or(ItemError::SumNotFinite)?;
+        let result = self.allowance.copy(sum.as_bytes())?;
+        self.set_fields([(field, sum.into_bytes().into())])?;
+        Ok(Value::Bytes(result))
+    }
+
+    /// Writes `bytes` into the string at `offset`, padding it with zeros, and yields its length.
+    fn overwrite(&mut self, offset: usize, bytes: &[u8]) -> Yield {
+        let end = offset.saturating_add(bytes.len());
+        let (old_length, length) = self.string_bytes().map(|old| (old, old.max(end)))?;
+        check_size(length)?;
+        // Padding is work that neither the request's size nor the item's accounts for.
+        self.allowance.spend(offset.saturating_sub(old_length))?;
+        let mut string = match std::mem::replace(&mut self.body, Body::Absent) {
+            Body::String(string) => string.into_owned(),
+            _ => Vec::new(),
+        };
+        string.resize(length, 0);
+        string[offset..end].copy_from_slice(bytes);
+        self.set_body(Body::String(string.into()));
+        Ok(count(length))
+    }
+
+    /// Sets all of the fields or none, and says how many are new.
+    fn set_fields(
+        &mut self,
+        pairs: impl IntoIterator<Item = (&'a [u8], Cow<'a, [u8]>)>,
+    ) -> Result<usize, ItemError> {
+        let mut created = Fields::default();
+        let fields = self.body.fields()?.unwrap_or(&mut created);
+        let set = |(field, value)| (field, fields.set(field, value));
+        let replaced: Vec<_> = pairs.into_iter().map(set).collect();
+        if let Err(error) = check_size(fields.encoded_bytes()) {
+            for (field, old) in replaced.into_iter().rev() {
+                match old {
+                    Some(old) => drop(fields.set(field, old)),
+                    None => drop(fields.delete(field)),
+                }
+            }
+            return Err(error);
+        }
+        if created.count() > 0 {
+            self.body = Body::Hash(created);
+        }
+        self.is_changed |= !replaced.is_empty();
+        Ok(replaced.iter().filter(|(_, old)| old.is_none()).count())
+    }
+
+    fn delete_fields(&mut self, names: &[Bytes]) -> Yield {
+        let Some(fields) = self.body.fields()? else { return Ok(count(0)) };
+        let deleted = names.iter().filter(|name| fields.delete(name)).count();
+        self.is_changed |= deleted > 0;
+        if fields.count() == 0 {
+            self.delete();
+        }
+        Ok(count(deleted))
+    }
+}
+
+/// What adding floats counts toward a draft's allowance. Guessed: software floats take about as
+/// long as copying this much.
+const FLOAT_COST_BYTES: usize = 512;
+
+fn flag(is_true: bool) -> Value {
+    Value::Integer(i64::from(is_true))
+}
+
+fn check_size(payload_bytes: usize) -> Result<(), ItemError> {
+    if payload_bytes <= VALUE_BYTES_MAX { Ok(()) } else { Err(ItemError::ItemTooLarge) }
+}
+
+fn add_integer(old: Option<&[u8]>, by: i64, if_malformed: ItemError) -> Result<i64, ItemError> {
+    let old = old.map_or(Some(0), parse_integer).ok_or(if_malformed)?;
+    old.checked_add(by).ok_or(ItemError::Overflow)
+}
+
+fn borrowed(pairs: &[(Bytes, Bytes)]) -> impl Iterator<Item = (&[u8], Cow<'_, [u8]>)> {
+    pairs.iter().map(|(field, value)| (&field[..], Cow::Borrowed(&value[..])))
+}

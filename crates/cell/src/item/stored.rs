@@ -1,0 +1,62 @@
+//! How an item's type, expiry and contents are laid out as bytes. This is a disk format.
+//!
+//! ```text
+//! flags: u8, [expiry: i64, little-endian], payload
+//! ```
+//!
+//! A string's payload is the string. A hash's is in `fields`. The bytes may have come from another
+//! cell, so parsing gives some meaning to any bytes, and never panics.
+
+use huddle_wire::UnixMillis;
+use huddle_wire::item::Kind;
+
+const IS_HASH: u8 = 1;
+const HAS_EXPIRY: u8 = 2;
+
+/// What precedes the payload of an item without an expiry.
+pub(crate) const HEAD_BYTES_MIN: usize = 1;
+/// What precedes the payload of an item with one.
+pub(crate) const HEAD_BYTES_MAX: usize = HEAD_BYTES_MIN + size_of::<UnixMillis>();
+
+/// An item that exists.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Stored<'a> {
+    pub kind: Kind,
+    pub expires_at: Option<UnixMillis>,
+    pub payload: &'a [u8],
+}
+
+impl<'a> Stored<'a> {
+    /// A string without an expiry.
+    pub fn string(payload: &'a [u8]) -> Self {
+        Self { kind: Kind::String, expires_at: None, payload }
+    }
+
+    #[inline]
+    pub fn parse(bytes: &'a [u8]) -> Self {
+        let (&flags, rest) = bytes.split_first().unwrap_or((&0, &[]));
+        let kind = if flags & IS_HASH == 0 { Kind::String } else { Kind::Hash };
+        if flags & HAS_EXPIRY != 0
+            && let Some((expiry, payload)) = rest.split_first_chunk()
+        {
+            let expires_at = Some(UnixMillis(i64::from_le_bytes(*expiry)));
+            return Self { kind, expires_at, payload };
+        }
+        Self { kind, expires_at: None, payload: rest }
+    }
+
+    pub fn encode(self) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(HEAD_BYTES_MAX + self.payload.len());
+        let is_hash = u8::from(self.kind == Kind::Hash);
+        bytes.push(is_hash * IS_HASH + u8::from(self.expires_at.is_some()) * HAS_EXPIRY);
+        bytes.extend(self.expires_at.iter().flat_map(|at| at.0.to_le_bytes()));
+        bytes.extend_from_slice(self.payload);
+        bytes
+    }
+
+    /// Whether its expiry has passed, so that it must be deleted before anybody is told of it.
+    #[inline]
+    pub fn is_due(self, wall_time: UnixMillis) -> bool {
+        self.expires_at.is_some_and(|at| at < wall_time)
+    }
+}

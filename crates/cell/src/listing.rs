@@ -1,0 +1,70 @@
+//! Listing keys, a page at a time, for `SCAN` and its relatives.
+//!
+//! Items move, so a walk through each cell's items could miss one that moves from a cell not yet
+//! visited to one already visited. But a home always has a record, an item or a pointer, of each of
+//! its keys that exists anywhere. So homes make the pages, in the order of the keys' hashes, which
+//! neither a move nor a handover changes.
+//!
+//! Invariants: a page covers only slots that this cell is home to; it never ends among the keys of one
+//! cursor; its work is bounded; and it teaches placement nothing.
+
+use bytes::Bytes;
+use huddle_wire::data::{Redirect, Refusal, ReplyBody};
+use huddle_wire::keyspace::{Cursor, Database, List, Page};
+use huddle_wire::limits::FRAME_BYTES_MAX;
+use huddle_wire::{KeyHash, SlotRange, Time};
+
+use crate::Cell;
+use crate::purpose::Asker;
+use crate::state::{Section, Tenure, scan_keys};
+
+/// A page ends after this many records of any database. Guessed: as long as a few large queries.
+const PAGE_RECORDS_MAX: usize = 1024;
+/// Keys that were made to share a hash all go in one page, which must fit in a frame.
+const COLLIDING_BYTES_MAX: usize = FRAME_BYTES_MAX / 4 * 3;
+
+impl Cell {
+    pub(crate) fn list(&mut self, now: Time, asker: Asker, list: List) {
+        let body = self.listing(now, list).unwrap_or_else(ReplyBody::Refused);
+        self.base.reply(asker, body);
+    }
+
+    fn listing(&self, now: Time, list: List) -> Result<ReplyBody, Refusal> {
+        let from = list.from.first_hash().ok_or(Refusal::Invalid)?;
+        // A follower may not have applied the entry that created a key.
+        if !self.base.replica.leads() {
+            return Err(Refusal::NotLeader);
+        }
+        if !self.base.replica.may_read(now) {
+            return Err(Refusal::NotReady);
+        }
+        let slots = &self.base.state.slots;
+        let run = slots.held().map(|(run, _)| run).find(|run| run.contains(from.slot()));
+        Ok(ReplyBody::List(match (run, slots.tenure(from.slot())) {
+            (Some(run), _) => Ok(self.page(list, from, run)?),
+            (None, Some(Tenure::GoneTo(cell))) => Err(Redirect::HomeMoved(cell)),
+            (None, _) => Err(Redirect::AskHome),
+        }))
+    }
+
+    fn page(&self, list: List, from: KeyHash, run: SlotRange) -> Result<Page, Refusal> {
+        let last_hash = KeyHash(u64::from(run.last.0) << 48 | u64::MAX >> 16);
+        let mut page = Page { keys: Vec::new(), next: Cursor(Cursor::of(last_hash).0 + 1) };
+        let (mut records, mut key_bytes, mut previous) = (0, 0, None);
+        scan_keys(self.base.replica.table(), Section::Records, from, |key, _| {
+            let cursor = Cursor::of(key.hash);
+            let is_full = page.keys.len() >= list.count as usize || records >= PAGE_RECORDS_MAX;
+            if cursor >= page.next || (is_full && previous.is_some_and(|it| it < cursor)) {
+                page.next = page.next.min(cursor);
+                return false;
+            }
+            if list.database.is_none_or(|it| it == Database::of(key.bytes)) {
+                page.keys.push(Bytes::copy_from_slice(key.bytes));
+                key_bytes += key.bytes.len();
+            }
+            (records, previous) = (records + 1, Some(cursor));
+            key_bytes <= COLLIDING_BYTES_MAX
+        });
+        if key_bytes <= COLLIDING_BYTES_MAX { Ok(page) } else { Err(Refusal::Invalid) }
+    }
+}

@@ -1,0 +1,98 @@
+//! What a cell keeps about its items as a whole: how many each database has, and which expire when.
+//!
+//! Invariant: both cover exactly the items that the cell owns and that exist. Staged items,
+//! tombstones and pointers are in neither.
+
+use bytes::Bytes;
+use huddle_store::Table;
+use huddle_wire::keyspace::Database;
+use huddle_wire::{KeyHash, UnixMillis};
+
+use super::layout::{Header, ItemKey, Section};
+use super::{Applier, State};
+
+/// What the census knows of an item.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Counted {
+    expires_at: Option<UnixMillis>,
+}
+
+impl Counted {
+    fn of(record: Option<Header>) -> Option<Self> {
+        let item = record?.owned()?;
+        item.value_bytes.map(|_| Self { expires_at: item.expires_at })
+    }
+}
+
+/// A place in the index of expiries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ExpiryPlace {
+    pub expires_at: UnixMillis,
+    hash: KeyHash,
+}
+
+impl ExpiryPlace {
+    pub const FIRST: Self = Self { expires_at: UnixMillis(i64::MIN), hash: KeyHash(0) };
+    const LAST: Self = Self { expires_at: UnixMillis::NEVER, hash: KeyHash(u64::MAX) };
+    /// Flipping this bit makes signed numbers sort as their bytes do.
+    const SIGN: i64 = i64::MIN;
+
+    fn table_key(self, key: &[u8]) -> Vec<u8> {
+        let (time, hash) = (self.expires_at.0 ^ Self::SIGN, self.hash.0);
+        [&[Section::Expiries as u8][..], &time.to_be_bytes(), &hash.to_be_bytes(), key].concat()
+    }
+
+    /// None for a table key of another section.
+    fn parse(table_key: &[u8]) -> Option<(Self, &[u8])> {
+        let (time, rest) =
+            table_key.strip_prefix(&[Section::Expiries as u8])?.split_first_chunk()?;
+        let (hash, key) = rest.split_first_chunk()?;
+        let expires_at = UnixMillis(i64::from_be_bytes(*time) ^ Self::SIGN);
+        Some((Self { expires_at, hash: KeyHash(u64::from_be_bytes(*hash)) }, key))
+    }
+}
+
+impl State {
+    /// The keys of the first `count_max` items whose expiry is before `wall_time`.
+    pub fn due_keys(
+        &mut self,
+        table: &dyn Table,
+        wall_time: UnixMillis,
+        count_max: usize,
+    ) -> Vec<Bytes> {
+        let (mut first, mut keys) = (None, Vec::new());
+        table.scan(&self.expiry_floor.table_key(&[]), &mut |table_key, _| {
+            let Some((place, key)) = ExpiryPlace::parse(table_key) else { return false };
+            first.get_or_insert(place);
+            let is_due = place.expires_at < wall_time;
+            keys.extend(is_due.then(|| Bytes::copy_from_slice(key)));
+            is_due && keys.len() < count_max
+        });
+        self.expiry_floor = first.unwrap_or(ExpiryPlace::LAST);
+        keys
+    }
+}
+
+impl Applier<'_> {
+    /// Takes note that the record under `key` has been replaced.
+    pub(super) fn recount(&mut self, key: ItemKey<'_>, old: Option<Header>, new: Option<Header>) {
+        let (old, new) = (Counted::of(old), Counted::of(new));
+        if old == new {
+            return;
+        }
+        let place = |counted: Option<Counted>| {
+            Some(ExpiryPlace { expires_at: counted?.expires_at?, hash: key.hash })
+        };
+        let count = &mut self.state.totals.key_counts[Database::of(key.bytes).number()];
+        count.keys = count.keys - u64::from(old.is_some()) + u64::from(new.is_some());
+        if let Some(place) = place(old) {
+            count.expiring -= 1;
+            self.table.delete(&place.table_key(key.bytes));
+        }
+        if let Some(place) = place(new) {
+            count.expiring += 1;
+            self.table.put(&place.table_key(key.bytes), Vec::new());
+            self.state.expiry_floor = self.state.expiry_floor.min(place);
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! The calls that concern a whole database: scanning, counting and flushing it.
+//!
+//! All are built from pages, which homes list in the order of the keys' hashes. So a key that exists
+//! from the start of a scan to its end is returned exactly once, however items and slots move. Each
+//! page is bounded work for a cell, and none of this is evidence for placement.
+
+use bytes::Bytes;
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::item::{Kind, Projection, Value};
+use huddle_wire::keyspace::{Cursor, DATABASES, Database, KeyCount, List, Page, unqualified};
+use huddle_wire::{CellId, CellStage};
+use tokio::task::JoinSet;
+
+use crate::console::{ANSWER_TIMEOUT, ID};
+use crate::driver::Call;
+use crate::{Change, Client, Error, Written, glob_matches};
+
+/// The keys asked for in each page, when the caller wants them all. Derived: all that a cell gives.
+const PAGE_KEYS: usize = 1024;
+/// One step of a scan ends after this many pages, even if they were empty. Guessed.
+const STEP_PAGES_MAX: usize = 64;
+/// Up to this many keys in the whole cluster, counting them one by one is quick. Guessed.
+const EXACT_COUNT_KEYS_MAX: u64 = 20_000;
+
+/// Which keys a scan returns, and how many at a time.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ScanOptions {
+    /// Only keys that match this, as in [`glob_matches`].
+    pub pattern: Option<Bytes>,
+    /// About how many keys to look at, before the pattern and the kind filter them.
+    pub count: usize,
+    /// Only items of this type.
+    pub kind: Option<Kind>,
+}
+
+impl Default for ScanOptions {
+    fn default() -> Self {
+        Self { pattern: None, count: PAGE_KEYS, kind: None }
+    }
+}
+
+/// One step of a scan.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ScanPage {
+    /// Where to go on from, with any client of the cluster. Zero if the scan is complete.
+    pub cursor: u64,
+    /// Keys that existed at some instant during the call. There may be none, even before the end.
+    pub keys: Vec<Bytes>,
+}
+
+impl Client {
+    /// One step of a scan of this database. Start with a cursor of zero.
+    pub async fn scan(&self, cursor: u64, options: &ScanOptions) -> Result<ScanPage, Error> {
+        let (mut from, mut wanted, mut keys) = (Cursor(cursor), options.count.max(1), Vec::new());
+        for _ in 0..STEP_PAGES_MAX {
+            if from >= Cursor::END || wanted == 0 {
+                break;
+            }
+            let page = self.list(from, Some(self.database), wanted).await?;
+            (from, wanted) = (page.next, wanted.saturating_sub(page.keys.len()));
+            keys.extend(self.existing(&page.keys, options).await?);
+        }
+        Ok(ScanPage { cursor: if from < Cursor::END { from.0 } else { 0 }, keys })
+    }
+
+    /// Every key of this database that matches `pattern`, by a whole scan.
+    pub async fn keys(&self, pattern: Bytes) -> Result<Vec<Bytes>, Error> {
+        let options = ScanOptions { pattern: Some(pattern), ..ScanOptions::default() };
+        let mut all = ScanPage::default();
+        loop {
+            let page = self.scan(all.cursor, &options).await?;
+            all.keys.extend(page.keys);
+            all.cursor = page.cursor;
+            if all.cursor == 0 {
+                return Ok(all.keys);
+            }
+        }
+    }
+
+    /// How many keys this database has. In a small cluster they are counted by a scan. In a large
+    /// one this is the figure of [`Self::key_counts`].
+    pub async fn key_count(&self) -> Result<u64, Error> {
+        let counts = self.key_counts().await?;
+        if counts.iter().map(|count| count.keys).sum::<u64>() > EXACT_COUNT_KEYS_MAX {
+            return Ok(counts[self.database.number()].keys);
+        }
+        Ok(self.keys(Bytes::from_static(b"*")).await?.len() as u64)
+    }
+
+    /// The sum of the cells' running counts, for each database. It is off by the items that are
+    /// between two cells, and includes those whose expiry has only just passed.
+    pub async fn key_counts(&self) -> Result<[KeyCount; DATABASES], Error> {
+        let mut asking = JoinSet::new();
+        for (cell, _) in self.map().live_cells().filter(|(_, it)| it.stage != CellStage::New) {
+            asking.spawn(self.clone().key_counts_of(cell));
+        }
+        let mut totals = [KeyCount::default(); DATABASES];
+        for counts in asking.join_all().await {
+            for (total, count) in totals.iter_mut().zip(counts?) {
+                total.keys = total.keys.saturating_add(count.keys);
+                total.expiring = total.expiring.saturating_add(count.expiring);
+            }
+        }
+        Ok(totals)
+    }
+
+    /// Deletes every key of this database, each at some instant during the call. A key that is
+    /// written meanwhile may stay. After [`Error::Unknown`] some keys may be left, and a delete may
+    /// yet be applied; after any other error nothing was deleted.
+    pub async fn flush_database(&self) -> Result<(), Error> {
+        self.flush(Some(self.database)).await
+    }
+
+    /// The same, for every database.
+    pub async fn flush_all(&self) -> Result<(), Error> {
+        self.flush(None).await
+    }
+
+    async fn key_counts_of(self, cell: CellId) -> Result<[KeyCount; DATABASES], Error> {
+        match self.ask_cell(cell, &Control::CountKeys { id: ID }, ANSWER_TIMEOUT).await {
+            Ok(Notice::KeyCounts { counts, .. }) => Ok(*counts),
+            _ if self.map().live_cells().all(|(live, _)| live != cell) => Ok(Default::default()),
+            _ => Err(Error::Unavailable(format!("cell {cell} has no leader that answers"))),
+        }
+    }
+
+    async fn list(
+        &self,
+        from: Cursor,
+        database: Option<Database>,
+        count: usize,
+    ) -> Result<Page, Error> {
+        let list = List { from, database, count: count.min(PAGE_KEYS) as u32 };
+        self.call(|caller| Call::List(list, caller)).await?.ok_or_else(|| {
+            let home = self.map().home(from.first_hash().unwrap_or_default());
+            Error::Unavailable(format!("cell {home} didn't list its keys"))
+        })
+    }
+
+    /// Those of a page's keys that pass the filters, and that their owners say exist.
+    async fn existing(&self, listed: &[Bytes], options: &ScanOptions) -> Result<Vec<Bytes>, Error> {
+        let matches = |key: &Bytes| options.pattern.as_ref().is_none_or(|it| glob_matches(it, key));
+        let keys: Vec<_> = listed.iter().map(unqualified).filter(matches).collect();
+        if keys.is_empty() {
+            return Ok(keys);
+        }
+        let kinds = self.peek(keys.iter().map(|key| (key.clone(), Projection::Kind)).collect());
+        let passes = |value: &Value| match value {
+            Value::Kind(kind) => options.kind.is_none_or(|wanted| wanted == *kind),
+            _ => false,
+        };
+        let kinds = kinds.await?.values;
+        Ok(keys.into_iter().zip(kinds).filter(|(_, it)| passes(it)).map(|(key, _)| key).collect())
+    }
+
+    async fn flush(&self, database: Option<Database>) -> Result<(), Error> {
+        let (mut from, mut has_begun) = (Cursor(0), false);
+        let unfinished = |error| Error::Unknown(format!("some keys may be left: {error}"));
+        while from < Cursor::END {
+            let page = self.list(from, database, PAGE_KEYS).await;
+            let page = page.map_err(|error| if has_begun { unfinished(error) } else { error })?;
+            has_begun |= !page.keys.is_empty();
+            self.delete_all(page.keys).await.map_err(unfinished)?;
+            from = page.next;
+        }
+        Ok(())
+    }
+
+    /// Deletes qualified keys. Those that were certainly not applied are sent again, for as long as
+    /// each try deletes some: large items may take longer than one deadline.
+    async fn delete_all(&self, mut keys: Vec<Bytes>) -> Result<(), Error> {
+        while !keys.is_empty() {
+            let deletes = keys.iter().cloned().map(Change::delete).collect();
+            let written = self.call(|caller| Call::Write(deletes, caller)).await?;
+            let is_applied = |written: &Written| matches!(written, Written::Applied { .. });
+            if written.contains(&Written::Unknown) || !written.iter().any(is_applied) {
+                return Err(Error::Unavailable("a cell didn't confirm its deletes".into()));
+            }
+            let mut written = written.iter();
+            keys.retain(|_| !written.next().is_some_and(is_applied));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,266 @@
+//! What an item can be, what a read can ask of it, and what a write can do to it.
+//!
+//! An item is a string or a hash, and may have an expiry. A [`Projection`] picks the part of it that
+//! a reader wants, so that only this part crosses the network. An [`Operation`] is one command's
+//! effect on it. Both follow Redis 7, and both yield a [`Value`]. The cell that owns the item
+//! evaluates them: this module has only the types, and their sizes.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::UnixMillis;
+use crate::data::Condition;
+
+/// What each projection, operation, field or result counts toward a limit on bytes, beside its own
+/// bytes. Derived: no less than the tag and the length that encode it.
+pub const ELEMENT_OVERHEAD_BYTES: usize = 4;
+
+/// The type of an item.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Kind {
+    /// Bytes. A counter is a string that holds a decimal number.
+    String,
+    /// Fields, each with a value. It has at least one.
+    Hash,
+}
+
+/// A whole item, as a backup reads and writes it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Item {
+    /// What it holds.
+    pub contents: Contents,
+    /// It is deleted once the time of day is past this.
+    pub expires_at: Option<UnixMillis>,
+}
+
+/// What an item holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Contents {
+    /// A string.
+    String(Bytes),
+    /// A hash's fields and values, in the order in which the fields were added.
+    Hash(Vec<(Bytes, Bytes)>),
+}
+
+/// A question about one item. If the key doesn't exist, the answer is always [`Value::Absent`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Projection {
+    /// `GET`: the string, as [`Value::Bytes`].
+    String,
+    /// `STRLEN`: the string's length, as [`Value::Integer`].
+    Length,
+    /// `TYPE` and `EXISTS`: [`Value::Kind`].
+    Kind,
+    /// `PTTL`: the milliseconds left, as [`Value::Integer`], or -1 if it has no expiry.
+    TimeToLive,
+    /// `PEXPIRETIME`: the expiry in Unix milliseconds, as [`Value::Integer`], or -1 if it has none.
+    ExpiryTime,
+    /// `HGET` and `HMGET`: a [`Value::List`] with one entry for each field named.
+    Fields(Vec<Bytes>),
+    /// `HSTRLEN` and `HEXISTS`: the length of the field's value, as [`Value::Integer`], or
+    /// [`Value::Absent`] if there is no such field.
+    FieldLength(Bytes),
+    /// `HLEN`: [`Value::Integer`].
+    FieldCount,
+    /// `HKEYS`: [`Value::List`].
+    FieldNames,
+    /// `HVALS`: [`Value::List`].
+    FieldValues,
+    /// `HGETALL`: a [`Value::List`] in which each field is followed by its value.
+    AllFields,
+    /// Everything, as [`Value::Item`].
+    Item,
+}
+
+/// One command's effect on one item. One that yields [`Value::Error`] changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Operation {
+    /// Changes nothing, and yields what the projection does. It sees the operations before it.
+    Read(Projection),
+    /// `SET`: makes the item the string `value`, if `condition` holds. It yields 1 if so, and else 0.
+    /// With `get` it yields the old string instead, or [`Value::Absent`], and fails on a hash.
+    Set { value: Bytes, condition: Condition, expiry: Expiry, get: bool },
+    /// `DEL`: yields 1 if the key existed, and else 0.
+    Delete,
+    /// `GETDEL`: yields the string, or [`Value::Absent`].
+    GetDelete,
+    /// `GETEX`: yields the string, or [`Value::Absent`].
+    GetExpire(Expiry),
+    /// The `EXPIRE` family: yields 1 if the key exists and `only_if` holds, and else 0.
+    Expire { deadline: Deadline, only_if: ExpireIf },
+    /// `PERSIST`: yields 1 if there was an expiry to remove, and else 0.
+    Persist,
+    /// `INCRBY`: yields the sum, as [`Value::Integer`].
+    Increment(i64),
+    /// `INCRBYFLOAT`, with the increment as the user wrote it: yields the sum, as [`Value::Bytes`].
+    IncrementFloat(Bytes),
+    /// `APPEND`: yields the new length.
+    Append(Bytes),
+    /// `SETRANGE`: yields the new length.
+    SetRange { offset: u64, bytes: Bytes },
+    /// `HSET`: yields how many of the fields are new.
+    SetFields(Vec<(Bytes, Bytes)>),
+    /// `HSETNX`: yields 1 if the field is new, and else 0.
+    AddField { field: Bytes, value: Bytes },
+    /// `HDEL`: yields how many of the fields existed. Deleting the last field deletes the item.
+    DeleteFields(Vec<Bytes>),
+    /// `HINCRBY`: yields the sum, as [`Value::Integer`].
+    IncrementField { field: Bytes, by: i64 },
+    /// `HINCRBYFLOAT`: yields the sum, as [`Value::Bytes`].
+    IncrementFieldFloat { field: Bytes, by: Bytes },
+    /// Replaces the item with this one, and yields 1. If its expiry has passed, the key is deleted.
+    Put(Box<Item>),
+}
+
+/// When an item expires. An operation whose deadline has come already deletes the item.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Deadline {
+    /// At this time of day.
+    At(UnixMillis),
+    /// This many milliseconds after the owning cell's leader takes the write.
+    AfterMillis(i64),
+}
+
+/// What a write does to an item's expiry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Expiry {
+    /// Removes it.
+    Never,
+    /// Leaves it as it is.
+    Keep,
+    /// Sets it.
+    Set(Deadline),
+}
+
+/// The options of `EXPIRE`. All that are true must hold. No expiry counts as later than any.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExpireIf {
+    /// `NX`: the item has no expiry.
+    pub has_none: bool,
+    /// `XX`: it has one.
+    pub has_one: bool,
+    /// `GT`: the new one is later.
+    pub is_later: bool,
+    /// `LT`: the new one is earlier.
+    pub is_earlier: bool,
+}
+
+/// What a projection or an operation yields.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Value {
+    /// There is no such key, or no such field.
+    Absent,
+    /// A string.
+    Bytes(Bytes),
+    /// A number.
+    Integer(i64),
+    /// The item's type.
+    Kind(Kind),
+    /// Fields or their values; none for a field that was named and doesn't exist.
+    List(Vec<Option<Bytes>>),
+    /// The whole item.
+    Item(Box<Item>),
+    /// It couldn't be done.
+    Error(ItemError),
+}
+
+/// Why a projection or an operation couldn't be done. Each displays as its Redis error reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message explains it")]
+pub enum ItemError {
+    #[error("WRONGTYPE Operation against a key holding the wrong kind of value")]
+    WrongType,
+    #[error("ERR value is not an integer or out of range")]
+    NotAnInteger,
+    #[error("ERR hash value is not an integer")]
+    FieldNotAnInteger,
+    #[error("ERR increment or decrement would overflow")]
+    Overflow,
+    #[error("ERR value is not a valid float")]
+    NotAFloat,
+    #[error("ERR hash value is not a float")]
+    FieldNotAFloat,
+    #[error("ERR value is NaN or Infinity")]
+    IncrementNotFinite,
+    #[error("ERR increment would produce NaN or Infinity")]
+    SumNotFinite,
+    #[error("ERR string or hash exceeds maximum allowed size (1 MiB)")]
+    ItemTooLarge,
+    #[error("ERR the replies for one key exceed the maximum allowed size (8 MiB)")]
+    ResultsTooLarge,
+}
+
+impl Operation {
+    /// A plain `SET`.
+    pub fn set(value: impl Into<Bytes>, expiry: Expiry) -> Self {
+        Self::Set { value: value.into(), condition: Condition::Always, expiry, get: false }
+    }
+
+    /// No less than its encoding takes.
+    pub fn size_bytes(&self) -> usize {
+        /// A tag, some flags, and a number.
+        const FIXED_BYTES: usize = 16;
+        FIXED_BYTES
+            + match self {
+                Self::Read(projection) => projection.size_bytes(),
+                Self::Set { value, condition, .. } => sized(value) + condition.size_bytes(),
+                Self::Delete | Self::GetDelete | Self::GetExpire(_) => 0,
+                Self::Expire { .. } | Self::Persist | Self::Increment(_) => 0,
+                Self::IncrementFloat(bytes)
+                | Self::Append(bytes)
+                | Self::SetRange { bytes, .. }
+                | Self::IncrementField { field: bytes, .. } => sized(bytes),
+                Self::SetFields(pairs) => sized_pairs(pairs),
+                Self::DeleteFields(fields) => fields.iter().map(sized).sum(),
+                Self::AddField { field, value }
+                | Self::IncrementFieldFloat { field, by: value } => sized(field) + sized(value),
+                Self::Put(item) => item.size_bytes(),
+            }
+    }
+}
+
+impl Projection {
+    /// No less than its encoding takes.
+    pub fn size_bytes(&self) -> usize {
+        ELEMENT_OVERHEAD_BYTES
+            + match self {
+                Self::Fields(fields) => fields.iter().map(sized).sum(),
+                Self::FieldLength(field) => sized(field),
+                _ => 0,
+            }
+    }
+}
+
+impl Item {
+    fn size_bytes(&self) -> usize {
+        match &self.contents {
+            Contents::String(value) => sized(value),
+            Contents::Hash(pairs) => sized_pairs(pairs),
+        }
+    }
+}
+
+impl Value {
+    /// No less than its encoding takes.
+    pub fn size_bytes(&self) -> usize {
+        /// A tag and a number.
+        const FIXED_BYTES: usize = 16;
+        let entry = |entry: &Option<Bytes>| entry.as_ref().map_or(ELEMENT_OVERHEAD_BYTES, sized);
+        FIXED_BYTES
+            + match self {
+                Self::Bytes(bytes) => bytes.len(),
+                Self::List(entries) => entries.iter().map(entry).sum(),
+                Self::Item(item) => item.size_bytes(),
+                Self::Absent | Self::Integer(_) | Self::Kind(_) | Self::Error(_) => 0,
+            }
+    }
+}
+
+fn sized(bytes: &Bytes) -> usize {
+    ELEMENT_OVERHEAD_BYTES + bytes.len()
+}
+
+fn sized_pairs(pairs: &[(Bytes, Bytes)]) -> usize {
+    pairs.iter().map(|(field, value)| sized(field) + sized(value)).sum()
+}

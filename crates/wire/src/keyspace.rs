@@ -1,0 +1,149 @@
+//! The 16 databases, as parts of one space of keys, and the pages in which that space is listed.
+//!
+//! Below the client library there are only *qualified* keys. A key of database 0 is its own qualified
+//! key, so the usual case costs nothing. Any other gets a prefix of two bytes: 0xFF and the number of
+//! its database. So does a key of database 0 that starts with 0xFF, which no UTF-8 text does.
+//!
+//! Invariant: two different pairs of database and key never share a qualified key.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::KeyHash;
+use crate::limits::KEY_BYTES_MAX;
+
+/// How many databases there are, as in Redis.
+pub const DATABASES: usize = 16;
+/// The length of a qualified key's prefix, if it has one.
+pub const PREFIX_BYTES: usize = 2;
+const PREFIX_START: u8 = 0xFF;
+
+/// One of the separate spaces of keys that `SELECT` chooses between.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Database(u8);
+
+impl Database {
+    /// The database with this number, if there is one.
+    pub fn new(number: usize) -> Option<Self> {
+        (number < DATABASES).then_some(Self(number as u8))
+    }
+
+    /// Every database, in order.
+    pub fn all() -> impl Iterator<Item = Self> {
+        (0..DATABASES as u8).map(Self)
+    }
+
+    /// Its number.
+    pub fn number(self) -> usize {
+        usize::from(self.0)
+    }
+
+    /// The database that a qualified key belongs to.
+    pub fn of(qualified: &[u8]) -> Self {
+        split(qualified).0
+    }
+
+    /// Turns a key of this database into its qualified key.
+    #[inline]
+    pub fn qualify(self, key: &mut Bytes) {
+        if self.0 != 0 || key.first() == Some(&PREFIX_START) {
+            *key = [&[PREFIX_START, self.0], &key[..]].concat().into();
+        }
+    }
+}
+
+/// The key as its user wrote it.
+pub fn unqualified(qualified: &Bytes) -> Bytes {
+    qualified.slice(split(qualified).1..)
+}
+
+/// Whether a qualified key is within the limit, toward which its prefix doesn't count.
+#[inline]
+pub fn is_within_limit(qualified: &[u8]) -> bool {
+    qualified.len() <= KEY_BYTES_MAX || qualified.len() - split(qualified).1 <= KEY_BYTES_MAX
+}
+
+/// A qualified key's database, and the length of its prefix.
+fn split(qualified: &[u8]) -> (Database, usize) {
+    match *qualified {
+        [PREFIX_START, number, ..] if usize::from(number) < DATABASES => {
+            (Database(number), PREFIX_BYTES)
+        }
+        _ => (Database(0), 0),
+    }
+}
+
+/// How many keys one database has, in one cell or in all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyCount {
+    /// All of them.
+    pub keys: u64,
+    /// Those with an expiry.
+    pub expiring: u64,
+}
+
+/// A place in the order of keys' hashes: the top 48 bits of one. It is the same on every gateway,
+/// and is exact even in a client that holds numbers as doubles.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cursor(pub u64);
+
+impl Cursor {
+    /// After every key.
+    pub const END: Self = Self(1 << 48);
+
+    /// The place of the keys with this hash.
+    pub fn of(hash: KeyHash) -> Self {
+        Self(hash.0 >> 16)
+    }
+
+    /// The lowest hash at this place; none at the end.
+    pub fn first_hash(self) -> Option<KeyHash> {
+        (self < Self::END).then_some(KeyHash(self.0 << 16))
+    }
+}
+
+/// Asks the home of a cursor's slot for the keys from there on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct List {
+    /// Where to start.
+    pub from: Cursor,
+    /// Whose keys to list; none for every database's.
+    pub database: Option<Database>,
+    /// About how many are wanted. A page may have fewer, or none.
+    pub count: u32,
+}
+
+/// Every key from a [`List`]'s cursor up to `next` that existed when the page was made, wherever
+/// its item was. A home doesn't know of deletes elsewhere, so some of the keys may not exist.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    /// The qualified keys.
+    pub keys: Vec<Bytes>,
+    /// Where the next page starts. It is always beyond where this one did.
+    pub next: Cursor,
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn no_two_keys_share_a_qualified_key() {
+        let keys: [&[u8]; 7] =
+            [b"", b"a", b"\xff", b"\xff\x00", b"\xff\x00a", b"\xff\x01a", b"\xff\x10a"];
+        let mut seen = BTreeSet::new();
+        for database in Database::all() {
+            for key in keys {
+                let mut qualified = Bytes::from_static(key);
+                database.qualify(&mut qualified);
+                assert_eq!(Database::of(&qualified), database);
+                assert_eq!(unqualified(&qualified), key);
+                assert!(seen.insert(qualified));
+            }
+        }
+    }
+}
