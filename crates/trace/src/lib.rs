@@ -14,6 +14,7 @@ mod draw;
 mod drawn;
 mod hard;
 mod input;
+mod services;
 mod shop;
 mod trace;
 mod workload;

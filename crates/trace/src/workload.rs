@@ -8,12 +8,13 @@ use std::str::FromStr;
 
 use clap::ValueEnum;
 
-use crate::{Catalogue, Operation, Trace, bazaar, drawn, hard, shop};
+use crate::{Catalogue, Operation, Trace, bazaar, drawn, hard, services, shop};
 
 const ITEMS: f64 = 2_000_000.0;
 const QUERIES_PER_HOUR: f64 = 1_080_000.0;
 
-/// What the shop's customers do. The first six are the reference; the rest are meant to hurt.
+/// What the shop's customers do. The first six are the reference, the last five model
+/// services, and those between are meant to hurt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Mix {
     /// Separate sets that last for ever.
@@ -64,6 +65,16 @@ pub enum Mix {
     LongTail,
     /// Each seed draws its own sizes, overlap, noise and kinds of drift.
     Drawn,
+    /// A shop's lasting category pages, beside carts that are read in one quick burst.
+    Storefront,
+    /// Users read their friends in sessions, and return. Friends are shared within communities.
+    Feed,
+    /// Users pan over a map of tiles, starting near towns.
+    Tiles,
+    /// Dashboards that refresh for seconds or for hours, beside searches that never return.
+    Dashboards,
+    /// A recommender reads a third of a segment's changing candidates, and some trending items.
+    Features,
 }
 
 /// A recipe for a trace. As text: `NAME[,scale=X][,seed=N][,hours=N]`.
@@ -143,6 +154,9 @@ impl Workload {
             Steady | Drift | Popular | Tallow | Random => shop::generate(self, sink),
             Mix::Bazaar => bazaar::generate(self, sink),
             Mix::Drawn => drawn::generate(self, sink),
+            Mix::Storefront | Mix::Feed | Mix::Tiles | Mix::Dashboards | Mix::Features => {
+                services::generate(self, sink)
+            }
             _ => hard::generate(self, sink),
         }
     }
