@@ -69,6 +69,7 @@ trap 'tail -n 5 ./*.log' ERR
 
 for id in 0 1 2; do start_server $id; done
 start_gateway
+"$huddle" init --certs certs --seeds a.example:7401,b.example:7401,c.example:7401
 for id in 0 1 2; do ready $id; done
 gateway_ready
 [[ $(redis set colour green) == OK ]]

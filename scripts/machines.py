@@ -5,6 +5,7 @@ The hosts are numbered: with --hosts 'db{}', server 7 runs on db7. Start each pa
 reach your machines. Words after -- go to `huddle server` or `huddle bench`.
 
     machines.py server --hosts 'db{}' --id 7 --servers 400 --dir /data/huddle -- --placement hash
+    machines.py init --hosts 'db{}'
     machines.py gateway --hosts 'db{}'
     machines.py client --at UNIX_SECONDS --part 3/40 -- builtin:tallow --rate 150 > client-3.json
     machines.py merge client-*.json
@@ -46,9 +47,16 @@ def server(options, more):
     become(options, "server", *words, "--http", f"127.0.0.1:{options.port + 3}", *more)
 
 
+def seeds(options):
+    return ",".join(f"{host_of(options, id)}:{ports(options)[1]}" for id in range(3))
+
+
+def init(options, more):
+    become(options, "init", "--seeds", seeds(options), *more)
+
+
 def gateway(options, more):
-    seeds = ",".join(f"{host_of(options, id)}:{ports(options)[1]}" for id in range(3))
-    become(options, "gateway", "--seeds", seeds, "--listen", f"127.0.0.1:{options.port}", "--threads", 1, *more)
+    become(options, "gateway", "--seeds", seeds(options), "--listen", f"127.0.0.1:{options.port}", "--threads", 1, *more)
 
 
 def client(options, more):
@@ -102,7 +110,7 @@ def describe(spans):
 
 
 def main():
-    parts = {part.__name__: part for part in (server, ready, gateway, client, merge)}
+    parts = {part.__name__: part for part in (server, init, ready, gateway, client, merge)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("role", choices=parts)
     parser.add_argument("--hosts", help="a host's name, with {} for its number")

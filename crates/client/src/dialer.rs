@@ -1,25 +1,30 @@
 //! Opening connections to one cluster, and getting its map for the first time.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use huddle_net::{Caller, Connection, Hello, Port, Security};
 use huddle_wire::control::{Control, Notice};
+use huddle_wire::founding::ClusterId;
 use huddle_wire::{Map, ServerEntry};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Error, Options};
+use crate::{Error, Options, lock};
 
 /// Seeds are tried this far apart, without waiting for the last one to fail.
 const SEED_INTERVAL: Duration = Duration::from_millis(100);
 const SEED_TIMEOUT: Duration = Duration::from_secs(2);
+/// Refusals are logged no more often than this.
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Connects only to servers of the cluster whose map was taken.
 #[derive(Clone)]
 pub(crate) struct Dialer {
     security: Security,
     pub cluster: Arc<str>,
+    pub cluster_id: ClusterId,
+    next_warning: Arc<Mutex<Instant>>,
 }
 
 impl Dialer {
@@ -54,17 +59,32 @@ impl Dialer {
     ) -> Result<Connection, huddle_net::Error> {
         let address = if port == Port::Data { &server.address } else { &server.peer_address };
         let cluster = Some(self.cluster.to_string());
-        let hello = Hello { cluster, caller: Caller::Router, port, server: Some(server.id) };
-        Ok(huddle_net::connect(address, &self.security, &hello).await?.0)
+        let (cluster_id, server) = (Some(self.cluster_id), Some(server.id));
+        let hello = Hello { cluster, cluster_id, caller: Caller::Router, port, server };
+        let connected = huddle_net::connect(address, &self.security, &hello).await;
+        if let Err(error @ huddle_net::Error::Refused(_)) = &connected {
+            let mut next_warning = lock(&self.next_warning);
+            if Instant::now() >= *next_warning {
+                *next_warning = Instant::now() + WARNING_INTERVAL;
+                tracing::warn!(address, %error, "can't use a server");
+            }
+        }
+        Ok(connected?.0)
     }
 }
 
 async fn ask_seed(seed: String, options: Options) -> Result<(Dialer, Arc<Map>), String> {
-    let Options { security, cluster, .. } = options;
+    let Options { security, cluster, cluster_id, .. } = options;
     let asking = async {
-        let hello = Hello { cluster, caller: Caller::Router, port: Port::Peer, server: None };
+        let hello = Hello { cluster, cluster_id, ..Hello::from_router(Port::Peer) };
         let (mut connection, welcome) = huddle_net::connect(&seed, &security, &hello).await?;
-        let dialer = Dialer { security, cluster: welcome.cluster.into() };
+        let cluster_id = welcome.cluster_id.ok_or_else(|| {
+            huddle_net::Error::Refused(
+                "it has joined no cluster; a new one needs `huddle init`".into(),
+            )
+        })?;
+        let next_warning = Arc::new(Mutex::new(Instant::now()));
+        let dialer = Dialer { security, cluster: welcome.cluster.into(), cluster_id, next_warning };
         connection.writer.send(&Control::GetMap { known_version: 0 }).await?;
         loop {
             if let Notice::Map(map) = connection.reader.receive().await? {
@@ -74,6 +94,6 @@ async fn ask_seed(seed: String, options: Options) -> Result<(Dialer, Arc<Map>), 
     };
     match timeout(SEED_TIMEOUT, asking).await {
         Ok(result) => result.map_err(|error| format!("{seed}: {error}")),
-        Err(_) => Err(format!("{seed} is silent, or its cluster hasn't formed yet")),
+        Err(_) => Err(format!("{seed} is silent, or out of touch with its cluster")),
     }
 }

@@ -71,6 +71,7 @@ pub use huddle_net::Security;
 pub use huddle_router::{Change, Counters, Options as RouterOptions, Reads, Rejected, Written};
 pub use huddle_wire::coordination::{Effect, Order};
 pub use huddle_wire::data::{Condition, Edit};
+pub use huddle_wire::founding::ClusterId;
 pub use huddle_wire::item::{
     Contents, Deadline, ExpireIf, Expiry, Item, ItemError, Kind, Operation, Projection, Value,
 };
@@ -191,6 +192,11 @@ impl Client {
     /// The cluster's name.
     pub fn cluster(&self) -> &str {
         &self.inner.console.dialer.cluster
+    }
+
+    /// The cluster's id.
+    pub fn cluster_id(&self) -> ClusterId {
+        self.inner.console.dialer.cluster_id
     }
 
     /// The router's totals so far.

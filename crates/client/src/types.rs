@@ -8,6 +8,7 @@ use huddle_net::Security;
 use huddle_router::Rejected;
 use huddle_wire::control::CellStatus;
 use huddle_wire::coordination::Overview;
+use huddle_wire::founding::ClusterId;
 use huddle_wire::{CellId, Map, ServerId};
 
 /// How a client connects and behaves.
@@ -17,6 +18,9 @@ pub struct Options {
     pub security: Security,
     /// The name that the cluster must have. Without one, whichever the seeds belong to will do.
     pub cluster: Option<String>,
+    /// The id that the cluster must have, as `huddle init` printed it. With or without one, a
+    /// client never changes cluster: if its own is gone, its calls fail.
+    pub cluster_id: Option<ClusterId>,
     /// Deadlines, replicas, copies, hints and bounds.
     pub router: huddle_router::Options,
     /// How long [`Client::connect`](crate::Client::connect) keeps asking the seeds for the map.
@@ -28,6 +32,7 @@ impl Default for Options {
         Self {
             security: Security::Plain,
             cluster: None,
+            cluster_id: None,
             router: huddle_router::Options::default(),
             connect_timeout: Duration::from_secs(10),
         }

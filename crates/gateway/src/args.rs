@@ -22,6 +22,9 @@ pub struct Args {
     /// The cluster's name; another cluster is refused [default: whichever answers]
     #[arg(long, value_name = "NAME")]
     pub cluster: Option<String>,
+    /// The cluster's id, as `huddle init` printed it; another is refused [default: the first found]
+    #[arg(long, value_name = "ID")]
+    pub cluster_id: Option<huddle_client::ClusterId>,
     /// Where Redis clients connect
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:6379")]
     pub listen: String,

@@ -50,6 +50,7 @@ fn cluster(gateway: &Gateway, client: &Client) -> Value {
     let seeds = map.servers.iter().take(SEEDS_MAX).map(|server| &server.peer_address);
     json!({
         "cluster": client.cluster(),
+        "cluster_id": client.cluster_id().to_string(),
         "seeds": seeds.collect::<Vec<_>>(),
         "copies": gateway.args.copies,
     })

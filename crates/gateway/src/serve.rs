@@ -35,6 +35,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let options = Options {
         router: args.router_options(),
         cluster: args.cluster.clone(),
+        cluster_id: args.cluster_id,
         security: Security::load(args.certs.as_deref())?,
         ..Options::default()
     };
@@ -92,14 +93,18 @@ struct Thread {
 }
 
 impl Thread {
-    fn start(worker: Worker, options: Options) -> std::io::Result<Self> {
+    fn start(worker: Worker, mut options: Options) -> std::io::Result<Self> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let handle = runtime.handle().clone();
         let (gateway, index) = (worker.gateway.clone(), worker.index);
         std::thread::Builder::new().name(format!("gateway-{index}")).spawn(move || {
             runtime.block_on(async {
+            // Seeds may disagree, and every thread must serve the same cluster.
+            if index > 0 {
+                options.cluster_id = Some(gateway.clients[0].wait().await.cluster_id());
+            }
                 let client = connect(&gateway.args.seeds, options).await;
-                tracing::info!(thread = index, "reached the cluster");
+                tracing::info!(thread = index, cluster_id = %client.cluster_id(), "reached the cluster");
                 assert!(gateway.clients[index].set(client).is_ok(), "a thread connects once");
                 std::future::pending::<()>().await;
             });

@@ -36,6 +36,8 @@ enum Command {
     Up(huddle_launch::Options),
     /// Run one server.
     Server(huddle_server::Args),
+    /// Found a new cluster, once, from servers that are running.
+    Init(huddle_server::init::Args),
     /// Run one gateway, which serves a cluster to Redis clients.
     Gateway(huddle_gateway::Args),
     /// Show a cluster's cells and servers.
@@ -70,6 +72,7 @@ fn run() -> anyhow::Result<()> {
         Command::Demo(args) => huddle_demo::run(args),
         Command::Up(options) => huddle_launch::run(options),
         Command::Server(args) => huddle_server::run(args),
+        Command::Init(args) => huddle_server::init::run(args),
         Command::Gateway(args) => huddle_gateway::run(args),
         Command::Status(args) => status::run(args),
         Command::Explain(args) => explain::run(args),

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use huddle_net::Security;
+use huddle_server::init::{Init, Progress};
 use rustix::process::Signal;
 
 use crate::layout::Layout;
@@ -59,7 +60,8 @@ impl Cluster {
         self.all().try_for_each(|process| self.restart(process))
     }
 
-    /// Waits until every process is ready, and writes `cluster.json`. Fails if one has ended.
+    /// Founds the cluster if it is new, waits until every process is ready, and writes
+    /// `cluster.json`. Fails if a process has ended.
     pub fn wait_ready(&mut self) -> anyhow::Result<()> {
         let deadline = Instant::now() + READY_WAIT;
         self.wait_ready_while(|waiting_for| {
@@ -78,6 +80,14 @@ impl Cluster {
             std::thread::sleep(POLL_INTERVAL);
             cluster.all().try_for_each(|process| cluster.ensure_running(process))
         };
+        if !self.layout.is_founded {
+            let mut init = self.init()?;
+            while let Progress::WaitingFor(awaited) = init.step()? {
+                pause(self, &awaited)?;
+            }
+            self.layout.is_founded = true;
+            self.layout.save(&self.options.dir)?;
+        }
         for process in self.all() {
             while !self.is_ready(process) {
                 pause(self, &process.to_string())?;
@@ -189,6 +199,14 @@ impl Cluster {
         }
         self.layout.settings = kept;
         self.layout.save(&self.options.dir)
+    }
+
+    /// It needn't listen for an existing cluster, since this one's name is random too.
+    fn init(&self) -> anyhow::Result<Init> {
+        let Manifest { cluster, coordinators, servers, .. } = &self.manifest;
+        let seeds = coordinators.iter().map(|&id| servers[id as usize].peer_address.clone());
+        let security = Security::load(self.options.certs.as_deref())?;
+        Ok(Init::new(seeds.collect(), Some(cluster.clone()), security, Duration::ZERO))
     }
 
     fn learn_cells(&mut self) -> anyhow::Result<()> {

@@ -14,7 +14,7 @@ use crate::ports::{Ports, loopback};
 
 const LAYOUT_FILE: &str = "layout.json";
 const MANIFEST_FILE: &str = "cluster.json";
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 /// How many servers a gateway is told about. Any one of them gives it the map.
 const SEEDS_MAX: usize = 9;
 
@@ -84,6 +84,9 @@ pub struct Layout {
     format: u32,
     cluster: String,
     founders: u32,
+    /// Set once `init` has succeeded, so that servers with emptied folders are never founded anew.
+    #[serde(default)]
+    pub is_founded: bool,
     /// The settings that were last asked for.
     pub settings: SettingsArgs,
     /// Each server's data, peer and HTTP port.
@@ -126,6 +129,7 @@ impl Layout {
             format: FORMAT,
             cluster: format!("local-{number:08x}"),
             founders: options.servers,
+            is_founded: false,
             settings: options.settings.clone(),
             servers: Vec::new(),
             gateways: Vec::new(),

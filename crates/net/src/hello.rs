@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use huddle_wire::codec::{Malformed, Message, WIRE_VERSION, from_postcard, put_postcard};
+use huddle_wire::founding::ClusterId;
 use huddle_wire::limits::FRAME_BYTES_MAX;
 use huddle_wire::{Port, ServerId};
 use serde::de::DeserializeOwned;
@@ -32,12 +33,22 @@ pub struct Hello {
     /// The cluster that it means to reach. A router that doesn't know the name yet gives none,
     /// and from then on gives the one in the [`Welcome`].
     pub cluster: Option<String>,
+    /// That cluster's id. A server with an empty folder has none, nor has a router that is
+    /// starting. From then on a router gives the one in the [`Welcome`].
+    pub cluster_id: Option<ClusterId>,
     /// Who calls.
     pub caller: Caller,
     /// The port that it means to reach.
     pub port: Port,
     /// The server that it means to reach, if it knows.
     pub server: Option<ServerId>,
+}
+
+impl Hello {
+    /// From a router that takes whichever cluster and server it finds.
+    pub fn from_router(port: Port) -> Self {
+        Self { cluster: None, cluster_id: None, caller: Caller::Router, port, server: None }
+    }
 }
 
 /// Who opens a connection.
@@ -54,6 +65,8 @@ pub enum Caller {
 pub struct Welcome {
     /// Its cluster's name.
     pub cluster: String,
+    /// Its cluster's id; none while its folder is empty.
+    pub cluster_id: Option<ClusterId>,
     /// Its id.
     pub server: ServerId,
 }
@@ -81,11 +94,11 @@ pub async fn accept(
     security: &Security,
     me: &Welcome,
     port: Port,
-) -> Result<(Connection, Caller), Error> {
+) -> Result<(Connection, Hello), Error> {
     let handshake = async {
         let mut connection = security.accept(socket).await?;
         let verdict = match receive_greeting(&mut connection.reader).await {
-            Ok(hello) => admit(&hello, me, port),
+            Ok(hello) => admit(&hello, me, port).map(|()| hello),
             Err(Error::Refused(reason)) => Err(reason),
             Err(error) => return Err(error),
         };
@@ -95,10 +108,23 @@ pub async fn accept(
     timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| Error::TimedOut)?
 }
 
-pub(crate) fn admit(hello: &Hello, me: &Welcome, port: Port) -> Result<Caller, String> {
-    let Welcome { cluster, server } = me;
+pub(crate) fn admit(hello: &Hello, me: &Welcome, port: Port) -> Result<(), String> {
+    let Welcome { cluster, cluster_id, server } = me;
     if let Some(wanted) = hello.cluster.as_ref().filter(|&wanted| wanted != cluster) {
         return Err(format!("this server belongs to the cluster {cluster:?}, not {wanted:?}"));
+    }
+    match (*cluster_id, hello.cluster_id) {
+        (Some(mine), Some(theirs)) if mine != theirs => {
+            return Err(format!(
+                "this server's data folder belongs to another cluster of the same name: its id is \
+                 {mine}, and the caller's is {theirs}"
+            ));
+        }
+        // It may yet join another cluster, and the connection would outlast that.
+        (None, Some(_)) if hello.caller == Caller::Router => {
+            return Err("this server's data folder is empty: it has joined no cluster yet".into());
+        }
+        _ => {}
     }
     if let Some(wanted) = hello.server.filter(|wanted| wanted != server) {
         return Err(format!("this is server {server}, not server {wanted}"));
@@ -110,7 +136,7 @@ pub(crate) fn admit(hello: &Hello, me: &Welcome, port: Port) -> Result<Caller, S
         (_, _, Caller::Server(_)) if hello.cluster.is_none() => {
             Err("a server must name its cluster".into())
         }
-        (_, _, caller) => Ok(caller),
+        _ => Ok(()),
     }
 }
 

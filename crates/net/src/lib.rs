@@ -1,15 +1,15 @@
 //! What every Huddle process needs from the operating system: a clock, and framed connections.
 //!
-//! A connection opens with a [`Hello`] that carries the wire version and the cluster's name, and
-//! then carries frames of [`huddle_wire::codec`]. It is plain TCP or mutual TLS, as [`Security`]
+//! A connection opens with a [`Hello`] that carries the wire version and the cluster's name and
+//! id, and then carries frames of [`huddle_wire::codec`]. It is plain TCP or mutual TLS, as [`Security`]
 //! says. This crate doesn't retry or reconnect, and leaves the bound on queued frames to its caller.
 //!
 //! ```no_run
 //! # async fn example() -> Result<(), huddle_net::Error> {
-//! use huddle_net::{Caller, Hello, Port, Security, connect};
+//! use huddle_net::{Hello, Port, Security, connect};
 //! use huddle_wire::control::{Control, Notice};
 //!
-//! let hello = Hello { cluster: None, caller: Caller::Router, port: Port::Peer, server: None };
+//! let hello = Hello::from_router(Port::Peer);
 //! let (mut connection, welcome) = connect("127.0.0.1:7001", &Security::Plain, &hello).await?;
 //! connection.writer.send(&Control::GetMap { known_version: 0 }).await?;
 //! let notice: Notice = connection.reader.receive().await?;

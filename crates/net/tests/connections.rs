@@ -4,24 +4,29 @@ use std::time::Duration;
 
 use huddle_net::{Caller, Connection, Error, Hello, Port, Security, Welcome};
 use huddle_wire::control::Control;
+use huddle_wire::founding::ClusterId;
 use huddle_wire::limits::FRAME_BYTES_MAX;
 use huddle_wire::{RequestId, ServerId};
 use tokio::io::{AsyncWriteExt, duplex, empty, sink};
 
 /// Calls the peer port of server 4 of the cluster "shop".
 async fn call(cluster: Option<&str>, caller: Caller, port: Port, server: u32) -> Result<(), Error> {
+    let (cluster, server) = (cluster.map(Into::into), Some(ServerId(server)));
+    shake_hands(Hello { cluster, cluster_id: None, caller, port, server }, None).await
+}
+
+/// The same, when that server has the id `cluster_id`.
+async fn shake_hands(hello: Hello, cluster_id: Option<ClusterId>) -> Result<(), Error> {
     let listener = huddle_net::listen("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    let me = Welcome { cluster: "shop".into(), server: ServerId(4) };
-    let hello =
-        Hello { cluster: cluster.map(Into::into), caller, port, server: Some(ServerId(server)) };
+    let me = Welcome { cluster: "shop".into(), cluster_id, server: ServerId(4) };
     let answer = async {
         let (socket, _) = listener.accept().await.unwrap();
         huddle_net::accept(socket, &Security::Plain, &me, Port::Peer).await
     };
     let (called, answered) =
         tokio::join!(huddle_net::connect(&address, &Security::Plain, &hello), answer);
-    assert_eq!(answered.ok().map(|(_, caller)| caller), called.is_ok().then_some(caller));
+    assert_eq!(answered.ok().map(|(_, heard)| heard), called.is_ok().then_some(hello));
     called.map(|(_, welcome)| assert_eq!(welcome, me))
 }
 
@@ -37,6 +42,29 @@ async fn a_caller_that_has_the_wrong_party_is_told_why() {
         (call(None, Caller::Router, Port::Data, 4).await, "this is a peer port"),
     ] {
         assert!(result.unwrap_err().to_string().contains(reason), "{reason}");
+    }
+}
+
+#[tokio::test]
+async fn clusters_of_one_name_are_told_apart_by_their_ids() {
+    let (ours, theirs) = (Some(ClusterId(1)), Some(ClusterId(2)));
+    let router = |cluster_id| Hello { cluster_id, ..Hello::from_router(Port::Peer) };
+    let server = |cluster_id| Hello {
+        cluster: Some("shop".into()),
+        caller: Caller::Server(ServerId(1)),
+        ..router(cluster_id)
+    };
+    for (hello, called) in
+        [(router(ours), ours), (router(None), ours), (server(None), ours), (server(ours), None)]
+    {
+        shake_hands(hello, called).await.unwrap();
+    }
+    for (hello, called, reason) in [
+        (router(theirs), ours, "another cluster of the same name"),
+        (server(theirs), ours, "another cluster of the same name"),
+        (router(ours), None, "has joined no cluster"),
+    ] {
+        assert!(shake_hands(hello, called).await.unwrap_err().to_string().contains(reason));
     }
 }
 

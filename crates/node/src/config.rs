@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use huddle_replica::Timing;
 use huddle_store::Disk;
-use huddle_wire::{Group, Map, ServerEntry, ServerId, Settings};
+use huddle_wire::founding::{Affiliation, Host};
+use huddle_wire::{Group, Map, ServerEntry, Settings};
 
 /// How one server starts. The same configuration serves for every restart.
 #[derive(Clone, Debug)]
@@ -15,7 +16,7 @@ pub struct Config {
     /// The servers that hosted the coordinator when the cluster was founded, in the same order on
     /// every server. A server without a map asks them for one.
     pub coordinators: [Host; 3],
-    /// The first cells are formed once this many servers have registered. At least three.
+    /// `init` founds the cluster once this many servers have started. At least three.
     pub founders: usize,
     /// The settings of the first map. Later changes are orders.
     pub settings: Settings,
@@ -48,17 +49,12 @@ impl Config {
     }
 }
 
-/// A server that hosts the coordinator.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Host {
-    /// Its id.
-    pub id: ServerId,
-    /// `HOST:PORT` of its peer port.
-    pub peer_address: String,
-}
-
 /// A server's data folder. An implementation that can't do as asked stops the process.
 pub trait Storage {
+    /// The cluster that the folder belongs to. One that belongs to none has no disks and no map.
+    fn affiliation(&self) -> Affiliation;
+    /// Saves that, and returns once it is synced.
+    fn save_affiliation(&mut self, affiliation: Affiliation);
     /// The groups that have a disk here.
     fn groups(&self) -> Vec<Group>;
     /// Opens a group's disk, or makes an empty one. Any earlier [`Disk`] of it has been dropped.

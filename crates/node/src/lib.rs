@@ -4,11 +4,13 @@
 //! replica of one cell, a replica of the coordinator, both, or neither.
 //!
 //! - `node` passes each input to the part that it is for.
+//! - `identity` decides which cluster the server belongs to, and [`init`] founds one.
 //! - `membership` keeps the map, and the server's contact with the coordinator.
 //! - `replicas` opens and closes replicas as seats come and go.
 //! - `stopping` lets a server stop without failing a request.
 //!
 //! Invariants:
+//! - A server founds no cluster unless `init` tells it to, and ignores servers of other clusters.
 //! - Serving needs no coordinator. A server finds its map on its disk, or at any server that it
 //!   knows or that knows it.
 //! - A cell bootstraps only if the coordinator's leader has confirmed, during this life of the
@@ -16,12 +18,15 @@
 //! - A disk is discarded only when the coordinator says that its group no longer needs it.
 
 mod config;
+mod identity;
+pub mod init;
 mod membership;
 mod node;
 mod replicas;
 mod stopping;
 
-pub use config::{Config, Host, Storage};
+pub use config::{Config, Storage};
 pub use huddle_replica::{Timing, last_applied};
 pub use huddle_wire::Group;
+pub use huddle_wire::founding::Host;
 pub use node::Node;

@@ -10,10 +10,12 @@ use std::time::Duration;
 
 use huddle_coordinator::HEARTBEAT_INTERVAL;
 use huddle_wire::coordination::Echo;
+use huddle_wire::founding::Affiliation;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, CellStage, Map, Seats, ServerEntry, ServerId, Time};
 
 use crate::Config;
+use crate::identity::Identity;
 
 /// The least time between heartbeats.
 const HEARTBEAT_GAP: Duration = Duration::from_millis(50);
@@ -25,6 +27,7 @@ const ECHO_INTERVAL: Duration = Duration::from_secs(4);
 const ADDRESSES_MAX: usize = 16_384;
 
 pub(crate) struct Membership {
+    pub identity: Identity,
     me: ServerEntry,
     life: u64,
     map: Option<Arc<Map>>,
@@ -42,9 +45,16 @@ pub(crate) struct Membership {
 }
 
 impl Membership {
-    pub fn new(config: &Config, map: Option<Map>, life: u64, now: Time) -> Self {
+    pub fn new(
+        config: &Config,
+        affiliation: Affiliation,
+        map: Option<Map>,
+        life: u64,
+        now: Time,
+    ) -> Self {
         let hosts = &config.coordinators;
         Self {
+            identity: Identity::new(config, affiliation, now),
             me: config.server.clone(),
             life,
             map: map.map(Arc::new),
@@ -97,13 +107,17 @@ impl Membership {
         Some(&self.map.as_ref()?.server(server)?.peer_address)
     }
 
-    /// Notes where a server is, and returns what to send it if one of the two maps is behind.
-    pub fn meet(&mut self, server: &ServerEntry, map_version: u64) -> Option<PeerMessage> {
+    pub fn note_address(&mut self, server: &ServerEntry) {
         if self.mapped_address(server.id) == Some(&server.peer_address) {
             self.addresses.remove(&server.id);
         } else if self.addresses.len() < ADDRESSES_MAX {
             self.addresses.insert(server.id, server.peer_address.clone());
         }
+    }
+
+    /// Notes where a server is, and returns what to send it if one of the two maps is behind.
+    pub fn meet(&mut self, server: &ServerEntry, map_version: u64) -> Option<PeerMessage> {
+        self.note_address(server);
         match &self.map {
             Some(map) if map.version > map_version => Some(PeerMessage::Map(Arc::clone(map))),
             _ => (self.map_version() < map_version).then(|| self.greeting()),

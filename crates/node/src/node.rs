@@ -8,11 +8,13 @@ use huddle_coordinator::Coordinator;
 use huddle_wire::control::{Control, Notice, ServerStatus};
 use huddle_wire::coordination::Echo;
 use huddle_wire::data::{Refusal, Reply, ReplyBody, Request, RequestBody};
+use huddle_wire::founding::{Affiliation, ClusterId, FoundingStatus, Sender};
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::{ConnectionId, Map, RequestId, ServerId, Time, WallClock};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use crate::identity::Relation;
 use crate::membership::Membership;
 use crate::replicas::{Replicas, Standing};
 use crate::stopping::Stopping;
@@ -38,7 +40,8 @@ impl Node {
     /// Starts a life of the server, from whatever `storage` holds.
     pub fn new(mut config: Config, mut storage: Box<dyn Storage>, now: Time) -> Self {
         let mut random = SmallRng::seed_from_u64(config.seed);
-        let membership = Membership::new(&config, storage.load_map(), random.random(), now);
+        let (affiliation, map) = (storage.affiliation(), storage.load_map());
+        let membership = Membership::new(&config, affiliation, map, random.random(), now);
         config.seed = random.random();
         let mut replicas = Replicas::new(config, storage);
         replicas.follow_map(now, &membership);
@@ -60,7 +63,49 @@ impl Node {
     }
 
     /// Takes a message from another server.
-    pub fn handle_peer(&mut self, now: Time, from: ServerId, message: PeerMessage) {
+    pub fn handle_peer(&mut self, now: Time, sender: Sender, message: PeerMessage) {
+        let from = sender.server;
+        match self.membership.identity.hear(now, sender, &mut *self.replicas.storage) {
+            Relation::SameCluster => self.handle_member(now, from, message),
+            Relation::SenderIsEmpty => self.handle_empty_server(now, from, message),
+            Relation::ReceiverIsEmpty(id) => self.consider_joining(now, from, id, message),
+            Relation::OtherCluster => {}
+        }
+    }
+
+    /// An empty server is invited. Before the founding there is nothing to invite it to, and its
+    /// heartbeat puts it into the first map.
+    fn handle_empty_server(&mut self, now: Time, from: ServerId, message: PeerMessage) {
+        let Some(server) = message.introduction().filter(|server| server.id == from) else {
+            return;
+        };
+        if self.membership.identity.may_invite() {
+            self.membership.note_address(server);
+            self.send(from, PeerMessage::Invitation { server: self.membership.me().clone() });
+        } else if let PeerMessage::Heartbeat(heartbeat) = message
+            && let Some(coordinator) = &mut self.replicas.coordinator
+            && !self.membership.identity.is_member()
+        {
+            coordinator.handle_heartbeat(now, heartbeat);
+        }
+    }
+
+    /// An empty server greets any member that calls it. The answer is an invitation, and the
+    /// answer to its next greeting is the map.
+    fn consider_joining(&mut self, now: Time, from: ServerId, id: ClusterId, message: PeerMessage) {
+        let identity = &mut self.membership.identity;
+        let member = message.introduction().filter(|it| it.id == from);
+        let Some(member) = member.filter(|it| identity.listens_to(now, it)) else { return };
+        if matches!(message, PeerMessage::Invitation { .. }) {
+            identity.join(id, &mut *self.replicas.storage);
+            self.replicas.follow_map(now, &self.membership);
+            self.membership.hurry();
+        }
+        self.membership.note_address(member);
+        self.send(from, self.membership.greeting());
+    }
+
+    fn handle_member(&mut self, now: Time, from: ServerId, message: PeerMessage) {
         match message {
             PeerMessage::Cell { cell, message } => {
                 if let Some(seat) = self.replicas.seat.as_mut().filter(|seat| seat.id == cell) {
@@ -88,7 +133,9 @@ impl Node {
                 let catch_up = self.membership.meet(&server, map_version);
                 catch_up.into_iter().for_each(|message| self.send(from, message));
             }
-            PeerMessage::Heartbeat(_) | PeerMessage::Greeting { .. } => {}
+            PeerMessage::Heartbeat(_)
+            | PeerMessage::Greeting { .. }
+            | PeerMessage::Invitation { .. } => {}
             PeerMessage::Echo(echo) => self.handle_echo(now, from, echo),
             PeerMessage::CoordinatorLeads => self.membership.handle_new_leader(from),
             PeerMessage::Map(map) => self.adopt(now, &map),
@@ -131,7 +178,20 @@ impl Node {
     pub fn handle_control(&mut self, now: Time, connection: ConnectionId, control: Control) {
         let notice = match control {
             Control::GetMap { known_version } => {
-                self.map().filter(|map| map.version > known_version).cloned().map(Notice::Map)
+                let map = self.map().filter(|_| self.membership.identity.may_invite());
+                map.filter(|map| map.version > known_version).cloned().map(Notice::Map)
+            }
+            Control::GetFoundingStatus => {
+                Some(Notice::FoundingStatus(self.founding_status(now).into()))
+            }
+            Control::Found { life, cluster_id } => {
+                if life == self.membership.life() {
+                    self.membership
+                        .identity
+                        .begin_founding(cluster_id, &mut *self.replicas.storage);
+                    self.replicas.follow_map(now, &self.membership);
+                }
+                return self.handle_control(now, connection, Control::GetFoundingStatus);
             }
             Control::GetStatus { id } => Some(Notice::Status { id, status: self.status(now) }),
             Control::GetOverview { id } => match self.coordinator().and_then(|it| it.overview(now))
@@ -164,7 +224,7 @@ impl Node {
         self.advanced_at = now;
         for _ in 0..PASSES_MAX {
             while let Some(message) = self.to_self.pop_front() {
-                self.handle_peer(now, self.id(), message);
+                self.handle_peer(now, self.as_sender(), message);
             }
             self.advance_coordinator(now);
             self.advance_cell(now);
@@ -205,6 +265,21 @@ impl Node {
     pub fn status(&self, now: Time) -> ServerStatus {
         let cell = self.cell().map(|cell| cell.status(now));
         ServerStatus { id: self.id(), map_version: self.membership.map_version(), cell }
+    }
+
+    /// What it tells `init`.
+    pub fn founding_status(&self, now: Time) -> FoundingStatus {
+        self.membership.identity.status(now, self.membership.life(), self.membership.map_version())
+    }
+
+    /// The cluster that its folder belongs to.
+    pub fn affiliation(&self) -> Affiliation {
+        self.membership.identity.affiliation()
+    }
+
+    /// What its handshakes must say of it. This changes once, when an empty server gets an id.
+    pub fn as_sender(&self) -> Sender {
+        Sender { server: self.id(), cluster_id: self.affiliation().cluster_id() }
     }
 
     /// Whether it has a map, isn't stopping, and has caught up in every group where it has a seat.
@@ -276,6 +351,7 @@ impl Node {
         if !self.membership.adopt(map) {
             return;
         }
+        self.membership.identity.note_founded(&mut *self.replicas.storage);
         self.replicas.storage.save_map(map);
         // A replica that is about to close may still have answers to send.
         self.collect_outputs();

@@ -54,6 +54,10 @@ impl Replicas {
 
     /// Runs exactly the replicas that the map calls for, and tells them what it says.
     pub fn follow_map(&mut self, now: Time, membership: &Membership) {
+        // A server that belongs to no cluster stores nothing.
+        if membership.identity.affiliation().cluster_id().is_none() {
+            return;
+        }
         self.follow_hosts(now, membership);
         let Some(map) = membership.map() else { return };
         let seated = map.cell_of(self.config.server.id);
@@ -88,8 +92,7 @@ impl Replicas {
             Coordinator::new(config, self.open(now, Group::Coordinator, hosts))
         });
         coordinator.replica_mut().set_seats(hosts);
-        // Any map proves that the coordinator has run before.
-        coordinator.replica_mut().allow_bootstrap(membership.map().is_none());
+        coordinator.replica_mut().allow_bootstrap(membership.identity.may_found());
         self.coordinator = Some(coordinator);
     }
 

@@ -12,7 +12,8 @@ Examples:
   One of three servers on three machines:
     huddle server --id 0 --dir /var/lib/huddle --certs /etc/huddle/certs \\
         --listen a.example:7400 --peer-listen a.example:7401 \\
-        --coordinators 0=a.example:7401,1=b.example:7401,2=c.example:7401";
+        --coordinators 0=a.example:7401,1=b.example:7401,2=c.example:7401
+  A new cluster is then founded, once, by `huddle init`.";
 
 /// The options of `huddle server`. Restarts use the same ones.
 #[derive(Clone, Debug, clap::Args)]
@@ -31,7 +32,7 @@ pub struct Args {
     #[arg(long, required = true, value_delimiter = ',', value_parser = parse_host)]
     #[arg(value_name = "ID=HOST:PEER_PORT")]
     pub coordinators: Vec<Host>,
-    /// How many servers must be up before the first cells are formed
+    /// How many servers `huddle init` waits for; they form the first cells
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(3..))]
     pub founders: u32,
     /// What this server may fail together with, such as a rack; a cell avoids sharing one

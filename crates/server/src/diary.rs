@@ -2,10 +2,12 @@
 
 use huddle_node::Node;
 use huddle_wire::Time;
+use huddle_wire::founding::Affiliation;
 
 /// What was last logged.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Diary {
+    affiliation: Option<Affiliation>,
     cell: Option<u16>,
     ready: bool,
     leads: bool,
@@ -15,15 +17,20 @@ pub struct Diary {
 impl Diary {
     /// Logs one event if anything has changed since the last call.
     pub fn update(&mut self, node: &Node, now: Time) {
+        let affiliation = node.affiliation();
+        if self.affiliation.replace(affiliation) != Some(affiliation) {
+            log_affiliation(affiliation);
+        }
         let status = node.status(now).cell;
         let latest = Self {
+            affiliation: self.affiliation,
             cell: status.as_ref().map(|cell| cell.id.0),
             ready: node.is_ready(now),
             leads: status.as_ref().is_some_and(|cell| cell.leads),
             leads_coordinator: node.coordinator().is_some_and(|it| it.replica().leads()),
         };
         if std::mem::replace(self, latest) != latest {
-            let Self { cell, ready, leads, leads_coordinator } = latest;
+            let Self { cell, ready, leads, leads_coordinator, .. } = latest;
             let (term, applied) = status.map(|cell| (cell.term, cell.applied)).unzip();
             tracing::info!(
                 cell,
@@ -35,5 +42,15 @@ impl Diary {
                 "standing changed"
             );
         }
+    }
+}
+
+fn log_affiliation(affiliation: Affiliation) {
+    match affiliation {
+        Affiliation::Empty => tracing::info!(
+            "the data folder is empty: waiting to hear from the cluster, or for `huddle init` if it is new"
+        ),
+        Affiliation::Founding(id) => tracing::info!(cluster_id = %id, "founding the cluster"),
+        Affiliation::Member(id) => tracing::info!(cluster_id = %id, "a member of the cluster"),
     }
 }

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use huddle_node::{Config, Group, Storage};
 use huddle_store::{Disk, DiskError, Options};
 use huddle_wire::Map;
+use huddle_wire::founding::Affiliation;
 use tokio::sync::Notify;
 
 use crate::folder::Folder;
@@ -79,6 +80,14 @@ fn salvage(group: Group, options: &Options) -> Result<(), DiskError> {
 }
 
 impl Storage for Disks {
+    fn affiliation(&self) -> Affiliation {
+        self.folder.affiliation()
+    }
+
+    fn save_affiliation(&mut self, affiliation: Affiliation) {
+        self.folder.save_affiliation(affiliation).unwrap_or_else(|error| stop(error));
+    }
+
     fn groups(&self) -> Vec<Group> {
         self.folder.groups().unwrap_or_else(|error| stop(error))
     }

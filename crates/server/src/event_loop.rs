@@ -17,6 +17,7 @@ use std::time::Duration;
 use huddle_net::{Caller, Error, FrameReader, Port, clock};
 use huddle_node::Node;
 use huddle_wire::codec::{Encoded, Message};
+use huddle_wire::founding::{ClusterId, Sender};
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::{ConnectionId, ServerId, Time};
 use tokio::sync::Notify;
@@ -69,6 +70,8 @@ pub struct Source {
     pub port: Port,
     /// Who opened it.
     pub caller: Caller,
+    /// The cluster that it said it belongs to.
+    pub cluster_id: Option<ClusterId>,
     /// Since when requests have been waiting on it without a break.
     pub behind_since: Option<Time>,
 }
@@ -105,7 +108,7 @@ impl Server {
     fn take_frames(
         &mut self,
         context: &mut Context,
-        &mut Source { id, port, caller, ref mut behind_since }: &mut Source,
+        &mut Source { id, port, caller, cluster_id, ref mut behind_since }: &mut Source,
         reader: &mut FrameReader,
     ) -> Poll<Result<(), Error>> {
         let ends = clock::now() + TURN;
@@ -132,8 +135,9 @@ impl Server {
                     self.controls += 1;
                     self.node.handle_control(now, id, Message::decode(frame)?);
                 }
-                (_, Caller::Server(from)) => {
-                    self.node.handle_peer(now, from, Message::decode(frame)?);
+                (_, Caller::Server(server)) => {
+                    let sender = Sender { server, cluster_id };
+                    self.node.handle_peer(now, sender, Message::decode(frame)?);
                 }
             }
             self.queue_outputs();
@@ -177,6 +181,7 @@ impl Server {
     }
 
     fn send(&mut self, to: ServerId, message: &PeerMessage) {
+        self.links.call_as(self.node.as_sender());
         let Some(address) = self.node.peer_address(to) else { return };
         let PeerMessage::Map(map) = message else { return self.links.push(to, address, message) };
         if self.map_frame.0 != map.version {

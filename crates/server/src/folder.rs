@@ -1,7 +1,7 @@
 //! A server's data folder.
 //!
 //! ```text
-//! identity       whose folder this is, and its format
+//! identity       its format, its server, and its cluster's name and id
 //! map            the last cluster map
 //! cell-N/        a replica's disk, as the store lays it out
 //! coordinator/   likewise
@@ -16,12 +16,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use huddle_node::Group;
 use huddle_wire::codec::{WIRE_VERSION, from_postcard};
+use huddle_wire::founding::Affiliation;
 use huddle_wire::{CellId, Map, ServerId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Rises with every change to what a folder holds.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 const IDENTITY_FILE: &str = "identity";
 const MAP_FILE: &str = "map";
 /// A file ends with a line of sixteen hexadecimal digits, between two newlines.
@@ -44,12 +45,14 @@ struct Identity {
     format: u32,
     cluster: String,
     server: ServerId,
+    affiliation: Affiliation,
 }
 
 /// A folder that this process has locked, and found to be its own.
 pub struct Folder {
     path: PathBuf,
     lock: File,
+    identity: Identity,
 }
 
 impl Folder {
@@ -57,20 +60,37 @@ impl Folder {
     pub fn claim(path: &Path, cluster: &str, server: ServerId) -> anyhow::Result<Self> {
         let claim = || {
             fs::create_dir_all(path)?;
-            let folder = Self { path: path.to_owned(), lock: File::open(path)? };
+            let (cluster, affiliation) = (cluster.to_owned(), Affiliation::Empty);
+            let identity = Identity { format: FORMAT, cluster, server, affiliation };
+            let mut folder = Self { path: path.to_owned(), lock: File::open(path)?, identity };
             match folder.lock.try_lock() {
                 Ok(()) => {}
                 Err(TryLockError::WouldBlock) => bail!(Locked),
                 Err(TryLockError::Error(error)) => bail!(error),
             }
-            let me = Identity { format: FORMAT, cluster: cluster.to_owned(), server };
-            match folder.read(IDENTITY_FILE)? {
-                Some(found) => check_identity(&found, &me)?,
-                None => folder.adopt(&me)?,
+            if let Some(found) = folder.read(IDENTITY_FILE)? {
+                folder.identity.affiliation = check_identity(&found, &folder.identity)?;
+            }
+            if folder.affiliation() == Affiliation::Empty {
+                folder.adopt()?;
             }
             Ok(folder)
         };
         claim().with_context(|| format!("can't use the data folder {}", path.display()))
+    }
+
+    /// The cluster that the folder belongs to.
+    pub fn affiliation(&self) -> Affiliation {
+        self.identity.affiliation
+    }
+
+    /// Saves that. A crash leaves either the old identity or the new one.
+    pub fn save_affiliation(&mut self, affiliation: Affiliation) -> io::Result<()> {
+        self.identity.affiliation = affiliation;
+        let (file, draft) = self.draft(IDENTITY_FILE, &serde_json::to_vec(&self.identity)?)?;
+        file.sync_all()?;
+        fs::rename(draft, self.path.join(IDENTITY_FILE))?;
+        self.lock.sync_all()
     }
 
     /// Where a group's disk is.
@@ -104,15 +124,14 @@ impl Folder {
         Ok(())
     }
 
-    /// Makes a folder without an identity ours. Disks in it could be anybody's, so none is used.
-    fn adopt(&self, me: &Identity) -> anyhow::Result<()> {
+    /// Makes a folder of no known cluster ours. Disks in it could be anybody's, so none is used.
+    fn adopt(&mut self) -> anyhow::Result<()> {
         for group in self.groups()? {
             tracing::warn!(?group, "the identity is lost: setting a disk aside");
             huddle_store::give_up(&self.disk_path(group))?;
         }
         or_missing(fs::remove_file(self.path.join(MAP_FILE)))?;
-        self.write(IDENTITY_FILE, &serde_json::to_vec(me)?)?.sync_all()?;
-        self.lock.sync_all()?;
+        self.save_affiliation(Affiliation::Empty)?;
         // The folder may be new too. A parent that we can't read wasn't made by us.
         if let Ok(parent) = File::open(self.path.join("..")) {
             parent.sync_all()?;
@@ -125,27 +144,32 @@ impl Folder {
         Ok(or_missing(fs::read(self.path.join(name)))?.and_then(unseal))
     }
 
-    fn write(&self, name: &str, contents: &[u8]) -> io::Result<File> {
+    fn write(&self, name: &str, contents: &[u8]) -> io::Result<()> {
+        fs::rename(self.draft(name, contents)?.1, self.path.join(name))
+    }
+
+    /// Writes what is to replace a file, beside it.
+    fn draft(&self, name: &str, contents: &[u8]) -> io::Result<(File, PathBuf)> {
         let draft = self.path.join(name).with_extension("new");
         let mut file = File::create(&draft)?;
         file.write_all(&[contents, checksum(contents).as_bytes()].concat())?;
-        fs::rename(draft, self.path.join(name))?;
-        Ok(file)
+        Ok((file, draft))
     }
 }
 
-fn check_identity(found: &[u8], me: &Identity) -> anyhow::Result<()> {
+/// Returns the affiliation in `found`, if the rest of it is as in `me`.
+fn check_identity(found: &[u8], me: &Identity) -> anyhow::Result<Affiliation> {
     let found: serde_json::Value = serde_json::from_slice(found)?;
     let format = &found["format"];
     ensure!(*format == FORMAT, "it is in format {format}, and this version reads format {FORMAT}");
-    let Identity { cluster, server, .. } = serde_json::from_value(found)?;
+    let Identity { cluster, server, affiliation, .. } = serde_json::from_value(found)?;
     ensure!(
         cluster == me.cluster,
         "it belongs to another cluster, {cluster:?}, not {:?}",
         me.cluster
     );
     ensure!(server == me.server, "it belongs to server {server}, not server {}", me.server);
-    Ok(())
+    Ok(affiliation)
 }
 
 fn decode_map(bytes: &[u8]) -> Option<Map> {
@@ -221,7 +245,9 @@ mod tests {
     /// Each mutant is read as it is, and then with a checksum that lets it reach the parsers.
     #[test]
     fn fuzz_identities_and_maps() {
-        let me = Identity { format: FORMAT, cluster: "shop".into(), server: ServerId(1) };
+        let affiliation = Affiliation::Member(huddle_wire::founding::ClusterId(u64::MAX));
+        let me =
+            Identity { format: FORMAT, cluster: "shop".into(), server: ServerId(1), affiliation };
         let seats = Seats { generation: 1, servers: [0, 1, 2].map(ServerId) };
         let entry = |id| ServerEntry {
             id,

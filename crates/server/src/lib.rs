@@ -9,6 +9,7 @@ mod diary;
 mod disks;
 mod event_loop;
 mod folder;
+pub mod init;
 mod links;
 mod memory_faults;
 mod metrics;
@@ -22,7 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use args::{Args, SettingsArgs, parse_bytes};
-use huddle_net::{Password, Port, Security, Welcome, clock};
+use huddle_net::{Password, Port, Security, clock};
 use huddle_node::Node;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Notify;
@@ -56,13 +57,12 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let config = args.config(seed)?;
     let security = Security::load(args.certs.as_deref())?;
     let password = args.password_file.as_deref().map(Password::load).transpose()?;
-    let me = Welcome { cluster: args.cluster.clone(), server: config.server.id };
 
     let data_port = once_free(|| Ok(huddle_net::listen(&args.listen)?)).await?;
     let peer_port = once_free(|| Ok(huddle_net::listen(&args.peer_listen)?)).await?;
     let http_port =
         once_free(|| Ok(args.http.as_deref().map(huddle_net::listen).transpose()?)).await?;
-    let folder = once_free(|| Folder::claim(&args.dir, &me.cluster, me.server)).await?;
+    let folder = once_free(|| Folder::claim(&args.dir, &args.cluster, config.server.id)).await?;
     tracing::info!(server = args.id, cluster = args.cluster, listen = args.listen, "starting");
     if args.trust_own_disk {
         tracing::warn!("--trust-own-disk can lose saved writes: remove it once the cell serves");
@@ -73,15 +73,20 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let node = Node::new(config, Box::new(disks), clock::now());
     // Only now, so that a fault in opening the disks ends the process instead of repeating.
     memory_faults::restart_on_fault()?;
-    let links = Links::new(me.clone(), security.clone());
+    let links = Links::new(args.cluster.clone(), node.as_sender(), security.clone());
     let server = Rc::new(RefCell::new(Server::new(node, links, wake)));
 
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let open_files_max = usize::try_from(huddle_net::raise_open_file_limit()).unwrap_or(usize::MAX);
     let rounds = Rc::new(Rounds::default());
-    let door =
-        Door { server: server.clone(), rounds: rounds.clone(), me, security, open_files_max };
+    let door = Door {
+        server: server.clone(),
+        rounds: rounds.clone(),
+        cluster: args.cluster.clone(),
+        security,
+        open_files_max,
+    };
     let door = Rc::new(door);
     spawn_local(async move { rounds.run().await });
     spawn_local(ports::serve(door.clone(), data_port, Port::Data));

@@ -10,9 +10,10 @@ use std::rc::Rc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use huddle_net::{Caller, Connection, Error, Hello, Port, Security, Welcome};
+use huddle_net::{Caller, Connection, Error, Hello, Port, Security};
 use huddle_wire::ServerId;
 use huddle_wire::codec::{Message, Outbox};
+use huddle_wire::founding::Sender;
 use rustc_hash::FxHashMap;
 use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::{sleep, timeout};
@@ -56,7 +57,9 @@ impl Drop for Link {
 
 /// This server's links.
 pub struct Links {
-    me: Welcome,
+    /// The cluster's name.
+    cluster: String,
+    me: Sender,
     security: Security,
     open: FxHashMap<ServerId, Link>,
     /// Messages handed over, ever.
@@ -66,9 +69,16 @@ pub struct Links {
 }
 
 impl Links {
-    /// No links yet, for the server `me`.
-    pub fn new(me: Welcome, security: Security) -> Self {
-        Self { me, security, open: FxHashMap::default(), sent: 0, dropped: 0 }
+    /// No links yet, for the server `me` of the cluster called `cluster`.
+    pub fn new(cluster: String, me: Sender, security: Security) -> Self {
+        Self { cluster, me, security, open: FxHashMap::default(), sent: 0, dropped: 0 }
+    }
+
+    /// Closes every link if the handshakes that opened them no longer describe this server.
+    pub fn call_as(&mut self, me: Sender) {
+        if std::mem::replace(&mut self.me, me) != me {
+            self.open.clear();
+        }
     }
 
     /// Queues a message. It is written once the caller yields, with any others queued by then.
@@ -107,7 +117,8 @@ impl Links {
 
     fn start(&self, to: ServerId, address: &str) -> Link {
         let hello = Hello {
-            cluster: Some(self.me.cluster.clone()),
+            cluster: Some(self.cluster.clone()),
+            cluster_id: self.me.cluster_id,
             caller: Caller::Server(self.me.server),
             port: Port::Peer,
             server: Some(to),
@@ -122,22 +133,24 @@ impl Links {
 async fn run(address: String, security: Security, hello: Hello, queue: Rc<RefCell<Queue>>) {
     let mut retry = RETRY_MIN;
     let mut patience = PATIENCE_MIN;
-    let mut complained = false;
+    // Whether the last failure that was logged was a refusal.
+    let mut complained = None;
     loop {
         has_frames(&queue).await;
         let call = timeout(patience, huddle_net::connect(&address, &security, &hello)).await;
         patience = if call.is_err() { PATIENCE_MAX.min(patience * 2) } else { PATIENCE_MIN };
         match call.unwrap_or(Err(Error::TimedOut)) {
             Ok((connection, _)) => {
-                (retry, complained) = (RETRY_MIN, false);
+                (retry, complained) = (RETRY_MIN, None);
                 let error = carry(connection, &queue).await;
                 tracing::debug!(address, %error, "a link broke");
                 queue.borrow_mut().writing_bytes = 0;
             }
             Err(error) => {
                 // A server that is merely down is no news at first; one that refuses us is.
-                let lasting = retry == RETRY_MAX || matches!(error, Error::Refused(_));
-                if lasting && !std::mem::replace(&mut complained, true) {
+                let is_refusal = matches!(error, Error::Refused(_));
+                let lasting = retry == RETRY_MAX || is_refusal;
+                if lasting && complained.replace(is_refusal) != Some(is_refusal) {
                     tracing::warn!(address, %error, "can't reach a server");
                 }
                 queue.take();

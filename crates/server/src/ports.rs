@@ -9,7 +9,8 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use huddle_net::{Caller, Connection, Error, Port, Security, Welcome};
+use huddle_net::{Caller, Connection, Error, Hello, Port, Security, Welcome};
+use huddle_wire::founding::Sender;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{JoinHandle, spawn_local};
 
@@ -27,8 +28,8 @@ pub struct Door {
     pub server: Shared,
     /// When those on the data port may work.
     pub rounds: Rc<Rounds>,
-    /// What they are told.
-    pub me: Welcome,
+    /// The cluster's name.
+    pub cluster: String,
     /// How they prove themselves.
     pub security: Security,
     /// How many files this process may have open.
@@ -62,9 +63,11 @@ pub async fn serve(door: Rc<Door>, listener: TcpListener, port: Port) {
 }
 
 async fn greet(door: Rc<Door>, socket: TcpStream, port: Port) {
-    match huddle_net::accept(socket, &door.security, &door.me, port).await {
-        Ok((connection, caller)) if door.has_room_for(caller) => {
-            spawn_local(read(door.clone(), connection, port, caller));
+    let Sender { server, cluster_id } = door.server.borrow().node.as_sender();
+    let me = Welcome { cluster: door.cluster.clone(), cluster_id, server };
+    match huddle_net::accept(socket, &door.security, &me, port).await {
+        Ok((connection, hello)) if door.has_room_for(hello.caller) => {
+            spawn_local(read(door.clone(), connection, hello));
         }
         Ok(_) => tracing::debug!(?port, "too many connections"),
         // The caller is told why, and logs it. Logging here would let strangers fill the disk.
@@ -72,12 +75,13 @@ async fn greet(door: Rc<Door>, socket: TcpStream, port: Port) {
     }
 }
 
-async fn read(door: Rc<Door>, connection: Connection, port: Port, caller: Caller) {
+async fn read(door: Rc<Door>, connection: Connection, hello: Hello) {
+    let Hello { port, caller, cluster_id, .. } = hello;
     let Door { server, rounds, .. } = &*door;
     let Connection { mut reader, writer } = connection;
     let task = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
     let id = server.borrow_mut().callers.add(writer, task);
-    let mut source = Source { id, port, caller, behind_since: None };
+    let mut source = Source { id, port, caller, cluster_id, behind_since: None };
     let mut turn =
         |context: &mut Context| server.borrow_mut().poll_input(context, &mut source, &mut reader);
     let ended = poll_fn(|context| match port {

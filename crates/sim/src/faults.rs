@@ -153,7 +153,11 @@ impl World {
             if self.random.random_bool(0.4) {
                 let folder = server.folder.borrow();
                 let images = folder.disks.iter().map(|(&group, disk)| (group, disk.image()));
-                server.backup = Backup { images: images.collect(), map: folder.map.clone() };
+                server.backup = Backup {
+                    affiliation: folder.affiliation,
+                    images: images.collect(),
+                    map: folder.map.clone(),
+                };
             }
         }
     }
@@ -185,7 +189,7 @@ impl World {
             (group, disk)
         });
         *self.servers[server].folder.borrow_mut() =
-            Folder { disks: disks.collect(), map: backup.map };
+            Folder { affiliation: backup.affiliation, disks: disks.collect(), map: backup.map };
         // The worst time for it: a peer that is behind has only this server to vote with.
         if let Some(&(mate, _)) = mates.choose(&mut self.random).filter(|_| self.random.random()) {
             let until = self.now + self.fault_span();

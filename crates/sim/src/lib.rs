@@ -9,6 +9,7 @@
 mod checks;
 mod clients;
 mod faults;
+mod founding;
 mod network;
 mod operator;
 mod routers;

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use huddle_router::Port;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::{Reply, Request};
+use huddle_wire::founding::Sender;
 use huddle_wire::peer::PeerMessage;
 use rand::Rng;
 
@@ -70,8 +71,8 @@ impl World {
         (self.now < until).then(|| until.min(self.now + 500 * MILLISECOND) + self.latency())
     }
 
-    pub fn send_to_peer(&mut self, from: usize, to: usize, message: PeerMessage) {
-        let is_cut = self.is_cut(Process::Server(from), Process::Server(to));
+    pub fn send_to_peer(&mut self, from: Sender, to: usize, message: PeerMessage) {
+        let is_cut = self.is_cut(Process::Server(from.server.0 as usize), Process::Server(to));
         if is_cut || self.mishap(self.scenario.loss_odds) {
             return;
         }

@@ -12,7 +12,7 @@ use crate::scenario::pick;
 use crate::world::{Event, SECOND, World};
 
 /// No link has this number, so the answers go nowhere.
-const CONNECTION: ConnectionId = ConnectionId(u64::MAX);
+pub(crate) const CONNECTION: ConnectionId = ConnectionId(u64::MAX);
 
 impl World {
     pub fn order_move(&mut self) -> Checked {

@@ -10,17 +10,20 @@ use huddle_node::{Config, Host, Node, Storage};
 use huddle_store::Disk;
 use huddle_store::memory::{Image, MemoryDisk, Writes};
 use huddle_wire::data::{Answer, CopyOffer, Reply, ReplyBody};
+use huddle_wire::founding::{Affiliation, Sender};
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::{ConnectionId, Group, Map, ServerEntry, ServerId, Time};
 use rand::Rng;
 
 use crate::checks::Checked;
+use crate::founding::HOSTS;
 use crate::network::{Process, ToRouter, ToServer};
 use crate::world::{Clock, Event, MILLISECOND, Micros, SECOND, World};
 
 /// A server's data folder. It outlives the process.
 #[derive(Default)]
 pub(crate) struct Folder {
+    pub affiliation: Affiliation,
     pub disks: BTreeMap<Group, MemoryDisk>,
     pub map: Option<Arc<Map>>,
 }
@@ -28,6 +31,7 @@ pub(crate) struct Folder {
 /// A backup of a folder.
 #[derive(Clone, Default)]
 pub(crate) struct Backup {
+    pub affiliation: Affiliation,
     pub images: BTreeMap<Group, Image>,
     pub map: Option<Arc<Map>>,
 }
@@ -35,6 +39,14 @@ pub(crate) struct Backup {
 struct SharedFolder(Rc<RefCell<Folder>>);
 
 impl Storage for SharedFolder {
+    fn affiliation(&self) -> Affiliation {
+        self.0.borrow().affiliation
+    }
+
+    fn save_affiliation(&mut self, affiliation: Affiliation) {
+        self.0.borrow_mut().affiliation = affiliation;
+    }
+
     fn groups(&self) -> Vec<Group> {
         self.0.borrow().disks.keys().copied().collect()
     }
@@ -102,7 +114,7 @@ impl World {
         }
         self.note(format_args!("server {server} starts"));
         let host = |at| Host { id: entry(at).id, peer_address: entry(at).peer_address };
-        let (hosts, founders) = ([0, 3, 5].map(host), self.scenario.founders);
+        let (hosts, founders) = (HOSTS.map(host), self.scenario.founders);
         let config = Config {
             settings: self.scenario.settings.clone(),
             log_bytes_max: self.scenario.log_bytes_max,
@@ -156,11 +168,12 @@ impl World {
         }
         node.advance(now);
         let outputs: Vec<_> = std::iter::from_fn(|| node.poll_output()).collect();
+        let sender = node.as_sender();
         let (timeout, may_exit) = (node.poll_timeout(), host.is_stopping && node.may_exit(now));
         let step_taken = self.check_server(server)?;
         let is_ambushed = step_taken.is_some() && self.mishap(self.scenario.ambush_odds);
         if !is_ambushed || self.random.random() {
-            outputs.into_iter().for_each(|output| self.carry_out(server, output));
+            outputs.into_iter().for_each(|output| self.carry_out(sender, output));
         }
         match step_taken.filter(|_| is_ambushed) {
             Some(step) => self.ambush(server, step),
@@ -170,9 +183,9 @@ impl World {
         Ok(())
     }
 
-    fn carry_out(&mut self, server: usize, output: Output) {
+    fn carry_out(&mut self, sender: Sender, output: Output) {
         let (connection, what) = match output {
-            Output::Peer(to, message) => return self.send_to_peer(server, to.0 as usize, message),
+            Output::Peer(to, message) => return self.send_to_peer(sender, to.0 as usize, message),
             Output::Reply(connection, reply) => (connection, ToRouter::Reply(self.meddle(reply))),
             Output::Notice(connection, notice) => (connection, ToRouter::Notice(notice)),
         };
@@ -253,7 +266,7 @@ impl World {
 
     pub fn deliver_to_peer(
         &mut self,
-        from: usize,
+        from: Sender,
         to: usize,
         message: Box<PeerMessage>,
     ) -> Checked {
@@ -263,8 +276,8 @@ impl World {
             self.schedule(at, Event::Peer { from, to, message });
             return Ok(());
         }
-        self.note(format_args!("server {from} -> server {to}: {message:?}"));
-        self.step_server(to, |node, now| node.handle_peer(now, ServerId(from as u32), *message))
+        self.note(format_args!("server {} -> server {to}: {message:?}", from.server));
+        self.step_server(to, |node, now| node.handle_peer(now, from, *message))
     }
 
     pub fn deliver_to_server(&mut self, link: usize) -> Checked {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
 use huddle_wire::coordination::Order;
+use huddle_wire::founding::Sender;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CLOCK_DRIFT_PERCENT_MAX, CellId, Time};
 use rand::rngs::SmallRng;
@@ -57,7 +58,7 @@ impl Clock {
 #[derive(Debug)]
 pub(crate) enum Event {
     Peer {
-        from: usize,
+        from: Sender,
         to: usize,
         message: Box<PeerMessage>,
     },
@@ -67,6 +68,7 @@ pub(crate) enum Event {
     Wake(Process),
     Sync(usize),
     Start(Process),
+    Init,
     Operation,
     /// A read of a key that has just been written or read, which is when a stale answer shows.
     Chase(usize),
@@ -123,6 +125,7 @@ impl World {
         for process in self.processes() {
             self.schedule_within(100 * MILLISECOND, Event::Start(process));
         }
+        self.schedule_within(100 * MILLISECOND, Event::Init);
         for event in [Event::Operation, Event::OperatorMove, Event::OperatorOrder, Event::Fault] {
             self.schedule_within(2 * SECOND, event);
         }
@@ -173,6 +176,7 @@ impl World {
             Event::Sync(server) => return self.sync_disk(server),
             Event::Start(Process::Server(server)) => return self.start_server(server),
             Event::Start(Process::Router(router)) => return self.start_router(router),
+            Event::Init => return self.step_init(),
             _ if !self.is_stormy => return Ok(()),
             Event::Chase(key) => return self.chase(key),
             Event::CancelDrain(cell) => return self.give(Order::CancelDrain(cell)),

@@ -70,7 +70,9 @@ fn every_planted_bug_is_caught() {
             | Bug::IgnoreLeaseHolders
             | Bug::SkipRevocation => &[Promise::Latest],
             Bug::DropStagedOnTimeout => &[Promise::OneOwner],
-            Bug::VoteFromOldDisk | Bug::CountExcludedReplica => &[Promise::ComingBack],
+            Bug::VoteFromOldDisk | Bug::CountExcludedReplica | Bug::IgnoreClusterId => {
+                &[Promise::ComingBack]
+            }
             Bug::ReusePermitEarly => &[Promise::Budget],
             Bug::UncountedRedirect => &[Promise::Fanout],
             Bug::StageBeyondCapacity => &[Promise::Capacity],

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::coordination::{Effect, Order, Overview};
 use crate::data::CopyStamp;
+use crate::founding::{ClusterId, FoundingStatus};
 use crate::keyspace::{DATABASES, KeyCount};
 use crate::policy::Outlook;
 use crate::{CellId, KeyHash, Map, RequestId, RouterId, ServerId, Time};
@@ -20,6 +21,11 @@ use crate::{CellId, KeyHash, Map, RequestId, RouterId, ServerId, Time};
 pub enum Control {
     /// Asks any server for a [`Notice::Map`], if it has a version above `known_version`.
     GetMap { known_version: u64 },
+    /// Asks any server for its [`Notice::FoundingStatus`].
+    GetFoundingStatus,
+    /// Tells a host of the coordinator to found a cluster, unless it has restarted since it gave
+    /// this `life`. The answer is its [`Notice::FoundingStatus`].
+    Found { life: u64, cluster_id: ClusterId },
     /// Asks a cell's leader for its [`Notice::Outlook`].
     GetOutlook,
     /// Asks a replica for its cell's move feed, for as long as the connection lasts. It resumes
@@ -63,6 +69,8 @@ pub enum HintList {
 pub enum Notice {
     /// The server's map.
     Map(Arc<Map>),
+    /// What `init` needs to know of the server.
+    FoundingStatus(Box<FoundingStatus>),
     /// What the coordinator last told this cell about prices and loads.
     Outlook(Arc<Outlook>),
     /// Items that `cell` adopted in the log entries `after + 1 ..= through`. If `after` is beyond

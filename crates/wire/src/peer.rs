@@ -32,8 +32,22 @@ pub enum PeerMessage {
     CoordinatorLeads,
     /// Says where the sender is and which map it has, so that whoever is behind can catch up.
     Greeting { server: ServerEntry, map_version: u64 },
+    /// To a server with an empty folder: the sender's cluster is founded, and it may join.
+    Invitation { server: ServerEntry },
     /// A newer map than the receiver had.
     Map(Arc<Map>),
+}
+
+impl PeerMessage {
+    /// The sender's description of itself, if this kind of message has one.
+    pub fn introduction(&self) -> Option<&ServerEntry> {
+        match self {
+            Self::Heartbeat(Heartbeat { server, .. })
+            | Self::Greeting { server, .. }
+            | Self::Invitation { server } => Some(server),
+            _ => None,
+        }
+    }
 }
 
 /// For one replica of a cell.

@@ -21,6 +21,8 @@ pub enum Bug {
     VoteFromOldDisk,
     /// The coordinator hands out a spent permit again within the minute.
     ReusePermitEarly,
+    /// A server takes messages from servers of another cluster.
+    IgnoreClusterId,
     /// A router answers "absent" for a key that it couldn't reach.
     OmitKey,
     /// A router leaves the servers that it was redirected to out of the fan-out.

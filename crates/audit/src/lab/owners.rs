@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use huddle_launch::Manifest;
-use huddle_net::{Caller, Hello, Port, Security};
+use huddle_net::{Hello, Port, Security};
 use huddle_wire::data::{Answer, Lookup, Read, Reply, ReplyBody, Request, RequestBody, Warrant};
 use huddle_wire::{CellId, RequestId, RouterId};
 
@@ -79,7 +79,7 @@ async fn claims(audit: &Audit, manifest: &Manifest, status: &Status, keys: &[Key
 }
 
 async fn ask(address: &str, request: &Request) -> Option<Vec<Answer>> {
-    let hello = Hello { cluster: None, caller: Caller::Router, port: Port::Data, server: None };
+    let hello = Hello::from_router(Port::Data);
     let (mut connection, _) = huddle_net::connect(address, &Security::Plain, &hello).await.ok()?;
     connection.writer.send(request).await.ok()?;
     match connection.reader.receive::<Reply>().await.ok()?.body {

@@ -3,7 +3,7 @@
 use std::net::TcpStream;
 
 use huddle_launch::{Process, ServerEntry, http_get};
-use huddle_net::{Caller, Connection, Hello, Port, Security};
+use huddle_net::{Connection, Hello, Port, Security};
 use huddle_wire::codec::Encoded;
 use huddle_wire::data::{Lookup, Read, Reply, ReplyBody, Request, RequestBody, Warrant};
 use huddle_wire::limits::{FRAME_BYTES_MAX, VALUE_BYTES_MAX};
@@ -13,7 +13,7 @@ use redis::Commands;
 use crate::support::*;
 
 async fn call(server: &ServerEntry) -> Connection {
-    let hello = Hello { cluster: None, caller: Caller::Router, port: Port::Data, server: None };
+    let hello = Hello::from_router(Port::Data);
     huddle_net::connect(&server.address, &Security::Plain, &hello).await.unwrap().0
 }
 

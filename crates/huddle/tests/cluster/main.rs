@@ -5,6 +5,7 @@ mod bad_input;
 mod commands;
 mod disks;
 mod floods;
+mod founding;
 mod gateway_floods;
 mod gathering;
 mod library;

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use huddle_launch::http_get;
-use huddle_net::{Caller, Hello, Port, Security};
+use huddle_net::{Hello, Port, Security};
 use redis::Commands;
 
 use crate::support::*;
@@ -18,7 +18,7 @@ fn make_certificates(dir: PathBuf) -> PathBuf {
 
 fn is_admitted(address: &str, port: Port, certificates: Option<&Path>) -> bool {
     let security = Security::load(certificates).unwrap();
-    let hello = Hello { cluster: None, caller: Caller::Router, port, server: None };
+    let hello = Hello::from_router(port);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(huddle_net::connect(address, &security, &hello)).is_ok()
 }

@@ -6,23 +6,28 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use huddle_node::init::{Step, next_step};
 use huddle_node::{Config, Group, Host, Node, Storage};
 use huddle_router::{Options, Port, Router, Ticket};
 use huddle_store::Disk;
 use huddle_store::memory::MemoryDisk;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::{Reply, Request};
+use huddle_wire::founding::{Affiliation, ClusterId, Sender};
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::{ConnectionId, Map, RouterId, ServerEntry, ServerId, Settings, Time};
 
 const STEP: Duration = Duration::from_millis(1);
 /// An operator's connections are numbered from here, by server.
 const OPERATOR: u64 = 1 << 32;
+/// Answers to this connection go nowhere.
+const NOBODY: ConnectionId = ConnectionId(0);
 pub const REPLACE_AFTER: Duration = Duration::from_secs(30);
 
 /// A server's data folder.
 #[derive(Default)]
 pub struct Folder {
+    pub affiliation: Affiliation,
     pub disks: BTreeMap<Group, MemoryDisk>,
     pub map: Option<Map>,
 }
@@ -30,6 +35,14 @@ pub struct Folder {
 struct Shared(Rc<RefCell<Folder>>);
 
 impl Storage for Shared {
+    fn affiliation(&self) -> Affiliation {
+        self.0.borrow().affiliation
+    }
+
+    fn save_affiliation(&mut self, affiliation: Affiliation) {
+        self.0.borrow_mut().affiliation = affiliation;
+    }
+
     fn groups(&self) -> Vec<Group> {
         self.0.borrow().disks.keys().copied().collect()
     }
@@ -74,6 +87,8 @@ pub struct Cluster {
     /// The router's finished queries and writes.
     pub finished: BTreeMap<Ticket, huddle_router::Output>,
     router: Option<Router>,
+    /// The id that `init` gave. The router's handshakes name it.
+    cluster_id: Option<ClusterId>,
     founders: usize,
     settings: Settings,
     /// What will be delivered in the next step.
@@ -90,12 +105,42 @@ pub struct Cluster {
 impl Cluster {
     /// Starts `servers`, of which the first `founders` form cells, and waits until they serve.
     pub fn new(servers: u32, founders: u32, settings: Settings) -> Self {
+        let mut cluster = Self::unfounded(servers, founders, settings);
+        cluster.found();
+        cluster
+    }
+
+    /// Runs `init` to its end, and waits until the cluster serves a new router.
+    pub fn found(&mut self) {
+        self.wait_until("it is founded", |it| matches!(it.init(Duration::ZERO), Step::Done(_)));
+        self.wait_until_ready();
+        self.cluster_id = self.node(0).affiliation().cluster_id();
+        self.restart_router(Options::default());
+    }
+
+    /// Takes one step of `init`, with the three hosts as seeds.
+    pub fn init(&mut self, listen_time: Duration) -> Step {
+        let hosts = self.nodes().filter(|&(server, _)| server < 3);
+        let statuses: Vec<_> = hosts.map(|(_, node)| node.founding_status(self.now)).collect();
+        let step = next_step(&statuses, ClusterId(self.now.micros), listen_time);
+        if let Step::Send(orders) = step.clone() {
+            for (host, order) in orders {
+                let now = self.now;
+                self.node(host.0).handle_control(now, NOBODY, order);
+            }
+        }
+        step
+    }
+
+    /// Starts `servers` on empty folders.
+    pub fn unfounded(servers: u32, founders: u32, settings: Settings) -> Self {
         let mut cluster = Self {
             now: Time::ZERO,
             servers: (0..servers).map(|_| Server::default()).collect(),
             notices: Vec::new(),
             finished: BTreeMap::new(),
             router: None,
+            cluster_id: None,
             founders: founders as usize,
             settings,
             network: VecDeque::new(),
@@ -105,8 +150,6 @@ impl Cluster {
             counter: 0,
         };
         (0..servers).for_each(|server| cluster.start(server));
-        cluster.wait_until_ready();
-        cluster.restart_router(Options::default());
         cluster
     }
 
@@ -233,7 +276,12 @@ impl Cluster {
             None => self.connections.get(&connection).map(|&(server, _)| server),
         };
         match packet {
-            Packet::Peer { from, to, message } => self.running(to)?.handle_peer(now, from, message),
+            Packet::Peer { from, to, message } => {
+                // A forged sender that doesn't exist claims the receiver's cluster.
+                let [sender, receiver] = [from, to].map(|it| self.servers.get(it.0 as usize));
+                let cluster_id = sender.or(receiver)?.folder.borrow().affiliation.cluster_id();
+                self.running(to)?.handle_peer(now, Sender { server: from, cluster_id }, message);
+            }
             Packet::Request(connection, request) if self.servers_are_behind => {
                 self.running(server_of(connection)?)?.handle_old_request(now, connection, request);
             }
@@ -260,13 +308,18 @@ impl Cluster {
         self.servers.get_mut(server.0 as usize)?.node.as_mut()
     }
 
+    fn admits_router(&mut self, server: ServerId) -> bool {
+        let cluster_id = self.cluster_id;
+        self.running(server).is_some_and(|node| node.affiliation().cluster_id() == cluster_id)
+    }
+
     fn drive_router(&mut self) {
         use huddle_router::Output::{Answered, Close, Connect, Control, Listed, Request, Written};
         let now = self.now;
         self.router.iter_mut().for_each(|router| router.advance(now));
         while let Some(output) = self.router.as_mut().and_then(Router::poll_output) {
             match output {
-                Connect(server, port) if self.running(server).is_some() => {
+                Connect(server, port) if self.admits_router(server) => {
                     self.counter += 1;
                     self.connections.insert(ConnectionId(self.counter), (server, port));
                     self.router().handle_connected(now, server, port);

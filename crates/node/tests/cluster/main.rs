@@ -5,6 +5,7 @@
 mod capacity;
 mod drains;
 mod extremes;
+mod founding;
 mod harness;
 mod hints;
 mod hostile;
@@ -219,10 +220,12 @@ fn an_old_map_never_lets_a_cell_start_again_empty() {
     let mut old = (*shop.map()).clone();
     old.version = 1;
     old.cells[1].stage = CellStage::New;
+    let affiliation = shop.node(0).affiliation();
     (0..3).for_each(|host| shop.kill(host));
     for server in 3..6 {
         shop.wipe(server);
-        shop.servers[server as usize].folder.borrow_mut().map = Some(old.clone());
+        let mut folder = shop.servers[server as usize].folder.borrow_mut();
+        (folder.affiliation, folder.map) = (affiliation, Some(old.clone()));
     }
     (3..6).for_each(|server| shop.start(server));
     shop.run(seconds(10));

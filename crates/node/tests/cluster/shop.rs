@@ -51,7 +51,11 @@ impl Shop {
     }
 
     pub fn open_with(servers: u32, founders: u32, settings: Settings) -> Self {
-        let cluster = Cluster::new(servers, founders, settings);
+        Self::stock(Cluster::new(servers, founders, settings))
+    }
+
+    /// Writes every item to a cluster that serves.
+    pub fn stock(cluster: Cluster) -> Self {
         let mut shop = Self { cluster, stock: BTreeMap::new(), writes: 0 };
         shop.write(ITEMS);
         shop

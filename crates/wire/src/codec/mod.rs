@@ -20,7 +20,7 @@ use crate::peer::PeerMessage;
 pub use outbox::Outbox;
 
 /// Rises with every change to any message. Both ends of a connection must agree on it.
-pub const WIRE_VERSION: u16 = 4;
+pub const WIRE_VERSION: u16 = 5;
 
 /// The size of the length that opens each frame.
 pub const LENGTH_BYTES: usize = 4;

@@ -1,0 +1,113 @@
+//! `huddle init`, and servers and gateways that meet another cluster of the same name.
+
+use std::fs;
+use std::process::{Command, Output, Stdio};
+
+use huddle_launch::{Process, Signal};
+use redis::Commands;
+use serde_json::Value;
+
+use crate::support::*;
+
+const GATEWAY: Process = Process::Gateway(0);
+
+fn init_command(cluster: &TestCluster) -> Command {
+    // One seed is enough, and it needn't host the coordinator.
+    let seed = &cluster.manifest.servers.last().unwrap().peer_address;
+    let mut command = Command::new(PROGRAM);
+    command.args(["init", "--json", "--timeout", "120", "--seeds", seed]).stderr(Stdio::piped());
+    command
+}
+
+fn founded(output: Output) -> Value {
+    serde_json::from_str(&succeeds(output)).unwrap()
+}
+
+fn init(cluster: &TestCluster) -> Value {
+    founded(init_command(cluster).output().unwrap())
+}
+
+fn restart_empty(cluster: &mut TestCluster, servers: &[u32]) {
+    servers.iter().for_each(|&id| cluster.kill(Process::Server(id)));
+    for &id in servers {
+        fs::remove_dir_all(&cluster.manifest.servers[id as usize].dir).unwrap();
+        cluster.restart(Process::Server(id)).unwrap();
+    }
+}
+
+fn wait_for_log(cluster: &TestCluster, process: Process, expected: &str) {
+    let log = cluster.log_path(process);
+    wait_until(expected, || fs::read_to_string(&log).unwrap().contains(expected));
+}
+
+#[test]
+fn init_founds_once_however_often_it_is_run() {
+    let mut cluster = TestCluster::start(5);
+    let first = init(&cluster);
+    assert_eq!(first["new"], false);
+
+    restart_empty(&mut cluster, &[0, 1, 2, 3, 4]);
+    let start = || init_command(&cluster).stdout(Stdio::piped()).spawn().unwrap();
+    let runs = [start(), start(), start()].map(|run| founded(run.wait_with_output().unwrap()));
+    assert!(runs.iter().all(|run| run["cluster_id"] == runs[0]["cluster_id"]));
+    assert!(runs.iter().any(|run| run["new"] == true));
+    assert_ne!(runs[0]["cluster_id"], first["cluster_id"]);
+}
+
+#[test]
+fn emptied_first_hosts_give_errors_and_never_an_empty_store() {
+    let (mut cluster, keys) = (TestCluster::start(3), keys("item", 200));
+    fill(&mut cluster.redis(), &keys);
+    (0..3).for_each(|_| _ = cluster.add_server().unwrap());
+    cluster.wait_ready().unwrap();
+    wait_until("a cell is added", || cluster.command("admin add-cell").status.success());
+    cluster.leader(1);
+    let before = init(&cluster);
+
+    // The others are paused until the empty servers would have founded a cluster of their own.
+    (3..6).for_each(|id| cluster.signal(Process::Server(id), Signal::STOP));
+    restart_empty(&mut cluster, &[0, 1, 2]);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    (3..6).for_each(|id| cluster.signal(Process::Server(id), Signal::CONT));
+    assert_eq!(init(&cluster), before);
+
+    cluster.restart(GATEWAY).unwrap();
+    let mut redis = eventually("the gateway listens", || {
+        std::net::TcpStream::connect(cluster.address()).ok().map(|_| cluster.redis())
+    });
+    assert_eq!(try_fetch(&mut redis, &keys).unwrap_err().code(), Some("UNAVAILABLE"));
+}
+
+#[test]
+fn a_gateway_and_a_folder_that_outlive_their_cluster_are_refused_by_the_next() {
+    let mut cluster = TestCluster::start(3);
+    let mut old_client = cluster.redis();
+    for _ in 0..200 {
+        let () = old_client.set("k", "first cluster").unwrap();
+    }
+    let (server, dir) = (Process::Server(2), cluster.manifest.servers[2].dir.clone());
+    let kept = cluster.scratch.path().join("kept");
+    cluster.kill(server);
+    fs::rename(&dir, &kept).and_then(|()| fs::create_dir(&dir)).unwrap();
+    restart_empty(&mut cluster, &[0, 1, 2]);
+    assert_eq!(init(&cluster)["new"], true);
+
+    wait_for_log(&cluster, GATEWAY, "can't use a server");
+    assert_eq!(old_client.get::<_, Option<String>>("k").unwrap_err().code(), Some("UNAVAILABLE"));
+    cluster.restart(GATEWAY).unwrap();
+    cluster.wait_ready().unwrap();
+    wait_until("a write succeeds", || {
+        cluster.redis().set::<_, _, ()>("k", "second cluster").is_ok()
+    });
+
+    cluster.kill(server);
+    fs::remove_dir_all(&dir).and_then(|()| fs::rename(&kept, &dir)).unwrap();
+    let identity = fs::read(dir.join("identity")).unwrap();
+    cluster.restart(server).unwrap();
+    wait_for_log(&cluster, server, "another cluster of the same name");
+    let value: String = eventually("it can be read", || cluster.redis().get("k").ok());
+    assert_eq!(value, "second cluster");
+    assert!(!cluster.is_ready(server));
+    assert!(fs::read(dir.join("identity")).unwrap() == identity && dir.join("cell-0").exists());
+    fails_saying(init_command(&cluster).output().unwrap(), "start the one that is wrong");
+}

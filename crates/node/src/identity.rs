@@ -1,0 +1,173 @@
+//! Which cluster a server belongs to, and so whose messages it accepts.
+//!
+//! A folder gets a cluster's id in one of two ways. `huddle init` gives a new id to the three hosts
+//! of the coordinator (see `init`). Every other empty server is *invited* by a member.
+//!
+//! Invariants:
+//! - The id is synced before anything else is stored or sent under it, and never changes.
+//! - Only servers with the same id exchange Raft messages, moves or maps.
+//! - A coordinator starts from three empty disks only in a life in which `init` asked for that,
+//!   and never on a server that knows its cluster to be founded.
+//! - A server that has heard from no other member since it started invites nobody, and gives no
+//!   router its map. So one folder from another cluster can't spread its id.
+//!
+//! It can't tell which of two *running* clusters an empty server was meant for, if both have the
+//! same name and both know its address. It prefers the one that `--coordinators` names.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use huddle_wire::founding::{Affiliation, ClusterId, FoundingStatus, Host, Sender};
+use huddle_wire::planted::{self, Bug};
+use huddle_wire::{ServerEntry, ServerId, Time, probe};
+
+use crate::{Config, Storage};
+
+/// For this long after it starts, an empty server listens only to the hosts that `--coordinators`
+/// names. Guessed: hosts that are up answer in milliseconds.
+const HOSTS_FIRST: Duration = Duration::from_secs(1);
+/// How long a call from a member keeps `init` from founding. Derived: a coordinator greets a silent
+/// server at least every four seconds.
+const CALL_MEMORY: Duration = Duration::from_secs(5);
+
+/// How the sender of a message stands to this server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Relation {
+    /// Both have the same id.
+    SameCluster,
+    /// They have different ids.
+    OtherCluster,
+    /// The sender has no id.
+    SenderIsEmpty,
+    /// The sender has this id, and this server has none.
+    ReceiverIsEmpty(ClusterId),
+}
+
+pub(crate) struct Identity {
+    me: ServerId,
+    hosts: [Host; 3],
+    founders: usize,
+    started_at: Time,
+    affiliation: Affiliation,
+    /// Whether another server with the same id has been heard in this life.
+    has_company: bool,
+    /// Whether `init` has asked, in this life, for the cluster to be founded.
+    was_asked_to_found: bool,
+    /// The servers heard before the founding, this one included. At most `founders` of them.
+    candidates: BTreeSet<ServerId>,
+    last_call: Option<(Time, ServerId, ClusterId)>,
+}
+
+impl Identity {
+    pub fn new(config: &Config, affiliation: Affiliation, now: Time) -> Self {
+        Self {
+            me: config.server.id,
+            hosts: config.coordinators.clone(),
+            founders: config.founders,
+            started_at: now,
+            affiliation,
+            // With the override, the operator says that this disk is right, even if it is the last.
+            has_company: config.trust_own_disk,
+            was_asked_to_found: false,
+            candidates: BTreeSet::from([config.server.id]),
+            last_call: None,
+        }
+    }
+
+    pub fn affiliation(&self) -> Affiliation {
+        self.affiliation
+    }
+
+    pub fn is_member(&self) -> bool {
+        matches!(self.affiliation, Affiliation::Member(_))
+    }
+
+    /// Whether it may pass its cluster's id on to empty servers and new routers.
+    pub fn may_invite(&self) -> bool {
+        self.is_member() && self.has_company
+    }
+
+    /// Whether the coordinator may start from three empty disks.
+    pub fn may_found(&self) -> bool {
+        self.was_asked_to_found && !self.is_member()
+    }
+
+    /// Notes that a message has come, and says how to treat it.
+    pub fn hear(&mut self, now: Time, sender: Sender, storage: &mut dyn Storage) -> Relation {
+        let is_host = self.is_host(sender.server);
+        if !self.is_member() && self.candidates.len() < self.founders {
+            self.candidates.insert(sender.server);
+        }
+        let Some(theirs) = sender.cluster_id else { return Relation::SenderIsEmpty };
+        let ours = self.affiliation.cluster_id();
+        if ours == Some(theirs) || (ours.is_some() && planted::is_on(Bug::IgnoreClusterId)) {
+            self.has_company |= sender.server != self.me;
+            // Only hosts have the id before the cluster is founded.
+            if !is_host {
+                self.note_founded(storage);
+            }
+            return Relation::SameCluster;
+        }
+        if !is_host {
+            self.last_call = Some((now, sender.server, theirs));
+        }
+        if ours.is_none() {
+            return Relation::ReceiverIsEmpty(theirs);
+        }
+        probe::hit("node: ignored a server of another cluster");
+        Relation::OtherCluster
+    }
+
+    /// Whether this empty server may join the cluster of `member` now.
+    pub fn listens_to(&self, now: Time, member: &ServerEntry) -> bool {
+        let is_named =
+            |host: &Host| host.id == member.id && host.peer_address == member.peer_address;
+        self.hosts.iter().any(is_named) || now - self.started_at >= HOSTS_FIRST
+    }
+
+    /// Makes an empty server a member.
+    pub fn join(&mut self, cluster_id: ClusterId, storage: &mut dyn Storage) {
+        assert_eq!(self.affiliation, Affiliation::Empty, "a folder's id never changes");
+        probe::hit("node: an empty server was invited");
+        self.has_company = true;
+        self.save(Affiliation::Member(cluster_id), storage);
+    }
+
+    /// Takes `init`'s order. A host that has another id keeps it.
+    pub fn begin_founding(&mut self, cluster_id: ClusterId, storage: &mut dyn Storage) {
+        if self.affiliation == Affiliation::Empty && self.is_host(self.me) {
+            self.save(Affiliation::Founding(cluster_id), storage);
+        }
+        self.was_asked_to_found |= self.affiliation == Affiliation::Founding(cluster_id);
+    }
+
+    /// Records that the cluster has been founded. It must precede any use of a map.
+    pub fn note_founded(&mut self, storage: &mut dyn Storage) {
+        if let Affiliation::Founding(cluster_id) = self.affiliation {
+            self.save(Affiliation::Member(cluster_id), storage);
+        }
+    }
+
+    pub fn status(&self, now: Time, life: u64, map_version: u64) -> FoundingStatus {
+        let recent_call = self.last_call.filter(|&(at, ..)| now - at < CALL_MEMORY);
+        FoundingStatus {
+            server: self.me,
+            life,
+            uptime: now - self.started_at,
+            affiliation: self.affiliation,
+            is_established: self.may_invite() && map_version > 1,
+            hosts: self.hosts.clone(),
+            founders_missing: self.founders.saturating_sub(self.candidates.len()) as u32,
+            called_by: recent_call.map(|(_, server, cluster_id)| (server, cluster_id)),
+        }
+    }
+
+    fn is_host(&self, server: ServerId) -> bool {
+        self.hosts.iter().any(|host| host.id == server)
+    }
+
+    fn save(&mut self, affiliation: Affiliation, storage: &mut dyn Storage) {
+        storage.save_affiliation(affiliation);
+        self.affiliation = affiliation;
+    }
+}
