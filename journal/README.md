@@ -37,6 +37,7 @@ Where an option lost by argument and was never built, its entry says so.
 | entry | the question |
 |---|---|
 | [storage-engines](storage-engines.md) | Which engines keep the log and the table? |
+| [packs](packs.md) | Where do values lie on the disk, and what is packed with what? |
 | [cold-caches](cold-caches.md) | Why did a cold cell stop answering? |
 | [server-shell](server-shell.md) | How does a server use threads and sockets? |
 | [handshakes](handshakes.md) | Why did TLS swamp a large cluster? |

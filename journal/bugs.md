@@ -201,3 +201,11 @@ every command on keys until a `SELECT` succeeds.
 Found by giving it a `MONITOR` capture, as a new user would. It took each time, address and command
 name for a key, and printed figures that meant nothing; so it did for CSV. It now detects the format,
 says how it understood the input, and refuses files of other kinds (the trace crate's `tests/inputs.rs`).
+
+## A miss read both its neighbours' values
+
+Found from outside, with one `DEL` of 65,536 absent keys beside values of 1 MiB, and shown by
+`a_miss_does_not_read_the_large_values_beside_it`. No answer was wrong. A key counts as absent only if
+its two neighbours in the tree are sound, and their one checksum covered key and value together. So each
+miss hashed 2 MiB, and the command held the server's thread for many seconds. A large value now lies
+[outside the tree's leaves](packs.md), behind a short locator with a checksum of its own, and a miss checks that.

@@ -17,6 +17,8 @@ use crate::state::{Applied, Command, State, Touched};
 
 /// Applying stops after this much in one turn, so that a backlog doesn't hold up reads.
 const APPLY_BYTES_PER_TURN: usize = 1 << 20;
+/// And after this many writes, however short. Measured: each costs a few microseconds.
+const WRITES_PER_TURN: usize = 1024;
 /// It also stops once moves have dealt with this many items, which takes about as long as a query.
 const MOVED_ITEMS_PER_TURN: usize = 16;
 /// So many more for each request since the last turn, or a busy server would hardly apply at all.
@@ -62,6 +64,7 @@ impl Cell {
         let requests = std::mem::take(&mut self.requests);
         let items_max = MOVED_ITEMS_PER_TURN + requests * MOVED_ITEMS_PER_REQUEST;
         let (mut applied_any, mut bytes, mut items, mut arrived) = (false, 0, 0, Vec::new());
+        let mut writes = 0;
         self.has_backlog = false;
         while !self.has_backlog
             && let Some(entry) = self.base.replica.next_to_apply(now, limit_index)
@@ -72,6 +75,9 @@ impl Cell {
                 state.apply(replica.table_mut(), entry.index, command, &mut arrived)
             });
             self.pending.applied(entry.index);
+            if let Applied::Written(outcomes) = &applied {
+                writes += outcomes.len();
+            }
             if let Applied::Decided(index) = applied {
                 let released = self.base.state.outgoing[&index].released();
                 released.for_each(|(key, _)| self.recent.forget(KeyHash::of(key)));
@@ -85,7 +91,8 @@ impl Cell {
             self.conclude(now, entry.term, entry.index, applied);
             applied_any = true;
             bytes += entry.command.len().max(std::mem::take(&mut self.base.state.work_bytes));
-            self.has_backlog = bytes >= APPLY_BYTES_PER_TURN || items >= items_max;
+            self.has_backlog =
+                bytes >= APPLY_BYTES_PER_TURN || items >= items_max || writes >= WRITES_PER_TURN;
         }
         applied_any
     }

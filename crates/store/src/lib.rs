@@ -107,7 +107,7 @@ pub trait Log {
 pub type Visitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
 
 /// The most bytes of a value that its [`Head`] has. Derived: it holds the header of any record.
-pub const HEAD_BYTES: usize = 64;
+pub const HEAD_BYTES: usize = 32;
 
 /// The start of a value, and its length. Reading it costs the same however long the value is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

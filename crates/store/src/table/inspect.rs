@@ -13,21 +13,21 @@ use std::path::Path;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::checksums::{SUMMARY_KEY, checked};
+use super::commit::{Contents, pack_disk_bytes};
+use super::format::{Entry, Frame, NODE_HEADER_BYTES, Space};
 use crate::DiskError;
 use crate::error::{damaged, require};
 
-const PAGE_HEADER_BYTES: usize = 16;
-const NODE_HEADER_BYTES: usize = 8;
+pub(super) const PAGE_HEADER_BYTES: usize = 16;
 const META_BYTES: usize = 152;
 const MAGIC_AND_VERSION: [u64; 2] = [0xBEEF_C0DE, 1];
-const BRANCH_PAGE: u64 = 1;
-const LEAF_PAGE: u64 = 2;
-const OVERFLOW_PAGE: u64 = 4;
+pub(super) const BRANCH_PAGE: u16 = 1;
+pub(super) const LEAF_PAGE: u16 = 2;
+const OVERFLOW_PAGE: u16 = 4;
 const META_PAGE: u64 = 8;
 /// The free tree has integer keys, and carries the flag for a file without a folder of its own.
 const FREE_TREE_FLAGS: u64 = 0x4008;
-const DEPTH_MAX: u64 = 32;
+pub(super) const DEPTH_MAX: usize = 32;
 /// Free pages at the end of a file may never have been written.
 const UNWRITTEN_PAGES_MAX: u64 = 1 << 20;
 
@@ -36,25 +36,24 @@ const UNWRITTEN_PAGES_MAX: u64 = 1 << 20;
 pub(super) struct Found {
     /// LMDB's number for the last commit.
     pub transaction: u64,
-    /// The sum of the checksums of all pairs but the summary.
-    pub digest: u64,
+    pub contents: Contents,
     pub summary: Vec<u8>,
 }
 
 /// One of the two pages that each describe a commit.
-struct Meta {
-    page_bytes: usize,
+pub(super) struct Meta {
+    pub page_bytes: usize,
     free: Tree,
-    pairs: Tree,
-    last_page: u64,
-    transaction: u64,
+    pub pairs: Tree,
+    pub last_page: u64,
+    pub transaction: u64,
 }
 
 #[derive(Clone, Copy)]
-struct Tree {
+pub(super) struct Tree {
     is_free_list: bool,
-    depth: u64,
-    root: u64,
+    pub depth: u64,
+    pub root: u64,
 }
 
 /// A page of a tree, and the keys that may be in it.
@@ -106,32 +105,52 @@ pub(super) fn inspect(path: &Path) -> Result<Found, DiskError> {
 
     let mut found = Found { transaction: meta.transaction, ..Found::default() };
     let mut large = Vec::new();
-    pages.walk(meta.pairs, |_, node| {
-        let key_hash = xxh3_64(&node.key);
-        match node.value {
-            Value::Inline(stored) if node.key == SUMMARY_KEY => {
-                found.summary = checked(key_hash, stored)?.0.to_vec()
-            }
-            Value::Inline(stored) => {
-                found.digest = found.digest.wrapping_add(checked(key_hash, stored)?.1)
-            }
-            Value::Overflow { page, bytes } => large.push((page, bytes, key_hash)),
+    pages.walk(meta.pairs, |_, node| match (Space::split(&node.key)?, &node.value) {
+        ((space, key), Value::Inline(stored)) => found.count(space, key, stored),
+        ((Space::Packs, key), &Value::Overflow { page, bytes }) => {
+            large.push((page, bytes, pack_number(key)?));
+            Ok(())
         }
-        Ok(())
+        _ => Err(damaged("a pair is outside its leaf")),
     })?;
     large.sort_unstable();
-    for (page, bytes, key_hash) in large {
-        found.digest = found
-            .digest
-            .wrapping_add(checked(key_hash, &pages.overflow(page, bytes)?[PAGE_HEADER_BYTES..])?.1);
+    for (page, bytes, pack) in large {
+        let stored = &pages.overflow(page, bytes)?[PAGE_HEADER_BYTES..];
+        found.count(Space::Packs, &pack.to_be_bytes(), stored)?;
     }
+    found.contents.packs.check()?;
     // The values of a large table have pushed its tree out of the cache. A query can ask for all its
     // values at once, but would wait for each of its leaves in turn.
     pages.walked.iter().for_each(|page| pages.read_ahead(*page));
     Ok(found)
 }
 
-fn newest_meta(file: &File) -> Result<Meta, DiskError> {
+impl Found {
+    /// Checks what one node stores, and adds it to the totals.
+    fn count(&mut self, space: Space, key: &[u8], stored: &[u8]) -> Result<(), DiskError> {
+        let (entry, Contents { digest, packs }) =
+            (Entry::check(xxh3_64(key), stored)?, &mut self.contents);
+        match space {
+            Space::Summary => self.summary = entry.plain()?.0.to_vec(),
+            Space::Packs => {
+                packs.note_stored(pack_number(key)?, pack_disk_bytes(entry.plain()?.0.len()));
+            }
+            Space::Pairs => {
+                *digest = digest.wrapping_add(entry.value_checksum());
+                if let Entry::Locator(it) = entry {
+                    packs.note_frame_added(it.pack, Frame::bytes(key.len(), it.head.value_bytes));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn pack_number(key: &[u8]) -> Result<u64, DiskError> {
+    key.try_into().map(u64::from_be_bytes).map_err(|_| damaged("a pack has a bad number"))
+}
+
+pub(super) fn newest_meta(file: &File) -> Result<Meta, DiskError> {
     let even = read_meta(file, 0)?;
     let odd = read_meta(file, even.page_bytes as u64)?;
     let agree =
@@ -198,7 +217,7 @@ impl Pages {
         mut visit: impl FnMut(&mut Self, &Node) -> Result<(), DiskError>,
     ) -> Result<(), DiskError> {
         require(
-            tree.depth <= DEPTH_MAX && (tree.depth == 0) == (tree.root == u64::MAX),
+            tree.depth <= DEPTH_MAX as u64 && (tree.depth == 0) == (tree.root == u64::MAX),
             "a tree has a bad root",
         )?;
         let mut level = vec![Subtree { page: tree.root, lowest: Vec::new(), below: None }];
@@ -244,13 +263,13 @@ impl Pages {
     #[cfg(not(target_os = "linux"))]
     fn read_ahead(&self, _: u64) {}
 
-    fn read(&self, page: u64, kind: u64, bytes: usize) -> Result<Vec<u8>, DiskError> {
+    fn read(&self, page: u64, kind: u16, bytes: usize) -> Result<Vec<u8>, DiskError> {
         let offset = page * self.page_bytes as u64;
         require(offset + bytes as u64 <= self.file_bytes, "the table is cut short")?;
         let mut contents = vec![0; bytes];
         self.file.read_exact_at(&mut contents, offset)?;
         require(
-            number(&contents, 0, 8)? == page && number(&contents, 10, 2)? == kind,
+            number(&contents, 0, 8)? == page && number(&contents, 10, 2)? == u64::from(kind),
             "a page has a bad header",
         )?;
         Ok(contents)
@@ -285,7 +304,7 @@ impl Subtree {
 }
 
 /// A page holds its header, the offsets of its nodes, free space, and then the nodes.
-fn nodes(page: &[u8], kind: u64, tree: Tree) -> Result<Vec<Node<'_>>, DiskError> {
+fn nodes(page: &[u8], kind: u16, tree: Tree) -> Result<Vec<Node<'_>>, DiskError> {
     let (free_start, free_end) = (number(page, 12, 2)? as usize, number(page, 14, 2)? as usize);
     let fewest = if kind == BRANCH_PAGE && !tree.is_free_list { 2 } else { 1 };
     let in_order = PAGE_HEADER_BYTES + 2 * fewest <= free_start && free_start <= free_end;
@@ -304,7 +323,7 @@ fn nodes(page: &[u8], kind: u64, tree: Tree) -> Result<Vec<Node<'_>>, DiskError>
 }
 
 /// The node at `start`, and where it ends.
-fn node(page: &[u8], start: usize, kind: u64, tree: Tree) -> Result<(Node<'_>, usize), DiskError> {
+fn node(page: &[u8], start: usize, kind: u16, tree: Tree) -> Result<(Node<'_>, usize), DiskError> {
     let (size, flags) = (number(page, start, 4)?, number(page, start + 4, 2)?);
     let mut key =
         slice(page, start + NODE_HEADER_BYTES, number(page, start + 6, 2)? as usize)?.to_vec();
@@ -371,7 +390,7 @@ mod tests {
                 let found = inspect(&path);
                 file.write_all_at(window, start as u64).unwrap();
                 // The caller compares the digest with the summary's, and the summary with the log.
-                found.is_ok_and(|found| found.digest == sound.digest)
+                found.is_ok_and(|found| found.contents.digest == sound.contents.digest)
             };
             (0..huddle_fuzz::BATCH_INPUTS).filter(is_accepted).count() as u64
         });

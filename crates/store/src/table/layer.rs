@@ -6,10 +6,14 @@ use std::ops::Bound;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-use super::file::{Change, View};
-use crate::{DiskError, Visitor};
+use super::format::Entry;
+use super::view::View;
+use crate::{DiskError, Head, Visitor};
 
 const FREED_AT_ONCE: usize = 64;
+
+/// A key and its new value; none if it was deleted.
+pub(super) type Change<'a> = (&'a [u8], Option<&'a [u8]>);
 
 #[derive(Default)]
 pub(super) struct Layer {
@@ -71,24 +75,55 @@ pub(super) fn scan<'a>(
     from: &[u8],
     visit: Visitor<'_>,
 ) -> Result<(), DiskError> {
+    merge(layers, view, from, |key, found| match found {
+        Found::Changed(value) => Ok(visit(key, value)),
+        Found::Stored(entry) => Ok(visit(key, view.value(key, entry)?)),
+    })
+}
+
+/// The same, reading only leaves of the tree.
+pub(super) fn scan_heads<'a>(
+    layers: impl Iterator<Item = &'a Layer>,
+    view: &'a View,
+    from: &[u8],
+    visit: &mut dyn FnMut(&[u8], Head<'_>) -> bool,
+) -> Result<(), DiskError> {
+    merge(layers, view, from, |key, found| match found {
+        Found::Changed(value) => Ok(visit(key, Head::of(value))),
+        Found::Stored(entry) => Ok(visit(key, entry.head())),
+    })
+}
+
+#[derive(Clone, Copy)]
+enum Found<'a> {
+    Changed(&'a [u8]),
+    Stored(Entry<'a>),
+}
+
+fn merge<'a>(
+    layers: impl Iterator<Item = &'a Layer>,
+    view: &'a View,
+    from: &[u8],
+    mut visit: impl FnMut(&'a [u8], Found<'a>) -> Result<bool, DiskError>,
+) -> Result<(), DiskError> {
     let mut layers: Vec<_> = layers.map(|layer| layer.changes_from(from).peekable()).collect();
-    let mut stored = view.pairs_from(from)?;
-    let mut next_stored = stored.next_pair()?;
+    let mut stored = view.entries_from(from)?;
+    let mut next_stored = stored.next_entry()?;
     loop {
         let changed = layers.iter_mut().filter_map(|changes| changes.peek().copied());
         // Of equal keys this takes the first, which is the newest.
-        let lowest = changed
-            .chain(next_stored.map(|(key, value)| (key, Some(value))))
+        let lowest = (changed.map(|(key, value)| (key, value.map(Found::Changed))))
+            .chain(next_stored.map(|(key, entry)| (key, Some(Found::Stored(entry)))))
             .min_by_key(|(key, _)| *key);
-        let Some((key, value)) = lowest else { return Ok(()) };
-        if value.is_some_and(|value| !visit(key, value)) {
+        let Some((key, found)) = lowest else { return Ok(()) };
+        if !found.map_or(Ok(true), |found| visit(key, found))? {
             return Ok(());
         }
         for changes in &mut layers {
             changes.next_if(|(other, _)| *other == key);
         }
         if next_stored.is_some_and(|(other, _)| other == key) {
-            next_stored = stored.next_pair()?;
+            next_stored = stored.next_entry()?;
         }
     }
 }

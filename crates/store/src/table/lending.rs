@@ -1,11 +1,8 @@
 //! Reading many values at once, without copying any.
 //!
-//! Each value lies on a page of its own, so reading one after another would spend most of the time
-//! waiting for memory. So all are located first, and each is fetched while earlier ones are checked.
-//!
-//! Values that aren't in the kernel's cache would likewise wait for the disk one after another. To
-//! ask the kernel about each would slow every read, so a batch watches the clock instead: once it
-//! has stalled, it asks for all its remaining values at once.
+//! Reading one value after another would spend most of the time waiting for memory or the disk. So
+//! all are located first, and then checked in the order in which they lie in the file, each while
+//! later ones are being fetched. A batch that stalls asks the kernel for all the rest at once.
 
 use std::time::{Duration, Instant};
 
@@ -13,14 +10,19 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::FileTable;
-use super::file::{Unchecked, read_ahead};
-use crate::{Table, take_bytes};
+use super::format::{Entry, Frame};
+use super::pages::Span;
+use super::view::View;
+use crate::DiskError;
+use crate::error::require;
 
 /// How many values ahead of the one being checked the next is fetched.
 const FETCH_AHEAD_VALUES: usize = 2;
 /// Past this, the processor sees the pattern by itself.
 const FETCH_AHEAD_BYTES_MAX: usize = 4096;
 const CACHE_LINE_BYTES: usize = 64;
+/// LMDB's pages are this size, or a multiple of it.
+const PAGE_BYTES_MIN: u64 = 4096;
 /// A batch reads the clock after its first two values, and then after this many more.
 const LAP_VALUES: usize = 8;
 /// Two reads of a fast disk. From memory a lap takes a quarter of this, even in a large table.
@@ -42,79 +44,75 @@ impl Stopwatch {
     }
 }
 
-enum Located<'a> {
-    Changed(Option<&'a Bytes>),
-    Stored(Option<Unchecked<'a>>),
-}
-
-impl<'a> Located<'a> {
-    fn stored(&self) -> Option<Unchecked<'a>> {
-        match self {
-            Self::Stored(value) => *value,
-            Self::Changed(_) => None,
-        }
-    }
-
-    fn prefetch(&self, bytes_max: usize) {
-        let bytes = match self {
-            Self::Changed(Some(value)) => &value[..],
-            Self::Stored(Some(value)) => value.stored,
-            Self::Changed(None) | Self::Stored(None) => return,
-        };
-        bytes[..bytes.len().min(bytes_max)].iter().step_by(CACHE_LINE_BYTES).for_each(prefetch);
-    }
+/// A value in the file that a batch asks for.
+struct Wanted {
+    frame: Span,
+    key_hash: u64,
+    /// Its key's place in the batch.
+    position: usize,
 }
 
 impl FileTable {
-    pub(super) fn lend_overlapped(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
-        let located = self.locate_all(keys);
-        let loan = self.view.lend(located.iter().filter_map(Located::stored));
-        let mut stopwatch = Stopwatch::start(keys.len());
-        let values = located.iter().enumerate().map(|(position, value)| {
-            if stopwatch.finds_stall(position) {
-                read_all_ahead(&located[position..], bytes_max);
+    pub(super) fn lend_overlapped(
+        &self,
+        keys: &[&[u8]],
+        bytes_max: usize,
+    ) -> Result<Vec<Option<Bytes>>, DiskError> {
+        let (mut values, mut bytes) = (Vec::with_capacity(keys.len()), 0);
+        let mut wanted = Vec::with_capacity(keys.len());
+        for (position, key) in keys.iter().enumerate() {
+            if bytes >= bytes_max {
+                break;
             }
-            if let Some(later) = located.get(position + FETCH_AHEAD_VALUES) {
-                later.prefetch(FETCH_AHEAD_BYTES_MAX);
+            let key_hash = xxh3_64(key);
+            let changed = self.changed(key, key_hash);
+            values.push(changed.flatten().cloned());
+            if let Some(value) = changed {
+                bytes += value.map_or(0, Bytes::len);
+            } else if let Some(place) = self.view.locate(key, key_hash)? {
+                bytes += place.frame.bytes() - Frame::bytes(key.len(), 0);
+                wanted.push(Wanted { frame: place.frame, key_hash, position });
             }
-            match value {
-                Located::Changed(value) => value.cloned(),
-                Located::Stored(value) => value.map(|it| self.context.or_stop(loan.check(it))),
-            }
-        });
-        take_bytes(values, bytes_max)
-    }
-
-    /// An absent key can stall too, since its neighbours are checked.
-    fn locate_all(&self, keys: &[&[u8]]) -> Vec<Located<'_>> {
-        let mut stopwatch = Stopwatch::start(keys.len());
-        let located = keys.iter().enumerate().map(|(position, key)| {
-            if stopwatch.finds_stall(position) {
-                keys[position..].iter().for_each(|key| self.prefetch(key));
-            }
-            self.locate(key)
-        });
-        located.collect()
-    }
-
-    fn locate(&self, key: &[u8]) -> Located<'_> {
-        let key_hash = xxh3_64(key);
-        let located = match self.changed(key, key_hash) {
-            Some(value) => Located::Changed(value),
-            None => Located::Stored(self.context.or_stop(self.view.locate(key, key_hash))),
-        };
-        // One line is enough to have the page's address translated.
-        located.prefetch(CACHE_LINE_BYTES);
-        located
+        }
+        wanted.sort_unstable_by_key(|wanted| wanted.frame.start);
+        check_all(&self.view, keys, &wanted, &mut values)?;
+        Ok(values)
     }
 }
 
-fn read_all_ahead(located: &[Located<'_>], mut bytes_max: usize) {
-    for Unchecked { stored, .. } in located.iter().filter_map(Located::stored) {
-        read_ahead(stored);
-        let Some(left) = bytes_max.checked_sub(stored.len()) else { return };
-        bytes_max = left;
+/// Checks the wanted values, which are in the file's order, and puts each in its position.
+fn check_all(
+    view: &View,
+    keys: &[&[u8]],
+    wanted: &[Wanted],
+    values: &mut [Option<Bytes>],
+) -> Result<(), DiskError> {
+    let (mut stopwatch, mut done) = (Stopwatch::start(wanted.len()), 0);
+    for run in wanted.chunk_by(|left, right| has_no_page_between(left.frame, right.frame)) {
+        let span = Span { start: run[0].frame.start, end: run[run.len() - 1].frame.end };
+        let loan = view.pages.lend(span)?;
+        for &Wanted { frame, key_hash, position } in run {
+            if stopwatch.finds_stall(done) {
+                wanted[done..].iter().for_each(|later| view.pages.read_ahead(later.frame));
+            }
+            if let Some(later) = wanted.get(done + FETCH_AHEAD_VALUES) {
+                let bytes = view.pages.read(later.frame)?;
+                let bytes = &bytes[..bytes.len().min(FETCH_AHEAD_BYTES_MAX)];
+                bytes.iter().step_by(CACHE_LINE_BYTES).for_each(prefetch);
+            }
+            let frame = Frame::parse(&loan[(frame.start - span.start) as usize..])?;
+            require(frame.is_of(keys[position]), "a pack has the wrong value")?;
+            let (value, _) = Entry::check(key_hash, frame.stored)?.plain()?;
+            values[position] = Some(loan.slice_ref(value));
+            done += 1;
+        }
     }
+    Ok(())
+}
+
+/// Two such frames may share one loan: every page under it holds a live value, so none is free.
+fn has_no_page_between(left: Span, right: Span) -> bool {
+    right.start / PAGE_BYTES_MIN <= (left.end - 1) / PAGE_BYTES_MIN + 1
 }
 
 #[cfg(target_arch = "x86_64")]

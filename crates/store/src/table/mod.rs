@@ -6,11 +6,16 @@
 //!
 //! Reads borrow from the file's memory map. One that misses the kernel's cache waits for the disk.
 
-mod checksums;
+mod commit;
 mod file;
+mod format;
 mod inspect;
 mod layer;
 mod lending;
+mod packs;
+mod pages;
+mod tree;
+mod view;
 mod writer;
 
 use std::collections::VecDeque;
@@ -19,13 +24,17 @@ use std::sync::{Arc, mpsc};
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-use self::file::{TableFile, View};
+use self::file::TableFile;
 use self::layer::{Layer, Remains};
+use self::view::View;
 use self::writer::{Done, Job, Writer};
 use crate::context::{Commits, Context};
 use crate::manifest::Manifest;
 use crate::worker::Worker;
-use crate::{DiskError, KEY_BYTES_MAX, Snapshot, Table, Ticket, Visitor};
+use crate::{DiskError, Head, KEY_BYTES_MAX, Snapshot, Table, Ticket, Visitor};
+
+/// For one key. Thousands may be asked for at once, and not all be read.
+const PREFETCH_BYTES_MAX: usize = 32 << 10;
 
 pub(crate) struct FileTable {
     context: Arc<Context>,
@@ -118,11 +127,28 @@ impl Table for FileTable {
     }
 
     fn lend(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
-        self.lend_overlapped(keys, bytes_max)
+        self.context.or_stop(self.lend_overlapped(keys, bytes_max))
     }
 
     fn prefetch(&self, key: &[u8]) {
-        self.context.or_stop(self.view.prefetch(key));
+        if let Some(place) = self.context.or_stop(self.view.locate(key, xxh3_64(key))) {
+            let bytes = place.frame.bytes().min(PREFETCH_BYTES_MAX);
+            if place.stays {
+                self.view.pages.read_ahead(pages::Span::at(place.frame.start, bytes));
+            }
+        }
+    }
+
+    fn head(&self, key: &[u8]) -> Option<Head<'_>> {
+        let key_hash = xxh3_64(key);
+        match self.changed(key, key_hash) {
+            Some(value) => value.map(|value| Head::of(value)),
+            None => self.context.or_stop(self.view.head(key, key_hash)),
+        }
+    }
+
+    fn scan_heads(&self, from: &[u8], visit: &mut dyn FnMut(&[u8], Head<'_>) -> bool) {
+        self.context.or_stop(layer::scan_heads(self.layers(), &self.view, from, visit));
     }
 
     fn scan(&self, from: &[u8], visit: Visitor<'_>) {
@@ -166,12 +192,7 @@ impl Table for FileTable {
     fn snapshot(&mut self) -> Box<dyn Snapshot> {
         self.seal();
         let layers = self.sealed.iter().rev().map(|(_, layer)| layer.clone()).collect();
-        // The new view may hold some of these layers already, which changes nothing.
-        Box::new(FileSnapshot {
-            context: self.context.clone(),
-            view: self.context.or_stop(self.view.latest()),
-            layers,
-        })
+        Box::new(FileSnapshot { context: self.context.clone(), view: self.view.clone(), layers })
     }
 
     fn begin_replacement(&mut self) {
@@ -201,6 +222,6 @@ impl Snapshot for FileSnapshot {
     }
 
     fn prefetch(&self, from: &[u8], bytes: usize) {
-        self.context.or_stop(self.view.pairs_from(from)).prefetch(bytes);
+        self.context.or_stop(self.view.entries_from(from).and_then(|it| it.prefetch(bytes)));
     }
 }

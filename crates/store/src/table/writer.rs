@@ -7,8 +7,9 @@ use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
 
-use super::file::{TableFile, View};
+use super::file::TableFile;
 use super::layer::Layer;
+use super::view::View;
 use crate::context::{Commits, Context};
 use crate::manifest::Manifest;
 use crate::{DiskError, Ticket};
@@ -61,8 +62,11 @@ impl Writer {
                         layers.extend(more);
                     }
                     let commits = self.next_commits();
-                    self.file
-                        .commit(layers.iter().flat_map(|layer| layer.changes_from(&[])), commits)?;
+                    let mut commit = self.file.begin()?;
+                    let mut changes = layers.iter().flat_map(|layer| layer.changes_from(&[]));
+                    changes.try_for_each(|(key, value)| commit.change(key, value))?;
+                    commit.finish(commits)?;
+                    drop(changes);
                     // So that the reader has the last of each, and frees it at its own pace.
                     drop(layers);
                     self.reach(ticket)?;
@@ -101,10 +105,9 @@ impl Writer {
                 )?
             }
         };
-        replacement.commit(
-            pairs.iter().map(|(key, value)| (&key[..], Some(&value[..]))),
-            self.next_commits(),
-        )?;
+        let mut commit = replacement.begin()?;
+        pairs.iter().try_for_each(|(key, value)| commit.change(key, Some(value)))?;
+        commit.finish(self.next_commits())?;
         Ok(replacement)
     }
 

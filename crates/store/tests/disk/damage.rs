@@ -257,3 +257,48 @@ fn a_key_or_a_value_that_rots_while_the_disk_is_open_stops_the_read() {
         assert!(matches!(open(folder.path()), Err(DiskError::Damaged(_))));
     }
 }
+
+/// Overwrites one byte of an open table: the one `offset` after each place where `pattern` is.
+fn rot(folder: &Path, pattern: &[u8], offset: usize) {
+    let path = folder.join(TABLE);
+    let file = fs::OpenOptions::new().write(true).open(&path).unwrap();
+    let bytes = fs::read(&path).unwrap();
+    let places = bytes.windows(pattern.len()).enumerate().filter(|(_, it)| *it == pattern);
+    let places: Vec<_> = places.map(|(at, _)| at + offset).collect();
+    assert!(!places.is_empty());
+    places.into_iter().for_each(|at| file.write_all_at(&[!bytes[at]], at as u64).unwrap());
+}
+
+fn disk_with_two_large_values(folder: &Path, failures: Failures) -> Disk {
+    let mut disk = open_watched(folder, failures).unwrap();
+    for key in [b"key 1", b"key 3"] {
+        disk.table.put(key, [&[7; 50_000][..], b"the middle", &[7; 50_000]].concat());
+    }
+    checkpoint(&mut disk);
+    disk
+}
+
+/// Damage in the middle of the neighbours' values shows whether a miss reads them.
+#[test]
+fn a_miss_does_not_read_the_large_values_beside_it() {
+    let (folder, failures) = (tempfile::tempdir().unwrap(), Failures::default());
+    let disk = disk_with_two_large_values(folder.path(), failures.clone());
+    rot(folder.path(), b"the middle", 0);
+
+    assert_eq!(disk.table.get(b"key 2"), None);
+    assert_eq!(disk.table.head(b"key 3").map(|head| head.value_bytes), Some(100_010));
+    assert!(failures.lock().unwrap().is_empty());
+    assert!(catch_unwind(AssertUnwindSafe(|| disk.table.get(b"key 1").is_some())).is_err());
+}
+
+#[test]
+fn a_large_value_whose_key_rots_is_not_taken_for_absent() {
+    for offset in 0..5 {
+        let (folder, failures) = (tempfile::tempdir().unwrap(), Failures::default());
+        let disk = disk_with_two_large_values(folder.path(), failures.clone());
+        rot(folder.path(), b"key 3", offset);
+
+        assert!(catch_unwind(AssertUnwindSafe(|| disk.table.get(b"key 3").is_some())).is_err());
+        assert!(matches!(failures.lock().unwrap()[..], [DiskError::Damaged(_)]));
+    }
+}

@@ -4,6 +4,7 @@ mod agreement;
 mod damage;
 mod failure;
 mod lending;
+mod packing;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex};

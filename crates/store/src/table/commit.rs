@@ -1,0 +1,213 @@
+//! One write transaction: it changes pairs, fills packs with their values, and cleans old packs.
+//!
+//! Invariants: a stored pack never changes; it is deleted only when no locator points to it; and
+//! the digest is the sum of the checksums of all keys and values, wherever those lie.
+
+use std::io::Write;
+
+use heed::types::Bytes as Raw;
+use heed::{Database, RwTxn};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::format::{
+    Entry, Frame, Kind, LEAF_VALUE_BYTES_MAX, Locator, Space, TRAILER_BYTES, checksum, trailer,
+};
+use super::inspect::PAGE_HEADER_BYTES;
+use super::packs::Packs;
+use crate::context::{Commits, encode_numbers};
+use crate::error::{damaged, require};
+use crate::{DiskError, Head};
+
+/// Derived: with its header and trailer it fills 64 KiB, which a disk reads about as fast as 4.
+const PACK_BYTES_MAX: usize = (64 << 10) - PAGE_HEADER_BYTES - TRAILER_BYTES;
+/// A longer frame gets a pack of its own. Derived: so every full pack is three quarters full.
+const SHARED_FRAME_BYTES_MAX: usize = PACK_BYTES_MAX / 4;
+/// A commit cleans packs of this many bytes, and four for each byte of holes that it has made.
+/// Derived: a pack that is cleaned is a quarter holes or so at least, so cleaning keeps up.
+const CLEANING_BYTES_MIN: usize = 1 << 20;
+
+/// What a file holds in all.
+#[derive(Default)]
+pub(super) struct Contents {
+    pub digest: u64,
+    pub packs: Packs,
+}
+
+/// A transaction under way. If it fails, the contents are wrong, and the file must be closed.
+pub(super) struct Commit<'f> {
+    transaction: RwTxn<'f>,
+    tree: Database<Raw, Raw>,
+    contents: &'f mut Contents,
+    /// The number and the frames of the pack that is being filled.
+    filling: Option<(u64, Vec<u8>)>,
+    hole_bytes: usize,
+}
+
+impl<'f> Commit<'f> {
+    pub fn new(
+        transaction: RwTxn<'f>,
+        tree: Database<Raw, Raw>,
+        contents: &'f mut Contents,
+    ) -> Self {
+        Self { transaction, tree, contents, filling: None, hole_bytes: 0 }
+    }
+
+    /// Sets or deletes a key.
+    pub fn change(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), DiskError> {
+        let is_large = value.is_some_and(|value| value.len() > LEAF_VALUE_BYTES_MAX);
+        self.replace(key, value, is_large)
+    }
+
+    /// Returns once the changes are durable.
+    pub fn finish(mut self, commits: Commits) -> Result<(), DiskError> {
+        self.clean()?;
+        self.store_filling()?;
+        self.delete_empty_packs()?;
+        let transaction = self.transaction.id() as u64;
+        let summary =
+            encode_numbers(&[commits.log, commits.table, transaction, self.contents.digest]);
+        self.store(Space::Summary, &[], Kind::Plain, &summary)?;
+        Ok(self.transaction.commit()?)
+    }
+
+    fn replace(&mut self, key: &[u8], value: Option<&[u8]>, packs: bool) -> Result<(), DiskError> {
+        let (name, key_hash) = (Space::Pairs.name(key), xxh3_64(key));
+        if let Some(stored) = self.tree.get(&self.transaction, &name)? {
+            let old = Entry::check(key_hash, stored)?;
+            self.contents.digest = self.contents.digest.wrapping_sub(old.value_checksum());
+            if let Entry::Locator(old) = old {
+                let frame_bytes = Frame::bytes(key.len(), old.head.value_bytes);
+                self.contents.packs.note_frame_dropped(old.pack, frame_bytes)?;
+                self.hole_bytes += frame_bytes;
+            }
+        }
+        let checksum = match value {
+            None => return Ok(self.tree.delete(&mut self.transaction, &name).map(drop)?),
+            Some(value) if packs => self.add_to_pack(key, key_hash, value)?,
+            Some(value) => self.store(Space::Pairs, key, Kind::Plain, value)?,
+        };
+        self.contents.digest = self.contents.digest.wrapping_add(checksum);
+        Ok(())
+    }
+
+    /// Returns the value's checksum.
+    fn add_to_pack(&mut self, key: &[u8], key_hash: u64, value: &[u8]) -> Result<u64, DiskError> {
+        let frame_bytes = Frame::bytes(key.len(), value.len());
+        let is_shared = frame_bytes <= SHARED_FRAME_BYTES_MAX;
+        let filled_bytes = self.filling.as_ref().map_or(0, |(_, frames)| frames.len());
+        if is_shared && filled_bytes + frame_bytes > PACK_BYTES_MAX {
+            self.store_filling()?;
+        }
+        let (pack, mut frames) = (self.filling.take_if(|_| is_shared))
+            .unwrap_or_else(|| (self.contents.packs.next_number(), Vec::new()));
+        let checksum = checksum(Kind::Plain, key_hash, value);
+        let locator =
+            Locator { pack, offset: frames.len() as u16, checksum, head: Head::of(value) };
+        Frame::append(&mut frames, key, value, checksum);
+        self.contents.packs.note_frame_added(pack, frame_bytes);
+        if is_shared {
+            self.filling = Some((pack, frames));
+        } else {
+            self.store_pack(pack, &frames)?;
+        }
+        self.store(Space::Pairs, key, Kind::Locator, &locator.encode())?;
+        Ok(checksum)
+    }
+
+    fn store_filling(&mut self) -> Result<(), DiskError> {
+        self.filling.take().map_or(Ok(()), |(pack, frames)| self.store_pack(pack, &frames))
+    }
+
+    fn store_pack(&mut self, pack: u64, frames: &[u8]) -> Result<(), DiskError> {
+        self.contents.packs.note_stored(pack, pack_disk_bytes(frames.len()));
+        self.store(Space::Packs, &pack.to_be_bytes(), Kind::Plain, frames).map(drop)
+    }
+
+    /// Returns the body's checksum.
+    fn store(
+        &mut self,
+        space: Space,
+        key: &[u8],
+        kind: Kind,
+        body: &[u8],
+    ) -> Result<u64, DiskError> {
+        let checksum = checksum(kind, xxh3_64(key), body);
+        let (name, trailer) = (space.name(key), trailer(kind, checksum));
+        self.tree.put_reserved(
+            &mut self.transaction,
+            &name,
+            body.len() + trailer.len(),
+            |room| {
+                room.write_all(body)?;
+                room.write_all(&trailer)
+            },
+        )?;
+        Ok(checksum)
+    }
+
+    fn delete_empty_packs(&mut self) -> Result<(), DiskError> {
+        while let Some(pack) = self.contents.packs.take_empty() {
+            self.tree.delete(&mut self.transaction, &Space::Packs.name(&pack.to_be_bytes()))?;
+        }
+        Ok(())
+    }
+
+    fn clean(&mut self) -> Result<(), DiskError> {
+        let mut budget_bytes = CLEANING_BYTES_MIN + 4 * self.hole_bytes;
+        loop {
+            self.delete_empty_packs()?;
+            match self.contents.packs.next_to_clean() {
+                Some(pack) if budget_bytes > 0 => {
+                    budget_bytes = budget_bytes.saturating_sub(self.empty_pack(pack)?);
+                }
+                _ => return Ok(()),
+            }
+        }
+    }
+
+    /// Moves a pack's live values to the one being filled, in their order. Returns its length.
+    fn empty_pack(&mut self, pack: u64) -> Result<usize, DiskError> {
+        let stored = self.stored_pack(pack)?;
+        read_ahead(stored);
+        let frames = Entry::check(xxh3_64(&pack.to_be_bytes()), stored)?.plain()?.0.to_vec();
+        let mut offset = 0;
+        while offset < frames.len() {
+            let frame = Frame::parse(&frames[offset..])?;
+            let (_, key) = Space::split(frame.name)?;
+            if let Some(Entry::Locator(locator)) = self.entry(key)?
+                && (locator.pack, usize::from(locator.offset)) == (pack, offset)
+            {
+                let value = locator.check_frame(key, &frames[offset..])?;
+                self.replace(key, Some(value), true)?;
+            }
+            offset += frame.length();
+        }
+        require(self.contents.packs.is_empty(pack), "a pack has lost a locator")?;
+        Ok(frames.len())
+    }
+
+    fn entry(&self, key: &[u8]) -> Result<Option<Entry<'_>>, DiskError> {
+        let stored = self.tree.get(&self.transaction, &Space::Pairs.name(key))?;
+        stored.map(|stored| Entry::check(xxh3_64(key), stored)).transpose()
+    }
+
+    fn stored_pack(&self, pack: u64) -> Result<&[u8], DiskError> {
+        let stored = self.tree.get(&self.transaction, &Space::Packs.name(&pack.to_be_bytes()))?;
+        stored.ok_or_else(|| damaged("a pack is missing"))
+    }
+}
+
+/// About what a pack takes on disk. One of over half a page gets whole pages of its own.
+pub(super) fn pack_disk_bytes(frames_bytes: usize) -> usize {
+    let (bytes, page_bytes) = (PAGE_HEADER_BYTES + frames_bytes + TRAILER_BYTES, 4096);
+    if bytes > page_bytes / 2 { bytes.next_multiple_of(page_bytes) } else { bytes }
+}
+
+/// Has the kernel read all of a pack at once, instead of page by page.
+fn read_ahead(stored: &[u8]) {
+    use rustix::mm::{Advice, madvise};
+    let offset = stored.as_ptr().addr() % rustix::param::page_size();
+    let page = stored.as_ptr().wrapping_sub(offset).cast_mut().cast();
+    // SAFETY: this advice changes no memory, wherever it points.
+    _ = unsafe { madvise(page, offset + stored.len(), Advice::WillNeed) };
+}

@@ -1,0 +1,226 @@
+//! What the table keeps in LMDB's one tree. This is a disk format.
+//!
+//! ```text
+//! name            body
+//! 1, key          a small value, or the locator of a value that is in a pack
+//! 2               the summary of the last commit
+//! 3, pack number  a pack: the frames of many values, end to end
+//! ```
+//!
+//! Each body is stored with a trailer: a checksum of it and its key, and a byte for its kind. A
+//! *frame* is a name and a stored value, laid out like a node of an LMDB leaf, so that one parser
+//! reads a value wherever it lies. This is key-value separation, as in WiscKey: the leaves stay
+//! small, and a search, a miss or a scan of heads never touches a large value.
+
+use twox_hash::XxHash3_64;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::error::{damaged, require};
+use crate::{DiskError, HEAD_BYTES, Head};
+
+/// A longer value goes to a pack. Guessed: it bounds what a miss checks, and fits 7 in a leaf.
+pub(super) const LEAF_VALUE_BYTES_MAX: usize = 512;
+pub(super) const NODE_HEADER_BYTES: usize = 8;
+pub(super) const TRAILER_BYTES: usize = 9;
+
+/// The first byte of a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Space {
+    Pairs = 1,
+    /// It follows every pair, so it ends every scan.
+    Summary = 2,
+    Packs = 3,
+}
+
+impl Space {
+    pub fn name(self, key: &[u8]) -> Vec<u8> {
+        [&[self as u8], key].concat()
+    }
+
+    /// The space that a name is in, and its key there.
+    pub fn split(name: &[u8]) -> Result<(Self, &[u8]), DiskError> {
+        match name {
+            [1, key @ ..] => Ok((Self::Pairs, key)),
+            [2] => Ok((Self::Summary, &[])),
+            [3, key @ ..] => Ok((Self::Packs, key)),
+            _ => Err(damaged("the table has an unknown key")),
+        }
+    }
+}
+
+/// What a body is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Kind {
+    Plain = 1,
+    Locator = 2,
+}
+
+/// A body that has been compared with its checksum.
+#[derive(Clone, Copy)]
+pub(super) enum Entry<'a> {
+    Plain { value: &'a [u8], checksum: u64 },
+    Locator(Locator<'a>),
+}
+
+/// Where a packed value is, and what can be said of it without reading it.
+#[derive(Clone, Copy)]
+pub(super) struct Locator<'a> {
+    pub pack: u64,
+    /// Where the frame starts in the pack.
+    pub offset: u16,
+    /// The checksum in that frame.
+    pub checksum: u64,
+    pub head: Head<'a>,
+}
+
+impl<'a> Entry<'a> {
+    /// Checks what is stored under the key with this hash.
+    #[inline]
+    pub fn check(key_hash: u64, stored: &'a [u8]) -> Result<Self, DiskError> {
+        let (body, &[ref expected @ .., kind]) = (stored.split_last_chunk::<TRAILER_BYTES>())
+            .ok_or_else(|| damaged("a value has no checksum"))?;
+        let kind = match kind {
+            1 => Kind::Plain,
+            2 => Kind::Locator,
+            _ => return Err(damaged("a value is of an unknown kind")),
+        };
+        let checksum = checksum(kind, key_hash, body);
+        require(checksum == u64::from_le_bytes(*expected), "a value doesn't match its checksum")?;
+        match kind {
+            Kind::Plain => Ok(Self::Plain { value: body, checksum }),
+            Kind::Locator => {
+                Locator::decode(body).map(Self::Locator).ok_or_else(|| damaged("a bad locator"))
+            }
+        }
+    }
+
+    /// The value and its checksum, where a locator can't be.
+    #[inline]
+    pub fn plain(self) -> Result<(&'a [u8], u64), DiskError> {
+        match self {
+            Self::Plain { value, checksum } => Ok((value, checksum)),
+            Self::Locator(_) => Err(damaged("a locator is in the place of a value")),
+        }
+    }
+
+    /// The checksum of the key and its value, which doesn't depend on where the value lies.
+    pub fn value_checksum(self) -> u64 {
+        match self {
+            Self::Plain { checksum, .. } | Self::Locator(Locator { checksum, .. }) => checksum,
+        }
+    }
+
+    pub fn head(self) -> Head<'a> {
+        match self {
+            Self::Plain { value, .. } => Head::of(value),
+            Self::Locator(locator) => locator.head,
+        }
+    }
+}
+
+impl<'a> Locator<'a> {
+    pub fn encode(&self) -> Vec<u8> {
+        let value_bytes = u32::try_from(self.head.value_bytes).expect("no value comes near 4 GiB");
+        let (pack, offset) = (self.pack.to_le_bytes(), self.offset.to_le_bytes());
+        let (checksum, value_bytes) = (self.checksum.to_le_bytes(), value_bytes.to_le_bytes());
+        [&pack[..], &offset, &checksum, &value_bytes, self.head.bytes].concat()
+    }
+
+    fn decode(body: &'a [u8]) -> Option<Self> {
+        let (pack, rest) = body.split_first_chunk()?;
+        let (offset, rest) = rest.split_first_chunk()?;
+        let (checksum, rest) = rest.split_first_chunk()?;
+        let (value_bytes, bytes) = rest.split_first_chunk()?;
+        let value_bytes = u32::from_le_bytes(*value_bytes) as usize;
+        (bytes.len() == value_bytes.min(HEAD_BYTES)).then(|| Self {
+            pack: u64::from_le_bytes(*pack),
+            offset: u16::from_le_bytes(*offset),
+            checksum: u64::from_le_bytes(*checksum),
+            head: Head { bytes, value_bytes },
+        })
+    }
+
+    /// The value, from the bytes at the place that this locator names.
+    pub fn check_frame<'f>(&self, key: &[u8], bytes: &'f [u8]) -> Result<&'f [u8], DiskError> {
+        let frame = Frame::parse(bytes)?;
+        let (value, checksum) = Entry::check(xxh3_64(key), frame.stored)?.plain()?;
+        require(frame.is_of(key) && checksum == self.checksum, "a pack has the wrong value")?;
+        Ok(value)
+    }
+}
+
+/// A name and what is stored under it, not yet checked.
+#[derive(Clone, Copy)]
+pub(super) struct Frame<'a> {
+    pub name: &'a [u8],
+    pub stored: &'a [u8],
+}
+
+impl<'a> Frame<'a> {
+    /// The length of the frame of a pair.
+    pub fn bytes(key_bytes: usize, value_bytes: usize) -> usize {
+        NODE_HEADER_BYTES + 1 + key_bytes + value_bytes + TRAILER_BYTES
+    }
+
+    pub fn append(pack: &mut Vec<u8>, key: &[u8], value: &[u8], checksum: u64) {
+        pack.extend_from_slice(&((value.len() + TRAILER_BYTES) as u32).to_ne_bytes());
+        pack.extend_from_slice(&[0; 2]);
+        pack.extend_from_slice(&(1 + key.len() as u16).to_ne_bytes());
+        pack.push(Space::Pairs as u8);
+        pack.extend_from_slice(key);
+        pack.extend_from_slice(value);
+        pack.extend_from_slice(&trailer(Kind::Plain, checksum));
+    }
+
+    /// The frame with which `bytes` start.
+    #[inline]
+    pub fn parse(bytes: &'a [u8]) -> Result<Self, DiskError> {
+        let parts = NodeHeader::parse(bytes).and_then(|(header, rest)| {
+            let (name, rest) = rest.split_at_checked(header.name_bytes)?;
+            Some(Self { name, stored: rest.get(..header.size as usize)? })
+        });
+        parts.ok_or_else(|| damaged("a value runs off its page"))
+    }
+
+    #[inline]
+    pub fn is_of(&self, key: &[u8]) -> bool {
+        self.name.split_first() == Some((&(Space::Pairs as u8), key))
+    }
+
+    pub fn length(&self) -> usize {
+        NODE_HEADER_BYTES + self.name.len() + self.stored.len()
+    }
+}
+
+/// The start of a frame, and of each of LMDB's nodes.
+#[derive(Clone, Copy)]
+pub(super) struct NodeHeader {
+    /// The bytes stored; in a branch, the low half of the child's page number.
+    pub size: u32,
+    pub flags: u16,
+    pub name_bytes: usize,
+}
+
+impl NodeHeader {
+    #[inline]
+    pub fn parse(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        let (size, rest) = bytes.split_first_chunk()?;
+        let (flags, rest) = rest.split_first_chunk()?;
+        let (name_bytes, rest) = rest.split_first_chunk()?;
+        let (size, flags) = (u32::from_ne_bytes(*size), u16::from_ne_bytes(*flags));
+        Some((Self { size, flags, name_bytes: u16::from_ne_bytes(*name_bytes).into() }, rest))
+    }
+}
+
+pub(super) fn trailer(kind: Kind, checksum: u64) -> [u8; TRAILER_BYTES] {
+    let mut trailer = [kind as u8; TRAILER_BYTES];
+    trailer[..8].copy_from_slice(&checksum.to_le_bytes());
+    trailer
+}
+
+/// XXH3, from a library that picks its vector instructions at run time. The key's hash is mixed in
+/// afterwards, because a seed would cost each long value a derived secret.
+#[inline]
+pub(super) fn checksum(kind: Kind, key_hash: u64, body: &[u8]) -> u64 {
+    XxHash3_64::oneshot(body) ^ key_hash.rotate_left(kind as u32)
+}

@@ -1,0 +1,151 @@
+//! The pairs of one commit, each checked as it is read.
+//!
+//! A key counts as absent only if its two neighbours in the tree are sound and lie on either side
+//! of it: a corrupt name that misleads a search is one of the two that the search ends between, or
+//! leaves it between the wrong two. A neighbour is a small value or a locator, so that is cheap.
+//!
+//! While the file is open, damage that drops or rewinds whole pairs and spares their neighbours
+//! goes unseen until the next open.
+
+use std::sync::Arc;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::format::{Entry, Frame, Locator, Space};
+use super::pages::{Pages, Span};
+use super::tree::{Cursor, Node};
+use crate::error::require;
+use crate::{DiskError, Head};
+
+/// The file as of one commit. Any thread may read it.
+#[derive(Clone)]
+pub(super) struct View {
+    pub pages: Arc<Pages>,
+}
+
+/// Where the frame of a pair is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Place {
+    pub frame: Span,
+    /// Whether later commits leave the frame there, as long as they don't change or move the pair.
+    pub stays: bool,
+}
+
+/// A scan of a view.
+pub(super) struct Entries<'a> {
+    view: &'a View,
+    cursor: Cursor<'a>,
+    previous_key: &'a [u8],
+}
+
+impl View {
+    pub fn get(&self, key: &[u8], key_hash: u64) -> Result<Option<&[u8]>, DiskError> {
+        self.find(key, key_hash)?.map(|(_, entry)| self.value(key, entry)).transpose()
+    }
+
+    pub fn head(&self, key: &[u8], key_hash: u64) -> Result<Option<Head<'_>>, DiskError> {
+        Ok(self.find(key, key_hash)?.map(|(_, entry)| entry.head()))
+    }
+
+    /// Searches the tree, and doesn't touch a packed value.
+    pub fn locate(&self, key: &[u8], key_hash: u64) -> Result<Option<Place>, DiskError> {
+        let place = |(node, entry): (Node, Entry)| match entry {
+            Entry::Locator(locator) => self.place_in_pack(key, &locator),
+            Entry::Plain { .. } => {
+                Ok(Place { frame: Span { start: node.start, end: node.stored.end }, stays: false })
+            }
+        };
+        self.find(key, key_hash)?.map(place).transpose()
+    }
+
+    /// The value that an entry holds or locates.
+    pub fn value<'a>(&'a self, key: &[u8], entry: Entry<'a>) -> Result<&'a [u8], DiskError> {
+        match entry {
+            Entry::Plain { value, .. } => Ok(value),
+            Entry::Locator(locator) => {
+                locator.check_frame(key, self.pages.read(self.place_in_pack(key, &locator)?.frame)?)
+            }
+        }
+    }
+
+    pub fn entries_from(&self, from: &[u8]) -> Result<Entries<'_>, DiskError> {
+        let mut cursor = Cursor::seek(&self.pages, Space::Pairs, from)?;
+        // The search for the start can be misled like any other.
+        self.entry_at(&mut cursor, from, xxh3_64(from))?;
+        Ok(Entries { view: self, cursor, previous_key: &[] })
+    }
+
+    fn find(&self, key: &[u8], key_hash: u64) -> Result<Option<(Node<'_>, Entry<'_>)>, DiskError> {
+        self.entry_at(&mut Cursor::seek(&self.pages, Space::Pairs, key)?, key, key_hash)
+    }
+
+    /// What a search for `key` has found, if it ended at `cursor`.
+    fn entry_at<'a>(
+        &'a self,
+        cursor: &mut Cursor<'a>,
+        key: &[u8],
+        key_hash: u64,
+    ) -> Result<Option<(Node<'a>, Entry<'a>)>, DiskError> {
+        let above = cursor.node()?;
+        if above.name.split_first() == Some((&(Space::Pairs as u8), key)) {
+            return Ok(Some((above, self.check(above, key_hash)?)));
+        }
+        let is_above = self.checked_pair(above)?.is_none_or(|(other, _)| other > key);
+        let mut cursor = cursor.clone();
+        let is_below = !cursor.step_back()?
+            || self.checked_pair(cursor.node()?)?.is_some_and(|(other, _)| other < key);
+        require(is_above && is_below, "the table's keys are corrupt").map(|()| None)
+    }
+
+    fn check(&self, node: Node, key_hash: u64) -> Result<Entry<'_>, DiskError> {
+        require(!node.is_on_own_pages, "a pair is outside its leaf")?;
+        Entry::check(key_hash, self.pages.read(node.stored)?)
+    }
+
+    /// A node's key and entry; none for the summary, which follows the last pair.
+    fn checked_pair<'a>(
+        &'a self,
+        node: Node<'a>,
+    ) -> Result<Option<(&'a [u8], Entry<'a>)>, DiskError> {
+        let (space, key) = Space::split(node.name)?;
+        require(space != Space::Packs, "the table's keys are corrupt")?;
+        let entry = self.check(node, xxh3_64(key))?;
+        Ok((space == Space::Pairs).then_some((key, entry)))
+    }
+
+    fn place_in_pack(&self, key: &[u8], locator: &Locator) -> Result<Place, DiskError> {
+        let number = locator.pack.to_be_bytes();
+        let pack = Cursor::seek(&self.pages, Space::Packs, &number)?.node()?;
+        let start = pack.stored.start.saturating_add(locator.offset.into());
+        let frame = Span::at(start, Frame::bytes(key.len(), locator.head.value_bytes));
+        let is_found = Space::split(pack.name)? == (Space::Packs, &number[..]);
+        require(is_found && frame.end <= pack.stored.end, "a pack is missing")?;
+        Ok(Place { frame, stays: pack.is_on_own_pages })
+    }
+}
+
+impl<'a> Entries<'a> {
+    /// Asks the kernel for the next `bytes` of values, without touching them. They may lie all
+    /// over the file, so a scan would otherwise wait for the disk once for each.
+    pub fn prefetch(mut self, mut bytes: usize) -> Result<(), DiskError> {
+        while let Some((key, entry)) = self.next_entry()? {
+            if let Entry::Locator(locator) = entry {
+                self.view.pages.read_ahead(self.view.place_in_pack(key, &locator)?.frame);
+            }
+            let Some(left) = bytes.checked_sub(key.len() + entry.head().value_bytes) else { break };
+            bytes = left;
+        }
+        Ok(())
+    }
+
+    /// Not to be called again after it has returned none.
+    pub fn next_entry(&mut self) -> Result<Option<(&'a [u8], Entry<'a>)>, DiskError> {
+        let Some((key, entry)) = self.view.checked_pair(self.cursor.node()?)? else {
+            return Ok(None);
+        };
+        self.cursor.step_forward();
+        let previous_key = std::mem::replace(&mut self.previous_key, key);
+        require(previous_key < key, "the table's keys are out of order")?;
+        Ok(Some((key, entry)))
+    }
+}
