@@ -31,6 +31,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [hints](hints.md) | How does a router find an item that has moved? |
 | [choosing-a-replica](choosing-a-replica.md) | Which replica is asked, and when is another? |
 | [growth](growth.md) | How are cells added, drained and healed? |
+| [drains](drains.md) | Why did drains stall, and how is one cancelled? |
 
 ## The machinery
 

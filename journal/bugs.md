@@ -209,3 +209,24 @@ Found from outside, with one `DEL` of 65,536 absent keys beside values of 1 MiB,
 its two neighbours in the tree are sound, and their one checksum covered key and value together. So each
 miss hashed 2 MiB, and the command held the server's thread for many seconds. A large value now lies
 [outside the tree's leaves](packs.md), behind a short locator with a checksum of its own, and a miss checks that.
+## A handover read every value
+
+Found from outside: a cell with large values and a cold cache took no write for up to 53 s. Shown by
+`a_handover_reads_no_value`. Scans of a cell's records now see headers only ([drains](drains.md)).
+
+## A drain never ended beside a full cell
+
+Found from outside, and then by the simulation's new check that drains end (seeds 226, 262 and 1762).
+Slots were shared evenly, and had to go to a cell that had no room for their directory. Slots and items
+now go where there is room: see `a_drain_fills_cells_by_their_room`.
+
+## A drained cell's servers still hosted the coordinator
+
+Found from outside, by switching them off as the guide said. The seats now move before the cell is
+removed: see `the_servers_of_a_drained_cell_can_be_switched_off_though_they_hosted_the_coordinator`.
+
+## `REPLACE` trusted the heartbeat of a dead server
+
+For 3 s after one server died, another of its group could be replaced, which left one disk. Only
+heartbeats from after the order count now: see
+`a_server_is_not_replaced_just_after_another_of_its_group_has_died`.
