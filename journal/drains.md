@@ -84,6 +84,17 @@ They move one at a time, by the rule for any seat, as soon as the drain begins. 
 servers of active cells, since an operator may switch off every spare. The cell isn't removed while
 one of its servers is a host. So a drain waits if another host is down, until that one is replaced.
 
+The first 20,000 seeds found two more things.
+
+- *A bug.* A cell was added during a drain, and took the staying cell's own slots. The drain was then
+  cancelled, and that cell was left home to nothing (five seeds). The coordinator now keeps a second
+  goal, as if no cell were draining, and a new cell takes its share of that one first.
+- *A limit.* In four seeds a host's disk was wiped within a second of another's seat moving. That is two
+  empty disks, so the coordinator waited for an operator. A seat now moves only if Raft shows that both
+  other hosts hold the drain's own entry and have answered within a lease. That narrows the window but
+  can't close it, so the simulation counts a seat that is leaving as its group's one bad disk, as it
+  does for `REPLACE`. To close it, the new holder would have to copy the data before it takes the seat.
+
 ## Replacing a server
 
 A seat changes hands only while the other two holders are ready, but 0.2 believed a heartbeat for

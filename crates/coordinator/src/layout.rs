@@ -100,15 +100,22 @@ impl Layout {
         self.map_mut().cells[usize::from(cell.0)].stage = stage;
     }
 
-    /// Makes a cell active, and gives it a fair share of the slots unless it was founded with one.
+    /// Makes a new cell active. Unless it was founded with slots, it takes a fair share of them.
     fn activate(&mut self, cell: CellId) {
         let was_member = self.members().contains(&cell);
         self.set_stage(cell, CellStage::Active);
-        if !was_member {
-            for slots in homes::fair_share(&self.goal, cell, self.members().len()) {
-                self.goal.assign(slots, cell);
-                self.goal_without_drains.assign(slots, cell);
-            }
+        if was_member {
+            return;
+        }
+        let is_draining = |(_, entry): &(_, &CellEntry)| entry.stage == CellStage::Draining;
+        let count = self.members().len() + self.map.live_cells().filter(is_draining).count();
+        for slots in homes::fair_share(&self.goal_without_drains, cell, count) {
+            self.goal_without_drains.assign(slots, cell);
+            self.goal.assign(slots, cell);
+        }
+        // Its share is larger if the drains are carried out.
+        for slots in homes::fair_share(&self.goal, cell, self.members().len()) {
+            self.goal.assign(slots, cell);
         }
     }
 
@@ -118,10 +125,13 @@ impl Layout {
     }
 
     pub fn cancel_drain(&mut self, cell: CellId) {
-        for (slots, _) in self.goal_without_drains.runs().filter(|&(_, home)| home == cell) {
-            self.goal.assign(slots, cell);
+        self.set_stage(cell, CellStage::Active);
+        let members = self.members();
+        for (slots, home) in self.goal_without_drains.runs() {
+            if members.contains(&home) {
+                self.goal.assign(slots, home);
+            }
         }
-        self.activate(cell);
     }
 
     pub fn remove_cell(&mut self, cell: CellId, peak_bytes: u64) {
@@ -129,9 +139,13 @@ impl Layout {
         self.replaced.extend(self.map.cells[usize::from(cell.0)].seats.servers);
         self.final_drains.remove(&cell);
         self.set_stage(cell, CellStage::Removed);
-        let former = self.goal_without_drains.runs().filter(|&(_, home)| home == cell);
-        let given: Vec<_> = former.flat_map(|(slots, _)| self.goal.runs_within(slots)).collect();
-        given.into_iter().for_each(|(slots, home)| self.goal_without_drains.assign(slots, home));
+        let mut settled = self.goal.clone();
+        for (slots, home) in self.goal_without_drains.runs() {
+            if self.map.cell(home).is_some_and(|entry| entry.stage == CellStage::Draining) {
+                settled.assign(slots, home);
+            }
+        }
+        self.goal_without_drains = settled;
     }
 
     /// The cells that should be homes.

@@ -41,6 +41,8 @@ pub(crate) struct Context<'a> {
     /// Whether the replica holds its lease, so that no later leader can exist.
     pub leased: bool,
     pub seats: Seats,
+    /// The hosts that are running and hold the whole log.
+    pub hosts_in_step: [Option<ServerId>; 3],
     pub config: &'a Config,
     pub state: &'a State,
     pub outputs: &'a mut VecDeque<Output>,
@@ -67,8 +69,6 @@ pub(crate) struct Leader {
     round_gap: Duration,
     next_homes: Time,
     next_greeting: Time,
-    /// Since when this leader has known of coordinator seats in draining cells.
-    hosts_leaving_since: Option<Time>,
 }
 
 impl Leader {
@@ -89,7 +89,6 @@ impl Leader {
             round_gap: ROUND_GAP_MIN,
             next_homes: now,
             next_greeting: now + SILENCE,
-            hosts_leaving_since: None,
         }
     }
 
@@ -286,8 +285,9 @@ impl Leader {
         }
         let (now, permits) = (context.now, &context.state.permits);
         let permits_taken = permits.outstanding() + permits.cooling(self.clock(now));
-        let (roster, bids) = (&self.roster, &self.bids);
-        let survey = Survey { now, asked_at: self.elected_at, roster, bids, permits_taken };
+        let (roster, bids, hosts_in_step) = (&self.roster, &self.bids, context.hosts_in_step);
+        let survey =
+            Survey { now, asked_at: self.elected_at, hosts_in_step, roster, bids, permits_taken };
         self.docket.work_through(survey, &mut draft, context.outputs);
         if !self.docket.awaits_capacity(draft.map.settings.capacity_bytes) {
             limits::restore_capacity(&mut draft);
@@ -296,10 +296,10 @@ impl Leader {
         if let Some(span) = context.config.replace_after {
             survey.replace_silent(&mut draft, span.max(SILENCE));
         }
-        let has_leaving_hosts = !draining::leaving_hosts(&committed.map).is_empty();
-        let since = self.hosts_leaving_since.unwrap_or(now);
-        self.hosts_leaving_since = has_leaving_hosts.then_some(since);
-        Survey { asked_at: since, ..survey }.move_leaving_host(&mut draft);
+        // Only for a drain that is committed, so that a host in step has answered since its order.
+        if !draining::leaving_hosts(&committed.map).is_empty() {
+            survey.move_leaving_host(&mut draft);
+        }
         self.press_waiting_orders(context);
         draft
     }

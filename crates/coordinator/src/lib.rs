@@ -170,6 +170,7 @@ impl Coordinator {
             now,
             leased: self.replica.may_read(now),
             seats: self.replica.seats(),
+            hosts_in_step: self.replica.holders_in_step(now),
             config: &self.config,
             state: &self.state,
             outputs: &mut self.outputs,

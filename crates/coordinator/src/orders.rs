@@ -32,6 +32,7 @@ pub(crate) struct Survey<'a> {
     pub now: Time,
     /// When the change in hand was asked for. See [`Seating::asked_at`].
     pub asked_at: Time,
+    pub hosts_in_step: [Option<ServerId>; 3],
     pub roster: &'a Roster,
     pub bids: &'a Bids,
     /// Permits that are outstanding or cooling.
@@ -76,8 +77,15 @@ impl<'a> Survey<'a> {
     }
 
     pub fn seating(self, layout: &'a Layout) -> Seating<'a> {
-        let Self { now, asked_at, roster, .. } = self;
-        Seating { now, asked_at, map: &layout.map, replaced: &layout.replaced, roster }
+        let Self { now, asked_at, hosts_in_step, roster, .. } = self;
+        Seating {
+            now,
+            asked_at,
+            hosts_in_step,
+            map: &layout.map,
+            replaced: &layout.replaced,
+            roster,
+        }
     }
 
     /// A recent report from every cell that may hold anything.

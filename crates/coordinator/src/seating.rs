@@ -49,6 +49,8 @@ pub(crate) struct Seating<'a> {
     /// A seat changes hands only on heartbeats that came after this. An earlier one may be from a
     /// server that had already failed when the change was asked for.
     pub asked_at: Time,
+    /// What Raft says of the coordinator's own hosts, which is fresher than their heartbeats.
+    pub hosts_in_step: [Option<ServerId>; 3],
     pub map: &'a Map,
     pub replaced: &'a BTreeSet<ServerId>,
     pub roster: &'a Roster,
@@ -102,7 +104,7 @@ impl<'a> Seating<'a> {
         if let Some(other) = lagging.filter(|_| !self.is_new(group)) {
             return Err(format!("server {other}, which shares its group, is down or catching up"));
         }
-        let unheard = others().find(|&other| !self.roster.is_heard_since(self.asked_at, other));
+        let unheard = others().find(|&other| !self.is_answering(group, other));
         if let Some(other) = unheard.filter(|_| !self.is_new(group)) {
             return Err(format!("server {other}, which shares its group, has stopped answering"));
         }
@@ -119,6 +121,11 @@ impl<'a> Seating<'a> {
         };
         let best = candidates.iter().min_by_key(|it| (self.transience(it.id), crowding(it)));
         best.map(|server| server.id).ok_or_else(|| "there is no spare server".to_owned())
+    }
+
+    fn is_answering(self, group: Group, holder: ServerId) -> bool {
+        self.roster.is_heard_since(self.asked_at, holder)
+            && (group != Group::Coordinator || self.hosts_in_step.contains(&Some(holder)))
     }
 
     /// How likely a server is to be switched off soon. The lowest is the best choice for a seat.

@@ -149,6 +149,12 @@ impl Leadership {
         self.yielding_since.is_some_and(|since| now >= since + self.timing.lease * 2)
     }
 
+    /// Whether a follower holds `index`, and has answered a ping that was sent within one lease.
+    pub fn is_in_step(&self, now: Time, peer: Seat, index: u64) -> bool {
+        let follower = &self.followers[peer];
+        follower.held_index >= index && now < follower.answered + self.timing.lease
+    }
+
     /// Ranks followers as successors: the longest log, then the one that answered last.
     pub fn fitness(&self, peer: Seat) -> (u64, Time) {
         (self.followers[peer].held_index, self.followers[peer].answered)

@@ -317,6 +317,16 @@ impl Replica {
         self.leadership.is_some() && self.applied.term == self.state.term
     }
 
+    /// For each seat, its holder if this replica leads, and knows that holder to be running with
+    /// every entry of the log.
+    pub fn holders_in_step(&self, now: Time) -> [Option<ServerId>; 3] {
+        [0, 1, 2].map(|seat| {
+            let leadership = self.leadership.as_ref()?;
+            let in_step = seat == self.seat || leadership.is_in_step(now, seat, self.last_index());
+            in_step.then_some(self.state.seats.servers[seat])
+        })
+    }
+
     /// Whether this replica has come back, and so votes and acknowledges.
     pub fn joined(&self) -> bool {
         matches!(self.phase, Phase::Joined)

@@ -2,7 +2,7 @@
 //! disks at once: that is the limit of the promises.
 
 use huddle_store::memory::MemoryDisk;
-use huddle_wire::{Group, ServerId, probe};
+use huddle_wire::{CellStage, Group, ServerId, probe};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -173,7 +173,14 @@ impl World {
                 seats.servers.iter().filter(|&&it| it != me).map(|it| (it.0 as usize, group)),
             );
         }
-        if !mates.iter().all(|mate| self.checks.sound_disks.contains(mate)) {
+        // A seat of the coordinator that is leaving a draining cell is about to have an empty disk.
+        let is_leaving = |&host: &ServerId| {
+            let cell = map.cell_of(host).and_then(|cell| map.cell(cell));
+            cell.is_some_and(|cell| cell.stage == CellStage::Draining)
+        };
+        let hosts = map.coordinator.servers;
+        let is_second = hosts.contains(&me) && hosts.iter().any(|it| *it != me && is_leaving(it));
+        if is_second || !mates.iter().all(|mate| self.checks.sound_disks.contains(mate)) {
             return;
         }
         probe::hit(if backup.images.is_empty() {

@@ -112,6 +112,40 @@ fn a_cancelled_drain_gives_the_cell_its_own_slots_back() {
 }
 
 #[test]
+fn every_cell_has_a_fair_share_after_a_cell_is_added_during_a_drain_that_is_then_cancelled() {
+    let mut shop = Shop::open_with(9, 6, Settings { move_budget: 10, ..hashed() });
+    shop.order(Order::DrainCell(CellId(0))).unwrap();
+    shop.order(Order::AddCell).unwrap();
+    shop.trade_until("the new cell is a home", |shop| is_home_to_any(shop, CellId(2)));
+
+    shop.order(Order::CancelDrain(CellId(0))).unwrap();
+    shop.trade_until("each has a third of the slots", |shop| {
+        let mut counts = [0; 3];
+        for (slots, home) in shop.map().homes.runs() {
+            counts[usize::from(home.0)] += usize::from(slots.last.0 - slots.first.0) + 1;
+        }
+        counts.iter().all(|&count| count >= 65_536 / 3)
+    });
+}
+
+#[test]
+fn a_drain_moves_the_seat_of_a_dead_host_of_the_coordinator_first() {
+    let mut shop = Shop::open(9, 9);
+    let host = shop.coordinator_leader().unwrap();
+    let dead = (host + 1) % 3;
+    shop.wipe(dead);
+    shop.order(Order::DrainCell(CellId(0))).unwrap();
+    shop.trade_for(seconds(2));
+    assert!(
+        !shop.map().coordinator.servers.contains(&ServerId(dead))
+            || shop.map().coordinator.generation == 0
+    );
+
+    shop.trade_until("the cell is gone", |shop| shop.is_removed(CellId(0)));
+    shop.order(Order::SetMoveBudget(70_000)).unwrap();
+}
+
+#[test]
 fn a_drain_that_is_cancelled_at_any_moment_ends_or_leaves_a_working_cell() {
     let (mut cancelled, mut too_late) = (0, 0);
     for delay_ms in (0..3000).step_by(200) {

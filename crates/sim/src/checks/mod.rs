@@ -107,6 +107,9 @@ impl World {
         }
         if node.coordinator().is_some_and(|coordinator| coordinator.replica().joined()) {
             checks.sound_disks.insert((server, Group::Coordinator));
+        } else if node.coordinator().is_none() {
+            // If it gets a seat again, its disk is old or gone.
+            checks.sound_disks.remove(&(server, Group::Coordinator));
         }
         let Some(cell) = node.cell() else { return Ok(None) };
         let status = cell.status(host.clock.read(self.now));
