@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use huddle_replica::Position;
 use huddle_wire::data::{Edit, Read, Write};
+use huddle_wire::planted::{self, Bug};
 use huddle_wire::{Time, UnixMillis, probe};
 
 use crate::Cell;
@@ -94,7 +95,10 @@ impl Cell {
 
     /// When the next sweep is due.
     pub(crate) fn sweep_at(&self) -> Time {
-        if self.leader.is_none() || self.expiry.sweeping.is_some() {
+        if self.leader.is_none()
+            || self.expiry.sweeping.is_some()
+            || planted::is_on(Bug::NeverSweep)
+        {
             return Time::NEVER;
         }
         let soonest = self.base.state.expiry_floor.expires_at;

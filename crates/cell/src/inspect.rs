@@ -2,9 +2,10 @@
 
 use huddle_wire::control::CellStatus;
 use huddle_wire::moves::Verdict;
-use huddle_wire::{CellId, KeyHash, MoveId, Time};
+use huddle_wire::{CellId, KeyHash, MoveId, Time, UnixMillis};
 
 use crate::Cell;
+use crate::item::Stored;
 use crate::purpose::Purpose;
 use crate::state::{Header, ItemKey, Life, Record, Section, State, charge_bytes, scan_keys};
 
@@ -15,6 +16,8 @@ pub struct Inspection {
     pub is_home: bool,
     /// The epoch and stored bytes of the item, if the cell owns it. A tombstone has no bytes.
     pub owned: Option<(u64, Option<Vec<u8>>)>,
+    /// The expiry of the item, if the cell owns it and it has one.
+    pub expires_at: Option<UnixMillis>,
     /// The cell and epoch that its pointer names, if it has one.
     pub pointer: Option<(CellId, u64)>,
     /// The moves that have it staged here.
@@ -89,6 +92,7 @@ impl Cell {
         Inspection {
             is_home: state.slots.is_home(item_key.hash.slot()),
             owned: owned.map(|item| (item.epoch, item.value.map(<[u8]>::to_vec))),
+            expires_at: owned.and_then(|item| Stored::parse(item.value?).expires_at),
             pointer,
             staged_by: staged.copied().collect(),
             released_by: released.collect(),
@@ -111,6 +115,11 @@ impl Cell {
     /// The moves that are staged in this cell.
     pub fn staged_moves(&self) -> impl Iterator<Item = MoveId> {
         self.base.state.incoming.keys().copied()
+    }
+
+    /// Whether the counts of keys and the index of expiries match the items. It reads every record.
+    pub fn census_is_true(&self) -> bool {
+        self.base.state.census_is_true(self.base.replica.table())
     }
 
     /// Adds up what the table really holds, without the running totals. It visits every record,

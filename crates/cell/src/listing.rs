@@ -12,11 +12,12 @@ use bytes::Bytes;
 use huddle_wire::data::{Redirect, Refusal, ReplyBody};
 use huddle_wire::keyspace::{Cursor, Database, List, Page};
 use huddle_wire::limits::FRAME_BYTES_MAX;
+use huddle_wire::planted::{self, Bug};
 use huddle_wire::{KeyHash, SlotRange, Time};
 
 use crate::Cell;
 use crate::purpose::Asker;
-use crate::state::{Section, Tenure, scan_keys};
+use crate::state::{Header, Section, Tenure, scan_keys};
 
 /// A page ends after this many records of any database. Guessed: as long as a few large queries.
 const PAGE_RECORDS_MAX: usize = 1024;
@@ -51,14 +52,16 @@ impl Cell {
         let last_hash = KeyHash(u64::from(run.last.0) << 48 | u64::MAX >> 16);
         let mut page = Page { keys: Vec::new(), next: Cursor(Cursor::of(last_hash).0 + 1) };
         let (mut records, mut key_bytes, mut previous) = (0, 0, None);
-        scan_keys(self.base.replica.table(), Section::Records, from, |key, _| {
+        scan_keys(self.base.replica.table(), Section::Records, from, |key, head| {
             let cursor = Cursor::of(key.hash);
             let is_full = page.keys.len() >= list.count as usize || records >= PAGE_RECORDS_MAX;
             if cursor >= page.next || (is_full && previous.is_some_and(|it| it < cursor)) {
                 page.next = page.next.min(cursor);
                 return false;
             }
-            if list.database.is_none_or(|it| it == Database::of(key.bytes)) {
+            let is_skipped =
+                planted::is_on(Bug::ScanSkipsPointers) && Header::decode(head).owned().is_none();
+            if list.database.is_none_or(|it| it == Database::of(key.bytes)) && !is_skipped {
                 page.keys.push(Bytes::copy_from_slice(key.bytes));
                 key_bytes += key.bytes.len();
             }

@@ -6,6 +6,10 @@
 //! double the search. So one whose value somebody saw must have taken effect by then. The others
 //! become spares, each of which may be spent once to explain an answer that nothing else does. The
 //! conditions of unknown writes are ignored: that can excuse a history, but never accuse one.
+//!
+//! That is the model of plain strings. [`commands`] has one for hashes, counters and expiries.
+
+pub mod commands;
 
 use std::collections::HashMap;
 use std::time::Duration;

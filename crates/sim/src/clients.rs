@@ -103,7 +103,10 @@ impl World {
 
     pub fn chase(&mut self, key: usize) -> Checked {
         let router = self.random.random_range(0..self.routers.len());
-        self.read(router, vec![key], Want::Values)
+        match self.commands {
+            Some(_) => self.send_reads(router, vec![key]),
+            None => self.read(router, vec![key], Want::Values),
+        }
     }
 
     fn read(&mut self, router: usize, mut keys: Vec<usize>, want: Want) -> Checked {
@@ -221,6 +224,9 @@ impl World {
 
     /// A router has died: its reads have no answer, and its writes have unknown outcomes.
     pub fn abandon_operations(&mut self, router: usize) {
+        if self.commands.is_some() {
+            self.abandon_commands(router);
+        }
         self.clients.reads.retain(|&(at, _), _| at != router);
         self.checks.fanout.forget(router);
         let open = self.clients.writes.iter().filter(|((at, _), _)| *at == router);

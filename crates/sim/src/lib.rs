@@ -8,6 +8,7 @@
 
 mod checks;
 mod clients;
+mod commands;
 mod faults;
 mod founding;
 mod network;
@@ -63,9 +64,21 @@ impl Tally {
     }
 }
 
+/// What the clients do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Workload {
+    /// They get, set, compare and delete plain strings.
+    #[default]
+    Strings,
+    /// They also use hashes, counters, expiries, databases and scans, while clocks jump.
+    Commands,
+}
+
 /// How to run seeds.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
+    /// What the clients do.
+    pub workload: Workload,
     /// A bug to plant.
     pub bug: Option<Bug>,
     /// Print every step.
@@ -78,7 +91,7 @@ pub struct Options {
 pub fn run(seed: u64, options: Options) -> Tally {
     planted::plant(options.bug);
     probe::take();
-    let mut world = world::World::new(seed, options.trace);
+    let mut world = world::World::new(seed, options.workload, options.trace);
     let result = catch_unwind(AssertUnwindSafe(|| world.run())).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic");

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use huddle_sim::{Options, run_all};
+use huddle_sim::{Options, Workload, run_all};
 use huddle_wire::planted::Bug;
 
 /// Runs whole clusters under seeded faults, and checks every promise.
@@ -17,6 +17,9 @@ struct Args {
     /// How many seeds to run.
     #[arg(long, default_value_t = 2000)]
     seeds: u64,
+    /// What the clients do.
+    #[arg(long, value_enum, default_value_t)]
+    workload: Workload,
     /// How many to run at once; by default, one for each core.
     #[arg(long)]
     threads: Option<usize>,
@@ -38,7 +41,12 @@ fn parse_bug(name: &str) -> Result<Bug, String> {
 fn main() -> ExitCode {
     let args = Args::parse();
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let options = Options { bug: args.plant, trace: args.trace, stop_at_first: false };
+    let options = Options {
+        workload: args.workload,
+        bug: args.plant,
+        trace: args.trace,
+        stop_at_first: false,
+    };
     let tally =
         run_all(args.first..args.first + args.seeds, args.threads.unwrap_or(cores), options);
     for (name, hits) in tally.probes.iter().filter(|_| args.probes) {

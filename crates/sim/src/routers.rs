@@ -122,8 +122,14 @@ impl World {
                 let link = *links.get(&(server, Port::Peer)).expect("controls go on open links");
                 self.send_to_server(link, ToServer::Control(control));
             }
+            Output::Answered(ticket, answered) if self.commands.is_some() => {
+                self.reads_answered(router, ticket, &answered)?;
+            }
+            Output::Written(ticket, results) if self.commands.is_some() => {
+                self.commands_written(router, ticket, &results);
+            }
             Output::Answered(ticket, answered) => self.answered(router, ticket, &answered)?,
-            Output::Listed(..) => unreachable!("no client scans"),
+            Output::Listed(ticket, page) => self.listed(router, ticket, page)?,
             Output::Written(ticket, results) => self.written(router, ticket, &results),
         }
         Ok(())

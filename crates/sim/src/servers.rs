@@ -160,6 +160,9 @@ impl World {
     pub fn step_server(&mut self, server: usize, input: impl FnOnce(&mut Node, Time)) -> Checked {
         let host = &mut self.servers[server];
         let (Some(node), now) = (&mut host.node, host.clock.read(self.now)) else { return Ok(()) };
+        if let Some(commands) = &self.commands {
+            node.set_wall_clock(commands.wall_clocks.of(server, self.now, now));
+        }
         input(node, now);
         // A real shell takes in several inputs before it lets the node work.
         if self.random.random_bool(0.05) {

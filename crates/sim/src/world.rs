@@ -11,13 +11,14 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxBuildHasher;
 
-use crate::Tally;
 use crate::checks::{Checked, Checks, Promise, Violation};
 use crate::clients::Clients;
+use crate::commands::Commands;
 use crate::network::{Network, Process};
 use crate::routers::RouterHost;
 use crate::scenario::Scenario;
 use crate::servers::Server;
+use crate::{Tally, Workload};
 
 /// True time, which no process can read.
 pub(crate) type Micros = u64;
@@ -86,6 +87,8 @@ pub(crate) struct World {
     pub routers: Vec<RouterHost>,
     pub network: Network,
     pub clients: Clients,
+    /// The clients of the workload of commands. They use only the keys of `clients`.
+    pub commands: Option<Commands>,
     pub checks: Checks,
     pub tally: Tally,
     pub is_stormy: bool,
@@ -95,10 +98,13 @@ pub(crate) struct World {
 }
 
 impl World {
-    pub fn new(seed: u64, trace: bool) -> Self {
+    pub fn new(seed: u64, workload: Workload, trace: bool) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
         let scenario = Scenario::choose(&mut random);
         let servers = scenario.founders + scenario.spares;
+        let mut clients = Clients::new(seed, scenario.keys);
+        let commands = (workload == Workload::Commands)
+            .then(|| Commands::new(&mut random, servers, &mut clients.keys));
         Self {
             now: 0,
             servers: (0..servers).map(|_| Server::new(Clock::new(&mut random))).collect(),
@@ -108,7 +114,8 @@ impl World {
                 .map(|_| RouterHost::new(Clock::new(&mut random)))
                 .collect(),
             network: Network::default(),
-            clients: Clients::new(seed, scenario.keys),
+            clients,
+            commands,
             checks: Checks::new(&scenario),
             tally: Tally::default(),
             is_stormy: true,
@@ -134,6 +141,9 @@ impl World {
         self.come_to_rest()?;
         self.await_drains()?;
         self.come_to_rest()?;
+        if self.commands.is_some() {
+            return self.conclude_commands();
+        }
         self.read_everything()?;
         self.check_histories()
     }
@@ -180,6 +190,7 @@ impl World {
             _ if !self.is_stormy => return Ok(()),
             Event::Chase(key) => return self.chase(key),
             Event::CancelDrain(cell) => return self.give(Order::CancelDrain(cell)),
+            Event::Operation if self.commands.is_some() => self.send_commands()?,
             Event::Operation => self.operate()?,
             Event::OperatorMove => self.order_move()?,
             Event::OperatorOrder => self.order_change()?,

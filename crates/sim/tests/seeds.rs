@@ -1,10 +1,11 @@
 //! The fault simulation as a test: it finds nothing wrong, it reaches the rare paths, it replays,
 //! and it does find each planted bug.
 
-use huddle_sim::{Options, Promise, Tally, run_all};
+use huddle_sim::{Options, Promise, Tally, Workload, run_all};
 use huddle_wire::planted::Bug;
 
 const SEEDS: u64 = 2000;
+const COMMAND_SEEDS: u64 = 500;
 
 fn run(seeds: u64, options: Options) -> Tally {
     run_all(0..seeds, std::thread::available_parallelism().map_or(1, usize::from), options)
@@ -53,7 +54,28 @@ fn every_promise_holds_and_the_rare_paths_run() {
 }
 
 #[test]
+fn hashes_counters_expiries_and_scans_keep_every_promise_while_clocks_jump() {
+    let tally = run(COMMAND_SEEDS, Options { workload: Workload::Commands, ..Options::default() });
+    assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
+    let probes = [
+        "sim: a clock was set back",
+        "sim: a scan ended",
+        "cell: an item expired",
+        "cell: a read waited for an item to expire",
+        "cell: a copy was revoked before its expiry",
+        "cell: slots changed hands",
+        "cell: a write found no room",
+        "router: a write's outcome is unknown",
+    ];
+    for probe in probes {
+        assert!(tally.probes.contains_key(probe) || !cfg!(debug_assertions), "never ran: {probe}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
+    let commands = Options { workload: Workload::Commands, ..Options::default() };
+    assert_eq!(run(20, commands), run(20, commands));
     assert_eq!(run(40, Options::default()), run(40, Options::default()));
 }
 
@@ -75,9 +97,21 @@ fn every_planted_bug_is_caught() {
             }
             Bug::ReusePermitEarly => &[Promise::Budget],
             Bug::UncountedRedirect => &[Promise::Fanout],
+            Bug::ExpireOnOwnClock | Bug::ScanSkipsPointers | Bug::RepeatUnknownWrite => {
+                &[Promise::Latest]
+            }
+            Bug::NeverSweep => &[Promise::Rest],
             Bug::StageBeyondCapacity => &[Promise::Capacity],
         };
-        let tally = run(SEEDS, Options { bug: Some(bug), stop_at_first: true, trace: false });
+        let workload = match bug {
+            Bug::ExpireOnOwnClock
+            | Bug::NeverSweep
+            | Bug::ScanSkipsPointers
+            | Bug::RepeatUnknownWrite => Workload::Commands,
+            _ => Workload::Strings,
+        };
+        let tally =
+            run(SEEDS, Options { workload, bug: Some(bug), stop_at_first: true, trace: false });
         let caught = tally.violations.values().any(|found| broken.contains(&found.promise));
         assert!(caught, "{bug:?} should break {broken:?}, but: {:?}", tally.violations);
     }

@@ -35,13 +35,21 @@ pub enum Bug {
     SkipRevocation,
     /// A target stages items that don't fit.
     StageBeyondCapacity,
+    /// A replica answers "absent" as soon as its own clock has passed an item's expiry.
+    ExpireOnOwnClock,
+    /// A leader deletes expired items only when somebody asks for them.
+    NeverSweep,
+    /// A home leaves out of a scan the keys whose items have moved away.
+    ScanSkipsPointers,
+    /// A router sends a write again when its outcome is unknown.
+    RepeatUnknownWrite,
     /// Two replicas count a third again while their disks still say that it is excluded.
     CountExcludedReplica,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 17] = [
         Self::AcknowledgeBeforeSync,
         Self::ReadOnExpiredLease,
         Self::ReleaseChangedItem,
@@ -54,6 +62,10 @@ impl Bug {
         Self::IgnoreLeaseHolders,
         Self::SkipRevocation,
         Self::StageBeyondCapacity,
+        Self::ExpireOnOwnClock,
+        Self::NeverSweep,
+        Self::ScanSkipsPointers,
+        Self::RepeatUnknownWrite,
         Self::CountExcludedReplica,
     ];
 

@@ -24,6 +24,7 @@ use bytes::{Buf, Bytes};
 use huddle_wire::UnixMillis;
 use huddle_wire::data::{Answer, CopyOffer, Read};
 use huddle_wire::item::{Kind, Projection};
+use huddle_wire::planted::{self, Bug};
 
 pub(crate) use draft::Draft;
 pub(crate) use stored::{HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored};
@@ -58,7 +59,7 @@ pub(crate) fn answer(
 ) -> Option<Answer> {
     let stored = Stored::parse(&bytes);
     if stored.is_due(wall_time) {
-        return None;
+        return planted::is_on(Bug::ExpireOnOwnClock).then_some(Answer::Absent);
     }
     Some(match (question, stored.kind) {
         (Question::String, Kind::String) => {

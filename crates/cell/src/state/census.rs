@@ -5,10 +5,10 @@
 
 use bytes::Bytes;
 use huddle_store::Table;
-use huddle_wire::keyspace::Database;
+use huddle_wire::keyspace::{DATABASES, Database, KeyCount};
 use huddle_wire::{KeyHash, UnixMillis};
 
-use super::layout::{Header, ItemKey, Section};
+use super::layout::{Header, ItemKey, Section, scan_keys};
 use super::{Applier, State};
 
 /// What the census knows of an item.
@@ -70,6 +70,30 @@ impl State {
         });
         self.expiry_floor = first.unwrap_or(ExpiryPlace::LAST);
         keys
+    }
+
+    /// Counts and indexes every item afresh, and compares.
+    pub fn census_is_true(&self, table: &dyn Table) -> bool {
+        let (mut counts, mut expiries) = ([KeyCount::default(); DATABASES], Vec::new());
+        scan_keys(table, Section::Records, KeyHash(0), |key, head| {
+            let Some(Counted { expires_at }) = Counted::of(Some(Header::decode(head))) else {
+                return true;
+            };
+            let count = &mut counts[Database::of(key.bytes).number()];
+            count.keys += 1;
+            count.expiring += u64::from(expires_at.is_some());
+            let place = expires_at.map(|expires_at| ExpiryPlace { expires_at, hash: key.hash });
+            expiries.extend(place.map(|place| (place, key.bytes.to_vec())));
+            true
+        });
+        expiries.sort_unstable();
+        let mut indexed = Vec::new();
+        table.scan(&[Section::Expiries as u8], &mut |table_key, _| {
+            let entry = ExpiryPlace::parse(table_key);
+            entry.map(|(place, key)| indexed.push((place, key.to_vec()))).is_some()
+        });
+        let is_above_floor = indexed.first().is_none_or(|(place, _)| *place >= self.expiry_floor);
+        counts == self.totals.key_counts && indexed == expiries && is_above_floor
     }
 }
 

@@ -9,6 +9,7 @@ mod founding;
 mod harness;
 mod hints;
 mod hostile;
+mod items;
 mod leases;
 mod moves;
 mod overload;

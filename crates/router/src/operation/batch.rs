@@ -7,6 +7,7 @@
 
 use huddle_wire::data::{Outcome, Reply, ReplyBody, RequestBody, Write};
 use huddle_wire::limits::{REQUEST_KEYS_MAX, WRITE_BYTES_MAX};
+use huddle_wire::planted::{self, Bug};
 use huddle_wire::{CellId, RequestId, Time, probe};
 
 use super::Failure;
@@ -123,6 +124,9 @@ impl Batch {
         match failure {
             Failure::Late => {}
             Failure::Unsent | Failure::Refused => {
+                self.search.for_awaiting(id, flight, |trail: &mut Trail| trail.retry(now));
+            }
+            Failure::Lost if planted::is_on(Bug::RepeatUnknownWrite) => {
                 self.search.for_awaiting(id, flight, |trail: &mut Trail| trail.retry(now));
             }
             Failure::Lost => {

@@ -1,6 +1,7 @@
 //! Once faults stop, the cluster comes to rest: every server is ready, every move has ended,
-//! nothing is staged, and the coordinator has every permit back or counted as spent.
+//! nothing is staged, expired items are gone unread, and the coordinator has every permit back or counted as spent.
 
+use crate::commands::Commands;
 use crate::world::World;
 
 impl World {
@@ -8,8 +9,13 @@ impl World {
     pub fn unrest(&self) -> Option<String> {
         let processes_awake = self.processes().iter().all(|&it| self.paused_until(it) <= self.now);
         let routers_up = self.routers.iter().all(|host| host.router.is_some());
-        if !(processes_awake && routers_up && self.clients.is_idle()) {
+        let is_idle =
+            self.clients.is_idle() && self.commands.as_ref().is_none_or(Commands::is_idle);
+        if !(processes_awake && routers_up && is_idle) {
             return Some("a router is down, or an operation has no answer".into());
+        }
+        if let Some(server) = self.server_with_overdue_item() {
+            return Some(format!("server {server} still holds an item that has expired"));
         }
         let map = self.newest_map();
         if map.as_ref().is_some_and(|it| it.settings.capacity_bytes != it.promised.capacity_bytes) {

@@ -1,0 +1,221 @@
+//! Expiries, hashes and scans, at sizes and moments that the fault simulation seldom reaches.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_router::{Answered, Change, Found, Output, Want, Written};
+use huddle_wire::codec::Message;
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::coordination::Order;
+use huddle_wire::item::{Deadline, Expiry, Operation, Projection, Value};
+use huddle_wire::keyspace::{Cursor, Database, List, Page};
+use huddle_wire::limits::{FRAME_BYTES_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
+use huddle_wire::{CellId, KeyHash, RequestId, Settings, WallClock};
+
+use crate::harness::Packet;
+use crate::shop::{ITEMS, Shop, key};
+
+const HOUR_MILLIS: i64 = 3_600_000;
+/// Items that the shop doesn't stock.
+const CARTS: Range<u32> = 1000..1020;
+
+fn set_for(key: Bytes, value: impl Into<Bytes>, millis: i64) -> Change {
+    Change::run(key, vec![Operation::set(value, Expiry::Set(Deadline::AfterMillis(millis)))])
+}
+
+fn run_all(shop: &mut Shop, changes: Vec<Change>) -> Vec<Value> {
+    let values = |written| match written {
+        Written::Ran(values) => values,
+        other => panic!("a write ended as {other:?}"),
+    };
+    shop.try_change(changes).into_iter().flat_map(values).collect()
+}
+
+fn project(shop: &mut Shop, asked: Vec<(Bytes, Projection)>, want: Want) -> Answered {
+    let now = shop.now;
+    let ticket = shop.router().project(now, asked, want).unwrap();
+    let Output::Answered(_, answered) = shop.finish(ticket) else { unreachable!() };
+    answered
+}
+
+fn list(shop: &mut Shop, from: Cursor, count: u32) -> Page {
+    let now = shop.now;
+    let ticket = shop.router().list(now, List { from, database: None, count }).unwrap();
+    let Output::Listed(_, page) = shop.finish(ticket) else { unreachable!() };
+    page.expect("a home answers")
+}
+
+fn set_clocks(shop: &mut Shop, servers: impl IntoIterator<Item = u32>, ahead_millis: i64) {
+    for server in servers {
+        shop.node(server).set_wall_clock(WallClock { offset_micros: ahead_millis * 1000 });
+    }
+}
+
+fn count_present(shop: &mut Shop, items: Range<u32>) -> usize {
+    let found = shop.query(items, Want::Values).found;
+    assert!(!found.contains(&Found::Unreachable));
+    found.iter().filter(|found| matches!(found, Found::Value(_))).count()
+}
+
+fn total_bytes(shop: &Shop) -> u64 {
+    shop.map().live_cells().map(|(cell, _)| shop.status_of(cell).bytes).sum()
+}
+
+#[test]
+fn a_follower_whose_clock_is_ahead_expires_nothing() {
+    let mut shop = Shop::open(3, 3);
+    run_all(&mut shop, CARTS.map(|cart| set_for(key(cart), "tea", 60_000)).collect());
+    let leader = shop.leader_of(CellId(0)).unwrap();
+    set_clocks(&mut shop, (0..3).filter(|&server| server != leader), HOUR_MILLIS);
+    (0..50).for_each(|_| assert_eq!(count_present(&mut shop, CARTS), CARTS.len()));
+}
+
+#[test]
+fn an_expired_key_stays_gone_when_every_clock_is_set_back_and_the_leader_dies() {
+    let mut shop = Shop::open(3, 3);
+    run_all(&mut shop, CARTS.map(|cart| set_for(key(cart), "tea", 60_000)).collect());
+    set_clocks(&mut shop, 0..3, HOUR_MILLIS);
+    assert_eq!(count_present(&mut shop, CARTS), 0);
+    set_clocks(&mut shop, 0..3, 0);
+    let leader = shop.leader_of(CellId(0)).unwrap();
+    shop.kill(leader);
+    assert_eq!(count_present(&mut shop, CARTS), 0);
+
+    // The hour that never was hasn't spoilt later expiries.
+    shop.wait_until("there is a leader", |cluster| {
+        cluster.nodes().any(|(_, node)| node.cell().is_some_and(|cell| cell.replica().leads()))
+    });
+    run_all(&mut shop, CARTS.map(|cart| set_for(key(cart), "pot", 60_000)).collect());
+    assert_eq!(count_present(&mut shop, CARTS), CARTS.len());
+}
+
+#[test]
+fn items_that_have_moved_expire_unread_and_leave_no_byte_behind() {
+    let mut shop = Shop::open(6, 6);
+    let bytes_before = total_bytes(&shop);
+    run_all(&mut shop, CARTS.map(|cart| set_for(key(cart), "tea", 20_000)).collect());
+    assert!(shop.gather(CARTS, CellId(0)) > 0);
+    assert_eq!(count_present(&mut shop, CARTS), CARTS.len());
+    shop.wait_until("their space is free", |cluster| {
+        let cells = cluster.nodes().filter_map(|(_, node)| node.status(cluster.now).cell);
+        cells.map(|cell| cell.bytes).sum::<u64>() == 3 * bytes_before
+    });
+}
+
+#[test]
+fn a_read_never_waits_for_the_sweep_of_many_items_that_expire_at_once() {
+    let mut shop = Shop::open(3, 3);
+    let (many, bytes_before) = (1000..21_000, total_bytes(&shop));
+    run_all(&mut shop, many.clone().map(|item| set_for(key(item), "tea", 60_000)).collect());
+    let bytes_full = total_bytes(&shop);
+    set_clocks(&mut shop, 0..3, HOUR_MILLIS);
+    assert_eq!(count_present(&mut shop, many.start..many.start + 100), 0);
+    shop.write(ITEMS);
+    assert!(total_bytes(&shop) > bytes_full / 2, "the sweep goes a batch at a time");
+    shop.run(Duration::from_secs(5));
+    assert_eq!(total_bytes(&shop), bytes_before);
+}
+
+#[test]
+fn the_largest_key_and_value_move_with_their_database_and_expiry() {
+    let mut shop = Shop::open(6, 6);
+    let mut name = Bytes::from(vec![b'k'; KEY_BYTES_MAX]);
+    Database::new(15).unwrap().qualify(&mut name);
+    run_all(&mut shop, vec![set_for(name.clone(), vec![7; VALUE_BYTES_MAX], HOUR_MILLIS)]);
+    let whole = |shop: &mut Shop| {
+        project(shop, vec![(name.clone(), Projection::Item)], Want::Presence).found
+    };
+    let before = whole(&mut shop);
+
+    let home = shop.map().home(KeyHash::of(&name));
+    let (leader, target) = (shop.leader_of(home).unwrap(), CellId(1 - home.0));
+    shop.tell(leader, Control::Move { id: RequestId(1), target, keys: vec![name.clone()] });
+    shop.wait_until("it has moved", |cluster| !cluster.notices.is_empty());
+    assert!(matches!(shop.notices.remove(0), Notice::Moved { count: 1, .. }));
+    assert!(whole(&mut shop) == before && matches!(before[..], [Found::Projected(Value::Item(_))]));
+
+    shop.order(Order::DrainCell(home)).unwrap();
+    shop.trade_until("its first home is gone", |shop| shop.is_removed(home));
+    assert!(whole(&mut shop) == before);
+}
+
+#[test]
+fn writes_that_return_more_than_a_frame_holds_are_each_applied_once() {
+    let mut shop = Shop::open(3, 3);
+    let too_long = |packet: &Packet| matches!(packet, Packet::Reply(_, reply) if reply.to_bytes().len() > FRAME_BYTES_MAX);
+    shop.loses = Box::new(too_long);
+    let value = Bytes::from(vec![7; VALUE_BYTES_MAX]);
+    CARTS.for_each(|cart| shop.change(vec![Change::set(key(cart), value.clone())]));
+    let take = |cart| Change::run(key(cart), vec![Operation::GetDelete]);
+    let taken = run_all(&mut shop, CARTS.map(take).collect());
+    assert!(taken == vec![Value::Bytes(value); CARTS.len()]);
+}
+
+#[test]
+fn only_the_fields_asked_for_cross_the_network() {
+    let mut shop = Shop::open(3, 3);
+    let fields = vec![("price".into(), "4.50".into()), ("photo".into(), vec![7; 100_000].into())];
+    run_all(&mut shop, vec![Change::run("tea", vec![Operation::SetFields(fields)])]);
+    shop.loses = Box::new(
+        |packet| matches!(packet, Packet::Reply(_, reply) if reply.to_bytes().len() > 200),
+    );
+
+    let price = || Projection::Fields(vec!["price".into(), "colour".into()]);
+    let tea =
+        [price(), Projection::TimeToLive, Projection::String, price()].map(|it| ("tea".into(), it));
+    let others =
+        [(key(0), Projection::String), (key(1), Projection::Length), ("cup".into(), price())];
+    let answered = project(&mut shop, tea.into_iter().chain(others).collect(), Want::Values);
+    let price = Found::Projected(Value::List(vec![Some("4.50".into()), None]));
+    let expected = [
+        price.clone(),
+        Found::Projected(Value::Integer(-1)),
+        Found::Projected(Value::Error(huddle_wire::item::ItemError::WrongType)),
+        price,
+        Found::Value("write 1".into()),
+        Found::Projected(Value::Integer(7)),
+        Found::Absent(CellId(0)),
+    ];
+    assert_eq!((&answered.found[..], answered.fanout), (&expected[..], 1));
+}
+
+#[test]
+fn hashes_that_are_read_together_gather_unless_they_are_only_peeked_at() {
+    let mut shop = Shop::open_with(9, 9, Settings::default());
+    let fields = || vec![Operation::SetFields(vec![("price".into(), "4.50".into())])];
+    run_all(&mut shop, CARTS.map(|cart| Change::run(key(cart), fields())).collect());
+    let read_often = |shop: &mut Shop, want| {
+        let asked: Vec<_> = CARTS.map(|cart| (key(cart), Projection::AllFields)).collect();
+        for _ in 0..600 {
+            project(shop, asked.clone(), want);
+            shop.run(Duration::from_millis(30));
+        }
+        project(shop, asked, want).fanout
+    };
+    assert_eq!(read_often(&mut shop, Want::Presence), 3);
+    assert_eq!(read_often(&mut shop, Want::Values), 1);
+}
+
+#[test]
+fn a_scan_returns_each_key_once_while_items_move_and_a_cell_drains() {
+    let mut shop = Shop::open(9, 9);
+    let (mut from, mut keys, mut pages) = (Cursor(0), Vec::new(), 0);
+    let lasting = 2000..2200;
+    shop.change(lasting.clone().map(|item| Change::set(key(item), "tea")).collect());
+    while from < Cursor::END {
+        let page = list(&mut shop, from, 20);
+        (from, pages) = (page.next, pages + 1);
+        keys.extend(page.keys);
+        // Each time, everything goes to the other end of the order of cells.
+        match pages {
+            ..8 => drop(shop.gather(lasting.clone(), CellId(pages % 2 * 2))),
+            8 => drop(shop.order(Order::DrainCell(CellId(1))).unwrap()),
+            _ => shop.run(Duration::from_millis(150)),
+        }
+    }
+    let distinct = BTreeSet::from_iter(&keys);
+    assert_eq!(distinct.len(), keys.len());
+    assert!(lasting.into_iter().all(|item| distinct.contains(&key(item))));
+}

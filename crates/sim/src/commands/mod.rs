@@ -1,0 +1,314 @@
+//! The clients of [`Workload::Commands`](crate::Workload): hashes, counters, expiries, several
+//! commands at one instant, and scans, in three databases, under clocks that differ and jump.
+//!
+//! Everything that they learn goes into each key's history. So does each page of a scan: a key that
+//! it should have covered and left out must have been absent at some instant meanwhile.
+
+mod translate;
+mod wall_clocks;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use huddle_history::commands::{
+    Call, Command, Reply, UNKNOWN_CALLS_MAX, draw_reads, draw_writes, search,
+};
+use huddle_router::{Answered, Change, Found, Ticket, Want, Written};
+use huddle_wire::item::{ItemError, Value};
+use huddle_wire::keyspace::{Cursor, Database, List, Page};
+use huddle_wire::{KeyHash, probe};
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use crate::checks::{Checked, Promise, ensure};
+use crate::scenario::pick;
+use crate::world::{Event, MILLISECOND, Micros, World};
+use wall_clocks::WallClocks;
+
+/// Each key has this many writers, who wait for their answers. It bounds the checker's search.
+const WRITERS_PER_KEY: usize = 3;
+/// So many pages may be awaited at once. Each is a call on many keys, so this bounds the search too.
+const LISTERS: usize = 2;
+const DATABASES: [usize; 4] = [0, 0, 1, 15];
+
+pub(crate) struct Commands {
+    pub wall_clocks: WallClocks,
+    histories: Vec<Vec<Call>>,
+    unknown_calls: Vec<usize>,
+    open: BTreeMap<(usize, Ticket), Open>,
+    /// The next page of the scan, which any router may be asked for.
+    scan: List,
+    keys_unreachable: u64,
+    /// Orders every start and end.
+    instant: u64,
+}
+
+/// An operation that a router has begun.
+struct Open {
+    start: u64,
+    started_at: Micros,
+    asked: Asked,
+}
+
+enum Asked {
+    Read(Vec<(usize, Vec<Command>)>),
+    Write(Vec<(usize, Vec<Command>)>),
+    List(List),
+}
+
+impl Commands {
+    /// Puts `keys` into their databases.
+    pub fn new(random: &mut SmallRng, servers: usize, keys: &mut [Bytes]) -> Self {
+        keys.iter_mut().for_each(|key| any_database(random).qualify(key));
+        Self {
+            wall_clocks: WallClocks::new(random, servers),
+            histories: vec![Vec::new(); keys.len()],
+            unknown_calls: vec![0; keys.len()],
+            open: BTreeMap::new(),
+            scan: List { from: Cursor(0), database: None, count: 2 },
+            keys_unreachable: 0,
+            instant: 0,
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    fn may_write(&self, key: usize) -> bool {
+        let writes = |open: &&Open| matches!(&open.asked, Asked::Write(all) if all.iter().any(|it| it.0 == key));
+        let writers = self.open.values().filter(writes).count();
+        writers < WRITERS_PER_KEY && writers + self.unknown_calls[key] < UNKNOWN_CALLS_MAX
+    }
+
+    fn tick(&mut self) -> u64 {
+        self.instant += 1;
+        self.instant
+    }
+}
+
+fn any_database(random: &mut SmallRng) -> Database {
+    Database::new(pick(random, &DATABASES)).expect("there are 16")
+}
+
+impl World {
+    fn commands(&mut self) -> &mut Commands {
+        self.commands.as_mut().expect("this is the workload of commands")
+    }
+
+    pub fn send_commands(&mut self) -> Checked {
+        let router = self.random.random_range(0..self.routers.len());
+        if let Some(commands) = self.commands.as_mut().filter(|_| self.random.random_ratio(1, 20)) {
+            commands.wall_clocks.set_one(&mut self.random);
+        }
+        if self.random.random_ratio(1, 8) {
+            return self.send_list(router);
+        }
+        if self.random.random_bool(self.scenario.write_odds) {
+            return self.send_writes(router);
+        }
+        // The sets overlap as the other workload's do, so that items are gathered and copied.
+        let count = self.clients.keys.len();
+        let (set, sets) = (self.random.random_range(0..count.div_ceil(10)), count.div_ceil(10));
+        let mut keys: Vec<_> = (0..count).filter(|key| *key < 2 || key % sets == set).collect();
+        keys.retain(|_| self.random.random_bool(0.8));
+        self.send_reads(router, keys)
+    }
+
+    pub fn send_reads(&mut self, router: usize, mut keys: Vec<usize>) -> Checked {
+        // One router's open queries share no key, which is how the observer tells them apart.
+        keys.retain(|&key| !self.checks.fanout.is_asked(router, &self.clients.keys[key]));
+        let names: Vec<_> = keys.iter().map(|&key| self.clients.keys[key].clone()).collect();
+        let reads: Vec<_> =
+            keys.iter().map(|&key| (key, draw_reads(&mut self.random, key))).collect();
+        let asked = reads.iter().zip(&names).flat_map(|((_, commands), name)| {
+            commands.iter().map(|command| (name.clone(), translate::projection(command)))
+        });
+        let want = if self.random.random_bool(0.9) { Want::Values } else { Want::Presence };
+        if !keys.is_empty()
+            && let Some(Ok(ticket)) =
+                self.give_router(router, |it, now| it.project(now, asked.collect(), want))
+        {
+            self.checks.fanout.began(router, ticket, names);
+            self.open(router, ticket, Asked::Read(reads));
+        }
+        self.run_router(router)
+    }
+
+    fn send_writes(&mut self, router: usize) -> Checked {
+        let (count, time) = (self.clients.keys.len(), WallClocks::true_time(self.now));
+        let first = self.random.random_range(0..count);
+        let keys =
+            (0..pick(&mut self.random, &[1, 1, 1, 4])).map(|offset| (first + offset) % count);
+        let keys: Vec<_> = keys.filter(|&key| self.commands().may_write(key)).collect();
+        let draw = |key| (key, draw_writes(&mut self.random, key, time));
+        let writes: Vec<_> = keys.into_iter().map(draw).collect();
+        let change = |(key, commands): &(usize, Vec<Command>)| {
+            let operations = commands.iter().map(translate::operation).collect();
+            Change::run(self.clients.keys[*key].clone(), operations)
+        };
+        let changes = writes.iter().map(change).collect();
+        if let Some(Ok(ticket)) = self.give_router(router, |it, now| it.write(now, changes)) {
+            self.open(router, ticket, Asked::Write(writes));
+        }
+        self.run_router(router)
+    }
+
+    fn send_list(&mut self, router: usize) -> Checked {
+        let open = self.commands().open.values();
+        if open.filter(|open| matches!(open.asked, Asked::List(_))).count() >= LISTERS {
+            return Ok(());
+        }
+        let list = self.commands().scan;
+        if let Some(Ok(ticket)) = self.give_router(router, |it, now| it.list(now, list)) {
+            self.open(router, ticket, Asked::List(list));
+        }
+        self.run_router(router)
+    }
+
+    fn open(&mut self, router: usize, ticket: Ticket, asked: Asked) {
+        let open = Open { start: self.commands().tick(), started_at: self.now, asked };
+        self.commands().open.insert((router, ticket), open);
+    }
+
+    fn close(&mut self, router: usize, ticket: Ticket) -> Open {
+        self.commands().open.remove(&(router, ticket)).expect("it was begun")
+    }
+
+    pub fn reads_answered(
+        &mut self,
+        router: usize,
+        ticket: Ticket,
+        answered: &Answered,
+    ) -> Checked {
+        self.checks.fanout.ended(router, ticket, answered.fanout)?;
+        let open = self.close(router, ticket);
+        let Asked::Read(reads) = &open.asked else { unreachable!("a query was answered") };
+        let mut found = answered.found.iter();
+        for (key, commands) in reads {
+            let values = commands.iter().map(|_| match found.next().expect("none is dropped") {
+                Found::Value(value) => Some(Value::Bytes(value.clone())),
+                Found::Projected(value) => Some(value.clone()),
+                Found::NotAString => Some(Value::Error(ItemError::WrongType)),
+                Found::Absent(_) => Some(Value::Absent),
+                Found::Unreachable => None,
+                Found::Present(_) => panic!("a projection had no value"),
+            });
+            match values.collect::<Vec<_>>().into_iter().collect::<Option<Vec<_>>>() {
+                Some(values) => self.record_values(&open, *key, commands, &values),
+                None => self.commands().keys_unreachable += 1,
+            }
+            // Just after a key has gone is when it could be seen to come back.
+            if self.random.random_ratio(1, 12) {
+                self.schedule_within(20 * MILLISECOND, Event::Chase(*key));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn commands_written(&mut self, router: usize, ticket: Ticket, results: &[Written]) {
+        let open = self.close(router, ticket);
+        let Asked::Write(writes) = &open.asked else { unreachable!("a write ended") };
+        assert_eq!(writes.len(), results.len(), "each change has a result");
+        for ((key, commands), result) in writes.iter().zip(results) {
+            match result {
+                Written::Ran(values) => self.record_values(&open, *key, commands, values),
+                Written::Unknown => self.record_call(&open, *key, commands, None),
+                Written::Full | Written::NotApplied => continue,
+                other => panic!("operations ended as {other:?}"),
+            }
+            if self.random.random() {
+                self.schedule_within(50, Event::Chase(*key));
+            }
+        }
+    }
+
+    pub fn listed(&mut self, router: usize, ticket: Ticket, page: Option<Page>) -> Checked {
+        let open = self.close(router, ticket);
+        let (&Asked::List(list), Some(page)) = (&open.asked, page) else { return Ok(()) };
+        let mut covered = 0;
+        for (key, name) in self.clients.keys.clone().iter().enumerate() {
+            let is_covered = (list.from..page.next).contains(&Cursor::of(KeyHash::of(name)))
+                && list.database.is_none_or(|database| database == Database::of(name));
+            if is_covered && page.keys.contains(name) {
+                covered += 1;
+            } else if is_covered {
+                self.record_call(&open, key, &[Command::Exists], Some(vec![Reply::Integer(0)]));
+            }
+        }
+        self.commands().scan = if page.next < Cursor::END {
+            List { from: page.next, ..list }
+        } else {
+            probe::hit("sim: a scan ended");
+            let database = self.random.random::<bool>().then(|| any_database(&mut self.random));
+            List { from: Cursor(0), database, count: pick(&mut self.random, &[1, 3, 100]) }
+        };
+        ensure(covered == page.keys.len(), Promise::Latest, || {
+            format!("{page:?} repeats a key, or has one outside {list:?}")
+        })
+    }
+
+    fn record_values(&mut self, open: &Open, key: usize, commands: &[Command], values: &[Value]) {
+        let replies = commands.iter().zip(values).map(|(it, value)| translate::reply(it, value));
+        self.record_call(open, key, commands, Some(replies.collect()));
+    }
+
+    fn record_call(
+        &mut self,
+        open: &Open,
+        key: usize,
+        asked: &[Command],
+        replies: Option<Vec<Reply>>,
+    ) {
+        let now = self.now;
+        let commands = self.commands();
+        commands.unknown_calls[key] += usize::from(replies.is_none());
+        let clocks = commands.wall_clocks.between(open.started_at, now);
+        let (start, end) = (open.start, commands.tick());
+        let call = Call { start, end, clocks, commands: asked.to_vec(), replies };
+        self.note(format_args!("key {key}: {call:?}"));
+        self.digest((key, start, end));
+        self.tally.operations += 1;
+        self.commands().histories[key].push(call);
+    }
+
+    /// A router has died: its reads have no answer, and its writes have unknown outcomes.
+    pub fn abandon_commands(&mut self, router: usize) {
+        let open = self.commands().open.extract_if(.., |&(at, _), _| at == router);
+        for open in Vec::from_iter(open.map(|(_, open)| open)) {
+            let Asked::Write(writes) = &open.asked else { continue };
+            writes.iter().for_each(|(key, commands)| self.record_call(&open, *key, commands, None));
+        }
+    }
+
+    /// A server that still holds an item a second after every clock has passed its expiry.
+    pub fn server_with_overdue_item(&self) -> Option<usize> {
+        let earliest = self.commands.as_ref()?.wall_clocks.between(self.now, self.now).0;
+        let mut cells = self.nodes().filter_map(|(server, node)| Some((server, node.cell()?)));
+        let (server, _) = cells.find(|(_, cell)| {
+            let mut expiries =
+                self.clients.keys.iter().filter_map(|key| cell.inspect(key).expires_at);
+            expiries.any(|expires_at| expires_at.0 + 1000 < earliest)
+        })?;
+        Some(server)
+    }
+
+    /// With the cluster at rest, every router must reach every key. Then the histories are checked.
+    pub fn conclude_commands(&mut self) -> Checked {
+        self.commands().keys_unreachable = 0;
+        for router in 0..self.routers.len() {
+            self.send_reads(router, (0..self.clients.keys.len()).collect())?;
+        }
+        for _ in 0..100 {
+            if !self.commands().is_idle() {
+                self.run_for(100 * MILLISECOND)?;
+            }
+        }
+        let is_whole = self.commands().is_idle() && self.commands().keys_unreachable == 0;
+        ensure(is_whole, Promise::Rest, || "some keys can't be read with everything up".into())?;
+        self.commands().histories.iter().enumerate().try_for_each(|(key, history)| {
+            let is_sound = search(history).expect("few enough calls overlap to be checked");
+            ensure(is_sound, Promise::Latest, || format!("key {key}'s history isn't linearizable"))
+        })
+    }
+}
