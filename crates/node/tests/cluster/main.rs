@@ -4,6 +4,7 @@
 
 mod capacity;
 mod drains;
+mod cost;
 mod extremes;
 mod founding;
 mod harness;
