@@ -79,10 +79,14 @@ impl Cell {
         }
     }
 
+    /// Whether this replica has applied every change that any other may have.
+    fn is_latest(&self) -> bool {
+        self.pending.is_empty() || self.base.replica.leads()
+    }
+
     /// Whether some other replica may have applied a change to the item that this one hasn't.
     fn may_be_stale(&self, hash: KeyHash) -> bool {
-        let is_latest = self.pending.is_empty() || self.base.replica.leads();
-        !is_latest
+        !self.is_latest()
             && self.pending.index_for(hash).is_some()
             && !planted::is_on(Bug::ReadPastPendingWrite)
     }
@@ -120,10 +124,20 @@ impl Cell {
         let mut values = State::lend_values(self.base.replica.table(), &keys, bytes_max);
         let (mut served, mut due) = (Vec::with_capacity(keys.len()), Vec::new());
         let mut reply_bytes = 0;
+        // The usual `MGET` takes a shorter way to the same answers.
+        let is_plain = self.is_latest() && read.wants_values && read.projections.is_empty();
         let answers =
             keys.iter().zip(&read.lookups).enumerate().map(|(position, (&key, lookup))| {
                 let Some(value) = values.next().filter(|_| reply_bytes < REPLY_BYTES_MAX) else {
                     return Answer::Again;
+                };
+                let value = match value {
+                    Some(stored) if is_plain && item::is_plain_string(&stored) => {
+                        reply_bytes += stored.len();
+                        served.push(key.hash);
+                        return item::answer_plain_string(stored);
+                    }
+                    other => other,
                 };
                 let stored = match self.stored_value(key, lookup, value) {
                     Ok(stored) => stored,

@@ -72,6 +72,19 @@ pub(crate) fn answer(
     })
 }
 
+/// Whether `bytes` are a string without an expiry.
+#[inline]
+pub(crate) fn is_plain_string(bytes: &[u8]) -> bool {
+    bytes.first() == Some(&0)
+}
+
+/// What [`answer`] gives when such a string is asked for.
+#[inline]
+pub(crate) fn answer_plain_string(mut bytes: Bytes) -> Answer {
+    bytes.advance(HEAD_BYTES_MIN);
+    Answer::Value { value: bytes, copy: CopyOffer::None }
+}
+
 fn project(stored: Stored<'_>, projections: &[Projection], wall_time: UnixMillis) -> Answer {
     let mut draft = Draft::new(Some(stored), wall_time);
     Answer::Projected(projections.iter().map(|projection| draft.project(projection)).collect())

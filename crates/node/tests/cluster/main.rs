@@ -3,8 +3,8 @@
 //! These show that the parts fit together. Random faults are the fault simulation's job.
 
 mod capacity;
-mod drains;
 mod cost;
+mod drains;
 mod extremes;
 mod founding;
 mod harness;
