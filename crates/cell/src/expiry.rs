@@ -11,6 +11,10 @@
 //! until then. This is rare, because the leader also *sweeps*: it deletes due items unasked, a batch
 //! at a time, in the order of their expiries.
 //!
+//! A cache writes an expired key again at its next miss. So an item that expires away from home
+//! leaves a *placeholder* for a minute, which reads as absent and keeps the key in this cell. Only
+//! when that expires in turn does it become a tombstone, and go home.
+//!
 //! Nothing here is durable. A new leader starts from the index of expiries.
 
 use std::collections::VecDeque;

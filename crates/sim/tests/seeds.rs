@@ -61,6 +61,7 @@ fn hashes_counters_expiries_and_scans_keep_every_promise_while_clocks_jump() {
         "sim: a clock was set back",
         "sim: a scan ended",
         "cell: an item expired",
+        "cell: a placeholder expired",
         "cell: a read waited for an item to expire",
         "cell: a copy was revoked before its expiry",
         "cell: slots changed hands",

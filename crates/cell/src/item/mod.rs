@@ -27,7 +27,7 @@ use huddle_wire::item::{Kind, Projection};
 use huddle_wire::planted::{self, Bug};
 
 pub(crate) use draft::Draft;
-pub(crate) use stored::{HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored};
+pub(crate) use stored::{HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored, is_placeholder, placeholder};
 
 /// What a read wants of one key.
 #[derive(Clone, Copy, Debug)]
@@ -57,6 +57,9 @@ pub(crate) fn answer(
     question: Question<'_>,
     wall_time: UnixMillis,
 ) -> Option<Answer> {
+    if is_placeholder(&bytes) {
+        return Some(Answer::Absent);
+    }
     let stored = Stored::parse(&bytes);
     if stored.is_due(wall_time) {
         return planted::is_on(Bug::ExpireOnOwnClock).then_some(Answer::Absent);

@@ -4,6 +4,7 @@
 //! flags: u8, [expiry: i64, little-endian], payload
 //! ```
 //!
+//! A *placeholder* has only flags and an expiry, and means that the key doesn't exist (see `expiry`).
 //! A string's payload is the string. A hash's is in `fields`. The bytes may have come from another
 //! cell, so parsing gives some meaning to any bytes, and never panics.
 
@@ -12,13 +13,24 @@ use huddle_wire::item::Kind;
 
 const IS_HASH: u8 = 1;
 const HAS_EXPIRY: u8 = 2;
+const IS_PLACEHOLDER: u8 = 4;
 
 /// What precedes the payload of an item without an expiry.
 pub(crate) const HEAD_BYTES_MIN: usize = 1;
 /// What precedes the payload of an item with one.
 pub(crate) const HEAD_BYTES_MAX: usize = HEAD_BYTES_MIN + size_of::<UnixMillis>();
 
-/// An item that exists.
+/// The bytes of a placeholder that stays until `expires_at`. No item that has an expiry is smaller.
+pub(crate) fn placeholder(expires_at: UnixMillis) -> Vec<u8> {
+    [&[IS_PLACEHOLDER | HAS_EXPIRY][..], &expires_at.0.to_le_bytes()].concat()
+}
+
+#[inline]
+pub(crate) fn is_placeholder(bytes: &[u8]) -> bool {
+    bytes.first().is_some_and(|flags| flags & IS_PLACEHOLDER != 0)
+}
+
+/// An item that exists. Of a placeholder, only the expiry means anything.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Stored<'a> {
     pub kind: Kind,

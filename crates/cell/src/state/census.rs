@@ -1,7 +1,7 @@
 //! What a cell keeps about its items as a whole: how many each database has, and which expire when.
 //!
 //! Invariant: both cover exactly the items that the cell owns and that exist. Staged items,
-//! tombstones and pointers are in neither.
+//! tombstones and pointers are in neither. A placeholder isn't counted, but its expiry is indexed.
 
 use bytes::Bytes;
 use huddle_store::Table;
@@ -11,16 +11,19 @@ use huddle_wire::{KeyHash, UnixMillis};
 use super::layout::{Header, ItemKey, Section, scan_keys};
 use super::{Applier, State};
 
-/// What the census knows of an item.
-#[derive(Clone, Copy, Debug, PartialEq)]
+/// What the census knows of a key.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 struct Counted {
-    expires_at: Option<UnixMillis>,
+    count: KeyCount,
+    place: Option<ExpiryPlace>,
 }
 
 impl Counted {
-    fn of(record: Option<Header>) -> Option<Self> {
-        let item = record?.owned()?;
-        item.value_bytes.map(|_| Self { expires_at: item.expires_at })
+    fn of(key: ItemKey<'_>, record: Option<Header>) -> Self {
+        let Some(item) = record.and_then(Header::owned) else { return Self::default() };
+        let place = item.expires_at.map(|expires_at| ExpiryPlace { expires_at, hash: key.hash });
+        let (keys, expiring) = (item.exists.into(), (item.exists && place.is_some()).into());
+        Self { count: KeyCount { keys, expiring }, place }
     }
 }
 
@@ -76,13 +79,10 @@ impl State {
     pub fn census_is_true(&self, table: &dyn Table) -> bool {
         let (mut counts, mut expiries) = ([KeyCount::default(); DATABASES], Vec::new());
         scan_keys(table, Section::Records, KeyHash(0), |key, head| {
-            let Some(Counted { expires_at }) = Counted::of(Some(Header::decode(head))) else {
-                return true;
-            };
-            let count = &mut counts[Database::of(key.bytes).number()];
-            count.keys += 1;
-            count.expiring += u64::from(expires_at.is_some());
-            let place = expires_at.map(|expires_at| ExpiryPlace { expires_at, hash: key.hash });
+            let Counted { count, place } = Counted::of(key, Some(Header::decode(head)));
+            let total = &mut counts[Database::of(key.bytes).number()];
+            total.keys += count.keys;
+            total.expiring += count.expiring;
             expiries.extend(place.map(|place| (place, key.bytes.to_vec())));
             true
         });
@@ -100,21 +100,17 @@ impl State {
 impl Applier<'_> {
     /// Takes note that the record under `key` has been replaced.
     pub(super) fn recount(&mut self, key: ItemKey<'_>, old: Option<Header>, new: Option<Header>) {
-        let (old, new) = (Counted::of(old), Counted::of(new));
+        let (old, new) = (Counted::of(key, old), Counted::of(key, new));
         if old == new {
             return;
         }
-        let place = |counted: Option<Counted>| {
-            Some(ExpiryPlace { expires_at: counted?.expires_at?, hash: key.hash })
-        };
-        let count = &mut self.state.totals.key_counts[Database::of(key.bytes).number()];
-        count.keys = count.keys - u64::from(old.is_some()) + u64::from(new.is_some());
-        if let Some(place) = place(old) {
-            count.expiring -= 1;
+        let total = &mut self.state.totals.key_counts[Database::of(key.bytes).number()];
+        total.keys = total.keys - old.count.keys + new.count.keys;
+        total.expiring = total.expiring - old.count.expiring + new.count.expiring;
+        if let Some(place) = old.place {
             self.table.delete(&place.table_key(key.bytes));
         }
-        if let Some(place) = place(new) {
-            count.expiring += 1;
+        if let Some(place) = new.place {
             self.table.put(&place.table_key(key.bytes), Vec::new());
             self.state.expiry_floor = self.state.expiry_floor.min(place);
         }

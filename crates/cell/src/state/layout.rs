@@ -14,7 +14,7 @@ use huddle_wire::{KeyHash, MoveId, UnixMillis};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::item::{HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored};
+use crate::item::{HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored, is_placeholder};
 
 /// The first byte of a table key. Zero belongs to the replica.
 #[derive(Clone, Copy, Debug)]
@@ -164,6 +164,8 @@ pub(crate) struct ItemHeader {
     pub mark: Mark,
     /// None for a tombstone.
     pub value_bytes: Option<usize>,
+    /// Whether the key exists: this is neither a tombstone nor a placeholder.
+    pub exists: bool,
     pub expires_at: Option<UnixMillis>,
 }
 
@@ -175,8 +177,9 @@ impl From<Record<'_>> for Header {
             Record::Pointer(pointer) => Self::Pointer(pointer),
             Record::Owned(Item { epoch, version, mark, value }) => {
                 let value_bytes = value.map(<[u8]>::len);
+                let exists = value.is_some_and(|value| !is_placeholder(value));
                 let expires_at = value.and_then(|value| Stored::parse(value).expires_at);
-                Self::Owned(ItemHeader { epoch, version, mark, value_bytes, expires_at })
+                Self::Owned(ItemHeader { epoch, version, mark, value_bytes, exists, expires_at })
             }
         }
     }

@@ -15,10 +15,14 @@ use huddle_wire::{UnixMillis, probe};
 use super::items::Whereabouts;
 use super::layout::{Header, Item, ItemKey, Record, charge_bytes};
 use super::{Applier, State};
-use crate::item::{Draft, Stored};
+use crate::item::{Draft, Stored, placeholder};
 
 /// Derived: results count as work, so this keeps a reply within its limit.
 const ENTRY_WORK_BYTES_MAX: usize = REPLY_BYTES_MAX;
+
+/// How long an expired item's place is kept. Guessed: an item that isn't asked for again within a
+/// minute is read too seldom for its place to be worth much.
+const PLACEHOLDER_MILLIS: i64 = 60_000;
 
 /// What a write comes to, if there is room for it.
 struct Effect {
@@ -61,12 +65,18 @@ impl Applier<'_> {
             None => (self.state.totals.epoch_floor + 1, Mark::default()),
         };
         let tombstone = Item { epoch, version: self.index, mark, value: None };
+        let exists = old.is_some_and(|item| item.exists);
         if old.and_then(|item| item.expires_at).is_some_and(|at| at < wall_time) {
-            probe::hit("cell: an item expired");
-            self.replace(key, Some(Record::Owned(tombstone)));
+            probe::hit(if exists {
+                "cell: an item expired"
+            } else {
+                "cell: a placeholder expired"
+            });
+            let keeps_place = exists && !self.state.slots.is_home(key.hash.slot());
+            let value = keeps_place.then(|| placeholder(wall_time.plus(PLACEHOLDER_MILLIS)));
+            self.replace(key, Some(Record::Owned(Item { value: value.as_deref(), ..tombstone })));
             return self.write(write, room_bytes, wall_time);
         }
-        let exists = old.is_some_and(|item| item.value_bytes.is_some());
         let stored = exists.then(|| match reads_value(&write.edit) {
             true => State::record(self.table, key).and_then(Record::value).unwrap_or_default(),
             false => &[],

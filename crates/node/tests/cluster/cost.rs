@@ -22,7 +22,9 @@ fn run_queries(shop: &mut Shop) {
     let keys: Vec<_> = (0..100).map(key).collect();
     for _ in 0..100 {
         let now = shop.now;
-        (0..10).for_each(|_| drop(shop.router().read(now, keys.clone(), Want::Values).unwrap()));
+        for _ in 0..10 {
+            shop.router().read(now, keys.clone(), Want::Values).unwrap();
+        }
         while shop.finished.len() < 10 {
             shop.step();
             shop.network.iter_mut().for_each(|packet| match packet {

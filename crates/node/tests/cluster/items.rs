@@ -199,6 +199,22 @@ fn hashes_that_are_read_together_gather_unless_they_are_only_peeked_at() {
 }
 
 #[test]
+fn a_cache_that_is_refilled_after_each_expiry_is_gathered_only_once() {
+    let mut shop = Shop::open_with(9, 9, Settings::default());
+    let (mut visits, queries) = (0, 1200);
+    for _ in 0..queries {
+        let answered = shop.query(CARTS, Want::Values);
+        let misses = CARTS.zip(answered.found).filter(|(_, it)| matches!(it, Found::Absent(_)));
+        run_all(&mut shop, misses.map(|(cart, _)| set_for(key(cart), "tea", 10_000)).collect());
+        visits += answered.fanout;
+        shop.run(Duration::from_millis(100));
+    }
+    let moves: u64 = (0..3).map(|cell| shop.status_of(CellId(cell)).moved).sum();
+    println!("{moves} moves, and {visits} visits in {queries} queries");
+    assert!(moves <= CARTS.len() as u64 && visits < queries * 5 / 4);
+}
+
+#[test]
 fn a_scan_returns_each_key_once_while_items_move_and_a_cell_drains() {
     let mut shop = Shop::open(9, 9);
     let (mut from, mut keys, mut pages) = (Cursor(0), Vec::new(), 0);
