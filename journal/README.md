@@ -28,6 +28,8 @@ Where an option lost by argument and was never built, its entry says so.
 | [coming-back](coming-back.md) | What does a server do with a disk that may be old? |
 | [leases](leases.md) | When may one server answer alone? |
 | [follower-reads-and-copies](follower-reads-and-copies.md) | How do several readers never go back in time? |
+| [expiry](expiry.md) | How does a key expire for good, whatever the clocks do? |
+| [scanning](scanning.md) | How is every key listed while items move? |
 | [hints](hints.md) | How does a router find an item that has moved? |
 | [choosing-a-replica](choosing-a-replica.md) | Which replica is asked, and when is another? |
 | [growth](growth.md) | How are cells added, drained and healed? |

@@ -19,6 +19,8 @@ declare -A options=(
     [IgnoreLeaseHolders]="--seconds 20 --faults slow,strand"
     [SkipRevocation]="--seconds 30 --faults cut-feeds,cut-gateway"
     [StageBeyondCapacity]="--seconds 40 --faults slow --capacity 200000"
+    [ScanSkipsPointers]="--seconds 10 --faults slow"
+    [RepeatUnknownWrite]="--seconds 40 --faults kill,kill-cell"
 )
 
 scratch=$(mktemp -d)
