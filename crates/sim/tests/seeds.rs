@@ -103,6 +103,8 @@ fn every_planted_bug_is_caught() {
             }
             Bug::NeverSweep => &[Promise::Rest],
             Bug::StageBeyondCapacity => &[Promise::Capacity],
+            // The simulation has no real files. The store's crash test catches this one.
+            Bug::LeaveLogFileWithoutHeader => continue,
         };
         let workload = match bug {
             Bug::ExpireOnOwnClock

@@ -9,6 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use crate::error::{DiskError, damaged};
 
 pub(crate) const DAMAGE_NOTE: &str = "damage";
+/// Guessed. Small, since each file is allocated in full and a thousand servers may share a disk.
+pub(crate) const LOG_FILE_BYTES: u64 = 2 << 20;
 
 /// How to open a real disk.
 #[derive(Clone)]
@@ -30,6 +32,8 @@ pub(crate) struct Context {
     pub options: Options,
     /// The folder with the files in use.
     pub current: PathBuf,
+    /// The size at which the log begins a new file.
+    pub log_file_bytes: u64,
     /// How many commits each has made durable, over all lives.
     pub log_commits: AtomicU64,
     pub table_commits: AtomicU64,
@@ -45,7 +49,15 @@ pub(crate) struct Commits {
 
 impl Context {
     pub fn new(options: Options, current: PathBuf, lock: File) -> Self {
-        Self { options, current, log_commits: 0.into(), table_commits: 0.into(), _lock: lock }
+        let log_file_bytes = LOG_FILE_BYTES;
+        Self {
+            options,
+            current,
+            log_file_bytes,
+            log_commits: 0.into(),
+            table_commits: 0.into(),
+            _lock: lock,
+        }
     }
 
     pub fn commits(&self) -> Commits {

@@ -24,7 +24,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::context::{Context, DAMAGE_NOTE, Options, sync_folder};
+use crate::context::{Context, DAMAGE_NOTE, LOG_FILE_BYTES, Options, sync_folder};
 use crate::error::{DiskError, require};
 use crate::log::FileLog;
 use crate::manifest::Manifest;
@@ -41,14 +41,19 @@ const LOCK_PAUSE: Duration = Duration::from_millis(20);
 
 /// Opens or creates a disk, and checks all of it. Call it on the thread that will use the disk.
 pub fn open(options: Options) -> Result<Disk, DiskError> {
+    open_with_log_files_of(LOG_FILE_BYTES, options)
+}
+
+/// Like [`open`], for tests that want the log to rotate and purge its files after few writes.
+pub fn open_with_log_files_of(bytes: u64, options: Options) -> Result<Disk, DiskError> {
     let lock = lock(&options.folder)?;
     let current = options.folder.join(CURRENT);
     if !current.try_exists()? {
         create(&options, &lock)?;
     }
-    // On every start, since the life that made these folders may have been killed before it synced.
-    sync_names(&options.folder)?;
-    let context = Arc::new(Context::new(options, current, lock));
+    let mut context = Context::new(options, current, lock);
+    context.log_file_bytes = bytes;
+    let context = Arc::new(context);
 
     let manifest = Manifest::read(&context.current)?;
     if let Ok(note) = fs::read(context.current.join(DAMAGE_NOTE)) {
@@ -159,13 +164,15 @@ pub(crate) fn remove_if_present(folder: &Path) -> Result<(), DiskError> {
     }
 }
 
+/// Also syncs the folder's names. An earlier life may have changed them and died before it could, and
+/// a power loss must not undo a rename that this life has acted on.
 pub(crate) fn lock(folder: &Path) -> Result<File, DiskError> {
     fs::create_dir_all(folder)?;
     let file = File::create(folder.join("lock"))?;
     // A process that was just killed holds its lock a little longer.
     for _ in 0..LOCK_TRIES {
         match file.try_lock() {
-            Ok(()) => return Ok(file),
+            Ok(()) => return Ok(sync_names(folder).map(|()| file)?),
             Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_PAUSE),
             Err(TryLockError::Error(error)) => return Err(error.into()),
         }

@@ -9,6 +9,7 @@ mod error;
 mod folder;
 mod log;
 mod log_files;
+mod log_io;
 mod manifest;
 pub mod memory;
 mod salvage;
@@ -19,7 +20,7 @@ use bytes::Bytes;
 
 pub use context::Options;
 pub use error::DiskError;
-pub use folder::{delete, give_up, has_kept_disk, note_caught_up, open};
+pub use folder::{delete, give_up, has_kept_disk, note_caught_up, open, open_with_log_files_of};
 pub use salvage::{Applied, salvage};
 
 /// The longest key that a table takes.
@@ -38,7 +39,7 @@ pub struct Disk {
 }
 
 /// One entry of a log.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct LogEntry {
     /// Its place in the log, from 1.
     pub index: u64,
@@ -62,7 +63,7 @@ pub struct LogWrite {
 }
 
 /// What a log held when it was opened.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct LogContents {
     /// The last state written; none on an empty disk.
     pub state: Option<Bytes>,

@@ -4,8 +4,6 @@
 //! memory, but it panics on finding a hole in them, and damage must not be a crash loop. Every
 //! commit also writes a summary: the range of indexes, a digest and the state. What is recovered
 //! must match the last summary exactly, so the only loss that goes unseen is that of a whole tail.
-//!
-//! The engine answers a failed *sync* with a panic, so that is how one is reported.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -18,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::context::{Commits, Context, decode_numbers, encode_numbers};
 use crate::error::{damaged, require};
+use crate::log_io::{PlainFiles, report_panics_to};
 use crate::worker::Worker;
 use crate::{DiskError, Log, LogContents, LogEntry, LogWrite, Ticket, log_files};
 
@@ -25,8 +24,6 @@ pub(crate) const LOG_FOLDER: &str = "log";
 /// The engine can hold many Raft groups. We use one.
 const GROUP: u64 = 1;
 const SUMMARY_KEY: &[u8] = b"summary";
-/// Small, since each file is allocated in full and a thousand servers may share a disk.
-const FILE_BYTES: u64 = 2 << 20;
 /// A purge copies what is live out of the oldest 70% of the files. At this ratio that is nothing.
 const PURGE_AT_TIMES_LIVE: u64 = 4;
 
@@ -44,7 +41,7 @@ pub(crate) struct OpenedLog {
 }
 
 struct Writer {
-    engine: Engine,
+    engine: Engine<PlainFiles>,
     context: Arc<Context>,
     batch: LogBatch,
     first_index: u64,
@@ -81,7 +78,7 @@ impl FileLog {
             }
             true
         })?;
-        Ok((LogContents { state: writer.state, entries }, false))
+        Ok((LogContents { state: writer.state.take(), entries }, false))
     }
 
     pub fn open(context: Arc<Context>) -> Result<(OpenedLog, Commits), DiskError> {
@@ -131,7 +128,8 @@ impl Writer {
     fn open(context: Arc<Context>, recovery_mode: RecoveryMode) -> Result<Self, DiskError> {
         let folder = context.current.join(LOG_FOLDER);
         log_files::prepare(&folder)?;
-        let engine = Engine::open(Config {
+        report_panics_to(&context);
+        let config = Config {
             dir: folder
                 .to_str()
                 .ok_or_else(|| DiskError::Failed("the path is not UTF-8".to_owned()))?
@@ -139,17 +137,19 @@ impl Writer {
             recovery_mode,
             recovery_threads: 1,
             batch_compression_threshold: ReadableSize(0),
-            target_file_size: ReadableSize(FILE_BYTES),
-            purge_threshold: ReadableSize(FILE_BYTES),
+            target_file_size: ReadableSize(context.log_file_bytes),
+            purge_threshold: ReadableSize(context.log_file_bytes),
             enable_log_recycle: false,
             ..Config::default()
-        })
-        .map_err(|error| match error {
-            raft_engine::Error::Corruption(_) | raft_engine::Error::Codec(_) => {
-                damaged(&format!("the log: {error}"))
-            }
-            other => other.into(),
-        })?;
+        };
+        let engine = Engine::open_with_file_system(config, Arc::new(PlainFiles)).map_err(
+            |error| match error {
+                raft_engine::Error::Corruption(_) | raft_engine::Error::Codec(_) => {
+                    damaged(&format!("the log: {error}"))
+                }
+                other => other.into(),
+            },
+        )?;
         let batch = LogBatch::default();
         Ok(Self {
             engine,
@@ -248,6 +248,7 @@ impl Writer {
     }
 
     fn commit(&mut self) -> Result<(), DiskError> {
+        report_panics_to(&self.context);
         let (commits, Range { start, end }) = (self.context.commits(), self.indexes());
         let has_state = self.state.is_some().into();
         let mut summary =
@@ -262,11 +263,19 @@ impl Writer {
     }
 
     fn purge(&mut self) -> Result<(), DiskError> {
-        if self.engine.get_used_size() as u64 > PURGE_AT_TIMES_LIVE * (self.live_bytes + FILE_BYTES)
+        if self.engine.get_used_size() as u64
+            > PURGE_AT_TIMES_LIVE * (self.live_bytes + self.context.log_file_bytes)
         {
             self.engine.purge_expired_files()?;
         }
         Ok(())
+    }
+}
+
+impl Drop for Writer {
+    /// The engine syncs as it closes.
+    fn drop(&mut self) {
+        report_panics_to(&self.context);
     }
 }
 

@@ -13,6 +13,8 @@ use std::io::Read;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use huddle_wire::planted::{self, Bug};
+
 use crate::DiskError;
 use crate::context::sync_folder;
 use crate::error::require;
@@ -34,6 +36,9 @@ pub(crate) fn prepare(folder: &Path) -> Result<(), DiskError> {
             if !has_header(path)? {
                 let is_unfinished = files.last() == Some(path) && holds_no_record(path)?;
                 require(is_unfinished, "a log file's header is corrupt")?;
+                if planted::is_on(Bug::LeaveLogFileWithoutHeader) {
+                    continue;
+                }
                 let file = File::options().write(true).open(path)?;
                 file.write_all_at(HEADER, 0)?;
                 file.set_len(HEADER.len() as u64)?;
@@ -55,10 +60,15 @@ pub(crate) fn overwrite_headers(folder: &Path) -> Result<(), DiskError> {
 
 /// Makes durable what the engine has just read or created. After a kill, the newest files and their
 /// names may be only in the kernel's cache, and the engine doesn't sync the first file of a queue.
+///
+/// The bytes are written again first. If the last life stopped at a failed sync, Linux has marked its
+/// pages as clean: they can be read, but no later sync would save them.
 pub(crate) fn sync(folder: &Path) -> Result<(), DiskError> {
     for queue in QUEUES {
         if let Some(newest) = files_of(folder, queue)?.last() {
-            File::open(newest)?.sync_all()?;
+            let file = File::options().write(true).open(newest)?;
+            file.write_all_at(&fs::read(newest)?, 0)?;
+            file.sync_all()?;
         }
     }
     Ok(sync_folder(folder)?)

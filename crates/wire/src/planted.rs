@@ -43,13 +43,16 @@ pub enum Bug {
     ScanSkipsPointers,
     /// A router sends a write again when its outcome is unknown.
     RepeatUnknownWrite,
+    /// The store leaves it to the log's engine to repair a file that a crash left without a header.
+    LeaveLogFileWithoutHeader,
     /// Two replicas count a third again while their disks still say that it is excluded.
     CountExcludedReplica,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 18] = [
         Self::AcknowledgeBeforeSync,
         Self::ReadOnExpiredLease,
         Self::ReleaseChangedItem,
@@ -66,6 +69,7 @@ impl Bug {
         Self::NeverSweep,
         Self::ScanSkipsPointers,
         Self::RepeatUnknownWrite,
+        Self::LeaveLogFileWithoutHeader,
         Self::CountExcludedReplica,
     ];
 

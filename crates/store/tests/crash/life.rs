@@ -1,0 +1,261 @@
+//! One run of a process that uses a disk as a server does, and the record of what it was told is saved.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use huddle_store::{Applied, Disk, DiskError, LogContents, LogEntry, LogWrite, Options};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+/// So small that a few writes rotate and purge the log's files.
+const LOG_FILE_BYTES: u64 = 8 << 10;
+const KEY_COUNT: u8 = 40;
+
+type Pairs = BTreeMap<Bytes, Bytes>;
+
+/// What a restart may find: what was last acknowledged, or anything that was begun since.
+#[derive(Clone, Hash)]
+pub struct Allowed {
+    logs: Vec<Arc<LogContents>>,
+    tables: Vec<Arc<Pairs>>,
+}
+
+impl Default for Allowed {
+    fn default() -> Self {
+        Self { logs: vec![Arc::default()], tables: vec![Arc::default()] }
+    }
+}
+
+/// What the process and the test that watches it share.
+pub struct Shared {
+    pub allowed: Mutex<Allowed>,
+    /// The first error that the store gave. A server would exit at that moment.
+    failure: Mutex<Option<DiskError>>,
+}
+
+impl Shared {
+    pub fn expecting(allowed: &Allowed) -> Arc<Self> {
+        Arc::new(Self { allowed: allowed.clone().into(), failure: Mutex::default() })
+    }
+
+    pub fn failure(&self) -> Option<DiskError> {
+        self.failure.lock().unwrap().clone()
+    }
+
+    fn fail(&self, error: DiskError) {
+        self.failure.lock().unwrap().get_or_insert(error);
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Step {
+    /// Appends an entry of this many bytes.
+    Append(usize),
+    /// Replaces the last entry with one of this many bytes, as a new leader may.
+    Overwrite(usize),
+    /// Discards all but this many entries.
+    Discard(u64),
+    /// Clears the log, and starts it again at a later index, as after a snapshot.
+    Clear,
+    /// Changes this many keys, and waits for a checkpoint.
+    Checkpoint(usize),
+    /// The same, with a write to the log under way at the same time.
+    CheckpointBesideAppend(usize),
+    /// Abandons one replacement of the table, and finishes another.
+    ReplaceTable,
+    /// Gives the disk up, and then gets it back with the operator's override.
+    GiveUpAndOverride,
+    /// Deletes the disk, and makes a new one.
+    DeleteDisk,
+}
+
+pub struct Life {
+    options: Options,
+    shared: Arc<Shared>,
+    disk: Option<Disk>,
+    log: LogContents,
+    table: Pairs,
+    random: SmallRng,
+}
+
+type Outcome = Result<(), DiskError>;
+
+/// Opens the disk, checks what it holds, and takes the steps. Panics if the check fails.
+pub fn live(root: &Path, shared: &Arc<Shared>, steps: &[Step], seed: u64) {
+    let (reporter, waiting) = (shared.clone(), thread::current());
+    let options = Options {
+        folder: root.join("cell"),
+        table_bytes_max: 0,
+        on_progress: Arc::new(move || waiting.unpark()),
+        on_failure: Arc::new(move |error| reporter.fail(error)),
+    };
+    let mut life = Life {
+        options,
+        shared: shared.clone(),
+        disk: None,
+        log: LogContents::default(),
+        table: Pairs::new(),
+        random: SmallRng::seed_from_u64(seed),
+    };
+    let outcome = life.open().and_then(|()| steps.iter().try_for_each(|step| life.take(*step)));
+    outcome.unwrap_or_else(|error| shared.fail(error));
+}
+
+impl Life {
+    /// Always as with the override, so that a disk that was given up must have lost nothing either.
+    fn open(&mut self) -> Outcome {
+        let open = || huddle_store::open_with_log_files_of(LOG_FILE_BYTES, self.options.clone());
+        let mut disk = open()?;
+        if huddle_store::has_kept_disk(&self.options.folder)? {
+            drop(disk);
+            huddle_store::salvage(self.options.clone(), |_| Applied::default())?;
+            disk = open()?;
+            huddle_store::note_caught_up(&self.options.folder)?;
+        }
+        (self.log, self.table) = (disk.log.recover(), Pairs::new());
+        disk.table.scan(&[], &mut |key, value| {
+            self.table.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value));
+            true
+        });
+        let allowed = self.shared.allowed.lock().unwrap().clone();
+        assert!(allowed.logs.iter().any(|log| **log == self.log), "the log has lost a write");
+        assert!(allowed.tables.iter().any(|it| **it == self.table), "the table has lost a write");
+        assert!(self.table.iter().all(|(key, value)| disk.table.get(key) == Some(value)));
+        self.disk = Some(disk);
+        // A replica tells its peers that it has whatever it recovered.
+        self.acknowledge()
+    }
+
+    fn take(&mut self, step: Step) -> Outcome {
+        let end = self.log.entries.last().map_or(1, |last| last.index + 1);
+        match step {
+            Step::Append(bytes) => self.write_entry(end, bytes, false),
+            Step::Overwrite(bytes) => self.write_entry(end - 1, bytes, false),
+            Step::Clear => self.write_entry(end + 100, 100, true),
+            Step::Discard(kept) => {
+                let write =
+                    LogWrite { discard_through: Some(end - 1 - kept), ..Default::default() };
+                self.write_log(write)
+            }
+            Step::Checkpoint(changes) => self.checkpoint(changes, |_| Ok(())),
+            Step::CheckpointBesideAppend(changes) => {
+                self.checkpoint(changes, |life| life.write_entry(end, 5000, false))
+            }
+            Step::ReplaceTable => self.replace_table(),
+            Step::GiveUpAndOverride => {
+                self.disk = None;
+                huddle_store::give_up(&self.options.folder)?;
+                self.open()
+            }
+            Step::DeleteDisk => {
+                (self.disk, self.log, self.table) = Default::default();
+                self.begin();
+                huddle_store::delete(&self.options.folder)?;
+                self.open()
+            }
+        }?;
+        self.acknowledge()
+    }
+
+    fn write_entry(&mut self, index: u64, bytes: usize, clear: bool) -> Outcome {
+        let entries = vec![LogEntry { index, term: 1, command: self.random_bytes(bytes) }];
+        let state = Some(self.random_bytes(20));
+        self.write_log(LogWrite { clear, entries, state, discard_through: None })
+    }
+
+    fn write_log(&mut self, write: LogWrite) -> Outcome {
+        let end = write.entries.first().map_or(u64::MAX, |first| first.index);
+        let kept = write.discard_through.map_or(0, |through| through + 1)..end;
+        self.log.entries.retain(|entry| !write.clear && kept.contains(&entry.index));
+        self.log.entries.extend(write.entries.clone());
+        self.log.state = write.state.clone().or(self.log.state.take());
+        self.begin();
+        let ticket = self.disk().log.write(write);
+        self.wait(|disk| disk.log.synced() >= ticket)?;
+        self.shared.allowed.lock().unwrap().logs = vec![Arc::new(self.log.clone())];
+        Ok(())
+    }
+
+    fn checkpoint(&mut self, changes: usize, meanwhile: impl Fn(&mut Self) -> Outcome) -> Outcome {
+        for _ in 0..changes {
+            let (key, value) = self.random_pair();
+            if self.random.random_ratio(1, 4) {
+                self.disk().table.delete(&key);
+                self.table.remove(&key);
+            } else {
+                self.disk().table.put(&key, value.to_vec());
+                self.table.insert(key, value);
+            }
+        }
+        self.begin();
+        let ticket = self.disk().table.checkpoint();
+        meanwhile(self)?;
+        self.wait(|disk| disk.table.synced() >= ticket)
+    }
+
+    fn replace_table(&mut self) -> Outcome {
+        for _attempt in 0..2 {
+            self.disk().table.begin_replacement();
+            self.table = (0..12).map(|_| self.random_pair()).collect();
+            let pairs: Vec<_> = self.table.clone().into_iter().collect();
+            for page in pairs.chunks(6) {
+                self.disk().table.extend_replacement(page.to_vec());
+                self.wait(|disk| {
+                    disk.table.synced();
+                    disk.table.unsynced_bytes() == 0
+                })?;
+            }
+        }
+        self.begin();
+        let ticket = self.disk().table.finish_replacement();
+        self.wait(|disk| disk.table.synced() >= ticket)
+    }
+
+    /// From now on, a restart may find the changes so far.
+    fn begin(&self) {
+        let mut allowed = self.shared.allowed.lock().unwrap();
+        allowed.logs.push(Arc::new(self.log.clone()));
+        allowed.tables.push(Arc::new(self.table.clone()));
+    }
+
+    /// From now on, a restart must find them.
+    fn acknowledge(&self) -> Outcome {
+        let (log, table) = (Arc::new(self.log.clone()), Arc::new(self.table.clone()));
+        *self.shared.allowed.lock().unwrap() = Allowed { logs: vec![log], tables: vec![table] };
+        self.shared.failure().map_or(Ok(()), Err)
+    }
+
+    fn wait(&mut self, is_done: impl Fn(&mut Disk) -> bool) -> Outcome {
+        let deadline = Instant::now() + Duration::from_secs(120);
+        while !is_done(self.disk()) {
+            self.shared.failure().map_or(Ok(()), Err)?;
+            assert!(
+                Instant::now() < deadline,
+                "the disk neither progressed nor reported a failure"
+            );
+            thread::park_timeout(Duration::from_millis(1));
+        }
+        Ok(())
+    }
+
+    fn disk(&mut self) -> &mut Disk {
+        self.disk.as_mut().unwrap()
+    }
+
+    /// The value is empty, small, about a page, or of several pages.
+    fn random_pair(&mut self) -> (Bytes, Bytes) {
+        let key = vec![b'k', self.random.random_range(0..KEY_COUNT)];
+        let bytes = [0, 30, 30, 300, 1000, 3000, 10_000][self.random.random_range(0..7)];
+        (key.into(), self.random_bytes(bytes))
+    }
+
+    fn random_bytes(&mut self, count: usize) -> Bytes {
+        let mut bytes = vec![0; count];
+        self.random.fill(&mut bytes[..]);
+        bytes.into()
+    }
+}

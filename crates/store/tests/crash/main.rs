@@ -1,0 +1,101 @@
+//! Crashes the real store at every file operation, and compares it with what it had acknowledged.
+//!
+//! Each script below runs on real files, with its system calls intercepted (see `huddle-crash`).
+//! Before each operation the process is killed, or the power is lost. Each operation also fails once,
+//! and finds the disk full once. After each of these the store restarts twice, with writes between.
+//! It must open, must never call its files damaged, and must hold exactly an allowed state.
+//!
+//! `HUDDLE_CRASH_SEEDS=50` tries more data and more ways to tear writes. A seed fixes both, but not
+//! how the log's and the table's threads interleave.
+
+#![cfg(target_os = "linux")]
+
+mod check;
+mod life;
+
+use huddle_crash::Kind::{self, Create, Delete, Rename, Resize, Sync, Write};
+
+use crate::check::Checker;
+use crate::life::Step::{self, *};
+
+/// Checks `steps`, on the disk that `before` leaves. They must reach the `expected` operations, each
+/// given by its kind and the end of its path, so that a script can't quietly stop testing them.
+fn check(before: Option<&[Step]>, steps: &[Step], expected: &[(Kind, &str)]) {
+    for seed in 1..=std::env::var("HUDDLE_CRASH_SEEDS").map_or(1, |seeds| seeds.parse().unwrap()) {
+        let mut checker = Checker::new(seed, None);
+        let start = before.map(|steps| checker.prepare(steps)).unwrap_or_default();
+        let operations = checker.operations(&start, steps);
+        for (kind, end) in expected {
+            let mut alike = operations.iter().filter(|operation| operation.kind == *kind);
+            let is_reached = alike.any(|operation| operation.path.to_string_lossy().ends_with(end));
+            assert!(is_reached, "no {kind:?} of {end} among {operations:?}");
+        }
+        let crashed = checker.crash_everywhere(&start, steps);
+        let checked = crashed.and_then(|()| checker.fail_everywhere(&start, steps, &operations));
+        checked.unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+        println!("seed {seed}: {} operations, {} restarts", operations.len(), checker.restarts);
+    }
+}
+
+#[test]
+fn making_a_new_disk() {
+    check(None, &[Append(100)], &[(Create, "cell"), (Write, "table-1"), (Rename, "draft")]);
+}
+
+const ROTATION: &[Step] = &[Append(9000), Append(3000), Overwrite(9000), Append(100), Clear];
+
+#[test]
+fn rotating_the_log() {
+    let expected = [Create, Write, Resize, Sync].map(|kind| (kind, "2.raftlog"));
+    check(Some(&[]), ROTATION, &expected);
+}
+
+/// The first entries outlive their files, so a purge copies them.
+#[test]
+fn purging_the_log() {
+    let before = [&[Append(100); 5][..], &[Overwrite(9000); 6]].concat();
+    check(Some(&before), &[Overwrite(9000); 3], &[(Write, "1.rewrite"), (Delete, ".raftlog")]);
+}
+
+/// Once most of those copies are discarded, a purge copies the rest again.
+#[test]
+fn purging_what_a_purge_has_copied() {
+    let before = [&[Append(2000); 12][..], &[Overwrite(9000); 60]].concat();
+    let steps = [Discard(2), Overwrite(9000), Overwrite(9000)];
+    check(Some(&before), &steps, &[(Create, ".rewrite"), (Delete, ".rewrite")]);
+}
+
+#[test]
+fn checkpointing_the_table() {
+    let steps =
+        [Checkpoint(20), CheckpointBesideAppend(20), Checkpoint(1), CheckpointBesideAppend(20)];
+    check(Some(&[Checkpoint(30), Append(100)]), &steps, &[(Write, "table-1"), (Sync, "table-1")]);
+}
+
+#[test]
+fn replacing_the_table() {
+    let expected = [(Delete, "table-1"), (Delete, "table-2"), (Rename, "manifest-draft")];
+    check(Some(&[Checkpoint(10), Append(100)]), &[ReplaceTable, Clear, Checkpoint(5)], &expected);
+}
+
+#[test]
+fn giving_a_disk_up_and_salvaging_it() {
+    let before = [Checkpoint(10), Append(9000), GiveUpAndOverride, Append(100)];
+    let expected =
+        [(Rename, "current"), (Rename, "kept"), (Delete, "replaced"), (Delete, "abandoned")];
+    check(Some(&before), &[GiveUpAndOverride, Append(100)], &expected);
+}
+
+#[test]
+fn deleting_a_disk() {
+    check(Some(&[Checkpoint(10), Append(100)]), &[DeleteDisk, Append(100)], &[(Delete, "cell")]);
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn the_planted_bug_at_log_rotation_is_caught() {
+    let mut checker = Checker::new(1, Some(huddle_wire::planted::Bug::LeaveLogFileWithoutHeader));
+    let start = checker.prepare(&[]);
+    let why = checker.crash_everywhere(&start, ROTATION).unwrap_err();
+    assert!(why.contains("at the second restart: the disk is damaged"), "{why}");
+}
