@@ -93,14 +93,14 @@ impl Storage for Disks {
     }
 
     fn open(&mut self, group: Group) -> Disk {
-        let wake = self.wake.clone();
+        let (wake, path) = (self.wake.clone(), self.folder.disk_path(group));
         let options = Options {
-            folder: self.folder.disk_path(group),
+            folder: path.clone(),
             table_bytes_max: self.capacity_bytes.max(TABLE_BYTES_MIN),
             on_progress: Arc::new(move || wake.notify_one()),
-            on_failure: Arc::new(|error| match error {
+            on_failure: Arc::new(move |error| match error {
                 DiskError::Damaged(_) => start_again(error),
-                _ => stop(error),
+                _ => stop(format!("{}: {error}", path.display())),
             }),
         };
         let opened = self.open_or_replace(group, &options);

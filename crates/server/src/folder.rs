@@ -71,6 +71,8 @@ impl Folder {
             if let Some(found) = folder.read(IDENTITY_FILE)? {
                 folder.identity.affiliation = check_identity(&found, &folder.identity)?;
             }
+            // The folder may be new, or the last life may have died before it synced its identity.
+            huddle_store::sync_names(path)?;
             if folder.affiliation() == Affiliation::Empty {
                 folder.adopt()?;
             }
@@ -131,12 +133,7 @@ impl Folder {
             huddle_store::give_up(&self.disk_path(group))?;
         }
         or_missing(fs::remove_file(self.path.join(MAP_FILE)))?;
-        self.save_affiliation(Affiliation::Empty)?;
-        // The folder may be new too. A parent that we can't read wasn't made by us.
-        if let Ok(parent) = File::open(self.path.join("..")) {
-            parent.sync_all()?;
-        }
-        Ok(())
+        Ok(self.save_affiliation(Affiliation::Empty)?)
     }
 
     /// A file's contents; none if it is missing or fails its checksum.
@@ -161,7 +158,11 @@ impl Folder {
 fn check_identity(found: &[u8], me: &Identity) -> anyhow::Result<Affiliation> {
     let found: serde_json::Value = serde_json::from_slice(found)?;
     let format = &found["format"];
-    ensure!(*format == FORMAT, "it is in format {format}, and this version reads format {FORMAT}");
+    ensure!(
+        *format == FORMAT,
+        "it is in format {format}, and this version reads only format {FORMAT}. The folder was left \
+         as it is: run the version that wrote it, or give this server an empty folder"
+    );
     let Identity { cluster, server, affiliation, .. } = serde_json::from_value(found)?;
     ensure!(
         cluster == me.cluster,

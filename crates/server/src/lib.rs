@@ -9,6 +9,8 @@ mod diary;
 mod disks;
 mod event_loop;
 mod folder;
+#[cfg(all(test, target_os = "linux"))]
+mod folder_crash_test;
 pub mod init;
 mod links;
 mod memory_faults;
@@ -44,6 +46,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Runs a server. SIGTERM makes it hand over and stop; SIGINT stops it at once.
 pub fn run(args: Args) -> anyhow::Result<()> {
+    // A limit on the size of files then fails a write, as a full disk does, instead of killing us.
+    // SAFETY: no handler is installed.
+    unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let runtime = builder.enable_all().build_local(Default::default())?;
     let result = runtime.block_on(serve(args));

@@ -89,7 +89,7 @@ pub(crate) fn promote_draft(folder: &Path) -> Result<(), DiskError> {
 }
 
 /// Syncs a folder and all above it. One that we can't read is not ours.
-fn sync_names(folder: &Path) -> io::Result<()> {
+pub fn sync_names(folder: &Path) -> io::Result<()> {
     for folder in folder.canonicalize()?.ancestors() {
         File::open(folder).map_or(Ok(()), |folder| folder.sync_all()).or_else(ignore_read_only)?;
     }

@@ -20,7 +20,9 @@ use bytes::Bytes;
 
 pub use context::Options;
 pub use error::DiskError;
-pub use folder::{delete, give_up, has_kept_disk, note_caught_up, open, open_with_log_files_of};
+pub use folder::{
+    delete, give_up, has_kept_disk, note_caught_up, open, open_with_log_files_of, sync_names,
+};
 pub use salvage::{Applied, salvage};
 
 /// The longest key that a table takes.

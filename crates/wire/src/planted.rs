@@ -52,7 +52,6 @@ pub enum Bug {
 impl Bug {
     /// Every bug.
     pub const ALL: [Self; 18] = [
-    pub const ALL: [Self; 18] = [
         Self::AcknowledgeBeforeSync,
         Self::ReadOnExpiredLease,
         Self::ReleaseChangedItem,

@@ -4,6 +4,7 @@
 mod bad_input;
 mod commands;
 mod disks;
+mod failing_disks;
 mod floods;
 mod founding;
 mod gateway_floods;

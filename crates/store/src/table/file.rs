@@ -23,6 +23,8 @@ use crate::manifest::Manifest;
 
 /// Snapshots, reads under way, and commits that the caller has not yet noticed each hold a view.
 const VIEWS_MAX: u32 = 2000;
+/// Derived: LMDB's list of readers has a header, and then one cache line for each.
+const READER_LIST_BYTES: usize = (VIEWS_MAX as usize + 4) * 64;
 
 pub(super) struct TableFile {
     pub manifest: Manifest,
@@ -62,6 +64,8 @@ impl TableFile {
         let map_bytes =
             (context.options.table_bytes_max.clamp(8 << 30, 512 << 30) * 16).next_power_of_two();
         let path = manifest.table_path(&context.current);
+        // LMDB would make this file sparse and map it, which on a full disk ends in SIGBUS.
+        fs::write(format!("{}-lock", path.display()), vec![0; READER_LIST_BYTES])?;
         let mut options = EnvOpenOptions::new().read_txn_without_tls();
         options.map_size(map_bytes as usize).max_readers(VIEWS_MAX);
         // SAFETY: the folder's lock keeps other writers away, and the file is new or inspected.

@@ -60,7 +60,7 @@ fn purging_the_log() {
 /// Once most of those copies are discarded, a purge copies the rest again.
 #[test]
 fn purging_what_a_purge_has_copied() {
-    let before = [&[Append(2000); 12][..], &[Overwrite(9000); 60]].concat();
+    let before = [&[Append(2000); 6][..], &[Overwrite(9000); 30]].concat().repeat(2);
     let steps = [Discard(2), Overwrite(9000), Overwrite(9000)];
     check(Some(&before), &steps, &[(Create, ".rewrite"), (Delete, ".rewrite")]);
 }

@@ -1,6 +1,7 @@
 //! Full disks and killed processes. Each test runs its writer as a second process.
 
 use std::io::{BufRead, BufReader};
+use std::os::unix::fs::MetadataExt;
 use std::process::{Child, Command, Stdio};
 
 use huddle_store::{LogEntry, LogWrite};
@@ -115,6 +116,15 @@ fn a_log_file_left_without_a_header_survives_two_restarts() {
             }
         }
     }
+}
+
+/// To touch a hole of a mapped file needs space, and if there is none the process gets SIGBUS.
+#[test]
+fn the_file_that_lmdb_writes_through_a_map_has_no_holes() {
+    let folder = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+    let _disk = open(folder.path()).unwrap();
+    let metadata = std::fs::metadata(folder.path().join("current/table-1-lock")).unwrap();
+    assert!(metadata.blocks() * 512 >= metadata.len());
 }
 
 #[test]

@@ -1,0 +1,70 @@
+//! Crashes a [`Folder`] at every file operation, and makes every one fail.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use huddle_crash::{Fate, Files, record};
+use huddle_wire::ServerId;
+use huddle_wire::founding::{Affiliation, ClusterId};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use crate::folder::Folder;
+
+/// What the folder is told to save, in order.
+const SAVES: [Affiliation; 3] =
+    [Affiliation::Empty, Affiliation::Member(ClusterId(1)), Affiliation::Member(ClusterId(2))];
+
+fn claim(root: &Path) -> anyhow::Result<Folder> {
+    Folder::claim(&root.join("new/parent/data"), "shop", ServerId(1))
+}
+
+fn first_life(root: &Path, saved: &AtomicUsize) -> anyhow::Result<()> {
+    let mut folder = claim(root)?;
+    for (place, affiliation) in SAVES.into_iter().enumerate().skip(1) {
+        folder.save_affiliation(affiliation)?;
+        saved.store(place, Ordering::SeqCst);
+    }
+    Ok(())
+}
+
+/// What the first restart finds must be saved or newer, and must outlast a power loss from then on.
+fn restart_twice(files: &Files, saved: usize) {
+    let restart = |files: &Files| {
+        record(files, |root| claim(root).unwrap().affiliation(), |_, _| Fate::Perform)
+    };
+    let second = restart(files);
+    let found = second.result.unwrap();
+    assert!(SAVES[saved..].contains(&found), "{found:?}, after {:?} was saved", SAVES[saved]);
+    assert_eq!(restart(&second.files.only_synced()).result.unwrap(), found);
+}
+
+#[test]
+fn no_crash_or_failure_loses_a_saved_identity() {
+    let mut random = SmallRng::seed_from_u64(1);
+    for failing in 0.. {
+        let (saved, mut operations, mut moments) = (AtomicUsize::new(0), 0, Vec::new());
+        let recording = record(
+            &Files::default(),
+            |root| first_life(root, &saved),
+            |_, files| {
+                operations += 1;
+                if operations != failing + 1 {
+                    return Fate::VerifyAndPerform;
+                }
+                moments.push((files.clone(), saved.load(Ordering::SeqCst)));
+                Fate::Fail(libc::EIO)
+            },
+        );
+        let has_failed = recording.result.unwrap().is_err();
+        moments.push((recording.files, saved.into_inner()));
+        for (files, saved) in moments {
+            for crashed in [files.only_synced(), files.torn(&mut random), files] {
+                restart_twice(&crashed, saved);
+            }
+        }
+        if failing >= operations {
+            return assert!(!has_failed);
+        }
+    }
+}
