@@ -95,6 +95,13 @@ The first 20,000 seeds found two more things.
   can't close it, so the simulation counts a seat that is leaving as its group's one bad disk, as it
   does for `REPLACE`. To close it, the new holder would have to copy the data before it takes the seat.
 
+## Cells that are nearly full
+
+Later seeds, with capacities of a few hundred bytes, had an added or cancelled cell that got no slots:
+moves had filled it first, and a whole directory didn't fit. After each refusal the next handover now
+has an eighth as many keys. Others had one item left that was larger than any cell's free space, though
+the sum fitted. No drain can end then, so the check's operator raises the capacity, as the guide says.
+
 ## Replacing a server
 
 A seat changes hands only while the other two holders are ready, but 0.2 believed a heartbeat for

@@ -202,21 +202,20 @@ impl Leader {
         if is_busy || now < self.homing.slots.until || target == base.state.id || !may_begin(base) {
             return;
         }
-        let wanted = self.homing.skip_crowded(wanted);
-        let (slots, reserve_bytes) = match plan_handover(&base.state, base.replica.table(), wanted)
-        {
-            Ok(plan) => plan,
-            Err(NoHandover::NotHeld) => {
-                (self.handover, self.homing.crowded) = (None, None);
-                return;
-            }
-            Err(NoHandover::TooCrowded(slot)) => {
-                self.homing.crowded = Some(slot);
-                return self.homing.slots.begin(now);
-            }
-        };
+        let (wanted, failures) = (self.homing.skip_crowded(wanted), self.homing.slots.failures);
+        let (slots, reserve_bytes) =
+            match plan_handover(&base.state, base.replica.table(), wanted, failures) {
+                Ok(plan) => plan,
+                Err(NoHandover::NotHeld) => {
+                    (self.handover, self.homing.crowded) = (None, None);
+                    return;
+                }
+                Err(NoHandover::TooCrowded(slot)) => {
+                    self.homing.crowded = Some(slot);
+                    return self.homing.slots.begin(now);
+                }
+            };
         // A draining cell can't wait for one target. Another passes the slots on when it can.
-        let failures = self.homing.slots.failures;
         let other = (base.is_draining() && !failures.is_multiple_of(2))
             .then(|| self.homing.drain_target(base, None, reserve_bytes, failures));
         let target = other.flatten().unwrap_or(target);

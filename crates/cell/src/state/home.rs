@@ -37,17 +37,20 @@ pub(crate) enum NoHandover {
 }
 
 /// The first of `wanted` that one handover can carry, and the room that their directory needs.
+/// Each of the `failures` before it makes it smaller, in case the target had too little room.
 pub(crate) fn plan_handover(
     state: &State,
     table: &dyn Table,
     wanted: SlotRange,
+    failures: u32,
 ) -> Result<(SlotRange, u64), NoHandover> {
     let overlaps = |run: &SlotRange| run.first <= wanted.last && wanted.first <= run.last;
     let run = state.slots.held().map(|(run, _)| run).find(overlaps).ok_or(NoHandover::NotHeld)?;
     let slots = SlotRange { first: run.first.max(wanted.first), last: run.last.min(wanted.last) };
-    let (slots, bytes) = match measure_directory(table, slots) {
+    let keys_max = (HANDOVER_KEYS_MAX / 8_usize.saturating_pow(failures)).max(1);
+    let (slots, bytes) = match measure_directory(table, slots, keys_max) {
         Err(crowded) if crowded > slots.first => {
-            measure_directory(table, SlotRange { last: Slot(crowded.0 - 1), ..slots })
+            measure_directory(table, SlotRange { last: Slot(crowded.0 - 1), ..slots }, keys_max)
         }
         measured => measured,
     }
@@ -58,14 +61,18 @@ pub(crate) fn plan_handover(
 
 /// Cuts `slots` short after enough keys, and returns what their directory counts for, or else the
 /// slot that takes it past the limit.
-fn measure_directory(table: &dyn Table, mut slots: SlotRange) -> Result<(SlotRange, u64), Slot> {
+fn measure_directory(
+    table: &dyn Table,
+    mut slots: SlotRange,
+    keys_max: usize,
+) -> Result<(SlotRange, u64), Slot> {
     let (mut keys, mut bytes, mut slot) = (0, 0, slots.first);
     scan_keys(table, Section::Records, first_hash(slots.first), |key, _| {
         let inside = slots.contains(key.hash.slot());
         if inside {
             (keys, slot) = (keys + 1, key.hash.slot());
             bytes += charge_bytes(key.bytes, None);
-            if keys == HANDOVER_KEYS_MAX {
+            if keys == keys_max {
                 slots.last = slot;
             }
         }
@@ -74,7 +81,7 @@ fn measure_directory(table: &dyn Table, mut slots: SlotRange) -> Result<(SlotRan
     if bytes <= DIRECTORY_BYTES_MAX { Ok((slots, bytes)) } else { Err(slot) }
 }
 
-fn first_hash(slot: Slot) -> KeyHash {
+pub(super) fn first_hash(slot: Slot) -> KeyHash {
     KeyHash(u64::from(slot.0) << 48)
 }
 
