@@ -45,7 +45,7 @@ still call it new. Starting it would answer "absent" for saved keys. So a server
 after the coordinator's leader, under its lease, has echoed a number drawn in this life of the
 server, and only on a map at least as late as that echo's. A cell takes up its slots only after the
 map calls it active. Likewise a coordinator that has lost all three disks refuses to found the
-cluster again if any server that it hears has a map. It can't yet be rebuilt from that map.
+cluster again if any server that it hears has a map. An operator can [rebuild it](recovery.md) from that map.
 
 ## Measured
 

@@ -5,6 +5,8 @@ use huddle_wire::moves::Size;
 use huddle_wire::policy::Reason;
 use huddle_wire::{CellId, ConnectionId, KeyHash, MoveId, RequestId};
 
+use crate::leader::RecoveryErrand;
+
 /// Somebody who waits for an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Asker {
@@ -42,6 +44,7 @@ pub(crate) enum Errand {
     Settle(MoveId),
     Repoint(CellId),
     Upkeep,
+    Recovery(RecoveryErrand),
 }
 
 /// Items that set out together.

@@ -52,6 +52,7 @@ mod glob;
 mod keyspace;
 mod links;
 mod operating;
+mod rebuilding;
 mod types;
 
 use std::collections::HashSet;

@@ -82,6 +82,9 @@ impl Client {
 
     /// Has the coordinator change the cluster. An unknown effect is returned as [`Error::Unknown`].
     pub async fn order(&self, order: Order) -> Result<Effect, Error> {
+        if order == Order::RebuildCoordinator {
+            return self.rebuild_coordinator().await.map(|()| Effect::Done);
+        }
         let (map, order) = (self.map(), Control::Order { id: ID, order });
         let deadline = Instant::now() + self.inner.deadline;
         let console = &self.inner.console;

@@ -91,10 +91,18 @@ impl Bids {
             let removed = map.cell(report.cell)?.stage == CellStage::Removed;
             let returned = if removed { u64::MAX } else { report.returned_total };
             let before = permits.account(report.cell);
-            let after = before.reported(report.moved_total, returned);
+            let granted = match map.is_rebuilt() {
+                true => before.with_earlier_grants(report.moved_total, report.returned_total),
+                false => before,
+            };
+            let after = granted.reported(report.moved_total, returned);
             (after != before).then_some((report.cell, after))
         };
-        self.reports().filter_map(change).collect()
+        // A lost cell may have spent all that it held.
+        let lost = map.losses.cells.iter().map(|&cell| (cell, permits.account(cell)));
+        let lost = lost.filter(|(_, account)| account.outstanding() > 0);
+        let spent = lost.map(|(cell, account)| (cell, account.reported(u64::MAX, 0)));
+        self.reports().filter_map(change).chain(spent).collect()
     }
 
     /// Answers a cell's latest report, unless it must wait for a round.

@@ -111,7 +111,8 @@ pub(crate) fn cancel(draft: &mut Draft<'_>, cell: CellId) -> Result<(), Objectio
 /// Takes a draining cell as far as its report allows.
 pub(crate) fn follow(draft: &mut Draft<'_>, report: &Report) {
     let (cell, map) = (report.cell, &draft.map);
-    if stage(map, cell) != Some(CellStage::Draining) {
+    // A recovery may yet give the cell back slots that it had handed to the lost one.
+    if stage(map, cell) != Some(CellStage::Draining) || map.losses.step.is_some() {
         return;
     }
     let is_empty = report.bytes == 0 && report.slots.is_empty();

@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, BinaryHeap};
 use huddle_wire::{CellId, Homes, Slot, SlotRange};
 use serde::{Deserialize, Serialize};
 
-const SLOT_COUNT: usize = 1 << 16;
+pub(crate) const SLOT_COUNT: usize = 1 << 16;
+pub(crate) const ALL_SLOTS: SlotRange = SlotRange { first: Slot(0), last: Slot(u16::MAX) };
 
 /// The slots that `cell` should take to have an even share among `member_count` cells. They come
 /// from the cells that have the most, and no other slot changes hands.
@@ -56,7 +57,7 @@ pub(crate) fn share_by_room(goal: &Homes, leaver: CellId, rooms: &[(CellId, u64)
     Homes::from_slots(homes)
 }
 
-fn slot_count(slots: SlotRange) -> usize {
+pub(crate) fn slot_count(slots: SlotRange) -> usize {
     usize::from(slots.last.0 - slots.first.0) + 1
 }
 
@@ -80,6 +81,10 @@ pub(crate) struct Hands {
 }
 
 impl Hands {
+    pub fn highest(&self) -> u32 {
+        self.starts.values().copied().max().unwrap_or(0)
+    }
+
     fn of(&self, slot: Slot) -> u32 {
         self.starts.range(..=slot).next_back().map_or(0, |(_, &count)| count)
     }

@@ -9,15 +9,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use huddle_wire::coordination::Report;
+use huddle_wire::recovery::RecoveryStep;
 use huddle_wire::{
     CellEntry, CellId, CellStage, Group, Homes, Map, Promised, Seats, ServerEntry, ServerId,
     Settings, Time,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::homes::{self, Hands};
+use crate::homes::{self, ALL_SLOTS, Hands};
 use crate::roster::Roster;
 use crate::{draining, seating};
+
+/// No slot changes hands this often before the coordinator hears of it. Derived: it asks for each.
+const UNREPORTED_HANDS_MAX: u32 = 100;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Layout {
@@ -64,6 +68,7 @@ impl Layout {
             homes,
             settings,
             capacity_serial: 0,
+            losses: Default::default(),
             promised,
         };
         Self {
@@ -75,6 +80,36 @@ impl Layout {
             removed_peak_bytes: 0,
             hands: Hands::default(),
         }
+    }
+
+    /// The layout of a coordinator that has only this map to start from: see `rebuilding`.
+    pub fn rebuild(map: Arc<Map>) -> Self {
+        let draining = map.live_cells().filter(|(_, entry)| entry.stage == CellStage::Draining);
+        let mut layout = Self {
+            goal: map.homes.clone(),
+            goal_without_drains: map.homes.clone(),
+            final_drains: draining.map(|(cell, _)| cell).collect(),
+            replaced: BTreeSet::new(),
+            removed_peak_bytes: 0,
+            hands: Hands::default(),
+            map,
+        };
+        layout.hands.set(ALL_SLOTS, layout.map.losses.hands);
+        let members = layout.members();
+        let even: Vec<_> = members.iter().map(|&cell| (cell, 0)).collect();
+        let homes: BTreeSet<_> = layout.goal.runs().map(|(_, home)| home).collect();
+        for leaver in homes.into_iter().filter(|it| !members.is_empty() && !members.contains(it)) {
+            layout.goal = homes::share_by_room(&layout.goal, leaver, &even);
+        }
+        for &cell in &members {
+            let share = homes::fair_share(&layout.goal, cell, members.len());
+            let lacking: usize = share.iter().copied().map(homes::slot_count).sum();
+            if lacking * 2 > homes::SLOT_COUNT / members.len() {
+                share.into_iter().for_each(|slots| layout.goal.assign(slots, cell));
+            }
+        }
+        layout.goal_without_drains = layout.goal.clone();
+        layout
     }
 
     pub fn map_mut(&mut self) -> &mut Map {
@@ -148,6 +183,23 @@ impl Layout {
         self.goal_without_drains = settled;
     }
 
+    /// Removes a lost cell, and starts the recovery: see `recovery`.
+    pub fn write_off(&mut self, cell: CellId, rooms: &[(CellId, u64)]) {
+        self.goal = homes::share_by_room(&self.goal, cell, rooms);
+        self.remove_cell(cell, 0);
+        let losses = &mut self.map_mut().losses;
+        losses.cells.push(cell);
+        losses.step = Some(RecoveryStep::Stop);
+    }
+
+    /// Sets every slot's home, above any claim that an earlier report can still bring.
+    pub fn fix_homes(&mut self, homes: Homes) {
+        let count = self.hands.highest().saturating_add(UNREPORTED_HANDS_MAX);
+        self.hands.set(ALL_SLOTS, count);
+        let map = self.map_mut();
+        (map.homes, map.losses.hands) = (homes, count);
+    }
+
     /// The cells that should be homes.
     pub fn members(&self) -> Vec<CellId> {
         let cells = self.map.live_cells().filter(|(_, cell)| match cell.stage {
@@ -209,7 +261,8 @@ pub(crate) fn finish(draft: Draft<'_>, committed: &Layout) -> Option<Layout> {
 
 /// The servers that should hear of a new map at once. The rest get it at their next heartbeat.
 pub(crate) fn concerned(before: Option<&Map>, after: &Map) -> BTreeSet<ServerId> {
-    let Some(before) = before.filter(|before| before.settings == after.settings) else {
+    let is_alike = |it: &&Map| it.settings == after.settings && it.losses == after.losses;
+    let Some(before) = before.filter(is_alike) else {
         return after.servers.iter().map(|server| server.id).collect();
     };
     let cells = (0..).map(CellId).take(after.cells.len());

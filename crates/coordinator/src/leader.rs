@@ -293,6 +293,7 @@ impl Leader {
             limits::restore_capacity(&mut draft);
         }
         survey.promise_move_budget(&mut draft);
+        survey.advance_recovery(&mut draft);
         if let Some(span) = context.config.replace_after {
             survey.replace_silent(&mut draft, span.max(SILENCE));
         }

@@ -22,6 +22,8 @@ mod leader;
 mod limits;
 mod orders;
 mod permits;
+mod rebuilding;
+mod recovery;
 mod roster;
 mod seating;
 mod state;
@@ -38,6 +40,7 @@ use huddle_wire::replica::ReplicaMessage;
 use huddle_wire::{ConnectionId, Map, RequestId, ServerId, Settings, Time};
 
 use crate::leader::{Context, Leader};
+pub use crate::rebuilding::write_rebuilt_state;
 use crate::state::State;
 
 /// How often servers send heartbeats, and cells reports, when nothing hurries them.

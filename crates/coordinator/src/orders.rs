@@ -56,6 +56,8 @@ impl<'a> Survey<'a> {
             Order::AddCell => self.add_cell(draft)?,
             Order::DrainCell(cell) => self.drain_cell(draft, cell)?,
             Order::CancelDrain(cell) => draining::cancel(draft, cell)?,
+            Order::WriteOffCell(cell) => self.write_off(draft, cell)?,
+            Order::RebuildCoordinator => return Err(Never("the coordinator is up".into())),
             Order::Replace(server) => self.replace(draft, server, overdue)?,
         }
         Ok(Effect::Done)

@@ -25,6 +25,8 @@ const MINUTE: Duration = Duration::from_secs(60);
 const SLACK: Duration = Duration::from_millis(500);
 /// Permits spent this close together cool together, which bounds the queue.
 const BATCH_SPAN: Duration = Duration::from_millis(250);
+/// Keeps the sum of all accounts from overflowing. Derived from the most cells that there can be.
+const EARLIER_GRANTS_MAX: u64 = 1 << 47;
 
 /// One cell's running totals. They only rise, so a lost or repeated message changes nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +39,12 @@ pub(crate) struct Account {
 impl Account {
     pub fn outstanding(self) -> u64 {
         self.granted.saturating_sub(self.moved).saturating_sub(self.returned)
+    }
+
+    /// Takes a cell's word for permits that a lost coordinator granted it.
+    pub fn with_earlier_grants(self, moved: u64, returned: u64) -> Self {
+        let accounted = moved.saturating_add(returned).min(EARLIER_GRANTS_MAX);
+        Self { granted: self.granted.max(accounted), ..self }
     }
 
     /// The account after a report of these totals, which may be old. No report can account for
@@ -67,6 +75,13 @@ pub(crate) struct Permits {
 }
 
 impl Permits {
+    /// For a coordinator that can't know what moved in the last minute.
+    pub fn all_spent(budget: u64) -> Self {
+        let mut permits = Self::default();
+        permits.cool(budget);
+        permits
+    }
+
     /// The last committed reading of the replicated clock.
     pub fn clock(&self) -> Time {
         self.clock
@@ -85,7 +100,8 @@ impl Permits {
     }
 
     pub fn cooling(&self, clock: Time) -> u64 {
-        self.cooling.iter().filter(|&&(free_at, _)| free_at > clock).map(|&(_, count)| count).sum()
+        let batches = self.cooling.iter().filter(|&&(free_at, _)| free_at > clock);
+        batches.fold(0, |total, &(_, count)| total.saturating_add(count))
     }
 
     /// How many permits may be granted at the last committed reading of the clock.
@@ -112,7 +128,7 @@ impl Permits {
     fn cool(&mut self, count: u64) {
         let earliest = self.clock + stretched(MINUTE) + SLACK;
         match self.cooling.back_mut() {
-            Some((free_at, batch)) if *free_at >= earliest => *batch += count,
+            Some((free_at, batch)) if *free_at >= earliest => *batch = batch.saturating_add(count),
             _ => self.cooling.push_back((earliest + BATCH_SPAN, count)),
         }
     }

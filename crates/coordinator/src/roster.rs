@@ -101,7 +101,9 @@ impl Roster {
             (Some(seats), _) => seats.servers.iter().all(|&holder| {
                 holder != heartbeat.server.id && self.is_ready(now, holder, group, seats)
             }),
-            (None, Group::Cell(cell)) => map.cell(cell).is_some(),
+            (None, Group::Cell(cell)) => {
+                map.cell(cell).is_some() && !map.losses.cells.contains(&cell)
+            }
             (None, Group::Coordinator) => false,
         };
         heartbeat.disks.iter().copied().filter(needless).collect()

@@ -45,6 +45,11 @@ impl State {
         }
     }
 
+    pub fn save(&self, table: &mut dyn Table) {
+        table.put(PERMITS_KEY, encode(&self.permits));
+        self.layout.iter().for_each(|layout| table.put(LAYOUT_KEY, encode(layout)));
+    }
+
     pub fn map(&self) -> Option<&Arc<Map>> {
         self.layout.as_ref().map(|layout| &layout.map)
     }

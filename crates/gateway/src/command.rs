@@ -229,11 +229,15 @@ pub fn order(arguments: &[Bytes]) -> Result<Order, Refusal> {
         [verb] if is(verb, "add-cell") => Order::AddCell,
         [verb, cell] if is(verb, "drain") => Order::DrainCell(CellId(number(cell)?)),
         [verb, cell] if is(verb, "cancel-drain") => Order::CancelDrain(CellId(number(cell)?)),
+        [verb, cell, consent] if is(verb, "write-off") && is(consent, "accept-data-loss") => {
+            Order::WriteOffCell(CellId(number(cell)?))
+        }
+        [verb] if is(verb, "rebuild-coordinator") => Order::RebuildCoordinator,
         [verb, server] if is(verb, "replace") => Order::Replace(ServerId(number(server)?)),
         _ => {
             return Err("ERR HUDDLE.ADMIN takes BUDGET items, CAPACITY bytes, \
-                READ-LIMIT items|OFF, PAUSE, RESUME, ADD-CELL, DRAIN cell, CANCEL-DRAIN cell \
-                or REPLACE server"
+                READ-LIMIT items|OFF, PAUSE, RESUME, ADD-CELL, DRAIN cell, CANCEL-DRAIN cell, \
+                REPLACE server, WRITE-OFF cell ACCEPT-DATA-LOSS or REBUILD-COORDINATOR"
                 .into());
         }
     })

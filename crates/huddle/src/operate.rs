@@ -70,6 +70,15 @@ enum Order {
     CancelDrain { cell: u16 },
     /// Give a server's seat to a spare
     Replace { server: u32 },
+    /// Give up a cell whose three disks are lost for good: the items that it owned become absent
+    WriteOff {
+        cell: u16,
+        /// Confirm that those items are to be lost; it can't be undone
+        #[arg(long, required = true)]
+        accept_data_loss: bool,
+    },
+    /// Start a new coordinator in place of one that is lost for good; no item is lost
+    RebuildCoordinator,
 }
 
 /// Gives the order, and returns once the coordinator has committed it.
@@ -86,9 +95,14 @@ pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
         Order::AddCell => ("ADD-CELL", None, UNDER_WAY),
         Order::Drain { cell } => ("DRAIN", Some(cell.to_string()), UNDER_WAY),
         Order::CancelDrain { cell } => ("CANCEL-DRAIN", Some(cell.to_string()), "done"),
+        Order::WriteOff { cell, .. } => {
+            ("WRITE-OFF", Some(format!("{cell} ACCEPT-DATA-LOSS")), UNDER_WAY)
+        }
+        Order::RebuildCoordinator => ("REBUILD-COORDINATOR", None, "done"),
         Order::Replace { server } => ("REPLACE", Some(server.to_string()), UNDER_WAY),
     };
-    let words: Vec<_> = ["HUDDLE.ADMIN", name].into_iter().chain(value.as_deref()).collect();
+    let values = value.iter().flat_map(|value| value.split(' '));
+    let words: Vec<_> = ["HUDDLE.ADMIN", name].into_iter().chain(values).collect();
     let is_pending = target.connect()?.call(&words)? == "PENDING";
     println!("{}", if is_pending { PENDING } else { outcome });
     Ok(())

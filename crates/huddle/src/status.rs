@@ -27,6 +27,8 @@ struct Status {
     placement: String,
     read_limit: Option<u64>,
     coordinator: Coordinator,
+    lost_cells: Vec<u16>,
+    recovery: Option<String>,
     cells: Vec<Cell>,
     servers: Vec<Server>,
 }
@@ -83,6 +85,10 @@ fn write_summary(output: &mut impl Write, status: &Status) -> io::Result<()> {
     let [first, second, third] = coordinator.servers;
     let state = if coordinator.up { "up" } else { "DOWN" };
     writeln!(output, "coordinator  {state}, on servers {first}, {second} and {third}")?;
+
+    if let Some((step, cell)) = status.recovery.as_ref().zip(status.lost_cells.last()) {
+        writeln!(output, "RECOVERING   from the loss of cell {cell}, at the step \"{step}\"")?;
+    }
 
     let limit = status.read_limit.map(|limit| format!("{limit} items a second on one server"));
     writeln!(output, "placement    {placement}; read limit {}", limit.as_deref().unwrap_or("off"))?;

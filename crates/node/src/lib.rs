@@ -22,6 +22,7 @@ mod identity;
 pub mod init;
 mod membership;
 mod node;
+mod rebuilding;
 mod replicas;
 mod stopping;
 

@@ -38,6 +38,8 @@ pub(crate) struct Membership {
     leader: Option<ServerId>,
     awaiting_echo: bool,
     echoed_at: Time,
+    /// The same, but a new leader doesn't reset it.
+    answered_at: Time,
     /// The first map version that the coordinator's leader called the latest during this life.
     confirmed_version: Option<u64>,
     last_heartbeat: Time,
@@ -63,6 +65,7 @@ impl Membership {
             leader: None,
             awaiting_echo: false,
             echoed_at: now,
+            answered_at: now,
             confirmed_version: None,
             last_heartbeat: now,
             next_heartbeat: now,
@@ -156,10 +159,16 @@ impl Membership {
             return false;
         }
         (self.leader, self.awaiting_echo, self.echoed_at) = (Some(from), false, now);
+        self.answered_at = now;
         if echo.map_version > 0 {
             self.confirmed_version.get_or_insert(echo.map_version);
         }
         true
+    }
+
+    /// For how long no leader of the coordinator has answered, or else since this server started.
+    pub fn coordinator_silence(&self, now: Time) -> Duration {
+        now - self.answered_at
     }
 
     /// Brings the next heartbeat forward, because it has news.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use huddle_cell::Cell;
 use huddle_coordinator::Coordinator;
 use huddle_wire::control::{Control, Notice, ServerStatus};
-use huddle_wire::coordination::Echo;
+use huddle_wire::coordination::{Echo, Effect};
 use huddle_wire::data::{Refusal, Reply, ReplyBody, Request, RequestBody};
 use huddle_wire::founding::{Affiliation, ClusterId, FoundingStatus, Sender};
 use huddle_wire::peer::{Output, PeerMessage};
@@ -18,7 +18,7 @@ use crate::identity::Relation;
 use crate::membership::Membership;
 use crate::replicas::{Replicas, Standing};
 use crate::stopping::Stopping;
-use crate::{Config, Storage};
+use crate::{Config, Storage, rebuilding};
 
 /// How often one call of `advance` goes round to deliver what the server sent to itself.
 const PASSES_MAX: usize = 8;
@@ -203,6 +203,10 @@ impl Node {
                 Some(coordinator) => return coordinator.handle_order(now, connection, id, order),
                 None => Some(self.not_coordinator(id)),
             },
+            Control::RebuildCoordinator { id, map } => {
+                let result = self.rebuild_coordinator(now, &map).map(|()| Effect::Done);
+                Some(Notice::Ordered { id, result })
+            }
             control => match &mut self.replicas.seat {
                 Some(seat) => return seat.cell.handle_control(now, connection, control),
                 None => Some(Notice::NotLeader { id: request_id(&control), leader: None }),
@@ -331,6 +335,14 @@ impl Node {
             None => self.membership.leader(),
         };
         Notice::NotLeader { id: Some(id), leader }
+    }
+
+    fn rebuild_coordinator(&mut self, now: Time, map: &Arc<Map>) -> Result<(), String> {
+        if rebuilding::is_needed(now, map, &self.membership, self.coordinator())? {
+            self.replicas.rebuild_coordinator(now, map);
+            self.adopt(now, map);
+        }
+        Ok(())
     }
 
     fn handle_echo(&mut self, now: Time, from: ServerId, echo: Echo) {

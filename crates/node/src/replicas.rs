@@ -4,14 +4,15 @@
 //! until the coordinator lets it go, so the group's data is never down to two copies by choice.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_cell::{Cell, CellConfig};
 use huddle_coordinator::Coordinator;
-use huddle_replica::Replica;
+use huddle_replica::{Position, Replica};
 use huddle_wire::coordination::Heartbeat;
 use huddle_wire::peer::Output;
-use huddle_wire::{CellId, Group, Seats, Time, probe};
+use huddle_wire::{CellId, Group, Map, Seats, Time, probe};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -83,13 +84,7 @@ impl Replicas {
             return;
         }
         let mut coordinator = self.coordinator.take().unwrap_or_else(|| {
-            let config = huddle_coordinator::Config {
-                me,
-                founders: self.config.founders,
-                settings: self.config.settings.clone(),
-                replace_after: self.config.replace_after,
-            };
-            Coordinator::new(config, self.open(now, Group::Coordinator, hosts))
+            Coordinator::new(self.coordinator_config(), self.open(now, Group::Coordinator, hosts))
         });
         coordinator.replica_mut().set_seats(hosts);
         coordinator.replica_mut().allow_bootstrap(membership.identity.may_found());
@@ -102,13 +97,40 @@ impl Replicas {
         }
     }
 
-    fn open(&mut self, now: Time, group: Group, seats: Seats) -> Replica {
-        let config = huddle_replica::Config {
+    /// Replaces this server's disk of the coordinator with one that starts from `map`.
+    pub fn rebuild_coordinator(&mut self, now: Time, map: &Arc<Map>) {
+        probe::hit("node: rebuilt the coordinator");
+        self.coordinator = None;
+        self.discard(Group::Coordinator);
+        self.disks.insert(Group::Coordinator);
+        let mut disk = self.storage.open(Group::Coordinator);
+        huddle_coordinator::write_rebuilt_state(map.clone(), &mut *disk.table);
+        let position = Position { term: map.version, index: map.version };
+        let replica =
+            Replica::from_snapshot(self.replica_config(map.coordinator), disk, position, now);
+        self.coordinator = Some(Coordinator::new(self.coordinator_config(), replica));
+    }
+
+    fn coordinator_config(&self) -> huddle_coordinator::Config {
+        huddle_coordinator::Config {
+            me: self.config.server.id,
+            founders: self.config.founders,
+            settings: self.config.settings.clone(),
+            replace_after: self.config.replace_after,
+        }
+    }
+
+    fn replica_config(&mut self, seats: Seats) -> huddle_replica::Config {
+        huddle_replica::Config {
             trust_own_disk: self.config.trust_own_disk,
             timing: self.config.timing,
             log_bytes_max: self.config.log_bytes_max,
             ..huddle_replica::Config::new(self.config.server.id, seats, self.random.random())
-        };
+        }
+    }
+
+    fn open(&mut self, now: Time, group: Group, seats: Seats) -> Replica {
+        let config = self.replica_config(seats);
         self.disks.insert(group);
         Replica::new(config, self.storage.open(group), now)
     }

@@ -95,7 +95,7 @@ impl Replica {
         applied_bytes.max(self.table.unsynced_bytes())
     }
 
-    fn start_checkpoint(&mut self) {
+    pub(crate) fn start_checkpoint(&mut self) {
         self.table.put(APPLIED_KEY, encode_applied(self.applied));
         let ticket = self.table.checkpoint();
         self.checkpoints.running =

@@ -167,6 +167,17 @@ impl Replica {
         replica
     }
 
+    /// Starts a group anew from what the caller has put into an empty disk's table, as if that were
+    /// a snapshot at `position`. Every replica that is started so must get the same table. If the
+    /// position is above all that the group ever reached, its former disks merely count as old.
+    pub fn from_snapshot(config: Config, mut disk: Disk, position: Position, now: Time) -> Self {
+        disk.table.put(recovery::APPLIED_KEY, recovery::encode_applied(position));
+        let mut replica = Self::new(config, disk, now);
+        replica.state.trusted = true;
+        replica.start_checkpoint();
+        replica
+    }
+
     /// Who sits where. It may be newer than what the caller has set.
     pub fn seats(&self) -> Seats {
         self.state.seats

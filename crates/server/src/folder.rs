@@ -264,6 +264,7 @@ mod tests {
             homes: Homes::even(1),
             settings: Settings::default(),
             capacity_serial: 0,
+            losses: Default::default(),
             promised: (&Settings::default()).into(),
         };
         let map = postcard::to_extend(&map, WIRE_VERSION.to_le_bytes().to_vec()).unwrap();

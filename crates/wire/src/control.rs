@@ -49,6 +49,9 @@ pub enum Control {
     GetOverview { id: RequestId },
     /// Asks the coordinator's leader to change the cluster.
     Order { id: RequestId, order: Order },
+    /// Tells a host that `map` names to start a new coordinator from that map, in place of one that
+    /// is lost. The answer is [`Notice::Ordered`].
+    RebuildCoordinator { id: RequestId, map: Arc<Map> },
 }
 
 /// Which of a cell's displaced items a router wants hints for.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::policy::{Demand, Outlook};
+use crate::recovery::Progress;
 use crate::{CellId, Group, ServerEntry, ServerId, SlotRange};
 
 /// Every server sends this once a second, and sooner when it changes. The first one registers it.
@@ -72,6 +73,8 @@ pub struct Report {
     pub demand: Demand,
     /// The slots that it is home to, each with the number of times that it has changed hands.
     pub slots: Vec<(SlotRange, u32)>,
+    /// How far it has got, while it takes part in a recovery.
+    pub recovery: Option<Progress>,
 }
 
 /// The coordinator's answer to a report. It describes committed state.
@@ -119,6 +122,11 @@ pub enum Order {
     CancelDrain(CellId),
     /// Gives a server's seat to a spare.
     Replace(ServerId),
+    /// Accepts that a cell and the items that it owned are lost for good. They become absent.
+    WriteOffCell(CellId),
+    /// Starts a new coordinator in place of one that is lost for good. The client library carries
+    /// this out, since there is no coordinator to do so.
+    RebuildCoordinator,
 }
 
 /// What became of an order that wasn't refused.

@@ -21,6 +21,7 @@ pub mod peer;
 pub mod planted;
 pub mod policy;
 pub mod probe;
+pub mod recovery;
 pub mod replica;
 mod time;
 

@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::recovery::Losses;
 use crate::{CellId, KeyHash, ServerId, Slot, SlotRange};
 
 /// The whole map. A higher version replaces a lower one.
@@ -27,6 +28,8 @@ pub struct Map {
     pub capacity_serial: u64,
     /// The limits that hold now. They are above those in `settings` while one is being lowered.
     pub promised: Promised,
+    /// The cells that were lost for good.
+    pub losses: Losses,
 }
 
 impl Map {
@@ -120,7 +123,7 @@ pub enum CellStage {
     Active,
     /// It serves, takes nothing in, and gives away its slots and items.
     Draining,
-    /// It is empty and gone. Its servers are spares.
+    /// It is empty and gone, or lost for good. Its servers are spares.
     Removed,
 }
 

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::policy::{Mark, Reason};
+use crate::recovery::RecoveryMessage;
 use crate::{CellId, KeyHash, MoveId, SlotRange};
 
 /// One step of a move.
@@ -32,6 +33,8 @@ pub enum MoveMessage {
     Repointed { keys: Vec<(Bytes, u64)> },
     /// Former home to source: the slots of these keys have gone to other cells.
     HomesMoved { homes: Vec<(KeyHash, CellId)> },
+    /// Not a step of a move: it is part of the recovery from a cell's loss.
+    Recovery(RecoveryMessage),
 }
 
 /// What the items of a move count toward capacity.

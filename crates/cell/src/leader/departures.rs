@@ -131,6 +131,7 @@ impl Leader {
 
 pub(super) fn may_begin(base: &Base) -> bool {
     !base.map.settings.moves_paused
+        && !base.state.totals.recovery.is_under_way()
         && base.state.outgoing.len() < OPEN_MOVES_MAX
         && base.proposals.len() < BACKLOG_ENTRIES_MAX
 }

@@ -13,6 +13,7 @@ mod mover;
 mod moving;
 mod orders;
 mod placing;
+mod recovery;
 mod repointing;
 mod retry;
 mod upkeep;
@@ -36,6 +37,8 @@ use intake::Intake;
 use mover::Mover;
 use moving::Moving;
 use orders::Orders;
+use recovery::Recovering;
+pub(crate) use recovery::RecoveryErrand;
 use upkeep::Upkeep;
 
 /// Moves give way to writes: none begins or is staged while this many entries are waiting.
@@ -62,6 +65,7 @@ pub(crate) struct Leader {
     orders: Orders,
     homing: Homing,
     upkeep: Upkeep,
+    recovering: Recovering,
 }
 
 impl Leader {
@@ -83,6 +87,7 @@ impl Leader {
             orders: Orders::default(),
             homing: Homing::new(base.config.seed),
             upkeep: Upkeep::new(now),
+            recovering: Recovering::default(),
         }
     }
 
@@ -132,6 +137,7 @@ impl Leader {
             }
             MoveMessage::Settled { id } => self.mover.settled(base, id),
             MoveMessage::Repointed { keys } => self.mover.repointing.confirmed(keys),
+            MoveMessage::Recovery(message) => self.recovering.handle_message(base, from, message),
             MoveMessage::HomesMoved { homes } => self.mover.repointing.homes_moved(&homes),
         }
     }
@@ -155,6 +161,7 @@ impl Leader {
             (Errand::Stage(id), did) => self.intake.staged(base, id, did),
             (Errand::Settle(id), _) => self.intake.settled(base, id),
             (Errand::Repoint(source), did) => intake::repointed(base, source, did),
+            (Errand::Recovery(errand), _) => self.recovering.conclude(now, base, errand),
             (Errand::Upkeep, _) => self.upkeep.is_proposing = false,
             (Errand::Decide | Errand::Close, _) => {}
         }
@@ -178,6 +185,7 @@ impl Leader {
         }
         self.orders.answer(now, base);
         self.hand_over(now, base);
+        self.recovering.advance(now, base);
         self.keep_up(now, base, needs_permits || self.ledger.is_urgent());
     }
 
@@ -187,6 +195,7 @@ impl Leader {
             self.intake.poll_timeout(),
             self.mover.poll_timeout(),
             self.orders.poll_timeout(),
+            self.recovering.poll_timeout(),
             spend_at,
         ];
         timeouts.into_iter().fold(self.upkeep.poll_timeout(), Time::min)

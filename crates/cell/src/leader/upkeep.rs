@@ -114,6 +114,7 @@ impl Leader {
             permits_needed: u32::try_from(lacking).unwrap_or(u32::MAX),
             demand: self.demand(now, base),
             slots: base.state.slots.held().collect(),
+            recovery: totals.recovery.progress,
         }
     }
 }

@@ -8,6 +8,7 @@ use huddle_wire::policy::{Mark, Reason};
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange, UnixMillis};
 use serde::{Deserialize, Serialize};
 
+use super::RecoveryCommand;
 use super::layout::{ItemKey, Section};
 
 /// One log entry. `room_bytes` is the fill up to which placement admits the entry's bytes.
@@ -39,6 +40,8 @@ pub(crate) enum Command {
     ReturnPermits { granted_total: u64 },
     /// Shuts an empty cell for good.
     Seal,
+    /// A step in the recovery from the loss of another cell.
+    Recover(RecoveryCommand),
 }
 
 /// The capacity that a map asks for.

@@ -34,6 +34,8 @@ pub(crate) enum Section {
     Records = 9,
     /// An index of the owned items that have an expiry, by that time and then by name.
     Expiries = 10,
+    /// During a recovery, what other cells have said that they own.
+    Announced = 16,
 }
 
 /// A key with its hash.

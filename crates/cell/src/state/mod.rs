@@ -17,6 +17,7 @@ mod items;
 mod layout;
 #[cfg(test)]
 mod model;
+mod recovery;
 mod slots;
 mod source;
 mod target;
@@ -36,6 +37,7 @@ pub(crate) use command::{Applied, Capacity, Command, Touched};
 pub(crate) use home::{NoHandover, plan_handover};
 pub(crate) use items::Whereabouts;
 pub(crate) use layout::{Header, ItemHeader, ItemKey, Record, Section, charge_bytes, scan_keys};
+pub(crate) use recovery::{Recovery, RecoveryCommand, plan_rebuild};
 pub(crate) use slots::{Slots, Tenure};
 pub(crate) use source::{Outgoing, Shipment};
 use target::{Finished, Incoming};
@@ -79,6 +81,7 @@ pub(crate) struct Totals {
     /// No key dropped from this cell's slots had a higher epoch, so a new key starts above it.
     pub epoch_floor: u64,
     pub permits: Permits,
+    pub recovery: Recovery,
 }
 
 /// A cell's life, as its own log records it.
@@ -151,6 +154,7 @@ impl State {
             Command::Release { items, .. } => items.len(),
             Command::Settle { id, .. } => self.incoming.get(id).map_or(0, |it| it.items.len()),
             Command::Repoint { pointers } => pointers.len(),
+            Command::Recover(RecoveryCommand::Note { keys, .. }) => keys.len(),
             Command::Close { indexes } => indexes
                 .iter()
                 .filter_map(|at| self.outgoing.get(at))
@@ -190,6 +194,11 @@ impl Applier<'_> {
                 return self.begin_handover(target, slots, reserve_bytes);
             }
             Command::Stage { id, cargo, room_bytes } => return self.stage(id, cargo, room_bytes),
+            Command::Release { index, .. } | Command::ReleaseSlots { index }
+                if self.state.totals.recovery.is_under_way() =>
+            {
+                return self.release(index, &[]);
+            }
             Command::Release { index, items } => return self.release(index, &items),
             Command::Repoint { pointers } => return self.repoint(pointers),
             Command::ReleaseSlots { index } => return self.release_slots(index),
@@ -198,6 +207,7 @@ impl Applier<'_> {
             Command::ReturnPermits { granted_total } => self.return_permits(granted_total),
             Command::Found { slots, capacity } => self.found(slots, capacity),
             Command::SetCapacity(capacity) => self.set_capacity(capacity),
+            Command::Recover(command) => self.recover(command),
             Command::Seal => self.seal(),
         }
         Applied::Done

@@ -261,6 +261,7 @@ impl World {
                 permits_needed: puppet.wants,
                 demand: Demand::default(),
                 slots: puppet.slots.clone(),
+                recovery: None,
             };
             reports.push((entry.seats.servers[0], PeerMessage::Report(report)));
         }

@@ -2,6 +2,7 @@
 
 use huddle_client::{CellId, ClusterStatus, ServerId, ServerState};
 use huddle_wire::control::CellStatus;
+use huddle_wire::recovery::RecoveryStep;
 use huddle_wire::{CellEntry, CellStage, Placement};
 use serde::Serialize;
 
@@ -21,6 +22,10 @@ pub struct Status {
     read_limit: Option<u64>,
     map_version: u64,
     coordinator: Coordinator,
+    /// The cells that were written off.
+    lost_cells: Vec<CellId>,
+    /// The step that the recovery from the last of those has reached; none once it is over.
+    recovery: Option<RecoveryStep>,
     cells: Vec<Cell>,
     servers: Vec<Server>,
 }
@@ -83,6 +88,8 @@ impl Status {
             read_limit: settings.read_limit,
             map_version: map.version,
             coordinator: Coordinator { up: overview.is_some(), servers: map.coordinator.servers },
+            lost_cells: map.losses.cells.clone(),
+            recovery: map.losses.step,
             cells: map.live_cells().map(|(id, entry)| Cell::new(id, entry, &cluster)).collect(),
             servers: servers.iter().filter_map(|state| Server::new(state, &cluster)).collect(),
         }

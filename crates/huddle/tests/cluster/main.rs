@@ -13,6 +13,7 @@ mod library;
 mod lifecycle;
 mod load;
 mod operating;
+mod recovery;
 mod security;
 mod support;
 mod talk;

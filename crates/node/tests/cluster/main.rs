@@ -14,6 +14,7 @@ mod items;
 mod leases;
 mod moves;
 mod overload;
+mod recovery;
 mod shop;
 mod storms;
 

@@ -73,6 +73,11 @@ impl Shop {
         self.change(items.map(|item| Change::delete(key(item))).collect());
     }
 
+    /// Expects these items to be absent from now on, though it didn't delete them.
+    pub fn forget(&mut self, items: impl Iterator<Item = u32>) {
+        items.for_each(|item| drop(self.stock.remove(&item)));
+    }
+
     /// Makes changes that the shop doesn't remember, and says what became of them.
     pub fn try_change(&mut self, changes: Vec<Change>) -> Vec<Written> {
         let now = self.now;

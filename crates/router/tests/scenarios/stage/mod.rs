@@ -85,6 +85,7 @@ impl Stage {
             homes: Homes::even(cells),
             settings: Settings::default(),
             capacity_serial: 0,
+            losses: Default::default(),
             promised: (&Settings::default()).into(),
         };
         let now = Time::ZERO + Duration::from_secs(100);

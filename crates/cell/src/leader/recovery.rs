@@ -1,0 +1,200 @@
+//! Takes the cell through the steps of a recovery from another cell's loss, as the map asks.
+//!
+//! It has one entry or one announcement under way at a time, and each covers a bounded number of
+//! keys. A new leader goes on from the state, except that it announces from the start again.
+//! `state/recovery.rs` says what the entries do.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_wire::keyspace::is_within_limit;
+use huddle_wire::moves::MoveMessage;
+use huddle_wire::recovery::{Progress, RecoveryMessage, RecoveryStep};
+use huddle_wire::{CellId, KeyHash, Slot, SlotRange, Time};
+
+use crate::base::Base;
+use crate::purpose::Errand;
+use crate::state::{
+    Command, Header, Life, RecoveryCommand, Section, State, plan_rebuild, scan_keys,
+};
+
+/// The most keys in one announcement. Guessed, so that noting them takes about a millisecond.
+const ANNOUNCEMENT_KEYS_MAX: usize = 512;
+/// How long before an announcement, or a `Rebuild` that found no room, is repeated. Guessed.
+const REPEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// A home ignores announcements while this many of its entries are waiting. Guessed.
+const BACKLOG_ENTRIES_MAX: usize = 64;
+
+/// Why the leader proposed an entry of a recovery.
+#[derive(Debug)]
+pub(crate) enum RecoveryErrand {
+    /// It is this cell's own next step.
+    Step { rebuilt_before: Option<Slot>, is_rebuild: bool },
+    /// An owner waits for the answer to its announcement.
+    Note { owner: CellId, serial: u32, last_key: Bytes },
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Recovering {
+    is_proposing: bool,
+    /// Nothing is repeated before this.
+    repeat_at: Option<Time>,
+    announcing: Announcing,
+}
+
+#[derive(Debug, Default)]
+struct Announcing {
+    serial: u32,
+    /// The last key that a home has noted.
+    noted: Option<Bytes>,
+    /// The last key of the announcement under way, and how often that was sent.
+    sent: Option<(Bytes, u32)>,
+}
+
+impl Recovering {
+    pub fn advance(&mut self, now: Time, base: &mut Base) {
+        self.repeat_at.take_if(|at| *at <= now);
+        if self.is_proposing || self.repeat_at.is_some() {
+            return;
+        }
+        let Some(command) = self.next_command(now, base) else { return };
+        let rebuilt_before = base.state.totals.recovery.rebuilt_through;
+        let is_rebuild = matches!(command, RecoveryCommand::Rebuild { .. });
+        let errand = Errand::Recovery(RecoveryErrand::Step { rebuilt_before, is_rebuild });
+        self.is_proposing = base.propose_errand(&Command::Recover(command), errand);
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.repeat_at.unwrap_or(Time::NEVER)
+    }
+
+    pub fn handle_message(&mut self, base: &mut Base, from: CellId, message: RecoveryMessage) {
+        match message {
+            RecoveryMessage::Announce { serial, keys } => note(base, from, serial, keys),
+            RecoveryMessage::Noted { serial, last_key } => {
+                let announcing = &mut self.announcing;
+                if serial == announcing.serial
+                    && announcing.sent.take_if(|(sent, _)| *sent == last_key).is_some()
+                {
+                    (announcing.noted, self.repeat_at) = (Some(last_key), None);
+                }
+            }
+        }
+    }
+
+    /// Follows up an entry that has just been applied.
+    pub fn conclude(&mut self, now: Time, base: &mut Base, errand: RecoveryErrand) {
+        match errand {
+            RecoveryErrand::Step { rebuilt_before, is_rebuild } => {
+                self.is_proposing = false;
+                if is_rebuild && base.state.totals.recovery.rebuilt_through == rebuilt_before {
+                    self.repeat_at = Some(now + REPEAT_INTERVAL);
+                }
+            }
+            RecoveryErrand::Note { owner, serial, last_key } => {
+                if base.state.takes_announcements(serial) {
+                    let noted = RecoveryMessage::Noted { serial, last_key };
+                    base.send_move(owner, MoveMessage::Recovery(noted));
+                }
+            }
+        }
+    }
+
+    fn next_command(&mut self, now: Time, base: &mut Base) -> Option<RecoveryCommand> {
+        let (losses, recovery) = (&base.map.losses, base.state.totals.recovery);
+        let serial = losses.serial();
+        if serial < recovery.serial || base.state.totals.life == Life::Unfounded {
+            return None;
+        }
+        // Also for a cell that was added later: it too must ignore the lost cells' late messages.
+        if serial > recovery.serial {
+            return Some(RecoveryCommand::Stop { lost: losses.cells.clone() });
+        }
+        let finished = recovery.progress?.finished;
+        let Some(asked) = losses.step else { return Some(RecoveryCommand::Resume { serial }) };
+        let finish = |finished| RecoveryCommand::Finish(Progress { serial, finished });
+        match finished {
+            _ if finished >= asked => None,
+            RecoveryStep::Stop => {
+                base.state.incoming.is_empty().then(|| finish(RecoveryStep::Settle))
+            }
+            RecoveryStep::Settle => {
+                let has_more = self.announce(now, base, serial);
+                (!has_more).then(|| finish(RecoveryStep::Announce))
+            }
+            RecoveryStep::Announce | RecoveryStep::Rebuild => Some(match unrebuilt(base) {
+                Some(slots) => {
+                    let slots = plan_rebuild(base.replica.table(), slots);
+                    RecoveryCommand::Rebuild { serial, slots, hands: losses.hands }
+                }
+                None => finish(RecoveryStep::Rebuild),
+            }),
+        }
+    }
+
+    /// Sends the next announcement, and says whether there was one.
+    fn announce(&mut self, now: Time, base: &mut Base, serial: u32) -> bool {
+        if self.announcing.serial != serial {
+            self.announcing = Announcing { serial, noted: None, sent: None };
+        }
+        let (home, keys) = next_announcement(base, self.announcing.noted.as_deref());
+        let Some((last_key, _)) = keys.last().cloned() else { return false };
+        if home == base.state.id {
+            // `Rebuild` finds these by itself. The next turn, which comes at once, goes on.
+            (self.announcing.noted, self.repeat_at) = (Some(last_key), Some(now));
+            return true;
+        }
+        let attempt = self.announcing.sent.as_ref().map_or(0, |(_, count)| *count);
+        if attempt > 0 {
+            base.contacts.doubt(&base.map, home, attempt);
+        }
+        self.announcing.sent = Some((last_key, attempt.saturating_add(1)));
+        self.repeat_at = Some(now + REPEAT_INTERVAL);
+        base.send_move(home, MoveMessage::Recovery(RecoveryMessage::Announce { serial, keys }));
+        true
+    }
+}
+
+fn note(base: &mut Base, owner: CellId, serial: u32, keys: Vec<(Bytes, u64)>) {
+    let Some((last_key, _)) = keys.last().cloned() else { return };
+    let is_sound =
+        keys.len() <= ANNOUNCEMENT_KEYS_MAX && keys.iter().all(|(key, _)| is_within_limit(key));
+    if is_sound
+        && base.state.takes_announcements(serial)
+        && base.proposals.len() < BACKLOG_ENTRIES_MAX
+    {
+        let errand = Errand::Recovery(RecoveryErrand::Note { owner, serial, last_key });
+        let command = Command::Recover(RecoveryCommand::Note { serial, owner, keys });
+        base.propose_errand(&command, errand);
+    }
+}
+
+/// The displaced items that come after the key `after` and share a home, with their epochs.
+fn next_announcement(base: &Base, after: Option<&[u8]>) -> (CellId, Vec<(Bytes, u64)>) {
+    let table = base.replica.table();
+    let after = after.map(|key| (KeyHash::of(key), key));
+    let (mut home, mut keys) = (None, Vec::new());
+    scan_keys(table, Section::Displaced, after.map_or(KeyHash(0), |(hash, _)| hash), |key, _| {
+        if Some((key.hash, key.bytes)) <= after {
+            return true;
+        }
+        let its_home = base.map.home(key.hash);
+        let belongs = *home.get_or_insert(its_home) == its_home;
+        if belongs {
+            let item = State::header(table, key).and_then(Header::owned).expect("it is listed");
+            keys.push((Bytes::copy_from_slice(key.bytes), item.epoch));
+        }
+        belongs && keys.len() < ANNOUNCEMENT_KEYS_MAX
+    });
+    (home.unwrap_or(base.state.id), keys)
+}
+
+/// The first run of slots that the map gives this cell, and that it hasn't rebuilt.
+fn unrebuilt(base: &Base) -> Option<SlotRange> {
+    let first = match base.state.totals.recovery.rebuilt_through {
+        Some(slot) => Slot(slot.0.checked_add(1)?),
+        None => Slot(0),
+    };
+    let mut runs = base.map.homes.runs_within(SlotRange { first, last: Slot(u16::MAX) });
+    runs.find(|&(_, home)| home == base.state.id).map(|(slots, _)| slots)
+}

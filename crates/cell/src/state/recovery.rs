@@ -1,0 +1,197 @@
+//! A cell's entries in the recovery from another cell's loss.
+//!
+//! A lost cell takes its items and its directory with it, and leaves wrong pointers in other homes:
+//! to items that are gone, and to items that it had already passed on. Rather than work out which
+//! pointers those are, every home rebuilds its whole directory from what the owners say.
+//!
+//! Invariants:
+//! - From `Stop` until `Resume` the cell releases nothing, so the owners' word stays true.
+//! - Announcements are kept apart from the directory, and change no answer until `Rebuild`.
+//! - A slot's keys are called absent only after its `Rebuild`, which follows every announcement.
+//! - Epochs that begin after a recovery are above all that began before it.
+
+use bytes::Bytes;
+use huddle_store::Table;
+use huddle_wire::moves::{Directory, Pointer, Verdict};
+use huddle_wire::recovery::{Progress, RecoveryStep};
+use huddle_wire::{CellId, MoveId, Slot, SlotRange, probe};
+use serde::{Deserialize, Serialize};
+
+use super::home::first_hash;
+use super::layout::{Header, ItemKey, Section, charge_bytes, scan_keys};
+use super::{Applier, State};
+
+/// A `Rebuild` ends with the slot in which it reaches this many records, or as many announcements.
+/// Guessed, as for a handover.
+const REBUILD_KEYS_MAX: usize = 1024;
+/// Each recovery starts new epochs at a multiple of 2 to this power. Derived: an epoch rises by one
+/// a move, and 65,535 recoveries stay below the highest epoch that a cell accepts.
+const EPOCH_BITS_PER_RECOVERY: u32 = 40;
+
+/// The cell's part in the latest recovery.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Recovery {
+    /// None before the first recovery, and once the cell has resumed.
+    pub progress: Option<Progress>,
+    /// The serial of the last recovery that it began.
+    pub serial: u32,
+    /// The slots up to this one have been rebuilt.
+    pub rebuilt_through: Option<Slot>,
+}
+
+impl Recovery {
+    pub fn is_under_way(&self) -> bool {
+        self.progress.is_some()
+    }
+
+    fn has_finished_exactly(&self, serial: u32, finished: RecoveryStep) -> bool {
+        self.progress == Some(Progress { serial, finished })
+    }
+}
+
+/// A log entry of a recovery. One that comes out of turn does nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum RecoveryCommand {
+    /// Begins the recovery from the loss of these cells, which are all that were ever lost.
+    Stop { lost: Vec<CellId> },
+    /// Records that the cell has finished a later step.
+    Finish(Progress),
+    /// Keeps another cell's announcement.
+    Note { serial: u32, owner: CellId, keys: Vec<(Bytes, u64)> },
+    /// Becomes or stays the home of `slots`, with the directory that was announced.
+    Rebuild { serial: u32, slots: SlotRange, hands: u32 },
+    /// Lets moves go on.
+    Resume { serial: u32 },
+}
+
+/// What an owner said of one key. It is stored under the key, and is short enough to be a head.
+#[derive(Serialize, Deserialize)]
+struct Announcement {
+    serial: u32,
+    owner: CellId,
+    epoch: u64,
+}
+
+/// The first of `slots` that one `Rebuild` can cover.
+pub(crate) fn plan_rebuild(table: &dyn Table, mut slots: SlotRange) -> SlotRange {
+    for section in [Section::Records, Section::Announced] {
+        let mut keys = 0;
+        scan_keys(table, section, first_hash(slots.first), |key, _| {
+            keys += 1;
+            if keys == REBUILD_KEYS_MAX {
+                slots.last = slots.last.min(key.hash.slot());
+            }
+            keys < REBUILD_KEYS_MAX && slots.contains(key.hash.slot())
+        });
+    }
+    slots
+}
+
+impl State {
+    /// Whether a `Note` of this recovery would be kept.
+    pub fn takes_announcements(&self, serial: u32) -> bool {
+        let recovery = &self.totals.recovery;
+        recovery.is_under_way() && recovery.serial == serial && recovery.rebuilt_through.is_none()
+    }
+}
+
+impl Applier<'_> {
+    pub(super) fn recover(&mut self, command: RecoveryCommand) {
+        let recovery = self.state.totals.recovery;
+        match command {
+            RecoveryCommand::Stop { lost } if lost.len() as u32 > recovery.serial => {
+                self.stop(&lost);
+            }
+            RecoveryCommand::Finish(progress)
+                if recovery.is_under_way() && progress.serial == recovery.serial =>
+            {
+                self.state.totals.recovery.progress = recovery.progress.max(Some(progress));
+            }
+            RecoveryCommand::Note { serial, owner, keys }
+                if self.state.takes_announcements(serial) =>
+            {
+                for (key, epoch) in keys {
+                    let stored = postcard::to_stdvec(&Announcement { serial, owner, epoch });
+                    let stored = stored.expect("numbers always encode");
+                    ItemKey::new(&key).within(Section::Announced, |at| self.table.put(at, stored));
+                }
+            }
+            RecoveryCommand::Rebuild { serial, slots, hands }
+                if recovery.has_finished_exactly(serial, RecoveryStep::Announce)
+                    && recovery.rebuilt_through < Some(slots.first) =>
+            {
+                self.rebuild(serial, slots, hands);
+            }
+            RecoveryCommand::Resume { serial } if serial == recovery.serial => {
+                self.state.totals.recovery.progress = None;
+            }
+            _ => {}
+        }
+    }
+
+    fn stop(&mut self, lost: &[CellId]) {
+        let serial = lost.len() as u32;
+        let progress = Some(Progress { serial, finished: RecoveryStep::Stop });
+        self.state.totals.recovery = Recovery { progress, serial, rebuilt_through: None };
+        for &source in lost {
+            // A staged value may have been overwritten at its source, so it can't be kept.
+            let staged = self.state.incoming.keys().copied().filter(|id| id.source == source);
+            // The last, made-up move marks every one from that source as settled.
+            for id in staged.chain([MoveId { source, index: 0 }]).collect::<Vec<_>>() {
+                self.settle(id, Verdict::Items(Vec::new()), u64::MAX);
+            }
+        }
+    }
+
+    fn rebuild(&mut self, serial: u32, slots: SlotRange, hands: u32) {
+        let announced = self.announcements(slots);
+        let mut pointers = self.owned_within(slots);
+        let mut new_bytes = 0;
+        for (key, announcement) in announced.iter().filter(|(_, it)| it.serial == serial) {
+            if State::header(self.table, ItemKey::new(key)).is_none() {
+                new_bytes += charge_bytes(key, None);
+            }
+            let Announcement { owner, epoch, .. } = *announcement;
+            pointers.push((key.clone(), Pointer { cell: owner, epoch, proof: None }));
+        }
+        if !self.fits(new_bytes, u64::MAX) {
+            probe::hit("cell: a rebuilt directory found no room");
+            return;
+        }
+        probe::hit("cell: rebuilt a directory");
+        let epoch_floor = u64::from(serial) << EPOCH_BITS_PER_RECOVERY;
+        self.install(Directory { slots, hands, epoch_floor, pointers });
+        for (key, _) in &announced {
+            ItemKey::new(key).within(Section::Announced, |name| self.table.delete(name));
+        }
+        self.state.totals.recovery.rebuilt_through = Some(slots.last);
+    }
+
+    /// Those of an earlier recovery, which a second loss cut short, are among them.
+    fn announcements(&self, slots: SlotRange) -> Vec<(Bytes, Announcement)> {
+        let mut announced = Vec::new();
+        scan_keys(self.table, Section::Announced, first_hash(slots.first), |key, head| {
+            let inside = slots.contains(key.hash.slot());
+            if inside {
+                let announcement = postcard::from_bytes(head.bytes).expect("what `Note` stored");
+                announced.push((Bytes::copy_from_slice(key.bytes), announcement));
+            }
+            inside
+        });
+        announced
+    }
+
+    /// The directory's entries for the items that this cell owns itself.
+    fn owned_within(&self, slots: SlotRange) -> Vec<(Bytes, Pointer)> {
+        let mut owned = Vec::new();
+        scan_keys(self.table, Section::Records, first_hash(slots.first), |key, head| {
+            let inside = slots.contains(key.hash.slot());
+            if let Some(item) = Header::decode(head).owned().filter(|_| inside) {
+                let pointer = Pointer { cell: self.state.id, epoch: item.epoch, proof: None };
+                owned.push((Bytes::copy_from_slice(key.bytes), pointer));
+            }
+            inside
+        });
+        owned
+    }
+}

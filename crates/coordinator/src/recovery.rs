@@ -1,0 +1,96 @@
+//! Writing off a cell that is lost for good, and leading the others through the recovery.
+//!
+//! Only an operator's order begins it. The map then names one step at a time, and the next only when
+//! every cell has reported that it finished that one. Between `Settle` and `Announce` no slot is
+//! changing hands, so the coordinator can tell which slots have no home, and gives them one.
+//!
+//! A second loss starts the steps again. The lost cell's number is never used again, and its
+//! servers' disks are never deleted by the cluster: they may be the last copies.
+
+use std::time::Duration;
+
+use huddle_wire::coordination::Report;
+use huddle_wire::recovery::{Progress, RecoveryStep};
+use huddle_wire::{CellEntry, CellId, CellStage, probe};
+
+use crate::draining;
+use crate::layout::{self, Draft};
+use crate::orders::Objection::{self, Never, NotYet};
+use crate::orders::Survey;
+
+/// A cell can be written off once its servers have been silent for this long. Guessed: it is far
+/// longer than any lease, and than a restart takes.
+const SILENCE_MIN: Duration = Duration::from_secs(10);
+
+impl Survey<'_> {
+    pub fn write_off(self, draft: &mut Draft<'_>, cell: CellId) -> Result<(), Objection> {
+        let map = &draft.map;
+        let entry = map.cell(cell).ok_or_else(|| Never(format!("there is no cell {cell}")))?;
+        if map.losses.cells.contains(&cell) {
+            return Ok(());
+        }
+        if entry.stage == CellStage::Removed {
+            return Err(Never(format!("cell {cell} was drained, and has lost nothing")));
+        }
+        let silent = self.roster.silent(self.now, map, SILENCE_MIN);
+        if let Some(server) = entry.seats.servers.into_iter().find(|it| !silent.contains(it)) {
+            let seconds = SILENCE_MIN.as_secs();
+            return Err(Never(format!(
+                "server {server} of cell {cell} isn't known to have been down for {seconds} s. If \
+                 its disk is sound, use --trust-own-disk; if not, stop it, and try again"
+            )));
+        }
+        let is_unstarted =
+            |it: &CellEntry| it.stage == CellStage::New && it.founding_slots.is_some();
+        if map.live_cells().any(|(other, entry)| other != cell && is_unstarted(entry)) {
+            return Err(NotYet("some of the cluster's first cells haven't started".into()));
+        }
+        let reports = map.live_cells().filter_map(|(other, _)| self.bids.recent(self.now, other));
+        let rooms = draining::rooms(map, reports.filter(|report| report.cell != cell));
+        if rooms.is_empty() {
+            return Err(NotYet("no other cell is active and up, to take its place".into()));
+        }
+        probe::hit("coordinator: wrote off a cell");
+        draft.to_mut().write_off(cell, &rooms);
+        Ok(())
+    }
+
+    /// Goes on to the next step of a recovery, if every cell has finished the present one.
+    pub fn advance_recovery(self, draft: &mut Draft<'_>) {
+        let Some(step) = draft.map.losses.step else { return };
+        let Ok(reports) = self.reports(&draft.map) else { return };
+        let due = Some(Progress { serial: draft.map.losses.serial(), finished: step });
+        if reports.iter().any(|report| report.recovery < due) {
+            return;
+        }
+        let next = match step {
+            RecoveryStep::Stop => Some(RecoveryStep::Settle),
+            RecoveryStep::Settle => {
+                give_every_slot_a_home(draft, &reports);
+                Some(RecoveryStep::Announce)
+            }
+            RecoveryStep::Announce => Some(RecoveryStep::Rebuild),
+            RecoveryStep::Rebuild => None,
+        };
+        draft.to_mut().map_mut().losses.step = next;
+    }
+}
+
+/// A slot that a cell holds stays there. One that none holds goes to the cell that the map names,
+/// unless that cell is lost or may seal itself: then it goes where the goal puts it.
+fn give_every_slot_a_home(draft: &mut Draft<'_>, reports: &[&Report]) {
+    for report in reports {
+        layout::follow_slots(draft, report);
+    }
+    let layout = draft.to_mut();
+    let mut homes = layout.map.homes.clone();
+    for (slots, home) in layout.map.homes.runs() {
+        if layout.map.losses.cells.contains(&home) || layout.final_drains.contains(&home) {
+            layout.goal.runs_within(slots).for_each(|(part, heir)| homes.assign(part, heir));
+        }
+    }
+    for report in reports {
+        report.slots.iter().for_each(|&(slots, _)| homes.assign(slots, report.cell));
+    }
+    layout.fix_homes(homes);
+}

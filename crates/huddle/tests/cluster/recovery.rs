@@ -1,0 +1,64 @@
+//! The guide's way back from losing a cell and the coordinator for good, on real processes.
+
+use huddle_launch::Process;
+use redis::{Commands, RedisResult};
+
+use crate::support::*;
+
+#[test]
+fn the_first_cell_and_the_coordinator_are_lost_and_the_rest_is_kept() {
+    let mut cluster = TestCluster::start_with(9, |options, _| {
+        options.server_args.push("--placement=hash".into());
+    });
+    let (mut redis, keys) = (cluster.redis(), keys("item", 600));
+    fill(&mut redis, &keys);
+    for (target, keys) in [(0, &keys[..150]), (1, &keys[150..300])] {
+        redis::cmd("HUDDLE.MOVE").arg(target).arg(keys).exec(&mut redis).unwrap();
+    }
+    let owners: Vec<u16> = redis::cmd("HUDDLE.LOCATE").arg(&keys).query(&mut redis).unwrap();
+    let owned = |is_lost: bool| -> Vec<String> {
+        let keys = keys.iter().zip(&owners).filter(|(_, owner)| (**owner == 0) == is_lost);
+        keys.map(|(key, _)| key.clone()).collect()
+    };
+    let (lost, kept) = (owned(true), owned(false));
+    fails_saying(cluster.command("admin rebuild-coordinator"), "is up");
+    fails_saying(cluster.command("admin write-off 0 --accept-data-loss"), "--trust-own-disk");
+
+    let hosts: Vec<u32> =
+        serde_json::from_value(cluster.status()["coordinator"]["servers"].clone()).unwrap();
+    for server in 0..3 {
+        cluster.kill(Process::Server(server));
+        std::fs::remove_dir_all(&cluster.manifest.servers[server as usize].dir).unwrap();
+    }
+    // The other hosts keep their cells' data.
+    for host in hosts.into_iter().filter(|&host| host >= 3) {
+        cluster.kill(Process::Server(host));
+        let disk = cluster.manifest.servers[host as usize].dir.join("coordinator");
+        std::fs::remove_dir_all(disk).unwrap();
+        cluster.restart(Process::Server(host)).unwrap();
+    }
+    wait_until("the coordinator is rebuilt", || {
+        cluster.command("admin rebuild-coordinator").status.success()
+    });
+    let read: RedisResult<Vec<Option<String>>> = redis.mget(&lost);
+    assert_eq!(read.unwrap_err().code(), Some("UNAVAILABLE"), "nobody has accepted the loss");
+
+    fails_saying(cluster.command("admin write-off 0"), "--accept-data-loss");
+    wait_until("the cell is written off", || {
+        cluster.command("admin write-off 0 --accept-data-loss").status.success()
+    });
+    wait_until("the recovery is over", || {
+        // It checks that no kept key is ever called missing.
+        _ = try_fetch(&mut redis, &kept);
+        let status = cluster.status();
+        status["lost_cells"] == serde_json::json!([0]) && status["recovery"].is_null()
+    });
+    fetch(&mut redis, &kept);
+    assert!(redis.mget::<_, Vec<Option<String>>>(&lost).unwrap().iter().all(Option::is_none));
+
+    // The three machines come back empty, as spares, and the lost keys are written again.
+    (0..3).for_each(|server| cluster.restart(Process::Server(server)).unwrap());
+    wait_until("a cell is added", || cluster.command("admin add-cell").status.success());
+    fill(&mut redis, &lost);
+    fetch(&mut redis, &keys);
+}

@@ -1,0 +1,277 @@
+//! The way back from losing a whole cell, or the coordinator, for good.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_router::{Found, Want};
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::coordination::{Effect, Order};
+use huddle_wire::{CellId, CellStage, Group, RequestId, ServerId, Settings};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::harness::{Cluster, Packet};
+use crate::seconds;
+use crate::shop::{ITEMS, Shop, hashed, key};
+
+const ID: RequestId = RequestId(1);
+
+/// Gives an order without trading meanwhile, since some keys can't be reached.
+fn order(shop: &mut Shop, order: Order) -> Result<Effect, String> {
+    shop.wait_until("the coordinator leads", |cluster| {
+        cluster.nodes().any(|(_, node)| node.coordinator().is_some_and(|it| it.leads()))
+    });
+    ask(shop, shop.coordinator_leader().unwrap(), Control::Order { id: ID, order })
+}
+
+fn ask(shop: &mut Shop, server: u32, control: Control) -> Result<Effect, String> {
+    let is_answer = |notice: &Notice| matches!(notice, Notice::Ordered { .. });
+    shop.notices.clear();
+    shop.tell(server, control);
+    shop.wait_until("the order is answered", |cluster| cluster.notices.iter().any(is_answer));
+    match shop.notices.drain(..).find(is_answer) {
+        Some(Notice::Ordered { result, .. }) => result,
+        _ => unreachable!(),
+    }
+}
+
+fn rebuild_coordinator(shop: &mut Shop, hosts: [u32; 3]) -> Result<(), String> {
+    let map = Arc::new(shop.map().with_new_coordinator(hosts.map(ServerId), 7));
+    let order = Control::RebuildCoordinator { id: ID, map };
+    hosts.into_iter().try_for_each(|host| ask(shop, host, order.clone()).map(drop))
+}
+
+fn lose(shop: &mut Shop, cell: CellId) {
+    for server in shop.map().cells[usize::from(cell.0)].seats.servers {
+        shop.wipe(server.0);
+    }
+}
+
+/// The items that running servers own.
+fn surviving(cluster: &Cluster) -> BTreeSet<u32> {
+    let leaders =
+        || cluster.nodes().filter_map(|(_, node)| node.cell()).filter(|it| it.replica().leads());
+    let has_value = |item| {
+        leaders().any(|cell| cell.inspect(&key(item)).owned.is_some_and(|it| it.1.is_some()))
+    };
+    ITEMS.filter(|&item| has_value(item)).collect()
+}
+
+fn absent(shop: &mut Shop) -> BTreeSet<u32> {
+    let found = ITEMS.zip(shop.query(ITEMS, Want::Presence).found);
+    found.filter(|(_, found)| matches!(found, Found::Absent(_))).map(|(item, _)| item).collect()
+}
+
+/// Waits for the recovery, and checks that exactly the items that no running server owns are absent.
+/// Then it refills them, and checks that the cluster has forgotten the loss.
+fn recover_and_refill(shop: &mut Shop) -> BTreeSet<u32> {
+    let mut called_absent = BTreeSet::new();
+    let deadline = shop.now + seconds(120);
+    while shop.map().losses.step.is_some() {
+        assert!(shop.now < deadline, "it is stuck at {:?}{}", shop.map().losses, shop.describe());
+        called_absent.extend(absent(shop));
+    }
+    shop.loses = Box::new(|_| false);
+    shop.wait_until("every cell is active", |cluster| {
+        cluster.map().live_cells().all(|(_, entry)| entry.stage == CellStage::Active)
+    });
+    shop.settle();
+    let kept = surviving(shop);
+    assert!(called_absent.is_disjoint(&kept), "an item that survived was called absent");
+    shop.forget(ITEMS.filter(|item| !kept.contains(item)));
+    shop.restart_router(Default::default());
+    shop.read(ITEMS);
+
+    shop.write(ITEMS);
+    shop.notices.clear();
+    let target = shop.map().live_cells().map(|(cell, _)| cell).next().unwrap();
+    shop.gather(ITEMS, target);
+    shop.read(ITEMS);
+    shop.delete(ITEMS);
+    shop.wait_until("no pointer or tombstone is left", |cluster| {
+        cluster.nodes().filter_map(|(_, node)| node.cell()).all(|cell| cell.count_bytes() == 0)
+    });
+    kept
+}
+
+#[test]
+fn a_lost_cell_is_written_off_and_only_the_items_that_it_owned_are_gone() {
+    let mut shop = Shop::open(9, 9);
+    shop.gather(0..50, CellId(1));
+    shop.gather(50..100, CellId(2));
+    shop.settle();
+    let owners = shop.locate(ITEMS);
+    let reason = order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap_err();
+    assert!(reason.contains("server 3"), "{reason}");
+
+    lose(&mut shop, CellId(1));
+    shop.run(seconds(60));
+    assert_eq!(absent(&mut shop), [].into(), "nobody has accepted the loss");
+
+    order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap();
+    let kept = recover_and_refill(&mut shop);
+    assert!(ITEMS.zip(owners).all(|(item, owner)| kept.contains(&item) == (owner != CellId(1))));
+}
+
+#[test]
+fn a_second_cell_is_lost_during_the_recovery_from_the_first() {
+    for delay_ms in (0..6000).step_by(500) {
+        let mut shop = Shop::open(12, 12);
+        shop.gather(0..100, CellId(3));
+        shop.gather(100..150, CellId(2));
+        lose(&mut shop, CellId(1));
+        shop.run(seconds(11));
+        order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap();
+        shop.run(Duration::from_millis(delay_ms));
+
+        lose(&mut shop, CellId(2));
+        shop.run(seconds(11));
+        order(&mut shop, Order::WriteOffCell(CellId(2))).unwrap();
+        assert!(recover_and_refill(&mut shop).is_superset(&(0..100).collect()));
+    }
+}
+
+#[test]
+fn a_cell_is_lost_at_a_random_moment_among_moves_handovers_and_lost_messages() {
+    let seeds = std::env::var("RECOVERY_SEEDS").map_or(25, |count| count.parse().unwrap());
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut shop = Shop::open(15, 12);
+        let lost = CellId(random.random_range(1..4));
+        match random.random_range(0..4) {
+            0 => {}
+            1 => _ = shop.order(Order::AddCell).unwrap(),
+            _ => _ = shop.order(Order::DrainCell(CellId(random.random_range(1..4)))).unwrap(),
+        }
+        // Trading during the order has deleted some.
+        shop.write(ITEMS);
+        lose_some_moves(&mut shop, seed);
+        for _ in 0..random.random_range(1..1500) {
+            if random.random_bool(0.05) {
+                order_a_move(&mut shop, &mut random);
+            }
+            shop.step();
+        }
+        if shop.is_removed(lost) {
+            continue;
+        }
+
+        lose(&mut shop, lost);
+        shop.run(seconds(11));
+        let owned_elsewhere = surviving(&shop);
+        assert_eq!(absent(&mut shop), [].into(), "nobody has accepted the loss");
+        if order(&mut shop, Order::WriteOffCell(lost)).is_err() {
+            assert!(shop.is_removed(lost));
+            continue;
+        }
+        shop.run(Duration::from_millis(random.random_range(0..5000)));
+        let cell = shop.map().live_cells().map(|(cell, _)| cell).last().unwrap();
+        if let Some(leader) = shop.leader_of(cell) {
+            shop.kill(leader);
+            shop.start(leader);
+        }
+        assert!(recover_and_refill(&mut shop).is_superset(&owned_elsewhere));
+    }
+}
+
+/// Loses a fifth of the messages between cells, so that moves stay open at every step.
+fn lose_some_moves(shop: &mut Shop, seed: u64) {
+    let (map, random) = (shop.map(), RefCell::new(SmallRng::seed_from_u64(!seed)));
+    shop.loses = Box::new(move |packet| match packet {
+        Packet::Peer { from, to, message: huddle_wire::peer::PeerMessage::Cell { .. } } => {
+            map.cell_of(*from) != map.cell_of(*to) && random.borrow_mut().random_bool(0.2)
+        }
+        _ => false,
+    });
+}
+
+fn order_a_move(shop: &mut Shop, random: &mut SmallRng) {
+    let [source, target] = [(); 2].map(|()| CellId(random.random_range(0..4)));
+    let keys = ITEMS.filter(|_| random.random_bool(0.3)).map(key).collect();
+    if let Some(leader) = shop.leader_of(source) {
+        shop.tell(leader, Control::Move { id: ID, target, keys });
+    }
+}
+
+#[test]
+fn the_disks_of_a_written_off_cell_are_kept_and_serve_nothing() {
+    let mut shop = Shop::open(9, 9);
+    (3..6).for_each(|server| shop.kill(server));
+    shop.run(seconds(11));
+    order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap();
+    recover_and_refill(&mut shop);
+
+    (3..6).for_each(|server| shop.start(server));
+    shop.trade_for(seconds(10));
+    for server in 3..6 {
+        assert!(shop.node(server).cell().is_none());
+        let folder = shop.servers[server as usize].folder.borrow();
+        assert!(folder.disks.contains_key(&Group::Cell(CellId(1))));
+    }
+}
+
+#[test]
+fn a_lost_coordinator_is_rebuilt_from_the_map_and_keeps_the_budget() {
+    let mut shop = Shop::open_with(9, 6, Settings { move_budget: 150, ..hashed() });
+    let moved = shop.gather(ITEMS, CellId(1));
+    assert!(rebuild_coordinator(&mut shop, [3, 4, 5]).is_err(), "the coordinator is up");
+
+    // One of its three disks is left, and its cell loses nothing.
+    for server in 0..2 {
+        shop.kill(server);
+        shop.servers[server as usize].folder.borrow_mut().disks.remove(&Group::Coordinator);
+    }
+    (0..2).for_each(|server| shop.start(server));
+    shop.run(seconds(11));
+    assert_eq!(shop.coordinator_leader(), None);
+
+    rebuild_coordinator(&mut shop, [2, 4, 5]).unwrap();
+    shop.order(Order::AddCell).unwrap();
+    shop.trade_for(seconds(40));
+    assert_eq!(shop.overview().unwrap().moved_total, u64::from(moved));
+    shop.trade_until("items move again", |shop| {
+        shop.overview().is_some_and(|it| it.moved_total > u64::from(moved))
+    });
+
+    (0..9).for_each(|server| shop.kill(server));
+    (0..9).for_each(|server| shop.start(server));
+    shop.wait_until_ready();
+    shop.order(Order::SetMoveBudget(60_000)).unwrap();
+}
+
+#[test]
+fn old_hosts_that_return_after_a_rebuild_give_way() {
+    let mut shop = Shop::open(9, 9);
+    (0..3).for_each(|server| shop.kill(server));
+    shop.run(seconds(11));
+    rebuild_coordinator(&mut shop, [3, 4, 5]).unwrap();
+    order(&mut shop, Order::SetMoveBudget(70_000)).unwrap();
+
+    (0..3).for_each(|server| shop.start(server));
+    shop.wait_until_ready();
+    shop.trade_for(seconds(5));
+    assert!((0..3).all(|server| shop.node(server).coordinator().is_none()));
+    assert_eq!(shop.map().settings.move_budget, 70_000);
+    shop.order(Order::DrainCell(CellId(1))).unwrap();
+    shop.trade_until("the cell is gone", |shop| shop.is_removed(CellId(1)));
+}
+
+#[test]
+fn the_cell_that_hosted_the_coordinator_is_lost_with_it() {
+    let mut shop = Shop::open(9, 9);
+    shop.gather(0..100, CellId(2));
+    shop.settle();
+    lose(&mut shop, CellId(0));
+    shop.run(seconds(11));
+    rebuild_coordinator(&mut shop, [3, 4, 6]).unwrap();
+    shop.run(seconds(13));
+    assert_eq!(absent(&mut shop), [].into(), "nobody has accepted the loss");
+
+    order(&mut shop, Order::WriteOffCell(CellId(0))).unwrap();
+    // No permit is granted in the new coordinator's first minute.
+    shop.run(seconds(60));
+    assert!(recover_and_refill(&mut shop).is_superset(&(0..100).collect()));
+}

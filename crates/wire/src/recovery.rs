@@ -1,0 +1,81 @@
+//! What the map says after an operator has accepted the loss of a cell, or of the coordinator.
+//!
+//! `journal/recovery.md` explains both procedures.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{CellId, Map, Seats, ServerId};
+
+/// The cells that were lost for good, and how far the others have got in doing without them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Losses {
+    /// Every cell that was ever written off, in order. The map calls them removed.
+    pub cells: Vec<CellId>,
+    /// The step that every cell is to take now; none once all have taken the last.
+    pub step: Option<RecoveryStep>,
+    /// How often every slot counts as having changed hands, once its directory is rebuilt.
+    pub hands: u32,
+}
+
+impl Losses {
+    /// Names the latest recovery. Each loss starts a new one, in place of any that is under way.
+    pub fn serial(&self) -> u32 {
+        self.cells.len() as u32
+    }
+}
+
+/// The steps of a recovery, in order. No cell takes one until all have taken the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RecoveryStep {
+    /// Release nothing more, and drop what the lost cells had staged here.
+    Stop,
+    /// Adopt what other cells have released. After this no item or slot changes hands.
+    Settle,
+    /// Tell the home of each displaced item that this cell owns it.
+    Announce,
+    /// Replace the directory with what was announced.
+    Rebuild,
+}
+
+/// How far a cell has got in a recovery.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Progress {
+    /// The recovery's [`Losses::serial`].
+    pub serial: u32,
+    /// The last step that it has finished.
+    pub finished: RecoveryStep,
+}
+
+/// Between an owner and a home, in the step [`RecoveryStep::Announce`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum RecoveryMessage {
+    /// Owner to home: it owns these keys, at these epochs.
+    Announce { serial: u32, keys: Vec<(Bytes, u64)> },
+    /// Home to owner: the announcement that ended with this key is committed.
+    Noted { serial: u32, last_key: Bytes },
+}
+
+/// A rebuilt coordinator's numbers start at a multiple of 2 to this power. Derived: at ten rounds a
+/// second, a coordinator needs thousands of years to count so far.
+const REBUILD_BITS: u32 = 40;
+/// They are then raised by a random multiple of 2 to this power, so that two operators who rebuild
+/// at once don't give two different maps one version.
+const TIE_BREAK_BITS: u32 = 20;
+
+impl Map {
+    /// The first map of a new coordinator on `hosts`. Its version is above any that the lost one can
+    /// have reached. It is also the generation of the seats, and the term and index of the new log.
+    pub fn with_new_coordinator(&self, hosts: [ServerId; 3], random: u16) -> Self {
+        let rebuilds = (self.version >> REBUILD_BITS).saturating_add(1);
+        let version = (rebuilds << REBUILD_BITS) + (u64::from(random) << TIE_BREAK_BITS);
+        Self { version, coordinator: Seats { generation: version, servers: hosts }, ..self.clone() }
+    }
+
+    /// Whether the coordinator has ever been rebuilt.
+    pub fn is_rebuilt(&self) -> bool {
+        self.version >> REBUILD_BITS > 0
+    }
+}
