@@ -1,80 +1,107 @@
 #!/usr/bin/env python3
-"""Measures what moving one 2 KB item costs, in visits. Needs redis-py, and Linux for CPU times.
+"""What a visit and a moved item cost the servers, on live traffic. Linux only.
 
-A visit costs the extra CPU of reading four keys from four cells rather than from one, over three.
-A move costs the CPU of `HUDDLE.MOVE`, per item. Both count every server and the gateway, less what
-they use when idle, and both come from eight clients at once.
+One cluster plays the trace at one rate three times:
+
+  scattered   moves are paused, and every item is still at its home
+  moving      moves run
+  gathered    moves are paused again, and it replays the queries that it has just gathered
+
+The first and last differ only in fan-out, which gives the cost of a visit. What the second costs
+beyond its visits is charged to its moves. Log entries, messages between servers and log syncs are
+counted in the same way. Set TMPDIR to say where the data goes. It prints one JSON object.
 """
 
-import sys
+import argparse
+import itertools
+import json
+import re
 import time
-from concurrent.futures import ThreadPoolExecutor
+import urllib.request
 from pathlib import Path
-
-import redis
 
 import lab
 
-CELLS, CLIENTS, KEYS, QUERIES = 4, 8, 16_384, 40_000
+BUDGET = 2_000_000
 
 
-def cpu_seconds(cluster):
-    processes = [*cluster.servers.values(), *cluster.gateways]
-    threads = [path for each in processes for path in Path(f"/proc/{each['pid']}/task").iterdir()]
-    return sum(int((thread / "schedstat").read_text().split()[0]) for thread in threads) / 1e9
+def log_syncs(server):
+    """The log's thread makes one write call for each sync."""
+    threads = Path(f"/proc/{server['pid']}/task").iterdir()
+    logs = [thread for thread in threads if (thread / "comm").read_text() == "log\n"]
+    return sum(int(re.search(r"syscw: (\d+)", (thread / "io").read_text())[1]) for thread in logs)
 
 
-def cost(cluster, client, idle_rate, commands):
-    """Microseconds of CPU for each command."""
-    before, began = cpu_seconds(cluster), time.monotonic()
-    with ThreadPoolExecutor(CLIENTS) as pool:
-        list(pool.map(lambda command: client.execute_command(*command), commands))
-    # Homes are repointed, and moves closed, after the reply.
-    time.sleep(1)
-    used = cpu_seconds(cluster) - before - idle_rate * (time.monotonic() - began)
-    return used / len(commands) * 1e6
+def totals(server):
+    with urllib.request.urlopen(f"http://{server['http']}/metrics") as page:
+        metrics = dict(re.findall(r"^huddle_server_(\w+) (\S+)", page.read().decode(), re.MULTILINE))
+    return {
+        "seconds": time.monotonic(),
+        "cpu_us": lab.cpu_seconds(server) * 1e6,
+        "syncs": log_syncs(server),
+        "messages": int(metrics["peer_messages_sent_total"]),
+        # All three replicas count these.
+        "entries": int(metrics["applied_index"]) / 3,
+        "moves": int(metrics["items_moved_total"]) / 3,
+    }
 
 
-def keys_by_cell(client, keys):
-    cells = [[] for _ in range(CELLS)]
-    for start in range(0, len(keys), 512):
-        page = keys[start : start + 512]
-        for key, cell in zip(page, client.execute_command("HUDDLE.LOCATE", *page)):
-            cells[int(cell)].append(key)
-    return cells
+def play(options, cluster, first_query, warmup_seconds):
+    """Returns what one query cost."""
+    samples, seconds = [], itertools.count(1)
+
+    def on_line(line):
+        if line.startswith("measuring") and next(seconds) in (1, options.seconds - 1):
+            samples.append([totals(server) for server in cluster.servers.values()])
+
+    timing = ["--rate", options.rate, "--warmup", warmup_seconds, "--seconds", options.seconds]
+    run = bench(options, cluster, "--load", "none", "--from", first_query, *timing, on_line=on_line)
+    assert run["wrong_answers"] == 0, run
+    costs = {name: run[name] for name in ("fanout", "p50_ms", "p99_ms", "errors")}
+    for name in ("cpu_us", "syncs", "messages", "entries", "moves"):
+        rates = ((new[name] - old[name]) / (new["seconds"] - old["seconds"]) for old, new in zip(*samples))
+        costs[name] = sum(rates) / options.rate
+    return costs
+
+
+def bench(options, cluster, *more, on_line=None):
+    common = ["--gateway", cluster.addresses, "--direct", "--copies", 0, "--clients", options.clients]
+    return lab.bench(options.program, options.trace, *common, *more, on_line=on_line)
 
 
 def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("trace", help="a file, as from `huddle workload bazaar`, so that 0.2 can play it too")
+    parser.add_argument("--program", default=lab.PROGRAM)
+    parser.add_argument("--servers", type=int, default=48)
+    parser.add_argument("--rate", type=int, default=12_000, help="queries a second")
+    parser.add_argument("--clients", type=int, default=32)
+    parser.add_argument("--seconds", type=int, default=12)
+    parser.add_argument("--warmup", type=int, default=8, help="seconds of moving before it is measured")
+    parser.add_argument("--up-arg", action="append", default=[], help="one more word for `huddle up`")
+    options = parser.parse_args()
     lab.prepare()
-    program = sys.argv[1] if len(sys.argv) > 1 else lab.PROGRAM
-    with lab.Huddle(program, 3 * CELLS, "--placement", "hash", "--move-budget", 10**7) as cluster:
-        host, port = cluster.gateways[0]["address"].rsplit(":", 1)
-        client = redis.Redis(host, int(port))
-        keys = [f"key{number}" for number in range(KEYS)]
-        for start in range(0, KEYS, 128):
-            client.mset({key: b"v" * 2048 for key in keys[start : start + 128]})
-        time.sleep(3)
-        before = cpu_seconds(cluster)
-        time.sleep(3)
-        idle_rate = (cpu_seconds(cluster) - before) / 3
+    with lab.Huddle(options.program, options.servers, "--move-budget", BUDGET, *options.up_arg) as cluster:
+        cluster.call("HUDDLE.ADMIN", "PAUSE")
+        bench(options, cluster, "--load", "read", "--load-only")
+        measured_from = options.warmup * options.rate
+        scattered = play(options, cluster, measured_from, 2)
+        cluster.call("HUDDLE.ADMIN", "RESUME")
+        lab.note("moving")
+        moving = play(options, cluster, measured_from + (2 + options.seconds) * options.rate, options.warmup)
+        cluster.call("HUDDLE.ADMIN", "PAUSE")
+        gathered = play(options, cluster, 2 * measured_from + options.seconds * options.rate, 2)
 
-        cells = keys_by_cell(client, keys)
-        together = [["MGET", *cells[n % CELLS][n % 999 :][:4]] for n in range(QUERIES)]
-        apart = [["MGET", *(cell[n % 999] for cell in cells)] for n in range(QUERIES)]
-        one, four = (cost(cluster, client, idle_rate, queries) for queries in (together, apart))
-        visit = (four - one) / (CELLS - 1)
-        print(f"a visit: {visit:.0f} us ({one:.0f} us for one cell, {four:.0f} us for four)")
+    def each(name):
+        visit = (scattered[name] - gathered[name]) / (scattered["fanout"] - gathered["fanout"])
+        without_moves = gathered[name] + visit * (moving["fanout"] - gathered["fanout"])
+        return visit, (moving[name] - without_moves) / moving["moves"]
 
-        for batch in (1, 2, 8, 32, 128):
-            cells = keys_by_cell(client, keys)
-            starts = range(0, min(min(map(len, cells)) - batch, 250 * batch), batch)
-            moves = [
-                ["HUDDLE.MOVE", (cell + 1) % CELLS, *cells[cell][start : start + batch]]
-                for start in starts
-                for cell in range(CELLS)
-            ]
-            item = cost(cluster, client, idle_rate, moves) / batch
-            print(f"moves of {batch:3} items: {item:5.0f} us an item, or {item / visit:.1f} visits")
+    phases = {"scattered": scattered, "moving": moving, "gathered": gathered}
+    report = {phase: {name: round(cost, 3) for name, cost in costs.items()} for phase, costs in phases.items()}
+    report["visit_cpu_us"] = round(each("cpu_us")[0], 1)
+    report["item"] = {name: round(each(name)[1], 2) for name in ("entries", "messages", "syncs", "cpu_us")}
+    print(json.dumps(report))
 
 
 if __name__ == "__main__":
