@@ -78,9 +78,12 @@ impl Cell {
             if let Applied::Written(outcomes) = &applied {
                 writes += outcomes.len();
             }
-            if let Applied::Decided(index) = applied {
-                let released = self.base.state.outgoing[&index].released();
-                released.for_each(|(key, _)| self.recent.forget(KeyHash::of(key)));
+            if let Applied::Round(steps) = &applied {
+                for step in steps {
+                    let Applied::Decided(index) = step else { continue };
+                    let released = self.base.state.outgoing[index].released();
+                    released.for_each(|(key, _)| self.recent.forget(KeyHash::of(key)));
+                }
             }
             for (hash, mark) in arrived.drain(..) {
                 self.feed.record(entry.index, hash);
@@ -112,7 +115,14 @@ impl Cell {
                 self.base.reply(asker, ReplyBody::Write(outcomes));
             }
             (Some((_, Purpose::Leader(errand))), applied, Some(leader)) if leader.term == term => {
-                leader.conclude(now, &mut self.base, index, errand, applied);
+                leader.conclude(now, &mut self.base, errand, applied);
+            }
+            (Some((_, Purpose::Round(errands))), Applied::Round(steps), Some(leader))
+                if leader.term == term =>
+            {
+                for (errand, did) in errands.into_iter().zip(steps) {
+                    leader.conclude(now, &mut self.base, errand, did);
+                }
             }
             _ => {}
         }

@@ -8,19 +8,23 @@ use huddle_wire::control::Notice;
 use huddle_wire::data::{Refusal, Reply, ReplyBody};
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
-use huddle_wire::{CellId, CellStage, ConnectionId, KeyHash, Map, RequestId, ServerId};
+use huddle_wire::{CellId, CellStage, ConnectionId, KeyHash, Map, RequestId, ServerId, Time};
 
 use crate::CellConfig;
-use crate::contacts::Contacts;
+use crate::mail::Mail;
 use crate::purpose::{Asker, Errand, Purpose};
-use crate::state::{Command, State, Tenure};
+use crate::round::{Pace, Round};
+use crate::state::{Command, State, Step, Tenure};
 
 pub(crate) struct Base {
     pub config: CellConfig,
     pub replica: Replica,
     pub state: State,
     pub map: Arc<Map>,
-    pub contacts: Contacts,
+    pub mail: Mail,
+    pub round: Round,
+    pub errands: Vec<Errand>,
+    pub now: Time,
     pub outputs: VecDeque<Output>,
     /// This replica's entries that aren't applied yet, in order. The replica bounds them.
     pub proposals: VecDeque<(Position, Purpose)>,
@@ -34,7 +38,10 @@ impl Base {
     pub fn new(config: CellConfig, replica: Replica, map: Arc<Map>) -> Self {
         Self {
             state: State::load(config.id, replica.table()),
-            contacts: Contacts::default(),
+            mail: Mail::default(),
+            round: Round::default(),
+            errands: Vec::new(),
+            now: Time::ZERO,
             outputs: VecDeque::new(),
             proposals: VecDeque::new(),
             has_proposed: false,
@@ -46,7 +53,7 @@ impl Base {
     }
 
     pub fn propose(&mut self, command: &Command, purpose: Purpose) -> Result<(), ProposeError> {
-        let position = self.replica.propose_with(purpose.urgency(), command.encode())?;
+        let position = self.replica.propose(command.encode())?;
         self.proposals.push_back((position, purpose));
         self.has_proposed = true;
         Ok(())
@@ -90,9 +97,39 @@ impl Base {
 
     /// Sends to whichever server is taken to lead `cell`.
     pub fn send_move(&mut self, cell: CellId, message: MoveMessage) {
-        let Some(to) = self.contacts.pick(&self.map, cell) else { return };
-        let message = CellMessage::Move { from: self.state.id, sender: self.config.me, message };
-        self.outputs.push_back(Output::Peer(to, PeerMessage::Cell { cell, message }));
+        self.mail.send(cell, message);
+    }
+
+    pub fn post_mail(&mut self, now: Time) {
+        for (cell, messages) in self.mail.take_due(now) {
+            let Some(to) = self.mail.leader_of(&self.map, cell) else { continue };
+            let message =
+                CellMessage::Move { from: self.state.id, sender: self.config.me, messages };
+            self.outputs.push_back(Output::Peer(to, PeerMessage::Cell { cell, message }));
+        }
+    }
+
+    /// Adds a step to the next round.
+    pub fn add_step(&mut self, step: Step, errand: Errand) -> bool {
+        let pace = match step {
+            Step::Repoint { .. } | Step::Close { .. } => Pace::Tidying,
+            Step::BeginHandover { .. } | Step::ReleaseSlots { .. } => Pace::Now,
+            Step::Begin { reason: huddle_wire::policy::Reason::Order, .. } => Pace::Ordered,
+            _ => Pace::Paying(30.0 * step.size().0 as f32),
+        };
+        self.round.add(self.now, step, pace);
+        self.errands.push(errand);
+        if self.round.is_full() {
+            self.end_round(self.now, false);
+        }
+        true
+    }
+
+    pub fn end_round(&mut self, now: Time, shares_write: bool) {
+        if let Some(steps) = self.round.take_due(now, shares_write) {
+            let errands = std::mem::take(&mut self.errands);
+            _ = self.propose(&Command::Round(steps), Purpose::Round(errands));
+        }
     }
 
     /// What new bytes must fit in.

@@ -11,7 +11,6 @@
 
 mod applying;
 mod base;
-mod contacts;
 mod copies;
 mod evidence;
 mod expiry;
@@ -21,9 +20,11 @@ mod inspect;
 mod item;
 mod leader;
 mod listing;
+mod mail;
 mod pending;
 mod purpose;
 mod reading;
+mod round;
 mod state;
 mod writing;
 
@@ -119,9 +120,10 @@ impl Cell {
         let base = &mut self.base;
         match (message, &mut self.leader) {
             (CellMessage::Replica(message), _) => base.replica.handle_message(now, from, message),
-            (CellMessage::Move { from: cell, sender, message }, Some(leader)) => {
-                base.contacts.heard(cell, sender);
-                leader.handle_move(now, base, cell, message);
+            (CellMessage::Move { from: cell, sender, messages }, Some(leader)) => {
+                base.now = now;
+                base.mail.heard(cell, sender);
+                messages.into_iter().for_each(|it| leader.handle_move(now, base, cell, it));
             }
             (message @ CellMessage::Move { sender, .. }, None) if sender == from => {
                 base.send_to_leader(message);
@@ -199,6 +201,9 @@ impl Cell {
     /// when the disk has made progress.
     pub fn advance(&mut self, now: Time) {
         self.base.replica.set_table_bytes(self.base.state.totals.bytes);
+        self.base.now = now;
+        let shares_write = std::mem::take(&mut self.base.has_proposed);
+        self.base.end_round(now, shares_write);
         self.advance_replica(now);
         let applied_any = self.apply_entries(now);
         self.follow_role(now);
@@ -206,7 +211,9 @@ impl Cell {
         if let Some(leader) = &mut self.leader {
             leader.advance(now, &mut self.base);
         }
-        if applied_any || std::mem::take(&mut self.base.has_proposed) {
+        self.base.end_round(now, false);
+        self.base.post_mail(now);
+        if std::mem::take(&mut self.base.has_proposed) || applied_any {
             self.advance_replica(now);
         }
         self.feed.advance(now, &mut self.base);
@@ -233,6 +240,8 @@ impl Cell {
             .min(self.copies.poll_timeout())
             .min(self.feed.poll_timeout())
             .min(self.sweep_at())
+            .min(self.base.round.poll_timeout())
+            .min(self.base.mail.poll_timeout())
     }
 
     /// The replica that the cell runs on.
@@ -249,6 +258,7 @@ impl Cell {
         let replica = &self.base.replica;
         let term = replica.leads().then(|| replica.term());
         if self.leader.as_ref().map(|leader| leader.term) != term {
+            (self.base.round, self.base.errands) = Default::default();
             self.leader = term.map(|term| Leader::new(now, term, &self.base));
         }
     }

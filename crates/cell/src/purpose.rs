@@ -1,6 +1,5 @@
 //! Why a replica proposed an entry, and so what it must do once that entry is applied.
 
-use huddle_replica::Urgency;
 use huddle_wire::moves::Size;
 use huddle_wire::policy::Reason;
 use huddle_wire::{CellId, ConnectionId, KeyHash, MoveId, RequestId};
@@ -21,16 +20,8 @@ pub(crate) enum Purpose {
     Write(Asker),
     /// It matters only while this replica leads: the next leader starts from the state.
     Leader(Errand),
-}
-
-impl Purpose {
-    pub fn urgency(&self) -> Urgency {
-        match self {
-            Self::Write(_) => Urgency::Now,
-            Self::Leader(Errand::Repoint(_) | Errand::Close) => Urgency::Later,
-            Self::Leader(_) => Urgency::Soon,
-        }
-    }
+    /// The same for each step of a round.
+    Round(Vec<Errand>),
 }
 
 /// What the leader must do once an entry of its own is applied.

@@ -87,11 +87,11 @@ impl SlotRange {
     }
 }
 
-/// One move. It is named after the log entry that began it, so no id is ever used twice.
+/// One move. Its source's log numbers it, so no id is ever used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct MoveId {
     /// The cell that the items leave.
     pub source: CellId,
-    /// The index of the Begin entry in that cell's log.
+    /// How many moves that cell had begun, with this one.
     pub index: u64,
 }

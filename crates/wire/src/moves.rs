@@ -37,6 +37,38 @@ pub enum MoveMessage {
     Recovery(RecoveryMessage),
 }
 
+impl MoveMessage {
+    /// About how long it is when encoded.
+    pub fn rough_bytes(&self) -> usize {
+        match self {
+            Self::Offer { cargo, .. } => cargo.rough_bytes(),
+            Self::Settle { verdict: Verdict::Slots(directory), .. } => {
+                pointers_bytes(&directory.pointers)
+            }
+            Self::Repoint { pointers } => pointers_bytes(pointers),
+            Self::Repointed { keys } => keys.iter().map(|(key, _)| key.len() + FIELDS_BYTES).sum(),
+            _ => FIELDS_BYTES,
+        }
+    }
+}
+
+/// About what the numbers beside one key encode to.
+const FIELDS_BYTES: usize = 16;
+
+/// About how long these are when encoded.
+pub fn pointers_bytes(pointers: &[(Bytes, Pointer)]) -> usize {
+    pointers.iter().map(|(key, _)| key.len() + FIELDS_BYTES).sum()
+}
+
+impl Cargo {
+    /// About how long it is when encoded.
+    pub fn rough_bytes(&self) -> usize {
+        let Self::Items(parcels) = self else { return FIELDS_BYTES };
+        let bytes = |it: &Parcel| it.key.len() + it.value.as_ref().map_or(0, Bytes::len);
+        parcels.iter().map(|parcel| bytes(parcel) + FIELDS_BYTES).sum()
+    }
+}
+
 /// What the items of a move count toward capacity.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Size {

@@ -57,7 +57,7 @@ pub enum CellMessage {
     /// From another replica of the same cell.
     Replica(ReplicaMessage),
     /// From `sender`, which leads the cell `from`. A follower passes it to its leader, once.
-    Move { from: CellId, sender: ServerId, message: MoveMessage },
+    Move { from: CellId, sender: ServerId, messages: Vec<MoveMessage> },
     /// From a follower to its leader: queries that the follower served, and how many items it has
     /// served in all since the last such message.
     Evidence { queries: Vec<(Summary, Vec<KeyHash>)>, items_served: u64 },

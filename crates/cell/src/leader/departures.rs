@@ -14,7 +14,7 @@ use super::moving::stored_bytes;
 use super::{BACKLOG_ENTRIES_MAX, Leader};
 use crate::base::Base;
 use crate::purpose::{Asker, Departure, Errand};
-use crate::state::Command;
+use crate::state::Step;
 
 /// A move stops growing at either size, because reads wait while one of its entries is applied.
 const MOVE_ITEMS_MAX: usize = 128;
@@ -68,11 +68,10 @@ impl Leader {
         for (items, sizes) in split(base, items) {
             let hashes: Vec<_> = items.iter().map(|(key, _)| KeyHash::of(key)).collect();
             let size = Size::of(sizes.iter().copied());
-            let command =
-                Command::Begin { target, reason, items, granted_total: self.granted_total };
+            let command = Step::Begin { target, reason, items, granted_total: self.granted_total };
             let departure = Departure { target, reason, items: hashes.clone(), size, order };
             let may_go = target != base.state.id && self.moving.room_bytes() > 0;
-            if may_go && base.propose_errand(&command, Errand::Begin(departure)) {
+            if may_go && base.add_step(command, Errand::Begin(departure)) {
                 self.permits_proposed += hashes.len() as u64;
                 for (hash, bytes) in hashes.into_iter().zip(sizes) {
                     self.moving.insert(hash, bytes, frozen_until);

@@ -23,7 +23,7 @@ use super::departures::may_begin;
 use crate::base::Base;
 use crate::purpose::Errand;
 use crate::state::{
-    Command, Header, NoHandover, Outgoing, Section, Shipment, State, plan_handover, scan_keys,
+    Header, NoHandover, Outgoing, Section, Shipment, State, Step, plan_handover, scan_keys,
 };
 
 /// At most this many items are on their way at once, so that homing never floods a target.
@@ -219,7 +219,7 @@ impl Leader {
         let other = (base.is_draining() && !failures.is_multiple_of(2))
             .then(|| self.homing.drain_target(base, None, reserve_bytes, failures));
         let target = other.flatten().unwrap_or(target);
-        let command = Command::BeginHandover { target, slots, reserve_bytes };
-        self.homing.handover_proposed = base.propose_errand(&command, Errand::BeginHandover);
+        let command = Step::BeginHandover { target, slots, reserve_bytes };
+        self.homing.handover_proposed = base.add_step(command, Errand::BeginHandover);
     }
 }

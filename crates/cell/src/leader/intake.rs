@@ -18,7 +18,7 @@ use super::{BACKLOG_ENTRIES_MAX, Leader};
 use crate::base::Base;
 use crate::item::HEAD_BYTES_MAX;
 use crate::purpose::Errand;
-use crate::state::{Applied, Command, charge_bytes};
+use crate::state::{Applied, Step, charge_bytes};
 
 /// No real epoch comes near this. One above it is refused, so that the next can't overflow.
 const EPOCH_MAX: u64 = u64::MAX / 2;
@@ -91,7 +91,7 @@ impl Leader {
             return decline(base, id);
         }
         let room_bytes = room_bytes(base.capacity_bytes(), Some(reason));
-        if base.propose_errand(&Command::Stage { id, cargo, room_bytes }, Errand::Stage(id)) {
+        if base.add_step(Step::Stage { id, cargo, room_bytes }, Errand::Stage(id)) {
             self.intake.earned_at = self.intake.earned_at.max(now) + span_of(base, size.bytes);
             self.intake.staging.insert(id);
         }
@@ -170,27 +170,27 @@ impl Intake {
                 return;
             }
         }
-        let command = Command::Settle { id, verdict, oldest_open };
-        if !self.settling.contains(&id) && base.propose_errand(&command, Errand::Settle(id)) {
+        let command = Step::Settle { id, verdict, oldest_open };
+        if !self.settling.contains(&id) && base.add_step(command, Errand::Settle(id)) {
             self.settling.insert(id);
         }
     }
 
     pub fn settled(&mut self, base: &mut Base, id: MoveId) {
         self.settling.remove(&id);
-        base.send_move(id.source, MoveMessage::Settled { id });
+        base.mail.send_lazily(base.now, id.source, MoveMessage::Settled { id });
     }
 }
 
 pub(super) fn repoint(base: &mut Base, source: CellId, pointers: Vec<(Bytes, Pointer)>) {
     if pointers.iter().all(|(key, _)| key.len() <= QUALIFIED_KEY_BYTES_MAX) {
-        base.propose_errand(&Command::Repoint { pointers }, Errand::Repoint(source));
+        base.add_step(Step::Repoint { pointers }, Errand::Repoint(source));
     }
 }
 
 pub(super) fn repointed(base: &mut Base, source: CellId, applied: Applied) {
     let Applied::Repointed { keys, homes } = applied else { return };
-    base.send_move(source, MoveMessage::Repointed { keys });
+    base.mail.send_lazily(base.now, source, MoveMessage::Repointed { keys });
     if !homes.is_empty() {
         base.send_move(source, MoveMessage::HomesMoved { homes });
     }

@@ -143,14 +143,8 @@ impl Leader {
     }
 
     /// Follows up an entry of this leader's, which has just been applied at `index`.
-    pub fn conclude(
-        &mut self,
-        now: Time,
-        base: &mut Base,
-        index: u64,
-        errand: Errand,
-        did: Applied,
-    ) {
+    pub fn conclude(&mut self, now: Time, base: &mut Base, errand: Errand, did: Applied) {
+        let index = if let Applied::Begun(index) = did { index } else { 0 };
         match (errand, did) {
             (Errand::Begin(departure), _) => self.begun(now, base, index, departure),
             (Errand::BeginHandover, _) => {

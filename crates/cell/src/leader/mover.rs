@@ -21,7 +21,7 @@ use super::repointing::Repointing;
 use super::retry::Retry;
 use crate::base::Base;
 use crate::purpose::{Asker, Errand};
-use crate::state::{Command, Shipment};
+use crate::state::{Shipment, Step as LogStep};
 
 /// Retries, news for homes and closings are gathered for this long, to share log entries.
 const TICK: Duration = Duration::from_millis(100);
@@ -113,23 +113,23 @@ impl Mover {
         };
         let index = id.index;
         let verdict = match outgoing.shipment {
-            Shipment::Slots { .. } => Command::ReleaseSlots { index },
+            Shipment::Slots { .. } => LogStep::ReleaseSlots { index },
             Shipment::Items(_) => {
-                Command::Release { index, items: positions.iter().filter_map(hashed).collect() }
+                LogStep::Release { index, items: positions.iter().filter_map(hashed).collect() }
             }
         };
         self.decide(base, id, &verdict);
     }
 
     pub fn declined(&mut self, base: &mut Base, id: MoveId) {
-        self.decide(base, id, &Command::Release { index: id.index, items: Vec::new() });
+        self.decide(base, id, &LogStep::Release { index: id.index, items: Vec::new() });
     }
 
-    fn decide(&mut self, base: &mut Base, id: MoveId, verdict: &Command) {
+    fn decide(&mut self, base: &mut Base, id: MoveId, verdict: &LogStep) {
         if let Some(drive) = self.drives.get_mut(&id.index)
             && id.source == base.state.id
             && matches!(drive.step, Step::Asking(_) | Step::Offering(_))
-            && base.propose_errand(verdict, Errand::Decide)
+            && base.add_step(verdict.clone(), Errand::Decide)
         {
             drive.step = Step::Deciding;
         }
@@ -174,7 +174,7 @@ impl Mover {
             drive.step == Step::Repointing && self.repointing.is_done(index)
         });
         if !indexes.is_empty()
-            && base.propose_errand(&Command::Close { indexes: indexes.clone() }, Errand::Close)
+            && base.add_step(LogStep::Close { indexes: indexes.clone() }, Errand::Close)
         {
             self.drives.retain(|index, _| indexes.binary_search(index).is_err());
         }
@@ -221,7 +221,7 @@ impl Mover {
         };
         self.drives.get_mut(&index).expect("the caller has its drive").step = step;
         if attempt > 0 {
-            base.contacts.doubt(&base.map, target, attempt);
+            base.mail.doubt(&base.map, target, attempt);
         }
         base.send_move(target, message);
     }

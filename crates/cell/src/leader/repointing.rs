@@ -89,9 +89,9 @@ impl Repointing {
         batches.remove(&base.state.id);
         for (home, (attempt, pointers)) in batches {
             if attempt > 0 {
-                base.contacts.doubt(&base.map, home, attempt);
+                base.mail.doubt(&base.map, home, attempt);
             }
-            base.send_move(home, MoveMessage::Repoint { pointers });
+            base.mail.send_lazily(now, home, MoveMessage::Repoint { pointers });
         }
     }
 }

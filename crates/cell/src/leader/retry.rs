@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use huddle_wire::{Time, backoff};
 
-const RETRY_FIRST: Duration = Duration::from_millis(400);
-const RETRY_MAX: Duration = Duration::from_millis(1600);
+const RETRY_FIRST: Duration = Duration::from_millis(2500);
+const RETRY_MAX: Duration = Duration::from_millis(5000);
 
 /// When to say something again, and how often it has been said.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

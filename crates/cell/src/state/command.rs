@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use huddle_store::Table;
 use huddle_wire::data::{Outcome, Write};
-use huddle_wire::moves::{Cargo, Pointer, Verdict};
+use huddle_wire::moves::{Cargo, Pointer, Verdict, pointers_bytes};
 use huddle_wire::policy::{Mark, Reason};
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange, UnixMillis};
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,19 @@ pub(crate) enum Command {
     SetCapacity(Capacity),
     /// `wall_time` is the leader's time of day, by which expiries are set and found to have passed.
     Write { writes: Vec<Write>, room_bytes: u64, wall_time: UnixMillis },
+    /// Steps of any number of moves.
+    Round(Vec<Step>),
+    /// Gives back every free permit.
+    ReturnPermits { granted_total: u64 },
+    /// Shuts an empty cell for good.
+    Seal,
+    /// A step in the recovery from the loss of another cell.
+    Recover(RecoveryCommand),
+}
+
+/// One step of a move.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Step {
     /// Opens a move of those items that are owned and have a permit.
     Begin { target: CellId, reason: Reason, items: Vec<(Bytes, Mark)>, granted_total: u64 },
     /// Opens a move of slots.
@@ -36,12 +49,23 @@ pub(crate) enum Command {
     Repoint { pointers: Vec<(Bytes, Pointer)> },
     /// Forgets moves that the target and the homes have confirmed.
     Close { indexes: Vec<u64> },
-    /// Gives back every free permit.
-    ReturnPermits { granted_total: u64 },
-    /// Shuts an empty cell for good.
-    Seal,
-    /// A step in the recovery from the loss of another cell.
-    Recover(RecoveryCommand),
+}
+
+impl Step {
+    /// How many items it deals with, and about how long it is when encoded.
+    pub fn size(&self) -> (usize, usize) {
+        match self {
+            Self::Begin { items, .. } => (items.len(), 0),
+            Self::Stage { cargo: cargo @ Cargo::Items(parcels), .. } => {
+                (parcels.len(), cargo.rough_bytes())
+            }
+            Self::Release { items, .. } => (items.len(), 0),
+            Self::Settle { verdict: Verdict::Items(items), .. } => (items.len(), 0),
+            Self::Repoint { pointers } => (pointers.len(), pointers_bytes(pointers)),
+            Self::Close { indexes } => (indexes.len(), 0),
+            _ => (1, 0),
+        }
+    }
 }
 
 /// The capacity that a map asks for.
@@ -76,12 +100,6 @@ impl Command {
             Self::Write { writes, .. } if writes.len() > 1 => {
                 writes.iter().for_each(|write| fetch(ItemKey::new(&write.key)));
             }
-            Self::Begin { items, .. } => items.iter().for_each(|(key, _)| fetch(ItemKey::new(key))),
-            // For the Settle that will follow, after which a leader looks each item up by its hash.
-            Self::Stage { cargo: Cargo::Items(parcels), .. } => {
-                let hashes = parcels.iter().map(|parcel| KeyHash::of(&parcel.key));
-                hashes.for_each(|hash| fetch(ItemKey { hash, bytes: &[] }));
-            }
             _ => {}
         }
     }
@@ -93,10 +111,19 @@ impl Command {
             Self::Write { writes, .. } => {
                 Some(Touched::Items(writes.iter().map(|write| KeyHash::of(&write.key)).collect()))
             }
-            Self::Release { items, .. } => {
-                Some(Touched::Items(items.iter().map(|&(_, hash)| hash).collect()))
+            Self::Round(steps) => {
+                let mut touched = Vec::new();
+                for step in steps {
+                    match step {
+                        Step::Release { items, .. } => {
+                            touched.extend(items.iter().map(|&(_, hash)| hash))
+                        }
+                        Step::ReleaseSlots { .. } => return Some(Touched::Slots),
+                        _ => {}
+                    }
+                }
+                Some(Touched::Items(touched))
             }
-            Self::ReleaseSlots { .. } => Some(Touched::Slots),
             _ => None,
         }
     }
@@ -107,8 +134,10 @@ impl Command {
 pub(crate) enum Applied {
     Done,
     Written(Vec<Outcome>),
-    /// The entry opened a move.
-    Begun,
+    /// What each step of a round did.
+    Round(Vec<Applied>),
+    /// The step opened the move with this index.
+    Begun(u64),
     /// The move with this index now has its verdict.
     Decided(u64),
     /// The cargo at these positions is staged.

@@ -27,13 +27,12 @@ use std::collections::BTreeMap;
 
 use huddle_store::Table;
 use huddle_wire::keyspace::{DATABASES, KeyCount};
-use huddle_wire::moves::Cargo;
 use huddle_wire::policy::Mark;
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
 use serde::{Deserialize, Serialize};
 
 use census::ExpiryPlace;
-pub(crate) use command::{Applied, Capacity, Command, Touched};
+pub(crate) use command::{Applied, Capacity, Command, Step, Touched};
 pub(crate) use home::{NoHandover, plan_handover};
 pub(crate) use items::Whereabouts;
 pub(crate) use layout::{Header, ItemHeader, ItemKey, Record, Section, charge_bytes, scan_keys};
@@ -82,6 +81,7 @@ pub(crate) struct Totals {
     pub epoch_floor: u64,
     pub permits: Permits,
     pub recovery: Recovery,
+    pub moves_begun: u64,
 }
 
 /// A cell's life, as its own log records it.
@@ -148,20 +148,8 @@ impl State {
 
     /// How many items an entry of a move deals with, which says how long applying it takes.
     pub fn items_moved_by(&self, command: &Command) -> usize {
-        match command {
-            Command::Begin { items, .. } => items.len(),
-            Command::Stage { cargo: Cargo::Items(parcels), .. } => parcels.len(),
-            Command::Release { items, .. } => items.len(),
-            Command::Settle { id, .. } => self.incoming.get(id).map_or(0, |it| it.items.len()),
-            Command::Repoint { pointers } => pointers.len(),
-            Command::Recover(RecoveryCommand::Note { keys, .. }) => keys.len(),
-            Command::Close { indexes } => indexes
-                .iter()
-                .filter_map(|at| self.outgoing.get(at))
-                .map(|it| it.items().len())
-                .sum(),
-            _ => 0,
-        }
+        let Command::Round(steps) = command else { return 0 };
+        steps.iter().map(|step| step.size().0).sum()
     }
 
     /// Whether the cell has nothing left to answer for.
@@ -187,28 +175,37 @@ impl Applier<'_> {
             Command::Write { writes, room_bytes, wall_time } => {
                 return Applied::Written(self.write_all(&writes, room_bytes, wall_time));
             }
-            Command::Begin { target, reason, items, granted_total } => {
-                return self.begin(target, reason, items, granted_total);
+            Command::Round(steps) => {
+                return Applied::Round(steps.into_iter().map(|step| self.step(step)).collect());
             }
-            Command::BeginHandover { target, slots, reserve_bytes } => {
-                return self.begin_handover(target, slots, reserve_bytes);
-            }
-            Command::Stage { id, cargo, room_bytes } => return self.stage(id, cargo, room_bytes),
-            Command::Release { index, .. } | Command::ReleaseSlots { index }
-                if self.state.totals.recovery.is_under_way() =>
-            {
-                return self.release(index, &[]);
-            }
-            Command::Release { index, items } => return self.release(index, &items),
-            Command::Repoint { pointers } => return self.repoint(pointers),
-            Command::ReleaseSlots { index } => return self.release_slots(index),
-            Command::Settle { id, verdict, oldest_open } => self.settle(id, verdict, oldest_open),
-            Command::Close { indexes } => indexes.into_iter().for_each(|index| self.close(index)),
             Command::ReturnPermits { granted_total } => self.return_permits(granted_total),
             Command::Found { slots, capacity } => self.found(slots, capacity),
             Command::SetCapacity(capacity) => self.set_capacity(capacity),
             Command::Recover(command) => self.recover(command),
             Command::Seal => self.seal(),
+        }
+        Applied::Done
+    }
+
+    fn step(&mut self, step: Step) -> Applied {
+        match step {
+            Step::Begin { target, reason, items, granted_total } => {
+                return self.begin(target, reason, items, granted_total);
+            }
+            Step::BeginHandover { target, slots, reserve_bytes } => {
+                return self.begin_handover(target, slots, reserve_bytes);
+            }
+            Step::Stage { id, cargo, room_bytes } => return self.stage(id, cargo, room_bytes),
+            Step::Release { index, .. } | Step::ReleaseSlots { index }
+                if self.state.totals.recovery.is_under_way() =>
+            {
+                return self.release(index, &[]);
+            }
+            Step::Release { index, items } => return self.release(index, &items),
+            Step::Repoint { pointers } => return self.repoint(pointers),
+            Step::ReleaseSlots { index } => return self.release_slots(index),
+            Step::Settle { id, verdict, oldest_open } => self.settle(id, verdict, oldest_open),
+            Step::Close { indexes } => indexes.into_iter().for_each(|index| self.close(index)),
         }
         Applied::Done
     }

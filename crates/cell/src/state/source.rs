@@ -111,9 +111,11 @@ impl Applier<'_> {
 
     pub(super) fn open(&mut self, outgoing: Outgoing) -> Applied {
         assert_ne!(outgoing.target, self.state.id, "a move goes to another cell");
-        layout::save(self.table, Section::Outgoing, self.index, &outgoing);
-        self.state.outgoing.insert(self.index, outgoing);
-        Applied::Begun
+        self.state.totals.moves_begun += 1;
+        let index = self.state.totals.moves_begun;
+        layout::save(self.table, Section::Outgoing, index, &outgoing);
+        self.state.outgoing.insert(index, outgoing);
+        Applied::Begun(index)
     }
 
     pub(super) fn release(&mut self, index: u64, staged: &[(u32, KeyHash)]) -> Applied {

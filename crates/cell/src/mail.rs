@@ -1,0 +1,107 @@
+//! Gathers what this cell says to each other cell into one frame, and knows where to send it.
+//!
+//! A frame costs both servers a system call and the receiver a wake-up, so messages share one. Most
+//! leave at the end of the turn that made them, such as all the answers to one round. Those that
+//! only tidy up wait a while for a frame that is going the same way.
+//!
+//! Which server leads another cell is a guess. A wrong one costs a hop, or a retry.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use huddle_wire::moves::MoveMessage;
+use huddle_wire::{CellId, Map, ServerId, Time};
+
+/// How long a message that only tidies up may wait. Guessed, as for the steps of a round.
+const TIDYING_WAIT: Duration = Duration::from_millis(700);
+/// A frame takes no more messages once it has about this much. Derived: one message is at most
+/// seven sixteenths of the largest frame.
+const FRAME_BYTES: usize = 64 << 10;
+
+#[derive(Debug)]
+pub(crate) struct Mail {
+    /// The frame that is being filled for each cell.
+    open: BTreeMap<CellId, Frame>,
+    ready: Vec<(CellId, Vec<MoveMessage>)>,
+    /// No open frame is due before this.
+    due: Time,
+    leaders: BTreeMap<CellId, ServerId>,
+}
+
+#[derive(Debug)]
+struct Frame {
+    messages: Vec<MoveMessage>,
+    bytes: usize,
+    due: Time,
+}
+
+impl Default for Mail {
+    fn default() -> Self {
+        Self {
+            open: BTreeMap::new(),
+            ready: Vec::new(),
+            due: Time::NEVER,
+            leaders: BTreeMap::new(),
+        }
+    }
+}
+
+impl Mail {
+    /// Sends at the end of this turn.
+    pub fn send(&mut self, to: CellId, message: MoveMessage) {
+        self.add(to, message, Time::ZERO);
+    }
+
+    /// Sends with the next frame to that cell, or by itself if none goes soon.
+    pub fn send_lazily(&mut self, now: Time, to: CellId, message: MoveMessage) {
+        // Lazy frames leave together, so that they wake this server once.
+        let due = self.open.values().next().map_or(Time::ZERO, |frame| frame.due);
+        self.add(to, message, if due > now { due } else { now + TIDYING_WAIT });
+    }
+
+    fn add(&mut self, to: CellId, message: MoveMessage, due: Time) {
+        let frame = self.open.entry(to).or_insert(Frame { messages: Vec::new(), bytes: 0, due });
+        frame.bytes += message.rough_bytes();
+        frame.due = frame.due.min(due);
+        frame.messages.push(message);
+        self.due = self.due.min(due);
+        if frame.bytes >= FRAME_BYTES {
+            self.ready.extend(self.open.remove(&to).map(|frame| (to, frame.messages)));
+            self.due = Time::ZERO;
+        }
+    }
+
+    /// The frames that are to leave now.
+    pub fn take_due(&mut self, now: Time) -> Vec<(CellId, Vec<MoveMessage>)> {
+        if now >= self.due {
+            let due = self.open.extract_if(.., |_, frame| frame.due <= now);
+            self.ready.extend(due.map(|(cell, frame)| (cell, frame.messages)));
+            self.due = self.open.values().map(|frame| frame.due).min().unwrap_or(Time::NEVER);
+        }
+        std::mem::take(&mut self.ready)
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.due
+    }
+
+    /// `leader` has just spoken for `cell`.
+    pub fn heard(&mut self, cell: CellId, leader: ServerId) {
+        self.leaders.insert(cell, leader);
+    }
+
+    /// The server that is taken to lead `cell`.
+    pub fn leader_of(&self, map: &Map, cell: CellId) -> Option<ServerId> {
+        let servers = map.cell(cell)?.seats.servers;
+        let guess = self.leaders.get(&cell).filter(|guess| servers.contains(guess));
+        Some(*guess.unwrap_or(&servers[0]))
+    }
+
+    /// `cell` hasn't answered for the `attempt`th time: try each of its seats in turn. The attempt
+    /// picks the seat, because several moves that doubt together could step over a live one forever.
+    pub fn doubt(&mut self, map: &Map, cell: CellId, attempt: u32) {
+        if let Some(entry) = map.cell(cell) {
+            self.leaders.insert(cell, entry.seats.servers[attempt as usize % 3]);
+        }
+    }
+}
