@@ -12,7 +12,8 @@ use crate::Cell;
 use crate::base::Base;
 use crate::hints::Recent;
 use crate::pending::Pending;
-use crate::purpose::Purpose;
+use crate::proposal::Purpose;
+use crate::round::Round;
 use crate::state::{Applied, Command, State, Touched};
 
 /// Applying stops after this much in one turn, so that a backlog doesn't hold up reads.
@@ -50,6 +51,7 @@ impl Cell {
         self.base.state = State::load(self.base.state.id, self.base.replica.table());
         self.pending = Pending::default();
         self.leader = None;
+        self.base.round = Round::default();
         self.recent = Recent::new(now);
         self.feed.restart(self.base.replica.applied());
         for (_, purpose) in std::mem::take(&mut self.base.proposals) {
@@ -71,17 +73,18 @@ impl Cell {
         {
             let Base { state, replica, .. } = &mut self.base;
             let applied = Command::decode(&entry.command).map_or(Applied::Done, |command| {
-                items += state.items_moved_by(&command);
+                items += command.items_moved();
                 state.apply(replica.table_mut(), entry.index, command, &mut arrived)
             });
             self.pending.applied(entry.index);
             if let Applied::Written(outcomes) = &applied {
                 writes += outcomes.len();
             }
-            if let Applied::Round(steps) = &applied {
+            if let Applied::Steps(steps) = &applied {
                 for step in steps {
-                    let Applied::Decided(index) = step else { continue };
-                    let released = self.base.state.outgoing[index].released();
+                    let Applied::Decided(id) = step else { continue };
+                    let released =
+                        self.base.state.outgoing.get(id).into_iter().flat_map(|it| &it.released);
                     released.for_each(|(key, _)| self.recent.forget(KeyHash::of(key)));
                 }
             }
@@ -110,19 +113,17 @@ impl Cell {
             }
         }
         let own = self.base.proposals.pop_front_if(|(at, _)| (at.term, at.index) == (term, index));
-        match (own, applied, &mut self.leader) {
-            (Some((_, Purpose::Write(asker))), Applied::Written(outcomes), _) => {
-                self.base.reply(asker, ReplyBody::Write(outcomes));
+        let (base, leader) = (&mut self.base, self.leader.as_mut().filter(|it| it.term == term));
+        match (own.map(|(_, purpose)| purpose), applied, leader) {
+            (Some(Purpose::Write(asker)), Applied::Written(outcomes), _) => {
+                base.reply(asker, ReplyBody::Write(outcomes));
             }
-            (Some((_, Purpose::Leader(errand))), applied, Some(leader)) if leader.term == term => {
-                leader.conclude(now, &mut self.base, errand, applied);
+            (Some(Purpose::Moves), Applied::Steps(steps), Some(leader)) => {
+                steps.into_iter().for_each(|step| leader.follow_up(now, base, step));
             }
-            (Some((_, Purpose::Round(errands))), Applied::Round(steps), Some(leader))
-                if leader.term == term =>
-            {
-                for (errand, did) in errands.into_iter().zip(steps) {
-                    leader.conclude(now, &mut self.base, errand, did);
-                }
+            (Some(Purpose::Upkeep), _, Some(leader)) => leader.upkeep_applied(),
+            (Some(Purpose::Recovery(errand)), _, Some(leader)) => {
+                leader.recovery_applied(now, base, errand)
             }
             _ => {}
         }

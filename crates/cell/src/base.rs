@@ -6,15 +6,17 @@ use std::sync::Arc;
 use huddle_replica::{Position, ProposeError, Replica};
 use huddle_wire::control::Notice;
 use huddle_wire::data::{Refusal, Reply, ReplyBody};
-use huddle_wire::moves::MoveMessage;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::{CellId, CellStage, ConnectionId, KeyHash, Map, RequestId, ServerId, Time};
 
 use crate::CellConfig;
 use crate::mail::Mail;
-use crate::purpose::{Asker, Errand, Purpose};
+use crate::proposal::{Asker, Purpose};
 use crate::round::{Pace, Round};
 use crate::state::{Command, State, Step, Tenure};
+
+/// No move begins or is staged while this many entries wait to be applied. Guessed.
+const BACKLOG_ENTRIES_MAX: usize = 256;
 
 pub(crate) struct Base {
     pub config: CellConfig,
@@ -23,8 +25,6 @@ pub(crate) struct Base {
     pub map: Arc<Map>,
     pub mail: Mail,
     pub round: Round,
-    pub errands: Vec<Errand>,
-    pub now: Time,
     pub outputs: VecDeque<Output>,
     /// This replica's entries that aren't applied yet, in order. The replica bounds them.
     pub proposals: VecDeque<(Position, Purpose)>,
@@ -40,8 +40,6 @@ impl Base {
             state: State::load(config.id, replica.table()),
             mail: Mail::default(),
             round: Round::default(),
-            errands: Vec::new(),
-            now: Time::ZERO,
             outputs: VecDeque::new(),
             proposals: VecDeque::new(),
             has_proposed: false,
@@ -59,9 +57,35 @@ impl Base {
         Ok(())
     }
 
-    /// Proposes for the leader's own work, and says whether the entry is in the log.
-    pub fn propose_errand(&mut self, command: &Command, errand: Errand) -> bool {
-        self.propose(command, Purpose::Leader(errand)).is_ok()
+    /// Adds a step of a move to the round.
+    pub fn add_step(&mut self, now: Time, step: Step, pace: Pace) {
+        self.round.add(now, step, pace);
+        if self.round.is_full() {
+            self.end_round_if_due(now, false);
+        }
+    }
+
+    /// `shares_write` says that a client's write is about to be synced.
+    pub fn end_round_if_due(&mut self, now: Time, shares_write: bool) {
+        let mut round = std::mem::take(&mut self.round);
+        round.end_if_due(now, shares_write, |steps| self.propose(steps, Purpose::Moves).is_ok());
+        self.round = round;
+    }
+
+    /// The pace of the steps that finish a move from `source`. A drain waits for them.
+    pub fn tidying_pace(&self, source: CellId) -> Pace {
+        let is_draining = self.stage_of(source) == Some(CellStage::Draining);
+        if is_draining { Pace::Ordered } else { Pace::Tidying }
+    }
+
+    /// Whether moves may ask more of the log. They give way to writes.
+    pub fn may_add_steps(&self) -> bool {
+        self.proposals.len() < BACKLOG_ENTRIES_MAX && !self.round.was_refused()
+    }
+
+    /// Whether the log is half way to taking no more steps.
+    pub fn is_log_busy(&self) -> bool {
+        self.proposals.len() >= BACKLOG_ENTRIES_MAX / 2 || self.round.was_refused()
     }
 
     pub fn reply(&mut self, asker: Asker, body: ReplyBody) {
@@ -95,40 +119,13 @@ impl Base {
         }
     }
 
-    /// Sends to whichever server is taken to lead `cell`.
-    pub fn send_move(&mut self, cell: CellId, message: MoveMessage) {
-        self.mail.send(cell, message);
-    }
-
+    /// Sends the frames that are due, each to the server that is taken to lead its cell.
     pub fn post_mail(&mut self, now: Time) {
         for (cell, messages) in self.mail.take_due(now) {
             let Some(to) = self.mail.leader_of(&self.map, cell) else { continue };
             let message =
                 CellMessage::Move { from: self.state.id, sender: self.config.me, messages };
             self.outputs.push_back(Output::Peer(to, PeerMessage::Cell { cell, message }));
-        }
-    }
-
-    /// Adds a step to the next round.
-    pub fn add_step(&mut self, step: Step, errand: Errand) -> bool {
-        let pace = match step {
-            Step::Repoint { .. } | Step::Close { .. } => Pace::Tidying,
-            Step::BeginHandover { .. } | Step::ReleaseSlots { .. } => Pace::Now,
-            Step::Begin { reason: huddle_wire::policy::Reason::Order, .. } => Pace::Ordered,
-            _ => Pace::Paying(30.0 * step.size().0 as f32),
-        };
-        self.round.add(self.now, step, pace);
-        self.errands.push(errand);
-        if self.round.is_full() {
-            self.end_round(self.now, false);
-        }
-        true
-    }
-
-    pub fn end_round(&mut self, now: Time, shares_write: bool) {
-        if let Some(steps) = self.round.take_due(now, shares_write) {
-            let errands = std::mem::take(&mut self.errands);
-            _ = self.propose(&Command::Round(steps), Purpose::Round(errands));
         }
     }
 

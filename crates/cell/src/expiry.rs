@@ -27,7 +27,7 @@ use huddle_wire::{Time, UnixMillis, probe};
 
 use crate::Cell;
 use crate::base::Base;
-use crate::purpose::Asker;
+use crate::proposal::Asker;
 use crate::state::Command;
 
 /// Guessed: applying so many deletes takes about as long as a large query.

@@ -1,13 +1,12 @@
 //! Views of a replica's applied state, for operators and for checkers.
 
 use huddle_wire::control::CellStatus;
-use huddle_wire::moves::Verdict;
 use huddle_wire::{CellId, KeyHash, MoveId, Time, UnixMillis};
 
 use crate::Cell;
 use crate::item::Stored;
-use crate::purpose::Purpose;
-use crate::state::{Header, ItemKey, Life, Record, Section, State, charge_bytes, scan_keys};
+use crate::proposal::Purpose;
+use crate::state::{Header, ItemKey, Life, Record, Section, State, scan_keys};
 
 /// What a replica holds for one key.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -22,36 +21,16 @@ pub struct Inspection {
     pub pointer: Option<(CellId, u64)>,
     /// The moves that have it staged here.
     pub staged_by: Vec<MoveId>,
-    /// The open moves that have released it from here, with their targets.
-    pub released_by: Vec<(MoveId, CellId)>,
-}
-
-/// A move from this cell that hasn't closed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct OpenMove {
-    /// The move.
-    pub id: MoveId,
-    /// Where it goes.
-    pub target: CellId,
-    /// How far the source's log has got.
-    pub step: MoveStep,
-}
-
-/// How far a move has got at its source.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum MoveStep {
-    /// It has no verdict.
-    Begun,
-    /// Something was released.
-    Released,
-    /// Nothing was.
-    Cancelled,
+    /// The open moves that have released it from here.
+    pub released_by: Vec<MoveId>,
 }
 
 impl Cell {
     /// What the server says of its cell.
     pub fn status(&self, now: Time) -> CellStatus {
         let (replica, totals) = (&self.base.replica, &self.base.state.totals);
+        let offering = self.leader.as_ref().map(|leader| leader.open_moves(&self.base));
+        let open_moves = offering.unwrap_or(self.base.state.outgoing.len());
         CellStatus {
             id: self.base.state.id,
             ready: totals.life != Life::Unfounded && replica.may_read(now),
@@ -64,7 +43,7 @@ impl Cell {
             capacity_serial: totals.capacity_serial,
             items: totals.items,
             moved: totals.permits.moved_total,
-            open_moves: self.base.state.outgoing.len() as u32,
+            open_moves: open_moves as u32,
             items_served: self.evidence.items_served,
         }
     }
@@ -84,37 +63,34 @@ impl Cell {
             Some(Record::Pointer(pointer)) => (None, Some((pointer.cell, pointer.epoch))),
             None => (None, None),
         };
-        let staged =
-            state.incoming.keys().filter(|id| State::staged(table, **id, item_key).is_some());
+        let staged = self.staged_moves().filter(|&id| state.staged(id, key).is_some());
         let released = (state.outgoing.iter())
-            .filter(|(_, outgoing)| outgoing.released().any(|(released, _)| released == key))
-            .map(|(&index, outgoing)| (MoveId { source: state.id, index }, outgoing.target));
+            .filter(|(_, outgoing)| outgoing.released.iter().any(|(released, _)| released == key))
+            .map(|(&id, _)| id);
         Inspection {
             is_home: state.slots.is_home(item_key.hash.slot()),
             owned: owned.map(|item| (item.epoch, item.value.map(<[u8]>::to_vec))),
             expires_at: owned.and_then(|item| Stored::parse(item.value?).expires_at),
             pointer,
-            staged_by: staged.copied().collect(),
+            staged_by: staged.collect(),
             released_by: released.collect(),
         }
     }
 
-    /// The moves from this cell that haven't closed.
-    pub fn open_moves(&self) -> impl Iterator<Item = OpenMove> {
-        self.base.state.outgoing.iter().map(|(&index, outgoing)| OpenMove {
-            id: MoveId { source: self.base.state.id, index },
-            target: outgoing.target,
-            step: match &outgoing.verdict {
-                None => MoveStep::Begun,
-                Some(Verdict::Items(positions)) if positions.is_empty() => MoveStep::Cancelled,
-                Some(_) => MoveStep::Released,
-            },
-        })
+    /// The moves that have released something from this cell, and haven't closed.
+    pub fn released_moves(&self) -> impl Iterator<Item = MoveId> {
+        self.base.state.outgoing.keys().copied()
+    }
+
+    /// How many moves from this cell have had a verdict that released nothing.
+    pub fn cancelled_moves(&self) -> u64 {
+        self.base.state.totals.moves_cancelled
     }
 
     /// The moves that are staged in this cell.
     pub fn staged_moves(&self) -> impl Iterator<Item = MoveId> {
-        self.base.state.incoming.keys().copied()
+        let state = &self.base.state;
+        state.incoming.keys().map(|&number| MoveId { target: state.id, number })
     }
 
     /// Whether the counts of keys and the index of expiries match the items. It reads every record.
@@ -131,13 +107,6 @@ impl Cell {
             bytes += Header::decode(head).charge_bytes(key.bytes);
             true
         });
-        for (&id, incoming) in &state.incoming {
-            bytes += incoming.reserve_bytes;
-            for (_, key) in &incoming.items {
-                let staged = State::staged(table, id, ItemKey::new(key));
-                bytes += staged.map_or(0, |item| charge_bytes(key, item.value));
-            }
-        }
-        bytes
+        bytes + state.incoming.values().map(|incoming| incoming.bytes()).sum::<u64>()
     }
 }

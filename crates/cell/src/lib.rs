@@ -22,7 +22,7 @@ mod leader;
 mod listing;
 mod mail;
 mod pending;
-mod purpose;
+mod proposal;
 mod reading;
 mod round;
 mod state;
@@ -43,10 +43,11 @@ use evidence::Evidence;
 use expiry::Expiry;
 use feed::Feed;
 use hints::Recent;
-pub use inspect::{Inspection, MoveStep, OpenMove};
+pub use inspect::Inspection;
 use leader::Leader;
 use pending::Pending;
-use purpose::Asker;
+use proposal::Asker;
+use round::Round;
 
 /// Which replica this is.
 #[derive(Clone, Copy, Debug)]
@@ -120,8 +121,9 @@ impl Cell {
         let base = &mut self.base;
         match (message, &mut self.leader) {
             (CellMessage::Replica(message), _) => base.replica.handle_message(now, from, message),
-            (CellMessage::Move { from: cell, sender, messages }, Some(leader)) => {
-                base.now = now;
+            (CellMessage::Move { from: cell, sender, messages }, Some(leader))
+                if cell != base.state.id =>
+            {
                 base.mail.heard(cell, sender);
                 messages.into_iter().for_each(|it| leader.handle_move(now, base, cell, it));
             }
@@ -135,7 +137,7 @@ impl Cell {
                 }
             }
             (CellMessage::Directive(directive), Some(leader)) => leader.direct(now, directive),
-            (_, None) => {}
+            (CellMessage::Move { .. }, _) | (_, None) => {}
         }
     }
 
@@ -201,9 +203,8 @@ impl Cell {
     /// when the disk has made progress.
     pub fn advance(&mut self, now: Time) {
         self.base.replica.set_table_bytes(self.base.state.totals.bytes);
-        self.base.now = now;
         let shares_write = std::mem::take(&mut self.base.has_proposed);
-        self.base.end_round(now, shares_write);
+        self.base.end_round_if_due(now, shares_write);
         self.advance_replica(now);
         let applied_any = self.apply_entries(now);
         self.follow_role(now);
@@ -211,7 +212,7 @@ impl Cell {
         if let Some(leader) = &mut self.leader {
             leader.advance(now, &mut self.base);
         }
-        self.base.end_round(now, false);
+        self.base.end_round_if_due(now, false);
         self.base.post_mail(now);
         if std::mem::take(&mut self.base.has_proposed) || applied_any {
             self.advance_replica(now);
@@ -258,7 +259,7 @@ impl Cell {
         let replica = &self.base.replica;
         let term = replica.leads().then(|| replica.term());
         if self.leader.as_ref().map(|leader| leader.term) != term {
-            (self.base.round, self.base.errands) = Default::default();
+            self.base.round = Round::default();
             self.leader = term.map(|term| Leader::new(now, term, &self.base));
         }
     }

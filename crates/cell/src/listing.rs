@@ -16,7 +16,7 @@ use huddle_wire::planted::{self, Bug};
 use huddle_wire::{KeyHash, SlotRange, Time};
 
 use crate::Cell;
-use crate::purpose::Asker;
+use crate::proposal::Asker;
 use crate::state::{Header, Section, Tenure, scan_keys};
 
 /// A page ends after this many records of any database. Guessed: as long as a few large queries.

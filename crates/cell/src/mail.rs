@@ -12,6 +12,8 @@ use std::time::Duration;
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::{CellId, Map, ServerId, Time};
 
+use crate::round::Pace;
+
 /// How long a message that only tidies up may wait. Guessed, as for the steps of a round.
 const TIDYING_WAIT: Duration = Duration::from_millis(700);
 /// A frame takes no more messages once it has about this much. Derived: one message is at most
@@ -52,8 +54,12 @@ impl Mail {
         self.add(to, message, Time::ZERO);
     }
 
-    /// Sends with the next frame to that cell, or by itself if none goes soon.
-    pub fn send_lazily(&mut self, now: Time, to: CellId, message: MoveMessage) {
+    /// Confirms a step that was taken at `pace`. Unless somebody waits for the confirmation, it
+    /// goes with the next frame to that cell, or by itself if none goes soon.
+    pub fn confirm(&mut self, now: Time, to: CellId, message: MoveMessage, pace: Pace) {
+        if matches!(pace, Pace::Now | Pace::Ordered) {
+            return self.send(to, message);
+        }
         // Lazy frames leave together, so that they wake this server once.
         let due = self.open.values().next().map_or(Time::ZERO, |frame| frame.due);
         self.add(to, message, if due > now { due } else { now + TIDYING_WAIT });

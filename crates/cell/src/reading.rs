@@ -17,7 +17,7 @@ use crate::Cell;
 use crate::base::Base;
 use crate::copies::Copies;
 use crate::item::{self, Question, Stored};
-use crate::purpose::Asker;
+use crate::proposal::Asker;
 use crate::state::{ItemKey, State, Whereabouts};
 
 /// A value's checksum is checked even if only its presence is asked. Gigabytes would cost the lease.

@@ -16,8 +16,9 @@
 use std::time::Duration;
 
 use huddle_wire::Time;
+use huddle_wire::policy::Reason;
 
-use crate::state::Step;
+use crate::state::{Command, Step};
 
 /// What a round costs, with the frames and the feed that follow it. Measured (journal/cheap-moves.md).
 const PRICE_VISITS: f32 = 64.0;
@@ -31,6 +32,8 @@ const ORDERED_WAIT_PER_STEP: Duration = Duration::from_millis(20);
 /// How long a step that only tidies up may wait. Guessed: a third of the time after which another
 /// cell asks again.
 const TIDYING_WAIT: Duration = Duration::from_millis(700);
+/// A round that the log refused is offered again after this long. Guessed.
+const REFUSED_WAIT: Duration = Duration::from_millis(5);
 /// A round ends at either size. Derived: applying it then takes about as long as two queries.
 const BYTES_MAX: usize = 64 << 10;
 const ITEMS_MAX: usize = 256;
@@ -48,6 +51,16 @@ pub(crate) enum Pace {
     Tidying,
 }
 
+impl Pace {
+    /// The pace of a move of items.
+    pub fn of(reason: Reason, rent_per_second: f32) -> Self {
+        match reason {
+            Reason::Order | Reason::Homing => Self::Ordered,
+            Reason::Gather | Reason::Evict => Self::Paying(rent_per_second),
+        }
+    }
+}
+
 /// The steps that wait for the next entry.
 #[derive(Debug)]
 pub(crate) struct Round {
@@ -61,6 +74,7 @@ pub(crate) struct Round {
     rent_at: Time,
     last_ended_at: Time,
     last_steps: u32,
+    was_refused: bool,
 }
 
 impl Default for Round {
@@ -81,15 +95,16 @@ impl Round {
             rent_at: last_ended_at,
             last_ended_at,
             last_steps,
+            was_refused: false,
         }
     }
 
     pub fn add(&mut self, now: Time, step: Step, pace: Pace) {
-        let (items, bytes) = step.size();
-        self.items += items;
-        self.bytes += bytes;
+        self.items += step.items();
+        self.bytes += step.rough_bytes();
         self.steps.push(step);
         let due = match pace {
+            _ if self.was_refused => self.due,
             _ if self.is_full() => now,
             Pace::Now => now,
             Pace::Ordered => {
@@ -115,14 +130,31 @@ impl Round {
         self.items >= ITEMS_MAX || self.bytes >= BYTES_MAX
     }
 
-    /// Ends the round if it is due. `shares_write` says that a client's write is about to be synced.
-    pub fn take_due(&mut self, now: Time, shares_write: bool) -> Option<Vec<Step>> {
+    /// Whether the log has no room for it, so that no new work should begin.
+    pub fn was_refused(&self) -> bool {
+        self.was_refused
+    }
+
+    /// Ends the round if it is due, and if `propose` gets it into the log. `shares_write` says that
+    /// a client's write is about to be synced.
+    pub fn end_if_due(
+        &mut self,
+        now: Time,
+        shares_write: bool,
+        propose: impl FnOnce(&Command) -> bool,
+    ) {
         let may_share = shares_write && now >= self.last_ended_at + SHARING_INTERVAL;
         if self.steps.is_empty() || (now < self.due && !may_share) {
-            return None;
+            return;
         }
-        let next = Self::after(now, self.steps.len() as u32);
-        Some(std::mem::replace(self, next).steps)
+        let count = self.steps.len() as u32;
+        let command = Command::Round(std::mem::take(&mut self.steps));
+        match (propose(&command), command) {
+            (false, Command::Round(steps)) => {
+                (self.steps, self.due, self.was_refused) = (steps, now + REFUSED_WAIT, true);
+            }
+            _ => *self = Self::after(now, count),
+        }
     }
 
     pub fn poll_timeout(&self) -> Time {

@@ -9,7 +9,7 @@ use huddle_wire::{ConnectionId, KeyHash, RequestId, Time, probe};
 use rustc_hash::FxHashMap;
 
 use crate::Cell;
-use crate::purpose::{Asker, Purpose};
+use crate::proposal::{Asker, Purpose};
 use crate::state::{Command, Life};
 
 /// The last write seen on each open connection. A repeated write could undo a later one.
@@ -56,7 +56,7 @@ impl Cell {
         if self.base.state.totals.life == Life::Unfounded || !self.base.replica.may_read(now) {
             return Err(Refusal::NotReady);
         }
-        if writes.iter().any(|write| leader.moving.is_frozen(now, KeyHash::of(&write.key))) {
+        if writes.iter().any(|write| leader.in_flight.is_frozen(now, KeyHash::of(&write.key))) {
             probe::hit("cell: a write made way for a drain");
             return Err(Refusal::Overloaded);
         }

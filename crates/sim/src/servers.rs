@@ -11,11 +11,12 @@ use huddle_store::Disk;
 use huddle_store::memory::{Image, MemoryDisk, Writes};
 use huddle_wire::data::{Answer, CopyOffer, Reply, ReplyBody};
 use huddle_wire::founding::{Affiliation, Sender};
-use huddle_wire::peer::{Output, PeerMessage};
+use huddle_wire::moves::MoveMessage;
+use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::{ConnectionId, Group, Map, ServerEntry, ServerId, Time};
 use rand::Rng;
 
-use crate::checks::Checked;
+use crate::checks::{Checked, MoveEvent};
 use crate::founding::HOSTS;
 use crate::network::{Process, ToRouter, ToServer};
 use crate::world::{Clock, Event, MILLISECOND, Micros, SECOND, World};
@@ -173,7 +174,8 @@ impl World {
         let outputs: Vec<_> = std::iter::from_fn(|| node.poll_output()).collect();
         let sender = node.as_sender();
         let (timeout, may_exit) = (node.poll_timeout(), host.is_stopping && node.may_exit(now));
-        let step_taken = self.check_server(server)?;
+        let offered = outputs.iter().any(carries_offer).then_some(MoveEvent::Offer);
+        let step_taken = self.check_server(server)?.or(offered);
         let is_ambushed = step_taken.is_some() && self.mishap(self.scenario.ambush_odds);
         if !is_ambushed || self.random.random() {
             outputs.into_iter().for_each(|output| self.carry_out(sender, output));
@@ -331,4 +333,10 @@ impl World {
     pub fn nodes(&self) -> impl Iterator<Item = (usize, &Node)> {
         self.servers.iter().enumerate().filter_map(|(at, server)| Some((at, server.node.as_ref()?)))
     }
+}
+
+fn carries_offer(output: &Output) -> bool {
+    let Output::Peer(_, PeerMessage::Cell { message, .. }) = output else { return false };
+    let CellMessage::Move { messages, .. } = message else { return false };
+    messages.iter().any(|step| matches!(step, MoveMessage::Offer { .. }))
 }

@@ -15,13 +15,15 @@ fn run(seeds: u64, options: Options) -> Tally {
 fn every_promise_holds_and_the_rare_paths_run() {
     let tally = run(SEEDS, Options::default());
     assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
-    let steps = ["Begin", "Stage", "Release", "Cancel", "Settle", "Repoint", "Close"];
+    let steps = ["Offer", "Stage", "Release", "Cancel", "Settle", "Repoint", "Close"];
     let crashes = steps.map(|step| format!("sim: a crash at {step}"));
     let others = [
         "sim: an empty disk",
         "sim: an old disk",
         "cell: a changed item stayed",
-        "cell: a late offer was refused",
+        "cell: a request for an offer that has ended was cancelled",
+        "cell: a new leader resumed a staged move",
+        "cell: an offer was given up",
         "cell: a new leader resumed a move",
         "cell: a home ignored old news",
         "cell: adopted on a writer's proof",
@@ -92,7 +94,7 @@ fn every_planted_bug_is_caught() {
             | Bug::ReadPastPendingWrite
             | Bug::IgnoreLeaseHolders
             | Bug::SkipRevocation => &[Promise::Latest],
-            Bug::DropStagedOnTimeout => &[Promise::OneOwner],
+            Bug::DropStagedOnTimeout | Bug::CancelBeforeVerdict => &[Promise::OneOwner],
             Bug::VoteFromOldDisk | Bug::CountExcludedReplica | Bug::IgnoreClusterId => {
                 &[Promise::ComingBack]
             }

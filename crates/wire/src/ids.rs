@@ -87,11 +87,11 @@ impl SlotRange {
     }
 }
 
-/// One move. Its source's log numbers it, so no id is ever used twice.
+/// One move. Its target's log numbers it, so no id is ever used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct MoveId {
-    /// The cell that the items leave.
-    pub source: CellId,
-    /// How many moves that cell had begun, with this one.
-    pub index: u64,
+    /// The cell that the items go to.
+    pub target: CellId,
+    /// How many moves that cell had staged, with this one.
+    pub number: u64,
 }

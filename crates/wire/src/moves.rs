@@ -1,4 +1,4 @@
-//! What one cell says to another. The source drives a move, and repeats each message until answered.
+//! What one cell says to another about moves. Whoever waits for an answer repeats its message.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -12,21 +12,20 @@ use crate::{CellId, KeyHash, MoveId, SlotRange};
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum MoveMessage {
     /// Source to target: may it offer items of this size?
-    Ask { id: MoveId, reason: Reason, size: Size },
+    Ask { offer: OfferId, reason: Reason, size: Size },
     /// Target to source: offer them now.
-    Invite { id: MoveId },
-    /// Source to target: please stage this cargo.
-    Offer { id: MoveId, reason: Reason, cargo: Cargo },
-    /// Target to source: the items at these positions of the move are staged, or the room for its
-    /// slots is reserved.
-    Staged { id: MoveId, positions: Vec<u32> },
+    Invite { offer: OfferId },
+    /// Source to target: please stage this cargo. Until it has moved, queries pay
+    /// `rent_per_second` visits.
+    Offer { offer: OfferId, reason: Reason, rent_per_second: f32, cargo: Cargo },
     /// Target to source: nothing is staged.
-    Declined { id: MoveId },
-    /// Source to target: the committed verdict. All of the source's moves to this target with an
-    /// index below `oldest_open` have ended.
-    Settle { id: MoveId, verdict: Verdict, oldest_open: u64 },
+    Declined { offer: OfferId },
+    /// Target to source: `claim` is staged. Please release it, and give the verdict.
+    Staged { request: Request, claim: Claim },
+    /// Source to target: the committed verdict on the target's move with this number.
+    Settle { number: u64, verdict: Verdict },
     /// Target to source: the verdict is committed here too.
-    Settled { id: MoveId },
+    Settled { number: u64 },
     /// Source to home: these items have new owners.
     Repoint { pointers: Vec<(Bytes, Pointer)> },
     /// Home to source: these keys' homes now point at least this far, given as epochs.
@@ -42,11 +41,14 @@ impl MoveMessage {
     pub fn rough_bytes(&self) -> usize {
         match self {
             Self::Offer { cargo, .. } => cargo.rough_bytes(),
-            Self::Settle { verdict: Verdict::Slots(directory), .. } => {
-                pointers_bytes(&directory.pointers)
+            Self::Staged { claim: Claim::Items(keys), .. } | Self::Repointed { keys } => {
+                keys_bytes(keys)
             }
-            Self::Repoint { pointers } => pointers_bytes(pointers),
-            Self::Repointed { keys } => keys.iter().map(|(key, _)| key.len() + FIELDS_BYTES).sum(),
+            Self::Settle { verdict: Verdict::Slots(directory), .. } => {
+                keys_bytes(&directory.pointers)
+            }
+            Self::Repoint { pointers } => keys_bytes(pointers),
+            Self::Recovery(RecoveryMessage::Announce { keys, .. }) => keys_bytes(keys),
             _ => FIELDS_BYTES,
         }
     }
@@ -55,9 +57,9 @@ impl MoveMessage {
 /// About what the numbers beside one key encode to.
 const FIELDS_BYTES: usize = 16;
 
-/// About how long these are when encoded.
-pub fn pointers_bytes(pointers: &[(Bytes, Pointer)]) -> usize {
-    pointers.iter().map(|(key, _)| key.len() + FIELDS_BYTES).sum()
+/// About how long some keys are when encoded, each with a few numbers.
+pub fn keys_bytes<T>(keys: &[(Bytes, T)]) -> usize {
+    keys.iter().map(|(key, _)| key.len() + FIELDS_BYTES).sum()
 }
 
 impl Cargo {
@@ -67,6 +69,40 @@ impl Cargo {
         let bytes = |it: &Parcel| it.key.len() + it.value.as_ref().map_or(0, Bytes::len);
         parcels.iter().map(|parcel| bytes(parcel) + FIELDS_BYTES).sum()
     }
+}
+
+/// Matches a target's answer to the offer that a source's leader made. Nothing that is promised
+/// depends on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct OfferId(pub u64);
+
+/// Names the move whose verdict a target wants.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Request {
+    /// The move.
+    pub id: MoveId,
+    /// The offer that it was made from.
+    pub offer: OfferId,
+    /// All of the target's moves from this source with a lower number have settled.
+    pub oldest_open: u64,
+}
+
+/// What a target has staged, and wants released.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Claim {
+    /// These keys, if they still have these versions.
+    Items(Vec<(Bytes, u64)>),
+    /// The role of home for some slots.
+    Slots(Handover),
+}
+
+/// Slots that change homes. Their directory follows with the verdict.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Handover {
+    /// The slots.
+    pub slots: SlotRange,
+    /// The most that their directory may count toward capacity.
+    pub reserve_bytes: u64,
 }
 
 /// What the items of a move count toward capacity.
@@ -95,22 +131,19 @@ impl Size {
 pub enum Cargo {
     /// Items.
     Items(Vec<Parcel>),
-    /// The role of home for some slots. Their directory follows with the verdict.
-    Slots {
-        /// The most that the directory will count toward capacity.
-        reserve_bytes: u64,
-    },
+    /// The role of home for some slots.
+    Slots(Handover),
 }
 
 /// One item on its way.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Parcel {
-    /// Its position in the move's Begin entry.
-    pub position: u32,
     /// Its key.
     pub key: Bytes,
     /// Its value; none for a tombstone.
     pub value: Option<Bytes>,
+    /// Its version at the source. The Release is conditional on it.
+    pub version: u64,
     /// The epoch that it will have at the target.
     pub epoch: u64,
     /// What placement remembers of it.
@@ -120,10 +153,15 @@ pub struct Parcel {
 /// How a move ended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Verdict {
-    /// The items at these positions now belong to the target. None at all is a Cancel.
+    /// The items at these positions of the claim now belong to the target.
     Items(Vec<u32>),
     /// The target is now home to these slots.
     Slots(Directory),
+}
+
+impl Verdict {
+    /// Nothing was released.
+    pub const CANCELLED: Self = Self::Items(Vec::new());
 }
 
 /// Everything that a home knows about some slots.

@@ -15,6 +15,8 @@ pub enum Bug {
     ReadOnExpiredLease,
     /// Release ignores that an item was written after it was offered.
     ReleaseChangedItem,
+    /// A source tells the target that a move is cancelled while its Release is in the log.
+    CancelBeforeVerdict,
     /// A target drops staged items when the outcome is slow to come.
     DropStagedOnTimeout,
     /// A restarted replica trusts its disk, and votes without catching up.
@@ -51,10 +53,11 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 19] = [
         Self::AcknowledgeBeforeSync,
         Self::ReadOnExpiredLease,
         Self::ReleaseChangedItem,
+        Self::CancelBeforeVerdict,
         Self::DropStagedOnTimeout,
         Self::VoteFromOldDisk,
         Self::ReusePermitEarly,

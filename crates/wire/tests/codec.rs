@@ -8,7 +8,7 @@ use huddle_wire::data::*;
 use huddle_wire::item::{Projection, Value};
 use huddle_wire::{CellId, MoveId, RequestId, RouterId, ServerId};
 
-const PROOF: Option<MoveId> = Some(MoveId { source: CellId(300), index: 1 << 40 });
+const PROOF: Option<MoveId> = Some(MoveId { target: CellId(300), number: 1 << 40 });
 
 fn read_request() -> Request {
     let lookups = vec![

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_wire::coordination::Drain;
-use huddle_wire::moves::Verdict;
+use huddle_wire::moves::Handover;
 use huddle_wire::policy::Reason;
 use huddle_wire::{CellId, CellStage, KeyHash, Slot, SlotRange, Time, backoff};
 use rand::SeedableRng;
@@ -19,12 +19,9 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::Leader;
-use super::departures::may_begin;
+use super::outgoing::{Route, may_begin};
 use crate::base::Base;
-use crate::purpose::Errand;
-use crate::state::{
-    Header, NoHandover, Outgoing, Section, Shipment, State, Step, plan_handover, scan_keys,
-};
+use crate::state::{Header, NoHandover, Outgoing, Section, State, plan_handover, scan_keys};
 
 /// At most this many items are on their way at once, so that homing never floods a target.
 const IN_FLIGHT_ITEMS_MAX: usize = 512;
@@ -44,7 +41,7 @@ pub(super) struct Homing {
     crowded: Option<Slot>,
     /// The coordinator's latest word on this cell's drain, less the bytes sent since.
     pub drain: Drain,
-    pub handover_proposed: bool,
+    is_offering_slots: bool,
     random: SmallRng,
 }
 
@@ -56,6 +53,10 @@ struct Rest {
 }
 
 impl Rest {
+    fn note(&mut self, now: Time, has_succeeded: bool) {
+        if has_succeeded { *self = Self::default() } else { self.begin(now) }
+    }
+
     fn begin(&mut self, now: Time) {
         self.failures += 1;
         self.until = now + backoff(REST_FIRST, REST_MAX, self.failures);
@@ -70,7 +71,7 @@ impl Homing {
             slots: Rest::default(),
             crowded: None,
             drain: Drain::default(),
-            handover_proposed: false,
+            is_offering_slots: false,
             random: SmallRng::seed_from_u64(seed),
         }
     }
@@ -91,16 +92,13 @@ impl Homing {
         self.items.failures > 0
     }
 
-    pub fn ended(&mut self, now: Time, outgoing: &Outgoing) {
-        let rest = match outgoing.shipment {
-            Shipment::Items(_) => &mut self.items,
-            Shipment::Slots { .. } => &mut self.slots,
-        };
-        if outgoing.verdict == Some(Verdict::Items(Vec::new())) {
-            rest.begin(now);
-        } else {
-            *rest = Rest::default();
-        }
+    pub fn items_ended(&mut self, now: Time, any_moved: bool) {
+        self.items.note(now, any_moved);
+    }
+
+    pub fn handover_ended(&mut self, now: Time, was_released: bool) {
+        self.is_offering_slots = false;
+        self.slots.note(now, was_released);
     }
 
     /// Where an item that counts for `bytes` should go.
@@ -155,7 +153,7 @@ fn is_open(base: &Base, cell: CellId) -> bool {
 
 impl Leader {
     pub(super) fn spend_on_homing(&mut self, now: Time, base: &mut Base) {
-        let waiting = self.homing.items_waiting(now, base, self.moving.count());
+        let waiting = self.homing.items_waiting(now, base, self.in_flight.count());
         let mut allowance = self.allowance(base);
         allowance.items = allowance.items.min(waiting as usize);
         if allowance.items == 0 {
@@ -166,7 +164,7 @@ impl Leader {
         let mut moves: BTreeMap<CellId, Vec<_>> = BTreeMap::new();
         let mut round_bytes = 0;
         scan_keys(table, index, std::mem::take(&mut self.homing.sweep), |key, _| {
-            if self.moving.contains(key.hash) {
+            if self.in_flight.contains(key.hash) {
                 return true;
             }
             let item = State::header(table, key).and_then(Header::owned).expect("it is listed");
@@ -184,22 +182,25 @@ impl Leader {
             }
             true
         });
-        if moves.is_empty() && self.moving.count() == 0 {
+        if moves.is_empty() && self.in_flight.count() == 0 {
             // Their homes are draining. Asking on would keep permits from cells that can use them.
             self.homing.items.begin(now);
         }
         for (target, items) in moves {
-            self.begin(now, base, (target, Reason::Homing, None), items);
+            self.begin(now, base, Route::unpriced(target, Reason::Homing, None), items);
         }
     }
 
     /// Hands over the next of the slots that the coordinator asked for, one move at a time.
     pub(super) fn hand_over(&mut self, now: Time, base: &mut Base) {
         let Some((wanted, target)) = self.handover else { return };
-        let is_handover = |open: &Outgoing| matches!(open.shipment, Shipment::Slots { .. });
-        let is_busy =
-            self.homing.handover_proposed || base.state.outgoing.values().any(is_handover);
-        if is_busy || now < self.homing.slots.until || target == base.state.id || !may_begin(base) {
+        let is_busy = self.homing.is_offering_slots
+            || base.state.outgoing.values().any(Outgoing::is_handover);
+        if is_busy
+            || now < self.homing.slots.until
+            || target == base.state.id
+            || !may_begin(self, base)
+        {
             return;
         }
         let (wanted, failures) = (self.homing.skip_crowded(wanted), self.homing.slots.failures);
@@ -219,7 +220,7 @@ impl Leader {
         let other = (base.is_draining() && !failures.is_multiple_of(2))
             .then(|| self.homing.drain_target(base, None, reserve_bytes, failures));
         let target = other.flatten().unwrap_or(target);
-        let command = Step::BeginHandover { target, slots, reserve_bytes };
-        self.homing.handover_proposed = base.add_step(command, Errand::BeginHandover);
+        self.homing.is_offering_slots = true;
+        self.begin_handover(now, base, target, Handover { slots, reserve_bytes });
     }
 }

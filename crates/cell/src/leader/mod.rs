@@ -5,16 +5,12 @@
 //! Nothing here is durable or trusted: every entry proposed is judged again when it is applied.
 
 mod crowding;
-mod departures;
 mod homing;
-mod intake;
-mod invitations;
-mod mover;
-mod moving;
+mod incoming;
 mod orders;
+mod outgoing;
 mod placing;
 mod recovery;
-mod repointing;
 mod retry;
 mod upkeep;
 
@@ -24,25 +20,21 @@ use std::time::Duration;
 use huddle_placement::Ledger;
 use huddle_wire::control::Notice;
 use huddle_wire::coordination::{Directive, Report};
-use huddle_wire::moves::{MoveMessage, Size};
+use huddle_wire::moves::MoveMessage;
 use huddle_wire::policy::Outlook;
-use huddle_wire::{CellId, KeyHash, RequestId, SlotRange, Time};
+use huddle_wire::{CellId, KeyHash, MoveId, RequestId, SlotRange, Time};
 
 use crate::base::Base;
-use crate::purpose::Errand;
 use crate::state::Applied;
 use crowding::Crowding;
 use homing::Homing;
-use intake::Intake;
-use mover::Mover;
-use moving::Moving;
+use incoming::{Admission, Arrivals};
 use orders::Orders;
+use outgoing::{Closing, Deciding, InFlight, Offers};
 use recovery::Recovering;
 pub(crate) use recovery::RecoveryErrand;
 use upkeep::Upkeep;
 
-/// Moves give way to writes: none begins or is staged while this many entries are waiting.
-const BACKLOG_ENTRIES_MAX: usize = 256;
 /// How often permits are spent while there are any, and something to spend them on.
 const SPEND_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -50,18 +42,19 @@ pub(crate) struct Leader {
     pub term: u64,
     pub ledger: Ledger,
     pub crowding: Crowding,
-    /// The most items that one round of spending may start for each purpose.
-    round_items_max: usize,
+    /// The most items that one turn of spending may start for each purpose.
+    turn_items_max: usize,
     outlook: Arc<Outlook>,
     granted_total: u64,
     handover: Option<(SlotRange, CellId)>,
-    pub moving: Moving,
-    /// Permits for Begin entries that aren't applied yet.
-    permits_proposed: u64,
+    pub in_flight: InFlight,
     spend_at: Time,
     wants_to_spend: bool,
-    mover: Mover,
-    intake: Intake,
+    offers: Offers,
+    deciding: Deciding,
+    closing: Closing,
+    admission: Admission,
+    arrivals: Arrivals,
     orders: Orders,
     homing: Homing,
     upkeep: Upkeep,
@@ -74,16 +67,18 @@ impl Leader {
             term,
             ledger: Ledger::new(base.state.id, &base.map.settings, now),
             crowding: Crowding::default(),
-            round_items_max: 0,
+            turn_items_max: 0,
             outlook: Arc::default(),
             granted_total: 0,
             handover: None,
-            moving: Moving::resume(base),
-            permits_proposed: 0,
+            in_flight: InFlight::default(),
             spend_at: now,
             wants_to_spend: false,
-            mover: Mover::resume(now, base),
-            intake: Intake::default(),
+            offers: Offers::new(term),
+            deciding: Deciding::default(),
+            closing: Closing::resume(&base.state),
+            admission: Admission::default(),
+            arrivals: Arrivals::resume(now, &base.state),
             orders: Orders::default(),
             homing: Homing::new(base.config.seed),
             upkeep: Upkeep::new(now),
@@ -121,51 +116,65 @@ impl Leader {
 
     pub fn handle_move(&mut self, now: Time, base: &mut Base, from: CellId, message: MoveMessage) {
         match message {
-            MoveMessage::Ask { id, reason, size } => self.intake.ask(now, base, id, reason, size),
-            MoveMessage::Invite { id } => self.mover.invited(base, id),
-            MoveMessage::Offer { id, reason, cargo } => self.consider(now, base, id, reason, cargo),
-            MoveMessage::Settle { id, verdict, oldest_open } => {
-                self.intake.settle(base, id, verdict, oldest_open);
+            MoveMessage::Ask { offer, reason, size } => {
+                self.consider_ask(now, base, (from, offer), reason, size)
             }
-            MoveMessage::Repoint { pointers } => intake::repoint(base, from, pointers),
-            MoveMessage::Staged { id, positions } => self.mover.staged(base, id, &positions),
-            MoveMessage::Declined { id } => {
-                if let Some(outgoing) = base.state.outgoing.get(&id.index) {
-                    self.orders.stay_away(now, outgoing.target);
-                }
-                self.mover.declined(base, id);
+            MoveMessage::Invite { offer } => self.offers.invited(base, from, offer),
+            MoveMessage::Offer { offer, reason, rent_per_second, cargo } => {
+                self.consider_offer(now, base, (from, offer), (reason, rent_per_second), cargo);
             }
-            MoveMessage::Settled { id } => self.mover.settled(base, id),
-            MoveMessage::Repointed { keys } => self.mover.repointing.confirmed(keys),
+            MoveMessage::Declined { offer } => self.declined(now, from, offer),
+            MoveMessage::Staged { request, claim } if request.id.target == from => {
+                self.decide(now, base, request, claim)
+            }
+            MoveMessage::Staged { .. } => {}
+            MoveMessage::Settle { number, verdict } => {
+                self.arrivals.settle(now, base, from, number, verdict)
+            }
+            MoveMessage::Settled { number } => {
+                self.closing.settled(now, base, MoveId { target: from, number })
+            }
+            MoveMessage::Repoint { pointers } => incoming::repoint(now, base, from, pointers),
+            MoveMessage::Repointed { keys } => self.closing.repointing.confirmed(keys),
             MoveMessage::Recovery(message) => self.recovering.handle_message(base, from, message),
-            MoveMessage::HomesMoved { homes } => self.mover.repointing.homes_moved(&homes),
+            MoveMessage::HomesMoved { homes } => self.closing.repointing.homes_moved(&homes),
         }
     }
 
-    /// Follows up an entry of this leader's, which has just been applied at `index`.
-    pub fn conclude(&mut self, now: Time, base: &mut Base, errand: Errand, did: Applied) {
-        let index = if let Applied::Begun(index) = did { index } else { 0 };
-        match (errand, did) {
-            (Errand::Begin(departure), _) => self.begun(now, base, index, departure),
-            (Errand::BeginHandover, _) => {
-                self.homing.handover_proposed = false;
-                self.mover.begun(now, base, index, Size::default(), None);
+    /// Says what has to be said now that one of this leader's steps of a move is applied.
+    pub fn follow_up(&mut self, now: Time, base: &mut Base, step: Applied) {
+        match step {
+            Applied::Staged { source, offer, number } => {
+                self.arrivals.staged(now, base, (source, offer), number)
             }
-            (Errand::Decide, Applied::Decided(index)) => self.decided(now, base, index),
-            (Errand::Stage(id), did) => self.intake.staged(base, id, did),
-            (Errand::Settle(id), _) => self.intake.settled(base, id),
-            (Errand::Repoint(source), did) => intake::repointed(base, source, did),
-            (Errand::Recovery(errand), _) => self.recovering.conclude(now, base, errand),
-            (Errand::Upkeep, _) => self.upkeep.is_proposing = false,
-            (Errand::Decide | Errand::Close, _) => {}
+            Applied::Decided(id) => self.decided(now, base, id),
+            Applied::Settled(number) => self.arrivals.settled(now, base, number),
+            Applied::Repointed { source, keys, homes } => {
+                let pace = base.tidying_pace(source);
+                base.mail.confirm(now, source, MoveMessage::Repointed { keys }, pace);
+                if !homes.is_empty() {
+                    base.mail.send(source, MoveMessage::HomesMoved { homes });
+                }
+            }
+            Applied::Done | Applied::Written(_) | Applied::Steps(_) => {}
         }
+    }
+
+    pub fn recovery_applied(&mut self, now: Time, base: &mut Base, errand: RecoveryErrand) {
+        self.recovering.conclude(now, base, errand);
+    }
+
+    pub fn upkeep_applied(&mut self) {
+        self.upkeep.is_proposing = false;
     }
 
     pub fn advance(&mut self, now: Time, base: &mut Base) {
-        self.round_items_max = self.crowding.end_batch(now);
-        self.intake.invite(now, base);
-        self.mover.advance(now, base);
-        for asker in self.mover.take_orders_settled() {
+        self.turn_items_max = self.crowding.end_batch(now);
+        self.admission.invite(now, base);
+        self.arrivals.advance(now, base);
+        self.repeat_offers(now, base);
+        self.closing.advance(now, base);
+        for asker in self.closing.take_orders_settled() {
             self.orders.move_ended(asker);
         }
         let needs_permits = self.permits_needed(now, base) > 0;
@@ -186,8 +195,10 @@ impl Leader {
     pub fn poll_timeout(&self) -> Time {
         let spend_at = if self.wants_to_spend { self.spend_at } else { Time::NEVER };
         let timeouts = [
-            self.intake.poll_timeout(),
-            self.mover.poll_timeout(),
+            self.admission.poll_timeout(),
+            self.arrivals.poll_timeout(),
+            self.offers.poll_timeout(),
+            self.closing.poll_timeout(),
             self.orders.poll_timeout(),
             self.recovering.poll_timeout(),
             spend_at,
@@ -197,10 +208,14 @@ impl Leader {
 
     /// Permits wanted for moves that the ledger didn't choose.
     fn permits_needed(&self, now: Time, base: &Base) -> u64 {
-        self.orders.items_waiting() + self.homing.items_waiting(now, base, self.moving.count())
+        self.orders.items_waiting() + self.homing.items_waiting(now, base, self.in_flight.count())
     }
 
     fn free_permits(&self, base: &Base) -> u64 {
-        base.state.totals.permits.free(self.granted_total).saturating_sub(self.permits_proposed)
+        base.state
+            .totals
+            .permits
+            .free(self.granted_total)
+            .saturating_sub(self.in_flight.count() as u64)
     }
 }

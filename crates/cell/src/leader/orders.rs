@@ -13,9 +13,10 @@ use huddle_wire::policy::Reason;
 use huddle_wire::{CellId, CellStage, Time};
 
 use super::Leader;
-use super::intake::share_bytes;
+use super::incoming::share_bytes;
+use super::outgoing::Route;
 use crate::base::Base;
-use crate::purpose::Asker;
+use crate::proposal::Asker;
 use crate::state::{ItemKey, Record, State, charge_bytes};
 
 /// Long enough for a few rounds with the coordinator. What hasn't set out by then stays.
@@ -89,7 +90,7 @@ impl Leader {
                 match State::record(base.replica.table(), item_key).and_then(Record::owned) {
                     None => order.not_owned.push(key),
                     Some(item)
-                        if !self.moving.contains(item_key.hash)
+                        if !self.in_flight.contains(item_key.hash)
                             && allowance.take(charge_bytes(&key, item.value)) =>
                     {
                         order.offered_bytes += charge_bytes(&key, item.value);
@@ -98,7 +99,7 @@ impl Leader {
                     Some(_) => order.waiting.push(key),
                 }
             }
-            let route = (order.target, Reason::Order, Some(order.asker));
+            let route = Route::unpriced(order.target, Reason::Order, Some(order.asker));
             self.orders.queue[position].open_moves += self.begin(now, base, route, items);
         }
     }

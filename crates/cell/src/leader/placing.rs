@@ -7,7 +7,7 @@ use huddle_wire::policy::{Demand, Reason};
 use huddle_wire::{KeyHash, Time};
 
 use super::Leader;
-use super::moving::Moving;
+use super::outgoing::{InFlight, Route};
 use crate::base::Base;
 use crate::state::{Header, ItemHeader, ItemKey, Section, State, charge_bytes, scan_keys};
 
@@ -16,14 +16,14 @@ const SAMPLE_EFFORT: usize = 8;
 
 struct View<'a> {
     base: &'a Base,
-    moving: &'a Moving,
+    in_flight: &'a InFlight,
 }
 
 impl View<'_> {
     fn held(&self, key: ItemKey<'_>, item: ItemHeader) -> Option<Held> {
         let bytes = charge_bytes(key.bytes, None) + item.value_bytes? as u64;
         let held = Held { hash: key.hash, bytes, mark: item.mark, home: self.base.home(key.hash) };
-        (!self.moving.contains(key.hash)).then_some(held)
+        (!self.in_flight.contains(key.hash)).then_some(held)
     }
 }
 
@@ -67,19 +67,21 @@ impl Leader {
         if permits == 0 {
             return;
         }
-        for plan in self.ledger.plan(now, permits, &View { base, moving: &self.moving }) {
+        for plan in self.ledger.plan(now, permits, &View { base, in_flight: &self.in_flight }) {
             let key_of = |hash| {
                 let copy = |key: ItemKey<'_>, _: ItemHeader| Bytes::copy_from_slice(key.bytes);
                 State::with_owned(base.replica.table(), hash, copy)
             };
             let items = plan.items.iter().filter_map(|&(hash, mark)| Some((key_of(hash)?, mark)));
             let items = items.collect();
-            self.begin(now, base, (plan.target, plan.reason, None), items);
+            let (target, reason, rent_per_second) =
+                (plan.target, plan.reason, plan.gain_visits_per_second);
+            self.begin(now, base, Route { target, reason, rent_per_second, order: None }, items);
         }
     }
 
     pub(super) fn demand(&mut self, now: Time, base: &Base) -> Demand {
-        self.ledger.demand(now, &View { base, moving: &self.moving })
+        self.ledger.demand(now, &View { base, in_flight: &self.in_flight })
     }
 
     pub(super) fn admits(&mut self, now: Time, reason: Reason, parcels: &[Parcel]) -> bool {

@@ -13,7 +13,7 @@ use huddle_wire::recovery::{Progress, RecoveryMessage, RecoveryStep};
 use huddle_wire::{CellId, KeyHash, Slot, SlotRange, Time};
 
 use crate::base::Base;
-use crate::purpose::Errand;
+use crate::proposal::Purpose;
 use crate::state::{
     Command, Header, Life, RecoveryCommand, Section, State, plan_rebuild, scan_keys,
 };
@@ -60,8 +60,8 @@ impl Recovering {
         let Some(command) = self.next_command(now, base) else { return };
         let rebuilt_before = base.state.totals.recovery.rebuilt_through;
         let is_rebuild = matches!(command, RecoveryCommand::Rebuild { .. });
-        let errand = Errand::Recovery(RecoveryErrand::Step { rebuilt_before, is_rebuild });
-        self.is_proposing = base.propose_errand(&Command::Recover(command), errand);
+        let purpose = Purpose::Recovery(RecoveryErrand::Step { rebuilt_before, is_rebuild });
+        self.is_proposing = base.propose(&Command::Recover(command), purpose).is_ok();
     }
 
     pub fn poll_timeout(&self) -> Time {
@@ -94,7 +94,7 @@ impl Recovering {
             RecoveryErrand::Note { owner, serial, last_key } => {
                 if base.state.takes_announcements(serial) {
                     let noted = RecoveryMessage::Noted { serial, last_key };
-                    base.send_move(owner, MoveMessage::Recovery(noted));
+                    base.mail.send(owner, MoveMessage::Recovery(noted));
                 }
             }
         }
@@ -146,11 +146,11 @@ impl Recovering {
         }
         let attempt = self.announcing.sent.as_ref().map_or(0, |(_, count)| *count);
         if attempt > 0 {
-            base.contacts.doubt(&base.map, home, attempt);
+            base.mail.doubt(&base.map, home, attempt);
         }
         self.announcing.sent = Some((last_key, attempt.saturating_add(1)));
         self.repeat_at = Some(now + REPEAT_INTERVAL);
-        base.send_move(home, MoveMessage::Recovery(RecoveryMessage::Announce { serial, keys }));
+        base.mail.send(home, MoveMessage::Recovery(RecoveryMessage::Announce { serial, keys }));
         true
     }
 }
@@ -163,9 +163,9 @@ fn note(base: &mut Base, owner: CellId, serial: u32, keys: Vec<(Bytes, u64)>) {
         && base.state.takes_announcements(serial)
         && base.proposals.len() < BACKLOG_ENTRIES_MAX
     {
-        let errand = Errand::Recovery(RecoveryErrand::Note { owner, serial, last_key });
+        let purpose = Purpose::Recovery(RecoveryErrand::Note { owner, serial, last_key });
         let command = Command::Recover(RecoveryCommand::Note { serial, owner, keys });
-        base.propose_errand(&command, errand);
+        _ = base.propose(&command, purpose);
     }
 }
 

@@ -4,8 +4,11 @@ use std::time::Duration;
 
 use huddle_wire::{Time, backoff};
 
-const RETRY_FIRST: Duration = Duration::from_millis(2500);
-const RETRY_MAX: Duration = Duration::from_millis(5000);
+/// The first and the longest wait for an answer that comes with the other cell's next round.
+/// Derived: twice the longest that such a round waits.
+const PROMPT: (Duration, Duration) = (Duration::from_millis(400), Duration::from_millis(1600));
+/// The same for an answer that only tidies up. Derived: it may wait for a round, and for a frame.
+const LAZY: (Duration, Duration) = (Duration::from_millis(1900), Duration::from_millis(1900));
 
 /// When to say something again, and how often it has been said.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -16,7 +19,39 @@ pub(super) struct Retry {
 
 impl Retry {
     pub fn note_sent(&mut self, now: Time) {
-        self.sent += 1;
-        self.at = now + backoff(RETRY_FIRST, RETRY_MAX, self.sent);
+        self.wait(now, PROMPT);
+    }
+
+    /// The message was sent, and its answer is in no hurry.
+    pub fn note_sent_lazily(&mut self, now: Time) {
+        self.wait(now, LAZY);
+    }
+
+    fn wait(&mut self, now: Time, (first, longest): (Duration, Duration)) {
+        self.sent = self.sent.saturating_add(1);
+        self.at = now + backoff(first, longest, self.sent);
+    }
+}
+
+/// When to look through many [`Retry`]s next. Most are answered long before they are due.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Alarm(Time);
+
+impl Alarm {
+    /// Those that fall due within this of each other are repeated together. Guessed.
+    const SPACING: Duration = Duration::from_millis(100);
+    pub const OFF: Self = Self(Time::NEVER);
+
+    pub fn ring_by(&mut self, at: Time) {
+        self.0 = self.0.min(at);
+    }
+
+    /// Sets it for the first of `retries`, which have just been looked through.
+    pub fn reset(&mut self, now: Time, retries: impl Iterator<Item = Retry>) {
+        self.0 = retries.map(|it| it.at).min().unwrap_or(Time::NEVER).max(now + Self::SPACING);
+    }
+
+    pub fn at(self) -> Time {
+        self.0
     }
 }

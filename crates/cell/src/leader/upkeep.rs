@@ -9,7 +9,7 @@ use huddle_wire::{CellStage, Time};
 
 use super::Leader;
 use crate::base::Base;
-use crate::purpose::Errand;
+use crate::proposal::Purpose;
 use crate::state::{Capacity, Command, Life, Slots};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -55,7 +55,7 @@ impl Leader {
         if !self.upkeep.is_proposing
             && let Some(command) = self.chore(now, base)
         {
-            self.upkeep.is_proposing = base.propose_errand(&command, Errand::Upkeep);
+            self.upkeep.is_proposing = base.propose(&command, Purpose::Upkeep).is_ok();
         }
         let (totals, slots, reported) =
             (&base.state.totals, &base.state.slots, &self.upkeep.reported);
@@ -70,8 +70,9 @@ impl Leader {
             self.upkeep.report_at = now + REPORT_INTERVAL;
             self.upkeep.urgent_report_at = now + URGENT_REPORT_INTERVAL;
             if planted::is_on(Bug::DropStagedOnTimeout) {
-                for id in Vec::from_iter(base.state.incoming.keys().copied()) {
-                    self.intake.settle(base, id, Verdict::Items(Vec::new()), 0);
+                let staged = base.state.incoming.iter().map(|(&number, it)| (it.source, number));
+                for (source, number) in Vec::from_iter(staged) {
+                    self.arrivals.settle(now, base, source, number, Verdict::CANCELLED);
                 }
             }
         }
@@ -89,7 +90,8 @@ impl Leader {
         } else if totals.capacity_serial < capacity.serial {
             Some(Command::SetCapacity(capacity))
         } else if self.upkeep.permits_idle_since.is_some_and(|at| now - at >= PERMITS_IDLE_MAX) {
-            Some(Command::ReturnPermits { granted_total: self.granted_total })
+            let kept = self.in_flight.count() as u64;
+            Some(Command::ReturnPermits { granted_total: self.granted_total, kept })
         } else {
             // A seal is for good, so it waits until the drain can no longer be cancelled.
             let is_drained = self.homing.drain.may_seal && base.state.is_empty();

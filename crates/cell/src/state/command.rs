@@ -3,8 +3,7 @@
 use bytes::Bytes;
 use huddle_store::Table;
 use huddle_wire::data::{Outcome, Write};
-use huddle_wire::moves::{Cargo, Pointer, Verdict, pointers_bytes};
-use huddle_wire::policy::{Mark, Reason};
+use huddle_wire::moves::{Cargo, Handover, OfferId, Pointer, Request, Verdict, keys_bytes};
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange, UnixMillis};
 use serde::{Deserialize, Serialize};
 
@@ -22,8 +21,10 @@ pub(crate) enum Command {
     Write { writes: Vec<Write>, room_bytes: u64, wall_time: UnixMillis },
     /// Steps of any number of moves.
     Round(Vec<Step>),
-    /// Gives back every free permit.
-    ReturnPermits { granted_total: u64 },
+    /// Stops being home to some slots. It has an entry of its own because it touches every key.
+    ReleaseSlots { request: Request, handover: Handover },
+    /// Gives back every free permit but `kept`, which open offers hold.
+    ReturnPermits { granted_total: u64, kept: u64 },
     /// Shuts an empty cell for good.
     Seal,
     /// A step in the recovery from the loss of another cell.
@@ -33,37 +34,43 @@ pub(crate) enum Command {
 /// One step of a move.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Step {
-    /// Opens a move of those items that are owned and have a permit.
-    Begin { target: CellId, reason: Reason, items: Vec<(Bytes, Mark)>, granted_total: u64 },
-    /// Opens a move of slots.
-    BeginHandover { target: CellId, slots: SlotRange, reserve_bytes: u64 },
-    /// Holds as much of another cell's cargo as fits.
-    Stage { id: MoveId, cargo: Cargo, room_bytes: u64 },
-    /// Gives up those of the staged items that are unchanged. With none, it cancels any move.
-    Release { index: u64, items: Vec<(u32, KeyHash)> },
-    /// Stops being home to a handover's slots.
-    ReleaseSlots { index: u64 },
-    /// Adopts what another cell released, and drops the rest of its cargo.
-    Settle { id: MoveId, verdict: Verdict, oldest_open: u64 },
-    /// Brings this home's pointers up to date.
-    Repoint { pointers: Vec<(Bytes, Pointer)> },
-    /// Forgets moves that the target and the homes have confirmed.
-    Close { indexes: Vec<u64> },
+    /// At the target: holds as much of an offer as fits, and numbers the move.
+    Stage { source: CellId, offer: OfferId, cargo: Cargo, room_bytes: u64 },
+    /// At the source: gives up those of the items that still have these versions. With none, it
+    /// cancels any move.
+    Release { request: Request, items: Vec<(Bytes, u64)>, granted_total: u64 },
+    /// At the target: adopts what the source released, and drops the rest.
+    Settle { number: u64, verdict: Verdict },
+    /// At a home: brings its pointers up to date.
+    Repoint { source: CellId, pointers: Vec<(Bytes, Pointer)> },
+    /// At the source: forgets moves that the target and the homes have confirmed.
+    Close(Vec<MoveId>),
 }
 
 impl Step {
-    /// How many items it deals with, and about how long it is when encoded.
-    pub fn size(&self) -> (usize, usize) {
+    /// How many items it deals with, which says how long applying it takes.
+    pub fn items(&self) -> usize {
         match self {
-            Self::Begin { items, .. } => (items.len(), 0),
-            Self::Stage { cargo: cargo @ Cargo::Items(parcels), .. } => {
-                (parcels.len(), cargo.rough_bytes())
+            Self::Stage { cargo: Cargo::Items(parcels), .. } => parcels.len(),
+            Self::Stage { cargo: Cargo::Slots(_), .. } => 1,
+            Self::Release { items, .. } => items.len().max(1),
+            Self::Settle { verdict: Verdict::Items(positions), .. } => positions.len().max(1),
+            Self::Settle { verdict: Verdict::Slots(directory), .. } => directory.pointers.len(),
+            Self::Repoint { pointers, .. } => pointers.len(),
+            Self::Close(ids) => ids.len(),
+        }
+    }
+
+    /// About how many bytes of keys and values it holds.
+    pub fn rough_bytes(&self) -> usize {
+        match self {
+            Self::Stage { cargo, .. } => cargo.rough_bytes(),
+            Self::Release { items, .. } => keys_bytes(items),
+            Self::Repoint { pointers, .. } => keys_bytes(pointers),
+            Self::Settle { verdict: Verdict::Slots(directory), .. } => {
+                keys_bytes(&directory.pointers)
             }
-            Self::Release { items, .. } => (items.len(), 0),
-            Self::Settle { verdict: Verdict::Items(items), .. } => (items.len(), 0),
-            Self::Repoint { pointers } => (pointers.len(), pointers_bytes(pointers)),
-            Self::Close { indexes } => (indexes.len(), 0),
-            _ => (1, 0),
+            Self::Settle { .. } | Self::Close(_) => 0,
         }
     }
 }
@@ -104,6 +111,15 @@ impl Command {
         }
     }
 
+    /// How many items its steps of moves deal with, which says how long applying it takes.
+    pub fn items_moved(&self) -> usize {
+        match self {
+            Self::Round(steps) => steps.iter().map(Step::items).sum(),
+            Self::Recover(RecoveryCommand::Note { keys, .. }) => keys.len(),
+            _ => 0,
+        }
+    }
+
     /// The other commands make an answer out of date only by turning a redirect into a better
     /// redirect, or into a value. That costs time, so nobody waits for them.
     pub fn touched(&self) -> Option<Touched> {
@@ -112,18 +128,13 @@ impl Command {
                 Some(Touched::Items(writes.iter().map(|write| KeyHash::of(&write.key)).collect()))
             }
             Self::Round(steps) => {
-                let mut touched = Vec::new();
-                for step in steps {
-                    match step {
-                        Step::Release { items, .. } => {
-                            touched.extend(items.iter().map(|&(_, hash)| hash))
-                        }
-                        Step::ReleaseSlots { .. } => return Some(Touched::Slots),
-                        _ => {}
-                    }
-                }
-                Some(Touched::Items(touched))
+                let released = steps.iter().flat_map(|step| match step {
+                    Step::Release { items, .. } => &items[..],
+                    _ => &[],
+                });
+                Some(Touched::Items(released.map(|(key, _)| KeyHash::of(key)).collect()))
             }
+            Self::ReleaseSlots { .. } => Some(Touched::Slots),
             _ => None,
         }
     }
@@ -134,17 +145,22 @@ impl Command {
 pub(crate) enum Applied {
     Done,
     Written(Vec<Outcome>),
-    /// What each step of a round did.
-    Round(Vec<Applied>),
-    /// The step opened the move with this index.
-    Begun(u64),
-    /// The move with this index now has its verdict.
-    Decided(u64),
-    /// The cargo at these positions is staged.
-    Staged(Vec<u32>),
+    /// What each step of moves in the entry did.
+    Steps(Vec<Applied>),
+    /// The offer is staged as the move with this number, or else nothing of it fitted.
+    Staged {
+        source: CellId,
+        offer: OfferId,
+        number: Option<u64>,
+    },
+    /// This move has its verdict.
+    Decided(MoveId),
+    /// The move to this cell with this number has ended.
+    Settled(u64),
     /// The keys that this cell is home to, with the epochs that they point at least as far as; and
     /// the new homes of those that it once was.
     Repointed {
+        source: CellId,
         keys: Vec<(Bytes, u64)>,
         homes: Vec<(KeyHash, CellId)>,
     },

@@ -11,13 +11,12 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use huddle_store::Table;
 use huddle_wire::limits::FRAME_BYTES_MAX;
-use huddle_wire::moves::{Directory, Pointer, Verdict};
-use huddle_wire::policy::Reason;
+use huddle_wire::moves::{Directory, Handover, Pointer, Request, Verdict};
 use huddle_wire::{CellId, KeyHash, Slot, SlotRange, probe};
 
 use super::layout::{self, Header, ItemKey, Record, Section, charge_bytes, scan_keys};
 use super::slots::Tenure;
-use super::{Applied, Applier, Outgoing, Shipment, State};
+use super::{Applied, Applier, Outgoing, State};
 
 /// A handover ends with the slot in which it reaches this many keys. Guessed, so that applying one
 /// of its entries takes milliseconds, and reads at most a few hundred pages from a cold disk.
@@ -87,15 +86,15 @@ pub(super) fn first_hash(slot: Slot) -> KeyHash {
 
 impl Applier<'_> {
     /// Only ever replaces a pointer of a lower epoch: anything else here is newer than the news.
-    pub(super) fn repoint(&mut self, pointers: Vec<(Bytes, Pointer)>) -> Applied {
+    pub(super) fn repoint(&mut self, source: CellId, pointers: Vec<(Bytes, Pointer)>) -> Applied {
         let (mut keys, mut homes) = (Vec::new(), Vec::new());
         for (name, new) in pointers {
             let key = ItemKey::new(&name);
             match self.state.slots.tenure(key.hash.slot()) {
                 Some(Tenure::Home { .. }) => {
                     match State::header(self.table, key) {
-                        Some(Header::Pointer(old)) if old.epoch < new.epoch => {
-                            self.replace(key, Some(Record::Pointer(new)));
+                        old @ Some(Header::Pointer(pointer)) if pointer.epoch < new.epoch => {
+                            self.replace_known(key, old, Some(Record::Pointer(new)));
                         }
                         _ => probe::hit("cell: a home ignored old news"),
                     }
@@ -105,35 +104,24 @@ impl Applier<'_> {
                 None => {}
             }
         }
-        Applied::Repointed { keys, homes }
+        Applied::Repointed { source, keys, homes }
     }
 
-    pub(super) fn begin_handover(
-        &mut self,
-        target: CellId,
-        slots: SlotRange,
-        reserve_bytes: u64,
-    ) -> Applied {
-        let shipment = Shipment::Slots { slots, reserve_bytes };
-        self.open(Outgoing { target, reason: Reason::Homing, shipment, verdict: None })
-    }
-
-    pub(super) fn release_slots(&mut self, index: u64) -> Applied {
-        self.decide(index, |applier, outgoing| {
-            let Shipment::Slots { slots, reserve_bytes } = outgoing.shipment else {
-                unreachable!("the mover releases slots only for a handover")
-            };
+    pub(super) fn release_slots(&mut self, request: Request, handover: Handover) -> Applied {
+        let Handover { slots, reserve_bytes } = handover;
+        self.decide(request, |applier| {
             let pointers = applier.directory(slots, reserve_bytes);
             let Some((hands, pointers)) = applier.state.slots.hands(slots).zip(pointers) else {
                 probe::hit("cell: a handover was cancelled at its Release");
-                return Verdict::Items(Vec::new());
+                return Outgoing::CANCELLED;
             };
-            applier.set_tenure(slots, Tenure::GoneTo(outgoing.target));
+            applier.set_tenure(slots, Tenure::GoneTo(request.id.target));
             for (key, _) in &pointers {
                 applier.stop_being_home(ItemKey::new(key));
             }
             let epoch_floor = applier.state.totals.epoch_floor;
-            Verdict::Slots(Directory { slots, hands: hands + 1, epoch_floor, pointers })
+            let directory = Directory { slots, hands: hands + 1, epoch_floor, pointers };
+            Outgoing { verdict: Verdict::Slots(directory), released: Vec::new() }
         })
     }
 

@@ -48,10 +48,6 @@ impl State {
         records.into_iter().map(|record| record.and_then(Record::into_value))
     }
 
-    pub fn staged<'t>(table: &'t dyn Table, id: MoveId, key: ItemKey<'_>) -> Option<Item<'t>> {
-        Record::decode(key.staged_by(id, |name| table.get(name))?).owned()
-    }
-
     /// Calls `then` with an owned item that has this hash, if there is one. It may miss one
     /// among many colliding keys, so only placement may use it.
     pub fn with_owned<T>(
@@ -73,7 +69,7 @@ impl State {
     /// Looks a key up. `proof` is a move that is known to have released it to this cell.
     #[inline]
     pub fn find<'t>(
-        &self,
+        &'t self,
         table: &'t dyn Table,
         key: ItemKey<'_>,
         proof: Option<MoveId>,
@@ -86,7 +82,7 @@ impl State {
         // A new home may have been handed a pointer to itself, for an item that it has only staged.
         let own_proof = pointer.filter(|pointer| pointer.cell == self.id).and_then(|p| p.proof);
         for id in proof.into_iter().chain(own_proof) {
-            if let Some(item) = Self::staged(table, id, key) {
+            if let Some(item) = self.staged(id, key.bytes) {
                 return Whereabouts::Released(id, item);
             }
         }
@@ -102,6 +98,16 @@ impl State {
 impl Applier<'_> {
     /// Replaces whatever the cell holds under `key`. The caller has checked that it fits.
     pub(super) fn replace(&mut self, key: ItemKey<'_>, new: Option<Record<'_>>) {
+        self.replace_known(key, State::header(self.table, key), new);
+    }
+
+    /// The same, for a caller that has just looked up the `old` record.
+    pub(super) fn replace_known(
+        &mut self,
+        key: ItemKey<'_>,
+        old: Option<Header>,
+        new: Option<Record<'_>>,
+    ) {
         let at_home = self.state.slots.is_home(key.hash.slot());
         let totals = &mut self.state.totals;
         // A tombstone exists only to stop a home's pointer from dangling.
@@ -111,7 +117,6 @@ impl Applier<'_> {
         }
         let new = new.filter(|_| dropped.is_none());
 
-        let old = State::header(self.table, key);
         let old_bytes = old.map_or(0, |header| header.charge_bytes(key.bytes));
         let new_bytes = new.map_or(0, |record| charge_bytes(key.bytes, record.value()));
         totals.bytes = totals.bytes - old_bytes + new_bytes;

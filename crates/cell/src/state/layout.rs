@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use bytes::{Buf, Bytes};
 use huddle_store::{Head, Table};
 use huddle_wire::limits::{QUALIFIED_KEY_BYTES_MAX, RECORD_OVERHEAD_BYTES};
-use huddle_wire::moves::Pointer;
+use huddle_wire::moves::{Parcel, Pointer};
 use huddle_wire::policy::Mark;
-use huddle_wire::{KeyHash, MoveId, UnixMillis};
+use huddle_wire::{KeyHash, UnixMillis};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -23,9 +23,7 @@ pub(crate) enum Section {
     Slots = 2,
     Outgoing = 3,
     Incoming = 4,
-    Finished = 5,
-    /// Staged items, by move and key.
-    Staged = 6,
+    Decided = 5,
     /// An index of the owned items whose home is another cell.
     Displaced = 7,
     /// An index of the owned items that should go home: tombstones, and items of slots given away.
@@ -53,12 +51,6 @@ impl<'a> ItemKey<'a> {
     /// Calls `then` with this item's table key in `section`.
     pub fn within<T>(self, section: Section, then: impl FnOnce(&[u8]) -> T) -> T {
         joined(&[&[section as u8], &self.hash.0.to_be_bytes(), self.bytes], then)
-    }
-
-    /// Calls `then` with the table key under which the move `id` stages this item.
-    pub fn staged_by<T>(self, id: MoveId, then: impl FnOnce(&[u8]) -> T) -> T {
-        let (source, index) = (id.source.0.to_be_bytes(), id.index.to_be_bytes());
-        joined(&[&[Section::Staged as u8], &source, &index, self.bytes], then)
     }
 }
 
@@ -90,6 +82,14 @@ pub(crate) struct Item<'a> {
     pub mark: Mark,
     /// Its type, expiry and contents, as `item::Stored` encodes them. None for a tombstone.
     pub value: Option<&'a [u8]>,
+}
+
+impl Item<'_> {
+    /// The item as it is offered to another cell, where it is to have `mark`.
+    pub fn into_parcel(self, key: Bytes, mark: Mark) -> Parcel {
+        let value = self.value.map(Bytes::copy_from_slice);
+        Parcel { key, value, version: self.version, epoch: self.epoch + 1, mark }
+    }
 }
 
 const TAG_VALUE: u8 = 0;

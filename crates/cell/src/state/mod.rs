@@ -5,7 +5,7 @@
 //! applied twice, or late, without harm.
 //!
 //! Invariants: `bytes` never has exceeded the capacity; a key of a slot that this cell is home to has a
-//! record here if it exists anywhere; permits spent, returned and in use never exceed those granted.
+//! record here if it exists anywhere; permits spent and returned never exceed those granted.
 //!
 //! All of it lives in the table. [`State`] only caches the small parts. Nothing here knows about
 //! time, leadership or other servers.
@@ -38,8 +38,10 @@ pub(crate) use items::Whereabouts;
 pub(crate) use layout::{Header, ItemHeader, ItemKey, Record, Section, charge_bytes, scan_keys};
 pub(crate) use recovery::{Recovery, RecoveryCommand, plan_rebuild};
 pub(crate) use slots::{Slots, Tenure};
-pub(crate) use source::{Outgoing, Shipment};
-use target::{Finished, Incoming};
+use source::Decided;
+pub(crate) use source::{Outgoing, settled_pointer};
+use target::Incoming;
+pub(crate) use target::parcel_bytes;
 
 /// The parts of the table that are kept in memory as well.
 #[derive(Debug)]
@@ -47,11 +49,11 @@ pub(crate) struct State {
     pub id: CellId,
     pub totals: Totals,
     pub slots: Slots,
-    /// Moves from this cell that haven't closed, by the index of their Begin.
-    pub outgoing: BTreeMap<u64, Outgoing>,
-    /// Moves to this cell that are staged and haven't settled.
-    pub incoming: BTreeMap<MoveId, Incoming>,
-    finished: BTreeMap<CellId, Finished>,
+    /// Moves that have released something from this cell, and haven't closed.
+    pub outgoing: BTreeMap<MoveId, Outgoing>,
+    /// Moves to this cell that are staged and haven't settled, by number.
+    pub incoming: BTreeMap<u64, Incoming>,
+    decided: BTreeMap<CellId, Decided>,
     /// The index of expiries has nothing before this. It isn't stored, and replicas may differ.
     pub expiry_floor: ExpiryPlace,
     /// Bytes that writes have read or made since this was last reset. It isn't stored.
@@ -81,7 +83,10 @@ pub(crate) struct Totals {
     pub epoch_floor: u64,
     pub permits: Permits,
     pub recovery: Recovery,
-    pub moves_begun: u64,
+    /// The number of the last move that was staged here.
+    pub moves_staged: u64,
+    /// Moves from this cell whose verdict released nothing.
+    pub moves_cancelled: u64,
 }
 
 /// A cell's life, as its own log records it.
@@ -101,14 +106,12 @@ pub(crate) struct Permits {
     pub granted_total: u64,
     pub moved_total: u64,
     pub returned_total: u64,
-    /// Held by moves that have no verdict yet.
-    pub in_use: u64,
 }
 
 impl Permits {
     /// How many are free, if the coordinator has granted at least `granted_total`.
     pub fn free(&self, granted_total: u64) -> u64 {
-        self.granted_total.max(granted_total) - self.moved_total - self.returned_total - self.in_use
+        self.granted_total.max(granted_total) - self.moved_total - self.returned_total
     }
 }
 
@@ -121,7 +124,7 @@ impl State {
             slots: layout::load(table, Section::Slots, ()).unwrap_or_default(),
             outgoing: layout::load_all(table, Section::Outgoing),
             incoming: layout::load_all(table, Section::Incoming),
-            finished: layout::load_all(table, Section::Finished),
+            decided: layout::load_all(table, Section::Decided),
             expiry_floor: ExpiryPlace::FIRST,
             work_bytes: 0,
         }
@@ -144,12 +147,6 @@ impl State {
         }
         assert!(self.totals.staged_bytes <= self.totals.bytes, "staged bytes are counted");
         applied
-    }
-
-    /// How many items an entry of a move deals with, which says how long applying it takes.
-    pub fn items_moved_by(&self, command: &Command) -> usize {
-        let Command::Round(steps) = command else { return 0 };
-        steps.iter().map(|step| step.size().0).sum()
     }
 
     /// Whether the cell has nothing left to answer for.
@@ -176,9 +173,14 @@ impl Applier<'_> {
                 return Applied::Written(self.write_all(&writes, room_bytes, wall_time));
             }
             Command::Round(steps) => {
-                return Applied::Round(steps.into_iter().map(|step| self.step(step)).collect());
+                return Applied::Steps(steps.into_iter().map(|step| self.step(step)).collect());
             }
-            Command::ReturnPermits { granted_total } => self.return_permits(granted_total),
+            Command::ReleaseSlots { request, handover } => {
+                return Applied::Steps(vec![self.release_slots(request, handover)]);
+            }
+            Command::ReturnPermits { granted_total, kept } => {
+                self.return_permits(granted_total, kept)
+            }
             Command::Found { slots, capacity } => self.found(slots, capacity),
             Command::SetCapacity(capacity) => self.set_capacity(capacity),
             Command::Recover(command) => self.recover(command),
@@ -189,25 +191,19 @@ impl Applier<'_> {
 
     fn step(&mut self, step: Step) -> Applied {
         match step {
-            Step::Begin { target, reason, items, granted_total } => {
-                return self.begin(target, reason, items, granted_total);
+            Step::Stage { source, offer, cargo, room_bytes } => {
+                self.stage(source, offer, cargo, room_bytes)
             }
-            Step::BeginHandover { target, slots, reserve_bytes } => {
-                return self.begin_handover(target, slots, reserve_bytes);
+            Step::Release { request, items, granted_total } => {
+                self.release(request, items, granted_total)
             }
-            Step::Stage { id, cargo, room_bytes } => return self.stage(id, cargo, room_bytes),
-            Step::Release { index, .. } | Step::ReleaseSlots { index }
-                if self.state.totals.recovery.is_under_way() =>
-            {
-                return self.release(index, &[]);
+            Step::Settle { number, verdict } => self.settle(number, verdict),
+            Step::Repoint { source, pointers } => self.repoint(source, pointers),
+            Step::Close(ids) => {
+                ids.into_iter().for_each(|id| self.close(id));
+                Applied::Done
             }
-            Step::Release { index, items } => return self.release(index, &items),
-            Step::Repoint { pointers } => return self.repoint(pointers),
-            Step::ReleaseSlots { index } => return self.release_slots(index),
-            Step::Settle { id, verdict, oldest_open } => self.settle(id, verdict, oldest_open),
-            Step::Close { indexes } => indexes.into_iter().for_each(|index| self.close(index)),
         }
-        Applied::Done
     }
 
     fn found(&mut self, slots: Option<SlotRange>, capacity: Capacity) {
@@ -233,10 +229,10 @@ impl Applier<'_> {
         }
     }
 
-    fn return_permits(&mut self, granted_total: u64) {
+    fn return_permits(&mut self, granted_total: u64, kept: u64) {
         let permits = &mut self.state.totals.permits;
         permits.granted_total = permits.granted_total.max(granted_total);
-        permits.returned_total += permits.free(granted_total);
+        permits.returned_total += permits.free(granted_total).saturating_sub(kept);
     }
 
     fn seal(&mut self) {

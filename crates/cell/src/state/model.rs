@@ -3,20 +3,21 @@
 //! The cells are the production [`State`], so only the leaders and the network are modelled. A
 //! message is never used up, which covers loss, repeats and any order. A leader remembers nothing
 //! but may act on any message ever sent, which covers every change of leader, and entries that a
-//! deposed leader got into the log late. A router may ask any cell, with any proof ever given.
+//! deposed leader got into the log late. An offer may be staged more than once, at any time.
+//! A router may ask any cell, with any proof ever given.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use huddle_store::{Snapshot, Table, Ticket, Visitor};
 use huddle_wire::data::{Condition, Edit, Outcome, Redirect, Write};
-use huddle_wire::moves::Verdict;
+use huddle_wire::moves::{Cargo, Claim, Handover, OfferId, Verdict};
 use huddle_wire::planted::{self, Bug};
-use huddle_wire::policy::{Mark, Reason};
-use huddle_wire::{CellId, KeyHash, MoveId, Slot, SlotRange, UnixMillis};
+use huddle_wire::policy::Mark;
+use huddle_wire::{CellId, MoveId, Slot, SlotRange, UnixMillis};
 use stateright::{Checker, Model, Property};
 
-use super::{Applied, Command, ItemKey, Record, Shipment, State, Whereabouts};
+use super::{Applied, Command, ItemKey, Record, State, Step, Whereabouts, settled_pointer};
 use crate::item::Stored;
 
 const KEY: &[u8] = b"k";
@@ -26,9 +27,12 @@ const ROOM_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Default)]
 struct Bounds {
+    /// How many offers of the item are made.
     moves: u8,
     writes: u8,
     handovers: u8,
+    /// How many more offers may be staged than were made.
+    repeats: u8,
     bug: Option<Bug>,
 }
 
@@ -40,12 +44,13 @@ struct Cluster {
     proposals: BTreeSet<(CellId, Bytes)>,
     settled: BTreeSet<MoveId>,
     repointed_epochs: BTreeSet<u64>,
-    proofs: BTreeSet<(CellId, MoveId)>,
+    proofs: BTreeSet<MoveId>,
     /// What a read must return.
     latest: Option<u8>,
     moves: u8,
     writes: u8,
     handovers: u8,
+    stagings: u8,
 }
 
 impl Cluster {
@@ -57,13 +62,10 @@ impl Cluster {
     fn apply(&mut self, cell: CellId, command: Command) -> Applied {
         let at = usize::from(cell.0);
         let (before, index) = (self.tables[at].clone(), self.indexes[at] + 1);
-        let keeps_index = matches!(
-            command,
-            Command::Write { .. }
-                | Command::Begin { .. }
-                | Command::BeginHandover { .. }
-                | Command::Settle { .. }
-        );
+        let keeps_index = match &command {
+            Command::Round(steps) => matches!(steps[0], Step::Settle { .. }),
+            other => matches!(other, Command::Write { .. }),
+        };
         let applied = self.state(cell).0.apply(&mut self.tables[at], index, command, &mut vec![]);
         // Only an index that ends up stored can matter, and counting others would never end.
         if keeps_index && self.tables[at] != before {
@@ -72,30 +74,14 @@ impl Cluster {
         applied
     }
 
-    fn may_propose(&mut self, cell: CellId, command: &Command) {
-        self.proposals.insert((cell, command.encode()));
+    fn may_propose(&mut self, cell: CellId, step: Step) {
+        self.proposals.insert((cell, Command::Round(vec![step]).encode()));
     }
 
     /// Applies an entry, and sends what a leader sends after it.
     fn run(&mut self, cell: CellId, command: Command) {
         match (self.apply(cell, command.clone()), command) {
-            (Applied::Begun, command) => {
-                let is_handover = matches!(command, Command::BeginHandover { .. });
-                *if is_handover { &mut self.handovers } else { &mut self.moves } += 1;
-                self.offer(MoveId { source: cell, index: self.indexes[usize::from(cell.0)] });
-            }
-            (Applied::Staged(positions), Command::Stage { id, .. }) => {
-                let release = match positions.as_slice() {
-                    [] => Command::ReleaseSlots { index: id.index },
-                    _ => Command::Release { index: id.index, items: vec![(0, KeyHash::of(KEY))] },
-                };
-                self.may_propose(id.source, &release);
-            }
-            (Applied::Decided(index), _) => self.announce(MoveId { source: cell, index }),
-            (_, Command::Settle { id, .. }) => self.tell_home(id),
-            (Applied::Repointed { keys, .. }, _) => {
-                self.repointed_epochs.extend(keys.iter().map(|(_, epoch)| epoch));
-            }
+            (Applied::Steps(mut steps), _) => self.follow_up(cell, steps.remove(0)),
             (Applied::Written(outcomes), Command::Write { writes, .. }) => {
                 if matches!(outcomes[0], Outcome::Applied { .. }) {
                     let Edit::Replace { value, .. } = &writes[0].edit else { unreachable!() };
@@ -107,42 +93,72 @@ impl Cluster {
         }
     }
 
-    fn offer(&mut self, id: MoveId) {
-        let (state, table) = self.state(id.source);
-        let outgoing = &state.outgoing[&id.index];
-        let stage = Command::Stage { id, cargo: outgoing.cargo(table), room_bytes: ROOM_BYTES };
-        self.may_propose(outgoing.target, &stage);
-        self.may_propose(id.source, &Command::Release { index: id.index, items: Vec::new() });
+    fn follow_up(&mut self, cell: CellId, step: Applied) {
+        match step {
+            Applied::Staged { source, number: Some(number), .. } => {
+                self.stagings += 1;
+                self.ask_for_release(source, MoveId { target: cell, number });
+            }
+            Applied::Decided(id) => self.announce(cell, id),
+            Applied::Settled(number) => self.tell_home(MoveId { target: cell, number }),
+            Applied::Repointed { keys, .. } => {
+                self.repointed_epochs.extend(keys.iter().map(|(_, epoch)| epoch));
+            }
+            _ => {}
+        }
     }
 
-    fn announce(&mut self, id: MoveId) {
-        let (state, _) = self.state(id.source);
-        let outgoing = &state.outgoing[&id.index];
-        let (target, verdict) = (outgoing.target, outgoing.verdict.clone().expect("it is decided"));
-        if verdict == Verdict::Items(vec![0]) {
-            self.proofs.insert((target, id));
+    /// Sends an offer, which no log hears of until it is staged.
+    fn offer(&mut self, source: CellId, target: CellId, is_handover: bool) -> Option<()> {
+        let cargo = if is_handover {
+            self.handovers += 1;
+            Cargo::Slots(Handover { slots: SLOTS, reserve_bytes: 99 })
+        } else {
+            self.moves += 1;
+            let item = State::record(self.state(source).1, ItemKey::new(KEY))?.owned()?;
+            Cargo::Items(vec![item.into_parcel(Bytes::from_static(KEY), Mark::default())])
+        };
+        let stage = Step::Stage { source, offer: OfferId(0), cargo, room_bytes: ROOM_BYTES };
+        self.may_propose(target, stage);
+        Some(())
+    }
+
+    /// The source's leader may grant the request, or cancel the move.
+    fn ask_for_release(&mut self, source: CellId, id: MoveId) {
+        let (request, claim) = self.state(id.target).0.release_request(id.number);
+        let release = |items| Step::Release { request, items, granted_total: 9 };
+        self.may_propose(source, release(Vec::new()));
+        match claim {
+            Claim::Items(items) => self.may_propose(source, release(items)),
+            Claim::Slots(handover) => {
+                self.proposals
+                    .insert((source, Command::ReleaseSlots { request, handover }.encode()));
+            }
         }
-        let oldest_open = state.oldest_open_to(target).expect("this move is open");
-        self.may_propose(target, &Command::Settle { id, verdict, oldest_open });
+    }
+
+    fn announce(&mut self, source: CellId, id: MoveId) {
+        let verdict = self.state(source).0.verdict(id).expect("it is decided");
+        if verdict == Verdict::Items(vec![0]) {
+            self.proofs.insert(id);
+        }
+        self.may_propose(id.target, Step::Settle { number: id.number, verdict });
     }
 
     fn tell_home(&mut self, id: MoveId) {
         self.settled.insert(id);
-        let (state, _) = self.state(id.source);
-        for (key, pointer) in state.outgoing.get(&id.index).iter().flat_map(|open| open.released())
+        for (source, home) in CELLS.into_iter().flat_map(|source| CELLS.map(|home| (source, home)))
         {
-            for cell in CELLS {
-                self.may_propose(
-                    cell,
-                    &Command::Repoint { pointers: vec![(key.clone(), pointer)] },
-                );
+            let (state, _) = self.state(source);
+            for (key, epoch) in state.outgoing.get(&id).iter().flat_map(|open| &open.released) {
+                let pointers = vec![(key.clone(), settled_pointer(id.target, *epoch))];
+                self.may_propose(home, Step::Repoint { source, pointers });
             }
         }
     }
 
     fn proofs_for(&self, cell: CellId) -> impl Iterator<Item = Option<MoveId>> {
-        let given = self.proofs.iter().filter(move |(target, _)| *target == cell);
-        given.map(|&(_, id)| Some(id)).chain([None])
+        self.proofs.iter().filter(move |id| id.target == cell).copied().map(Some).chain([None])
     }
 
     /// What a cell answers: a value or its absence, or where to ask.
@@ -169,7 +185,7 @@ impl Cluster {
     fn has_one_owner(&self) -> bool {
         let key = ItemKey::new(KEY);
         let holds = |cell| State::record(self.state(cell).1, key).and_then(Record::owned).is_some();
-        let was_released = |&&(cell, id): &&_| State::staged(self.state(cell).1, id, key).is_some();
+        let was_released = |&&id: &&MoveId| self.state(id.target).0.staged(id, KEY).is_some();
         let owners = CELLS.into_iter().filter(|&cell| holds(cell)).count()
             + self.proofs.iter().filter(was_released).count();
         owners == 1 || (owners == 0 && self.latest.is_none())
@@ -190,11 +206,10 @@ impl Cluster {
 
     fn leaves_nothing_behind(&self) -> bool {
         let states = CELLS.map(|cell| self.state(cell).0);
-        let is_clean = |state: &State| {
-            let totals = &state.totals;
-            state.incoming.is_empty() && totals.staged_bytes == 0 && totals.permits.in_use == 0
-        };
-        states.iter().any(|state| !state.outgoing.is_empty()) || states.iter().all(is_clean)
+        let is_clean = |state: &State| state.incoming.is_empty() && state.totals.staged_bytes == 0;
+        let moved: u64 = states.iter().map(|state| state.totals.permits.moved_total).sum();
+        let have_all_settled = self.settled.len() == usize::from(self.stagings);
+        moved == self.proofs.len() as u64 && (!have_all_settled || states.iter().all(is_clean))
     }
 
     fn was_recreated_after_a_move(&self) -> bool {
@@ -203,9 +218,20 @@ impl Cluster {
     }
 }
 
+#[derive(Clone, Debug, PartialEq)]
+enum Action {
+    /// A cell applies an entry.
+    Apply(CellId, Bytes),
+    Offer {
+        source: CellId,
+        target: CellId,
+        is_handover: bool,
+    },
+}
+
 impl Model for Bounds {
     type State = Cluster;
-    type Action = (CellId, Bytes);
+    type Action = Action;
 
     fn init_states(&self) -> Vec<Cluster> {
         let mut cluster = Cluster::default();
@@ -219,44 +245,46 @@ impl Model for Bounds {
     }
 
     fn actions(&self, cluster: &Cluster, actions: &mut Vec<Self::Action>) {
-        actions.extend(cluster.proposals.iter().cloned());
+        actions.extend(cluster.proposals.iter().map(|(cell, it)| Action::Apply(*cell, it.clone())));
         for cell in CELLS {
-            let mut propose = |command: Command| actions.push((cell, command.encode()));
             let (state, _) = cluster.state(cell);
+            for target in CELLS.into_iter().filter(|&target| target != cell) {
+                let offer = |is_handover| Action::Offer { source: cell, target, is_handover };
+                actions.extend((cluster.moves < self.moves).then(|| offer(false)));
+                if cluster.handovers < self.handovers && state.slots.is_home(Slot(0)) {
+                    actions.push(offer(true));
+                }
+            }
+            let mut propose =
+                |command: Command| actions.push(Action::Apply(cell, command.encode()));
             for proof in cluster.proofs_for(cell).filter(|_| cluster.writes < self.writes) {
                 propose(write(Some(cluster.writes + 1), proof));
                 propose(write(None, proof));
             }
-            for target in CELLS.into_iter().filter(|&target| target != cell) {
-                if cluster.moves < self.moves {
-                    let items = vec![(Bytes::from_static(KEY), Mark::default())];
-                    propose(Command::Begin {
-                        target,
-                        reason: Reason::Order,
-                        items,
-                        granted_total: 9,
-                    });
-                }
-                if cluster.handovers < self.handovers && state.slots.is_home(Slot(0)) {
-                    propose(Command::BeginHandover { target, slots: SLOTS, reserve_bytes: 99 });
-                }
-            }
-            for (&index, open) in &state.outgoing {
+            for (&id, open) in &state.outgoing {
                 let home_knows = state.slots.is_home(Slot(0))
-                    || matches!(open.shipment, Shipment::Slots { .. })
-                    || open.released().all(|(_, to)| cluster.repointed_epochs.contains(&to.epoch));
-                if home_knows && cluster.settled.contains(&MoveId { source: cell, index }) {
-                    propose(Command::Close { indexes: vec![index] });
+                    || open
+                        .released
+                        .iter()
+                        .all(|(_, epoch)| cluster.repointed_epochs.contains(epoch));
+                if home_knows && cluster.settled.contains(&id) {
+                    propose(Command::Round(vec![Step::Close(vec![id])]));
                 }
             }
         }
     }
 
-    fn next_state(&self, cluster: &Cluster, (cell, entry): Self::Action) -> Option<Cluster> {
+    fn next_state(&self, cluster: &Cluster, action: Action) -> Option<Cluster> {
         planted::plant(self.bug);
         let mut next = cluster.clone();
-        next.run(cell, Command::decode(&entry)?);
-        (next != *cluster).then_some(next)
+        match action {
+            Action::Apply(cell, entry) => next.run(cell, Command::decode(&entry)?),
+            Action::Offer { source, target, is_handover } => {
+                next.offer(source, target, is_handover)?
+            }
+        }
+        let is_in_bounds = next.stagings <= next.moves + next.handovers + self.repeats;
+        (is_in_bounds && next != *cluster).then_some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
@@ -296,26 +324,32 @@ fn a_key_is_written_deleted_and_recreated_while_it_moves() {
 }
 
 #[test]
+fn an_offer_is_staged_again_after_its_item_has_moved_on() {
+    explore(Bounds { moves: 2, writes: 1, repeats: 1, ..Bounds::default() }).assert_properties();
+}
+
+#[test]
 fn three_moves_overlap() {
     explore(Bounds { moves: 3, ..Bounds::default() }).assert_properties();
 }
 
 #[test]
 fn a_slot_changes_hands_while_its_key_moves() {
-    explore(Bounds { moves: 1, writes: 2, handovers: 1, bug: None }).assert_properties();
+    explore(Bounds { moves: 1, writes: 2, handovers: 1, ..Bounds::default() }).assert_properties();
 }
 
 #[test]
 #[ignore = "it takes minutes"]
 fn larger_bounds() {
     explore(Bounds { moves: 3, writes: 2, ..Bounds::default() }).assert_properties();
-    explore(Bounds { moves: 2, writes: 2, handovers: 1, bug: None }).assert_properties();
+    explore(Bounds { moves: 2, writes: 2, handovers: 1, ..Bounds::default() }).assert_properties();
 }
 
 #[test]
 #[cfg(debug_assertions)]
 fn releasing_a_changed_item_is_caught() {
-    let bounds = Bounds { moves: 1, writes: 1, handovers: 0, bug: Some(Bug::ReleaseChangedItem) };
+    let bounds =
+        Bounds { moves: 1, writes: 1, bug: Some(Bug::ReleaseChangedItem), ..Bounds::default() };
     explore(bounds).assert_any_discovery("latest");
 }
 

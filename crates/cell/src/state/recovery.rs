@@ -12,9 +12,9 @@
 
 use bytes::Bytes;
 use huddle_store::Table;
-use huddle_wire::moves::{Directory, Pointer, Verdict};
+use huddle_wire::moves::{Directory, Pointer};
 use huddle_wire::recovery::{Progress, RecoveryStep};
-use huddle_wire::{CellId, MoveId, Slot, SlotRange, probe};
+use huddle_wire::{CellId, Slot, SlotRange, probe};
 use serde::{Deserialize, Serialize};
 
 use super::home::first_hash;
@@ -133,14 +133,7 @@ impl Applier<'_> {
         let serial = lost.len() as u32;
         let progress = Some(Progress { serial, finished: RecoveryStep::Stop });
         self.state.totals.recovery = Recovery { progress, serial, rebuilt_through: None };
-        for &source in lost {
-            // A staged value may have been overwritten at its source, so it can't be kept.
-            let staged = self.state.incoming.keys().copied().filter(|id| id.source == source);
-            // The last, made-up move marks every one from that source as settled.
-            for id in staged.chain([MoveId { source, index: 0 }]).collect::<Vec<_>>() {
-                self.settle(id, Verdict::Items(Vec::new()), u64::MAX);
-            }
-        }
+        lost.iter().for_each(|&cell| self.write_off(cell));
     }
 
     fn rebuild(&mut self, serial: u32, slots: SlotRange, hands: u32) {

@@ -1,178 +1,177 @@
-//! The source's entries of a move: Begin, Release and Close.
+//! The source's steps of a move: Release and Close.
 //!
-//! Applying a Release is the instant at which ownership changes. An item written since its Begin
-//! stays, so a write needn't wait for a move.
+//! Applying a Release is the instant at which ownership changes. It is the first that the source's
+//! log hears of the move, and is conditional on each item's version: an item that was written since
+//! it was offered stays, so a write never waits for a move.
+//!
+//! Invariant: a move gets one verdict. The target drops what was not released, so a late or
+//! repeated Release must never release more. [`Decided`] remembers which moves have had theirs.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use huddle_store::Table;
-use huddle_wire::moves::{Cargo, Parcel, Pointer, Verdict};
+use huddle_wire::moves::{Pointer, Request, Verdict};
 use huddle_wire::planted::{self, Bug};
-use huddle_wire::policy::{Mark, Reason};
-use huddle_wire::{CellId, KeyHash, MoveId, SlotRange, probe};
+use huddle_wire::{CellId, MoveId, probe};
 use serde::{Deserialize, Serialize};
 
 use super::layout::{self, Header, ItemKey, Record, Section};
 use super::{Applied, Applier, State};
 
-/// A move from this cell.
+/// A move that has released something from this cell. It is kept until the target and the items'
+/// homes have confirmed it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Outgoing {
-    pub target: CellId,
-    pub reason: Reason,
-    pub shipment: Shipment,
-    /// Set once, and kept until the target and the homes have confirmed it.
-    pub verdict: Option<Verdict>,
-}
-
-/// What a move set out to carry.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Shipment {
-    Items(Vec<Leaving>),
-    Slots { slots: SlotRange, reserve_bytes: u64 },
-}
-
-/// An item as it was at Begin. Each holds a permit until the verdict.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Leaving {
-    pub key: Bytes,
-    version: u64,
-    /// The epoch and the mark that it will have at the target.
-    epoch: u64,
-    mark: Mark,
+    pub verdict: Verdict,
+    /// The released keys, each with the epoch that it has at the target.
+    pub released: Vec<(Bytes, u64)>,
 }
 
 impl Outgoing {
-    pub fn items(&self) -> &[Leaving] {
-        match &self.shipment {
-            Shipment::Items(items) => items,
-            Shipment::Slots { .. } => &[],
-        }
+    /// What a move that released nothing comes to. It is never stored.
+    pub(super) const CANCELLED: Self = Self { verdict: Verdict::CANCELLED, released: Vec::new() };
+
+    pub fn is_handover(&self) -> bool {
+        matches!(self.verdict, Verdict::Slots(_))
+    }
+}
+
+/// The numbers of one target's moves that have their verdict here.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Decided {
+    all_below: u64,
+    others: BTreeSet<u64>,
+    /// The target has been written off, and is never released anything again.
+    is_lost: bool,
+}
+
+impl Decided {
+    fn contains(&self, number: u64) -> bool {
+        self.is_lost || number < self.all_below || self.others.contains(&number)
     }
 
-    /// What to offer the target: the items that are still as they were at Begin.
-    pub fn cargo(&self, table: &dyn Table) -> Cargo {
-        if let Shipment::Slots { reserve_bytes, .. } = self.shipment {
-            return Cargo::Slots { reserve_bytes };
-        }
-        let parcels = (0..).zip(self.items()).filter_map(|(position, leaving)| {
-            let item = State::record(table, ItemKey::new(&leaving.key))?.owned()?;
-            (item.version == leaving.version).then(|| Parcel {
-                position,
-                key: leaving.key.clone(),
-                value: item.value.map(Bytes::copy_from_slice),
-                epoch: leaving.epoch,
-                mark: leaving.mark,
-            })
-        });
-        Cargo::Items(parcels.collect())
-    }
-
-    /// The items that the verdict released, each with a pointer to its new owner.
-    pub fn released(&self) -> impl Iterator<Item = (&Bytes, Pointer)> {
-        let positions = match &self.verdict {
-            Some(Verdict::Items(positions)) => positions.as_slice(),
-            _ => &[],
-        };
-        positions.iter().map(|&position| {
-            let leaving = &self.items()[position as usize];
-            (&leaving.key, Pointer { cell: self.target, epoch: leaving.epoch, proof: None })
-        })
+    fn insert(&mut self, number: u64, oldest_open: u64) {
+        self.all_below = self.all_below.max(oldest_open);
+        self.others.insert(number);
+        self.others.retain(|&other| other >= self.all_below);
     }
 }
 
 impl State {
-    /// The index of the oldest open move to `target`. It need no longer remember earlier ones.
-    pub fn oldest_open_to(&self, target: CellId) -> Option<u64> {
-        self.outgoing.iter().find(|(_, open)| open.target == target).map(|(&index, _)| index)
+    /// Whether `cell` has been written off. Its servers may yet come back and speak.
+    pub(super) fn is_lost(&self, cell: CellId) -> bool {
+        self.decided.get(&cell).is_some_and(|decided| decided.is_lost)
+    }
+
+    /// What to tell the target of a move, if it has been decided. A move that has closed reads as
+    /// cancelled, which is harmless: its target has confirmed the true verdict and forgotten it.
+    pub fn verdict(&self, id: MoveId) -> Option<Verdict> {
+        let is_decided = self.decided.get(&id.target).is_some_and(|it| it.contains(id.number));
+        let released = self.outgoing.get(&id).map(|outgoing| outgoing.verdict.clone());
+        released.or(is_decided.then_some(Verdict::CANCELLED))
     }
 }
 
 impl Applier<'_> {
-    pub(super) fn begin(
+    /// Gives up those of `items` that still have the offered version, while permits last.
+    pub(super) fn release(
         &mut self,
-        target: CellId,
-        reason: Reason,
-        items: Vec<(Bytes, Mark)>,
+        request: Request,
+        items: Vec<(Bytes, u64)>,
         granted_total: u64,
     ) -> Applied {
-        let permits = &mut self.state.totals.permits;
-        permits.granted_total = permits.granted_total.max(granted_total);
-        let owned = items.into_iter().filter_map(|(key, mark)| {
-            let item = State::header(self.table, ItemKey::new(&key))?.owned()?;
-            Some(Leaving { version: item.version, epoch: item.epoch + 1, key, mark })
-        });
-        let leaving: Vec<_> = owned.take(permits.free(granted_total) as usize).collect();
-        if leaving.is_empty() {
-            return Applied::Done;
-        }
-        permits.in_use += leaving.len() as u64;
-        self.open(Outgoing { target, reason, shipment: Shipment::Items(leaving), verdict: None })
-    }
-
-    pub(super) fn open(&mut self, outgoing: Outgoing) -> Applied {
-        assert_ne!(outgoing.target, self.state.id, "a move goes to another cell");
-        self.state.totals.moves_begun += 1;
-        let index = self.state.totals.moves_begun;
-        layout::save(self.table, Section::Outgoing, index, &outgoing);
-        self.state.outgoing.insert(index, outgoing);
-        Applied::Begun(index)
-    }
-
-    pub(super) fn release(&mut self, index: u64, staged: &[(u32, KeyHash)]) -> Applied {
-        self.decide(index, |applier, outgoing| {
-            let proof = Some(MoveId { source: applier.state.id, index });
-            let mut released = Vec::new();
-            for &(position, _) in staged {
-                let leaving = &outgoing.items()[position as usize];
-                let key = ItemKey::new(&leaving.key);
-                let item = State::header(applier.table, key).and_then(Header::owned);
-                let unchanged = item.is_some_and(|item| {
-                    item.version == leaving.version || planted::is_on(Bug::ReleaseChangedItem)
-                });
-                if !unchanged {
-                    probe::hit("cell: a changed item stayed");
-                    continue;
-                }
-                let pointer = Pointer { cell: outgoing.target, epoch: leaving.epoch, proof };
-                applier.replace(key, Some(Record::Pointer(pointer)));
-                released.push(position);
-            }
+        self.decide(request, |applier| {
             let permits = &mut applier.state.totals.permits;
-            permits.in_use -= outgoing.items().len() as u64;
-            permits.moved_total += released.len() as u64;
-            Verdict::Items(released)
+            permits.granted_total = permits.granted_total.max(granted_total);
+            let (mut positions, mut released) = (Vec::new(), Vec::new());
+            for (position, (key, version)) in (0..).zip(items) {
+                if let Some(epoch) = applier.release_item(request.id, ItemKey::new(&key), version) {
+                    positions.push(position);
+                    released.push((key, epoch));
+                }
+            }
+            Outgoing { verdict: Verdict::Items(positions), released }
         })
     }
 
-    /// Gives a move the verdict that `judge` reaches, unless it already has one or has closed.
+    /// Returns the item's epoch at the target, if it was released.
+    fn release_item(&mut self, id: MoveId, key: ItemKey<'_>, version: u64) -> Option<u64> {
+        let item = State::header(self.table, key).and_then(Header::owned);
+        let Some(item) =
+            item.filter(|item| item.version == version || planted::is_on(Bug::ReleaseChangedItem))
+        else {
+            probe::hit("cell: a changed item stayed");
+            return None;
+        };
+        let permits = &mut self.state.totals.permits;
+        if permits.free(0) == 0 {
+            return None;
+        }
+        permits.moved_total += 1;
+        let pointer = Pointer { cell: id.target, epoch: item.epoch + 1, proof: Some(id) };
+        self.replace_known(key, Some(Header::Owned(item)), Some(Record::Pointer(pointer)));
+        Some(pointer.epoch)
+    }
+
+    /// Gives a move the verdict that `judge` reaches, unless it already has one.
     pub(super) fn decide(
         &mut self,
-        index: u64,
-        judge: impl FnOnce(&mut Self, &Outgoing) -> Verdict,
+        request: Request,
+        judge: impl FnOnce(&mut Self) -> Outgoing,
     ) -> Applied {
-        if self.state.outgoing.get(&index).is_none_or(|outgoing| outgoing.verdict.is_some()) {
+        let Request { id, oldest_open, .. } = request;
+        assert_ne!(id.target, self.state.id, "a move goes to another cell");
+        let decided = self.state.decided.entry(id.target).or_default();
+        if decided.contains(id.number) {
             probe::hit("cell: a second verdict was ignored");
-            return Applied::Done;
+            return Applied::Decided(id);
         }
-        let mut outgoing = self.state.outgoing.remove(&index).expect("checked just above");
-        outgoing.verdict = Some(judge(self, &outgoing));
-        layout::save(self.table, Section::Outgoing, index, &outgoing);
-        self.state.outgoing.insert(index, outgoing);
-        Applied::Decided(index)
+        decided.insert(id.number, oldest_open);
+        layout::save(self.table, Section::Decided, id.target, decided);
+        // A recovery rebuilds the directories from the owners' word, so no owner may change.
+        let outgoing = if self.state.totals.recovery.is_under_way() {
+            Outgoing::CANCELLED
+        } else {
+            judge(self)
+        };
+        if outgoing.verdict == Verdict::CANCELLED {
+            self.state.totals.moves_cancelled += 1;
+        } else {
+            layout::save(self.table, Section::Outgoing, id, &outgoing);
+            self.state.outgoing.insert(id, outgoing);
+        }
+        Applied::Decided(id)
+    }
+
+    /// Cancels every move between this cell and a lost one that has not been released, for ever.
+    pub(super) fn write_off(&mut self, lost: CellId) {
+        let decided = Decided { is_lost: true, ..Decided::default() };
+        layout::save(self.table, Section::Decided, lost, &decided);
+        self.state.decided.insert(lost, decided);
+        // A staged value may have been overwritten at its source, so it can't be kept.
+        let staged = self.state.incoming.iter().filter(|(_, incoming)| incoming.source == lost);
+        for number in Vec::from_iter(staged.map(|(&number, _)| number)) {
+            self.settle(number, Verdict::CANCELLED);
+        }
     }
 
     /// Forgets a move, and drops its pointers except where they are this home's directory.
-    pub(super) fn close(&mut self, index: u64) {
-        let Some(outgoing) = self.state.outgoing.remove(&index) else { return };
-        assert!(outgoing.verdict.is_some(), "a move closes only after its verdict");
-        layout::remove(self.table, Section::Outgoing, index);
-        for (key, released) in outgoing.released() {
+    pub(super) fn close(&mut self, id: MoveId) {
+        let Some(outgoing) = self.state.outgoing.remove(&id) else { return };
+        layout::remove(self.table, Section::Outgoing, id);
+        for (key, epoch) in &outgoing.released {
             let key = ItemKey::new(key);
-            let still_ours = matches!(State::header(self.table, key),
-                Some(Header::Pointer(pointer)) if pointer.epoch == released.epoch);
-            if still_ours && !self.state.slots.is_home(key.hash.slot()) {
-                self.replace(key, None);
+            if !self.state.slots.is_home(key.hash.slot())
+                && let old @ Some(Header::Pointer(pointer)) = State::header(self.table, key)
+                && pointer.epoch == *epoch
+            {
+                self.replace_known(key, old, None);
             }
         }
     }
+}
+
+/// What a home is told of an item that is at `cell` with this epoch.
+pub(crate) fn settled_pointer(cell: CellId, epoch: u64) -> Pointer {
+    Pointer { cell, epoch, proof: None }
 }

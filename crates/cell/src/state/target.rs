@@ -1,92 +1,114 @@
-//! The target's entries of a move: Stage and Settle.
+//! The target's steps of a move: Stage and Settle.
 //!
-//! A staged item counts toward capacity and isn't served without proof of its Release. It is
-//! dropped only on a committed verdict, never on a timeout: the source may have let go of it.
+//! Staging an offer makes it a move, and gives it a number that is never used again. From then on
+//! the target must find out how the move ended. A staged item counts toward capacity, and isn't
+//! served without proof of its Release. It is dropped only on the source's verdict, never on a
+//! timeout: the source may have let go of it.
+//!
+//! An offer that arrives twice may be staged twice, as two moves. At most one of them is released,
+//! because the Release changes what the other is conditional on.
 
-use std::collections::BTreeSet;
-
-use bytes::Bytes;
-use huddle_wire::moves::{Cargo, Parcel, Verdict};
+use huddle_wire::moves::{Cargo, Claim, Handover, OfferId, Parcel, Request, Verdict};
 use huddle_wire::planted::{self, Bug};
-use huddle_wire::{MoveId, probe};
+use huddle_wire::{CellId, MoveId, probe};
 use serde::{Deserialize, Serialize};
 
 use super::layout::{self, Item, ItemKey, Record, Section, charge_bytes};
 use super::{Applied, Applier, Life, State};
 
-/// A move to this cell.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// A move to this cell that is staged and has not settled.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Incoming {
-    /// The keys that were staged, with their positions in the move.
-    pub items: Vec<(u32, Bytes)>,
-    /// Room kept for the directory of some slots.
-    pub reserve_bytes: u64,
+    pub source: CellId,
+    pub offer: OfferId,
+    pub staged: Staged,
+}
+
+/// What a move holds at its target.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Staged {
+    /// A verdict names items by their positions here. One that a writer's proof has adopted early
+    /// leaves a gap.
+    Items(Vec<Option<Parcel>>),
+    /// Room for the directory of some slots.
+    Slots(Handover),
 }
 
 impl Incoming {
-    pub fn positions(&self) -> Vec<u32> {
-        self.items.iter().map(|&(position, _)| position).collect()
+    pub fn parcels(&self) -> impl Iterator<Item = &Parcel> {
+        let parcels = if let Staged::Items(parcels) = &self.staged { &parcels[..] } else { &[] };
+        parcels.iter().flatten()
+    }
+
+    /// What it counts toward capacity.
+    pub fn bytes(&self) -> u64 {
+        match self.staged {
+            Staged::Items(_) => self.parcels().map(parcel_bytes).sum(),
+            Staged::Slots(handover) => handover.reserve_bytes,
+        }
     }
 }
 
-/// The moves from one source that have settled here. A late offer must not stage them again,
-/// because no verdict would ever follow.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Finished {
-    all_below: u64,
-    others: BTreeSet<u64>,
+pub(crate) fn parcel_bytes(parcel: &Parcel) -> u64 {
+    charge_bytes(&parcel.key, parcel.value.as_deref())
 }
 
 impl State {
-    pub fn has_settled(&self, id: MoveId) -> bool {
-        let finished = self.finished.get(&id.source);
-        finished.is_some_and(|moves| id.index < moves.all_below || moves.others.contains(&id.index))
+    /// The item that the move `id` has staged here under `key`.
+    pub fn staged(&self, id: MoveId, key: &[u8]) -> Option<Item<'_>> {
+        let incoming = self.incoming.get(&id.number).filter(|_| id.target == self.id)?;
+        incoming.parcels().find(|parcel| parcel.key == key).map(|parcel| as_item(parcel, 0))
+    }
+
+    /// What to ask of the source of a staged move. Gaps shift the claim's positions, but there are
+    /// none until the source has decided, and after that it ignores the claim.
+    pub fn release_request(&self, number: u64) -> (Request, Claim) {
+        let incoming = &self.incoming[&number];
+        let mut same_source = self.incoming.iter().filter(|(_, it)| it.source == incoming.source);
+        let oldest_open = same_source.next().map_or(number, |(&oldest, _)| oldest);
+        let claim = match incoming.staged {
+            Staged::Items(_) => {
+                Claim::Items(incoming.parcels().map(|it| (it.key.clone(), it.version)).collect())
+            }
+            Staged::Slots(handover) => Claim::Slots(handover),
+        };
+        let id = MoveId { target: self.id, number };
+        (Request { id, offer: incoming.offer, oldest_open }, claim)
     }
 }
 
-impl Applier<'_> {
-    pub(super) fn stage(&mut self, id: MoveId, cargo: Cargo, room_bytes: u64) -> Applied {
-        if let Some(incoming) = self.state.incoming.get(&id) {
-            return Applied::Staged(incoming.positions());
-        }
-        if self.state.has_settled(id) || self.state.totals.life != Life::Founded {
-            probe::hit("cell: a late offer was refused");
-            return Applied::Done;
-        }
-        let mut incoming = Incoming::default();
-        match cargo {
-            Cargo::Items(parcels) => {
-                let mut keys = BTreeSet::new();
-                for parcel in &parcels {
-                    if !keys.contains(&parcel.key) && self.stage_item(id, parcel, room_bytes) {
-                        keys.insert(&parcel.key);
-                        incoming.items.push((parcel.position, parcel.key.clone()));
-                    }
-                }
-            }
-            Cargo::Slots { reserve_bytes } => {
-                if self.reserve(reserve_bytes, room_bytes) {
-                    incoming.reserve_bytes = reserve_bytes;
-                }
-            }
-        }
-        if incoming.items.is_empty() && incoming.reserve_bytes == 0 {
-            return Applied::Done;
-        }
-        let positions = incoming.positions();
-        layout::save(self.table, Section::Incoming, id, &incoming);
-        self.state.incoming.insert(id, incoming);
-        Applied::Staged(positions)
-    }
+fn as_item(parcel: &Parcel, version: u64) -> Item<'_> {
+    Item { epoch: parcel.epoch, version, mark: parcel.mark, value: parcel.value.as_deref() }
+}
 
-    fn stage_item(&mut self, id: MoveId, parcel: &Parcel, room_bytes: u64) -> bool {
-        let (key, value) = (ItemKey::new(&parcel.key), parcel.value.as_deref());
-        if !self.reserve(charge_bytes(key.bytes, value), room_bytes) {
-            return false;
-        }
-        let item = Item { epoch: parcel.epoch, version: 0, mark: parcel.mark, value };
-        key.staged_by(id, |name| self.table.put(name, Record::Owned(item).encode()));
-        true
+impl Applier<'_> {
+    pub(super) fn stage(
+        &mut self,
+        source: CellId,
+        offer: OfferId,
+        cargo: Cargo,
+        room_bytes: u64,
+    ) -> Applied {
+        let staged = match cargo {
+            _ if self.state.totals.life != Life::Founded || self.state.is_lost(source) => None,
+            Cargo::Items(mut parcels) => {
+                parcels.retain(|parcel| self.reserve(parcel_bytes(parcel), room_bytes));
+                let any = !parcels.is_empty();
+                any.then(|| Staged::Items(parcels.into_iter().map(Some).collect()))
+            }
+            Cargo::Slots(handover) => {
+                self.reserve(handover.reserve_bytes, room_bytes).then_some(Staged::Slots(handover))
+            }
+        };
+        let number = staged.map(|staged| {
+            self.state.totals.moves_staged += 1;
+            let number = self.state.totals.moves_staged;
+            let incoming = Incoming { source, offer, staged };
+            layout::save(self.table, Section::Incoming, number, &incoming);
+            self.state.incoming.insert(number, incoming);
+            number
+        });
+        Applied::Staged { source, offer, number }
     }
 
     fn reserve(&mut self, bytes: u64, room_bytes: u64) -> bool {
@@ -104,41 +126,37 @@ impl Applier<'_> {
         self.state.totals.staged_bytes -= bytes;
     }
 
-    pub(super) fn settle(&mut self, id: MoveId, verdict: Verdict, oldest_open: u64) {
-        let finished = self.state.finished.entry(id.source).or_default();
-        finished.all_below = finished.all_below.max(oldest_open);
-        finished.others.insert(id.index);
-        finished.others = finished.others.split_off(&finished.all_below);
-        layout::save(self.table, Section::Finished, id.source, finished);
-
-        let Some(incoming) = self.state.incoming.remove(&id) else { return };
-        layout::remove(self.table, Section::Incoming, id);
-        self.unreserve(incoming.reserve_bytes);
-        let released = match verdict {
-            Verdict::Items(positions) => BTreeSet::from_iter(positions),
-            Verdict::Slots(directory) => return self.install(directory),
-        };
-        for (position, key) in &incoming.items {
-            if released.contains(position) {
-                self.adopt(id, ItemKey::new(key));
-            } else {
-                self.unstage(id, ItemKey::new(key));
+    /// Adopts what the source released, and drops the rest of the move.
+    pub(super) fn settle(&mut self, number: u64, verdict: Verdict) -> Applied {
+        let Some(incoming) = self.state.incoming.remove(&number) else { return Applied::Done };
+        layout::remove(self.table, Section::Incoming, number);
+        self.unreserve(incoming.bytes());
+        match (incoming.staged, verdict) {
+            (Staged::Slots(_), Verdict::Slots(directory)) => self.install(directory),
+            (Staged::Items(mut parcels), Verdict::Items(positions)) => {
+                let released =
+                    positions.iter().filter_map(|&at| parcels.get_mut(at as usize)?.take());
+                released.for_each(|parcel| self.own(&parcel));
             }
+            _ => {}
         }
+        Applied::Settled(number)
     }
 
-    /// Makes a staged item an owned one, unless a writer's proof has done so already.
+    /// Adopts one staged item ahead of its move's Settle, because a writer has proof of its Release.
     pub(super) fn adopt(&mut self, id: MoveId, key: ItemKey<'_>) {
-        let Some(stored) = self.unstage(id, key) else { return };
-        let staged = Record::decode(&stored).owned().expect("only items are staged");
-        self.replace(key, Some(Record::Owned(Item { version: self.index, ..staged })));
-        self.arrived.push((key.hash, staged.mark));
+        let incoming = self.state.incoming.get_mut(&id.number).expect("the item is staged");
+        let Staged::Items(parcels) = &mut incoming.staged else { unreachable!("it has the item") };
+        let parcel = parcels.iter_mut().find_map(|it| it.take_if(|it| it.key == key.bytes));
+        let parcel = parcel.expect("the item is staged");
+        layout::save(self.table, Section::Incoming, id.number, incoming);
+        self.unreserve(parcel_bytes(&parcel));
+        self.own(&parcel);
     }
 
-    fn unstage(&mut self, id: MoveId, key: ItemKey<'_>) -> Option<Vec<u8>> {
-        let stored = key.staged_by(id, |name| self.table.get(name))?.to_vec();
-        key.staged_by(id, |name| self.table.delete(name));
-        self.unreserve(charge_bytes(key.bytes, Record::decode(&stored).value()));
-        Some(stored)
+    fn own(&mut self, parcel: &Parcel) {
+        let key = ItemKey::new(&parcel.key);
+        self.replace(key, Some(Record::Owned(as_item(parcel, self.index))));
+        self.arrived.push((key.hash, parcel.mark));
     }
 }

@@ -30,8 +30,8 @@ const STEPS: [Step; 6] = [
 
 fn carries(packet: &Packet, step: Step) -> bool {
     matches!(packet, Packet::Peer {
-        message: PeerMessage::Cell { message: CellMessage::Move { message, .. }, .. }, ..
-    } if step(message))
+        message: PeerMessage::Cell { message: CellMessage::Move { messages, .. }, .. }, ..
+    } if messages.iter().any(step))
 }
 
 /// Starts moving an item between two cells, neither its home, and loses `step` until healed.
@@ -86,7 +86,10 @@ fn a_key_that_is_deleted_at_any_step_stays_deleted() {
 
 #[test]
 fn a_move_ends_though_every_leader_dies_and_is_wiped_at_any_step() {
-    for step in STEPS {
+    // The source's log first hears of a move at its Release. Before that, the move ends with the
+    // leader that offered it, and must leave nothing in the way of the next.
+    let owners = [SOURCE, SOURCE, TARGET, TARGET, TARGET, TARGET];
+    for (step, owner) in STEPS.into_iter().zip(owners) {
         let (mut shop, item) = move_until(step);
         for leader in [HOME, SOURCE, TARGET].map(|cell| shop.leader_of(cell).unwrap()) {
             shop.wipe(leader);
@@ -94,6 +97,10 @@ fn a_move_ends_though_every_leader_dies_and_is_wiped_at_any_step() {
         }
         shop.wait_until_ready();
         shop.read(ITEMS);
+        heal(&mut shop);
+        assert_eq!(shop.locate(item..item + 1), [owner]);
+        shop.notices.clear();
+        assert_eq!(shop.gather(item..item + 1, TARGET), u32::from(owner == SOURCE));
         heal(&mut shop);
         assert_eq!(shop.locate(item..item + 1), [TARGET]);
     }

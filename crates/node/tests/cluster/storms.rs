@@ -25,13 +25,13 @@ fn open(settings: Settings) -> Shop {
     shop
 }
 
-/// The step of a move that a packet brings from the leader that took it.
-fn step(packet: &Packet) -> Option<&MoveMessage> {
+/// The steps of moves that a packet brings from the leader that took them.
+fn steps(packet: &Packet) -> &[MoveMessage] {
     let Packet::Peer { from, message: PeerMessage::Cell { message, .. }, .. } = packet else {
-        return None;
+        return &[];
     };
-    let CellMessage::Move { sender, message, .. } = message else { return None };
-    (sender == from).then_some(message)
+    let CellMessage::Move { sender, messages, .. } = message else { return &[] };
+    if sender == from { messages } else { &[] }
 }
 
 /// Counts the items that are offered from now on, and the asks.
@@ -39,13 +39,15 @@ fn count_sent(shop: &mut Shop) -> Rc<Cell<(usize, usize)>> {
     let counts = Rc::<Cell<(usize, usize)>>::default();
     let shared = counts.clone();
     shop.loses = Box::new(move |packet| {
-        shared.update(|(offered, asks)| match step(packet) {
-            Some(MoveMessage::Offer { cargo: Cargo::Items(parcels), .. }) => {
-                (offered + parcels.len(), asks)
-            }
-            Some(MoveMessage::Ask { .. }) => (offered, asks + 1),
-            _ => (offered, asks),
-        });
+        for step in steps(packet) {
+            shared.update(|(offered, asks)| match step {
+                MoveMessage::Offer { cargo: Cargo::Items(parcels), .. } => {
+                    (offered + parcels.len(), asks)
+                }
+                MoveMessage::Ask { .. } => (offered, asks + 1),
+                _ => (offered, asks),
+            });
+        }
         false
     });
     counts
@@ -110,8 +112,8 @@ fn a_small_move_does_not_ask() {
 #[test]
 fn a_storm_ends_though_asks_or_invitations_are_lost_and_every_leader_dies() {
     let lost: [fn(&Packet) -> bool; 2] = [
-        |packet| matches!(step(packet), Some(MoveMessage::Ask { .. })),
-        |packet| matches!(step(packet), Some(MoveMessage::Invite { .. })),
+        |packet| steps(packet).iter().any(|step| matches!(step, MoveMessage::Ask { .. })),
+        |packet| steps(packet).iter().any(|step| matches!(step, MoveMessage::Invite { .. })),
     ];
     for is_lost in lost {
         let mut shop = open(hashed());
@@ -126,6 +128,11 @@ fn a_storm_ends_though_asks_or_invitations_are_lost_and_every_leader_dies() {
         }
         shop.loses = Box::new(|_| false);
         shop.wait_until_ready();
+        shop.settle();
+        check_values(&mut shop);
+        // Offers end with their leader. What they didn't move, one more order moves.
+        let left = shop.locate(LARGE).iter().filter(|&&cell| cell != TARGET).count();
+        assert_eq!(storm(&mut shop), left);
         shop.settle();
         assert!(shop.locate(LARGE).iter().all(|&cell| cell == TARGET));
         check_values(&mut shop);

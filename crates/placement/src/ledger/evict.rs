@@ -46,7 +46,12 @@ impl Evictions {
             let strikes = before.strikes_at(seconds) + new_strikes;
             let terms =
                 Terms { moved_at_seconds: seconds, strikes, steps: 0, reads_per_second, ..before };
-            let plan = || Plan { target, reason: Reason::Evict, items: Vec::new() };
+            let plan = || Plan {
+                target,
+                reason: Reason::Evict,
+                items: Vec::new(),
+                gain_visits_per_second: 0.0,
+            };
             plans.entry(target).or_insert_with(plan).items.push((hash, terms.pack()));
         }
         plans.into_values().collect()

@@ -61,8 +61,15 @@ impl Ledger {
             }
             self.table.set_due(index, false);
             self.table.at(index).is_leaving = true;
-            let plan = || Plan { target, reason: Reason::Gather, items: Vec::new() };
-            plans.entry(target).or_insert_with(plan).items.push((hash, terms.pack()));
+            let plan = || Plan {
+                target,
+                reason: Reason::Gather,
+                items: Vec::new(),
+                gain_visits_per_second: 0.0,
+            };
+            let plan = plans.entry(target).or_insert_with(plan);
+            plan.items.push((hash, terms.pack()));
+            plan.gain_visits_per_second += terms.gain_per_read * terms.reads_per_second;
         }
         plans.into_values().collect()
     }

@@ -59,6 +59,8 @@ pub struct Plan {
     pub reason: Reason,
     /// The items, each with the mark that it is to have there.
     pub items: Vec<(KeyHash, Mark)>,
+    /// What they are expected to save together, once they have moved. Zero for an eviction.
+    pub gain_visits_per_second: f32,
 }
 
 /// What a ledger holds for one item, in visits.

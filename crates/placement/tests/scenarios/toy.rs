@@ -136,7 +136,7 @@ impl Toy {
         }
     }
 
-    fn carry_out(&mut self, source: CellId, Plan { target, reason, items }: Plan) {
+    fn carry_out(&mut self, source: CellId, Plan { target, reason, items, .. }: Plan) {
         let marks: Vec<_> = items.iter().map(|&(_, mark)| mark).collect();
         let is_admitted = self.ledgers[usize::from(target.0)].admits(self.now, reason, &marks);
         for (hash, mark) in items {

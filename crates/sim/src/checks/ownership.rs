@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
 use bytes::Bytes;
-use huddle_cell::{Cell, Inspection, MoveStep, OpenMove};
+use huddle_cell::{Cell, Inspection};
 use huddle_wire::control::CellStatus;
 use huddle_wire::{CellId, MoveId};
 use rustc_hash::FxBuildHasher;
@@ -18,7 +18,8 @@ use super::{Checked, Promise, ensure};
 /// A step of a move that some cell has just applied.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum MoveEvent {
-    Begin,
+    /// No log hears of this one: the server has just sent it.
+    Offer,
     Stage,
     Release,
     Cancel,
@@ -30,7 +31,7 @@ pub(crate) enum MoveEvent {
 impl MoveEvent {
     pub fn probe(self) -> &'static str {
         match self {
-            Self::Begin => "sim: a crash at Begin",
+            Self::Offer => "sim: a crash at Offer",
             Self::Stage => "sim: a crash at Stage",
             Self::Release => "sim: a crash at Release",
             Self::Cancel => "sim: a crash at Cancel",
@@ -52,7 +53,8 @@ pub(super) struct Ownership {
 struct View {
     applied: u64,
     keys: Vec<Inspection>,
-    open: Vec<OpenMove>,
+    released: Vec<MoveId>,
+    cancelled: u64,
     staged: Vec<MoveId>,
 }
 
@@ -72,7 +74,8 @@ impl Ownership {
         let view = View {
             applied: status.applied,
             keys: keys.iter().map(|key| cell.inspect(key)).collect(),
-            open: cell.open_moves().collect(),
+            released: cell.released_moves().collect(),
+            cancelled: cell.cancelled_moves(),
             staged: cell.staged_moves().collect(),
         };
         let digest = FxBuildHasher.hash_one((&view.keys, &view.staged, status.bytes, status.moved));
@@ -90,11 +93,10 @@ impl Ownership {
 
     fn check(&self, position: usize, key: &Bytes) -> Checked {
         let views = || self.latest.iter().map(|(&cell, view)| (cell, &view.keys[position]));
-        let was_released_to =
-            |cell, id| views().any(|(_, at)| at.released_by.contains(&(id, cell)));
+        let was_released = |id| views().any(|(_, at)| at.released_by.contains(&id));
         let owners: usize = views()
-            .map(|(cell, at)| {
-                let released = at.staged_by.iter().filter(|&&id| was_released_to(cell, id));
+            .map(|(_, at)| {
+                let released = at.staged_by.iter().filter(|&&id| was_released(id));
                 usize::from(at.owned.is_some()) + released.count()
             })
             .sum();
@@ -115,23 +117,21 @@ impl Ownership {
 
 impl View {
     fn step_since(&self, before: &Self) -> Option<MoveEvent> {
-        let changed = self.open.iter().find(|open| !before.open.contains(open));
         let is_repointed = |(new, old): (&Inspection, &Inspection)| {
             new.is_home
                 && old.pointer.is_some()
                 && new.pointer.is_some()
                 && new.pointer != old.pointer
         };
-        match changed.map(|open| open.step) {
-            Some(MoveStep::Begun) => Some(MoveEvent::Begin),
-            Some(MoveStep::Released) => Some(MoveEvent::Release),
-            Some(MoveStep::Cancelled) => Some(MoveEvent::Cancel),
-            None if self.staged.len() > before.staged.len() => Some(MoveEvent::Stage),
-            None if self.staged.len() < before.staged.len() => Some(MoveEvent::Settle),
-            None if self.open.len() < before.open.len() => Some(MoveEvent::Close),
-            None => {
-                self.keys.iter().zip(&before.keys).any(is_repointed).then_some(MoveEvent::Repoint)
-            }
-        }
+        let has_new = |new: &[MoveId], old: &[MoveId]| new.iter().any(|id| !old.contains(id));
+        let steps = [
+            (MoveEvent::Release, has_new(&self.released, &before.released)),
+            (MoveEvent::Cancel, self.cancelled > before.cancelled),
+            (MoveEvent::Stage, has_new(&self.staged, &before.staged)),
+            (MoveEvent::Settle, has_new(&before.staged, &self.staged)),
+            (MoveEvent::Close, has_new(&before.released, &self.released)),
+            (MoveEvent::Repoint, self.keys.iter().zip(&before.keys).any(is_repointed)),
+        ];
+        steps.into_iter().find_map(|(step, was_applied)| was_applied.then_some(step))
     }
 }

@@ -30,7 +30,7 @@ impl World {
             };
             let status = node.status(now);
             let is_moving = node.cell().is_some_and(|cell| {
-                cell.open_moves().next().is_some() || cell.staged_moves().next().is_some()
+                cell.status(now).open_moves > 0 || cell.staged_moves().next().is_some()
             });
             let is_holding = status.cell.as_ref().is_some_and(|cell| cell.staged_bytes > 0);
             if !node.is_ready(now) || Some(status.map_version) != version || is_moving || is_holding

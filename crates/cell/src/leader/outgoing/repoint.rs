@@ -5,52 +5,66 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use huddle_wire::moves::{MoveMessage, Pointer};
-use huddle_wire::{CellId, KeyHash, Time};
+use huddle_wire::moves::MoveMessage;
+use huddle_wire::{CellId, KeyHash, MoveId, Time};
 use rustc_hash::FxHashMap;
 
-use super::retry::Retry;
 use crate::base::Base;
+use crate::leader::retry::Retry;
+use crate::state::{State, settled_pointer};
 
 const POINTERS_PER_MESSAGE_MAX: usize = 2048;
 
 #[derive(Debug, Default)]
-pub(super) struct Repointing {
+pub(in crate::leader) struct Repointing {
     /// By key and epoch.
     unconfirmed: BTreeMap<(Bytes, u64), News>,
     /// How many of those each move has.
-    counts: BTreeMap<u64, usize>,
+    counts: BTreeMap<MoveId, usize>,
+    /// Moves whose homes have all confirmed.
+    finished: Vec<MoveId>,
 }
 
 #[derive(Debug)]
 struct News {
-    move_index: u64,
-    pointer: Pointer,
+    id: MoveId,
     retry: Retry,
     /// Where a former home said that the slot went. It is tried once, ahead of the map.
     new_home: Option<CellId>,
 }
 
 impl Repointing {
-    pub fn add(&mut self, base: &Base, move_index: u64) {
-        for (key, pointer) in base.state.outgoing[&move_index].released() {
-            let news = News { move_index, pointer, retry: Retry::default(), new_home: None };
-            self.unconfirmed.insert((key.clone(), pointer.epoch), news);
-            *self.counts.entry(move_index).or_default() += 1;
+    /// Takes a move that its target has confirmed.
+    pub(super) fn add(&mut self, state: &State, id: MoveId) {
+        for (key, epoch) in &state.outgoing[&id].released {
+            // Where this cell is the home, the Release itself wrote the pointer.
+            if !state.slots.is_home(KeyHash::of(key).slot()) {
+                let news = News { id, retry: Retry::default(), new_home: None };
+                self.unconfirmed.insert((key.clone(), *epoch), news);
+                *self.counts.entry(id).or_default() += 1;
+            }
+        }
+        if !self.counts.contains_key(&id) {
+            self.finished.push(id);
         }
     }
 
-    pub fn is_done(&self, move_index: u64) -> bool {
-        !self.counts.contains_key(&move_index)
+    pub(super) fn take_finished(&mut self) -> Vec<MoveId> {
+        std::mem::take(&mut self.finished)
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.counts.is_empty() && self.finished.is_empty()
     }
 
     pub fn confirmed(&mut self, keys: Vec<(Bytes, u64)>) {
         for key in keys {
             let Some(news) = self.unconfirmed.remove(&key) else { continue };
-            let count = self.counts.get_mut(&news.move_index).expect("counted when added");
+            let count = self.counts.get_mut(&news.id).expect("counted when added");
             *count -= 1;
             if *count == 0 {
-                self.counts.remove(&news.move_index);
+                self.counts.remove(&news.id);
+                self.finished.push(news.id);
             }
         }
     }
@@ -64,7 +78,7 @@ impl Repointing {
         }
     }
 
-    pub fn send(&mut self, now: Time, base: &mut Base) {
+    pub(super) fn send(&mut self, now: Time, base: &mut Base) {
         let mut own = Vec::new();
         let mut batches: BTreeMap<CellId, (u32, Vec<_>)> = BTreeMap::new();
         for ((key, epoch), news) in &mut self.unconfirmed {
@@ -79,9 +93,9 @@ impl Repointing {
             let home = news.new_home.take().unwrap_or_else(|| base.home(hash));
             let (attempt, pointers) = batches.entry(home).or_default();
             if pointers.len() < POINTERS_PER_MESSAGE_MAX {
-                pointers.push((key.clone(), news.pointer));
+                pointers.push((key.clone(), settled_pointer(news.id.target, *epoch)));
                 *attempt = news.retry.sent.max(*attempt);
-                news.retry.note_sent(now);
+                news.retry.note_sent_lazily(now);
             }
         }
         self.confirmed(own);
@@ -91,7 +105,7 @@ impl Repointing {
             if attempt > 0 {
                 base.mail.doubt(&base.map, home, attempt);
             }
-            base.mail.send_lazily(now, home, MoveMessage::Repoint { pointers });
+            base.mail.send(home, MoveMessage::Repoint { pointers });
         }
     }
 }

@@ -6,7 +6,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use huddle_wire::{MoveId, Time};
+use huddle_wire::moves::OfferId;
+use huddle_wire::{CellId, Time};
+
+/// A source, and the offer that it wants to send.
+type Ask = (CellId, OfferId);
 
 /// Nobody joins a queue that would take longer than this, or that has this many in it.
 const WAIT_MAX: Duration = Duration::from_secs(1);
@@ -17,14 +21,14 @@ const LATENESS: Duration = Duration::from_millis(2);
 #[derive(Debug, Default)]
 pub(super) struct Invitations {
     /// Each with the time that its bytes take at the inbound rate.
-    queue: VecDeque<(MoveId, Duration)>,
+    queue: VecDeque<(Ask, Duration)>,
     queue_span: Duration,
     next_at: Time,
 }
 
 impl Invitations {
-    /// Gives a move a place in the queue, unless it has one. False if there is none to give.
-    pub fn join(&mut self, now: Time, id: MoveId, span: Duration) -> bool {
+    /// Gives an offer a place in the queue, unless it has one. False if there is none to give.
+    pub fn join(&mut self, now: Time, id: Ask, span: Duration) -> bool {
         if self.queue.iter().any(|&(queued, _)| queued == id) {
             return true;
         }
@@ -38,8 +42,8 @@ impl Invitations {
         has_place
     }
 
-    /// The move whose turn has come.
-    pub fn take_due(&mut self, now: Time) -> Option<MoveId> {
+    /// The offer whose turn has come.
+    pub fn take_due(&mut self, now: Time) -> Option<Ask> {
         let (id, span) = self.queue.pop_front_if(|_| self.next_at <= now)?;
         self.queue_span -= span;
         self.next_at = if now - self.next_at > LATENESS { now } else { self.next_at } + span;

@@ -1,0 +1,171 @@
+//! The target's side of moves, and the home's.
+//!
+//! `admission` decides which offers are staged. From its Stage on, a move is this cell's to finish:
+//! it asks the source for a Release until it has the verdict, and then settles. The offers of all
+//! sources share rounds, so a set that comes from 75 cells is staged and adopted in a few entries.
+//!
+//! It speaks from applied state only, so what it says survives its crash, and a new leader resumes
+//! from the state alone.
+
+mod admission;
+mod invitations;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use huddle_wire::limits::QUALIFIED_KEY_BYTES_MAX;
+use huddle_wire::moves::{MoveMessage, OfferId, Pointer, Verdict};
+use huddle_wire::{CellId, CellStage, KeyHash, Time, probe};
+
+use super::retry::{Alarm, Retry};
+use crate::base::Base;
+use crate::round::Pace;
+use crate::state::{State, Step};
+pub(super) use admission::{Admission, share_bytes};
+
+/// No real epoch comes near this. One above it is refused, so that the next can't overflow.
+const EPOCH_MAX: u64 = u64::MAX / 2;
+
+/// The moves to this cell, from their admission to their Settle.
+#[derive(Debug)]
+pub(super) struct Arrivals {
+    /// Offers whose Stage is on its way through the log.
+    staging: BTreeMap<(CellId, OfferId), Pace>,
+    /// Moves that are staged, by number.
+    staged: BTreeMap<u64, Arrival>,
+    /// The offers of those moves.
+    staged_offers: BTreeSet<(CellId, OfferId)>,
+    alarm: Alarm,
+}
+
+#[derive(Debug)]
+struct Arrival {
+    source: CellId,
+    offer: OfferId,
+    pace: Pace,
+    /// When to ask for the verdict again. None once the Settle is on its way through the log.
+    retry: Option<Retry>,
+}
+
+impl Arrivals {
+    pub fn resume(now: Time, state: &State) -> Self {
+        let (staging, staged, staged_offers) = Default::default();
+        let mut arrivals = Self { staging, staged, staged_offers, alarm: Alarm::OFF };
+        for (&number, incoming) in &state.incoming {
+            probe::hit("cell: a new leader resumed a staged move");
+            let (source, offer, retry) = (incoming.source, incoming.offer, Some(Retry::default()));
+            arrivals.insert(number, Arrival { source, offer, pace: Pace::Ordered, retry });
+            arrivals.alarm.ring_by(now);
+        }
+        arrivals
+    }
+
+    fn insert(&mut self, number: u64, arrival: Arrival) {
+        self.staged_offers.insert((arrival.source, arrival.offer));
+        self.staged.insert(number, arrival);
+    }
+
+    /// Whether the offer has been admitted already, so that a repeat of it needs no answer.
+    fn has_admitted(&self, source: CellId, offer: OfferId) -> bool {
+        self.staging.contains_key(&(source, offer)) || self.staged_offers.contains(&(source, offer))
+    }
+
+    /// The offer's Stage has been applied. `number` is its move's, unless nothing fitted.
+    pub fn staged(
+        &mut self,
+        now: Time,
+        base: &mut Base,
+        (source, offer): (CellId, OfferId),
+        number: Option<u64>,
+    ) {
+        let pace = self.staging.remove(&(source, offer)).unwrap_or(Pace::Ordered);
+        let Some(number) = number else { return admission::decline(base, source, offer) };
+        let mut retry = Retry::default();
+        ask_for_release(now, base, number, &mut retry);
+        self.alarm.ring_by(retry.at);
+        self.insert(number, Arrival { source, offer, pace, retry: Some(retry) });
+    }
+
+    /// Takes a source's verdict.
+    pub fn settle(
+        &mut self,
+        now: Time,
+        base: &mut Base,
+        source: CellId,
+        number: u64,
+        verdict: Verdict,
+    ) {
+        let Some(arrival) = self.staged.get_mut(&number) else {
+            // A number that this leader has not reached yet is a later leader's to confirm.
+            if number <= base.state.totals.moves_staged
+                && !base.state.incoming.contains_key(&number)
+            {
+                base.mail.send(source, MoveMessage::Settled { number });
+            }
+            return;
+        };
+        if arrival.source == source && is_well_formed(&verdict) && arrival.retry.take().is_some() {
+            base.add_step(now, Step::Settle { number, verdict }, arrival.pace);
+        }
+    }
+
+    /// The move's Settle has been applied.
+    pub fn settled(&mut self, now: Time, base: &mut Base, number: u64) {
+        let Some(Arrival { source, offer, pace, .. }) = self.staged.remove(&number) else { return };
+        self.staged_offers.remove(&(source, offer));
+        base.mail.confirm(now, source, MoveMessage::Settled { number }, pace);
+    }
+
+    /// Asks again for the verdicts that have not come.
+    pub fn advance(&mut self, now: Time, base: &mut Base) {
+        if now < self.alarm.at() {
+            return;
+        }
+        // The recovery from a source's loss drops its moves without a Settle.
+        for (_, gone) in self.staged.extract_if(.., |it, _| !base.state.incoming.contains_key(it)) {
+            self.staged_offers.remove(&(gone.source, gone.offer));
+        }
+        for (&number, arrival) in &mut self.staged {
+            let Some(retry) = arrival.retry.as_mut().filter(|it| it.at <= now) else { continue };
+            // A cell is removed only once all that it released has been confirmed. This wasn't.
+            if base.stage_of(arrival.source) == Some(CellStage::Removed) {
+                probe::hit("cell: a removed cell's offer was dropped");
+                arrival.retry = None;
+                let step = Step::Settle { number, verdict: Verdict::CANCELLED };
+                base.add_step(now, step, Pace::Ordered);
+            } else {
+                base.mail.doubt(&base.map, arrival.source, retry.sent);
+                ask_for_release(now, base, number, retry);
+            }
+        }
+        self.alarm.reset(now, self.staged.values().filter_map(|arrival| arrival.retry));
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        if self.staged.is_empty() { Time::NEVER } else { self.alarm.at() }
+    }
+}
+
+fn ask_for_release(now: Time, base: &mut Base, number: u64, retry: &mut Retry) {
+    let (request, claim) = base.state.release_request(number);
+    base.mail.send(base.state.incoming[&number].source, MoveMessage::Staged { request, claim });
+    retry.note_sent(now);
+}
+
+fn is_well_formed(verdict: &Verdict) -> bool {
+    let Verdict::Slots(directory) = verdict else { return true };
+    let belongs = |key: &[u8]| {
+        key.len() <= QUALIFIED_KEY_BYTES_MAX && directory.slots.contains(KeyHash::of(key).slot())
+    };
+    let is_run = directory.slots.first <= directory.slots.last;
+    let can_rise = directory.epoch_floor <= EPOCH_MAX && directory.hands <= u32::MAX / 2;
+    is_run && can_rise && directory.pointers.iter().all(|(key, _)| belongs(key))
+}
+
+/// Takes news of items whose home this cell is.
+pub(super) fn repoint(now: Time, base: &mut Base, source: CellId, pointers: Vec<(Bytes, Pointer)>) {
+    if base.may_add_steps() && pointers.iter().all(|(key, _)| key.len() <= QUALIFIED_KEY_BYTES_MAX)
+    {
+        base.add_step(now, Step::Repoint { source, pointers }, base.tidying_pace(source));
+    }
+}

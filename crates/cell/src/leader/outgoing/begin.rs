@@ -1,0 +1,208 @@
+//! Beginning moves, whoever wants them, and booking how each one ended.
+//!
+//! Invariant: every item that `begin` is given either leaves or is reported as having stayed.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_wire::moves::{Handover, OfferId, Size};
+use huddle_wire::policy::{Mark, Reason};
+use huddle_wire::{CellId, KeyHash, Time, probe};
+
+use super::offers::{Offer, Shipment};
+use crate::base::Base;
+use crate::leader::Leader;
+use crate::proposal::Asker;
+use crate::round::Pace;
+use crate::state::{ItemKey, Outgoing, State};
+
+/// A move stops growing at either size, because reads wait while one of its steps is applied.
+/// Measured (journal/storms.md).
+pub(in crate::leader) const MOVE_ITEMS_MAX: usize = 128;
+const MOVE_BYTES: u64 = 32 << 10;
+/// While some cell is down, moves that need it pile up. At this many, no more begin. Derived: a
+/// move stays open for up to 4 s, and a cell may begin 2,000 a second.
+const OPEN_MOVES_MAX: usize = 8192;
+/// An item that is written all the time never survives a move, and would hold up a drain for ever.
+/// So once a draining cell has failed to move items, it turns their writes away for up to this long.
+const FREEZE_MAX: Duration = Duration::from_millis(500);
+
+/// Where some items go, and why.
+#[derive(Clone, Copy, Debug)]
+pub(in crate::leader) struct Route {
+    pub target: CellId,
+    pub reason: Reason,
+    /// The visits a second that queries pay until the items have arrived.
+    pub rent_per_second: f32,
+    /// The operator who waits for them.
+    pub order: Option<Asker>,
+}
+
+impl Route {
+    /// For items that no ledger chose.
+    pub fn unpriced(target: CellId, reason: Reason, order: Option<Asker>) -> Self {
+        Self { target, reason, rent_per_second: 0.0, order }
+    }
+
+    pub(super) fn pace(self) -> Pace {
+        Pace::of(self.reason, self.rent_per_second)
+    }
+}
+
+/// How much more may set out.
+pub(in crate::leader) struct Allowance {
+    pub items: usize,
+    bytes: u64,
+}
+
+impl Allowance {
+    /// Counts one more item, unless the allowance is used up. The last may be of any size.
+    pub fn take(&mut self, bytes: u64) -> bool {
+        let is_left = self.items > 0 && self.bytes > 0;
+        if is_left {
+            self.items -= 1;
+            self.bytes = self.bytes.saturating_sub(bytes);
+        }
+        is_left
+    }
+}
+
+impl Leader {
+    /// What may set out now.
+    pub(in crate::leader) fn allowance(&self, base: &Base) -> Allowance {
+        let bytes = self.in_flight.room_bytes();
+        // Permits that are on their way back to the coordinator would be gone by the Release.
+        let may_spend = bytes > 0 && !self.upkeep.is_proposing && may_begin(self, base);
+        let permits = if may_spend { self.free_permits(base) } else { 0 };
+        let places = OPEN_MOVES_MAX.saturating_sub(self.open_moves(base));
+        Allowance { items: self.turn_items_max.min(places).min(permits as usize), bytes }
+    }
+
+    /// The moves from this cell that have been offered and have not closed.
+    pub fn open_moves(&self, base: &Base) -> usize {
+        self.offers.len() + self.deciding.len() + base.state.outgoing.len()
+    }
+
+    /// Makes as many offers as `items` need, and returns how many. The items are owned, not in
+    /// flight, and within the allowance.
+    pub(in crate::leader) fn begin(
+        &mut self,
+        now: Time,
+        base: &mut Base,
+        route: Route,
+        items: Vec<(Bytes, Mark)>,
+    ) -> u32 {
+        let insists =
+            route.reason == Reason::Homing && base.is_draining() && self.homing.has_failed();
+        let frozen_until = if insists { now + FREEZE_MAX } else { Time::ZERO };
+        let rent_per_item = route.rent_per_second / items.len().max(1) as f32;
+        let mut begun = 0;
+        for (items, sizes) in split(base, items) {
+            let (hashes, size) = (hashes(&items), Size::of(sizes));
+            if route.target == base.state.id || self.in_flight.room_bytes() == 0 {
+                self.stayed(now, route, &hashes);
+                continue;
+            }
+            self.in_flight.insert(&hashes, size.bytes, frozen_until);
+            let route = Route { rent_per_second: rent_per_item * items.len() as f32, ..route };
+            let offer = Offer { route, shipment: Shipment::Items(items), size };
+            if insists && base.replica.applied() < base.replica.last_index() {
+                self.offers.make_after_writes(base, offer);
+            } else {
+                self.offers.make(now, base, offer);
+            }
+            self.upkeep.permits_idle_since = None;
+            begun += 1;
+        }
+        begun
+    }
+
+    pub(in crate::leader) fn begin_handover(
+        &mut self,
+        now: Time,
+        base: &mut Base,
+        target: CellId,
+        handover: Handover,
+    ) {
+        let route = Route::unpriced(target, Reason::Homing, None);
+        let offer = Offer { route, shipment: Shipment::Slots(handover), size: Size::default() };
+        self.offers.make(now, base, offer);
+    }
+
+    pub(in crate::leader) fn declined(&mut self, now: Time, target: CellId, id: OfferId) {
+        if let Some(offer) = self.offers.take(target, id) {
+            self.orders.stay_away(now, target);
+            self.offer_ended(now, &offer, None);
+        }
+    }
+
+    pub(in crate::leader) fn repeat_offers(&mut self, now: Time, base: &mut Base) {
+        for offer in self.offers.advance(now, base) {
+            probe::hit("cell: an offer was given up");
+            self.offer_ended(now, &offer, None);
+        }
+    }
+
+    /// Books the end of an offer. `outgoing` is what it released, if anything.
+    pub(super) fn offer_ended(&mut self, now: Time, offer: &Offer, outgoing: Option<&Outgoing>) {
+        let mut stayed = hashes(offer.items());
+        self.in_flight.remove(&stayed, offer.size.bytes);
+        let released = outgoing.map_or(&[][..], |outgoing| &outgoing.released);
+        for hash in released.iter().map(|(key, _)| KeyHash::of(key)) {
+            self.ledger.departed(hash);
+            stayed.retain(|&other| other != hash);
+        }
+        self.stayed(now, offer.route, &stayed);
+        match (&offer.shipment, offer.route.reason) {
+            (Shipment::Slots(_), _) => self.homing.handover_ended(now, outgoing.is_some()),
+            (_, Reason::Homing) => self.homing.items_ended(now, outgoing.is_some()),
+            _ => {}
+        }
+        match (offer.route.order, outgoing) {
+            // The operator is answered once the target has confirmed.
+            (Some(asker), Some(_)) => self.orders.count_moved(asker, released.len() as u32),
+            (Some(asker), None) => self.orders.move_ended(asker),
+            (None, _) => {}
+        }
+    }
+
+    fn stayed(&mut self, now: Time, route: Route, items: &[KeyHash]) {
+        if !items.is_empty() && matches!(route.reason, Reason::Gather | Reason::Evict) {
+            self.ledger.move_failed(now, route.target, items);
+        }
+    }
+}
+
+pub(in crate::leader) fn may_begin(leader: &Leader, base: &Base) -> bool {
+    !base.map.settings.moves_paused
+        && !base.state.totals.recovery.is_under_way()
+        && leader.open_moves(base) < OPEN_MOVES_MAX
+        && base.may_add_steps()
+}
+
+fn hashes(items: &[(Bytes, Mark)]) -> Vec<KeyHash> {
+    items.iter().map(|(key, _)| KeyHash::of(key)).collect()
+}
+
+/// The items of one move, and what each counts toward capacity.
+type Slice = (Vec<(Bytes, Mark)>, Vec<u64>);
+
+/// Cuts items into moves of bounded size.
+fn split(base: &Base, items: Vec<(Bytes, Mark)>) -> Vec<Slice> {
+    let mut moves: Vec<Slice> = Vec::new();
+    let mut bytes = 0;
+    for (key, mark) in items {
+        if bytes >= MOVE_BYTES || moves.last().is_none_or(|(last, _)| last.len() >= MOVE_ITEMS_MAX)
+        {
+            moves.push(Slice::default());
+            bytes = 0;
+        }
+        let (items, sizes) = moves.last_mut().expect("pushed just above");
+        let header = State::header(base.replica.table(), ItemKey::new(&key));
+        let item_bytes = header.map_or(0, |header| header.charge_bytes(&key));
+        bytes += item_bytes;
+        items.push((key, mark));
+        sizes.push(item_bytes);
+    }
+    moves
+}

@@ -1,0 +1,106 @@
+//! Finishes the moves that have released something: the target confirms, the homes confirm, and
+//! then the move is closed.
+//!
+//! Queries gain nothing from any of this, so it is done for all moves at once, at a slow tick. It
+//! is never given up while the target exists, and a new leader resumes it from the state alone.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use huddle_wire::{CellStage, MoveId, Time, probe};
+
+use super::releases::send_verdict;
+use super::repoint::Repointing;
+use crate::base::Base;
+use crate::leader::retry::Retry;
+use crate::proposal::Asker;
+use crate::round::Pace;
+use crate::state::{State, Step};
+
+/// Guessed. A longer tick puts more items in each frame to a home, and keeps more moves open.
+const TICK: Duration = Duration::from_millis(500);
+/// A drain ends only when its moves have closed, so a draining cell doesn't wait as long. Guessed.
+const DRAINING_TICK: Duration = Duration::from_millis(50);
+
+#[derive(Debug, Default)]
+pub(in crate::leader) struct Closing {
+    /// Moves that the target has not confirmed, each with the operator who waits for it.
+    unsettled: BTreeMap<MoveId, (Retry, Option<Asker>)>,
+    pub repointing: Repointing,
+    tick_at: Time,
+    orders_settled: Vec<Asker>,
+}
+
+impl Closing {
+    pub fn resume(state: &State) -> Self {
+        let unsettled = state.outgoing.keys().map(|&id| {
+            probe::hit("cell: a new leader resumed a move");
+            (id, (Retry::default(), None))
+        });
+        Self { unsettled: unsettled.collect(), ..Self::default() }
+    }
+
+    /// The verdict of a move has just been sent for the first time.
+    pub(super) fn add(&mut self, now: Time, base: &Base, id: MoveId, order: Option<Asker>) {
+        let mut retry = Retry::default();
+        retry.note_sent_lazily(now);
+        if self.poll_timeout() == Time::NEVER {
+            self.tick_at = now + tick(base);
+        }
+        self.unsettled.insert(id, (retry, order));
+    }
+
+    /// The target has confirmed the verdict.
+    pub fn settled(&mut self, now: Time, base: &mut Base, id: MoveId) {
+        let Some((_, order)) = self.unsettled.remove(&id) else { return };
+        self.orders_settled.extend(order);
+        if base.state.outgoing[&id].is_handover() {
+            // The next handover waits for this one to close.
+            base.add_step(now, Step::Close(vec![id]), Pace::Now);
+        } else {
+            self.repointing.add(&base.state, id);
+        }
+    }
+
+    /// For each ordered move that has ended since the last call, the operator who waits for it.
+    pub fn take_orders_settled(&mut self) -> Vec<Asker> {
+        std::mem::take(&mut self.orders_settled)
+    }
+
+    pub fn advance(&mut self, now: Time, base: &mut Base) {
+        if now < self.poll_timeout() {
+            return;
+        }
+        self.tick_at = now + tick(base);
+        self.repeat_verdicts(now, base);
+        self.repointing.send(now, base);
+        let finished = self.repointing.take_finished();
+        if !finished.is_empty() {
+            base.add_step(now, Step::Close(finished), base.tidying_pace(base.state.id));
+        }
+    }
+
+    fn repeat_verdicts(&mut self, now: Time, base: &mut Base) {
+        let mut without_target = Vec::new();
+        for (&id, (retry, _)) in self.unsettled.iter_mut().filter(|(_, it)| it.0.at <= now) {
+            // A cell is removed only once it has sealed itself with nothing staged.
+            if base.stage_of(id.target) == Some(CellStage::Removed) {
+                without_target.push(id);
+                continue;
+            }
+            base.mail.doubt(&base.map, id.target, retry.sent);
+            send_verdict(base, id, base.state.outgoing[&id].verdict.clone());
+            retry.note_sent_lazily(now);
+        }
+        without_target.into_iter().for_each(|id| self.settled(now, base, id));
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        let is_idle = self.unsettled.is_empty() && self.repointing.is_idle();
+        if is_idle { Time::NEVER } else { self.tick_at }
+    }
+}
+
+fn tick(base: &Base) -> Duration {
+    if base.is_draining() { DRAINING_TICK } else { TICK }
+}

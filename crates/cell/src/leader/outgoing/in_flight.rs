@@ -1,0 +1,48 @@
+//! The items in this leader's offers, from the offer to its verdict. Each holds one permit.
+
+use huddle_wire::{KeyHash, Time};
+use rustc_hash::FxHashMap;
+
+/// No move begins while this much is on offer. Derived: every offer may be repeated in one turn,
+/// and a link must be able to queue them all.
+const BYTES_MAX: u64 = 8 << 20;
+
+#[derive(Debug, Default)]
+pub(crate) struct InFlight {
+    /// Until when each item's writes are turned away.
+    items: FxHashMap<KeyHash, Time>,
+    /// More than `items` holds, if keys share a hash.
+    count: usize,
+    bytes: u64,
+}
+
+impl InFlight {
+    pub(super) fn insert(&mut self, hashes: &[KeyHash], bytes: u64, frozen_until: Time) {
+        self.items.extend(hashes.iter().map(|&hash| (hash, frozen_until)));
+        self.count += hashes.len();
+        self.bytes += bytes;
+    }
+
+    pub(super) fn remove(&mut self, hashes: &[KeyHash], bytes: u64) {
+        hashes.iter().for_each(|hash| _ = self.items.remove(hash));
+        self.count -= hashes.len();
+        self.bytes -= bytes;
+    }
+
+    pub fn contains(&self, hash: KeyHash) -> bool {
+        self.items.contains_key(&hash)
+    }
+
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    pub(super) fn room_bytes(&self) -> u64 {
+        BYTES_MAX.saturating_sub(self.bytes)
+    }
+
+    /// Whether a write to the item should be turned away, so that its move can end.
+    pub fn is_frozen(&self, now: Time, hash: KeyHash) -> bool {
+        self.items.get(&hash).is_some_and(|&frozen_until| now < frozen_until)
+    }
+}

@@ -1,0 +1,183 @@
+//! The offers that this leader has made, and that no target has yet asked to have released.
+//!
+//! Receiving values costs a target whether or not it takes them. So only a few go uninvited, which
+//! is enough for most moves. For the rest this cell asks first, and offers when its turn comes.
+//!
+//! An offer promises nothing, and may be given up at any time.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_store::Table;
+use huddle_wire::moves::{Cargo, Handover, MoveMessage, OfferId, Parcel, Size};
+use huddle_wire::policy::Mark;
+use huddle_wire::{CellId, CellStage, Time, probe};
+
+use super::Route;
+use crate::base::Base;
+use crate::leader::incoming::share_bytes;
+use crate::leader::retry::{Alarm, Retry};
+use crate::state::{ItemKey, State};
+
+/// After this many unanswered tries an offer is given up, which frees its permits. Guessed.
+const TRIES_MAX: u32 = 5;
+/// The most that one target is sent uninvited in one period, however large this cell's share of it
+/// is. Measured (journal/storms.md).
+const UNINVITED_BYTES_MAX: u64 = 16 << 10;
+const UNINVITED_PERIOD: Duration = Duration::from_millis(100);
+
+#[derive(Debug)]
+pub(in crate::leader) struct Offers {
+    open: BTreeMap<OfferId, (Offer, Progress)>,
+    /// Offers that are made once the entry with this index is applied.
+    held: VecDeque<(u64, Offer)>,
+    last_id: OfferId,
+    alarm: Alarm,
+    /// What has been offered to each target in the period that ends at `period_ends_at`.
+    period_bytes: BTreeMap<CellId, u64>,
+    period_ends_at: Time,
+}
+
+/// What a leader wants to send to another cell.
+#[derive(Debug)]
+pub(super) struct Offer {
+    pub route: Route,
+    pub shipment: Shipment,
+    pub size: Size,
+}
+
+#[derive(Debug)]
+pub(super) enum Shipment {
+    /// Each key with the mark that it is to have at the target.
+    Items(Vec<(Bytes, Mark)>),
+    Slots(Handover),
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Progress {
+    retry: Retry,
+    awaits_invitation: bool,
+}
+
+impl Offer {
+    pub fn items(&self) -> &[(Bytes, Mark)] {
+        match &self.shipment {
+            Shipment::Items(items) => items,
+            Shipment::Slots(_) => &[],
+        }
+    }
+
+    fn message(&self, id: OfferId, table: &dyn Table) -> MoveMessage {
+        let cargo = match &self.shipment {
+            Shipment::Slots(handover) => Cargo::Slots(*handover),
+            Shipment::Items(items) => Cargo::Items(parcels(table, items)),
+        };
+        let Route { reason, rent_per_second, .. } = self.route;
+        MoveMessage::Offer { offer: id, reason, rent_per_second, cargo }
+    }
+}
+
+/// Those of the items that are still owned, as they are now.
+fn parcels(table: &dyn Table, items: &[(Bytes, Mark)]) -> Vec<Parcel> {
+    let parcel = |(key, mark): &(Bytes, Mark)| {
+        Some(State::record(table, ItemKey::new(key))?.owned()?.into_parcel(key.clone(), *mark))
+    };
+    items.iter().filter_map(parcel).collect()
+}
+
+impl Offers {
+    /// Ids start from the term, so that an answer to an earlier leader matches nothing.
+    pub fn new(term: u64) -> Self {
+        Self {
+            open: BTreeMap::new(),
+            held: VecDeque::new(),
+            last_id: OfferId(term << 32),
+            alarm: Alarm::OFF,
+            period_bytes: BTreeMap::new(),
+            period_ends_at: Time::ZERO,
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.open.len() + self.held.len()
+    }
+
+    /// Makes an offer once the writes that are in the log now have been applied.
+    pub(super) fn make_after_writes(&mut self, base: &Base, offer: Offer) {
+        self.held.push_back((base.replica.last_index(), offer));
+    }
+
+    pub(super) fn make(&mut self, now: Time, base: &mut Base, offer: Offer) {
+        self.last_id.0 = self.last_id.0.wrapping_add(1);
+        let awaits_invitation = !self.goes_uninvited(now, base, offer.route.target, offer.size);
+        let mut progress = Progress { retry: Retry::default(), awaits_invitation };
+        send(now, base, self.last_id, &offer, &mut progress);
+        self.alarm.ring_by(progress.retry.at);
+        self.open.insert(self.last_id, (offer, progress));
+    }
+
+    /// Counts a new offer toward what its target may be sent uninvited, and says whether it fits.
+    /// All cells together then send no more than the inbound rate.
+    fn goes_uninvited(&mut self, now: Time, base: &Base, target: CellId, size: Size) -> bool {
+        if now >= self.period_ends_at {
+            self.period_bytes.clear();
+            self.period_ends_at = now + UNINVITED_PERIOD;
+        }
+        let bytes = self.period_bytes.entry(target).or_default();
+        *bytes += size.bytes;
+        size.bytes == 0 || *bytes <= share_bytes(base).min(UNINVITED_BYTES_MAX)
+    }
+
+    pub fn invited(&mut self, base: &mut Base, target: CellId, id: OfferId) {
+        if let Some((offer, progress)) = self.open.get_mut(&id)
+            && offer.route.target == target
+            && std::mem::take(&mut progress.awaits_invitation)
+        {
+            probe::hit("cell: an offer was invited");
+            base.mail.send(target, offer.message(id, base.replica.table()));
+        }
+    }
+
+    /// Removes an offer that `target` has answered.
+    pub(super) fn take(&mut self, target: CellId, id: OfferId) -> Option<Offer> {
+        self.open.get(&id).filter(|(offer, _)| offer.route.target == target)?;
+        self.open.remove(&id).map(|(offer, _)| offer)
+    }
+
+    /// Repeats the offers that have had no answer, and returns those that it gives up.
+    pub(super) fn advance(&mut self, now: Time, base: &mut Base) -> Vec<Offer> {
+        while let Some((_, offer)) = self.held.pop_front_if(|it| it.0 <= base.replica.applied()) {
+            self.make(now, base, offer);
+        }
+        if now < self.alarm.at() {
+            return Vec::new();
+        }
+        let is_hopeless = |_: &OfferId, (offer, progress): &mut (Offer, Progress)| {
+            let is_gone = base.stage_of(offer.route.target) == Some(CellStage::Removed);
+            progress.retry.at <= now && (is_gone || progress.retry.sent >= TRIES_MAX)
+        };
+        let given_up: Vec<_> = self.open.extract_if(.., is_hopeless).map(|(_, it)| it.0).collect();
+        for (&id, (offer, progress)) in self.open.iter_mut().filter(|(_, it)| it.1.retry.at <= now)
+        {
+            base.mail.doubt(&base.map, offer.route.target, progress.retry.sent);
+            progress.awaits_invitation = offer.size.bytes > 0;
+            send(now, base, id, offer, progress);
+        }
+        self.alarm.reset(now, self.open.values().map(|(_, progress)| progress.retry));
+        given_up
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        if self.open.is_empty() { Time::NEVER } else { self.alarm.at() }
+    }
+}
+
+fn send(now: Time, base: &mut Base, id: OfferId, offer: &Offer, progress: &mut Progress) {
+    let message = match progress.awaits_invitation {
+        true => MoveMessage::Ask { offer: id, reason: offer.route.reason, size: offer.size },
+        false => offer.message(id, base.replica.table()),
+    };
+    base.mail.send(offer.route.target, message);
+    progress.retry.note_sent(now);
+}

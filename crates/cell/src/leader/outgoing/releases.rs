@@ -1,0 +1,99 @@
+//! Answers a target that has staged an offer and asks for its Release.
+//!
+//! The answer is always a verdict from applied state, so it survives this leader's crash. A request
+//! for an offer that this leader isn't making, because it gave up or another leader made it, is
+//! cancelled through the log like any other verdict.
+
+use std::collections::BTreeMap;
+
+use huddle_wire::limits::QUALIFIED_KEY_BYTES_MAX;
+use huddle_wire::moves::{Claim, MoveMessage, Request, Verdict};
+use huddle_wire::planted::{self, Bug};
+use huddle_wire::{MoveId, Time, probe};
+
+use super::offers::{Offer, Shipment};
+use crate::base::Base;
+use crate::leader::Leader;
+use crate::proposal::Purpose;
+use crate::round::Pace;
+use crate::state::{Command, Step};
+
+/// The moves whose Release is on its way through the log, each with the offer that it answers.
+#[derive(Debug, Default)]
+pub(in crate::leader) struct Deciding(BTreeMap<MoveId, Option<Offer>>);
+
+impl Deciding {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+}
+
+impl Leader {
+    pub(in crate::leader) fn decide(
+        &mut self,
+        now: Time,
+        base: &mut Base,
+        request: Request,
+        claim: Claim,
+    ) {
+        let id = request.id;
+        if let Some(verdict) = base.state.verdict(id) {
+            return send_verdict(base, id, verdict);
+        }
+        if self.deciding.0.contains_key(&id) {
+            if planted::is_on(Bug::CancelBeforeVerdict) {
+                send_verdict(base, id, Verdict::CANCELLED);
+            }
+            return;
+        }
+        if !base.may_add_steps() {
+            return;
+        }
+        let offer = self.offers.take(id.target, request.offer);
+        let pace = offer.as_ref().map_or(Pace::Ordered, |offer| offer.route.pace());
+        let items = match (offer.as_ref().map(|offer| &offer.shipment), claim) {
+            (Some(Shipment::Slots(offered)), Claim::Slots(handover))
+                if *offered == handover
+                    && base
+                        .propose(&Command::ReleaseSlots { request, handover }, Purpose::Moves)
+                        .is_ok() =>
+            {
+                self.deciding.0.insert(id, offer);
+                return;
+            }
+            (Some(Shipment::Items(offered)), Claim::Items(items))
+                if items.len() <= offered.len()
+                    && items.iter().all(|(key, _)| key.len() <= QUALIFIED_KEY_BYTES_MAX) =>
+            {
+                items
+            }
+            _ => {
+                probe::hit("cell: a request for an offer that has ended was cancelled");
+                Vec::new()
+            }
+        };
+        base.add_step(
+            now,
+            Step::Release { request, items, granted_total: self.granted_total },
+            pace,
+        );
+        self.deciding.0.insert(id, offer);
+    }
+
+    /// The move's verdict has just been applied.
+    pub(in crate::leader) fn decided(&mut self, now: Time, base: &mut Base, id: MoveId) {
+        let verdict = base.state.verdict(id).expect("it was just decided");
+        let offer = self.deciding.0.remove(&id).flatten();
+        if verdict != Verdict::CANCELLED {
+            self.closing.add(now, base, id, offer.as_ref().and_then(|offer| offer.route.order));
+        }
+        send_verdict(base, id, verdict);
+        if let Some(offer) = offer {
+            self.offer_ended(now, &offer, base.state.outgoing.get(&id));
+        }
+    }
+}
+
+pub(super) fn send_verdict(base: &mut Base, id: MoveId, verdict: Verdict) {
+    base.mail.send(id.target, MoveMessage::Settle { number: id.number, verdict });
+}

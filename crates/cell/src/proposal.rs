@@ -1,0 +1,25 @@
+//! Why a replica proposed an entry, and so what it must do once that entry is applied.
+
+use huddle_wire::{ConnectionId, RequestId};
+
+use crate::leader::RecoveryErrand;
+
+/// Somebody who waits for an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Asker {
+    pub connection: ConnectionId,
+    pub id: RequestId,
+}
+
+/// Why this replica proposed an entry.
+#[derive(Debug)]
+pub(crate) enum Purpose {
+    /// A writer is owed an answer, even if this replica stops leading.
+    Write(Asker),
+    /// Other cells are owed answers, while this replica leads. They ask the next leader again.
+    Moves,
+    /// The leader keeps the log in step with the map.
+    Upkeep,
+    /// The cell is recovering from another cell's loss.
+    Recovery(RecoveryErrand),
+}
