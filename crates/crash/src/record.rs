@@ -202,16 +202,23 @@ fn perform(call: &Call, fate: Fate) -> io::Result<i64> {
     }
 }
 
-/// Known only for writes at an offset. Of other writes, the model assumes the worst.
+/// Where a call that has just been performed wrote. For a copy, the model goes by the bytes alone.
 fn written_range(call: &Call, written_bytes: i64) -> Option<Range<usize>> {
-    let (start, has_offset) = (call.arguments[3] as usize, [libc::SYS_pwrite64, libc::SYS_pwritev]);
-    has_offset.contains(&call.number).then(|| start..start + written_bytes as usize)
+    let start = match call.number {
+        libc::SYS_pwrite64 | libc::SYS_pwritev => call.arguments[3] as i64,
+        // SAFETY: this only reads a descriptor's position.
+        libc::SYS_write | libc::SYS_writev => unsafe {
+            libc::lseek(call.arguments[0] as i32, 0, libc::SEEK_CUR) - written_bytes
+        },
+        _ => return None,
+    };
+    Some(start as usize..(start + written_bytes) as usize)
 }
 
 #[cfg(test)]
 mod tests {
     use std::fs::File;
-    use std::os::unix::fs::FileExt;
+    use std::io::Write;
 
     use super::*;
 
@@ -242,7 +249,7 @@ mod tests {
         let write = |root: &Path| {
             let path = root.join("file");
             let file = File::options().create(true).truncate(false).write(true).open(path)?;
-            file.write_all_at(b"bytes", 0).and_then(|()| file.sync_all())
+            (&file).write_all(b"bytes").and_then(|()| file.sync_all())
         };
         let failed = record(&Files::default(), write, |operation, _| match operation.kind {
             Kind::Sync => Fate::Fail(libc::EIO),

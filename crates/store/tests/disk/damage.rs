@@ -178,6 +178,16 @@ fn a_kept_disk_outlasts_damaged_replacements_and_the_loss_of_its_seat() {
     assert!(Files::read(folder.path()).0 == files.0);
 }
 
+#[test]
+fn records_behind_damage_in_the_newest_log_file_are_not_destroyed() {
+    let (mut files, log, _) = used_disk(3);
+    files.0.get_mut(Path::new("current/log/0000000000000001.raftlog")).unwrap()[150_000] ^= 1;
+    let folder = files.write();
+    assert!(matches!(open(folder.path()), Err(DiskError::Damaged(_))));
+    let cut = fs::read(folder.path().join("current/log/last-cut")).unwrap();
+    assert!(cut.windows(100_000).any(|bytes| bytes == log.entries[2].command));
+}
+
 /// Gives the disk up, and salvages it as if its table had applied the log through `index`.
 fn salvaged<const INDEX: u64>(files: &Files) -> Result<(LogContents, Pairs), DiskError> {
     let folder = files.write();
