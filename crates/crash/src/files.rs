@@ -38,12 +38,6 @@ pub(crate) enum Node {
     Folder { history: Vec<Arc<Names>> },
 }
 
-/// How much of what was not synced a power loss keeps.
-enum Kept<'a> {
-    Nothing,
-    AtRandom(&'a mut SmallRng),
-}
-
 impl Default for Files {
     /// One empty folder.
     fn default() -> Self {
@@ -72,26 +66,41 @@ impl Hash for Files {
 impl Files {
     /// After a power loss that keeps only what was synced.
     pub fn only_synced(&self) -> Self {
-        self.after_power_loss(Kept::Nothing)
+        Self { nodes: self.nodes.iter().map(|node| node.settled_at(0)).collect() }
     }
 
     /// After a power loss that also keeps a random part of the rest.
     pub fn torn(&self, random: &mut SmallRng) -> Self {
-        self.after_power_loss(Kept::AtRandom(random))
-    }
-
-    fn after_power_loss(&self, mut kept: Kept<'_>) -> Self {
-        let nodes = self.nodes.iter().map(|node| match (node, &mut kept) {
-            (Node::File { history, .. }, Kept::AtRandom(random)) if history.len() > 1 => {
+        let nodes = self.nodes.iter().map(|node| match node {
+            Node::File { history, .. } if history.len() > 1 => {
                 Node::file(torn_bytes(history, random).into())
             }
-            (Node::File { history, .. }, _) => Node::file(history[0].clone()),
-            (Node::Folder { history }, Kept::AtRandom(random)) => {
-                Node::folder(torn_names(history, random))
-            }
-            (Node::Folder { history }, Kept::Nothing) => Node::folder(Names::clone(&history[0])),
+            Node::File { .. } => node.clone(),
+            Node::Folder { history } => Node::folder(names_with(history, |_| random.random())),
         });
         Self { nodes: nodes.collect() }
+    }
+
+    /// After each power loss that loses just one thing: one change of a name, or the unsynced bytes of
+    /// one file. A missing sync between two steps shows in one of these, and at random only by luck.
+    pub fn single_losses(&self) -> Vec<Self> {
+        let all_kept: Vec<_> = self.nodes.iter().map(|node| node.settled_at(usize::MAX)).collect();
+        let mut crashes = Vec::new();
+        for (place, node) in self.nodes.iter().enumerate() {
+            let mut crash_with = |node| {
+                let mut nodes = all_kept.clone();
+                nodes[place] = node;
+                crashes.push(Self { nodes });
+            };
+            match node {
+                Node::File { history, .. } if history.len() > 1 => crash_with(node.settled_at(0)),
+                Node::File { .. } => {}
+                Node::Folder { history } => (0..history.len() - 1).for_each(|lost| {
+                    crash_with(Node::folder(names_with(history, |it| it != lost)))
+                }),
+            }
+        }
+        crashes
     }
 }
 
@@ -102,6 +111,18 @@ impl Node {
 
     pub fn folder(names: Names) -> Self {
         Self::Folder { history: vec![Arc::new(names)] }
+    }
+
+    /// With only this version of its history, or the last if it has fewer.
+    fn settled_at(&self, version: usize) -> Self {
+        match self {
+            Self::File { history, .. } => {
+                Self::file(history[version.min(history.len() - 1)].clone())
+            }
+            Self::Folder { history } => {
+                Self::folder(names_with(history, |change| change < version))
+            }
+        }
     }
 
     /// Notes a file's bytes, and returns whether they have changed.
@@ -209,9 +230,10 @@ fn torn_bytes(history: &[Arc<[u8]>], random: &mut SmallRng) -> Vec<u8> {
     bytes
 }
 
-fn torn_names(history: &[Arc<Names>], random: &mut SmallRng) -> Names {
+/// The synced names, with some of the later changes, which are numbered from zero.
+fn names_with(history: &[Arc<Names>], mut is_kept: impl FnMut(usize) -> bool) -> Names {
     let mut names = Names::clone(&history[0]);
-    for change in history.windows(2).filter(|_| random.random()) {
+    for (_, change) in history.windows(2).enumerate().filter(|(number, _)| is_kept(*number)) {
         let (before, after) = (&change[0], &change[1]);
         names.retain(|name, _| after.contains_key(name) || !before.contains_key(name));
         let added = after.iter().filter(|(name, node)| before.get(*name) != Some(node));

@@ -59,7 +59,9 @@ fn no_crash_or_failure_loses_a_saved_identity() {
         let has_failed = recording.result.unwrap().is_err();
         moments.push((recording.files, saved.into_inner()));
         for (files, saved) in moments {
-            for crashed in [files.only_synced(), files.torn(&mut random), files] {
+            let mut crashes = files.single_losses();
+            crashes.extend([files.only_synced(), files.torn(&mut random), files]);
+            for crashed in crashes {
                 restart_twice(&crashed, saved);
             }
         }

@@ -73,7 +73,7 @@ impl Checker {
         run.operations.into_iter().map(|(operation, _)| operation).collect()
     }
 
-    /// Kills the process before each operation, and cuts the power there in two ways.
+    /// Kills the process before each operation, and cuts the power there in several ways.
     pub fn crash_everywhere(&mut self, start: &Moment, steps: &[Step]) -> Checked {
         let run = self.run_sound(start, steps, self.seed, Fate::VerifyAndPerform)?;
         for (number, (operation, moment)) in run.operations.iter().enumerate() {
@@ -139,7 +139,9 @@ impl Checker {
             ("a power loss", moment.files.only_synced()),
             ("a power loss that tore writes", moment.files.torn(&mut self.random)),
         ];
-        crashes.into_iter().try_for_each(|(name, files)| {
+        let single_losses = moment.files.single_losses().into_iter();
+        let single_losses = single_losses.map(|files| ("a power loss that lost one change", files));
+        crashes.into_iter().chain(single_losses).try_for_each(|(name, files)| {
             let crashed = Moment { files, allowed: moment.allowed.clone() };
             if !self.checked.insert(self.checked.hasher().hash_one(&crashed)) {
                 return Ok(());
