@@ -58,6 +58,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [simulation](simulation.md) | Do the promises hold under 200,000 seeds of faults? |
 | [audit](audit.md) | Do they hold on real processes? |
 | [independent-audit](independent-audit.md) | Do they hold for someone who hasn't read the code, and through real power cuts? |
+| [crashing-the-store](crashing-the-store.md) | Does the real store survive a crash at every file operation, and keep a last copy? |
 | [fuzzing](fuzzing.md) | What does junk do to each parser? |
 | [benchmark](benchmark.md) | How is speed measured fairly? |
 | [first-version](first-version.md) | What did 0.1.0 show? |

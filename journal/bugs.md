@@ -155,6 +155,23 @@ the shorter header of its first version. The next restart read the first record 
 alignment, and called the disk corrupt. Replicas rotate at the same write, so all three could be lost
 together. The store now writes the missing header itself (`store/src/log_files.rs`).
 
+## A second give-up deleted the last copy
+
+Found from outside, and shown by `the_override_uses_a_disk_that_was_given_up`. A damaged disk was set aside
+over the one before it, and a crash while its replacement was being made counted as damage too. The override
+could use neither. [Now](crashing-the-store.md#the-last-copy) the first is kept, and the override uses it.
+
+## Bytes and names that were read before they were durable
+
+Found by [the crash test](crashing-the-store.md#what-it-found). A life that followed a kill or a failed sync
+relied on what it read from the kernel's cache: log records, the name of a log file, a renamed disk, or the
+identity. A power loss then took those away, with acknowledged writes. Every start now makes them durable.
+
+## A failed sync was a panic, and a full disk could be SIGBUS
+
+Shown by the crash test, and by `the_file_that_lmdb_writes_through_a_map_has_no_holes`. Nothing was lost.
+The server now [stops with the reason](crashing-the-store.md#stopping-clearly).
+
 ## Damage to a running server's table killed it without a word
 
 Found by the independent audit's `live_damage` (seed 4, one fault of 27). Bits flipped in the live
