@@ -16,7 +16,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Sleep, sleep_until};
 
 use crate::links::Links;
-use crate::lock;
+use crate::{Asked, lock};
 
 /// The most calls taken before the connections have a turn.
 const CALLS_PER_TURN_MAX: usize = 256;
@@ -26,6 +26,8 @@ pub(crate) type Caller<T> = oneshot::Sender<Result<T, Rejected>>;
 pub(crate) enum Call {
     Read(Vec<Bytes>, Want, Caller<Answered>),
     Project(Vec<(Bytes, Projection)>, Want, Caller<Answered>),
+    /// With a limit on its values.
+    Limited(Asked, usize, Caller<Answered>),
     Write(Vec<Change>, Caller<Vec<Written>>),
     List(List, Caller<Option<Page>>),
 }
@@ -113,6 +115,15 @@ impl Driver {
                 }
                 Call::Project(asked, want, caller) => {
                     enrol(self.router.project(now, asked, want), caller, &mut self.readers);
+                }
+                Call::Limited(asked, bytes_max, caller) => {
+                    let begun = match asked {
+                        Asked::Strings(keys) => self.router.read(now, keys, Want::Values),
+                        Asked::Projections(asked) => self.router.project(now, asked, Want::Values),
+                        Asked::Cells(keys) => self.router.read(now, keys, Want::Presence),
+                    };
+                    let limited = begun.inspect(|&it| self.router.limit_values(it, bytes_max));
+                    enrol(limited, caller, &mut self.readers);
                 }
                 Call::List(list, caller) => {
                     enrol(self.router.list(now, list), caller, &mut self.listers);

@@ -48,6 +48,7 @@
 mod console;
 mod dialer;
 mod driver;
+mod each;
 mod glob;
 mod keyspace;
 mod links;
@@ -67,6 +68,7 @@ use huddle_wire::keyspace::unqualified;
 use tokio::sync::{mpsc, oneshot};
 
 pub use bytes::Bytes;
+pub use each::{Asked, Each};
 pub use glob::glob_matches;
 pub use huddle_net::Security;
 pub use huddle_router::{Change, Counters, Options as RouterOptions, Reads, Rejected, Written};

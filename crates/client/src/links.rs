@@ -20,6 +20,9 @@ use crate::lock;
 
 /// The most messages taken from one connection before the others have a turn.
 const MESSAGES_PER_TURN_MAX: usize = 64;
+/// Once a turn has brought this many bytes of values, each connection gives only one more message.
+/// Limits on memory are applied between turns. Guessed.
+const VALUE_BYTES_PER_TURN_MAX: usize = 4 << 20;
 /// A peer connection with this much unwritten is as good as dead.
 const CONTROL_BYTES_MAX: usize = 1 << 20;
 
@@ -73,6 +76,7 @@ impl Link {
         now: Time,
         name: Name,
         router: &mut Router,
+        value_bytes_max: usize,
     ) -> Result<(), huddle_net::Error> {
         let (server, port) = name;
         let context = &mut Context::from_waker(&self.waker);
@@ -94,6 +98,9 @@ impl Link {
             if received.is_pending() {
                 self.blocked = self.blocked && writer.poll_flush(context)?.is_pending();
                 return Ok(());
+            }
+            if router.value_bytes() > value_bytes_max {
+                break;
             }
         }
         self.waker.wake_by_ref();
@@ -193,9 +200,10 @@ impl Links {
         std::mem::swap(&mut woken.names, &mut self.turn);
         woken.task.get_or_insert_with(|| task.clone());
         drop(woken);
+        let value_bytes_max = router.value_bytes() + VALUE_BYTES_PER_TURN_MAX;
         for name @ (server, port) in self.turn.drain(..) {
             let Some(link) = self.links.get_mut(&name) else { continue };
-            if let Err(error) = link.poll(now, name, router) {
+            if let Err(error) = link.poll(now, name, router, value_bytes_max) {
                 tracing::debug!(%server, ?port, %error, "lost a connection");
                 self.links.remove(&name);
                 router.handle_closed(now, server, port);

@@ -10,6 +10,10 @@ use huddle_client::{Reads, RouterOptions};
 /// More threads than this are used only if asked for, since each has its own hints and sockets.
 const DEFAULT_THREADS_MAX: usize = 4;
 
+/// Routers share as much again as `--buffer-bytes` for the values of unfinished queries, but each has
+/// at least this part of it, since one query must fit. Guessed.
+const ROUTER_SHARES_MAX: usize = 4;
+
 /// Serves a cluster to Redis clients.
 #[derive(clap::Args, Clone, Debug)]
 #[command(after_help = "Examples:
@@ -54,6 +58,10 @@ pub struct Args {
     /// Memory for all unfinished commands and unsent replies; beyond it, the greediest are closed
     #[arg(long, value_name = "BYTES", default_value_t = 256 << 20)]
     pub buffer_bytes: usize,
+
+    /// Refuses any MULTI that spans keys, since a transaction is atomic only for each key
+    #[arg(long)]
+    pub strict_multi: bool,
 
     /// Holds the password for AUTH, which is also the bearer token for HTTP
     #[arg(long, value_name = "FILE", help_heading = "Security")]
@@ -103,6 +111,7 @@ impl Args {
             }),
             copies: self.copies,
             hint_bytes_max: self.hint_bytes,
+            value_bytes_max: self.buffer_bytes / self.thread_count().min(ROUTER_SHARES_MAX),
             ..defaults
         }
     }

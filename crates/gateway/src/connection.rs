@@ -7,6 +7,7 @@
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -14,17 +15,21 @@ use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::command::Step;
 use crate::gateway::Worker;
 use crate::memory::Holding;
+use crate::pacing::Pacing;
+use crate::queue::Queue;
 use crate::resp::{Outbox, Parser, Reply};
 use crate::round::{Past, Round};
 use crate::session::Session;
+use crate::step::Step;
 
 /// How long a client has to log in.
 pub const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a client may leave a command unfinished, or a reply unread, without any progress.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// The same, for a client that holds memory for which others are waiting. Guessed.
+const GREEDY_STALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a closing connection waits for its last reply to be read.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -42,12 +47,14 @@ pub async fn serve(stream: impl AsyncRead + AsyncWrite + Unpin, id: u64, worker:
     let mut connection = Connection {
         stream,
         worker,
-        session: Session::new(id, &worker.gateway.passwords),
+        session: Session::new(id, &worker.gateway),
         parser: Parser::default(),
         input: BytesMut::new(),
         input_bytes_allocated: 0,
         input_ended: false,
-        waiting_step: None,
+        queue: Queue::default(),
+        pacing: Pacing::default(),
+        lacks_room: false,
         outbox: Outbox::default(),
         is_flushed: true,
         past: Past::default(),
@@ -68,8 +75,10 @@ struct Connection<'a, S> {
     /// The size of the allocation that `input` is the end of.
     input_bytes_allocated: usize,
     input_ended: bool,
-    /// The step that didn't fit in the last round.
-    waiting_step: Option<Step>,
+    queue: Queue,
+    pacing: Pacing,
+    /// Whether the last round found no room for its values beside the replies still unsent.
+    lacks_room: bool,
     outbox: Outbox,
     /// Whether all that has left the outbox has also left TLS's buffer.
     is_flushed: bool,
@@ -90,65 +99,123 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
             if !self.holding.set(self.held_bytes()) {
                 return self.close_for_memory().await;
             }
-            let deadline = self.deadline();
-            let transfer = poll_fn(|context| self.poll_transfer(context));
-            match deadline {
-                None => transfer.await?,
-                Some(deadline) if deadline <= Instant::now() => Err(io::ErrorKind::TimedOut)?,
-                Some(deadline) => timeout_at(deadline, transfer).await??,
+            self.transfer().await?;
+        }
+    }
+
+    /// Waits until any byte has gone either way, or the input has ended.
+    async fn transfer(&mut self) -> io::Result<()> {
+        let Some(deadline) = self.deadline() else {
+            return poll_fn(|context| self.poll_transfer(context)).await;
+        };
+        while Instant::now() < deadline {
+            let next_look = deadline.min(Instant::now() + GREEDY_STALL_TIMEOUT);
+            if let Ok(result) = timeout_at(next_look, poll_fn(|it| self.poll_transfer(it))).await {
+                return result;
+            }
+            if self.holding.keeps_others_waiting() {
+                self.worker.gateway.metrics.connections_refused.inc();
+                return Err(io::ErrorKind::OutOfMemory.into());
             }
         }
+        Err(io::ErrorKind::TimedOut.into())
     }
 
     /// Runs commands until there are none, which it says, or until too many replies are unread.
     async fn run_rounds(&mut self) -> io::Result<bool> {
-        while self.outbox.remaining() < self.session.limits().bytes_max / 4 {
-            let round = self.plan_round();
-            if round.is_empty() {
+        while self.may_run_round() {
+            self.parse_ahead();
+            if self.queue.is_empty() {
+                self.note_caught_up();
                 return Ok(true);
             }
+            self.await_rest_of_pipeline().await?;
             let Some(_running) = self.worker.gateway.begin_round() else {
                 self.session.end();
-                self.waiting_step = None;
+                self.queue = Queue::default();
                 return Ok(true);
             };
-            round.run(self.worker, &mut self.past, &mut self.outbox).await;
+            self.run_round().await;
+            // Whatever has come before these replies go was sent without waiting for them.
+            if self.input.len() < READ_BYTES_MAX && !self.session.is_stranger() {
+                let _whatever_has_come =
+                    poll_fn(|context| Poll::Ready(self.poll_read(context))).await?;
+            }
             let _whatever_the_socket_takes =
                 poll_fn(|context| Poll::Ready(self.poll_write(context))).await?;
+            if !self.holding.set(self.held_bytes()) {
+                self.worker.gateway.metrics.connections_refused.inc();
+                return Err(io::ErrorKind::OutOfMemory.into());
+            }
             // Commands that need no server would otherwise never let other connections run.
             tokio::task::coop::consume_budget().await;
         }
         Ok(false)
     }
 
-    fn plan_round(&mut self) -> Round {
-        let mut round = Round::default();
-        while let Some(step) = self.waiting_step.take().or_else(|| self.next_step()) {
-            self.waiting_step = round.push(step, &self.past);
-            if self.waiting_step.is_some() {
-                break;
-            }
-        }
-        round
+    fn may_run_round(&self) -> bool {
+        let is_short = self.lacks_room || self.worker.gateway.memory.is_short();
+        self.outbox.remaining() <= if is_short { 0 } else { self.session.limits().bytes_max / 4 }
     }
 
-    fn next_step(&mut self) -> Option<Step> {
-        while !self.session.has_ended() {
+    async fn run_round(&mut self) {
+        let round =
+            Round { worker: self.worker, holding: &self.holding, other_bytes: self.held_bytes() };
+        let answered = round.run(&self.queue, &mut self.past, &mut self.outbox).await;
+        self.queue.remove(answered);
+        self.lacks_room = answered == 0;
+        self.worker.tally().errors.fetch_add(std::mem::take(&mut self.outbox.errors), Relaxed);
+    }
+
+    async fn await_rest_of_pipeline(&mut self) -> io::Result<()> {
+        while self.queue.iter().next_back().is_some_and(Step::is_pipelined_read)
+            && !(self.queue.is_full() || self.input_ended || self.session.has_ended())
+            && self.input.len() < INPUT_BYTES_USUAL
+            && let Some(until) = self.pacing.wait_until(!self.input.is_empty())
+            && let Ok(read) = timeout_at(until, poll_fn(|context| self.poll_read(context))).await
+        {
+            read?;
+            self.parse_ahead();
+        }
+        Ok(())
+    }
+
+    /// Unless a command is still arriving, the client could now have every reply before it sends more.
+    fn note_caught_up(&mut self) {
+        if self.input.is_empty() {
+            self.pacing.end_burst();
+            self.past.end_query();
+            self.session.note_idle();
+        }
+    }
+
+    /// Turns the whole commands in the input into steps, for as long as the queue has room.
+    fn parse_ahead(&mut self) {
+        let (mut commands, mut reads) = (0, 0);
+        while !self.session.has_ended() && !self.queue.is_full() {
             match self.parser.next(&mut self.input, self.session.limits()) {
                 Ok(None) => break,
                 Ok(Some(blank)) if blank.is_empty() => {}
                 Ok(Some(mut arguments)) => {
                     let name = arguments.remove(0);
-                    return Some(self.session.interpret(&name, arguments));
+                    commands += 1;
+                    self.session.interpret(&name, arguments, |step, held_bytes| {
+                        reads += usize::from(step.is_pipelined_read());
+                        self.queue.push(step, held_bytes);
+                    });
                 }
                 Err(error) => {
                     self.worker.gateway.metrics.protocol_errors.inc();
                     self.session.end();
-                    return Some(Step::Reply(Reply::Error(format!("ERR Protocol error: {error}"))));
+                    self.queue
+                        .push(Step::Reply(Reply::Error(format!("ERR Protocol error: {error}"))), 0);
                 }
             }
         }
-        None
+        self.worker.tally().commands.fetch_add(commands, Relaxed);
+        if reads > 0 {
+            self.pacing.note_reads(Instant::now(), reads);
+        }
     }
 
     fn is_written(&self) -> bool {
@@ -156,7 +223,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
     }
 
     fn held_bytes(&self) -> usize {
-        self.input_bytes_allocated + self.parser.held_bytes() + self.outbox.remaining()
+        let commands_bytes =
+            self.parser.held_bytes() + self.session.held_bytes() + self.queue.held_bytes();
+        self.input_bytes_allocated + commands_bytes + self.outbox.held_bytes()
     }
 
     fn deadline(&self) -> Option<Instant> {
@@ -183,7 +252,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
             let stream = Pin::new(&mut self.stream);
             match ready!(stream.poll_write_vectored(context, &pieces[..count]))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                written => self.outbox.advance(written),
+                written => {
+                    self.outbox.advance(written);
+                    self.worker.tally().output_bytes.fetch_add(written as u64, Relaxed);
+                }
             }
             self.is_flushed = false;
         }
@@ -210,6 +282,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
                 break;
             };
             self.input_ended = count == 0;
+            self.worker.tally().input_bytes.fetch_add(count as u64, Relaxed);
             progress = Poll::Ready(Ok(()));
         }
         progress
@@ -234,7 +307,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
 
     /// Closing with input unread would reset the connection, and could lose the last reply.
     async fn close(&mut self) -> io::Result<()> {
-        (self.input, self.parser) = Default::default();
+        (self.input, self.parser, self.queue) = Default::default();
         self.holding.set(0);
         let linger = async {
             poll_fn(|context| self.poll_write(context)).await?;

@@ -10,7 +10,7 @@ use rustc_hash::FxHashSet;
 use crate::resp::push_word;
 
 /// What went wrong for a key, the gravest first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Failure {
     /// The write may or may not be applied.
     Unknown,
@@ -22,7 +22,8 @@ pub enum Failure {
     Missing,
 }
 
-const WORDS: [(Failure, &str); 4] = [
+/// The word for each failure, in the order of [`Failure`].
+pub const WORDS: [(Failure, &str); 4] = [
     (Failure::Unknown, "UNKNOWN"),
     (Failure::Unavailable, "UNAVAILABLE"),
     (Failure::Full, "FULL"),

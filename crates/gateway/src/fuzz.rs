@@ -3,15 +3,13 @@
 use std::sync::Arc;
 
 use bytes::BytesMut;
-use clap::{Args as _, Command, FromArgMatches};
 use huddle_fuzz::{Metered, fuzz, fuzz_batches, largest_allocation, mutants};
 use redis_protocol::resp2::types::OwnedFrame;
 use redis_protocol::{resp2, resp3};
 
+use crate::connection;
 use crate::gateway::{Gateway, Worker};
 use crate::resp::{Limits, Parser, ProtocolError};
-use crate::session::Passwords;
-use crate::{Args, connection};
 
 #[global_allocator]
 static ALLOCATOR: Metered = Metered;
@@ -27,6 +25,10 @@ fn examples() -> Vec<String> {
         "HUDDLE.FETCH 'a' \"\\x41\\n\",HUDDLE.LOCATE a,HUDDLE.MOVE 1 a,HUDDLE.EXPLAIN a",
         "HUDDLE.ADMIN BUDGET 5,HUDDLE.ADMIN READ-LIMIT off,HUDDLE.ADMIN DRAIN 1,HUDDLE.STATUS",
         "CLIENT SETNAME a,CLIENT GETNAME,CLIENT ID,CONFIG GET s* timeout,COMMAND INFO get x",
+        "SET a 1 GET PX 5,GETEX a EXAT 1,EXPIRE a 1 GT,SETEX a 1 1,DECRBY a 1,GETRANGE a 0 -1,TTL a",
+        "HSET a b 1,HMGET a b c,HSCAN a 0 MATCH b* COUNT 1,HRANDFIELD a -2 WITHVALUES,MEMORY USAGE a",
+        "MULTI,INCR a,GET a,MGET a b,PING,EXEC,WATCH a,SCAN 0 TYPE hash,FLUSHDB ASYNC,CONFIG SET a b",
+        "MULTI,SET a 1,SELECT 1,KEYS *,GET a,EXEC,SELECT 16,GET a",
         "MULTI,SET a 1,EXEC,DISCARD,PING a,ECHO a,SELECT 0,INFO,COMMAND COUNT,HUDDLE.CLUSTER",
     ];
     let array = |command: &str| {
@@ -69,10 +71,8 @@ fn fuzz_commands() {
 /// The gateway has no cluster, so every key fails, which is when a client's bytes are repeated.
 #[test]
 fn fuzz_connections() {
-    let options = Args::augment_args(Command::new("")).get_matches_from(["", "--seeds=nowhere"]);
-    let args = Args::from_arg_matches(&options).unwrap();
     fuzz_batches("Redis connections", |random| {
-        let gateway = Arc::new(Gateway::new(args.clone(), Passwords::default()));
+        let gateway = Arc::new(Gateway::without_cluster());
         let worker = Worker { gateway, index: 0 };
         let mut builder = tokio::runtime::Builder::new_current_thread();
         let runtime = builder.enable_time().start_paused(true).build().unwrap();

@@ -1,16 +1,17 @@
 //! What a gateway's threads share, and what each has to itself.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::time::Duration;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::time::{Duration, Instant};
 
 use huddle_client::{Client, Error};
 use tokio::sync::SetOnce;
 
 use crate::Args;
+use crate::info::LastCensus;
 use crate::memory::Memory;
-use crate::observe::{Metrics, Sharing};
+use crate::observe::{Metrics, Sharing, Tally};
 use crate::session::Passwords;
 
 /// The state of the whole process.
@@ -22,6 +23,10 @@ pub struct Gateway {
     pub sharing: Sharing,
     /// Each thread's router, once it has reached the cluster.
     pub clients: Vec<SetOnce<Client>>,
+    /// Each thread's counts.
+    pub tallies: Vec<Tally>,
+    pub last_census: LastCensus,
+    pub started_at: Instant,
     is_stopping: AtomicBool,
     rounds_running: AtomicUsize,
 }
@@ -43,15 +48,32 @@ impl Gateway {
             metrics: Metrics::default(),
             sharing: Sharing::default(),
             clients: (0..args.thread_count()).map(|_| SetOnce::new()).collect(),
+            tallies: (0..args.thread_count()).map(|_| Tally::default()).collect(),
+            last_census: LastCensus::default(),
+            started_at: Instant::now(),
             is_stopping: AtomicBool::new(false),
             rounds_running: AtomicUsize::new(0),
             args,
         }
     }
 
+    /// A gateway with the default options, which never reaches a cluster.
+    #[cfg(test)]
+    pub fn without_cluster() -> Self {
+        use clap::{Args as _, Command, FromArgMatches};
+        let options =
+            Args::augment_args(Command::new("")).get_matches_from(["", "--seeds=nowhere"]);
+        Self::new(Args::from_arg_matches(&options).unwrap(), Passwords::default())
+    }
+
     /// Whether every thread has reached the cluster, and the gateway isn't stopping.
     pub fn is_ready(&self) -> bool {
         !self.is_stopping.load(SeqCst) && self.clients.iter().all(SetOnce::initialized)
+    }
+
+    /// The sum of one count over all threads.
+    pub fn total(&self, count: impl Fn(&Tally) -> &AtomicU64) -> u64 {
+        self.tallies.iter().map(|tally| count(tally).load(Relaxed)).sum()
     }
 
     /// How long a read or a write may take.
@@ -81,6 +103,20 @@ impl Drop for Running<'_> {
 }
 
 impl Worker {
+    pub fn tally(&self) -> &Tally {
+        &self.gateway.tallies[self.index]
+    }
+
+    pub fn observe_query(&self, fanout: u32, took: Duration) {
+        self.gateway.metrics.observe_query(fanout, took);
+        self.tally().time_query(took);
+    }
+
+    pub fn observe_write(&self, took: Duration) {
+        self.gateway.metrics.observe_write(took);
+        self.tally().time_write(took);
+    }
+
     /// This thread's router. A command that comes before it is connected waits, up to its deadline.
     pub async fn client(&self) -> Result<&Client, Error> {
         let client = &self.gateway.clients[self.index];

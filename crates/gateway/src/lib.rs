@@ -4,26 +4,34 @@
 //!
 //! 1. `serve` accepts a connection and gives it to a thread, which has a router of its own.
 //! 2. `connection` reads bytes, and [`resp`] cuts them into commands.
-//! 3. `session` checks the client's rights, and `command` turns each command into a step.
-//! 4. `round` carries out together the steps that don't depend on each other, and replies in order.
+//! 3. `session` checks the client's rights, and `command` turns each command into a `step`.
+//! 4. The steps wait in a `queue` until `pacing` takes the client's pipeline to be complete.
+//! 5. `round` sends their reads to the cluster as one query, and their writes as one batch.
+//! 6. Each command's `shape` turns its share of the results into its reply, in order.
 //!
 //! The gateway holds nothing that can't be recomputed, so it may be killed at any time.
 
 mod args;
 mod command;
+mod config;
 mod connection;
 mod failure;
 #[cfg(test)]
 mod fuzz;
 mod gateway;
 mod handshake;
+mod info;
 mod memory;
 mod observe;
-mod operate;
+mod pacing;
+mod queue;
 pub mod resp;
 mod round;
 mod serve;
 mod session;
+mod shape;
+mod step;
+mod task;
 
 pub use args::Args;
 pub use serve::run;

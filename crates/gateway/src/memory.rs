@@ -1,10 +1,23 @@
-//! One budget for the buffers of all connections.
+//! One budget for what all connections hold: unfinished commands, values fetched, and unsent replies.
 //!
-//! While the total is over the budget, a connection that holds more than an even share of it is
-//! told to close. So the total stays under twice the budget, and modest clients are never harmed.
+//! A connection is *modest* if it holds at most an even share of the budget. There are three rules.
+//!
+//! - Values are kept only if they fit: within three quarters of the budget, or within all of it for a
+//!   modest connection. Otherwise they are dropped, and the read waits for room or is refused.
+//! - Commands can't be refused unread, so while the total is over the budget, a connection that grows
+//!   and isn't modest is closed. So the total stays under twice the budget.
+//! - While a read waits for room, a connection that has over half its share and is stalled is closed.
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+/// How often a read that waits for room looks for it. Guessed.
+const LOOK_INTERVAL: Duration = Duration::from_millis(5);
+/// This much is never refused, so small reads work whatever others do. Guessed.
+const GUARANTEED_BYTES: usize = 16 << 10;
 
 /// What all connections hold.
 #[derive(Debug)]
@@ -12,25 +25,25 @@ pub struct Memory {
     budget_bytes: usize,
     held_bytes: AtomicUsize,
     holders: AtomicUsize,
+    /// Reads that are waiting for room.
+    waiters: AtomicUsize,
 }
 
 /// What one connection holds. Dropping it gives that back.
 #[derive(Debug)]
 pub struct Holding<'a> {
     memory: &'a Memory,
-    bytes: usize,
+    /// Only one task uses it, but several of that task's queries do at once.
+    bytes: AtomicUsize,
 }
 
-/// Room for a large answer, until it has joined its connection's replies.
-#[derive(Debug)]
-pub struct Loan<'a> {
-    memory: &'a Memory,
-    bytes: usize,
-}
+/// Counts as a waiter until it is dropped.
+struct Waiter<'a>(&'a Memory);
 
 impl Memory {
     pub fn new(budget_bytes: usize) -> Self {
-        Self { budget_bytes, held_bytes: AtomicUsize::new(0), holders: AtomicUsize::new(0) }
+        let [held_bytes, holders, waiters] = Default::default();
+        Self { budget_bytes, held_bytes, holders, waiters }
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -41,29 +54,68 @@ impl Memory {
         self.holders.load(Relaxed)
     }
 
-    /// Sets `bytes` aside for as long as the loan lives, if the budget has room.
-    pub fn lend(&self, bytes: usize) -> Option<Loan<'_>> {
-        let total_bytes = self.held_bytes.fetch_add(bytes, Relaxed) + bytes;
-        Some(Loan { memory: self, bytes }).filter(|_| total_bytes <= self.budget_bytes)
+    /// Whether some read is waiting for room.
+    pub fn is_short(&self) -> bool {
+        self.waiters.load(Relaxed) > 0
     }
 
     pub fn join(&self) -> Holding<'_> {
         self.holders.fetch_add(1, Relaxed);
-        Holding { memory: self, bytes: 0 }
+        Holding { memory: self, bytes: AtomicUsize::new(0) }
+    }
+
+    fn is_modest(&self, bytes: usize) -> bool {
+        bytes <= self.budget_bytes / self.holders()
+    }
+
+    fn unreserved_bytes(&self) -> usize {
+        self.budget_bytes / 4 * 3
     }
 }
 
 impl Holding<'_> {
     /// Records what the connection now holds, and says whether it may.
-    pub fn set(&mut self, bytes: usize) -> bool {
-        let Memory { budget_bytes, held_bytes, holders } = self.memory;
-        let before = std::mem::replace(&mut self.bytes, bytes);
+    pub fn set(&self, bytes: usize) -> bool {
+        let memory = self.memory;
+        let before = self.bytes.swap(bytes, Relaxed);
         if bytes != before {
-            held_bytes.fetch_add(bytes.wrapping_sub(before), Relaxed);
+            memory.held_bytes.fetch_add(bytes.wrapping_sub(before), Relaxed);
         }
-        bytes <= before
-            || held_bytes.load(Relaxed) <= *budget_bytes
-            || bytes <= budget_bytes / holders.load(Relaxed)
+        bytes <= before || memory.held_bytes() <= memory.budget_bytes || memory.is_modest(bytes)
+    }
+
+    /// Raises what the connection holds to `bytes`, if there is room for values.
+    pub fn try_raise_to(&self, bytes: usize) -> bool {
+        let memory = self.memory;
+        let Some(more @ 1..) = bytes.checked_sub(self.bytes.load(Relaxed)) else { return true };
+        let total_bytes = memory.held_bytes.fetch_add(more, Relaxed) + more;
+        let fits = total_bytes <= memory.unreserved_bytes()
+            || total_bytes <= memory.budget_bytes && memory.is_modest(bytes)
+            || bytes <= GUARANTEED_BYTES;
+        if fits {
+            self.bytes.store(bytes, Relaxed);
+        } else {
+            memory.held_bytes.fetch_sub(more, Relaxed);
+        }
+        fits
+    }
+
+    /// The same, but it waits for room until `deadline`, unless there could never be enough.
+    pub async fn raise_to(&self, bytes: usize, deadline: Instant) -> bool {
+        self.memory.waiters.fetch_add(1, Relaxed);
+        let _waiter = Waiter(self.memory);
+        while !self.try_raise_to(bytes) {
+            if bytes > self.memory.unreserved_bytes() || Instant::now() >= deadline {
+                return false;
+            }
+            sleep(LOOK_INTERVAL).await;
+        }
+        true
+    }
+
+    /// Whether it holds over half its share while others wait for room, as somebody then must.
+    pub fn keeps_others_waiting(&self) -> bool {
+        self.memory.is_short() && !self.memory.is_modest(2 * self.bytes.load(Relaxed))
     }
 }
 
@@ -74,9 +126,9 @@ impl Drop for Holding<'_> {
     }
 }
 
-impl Drop for Loan<'_> {
+impl Drop for Waiter<'_> {
     fn drop(&mut self) {
-        self.memory.held_bytes.fetch_sub(self.bytes, Relaxed);
+        self.0.waiters.fetch_sub(1, Relaxed);
     }
 }
 
@@ -87,12 +139,23 @@ mod tests {
     #[test]
     fn over_the_budget_only_the_greedy_are_refused() {
         let memory = Memory::new(100);
-        let (mut greedy, mut modest) = (memory.join(), memory.join());
+        let (greedy, modest) = (memory.join(), memory.join());
         assert!(greedy.set(90));
         assert!(modest.set(50));
         assert!(!greedy.set(91));
         drop(greedy);
         assert!(modest.set(100));
         assert_eq!(memory.held_bytes(), 100);
+    }
+
+    #[test]
+    fn the_last_quarter_is_kept_for_the_values_of_the_modest() {
+        let memory = Memory::new(100 << 20);
+        let [greedy, modest, late, _idle] = [(); 4].map(|()| memory.join());
+        assert!(!greedy.try_raise_to(76 << 20));
+        assert!(greedy.try_raise_to(75 << 20));
+        assert!(modest.try_raise_to(25 << 20));
+        assert!(!late.try_raise_to(1 << 20));
+        assert!(late.try_raise_to(GUARANTEED_BYTES));
     }
 }

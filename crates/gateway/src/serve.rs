@@ -152,6 +152,7 @@ async fn accept(
                 SockRef::from(&socket).send(b"-ERR max number of clients reached\r\n");
             continue;
         }
+        gateway.metrics.connections_accepted.inc();
         let thread = threads.iter().min_by_key(|thread| thread.connection_count());
         let Thread { runtime, worker } = thread.expect("there is a thread");
         runtime.spawn(serve_client(socket, id, tls.clone(), worker.clone()));

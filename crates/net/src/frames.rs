@@ -151,6 +151,12 @@ impl FrameReader {
             // It is reused only if its frames have all been dropped.
             self.buffer = SPARE.take();
         }
+        if held >= READ_AHEAD_BYTES_MAX {
+            // Doubling would fill the excess with later frames, and this one's values would keep it all.
+            let mut exact = BytesMut::with_capacity(held + wanted);
+            exact.extend_from_slice(&self.buffer);
+            self.buffer = exact;
+        }
         self.buffer.reserve(wanted);
     }
 

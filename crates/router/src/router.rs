@@ -92,6 +92,14 @@ impl Router {
         self.query(now, keys, want, Some(projections))
     }
 
+    /// Makes a query that has just begun end as too large if its own values pass `bytes_max`, or
+    /// all queries' values pass half of their limit. `usize::MAX` changes nothing.
+    pub fn limit_values(&mut self, ticket: Ticket, bytes_max: usize) {
+        if let Some(Operation::Query(query)) = self.operations.get_mut(&ticket) {
+            query.value_bytes_max = bytes_max;
+        }
+    }
+
     /// Begins to get one page of a scan.
     pub fn list(&mut self, now: Time, list: List) -> Result<Ticket, Rejected> {
         let ticket = self.admit([].iter())?;
@@ -324,6 +332,11 @@ impl Router {
     /// are answered rightly, but may touch more servers.
     pub fn is_settled(&self) -> bool {
         self.background.watches.have_looked()
+    }
+
+    /// The bytes of values that unfinished queries hold.
+    pub fn value_bytes(&self) -> usize {
+        self.shared.value_bytes
     }
 
     /// The newest map seen.

@@ -50,6 +50,8 @@ pub struct Answered {
     pub found: Vec<Found>,
     /// The distinct servers that were sent a request for the query.
     pub fanout: u32,
+    /// Those servers, in order.
+    pub servers: Vec<ServerId>,
     /// The distinct homes of its keys: the least that it would have cost under hashing.
     pub hashed_fanout: u32,
     /// Whether it was cut short because queries held too many bytes of values.

@@ -185,7 +185,7 @@ pub enum ItemError {
     IncrementNotFinite,
     #[error("ERR increment would produce NaN or Infinity")]
     SumNotFinite,
-    #[error("ERR string or hash exceeds maximum allowed size (1 MiB)")]
+    #[error("ERR string exceeds maximum allowed size (1 MiB, which is also the limit for a hash)")]
     ItemTooLarge,
     #[error("ERR the replies for one key exceed the maximum allowed size (8 MiB)")]
     ResultsTooLarge,

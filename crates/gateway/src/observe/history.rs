@@ -3,9 +3,12 @@
 use std::collections::VecDeque;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use hdrhistogram::Histogram;
 use serde::Serialize;
 
 use super::metrics::Routers;
+use super::tally::Latencies;
+use crate::failure::Failure;
 use crate::gateway::Gateway;
 
 const POINTS_MAX: usize = 600;
@@ -15,14 +18,33 @@ const POINTS_MAX: usize = 600;
 pub struct Point {
     unix_millis: u64,
     queries: u64,
-    queries_failed: u64,
     fanout: u64,
     hashed_fanout: u64,
-    query_micros: u64,
     writes: u64,
+    /// Error replies of every kind, and those that start with each of three words.
+    errors: u64,
+    unknown: u64,
+    unavailable: u64,
+    full: u64,
+    /// Not totals, but over the time since the point before; none if there was nothing to time.
+    query_latency: Option<Percentiles>,
+    write_latency: Option<Percentiles>,
     /// As the coordinator last said; none if it didn't answer.
     moves_last_minute: Option<u64>,
     move_budget: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+struct Percentiles {
+    p50_micros: u64,
+    p99_micros: u64,
+}
+
+impl Percentiles {
+    fn of(micros: &Histogram<u64>) -> Option<Self> {
+        let [p50_micros, p99_micros] = [0.5, 0.99].map(|share| micros.value_at_quantile(share));
+        (!micros.is_empty()).then_some(Self { p50_micros, p99_micros })
+    }
 }
 
 /// Points, the oldest first.
@@ -36,16 +58,23 @@ impl History {
         let since_epoch = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let queries = routers.sum(|all| all.queries);
         let new_queries = queries - self.0.back().map_or(0, |last| last.queries);
+        let failures = |failure: Failure| gateway.total(|tally| &tally.failures[failure as usize]);
+        let mut latencies = Latencies::default();
+        gateway.tallies.iter().for_each(|tally| tally.drain_latencies(&mut latencies));
         if self.0.len() == POINTS_MAX {
             self.0.pop_front();
         }
         self.0.push_back(Point {
             unix_millis: since_epoch.as_millis() as u64,
             queries,
-            queries_failed: routers.sum(|all| all.queries_failed),
             fanout: routers.sum(|all| all.fanout),
             hashed_fanout: routers.sum(|all| all.hashed_fanout),
-            query_micros: gateway.metrics.query_micros.get(),
+            errors: gateway.total(|tally| &tally.errors),
+            unknown: failures(Failure::Unknown),
+            unavailable: failures(Failure::Unavailable),
+            full: failures(Failure::Full),
+            query_latency: Percentiles::of(&latencies.queries),
+            write_latency: Percentiles::of(&latencies.writes),
             writes: routers.sum(|all| all.changes),
             moves_last_minute,
             move_budget: gateway.clients[0].get().map(|client| client.map().promised.move_budget),

@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use huddle_client::Counters;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use crate::failure::WORDS;
 use crate::gateway::Gateway;
 
 const FANOUT_BUCKETS: [u8; 15] = [0, 1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 96, 128];
@@ -44,10 +46,9 @@ const ROUTER_GAUGES: [RouterMetric; 4] = [
 pub struct Metrics {
     query_fanout: Histogram,
     query_seconds: Histogram,
-    /// The sum of `query_seconds`, which a histogram shows only to a scrape.
-    pub(super) query_micros: Counter,
     write_seconds: Histogram,
     pub protocol_errors: Counter,
+    pub connections_accepted: Counter,
     pub connections_refused: Counter,
 }
 
@@ -57,9 +58,9 @@ impl Default for Metrics {
         Self {
             query_fanout: Histogram::new(FANOUT_BUCKETS.map(f64::from)),
             query_seconds: seconds(),
-            query_micros: Counter::default(),
             write_seconds: seconds(),
             protocol_errors: Counter::default(),
+            connections_accepted: Counter::default(),
             connections_refused: Counter::default(),
         }
     }
@@ -69,7 +70,6 @@ impl Metrics {
     pub fn observe_query(&self, fanout: u32, took: Duration) {
         self.query_fanout.observe(fanout.into());
         self.query_seconds.observe(took.as_secs_f64());
-        self.query_micros.inc_by(took.as_micros() as u64);
     }
 
     pub fn observe_write(&self, took: Duration) {
@@ -105,6 +105,8 @@ pub fn registry(gateway: &Gateway, moves: Option<u64>) -> Registry {
     let routers = Routers::read(gateway);
     let summed = |(name, help, field): RouterMetric| (name, help, routers.sum(field));
     let own_counters = [
+        ("commands", "Commands answered", gateway.total(|tally| &tally.commands)),
+        ("error_replies", "Error replies of every kind", gateway.total(|tally| &tally.errors)),
         ("protocol_errors", "Clients closed for a malformed frame", metrics.protocol_errors.get()),
         ("connections_refused", "Clients closed for overload", metrics.connections_refused.get()),
     ];
@@ -114,6 +116,13 @@ pub fn registry(gateway: &Gateway, moves: Option<u64>) -> Registry {
     {
         registry.register(name, help, ConstCounter::new(count));
     }
+
+    let failures = Family::<[(&str, &str); 1], Counter>::default();
+    for (failure, word) in WORDS {
+        let count = gateway.total(|tally| &tally.failures[failure as usize]);
+        failures.get_or_create(&[("word", word)]).inc_by(count);
+    }
+    registry.register("failures", "Errors that name keys, by their first word", failures);
 
     let own_gauges = [
         ("ready", "Whether the gateway has reached its cluster", gateway.is_ready().into()),

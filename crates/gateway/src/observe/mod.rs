@@ -1,15 +1,17 @@
 //! What an operator sees: the cluster's status, metrics, and the dashboard.
 //!
-//! Watching costs a query two histogram updates and a comparison. The rest is done on the
+//! Watching costs a query three histogram updates and a comparison. The rest is done on the
 //! gateway's first thread, and servers are asked for their status only while somebody looks.
 
 mod history;
 mod metrics;
 mod sharing;
 mod status;
+mod tally;
 mod web;
 
-pub use metrics::Metrics;
+pub use metrics::{Metrics, Routers};
 pub use sharing::Sharing;
 pub use status::Status;
+pub use tally::Tally;
 pub use web::serve;

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::io::IoSlice;
 
 use bytes::{Buf, Bytes, BytesMut};
+use huddle_wire::limits::REPLY_BYTES_MAX;
 
 /// A value of this size is cheaper to point at than to copy.
 const SHARED_VALUE_BYTES_MIN: usize = 1024;
@@ -30,6 +31,8 @@ pub enum Protocol {
 pub struct Outbox {
     /// How nulls and maps are written.
     pub protocol: Protocol,
+    /// How many errors have been added, since whoever counts them last reset this.
+    pub errors: u64,
     /// Everything but the shared values.
     text: BytesMut,
     /// Each shared value, after the number of bytes of `text` since the one before. None is empty.
@@ -38,6 +41,8 @@ pub struct Outbox {
     placed_text_bytes: usize,
     /// The bytes of all shared values.
     shared_bytes: usize,
+    /// The bytes of shared values that have been sent since there were last none.
+    sent_shared_bytes: usize,
     /// The most that `text` has held since it was allocated.
     peak_text_bytes: usize,
 }
@@ -50,6 +55,7 @@ impl Outbox {
 
     /// An error. `message` starts with a word in capitals.
     pub fn error(&mut self, message: &str) {
+        self.errors += 1;
         if message.contains(['\r', '\n']) {
             self.line(b'-', &message.replace(['\r', '\n'], " "));
         } else {
@@ -90,6 +96,15 @@ impl Outbox {
         self.text.extend_from_slice(b"\r\n");
     }
 
+    /// A string meant for people.
+    pub fn text(&mut self, text: &str) {
+        if self.protocol == Protocol::Resp2 {
+            return self.bulk(text);
+        }
+        self.header(b'=', "txt:".len() + text.len());
+        self.text.extend_from_slice(format!("txt:{text}\r\n").as_bytes());
+    }
+
     /// A stored value, or the lack of one.
     #[inline]
     pub fn value(&mut self, value: Option<Bytes>) {
@@ -104,6 +119,12 @@ impl Outbox {
                 self.text.extend_from_slice(b"\r\n");
             }
         }
+    }
+
+    /// About the memory that it keeps. A value that has been sent is freed only with the others that
+    /// came in the same reply from a server.
+    pub fn held_bytes(&self) -> usize {
+        self.remaining() + self.sent_shared_bytes.min(REPLY_BYTES_MAX)
     }
 
     fn line(&mut self, marker: u8, text: &str) {
@@ -160,6 +181,7 @@ impl Buf for Outbox {
             *text_bytes -= of_text;
             self.placed_text_bytes -= of_text;
             self.shared_bytes -= of_value;
+            self.sent_shared_bytes += of_value;
             count -= of_text + of_value;
             if of_value < value.len() {
                 value.advance(of_value);
@@ -167,6 +189,7 @@ impl Buf for Outbox {
             }
             self.shared.pop_front();
         }
+        self.sent_shared_bytes = 0;
         self.text.advance(count);
         if self.text.is_empty() {
             self.shrink();

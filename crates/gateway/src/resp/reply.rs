@@ -17,6 +17,10 @@ pub enum Reply {
     Null,
     /// A string.
     Bulk(Bytes),
+    /// A string meant for people, such as `INFO`'s.
+    Text(String),
+    /// The start of a list, whose elements are this many of the replies that follow.
+    ArrayStart(usize),
     /// A list.
     Array(Vec<Reply>),
     /// Named replies.
@@ -35,16 +39,18 @@ impl Reply {
     }
 
     /// Adds the reply to `outbox`.
-    pub fn write(self, outbox: &mut Outbox) {
+    pub fn write(&self, outbox: &mut Outbox) {
         match self {
             Self::Simple(status) => outbox.simple(status),
-            Self::Error(message) => outbox.error(&message),
-            Self::Integer(number) => outbox.integer(number),
+            Self::Error(message) => outbox.error(message),
+            Self::Integer(number) => outbox.integer(*number),
             Self::Null => outbox.null(),
-            Self::Bulk(bytes) => outbox.value(Some(bytes)),
+            Self::Bulk(bytes) => outbox.value(Some(bytes.clone())),
+            Self::Text(text) => outbox.text(text),
+            Self::ArrayStart(length) => outbox.array(*length),
             Self::Array(replies) => {
                 outbox.array(replies.len());
-                replies.into_iter().for_each(|reply| reply.write(outbox));
+                replies.iter().for_each(|reply| reply.write(outbox));
             }
             Self::Map(pairs) => {
                 outbox.map(pairs.len());
@@ -54,7 +60,7 @@ impl Reply {
                 }
             }
             Self::Switch(protocol, reply) => {
-                outbox.protocol = protocol;
+                outbox.protocol = *protocol;
                 reply.write(outbox);
             }
         }

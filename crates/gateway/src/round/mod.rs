@@ -1,198 +1,173 @@
 //! A round: pipelined commands that are carried out together.
 //!
-//! Its writes go to the cluster as one batch, beside its reads. Invariants: replies are in the order
-//! of the commands; writes to one key are applied in order; and a read and a write of one key are
-//! never in the same round, so each sees the other as if they had been sent one at a time.
-//! Commands on different keys, and reads of the same key, may take effect in any order.
+//! `plan` takes steps from the front of a connection's queue, and turns their reads into one query and
+//! their writes into one batch. `read` and `write` send those, and `replies` gives each command its
+//! share of the results. Invariants: replies are in the order of the commands, and the commands on one
+//! key take effect in that order. Commands on different keys may take effect in any order.
+//!
+//! Nobody knows how large values are until they come. A round reads as many keys as should bring
+//! [`VALUE_BYTES_USUAL`], going by the last. If far more comes and the round has written nothing, it
+//! is dropped and tried again with fewer keys.
 
+mod plan;
 mod read;
+mod replies;
+#[cfg(test)]
+mod tests;
 mod write;
 
+use std::collections::BTreeSet;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use bytes::Buf;
 use futures_util::future::{join, join_all};
-use huddle_wire::KeyHash;
-use rustc_hash::{FxHashMap, FxHashSet};
+use huddle_client::{Client, Database, Error, ServerId};
+use tokio::time::Instant;
 
-use crate::command::Step;
 use crate::gateway::Worker;
-use crate::operate;
+use crate::memory::Holding;
+use crate::queue::Queue;
 use crate::resp::Outbox;
+use crate::step::Step;
+use crate::task;
+use plan::{Phase, Plan};
+use read::{Answers, Overflow};
+use replies::Results;
 
-/// A round takes another step only while it stays within these. Its first may be of any size.
-const STEPS_MAX: usize = 2048;
-const KEYS_MAX: usize = 4096;
-/// Writes to one key take a round trip each, and all must fit in the round's one deadline.
-const WRITES_PER_KEY_MAX: u32 = 16;
-/// A round reads as many keys as should bring this many bytes. Far more needs a loan of memory.
-const VALUE_BYTES_USUAL: usize = 2 << 20;
+/// The values that a round aims to read. Guessed: a hundred values of 64 KiB are still one query.
+const VALUE_BYTES_USUAL: usize = 8 << 20;
+/// The same, while the gateway is short of memory. Guessed.
+const VALUE_BYTES_WHEN_SHORT: usize = 256 << 10;
+/// This many keys fit in a round whatever they hold. Derived: a value is at most 1 MiB.
+const SAFE_READ_KEYS: usize = VALUE_BYTES_USUAL >> 20;
 
 /// What a connection's rounds pass on to each other.
-#[derive(Debug)]
-pub struct Past {
-    /// The fan-out of the last read.
-    fanout: u32,
-    /// The most keys for the next round to read, going by the size of the last values.
-    read_keys_max: usize,
-}
-
-impl Default for Past {
-    fn default() -> Self {
-        Self { fanout: 0, read_keys_max: 16 }
-    }
-}
-
-/// Steps that don't depend on each other.
 #[derive(Debug, Default)]
-pub struct Round {
-    steps: Vec<Step>,
-    read_count: usize,
-    write_count: usize,
-    /// The keys of the first `hashed_steps`. A round of reads alone never needs them.
-    read_hashes: FxHashSet<KeyHash>,
-    /// With how often each is written.
-    write_hashes: FxHashMap<KeyHash, u32>,
-    hashed_steps: usize,
+pub struct Past {
+    /// The most keys for the next round to read. None until some have been read.
+    read_keys_max: Option<usize>,
+    /// Numbers the queries as the client sees them: one may have had to be sent in parts.
+    query_number: u64,
+    /// Whether the next round's commands were sent while an earlier round was running.
+    is_backlog: bool,
+    /// The last query that was answered, and the distinct servers that it contacted.
+    answered_number: u64,
+    servers: Vec<ServerId>,
+    /// The servers of rounds that were dropped, by query number. They count toward fan-out too.
+    dropped: BTreeSet<(u64, ServerId)>,
 }
 
-impl Round {
-    pub fn is_empty(&self) -> bool {
-        self.steps.is_empty()
+/// What a round works with.
+pub struct Round<'a> {
+    pub worker: &'a Worker,
+    pub holding: &'a Holding<'a>,
+    /// What the connection holds, beside this round's values.
+    pub other_bytes: usize,
+}
+
+impl Past {
+    /// The client has had every reply, so whatever it sends next is another query.
+    pub fn end_query(&mut self) {
+        self.query_number += 1;
+        self.is_backlog = false;
     }
 
-    /// Adds a step, or gives it back if it must wait for the next round.
-    pub fn push(&mut self, step: Step, past: &Past) -> Option<Step> {
-        let (reads, writes) = match &step {
-            Step::Read(_, keys) => (keys.len(), 0),
-            Step::Write(_, changes) => (0, changes.len()),
-            _ => (0, 0),
-        };
-        if let Some(first) = self.steps.first() {
-            let is_alone = |step: &Step| matches!(step, Step::Operate(_));
-            let key_count = self.read_count + self.write_count + reads + writes;
-            let is_full = self.steps.len() == STEPS_MAX
-                || key_count > KEYS_MAX
-                || reads > 0 && self.read_count + reads > past.read_keys_max;
-            if is_full || is_alone(first) || is_alone(&step) || self.conflicts_with(&step) {
-                return Some(step);
-            }
+    fn note_answered(&mut self, answers: &Answers) {
+        if std::mem::replace(&mut self.answered_number, answers.number) != answers.number {
+            self.servers.clear();
         }
-        self.read_count += reads;
-        self.write_count += writes;
-        self.steps.push(step);
-        None
-    }
-
-    fn conflicts_with(&mut self, step: &Step) -> bool {
-        match step {
-            Step::Read(_, keys) if self.write_count > 0 => {
-                self.hash_keys();
-                keys.iter().any(|key| self.write_hashes.contains_key(&KeyHash::of(key)))
-            }
-            Step::Write(_, changes) => {
-                self.hash_keys();
-                changes.iter().map(|change| KeyHash::of(&change.key)).any(|hash| {
-                    self.read_hashes.contains(&hash)
-                        || self.write_hashes.get(&hash) >= Some(&WRITES_PER_KEY_MAX)
-                })
-            }
-            _ => false,
+        self.servers.extend(&answers.servers);
+        while let Some(&(number, server)) = self.dropped.first()
+            && number <= answers.number
+        {
+            self.dropped.pop_first();
+            self.servers.extend(Some(server).filter(|_| number == answers.number));
         }
-    }
-
-    fn hash_keys(&mut self) {
-        for step in &self.steps[self.hashed_steps..] {
-            match step {
-                Step::Read(_, keys) => {
-                    self.read_hashes.extend(keys.iter().map(|key| KeyHash::of(key)));
-                }
-                Step::Write(_, changes) => {
-                    for change in changes {
-                        *self.write_hashes.entry(KeyHash::of(&change.key)).or_default() += 1;
-                    }
-                }
-                _ => {}
-            }
-        }
-        self.hashed_steps = self.steps.len();
-    }
-
-    /// Carries the steps out and replies to each.
-    pub async fn run(self, worker: &Worker, past: &mut Past, outbox: &mut Outbox) {
-        let mut changes = Vec::with_capacity(self.write_count);
-        let (value_bytes, mut queries) = (AtomicUsize::new(0), Vec::new());
-        for step in &self.steps {
-            match step {
-                Step::Read(form, keys) => {
-                    queries.push(read::query(worker, *form, keys, &value_bytes))
-                }
-                Step::Write(_, own) => changes.extend_from_slice(own),
-                _ => {}
-            }
-        }
-        let (answers, mut batch) = join(join_all(queries), write::apply(worker, changes)).await;
-        if self.read_count > 0 {
-            let fitting = self.read_count * VALUE_BYTES_USUAL / value_bytes.load(Relaxed).max(1);
-            past.read_keys_max = fitting.min(4 * past.read_keys_max).clamp(1, KEYS_MAX);
-        }
-        let mut answers = answers.into_iter();
-        for step in self.steps {
-            match step {
-                Step::Reply(reply) => reply.write(outbox),
-                Step::Last => outbox.integer(past.fanout),
-                Step::Read(form, keys) => {
-                    let answer = answers.next().expect("each read made a query");
-                    past.fanout = answer.fanout;
-                    answer.reply(form, &keys, outbox);
-                }
-                Step::Write(form, changes) => batch.reply(form, &changes, outbox),
-                Step::Operate(operation) => {
-                    Box::pin(operate::run(worker, operation)).await.write(outbox);
-                }
-            }
-        }
+        self.servers.sort_unstable();
+        self.servers.dedup();
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use huddle_client::Change;
-
-    use super::*;
-    use crate::command::{Operation, ReadForm, WriteForm};
-
-    /// The sizes of the rounds that a pipeline of `r`eads, `w`rites and `o`perations is cut into.
-    fn rounds(pipeline: &'static str) -> Vec<usize> {
-        let mut rounds = vec![Round::default()];
-        for command in pipeline.split(' ') {
-            let step = match command.split_at(1) {
-                ("r", key) => Step::Read(ReadForm::Get, vec![key.into()]),
-                ("w", key) => Step::Write(WriteForm::Delete, vec![Change::delete(key)]),
-                _ => Step::Operate(Operation::Status),
+impl Round<'_> {
+    /// Carries out and answers some of the queue's oldest steps, and says how many. It answers none
+    /// if there is no room for their values until the replies in `outbox` have been sent.
+    pub async fn run(&self, queue: &Queue, past: &mut Past, outbox: &mut Outbox) -> usize {
+        if let Some(Step::Task(database, task)) = queue.iter().next() {
+            Box::pin(task::run(self, *database, task)).await.write(outbox);
+            return 1;
+        }
+        let mut has_waited = false;
+        loop {
+            let mut plan = Plan::new(queue.iter(), past);
+            let value_bytes = AtomicUsize::new(0);
+            let results = self.send(&mut plan, &value_bytes).await;
+            let Some(overflow) = results.overflow().filter(|_| !plan.has_writes) else {
+                self.size_next_round(past, plan.read_keys, value_bytes.load(Relaxed));
+                return self.reply(queue, &plan, results, past, outbox);
             };
-            if let Some(step) = rounds.last_mut().unwrap().push(step, &Past::default()) {
-                rounds.push(Round::default());
-                assert_eq!(rounds.last_mut().unwrap().push(step, &Past::default()), None);
+            for answers in results.answers() {
+                past.dropped.extend(answers.servers.iter().map(|&server| (answers.number, server)));
+            }
+            if plan.can_be_cut() {
+                past.read_keys_max = Some((plan.read_keys / 4).clamp(1, SAFE_READ_KEYS));
+                self.holding.set(self.other_bytes);
+            } else if outbox.has_remaining() && matches!(overflow, Overflow::Gateway { .. }) {
+                return 0;
+            } else if std::mem::replace(&mut has_waited, true)
+                || !self.wait_for_room(overflow).await
+            {
+                return self.reply(queue, &plan, results, past, outbox);
             }
         }
-        rounds.iter().map(|round| round.steps.len()).collect()
     }
 
-    #[test]
-    fn only_a_read_and_a_write_of_one_key_are_kept_apart() {
-        assert_eq!(rounds("w1 w2 w1 r3 r3 w4"), [6]);
-        assert_eq!(rounds("w1 r2 w3 r1"), [3, 1]);
-        assert_eq!(rounds("r1 w2 r3 w3 r3"), [3, 1, 1]);
+    /// `value_bytes` adds up the values of all the round's queries.
+    async fn send(&self, plan: &mut Plan, value_bytes: &AtomicUsize) -> Results {
+        let bytes_max = if plan.can_be_cut() { 2 * VALUE_BYTES_USUAL } else { usize::MAX };
+        let mut results = Results::default();
+        if plan.read_keys == 0 && !plan.has_writes {
+            return results;
+        }
+        let client = client_of(self.worker, plan.database).await;
+        for Phase { queries, runs } in std::mem::take(&mut plan.phases) {
+            let read = |query| read::send(self, &client, query, bytes_max, value_bytes);
+            let reads = join_all(queries.into_iter().map(read));
+            results.phases.push(join(reads, write::send(self.worker, &client, runs)).await);
+        }
+        results
     }
 
-    #[test]
-    fn a_long_run_of_writes_to_one_key_is_cut_into_rounds() {
-        assert_eq!(rounds(["w1"; 40].join(" ").leak()), [16, 16, 8]);
+    async fn wait_for_room(&self, overflow: Overflow) -> bool {
+        let Overflow::Gateway { value_bytes } = overflow else { return false };
+        let deadline = Instant::now() + self.worker.gateway.deadline();
+        self.holding.raise_to(self.other_bytes + value_bytes, deadline).await
     }
 
-    #[test]
-    fn an_operation_runs_alone() {
-        assert_eq!(rounds("w1 o o r1 r2"), [1, 1, 1, 2]);
+    fn size_next_round(&self, past: &mut Past, read_keys: usize, value_bytes: usize) {
+        let is_short = self.worker.gateway.memory.is_short();
+        let aim_bytes = if is_short { VALUE_BYTES_WHEN_SHORT } else { VALUE_BYTES_USUAL };
+        if let Some(fitting) = read_keys.saturating_mul(aim_bytes).checked_div(value_bytes) {
+            past.read_keys_max = Some(fitting.max(1));
+        }
     }
+
+    fn reply(
+        &self,
+        queue: &Queue,
+        plan: &Plan,
+        results: Results,
+        past: &mut Past,
+        outbox: &mut Outbox,
+    ) -> usize {
+        let steps = queue.iter().take(plan.step_count);
+        results.reply(steps, &plan.sources, past, outbox, self.worker.tally());
+        past.query_number = plan.query_number;
+        past.is_backlog = plan.step_count == queue.len();
+        plan.step_count
+    }
+}
+
+async fn client_of(worker: &Worker, database: Option<Database>) -> Result<Client, Error> {
+    Ok(worker.client().await?.database(database.unwrap_or_default()))
 }

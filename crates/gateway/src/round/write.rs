@@ -1,68 +1,71 @@
-//! A round's writes, sent as one batch, and each command's reply.
+//! Sending one phase's writes, as one batch.
 //!
-//! Invariants: only a write that is saved is acknowledged, and only one that can never be applied
-//! is called unavailable. A key that an error doesn't name was written.
+//! Invariants: only a write that is saved yields values, and only one that can never be applied is
+//! called unavailable.
 
 use std::time::Instant;
 
-use huddle_client::{Change, Error, Written};
+use huddle_client::{Change, Client, Condition, Edit, Error, Expiry, Operation, Value, Written};
 
-use crate::command::WriteForm;
-use crate::failure::{Failure, name_all, name_keys};
+use super::plan::Run;
+use crate::failure::Failure;
 use crate::gateway::Worker;
-use crate::resp::Outbox;
 
-/// What became of a batch, and how much of that has been replied to.
-pub struct Batch {
-    outcomes: Result<Vec<Written>, Error>,
-    replied: usize,
+/// What became of a batch.
+#[derive(Default)]
+pub struct Outcomes {
+    /// For each run, the values that no command has taken yet.
+    pub runs: Vec<Result<std::vec::IntoIter<Value>, Failure>>,
+    /// Why it failed as a whole.
+    pub error: Option<Error>,
 }
 
-pub async fn apply(worker: &Worker, changes: Vec<Change>) -> Batch {
-    if changes.is_empty() {
-        return Batch { outcomes: Ok(Vec::new()), replied: 0 };
+pub async fn send(worker: &Worker, client: &Result<Client, Error>, runs: Vec<Run>) -> Outcomes {
+    if runs.is_empty() {
+        return Outcomes::default();
     }
+    let changes: Vec<_> = runs.into_iter().map(change).collect();
+    let is_delete = |change: &Change| matches!(change.edit, Edit::Replace { value: None, .. });
+    let deletes: Vec<_> = changes.iter().map(is_delete).collect();
     let started = Instant::now();
-    let outcomes = async { worker.client().await?.write(changes).await }.await;
-    worker.gateway.metrics.observe_write(started.elapsed());
-    Batch { outcomes, replied: 0 }
-}
-
-impl Batch {
-    /// Replies to the command that made the batch's next `changes`.
-    pub fn reply(&mut self, form: WriteForm, changes: &[Change], outbox: &mut Outbox) {
-        let outcomes = match &self.outcomes {
-            Ok(outcomes) => &outcomes[self.replied..][..changes.len()],
-            Err(error) => return outbox.error(&describe(error, changes)),
-        };
-        self.replied += changes.len();
-        let failed = outcomes.iter().zip(changes);
-        let failed = failed.filter_map(|(outcome, change)| Some((failure(outcome)?, &change.key)));
-        if let Some(error) = name_keys(failed) {
-            outbox.error(&error);
-        } else if form == WriteForm::Delete {
-            let deleted = Written::Applied { existed: true };
-            outbox.integer(outcomes.iter().filter(|&outcome| *outcome == deleted).count());
-        } else if outcomes == [Written::ConditionFailed] {
-            outbox.null();
-        } else {
-            outbox.simple("OK");
+    let written = async { client.as_ref().map_err(Error::clone)?.write(changes).await }.await;
+    worker.observe_write(started.elapsed());
+    match written {
+        Ok(written) => {
+            Outcomes { runs: written.into_iter().zip(deletes).map(outcome).collect(), error: None }
+        }
+        Err(error) => {
+            let nothing_was_sent = matches!(error, Error::Rejected(_) | Error::Unavailable(_));
+            let failure = if nothing_was_sent { Failure::Unavailable } else { Failure::Unknown };
+            Outcomes { runs: vec![Err(failure); deletes.len()], error: Some(error) }
         }
     }
 }
 
-fn failure(outcome: &Written) -> Option<Failure> {
-    match outcome {
-        Written::Applied { .. } | Written::Ran(_) | Written::ConditionFailed => None,
-        Written::Full => Some(Failure::Full),
-        Written::NotApplied => Some(Failure::Unavailable),
-        Written::Unknown => Some(Failure::Unknown),
+/// A plain `SET` or `DEL` is sent in the form that a cell applies without running operations.
+fn change(Run { key, operations, .. }: Run) -> Change {
+    match &operations[..] {
+        [Operation::Delete] => Change::delete(key),
+        [
+            Operation::Set {
+                value,
+                condition: Condition::Always,
+                expiry: Expiry::Never,
+                get: false,
+            },
+        ] => Change::set(key, value.clone()),
+        _ => Change::run(key, operations),
     }
 }
 
-fn describe(error: &Error, changes: &[Change]) -> String {
-    let nothing_was_sent = matches!(error, Error::Rejected(_) | Error::Unavailable(_));
-    let failure = if nothing_was_sent { Failure::Unavailable } else { Failure::Unknown };
-    let keys: Vec<_> = changes.iter().map(|change| change.key.clone()).collect();
-    name_all(failure, &keys, &error.to_string())
+fn outcome((written, is_delete): (Written, bool)) -> Result<std::vec::IntoIter<Value>, Failure> {
+    let values = match written {
+        Written::Ran(values) => values,
+        Written::Applied { existed } => vec![Value::Integer((existed || !is_delete).into())],
+        Written::ConditionFailed => vec![Value::Integer(0)],
+        Written::Full => return Err(Failure::Full),
+        Written::NotApplied => return Err(Failure::Unavailable),
+        Written::Unknown => return Err(Failure::Unknown),
+    };
+    Ok(values.into_iter())
 }

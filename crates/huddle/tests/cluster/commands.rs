@@ -34,11 +34,11 @@ fn a_pipeline_acts_as_if_sent_one_command_at_a_time() {
         HUDDLE.LOCATE a x       -> *2 :0 :0
         DEL a a x b             -> :2
         MGET a b c              -> *3 $-1 $-1 $1 5
-        SET c 7 EX 10           -> -ERR syntax error...
+        SET c 7 EX 0            -> -ERR invalid expire time in 'set' command
         SET c 7 NX XX           -> -ERR syntax error...
         MSET c 7 d              -> -ERR wrong number of arguments for 'mset' command
         GET                     -> -ERR wrong number of arguments for 'get' command
-        LPUSH c 7               -> -ERR unknown command 'LPUSH'
+        LPUSH c 7               -> -ERR unknown command 'LPUSH', with args beginning with: 'c' '7'
         HUDDLE.MOVE x c         -> -ERR value is not an integer or out of range
         HUDDLE.MOVE 9 c         -> -ERR ...
         HUDDLE.ADMIN DANCE      -> -ERR HUDDLE.ADMIN takes...
@@ -59,9 +59,9 @@ fn handshakes_switch_the_protocol_in_turn() {
         CLIENT GETNAME          -> $4 shop
         CLIENT SETINFO a b      -> +OK
         CLIENT KILL x           -> -ERR unknown subcommand...
-        CONFIG GET data*        -> %1 $9 databases $1 1
+        CONFIG GET data*        -> %1 $9 databases $2 16
         SELECT 0                -> +OK
-        SELECT 1                -> -ERR DB index is out of range...
+        SELECT 16               -> -ERR DB index is out of range...
         AUTH x                  -> -ERR Client sent AUTH, but no password is set
         RESET                   -> +RESET
         CLIENT GETNAME          -> $-1
@@ -73,18 +73,11 @@ fn handshakes_switch_the_protocol_in_turn() {
 }
 
 #[test]
-fn nothing_in_a_transaction_or_a_web_request_is_run() {
+fn nothing_in_a_web_request_is_run() {
     let cluster = TestCluster::start(3);
     Talk::open(cluster.address()).script(
         "
-        MULTI                   -> -ERR Huddle has no transactions...
-        SET a 1                 -> -ERR Huddle has no transactions...
-        EXEC                    -> -EXECABORT...
-        MULTI                   -> -ERR...
-        SET a 2                 -> -ERR...
-        DISCARD                 -> +OK
-        EXEC                    -> -ERR EXEC without MULTI
-        POST / HTTP/1.1         -> -ERR unknown command 'POST'
+        POST / HTTP/1.1         -> -ERR unknown command 'POST'...
         SET a 3                 ->
         ",
     );
@@ -115,6 +108,12 @@ fn errors_name_exactly_the_keys_of_a_lost_cell() {
         EXISTS {far}                        -> -UNAVAILABLE {far}
         MSET {near} 3 {far} 4               -> -UNAVAILABLE {far}
         GET {near}                          -> $1 3
+        MULTI                               -> +OK
+        INCR {near}                         -> +QUEUED
+        INCR {far}                          -> +QUEUED
+        EXEC                                -> -UNAVAILABLE {far}
+        GET {near}                          -> $1 4
+        INFO keyspace                       -> $12 # Keyspace...
         "
     ));
 }

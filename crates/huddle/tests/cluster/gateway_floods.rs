@@ -114,6 +114,41 @@ fn small_commands_with_large_replies_stay_within_bounds() {
 }
 
 #[test]
+fn many_clients_that_never_read_large_values_stay_within_the_budget() {
+    let cluster = start("--buffer-bytes=32000000");
+    let (keys, value) = (keys("large", 40), vec![b'v'; MEBIBYTE]);
+    let mut redis = cluster.redis();
+    keys.iter().for_each(|key| redis::cmd("SET").arg(key).arg(&value).exec(&mut redis).unwrap());
+    let pipeline: String = keys.iter().map(|key| format!("GET {key}\r\n")).collect();
+    let stall = |_| {
+        let mut talk = Talk::open(cluster.address());
+        talk.send(&pipeline);
+        talk
+    };
+    let stalled: Vec<_> = (0..200).map(stall).collect();
+    wait_until("the greediest are closed", || {
+        metric(&cluster, "huddle_connections_refused_total") >= 50
+    });
+    // The budget, twice that for the router, and some room for the program and its allocator.
+    assert!(peak_bytes(&cluster) < 220 * MEBIBYTE, "{} MiB", peak_bytes(&cluster) / MEBIBYTE);
+    drop(stalled);
+    wait_until("all is given back", || metric(&cluster, "huddle_buffer_bytes") < MEBIBYTE);
+    assert_serves(&cluster);
+}
+
+#[test]
+fn a_pipeline_of_more_values_than_the_budget_is_answered_in_parts() {
+    let cluster = start("--buffer-bytes=32000000");
+    let (keys, value) = (keys("large", 60), vec![b'v'; MEBIBYTE]);
+    let mut redis = cluster.redis();
+    keys.iter().for_each(|key| redis::cmd("SET").arg(key).arg(&value).exec(&mut redis).unwrap());
+    let mut pipeline = redis::pipe();
+    keys.iter().for_each(|key| _ = pipeline.get(key));
+    let values: Vec<Vec<u8>> = pipeline.query(&mut cluster.redis()).unwrap();
+    assert!(values == vec![value; keys.len()]);
+}
+
+#[test]
 fn clients_beyond_the_limit_are_told_so() {
     let cluster = start("--max-clients=50");
     let admit = || {

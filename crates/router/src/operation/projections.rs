@@ -58,6 +58,19 @@ impl Projections {
         self.values[position] = values;
     }
 
+    /// The memory that [`Self::share_out`] will take, to copy lists for keys that come again.
+    pub fn copied_bytes(&self) -> usize {
+        let repeats = (0..).zip(&self.places).filter(|&(position, &(first, _))| position != first);
+        let bytes = |(_, &(first, place)): (u32, &(u32, u32))| match self.values[first as usize]
+            .get(place as usize)
+        {
+            Some(Value::List(entries)) => size_of_val(&entries[..]),
+            Some(item @ Value::Item(_)) => item.size_bytes(),
+            _ => 0,
+        };
+        repeats.map(bytes).sum()
+    }
+
     /// Gives each position its own projection's value, where a cell sent values.
     pub fn share_out(mut self, found: &mut [Found]) {
         // Backward, so that a first position, which comes last, can take its value without a copy.

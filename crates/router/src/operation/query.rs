@@ -35,6 +35,8 @@ pub(crate) struct Query {
     unanswered: usize,
     hashed_fanout: u32,
     value_bytes: usize,
+    /// Its own limit, beside the one on all queries together.
+    pub value_bytes_max: usize,
     too_large: bool,
     pilots: Option<Pilots>,
     /// The cells that have been sent the query's summary.
@@ -86,6 +88,7 @@ impl Query {
             unanswered,
             hashed_fanout,
             value_bytes: 0,
+            value_bytes_max: usize::MAX,
             too_large: false,
             pilots,
             told,
@@ -314,7 +317,11 @@ impl Query {
             trail.stage = Stage::Done;
             self.unanswered -= 1;
         }
-        self.too_large = self.unanswered > 0 && shared.value_bytes > shared.options.value_bytes_max;
+        // A query with a limit of its own can be asked again in parts, so it gives way to the others.
+        let all_bytes_max =
+            shared.options.value_bytes_max >> u8::from(self.value_bytes_max < usize::MAX);
+        self.too_large = self.unanswered > 0
+            && (shared.value_bytes > all_bytes_max || self.value_bytes > self.value_bytes_max);
     }
 
     pub fn handle_failure(&mut self, now: Time, id: RequestId, flight: &Flight, failure: Failure) {
@@ -344,9 +351,14 @@ impl Query {
             }
         }
         if let Some(projections) = self.projections {
-            projections.share_out(&mut self.found);
+            let bytes_max = self.value_bytes_max.min(shared.options.value_bytes_max);
+            self.too_large |= projections.copied_bytes() > bytes_max;
+            if !self.too_large {
+                projections.share_out(&mut self.found);
+            }
         }
-        let (fanout, hashed_fanout) = (self.search.fanout(), self.hashed_fanout);
+        let servers = self.search.take_servers();
+        let (fanout, hashed_fanout) = (servers.len() as u32, self.hashed_fanout);
         shared.value_bytes -= self.value_bytes;
         let counters = &mut shared.counters;
         counters.queries += 1;
@@ -358,6 +370,7 @@ impl Query {
             keys: self.keys,
             found: self.found,
             fanout,
+            servers,
             hashed_fanout,
             too_large: self.too_large,
         };

@@ -154,8 +154,9 @@ impl Search {
         }
     }
 
-    pub fn fanout(&mut self) -> u32 {
+    pub fn take_servers(&mut self) -> Vec<ServerId> {
         self.contacted.sort_unstable();
-        self.contacted.chunk_by(PartialEq::eq).count() as u32
+        self.contacted.dedup();
+        std::mem::take(&mut self.contacted)
     }
 }

@@ -1,0 +1,47 @@
+//! Huddle's own commands for operators.
+
+use bytes::Bytes;
+use huddle_client::{CellId, Order, ServerId};
+
+use super::words::{is, number};
+use super::{Refusal, check_keys};
+use crate::step::Task;
+
+/// `HUDDLE.EXPLAIN key`
+pub fn explain(mut arguments: Vec<Bytes>) -> Result<Task, Refusal> {
+    check_keys(arguments.iter())?;
+    Ok(Task::Explain(arguments.remove(0)))
+}
+
+/// `HUDDLE.MOVE cell key...`
+pub fn move_keys(mut arguments: Vec<Bytes>) -> Result<Task, Refusal> {
+    let target = CellId(number(&arguments.remove(0))?);
+    check_keys(arguments.iter())?;
+    Ok(Task::Move(target, arguments))
+}
+
+/// `HUDDLE.ADMIN verb...`
+pub fn order(arguments: Vec<Bytes>) -> Result<Task, Refusal> {
+    Ok(Task::Order(match &arguments[..] {
+        [verb, items] if is(verb, "budget") => Order::SetMoveBudget(number(items)?),
+        [verb, bytes] if is(verb, "capacity") => Order::SetCapacity(number(bytes)?),
+        [verb, off] if is(verb, "read-limit") && is(off, "off") => Order::SetReadLimit(None),
+        [verb, items] if is(verb, "read-limit") => Order::SetReadLimit(Some(number(items)?)),
+        [verb] if is(verb, "pause") => Order::PauseMoves(true),
+        [verb] if is(verb, "resume") => Order::PauseMoves(false),
+        [verb] if is(verb, "add-cell") => Order::AddCell,
+        [verb, cell] if is(verb, "drain") => Order::DrainCell(CellId(number(cell)?)),
+        [verb, cell] if is(verb, "cancel-drain") => Order::CancelDrain(CellId(number(cell)?)),
+        [verb, cell, consent] if is(verb, "write-off") && is(consent, "accept-data-loss") => {
+            Order::WriteOffCell(CellId(number(cell)?))
+        }
+        [verb] if is(verb, "rebuild-coordinator") => Order::RebuildCoordinator,
+        [verb, server] if is(verb, "replace") => Order::Replace(ServerId(number(server)?)),
+        _ => {
+            return Err("ERR HUDDLE.ADMIN takes BUDGET items, CAPACITY bytes, \
+                READ-LIMIT items|OFF, PAUSE, RESUME, ADD-CELL, DRAIN cell, CANCEL-DRAIN cell, \
+                REPLACE server, WRITE-OFF cell ACCEPT-DATA-LOSS or REBUILD-COORDINATOR"
+                .into());
+        }
+    }))
+}

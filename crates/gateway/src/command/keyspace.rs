@@ -1,0 +1,95 @@
+//! The commands that take keys of any type, or a whole database.
+
+use bytes::Bytes;
+use huddle_client::{Kind, Operation, Projection, ScanOptions};
+use rustc_hash::FxHashSet;
+
+use super::Refusal;
+use super::words::{integer, is, number, syntax_error, unknown_subcommand};
+use crate::resp::Reply;
+use crate::shape::Shape;
+use crate::step::{Access, Task};
+
+/// Redis's default `COUNT`.
+const PAGE_KEYS_DEFAULT: usize = 10;
+
+/// The options of `SCAN` and `HSCAN`.
+pub struct PageOptions {
+    pub pattern: Option<Bytes>,
+    pub count: usize,
+    pub type_name: Option<Bytes>,
+    pub no_values: bool,
+}
+
+/// `DEL key...`, and `UNLINK`.
+pub fn delete(keys: Vec<Bytes>) -> Result<Access, Refusal> {
+    let mut seen = FxHashSet::default();
+    let distinct = keys.iter().filter(|&key| seen.insert(key));
+    let operations = distinct.map(|key| (key.clone(), Operation::Delete)).collect();
+    Ok(Access::Write { shape: Shape::Sum, operations })
+}
+
+/// `MEMORY USAGE key [SAMPLES n]`
+pub fn memory_usage(arguments: Vec<Bytes>) -> Result<Access, Refusal> {
+    match &arguments[..] {
+        [verb, key] | [verb, key, _, _] if is(verb, "usage") => {
+            let shape = Shape::StoredBytes { key_bytes: key.len() };
+            Ok(Access::read(shape, vec![key.clone()], Projection::Item))
+        }
+        _ => Err(unknown_subcommand("MEMORY", &arguments[0])),
+    }
+}
+
+/// `SCAN cursor [MATCH pattern] [COUNT n] [TYPE type]`
+pub fn scan(arguments: Vec<Bytes>) -> Result<Task, Refusal> {
+    let cursor = cursor(&arguments[0])?;
+    let PageOptions { pattern, count, type_name, .. } = page_options(&arguments[1..], "type")?;
+    let kind = match type_name {
+        None => None,
+        Some(name) if is(&name, "string") => Some(Kind::String),
+        Some(name) if is(&name, "hash") => Some(Kind::Hash),
+        Some(_) => return Ok(Task::ScanNothing),
+    };
+    Ok(Task::Scan { cursor, options: ScanOptions { pattern, count, kind } })
+}
+
+/// `FLUSHDB [SYNC | ASYNC]`, and `FLUSHALL`. Both ways, the reply waits until the keys are gone.
+pub fn flush(arguments: &[Bytes], task: Task) -> Result<Task, Refusal> {
+    match arguments {
+        [] => Ok(task),
+        [mode] if is(mode, "sync") || is(mode, "async") => Ok(task),
+        _ => Err(syntax_error()),
+    }
+}
+
+pub fn cursor(word: &[u8]) -> Result<u64, Refusal> {
+    number(word).map_err(|_| "ERR invalid cursor".into())
+}
+
+/// `own_option` is the one that only this command has: `type` or `novalues`.
+pub fn page_options(words: &[Bytes], own_option: &str) -> Result<PageOptions, Refusal> {
+    let mut options =
+        PageOptions { pattern: None, count: PAGE_KEYS_DEFAULT, type_name: None, no_values: false };
+    let mut words = words.iter();
+    while let Some(word) = words.next() {
+        let mut operand = || words.next().cloned().ok_or_else(syntax_error);
+        if is(word, "match") {
+            options.pattern = Some(operand()?).filter(|pattern| pattern != "*");
+        } else if is(word, "count") {
+            let count = usize::try_from(integer(&operand()?)?).ok().filter(|&count| count > 0);
+            options.count = count.ok_or_else(syntax_error)?;
+        } else if !is(word, own_option) {
+            return Err(syntax_error());
+        } else if own_option == "type" {
+            options.type_name = Some(operand()?);
+        } else {
+            options.no_values = true;
+        }
+    }
+    Ok(options)
+}
+
+/// The last page of a scan, with nothing on it.
+pub fn empty_page() -> Reply {
+    Reply::Array(vec![Reply::bulk("0"), Reply::Array(Vec::new())])
+}

@@ -1,0 +1,67 @@
+//! Reading single arguments as Redis does, and the errors that many commands share.
+
+use std::str::FromStr;
+
+use bytes::Bytes;
+
+use super::Refusal;
+
+/// How much of a client's words an error repeats, as in Redis.
+const ECHOED_BYTES_MAX: usize = 128;
+
+/// Whether a client's word is `name`, in any case.
+#[inline]
+pub fn is(word: &[u8], name: &str) -> bool {
+    word.eq_ignore_ascii_case(name.as_bytes())
+}
+
+/// Reads a whole number, which must be written exactly as Redis would write it: no `+1` or `01`.
+pub fn integer(word: &[u8]) -> Result<i64, Refusal> {
+    let parsed: i64 = number(word)?;
+    if itoa::Buffer::new().format(parsed).as_bytes() == word {
+        Ok(parsed)
+    } else {
+        Err(not_an_integer())
+    }
+}
+
+/// Reads a number of any type, however it is written.
+pub fn number<T: FromStr>(word: &[u8]) -> Result<T, Refusal> {
+    str::from_utf8(word).ok().and_then(|text| text.parse().ok()).ok_or_else(not_an_integer)
+}
+
+/// Keeps only the first argument, which is the key.
+pub fn first(mut arguments: Vec<Bytes>) -> Vec<Bytes> {
+    arguments.truncate(1);
+    arguments
+}
+
+/// The start of a client's word, made fit to repeat in an error.
+pub fn echoed(word: &[u8]) -> String {
+    String::from_utf8_lossy(&word[..word.len().min(ECHOED_BYTES_MAX)]).into_owned()
+}
+
+fn not_an_integer() -> Refusal {
+    "ERR value is not an integer or out of range".into()
+}
+
+pub fn syntax_error() -> Refusal {
+    "ERR syntax error".into()
+}
+
+pub fn wrong_arity(name: &str) -> Refusal {
+    format!("ERR wrong number of arguments for '{name}' command")
+}
+
+pub fn unknown_command(name: &[u8], arguments: &[Bytes]) -> Refusal {
+    let mut shown = String::new();
+    for argument in arguments {
+        let Some(room @ 1..) = ECHOED_BYTES_MAX.checked_sub(shown.len()) else { break };
+        shown += &format!("'{}' ", echoed(&argument[..argument.len().min(room)]));
+    }
+    format!("ERR unknown command '{}', with args beginning with: {shown}", echoed(name))
+}
+
+pub fn unknown_subcommand(command: &str, verb: &[u8]) -> Refusal {
+    format!("ERR unknown subcommand or wrong number of arguments for '{command} {}'", echoed(verb))
+}

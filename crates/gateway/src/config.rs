@@ -1,0 +1,63 @@
+//! `CONFIG GET` and `CONFIG SET`.
+//!
+//! Huddle is configured on its command line and with `HUDDLE.ADMIN`. These commands only describe it
+//! in Redis's terms, so `CONFIG SET` refuses anything that would promise other behaviour.
+
+use bytes::Bytes;
+use huddle_client::glob_matches;
+
+use crate::Args;
+use crate::command::Refusal;
+use crate::command::words::{echoed, is, unknown_subcommand, wrong_arity};
+use crate::resp::Reply;
+
+/// Redis's names for how Huddle behaves.
+const SETTINGS: [(&str, &str); 12] = [
+    ("appendfsync", "always"),
+    ("appendonly", "yes"),
+    ("cluster-enabled", "no"),
+    ("databases", "16"),
+    ("maxmemory", "0"),
+    ("maxmemory-policy", "noeviction"),
+    ("notify-keyspace-events", ""),
+    ("proto-max-bulk-len", "1048576"),
+    ("replica-read-only", "yes"),
+    ("save", ""),
+    ("slave-read-only", "yes"),
+    ("timeout", "0"),
+];
+
+/// Settings that only choose how Redis lays a value out in memory, which changes no reply. They can
+/// be set, to no effect, because Redis's test suite needs that.
+const LAYOUT_PATTERNS: [&str; 2] = ["hash-max-*", "sanitize-dump-payload"];
+
+pub fn run(arguments: &[Bytes], args: &Args) -> Result<Reply, Refusal> {
+    let fixed = SETTINGS.into_iter().map(|(name, value)| (name, value.to_owned()));
+    let settings: Vec<_> = fixed.chain([("maxclients", args.max_clients.to_string())]).collect();
+    match arguments {
+        [verb] if is(verb, "get") => Err(wrong_arity("config|get")),
+        [verb, patterns @ ..] if is(verb, "get") => {
+            let patterns: Vec<_> = patterns.iter().map(|it| it.to_ascii_lowercase()).collect();
+            let is_wanted =
+                |name: &str| patterns.iter().any(|it| glob_matches(it, name.as_bytes()));
+            let wanted = settings.into_iter().filter(|(name, _)| is_wanted(name));
+            Ok(Reply::Map(wanted.map(|(name, value)| (name, Reply::bulk(value))).collect()))
+        }
+        [verb, pairs @ ..] if is(verb, "set") => {
+            if pairs.is_empty() || pairs.len() % 2 == 1 {
+                return Err(wrong_arity("config|set"));
+            }
+            pairs.chunks(2).try_for_each(|pair| check_setting(&pair[0], &pair[1], &settings))?;
+            Ok(Reply::OK)
+        }
+        _ => Err(unknown_subcommand("CONFIG", &arguments[0])),
+    }
+}
+
+fn check_setting(name: &[u8], value: &[u8], settings: &[(&str, String)]) -> Result<(), Refusal> {
+    let is_so_already = settings.iter().any(|setting| is(name, setting.0) && is(value, &setting.1));
+    if is_so_already || LAYOUT_PATTERNS.iter().any(|layout| glob_matches(layout.as_bytes(), name)) {
+        return Ok(());
+    }
+    Err(format!("ERR CONFIG SET failed: Huddle can't change '{}'", echoed(name)))
+}

@@ -1,0 +1,197 @@
+//! `INFO`, in Redis's format and with Redis's names.
+//!
+//! Every field is true of Huddle, and one that would mean nothing here is left out. Clients, commands
+//! and traffic are this gateway's own. Keys and memory are the whole cluster's. Many clients send `INFO`
+//! as they connect, so it never fails and never waits long: what the cluster doesn't say in time is
+//! left out.
+
+use std::fmt::Write;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::join;
+use huddle_client::{DATABASES, KeyCount};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout};
+
+use crate::command::words::is;
+use crate::failure::WORDS;
+use crate::gateway::{Gateway, Worker};
+use crate::handshake::REDIS_VERSION;
+use crate::resp::Reply;
+
+/// How long the cluster has to answer. Guessed: well within clients' usual timeouts for connecting.
+const CENSUS_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// The fields of one section.
+type Fields = Vec<(String, String)>;
+
+/// What the cluster last said, and when it was asked. Requests that wait together share one answer.
+#[derive(Default)]
+pub struct LastCensus(Mutex<Option<(Instant, Census)>>);
+
+#[derive(Clone, Copy, Default)]
+struct Census {
+    key_counts: Option<[KeyCount; DATABASES]>,
+    /// Bytes held and bytes of capacity, counting each cell once.
+    room: Option<(u64, u64)>,
+    moves: Option<u64>,
+}
+
+macro_rules! fields {
+    ($($name:ident: $value:expr),* $(,)?) => {
+        vec![$((stringify!($name).to_owned(), $value.to_string())),*]
+    };
+}
+
+pub async fn run(worker: &Worker, asked: &[Bytes]) -> Reply {
+    let names = |name: &str| asked.iter().any(|word| is(word, name));
+    let wants_all = asked.is_empty() || ["all", "default", "everything"].into_iter().any(names);
+    let wants = |section: &str| wants_all || names(section);
+    let needs_census = ["memory", "keyspace", "huddle"].into_iter().any(wants);
+    let census = if needs_census { take_census(worker).await } else { Census::default() };
+    let gateway = &worker.gateway;
+    let sections = [
+        ("Server", server(gateway)),
+        ("Clients", clients(gateway)),
+        ("Memory", memory(gateway, &census)),
+        (
+            "Persistence",
+            fields![loading: 0, async_loading: 0, rdb_bgsave_in_progress: 0, aof_rewrite_in_progress: 0],
+        ),
+        ("Stats", stats(gateway)),
+        ("Replication", fields![role: "master", connected_slaves: 0]),
+        ("Errorstats", failures(gateway)),
+        ("Cluster", fields![cluster_enabled: 0]),
+        ("Huddle", huddle(gateway, &census)),
+        ("Keyspace", keyspace(&census)),
+    ];
+    let mut text = String::new();
+    for (section, fields) in sections.iter().filter(|(section, _)| wants(section)) {
+        let separator = if text.is_empty() { "" } else { "\r\n" };
+        let _a_string_takes_all = write!(text, "{separator}# {section}\r\n");
+        text.extend(fields.iter().flat_map(|(name, value)| [name, ":", value, "\r\n"]));
+    }
+    Reply::Text(text)
+}
+
+async fn take_census(worker: &Worker) -> Census {
+    let asked_at = Instant::now();
+    let Some(client) = worker.gateway.clients[worker.index].get() else { return Census::default() };
+    let mut last = worker.gateway.last_census.0.lock().await;
+    if let Some((_, census)) = last.filter(|&(began_at, _)| began_at > asked_at) {
+        return census;
+    }
+    let began_at = Instant::now();
+    let (key_counts, overview) = join(
+        timeout(CENSUS_TIMEOUT, client.key_counts()),
+        timeout(CENSUS_TIMEOUT, client.overview()),
+    )
+    .await;
+    let (overview, map) = (overview.ok().flatten(), client.map());
+    let capacity_bytes =
+        map.promised.capacity_bytes.saturating_mul(map.live_cells().count() as u64);
+    let census = Census {
+        key_counts: key_counts.ok().and_then(Result::ok),
+        room: overview
+            .as_ref()
+            .map(|all| (all.reports.iter().map(|it| it.bytes).sum(), capacity_bytes)),
+        moves: overview.map(|overview| overview.moved_total),
+    };
+    last.insert((began_at, census)).1
+}
+
+fn server(gateway: &Gateway) -> Fields {
+    let uptime_seconds = gateway.started_at.elapsed().as_secs();
+    fields![
+        redis_version: REDIS_VERSION,
+        huddle_version: env!("CARGO_PKG_VERSION"),
+        redis_mode: "standalone",
+        os: std::env::consts::OS,
+        arch_bits: usize::BITS,
+        process_id: std::process::id(),
+        tcp_port: gateway.args.listen.rsplit(':').next().unwrap_or_default(),
+        uptime_in_seconds: uptime_seconds,
+        uptime_in_days: uptime_seconds / 86_400,
+    ]
+}
+
+fn clients(gateway: &Gateway) -> Fields {
+    fields![
+        connected_clients: gateway.memory.holders(),
+        maxclients: gateway.args.max_clients,
+        blocked_clients: 0,
+    ]
+}
+
+fn memory(gateway: &Gateway, census: &Census) -> Fields {
+    let mut fields = census.room.map_or_else(Vec::new, |(used_bytes, capacity_bytes)| {
+        fields![
+            used_memory: used_bytes,
+            used_memory_human: for_people(used_bytes),
+            maxmemory: capacity_bytes,
+            maxmemory_human: for_people(capacity_bytes),
+        ]
+    });
+    fields.extend(fields![
+        maxmemory_policy: "noeviction",
+        mem_allocator: "libc",
+        mem_clients_normal: gateway.memory.held_bytes(),
+    ]);
+    fields
+}
+
+fn stats(gateway: &Gateway) -> Fields {
+    fields![
+        total_connections_received: gateway.metrics.connections_accepted.get(),
+        total_commands_processed: gateway.total(|tally| &tally.commands),
+        total_net_input_bytes: gateway.total(|tally| &tally.input_bytes),
+        total_net_output_bytes: gateway.total(|tally| &tally.output_bytes),
+        rejected_connections: gateway.metrics.connections_refused.get(),
+        evicted_keys: 0,
+        keyspace_hits: gateway.total(|tally| &tally.hits),
+        keyspace_misses: gateway.total(|tally| &tally.misses),
+        pubsub_channels: 0,
+        pubsub_patterns: 0,
+        total_error_replies: gateway.total(|tally| &tally.errors),
+    ]
+}
+
+fn failures(gateway: &Gateway) -> Fields {
+    let counts =
+        WORDS.map(|(failure, word)| (word, gateway.total(|all| &all.failures[failure as usize])));
+    let seen = counts.into_iter().filter(|&(_, count)| count > 0);
+    seen.map(|(word, count)| (format!("errorstat_{word}"), format!("count={count}"))).collect()
+}
+
+fn huddle(gateway: &Gateway, census: &Census) -> Fields {
+    let routers = crate::observe::Routers::read(gateway);
+    let mut fields = fields![
+        huddle_queries: routers.sum(|all| all.queries),
+        huddle_fanout: routers.sum(|all| all.fanout),
+        huddle_hashed_fanout: routers.sum(|all| all.hashed_fanout),
+        huddle_keyspace_known: u8::from(census.key_counts.is_some()),
+    ];
+    fields.extend(census.moves.into_iter().flat_map(|moves| fields![huddle_moves: moves]));
+    fields
+}
+
+/// Tools need `avg_ttl` to be there. Redis too shows 0 when it has no estimate.
+fn keyspace(census: &Census) -> Fields {
+    let counts = census.key_counts.iter().flatten().enumerate();
+    let line = |(number, KeyCount { keys, expiring }): (usize, &KeyCount)| {
+        (format!("db{number}"), format!("keys={keys},expires={expiring},avg_ttl=0"))
+    };
+    counts.filter(|(_, count)| count.keys > 0).map(line).collect()
+}
+
+/// Bytes as Redis shows them: `512B`, `1.50K`.
+fn for_people(bytes: u64) -> String {
+    match (bytes.max(1).ilog2() / 10).min(4) {
+        0 => format!("{bytes}B"),
+        power => {
+            let unit = ["K", "M", "G", "T"][power as usize - 1];
+            format!("{:.2}{unit}", bytes as f64 / f64::from(1024).powi(power as i32))
+        }
+    }
+}

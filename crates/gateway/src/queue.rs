@@ -1,0 +1,64 @@
+//! The steps that a connection has parsed and not yet answered, and the memory that they keep.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use crate::step::Step;
+
+/// The most steps, and the most memory, to parse ahead. A query can't be longer. Guessed.
+const STEPS_MAX: usize = 4096;
+const HELD_BYTES_MAX: usize = 4 << 20;
+/// An empty queue keeps room for this many steps.
+const KEPT_STEPS_MAX: usize = 128;
+/// What an argument takes beside its bytes. Derived: its framing, its handle, and half an operation.
+const ARGUMENT_OVERHEAD_BYTES: usize = 96;
+
+/// Steps, the oldest first.
+#[derive(Debug, Default)]
+pub struct Queue {
+    /// Each with the memory that it keeps.
+    steps: VecDeque<(Step, usize)>,
+    held_bytes: usize,
+}
+
+/// About the memory that a command with these arguments keeps until it is answered.
+pub fn held_bytes_of(arguments: &[Bytes]) -> usize {
+    let bytes = arguments.iter().map(|argument| argument.len() + ARGUMENT_OVERHEAD_BYTES);
+    size_of::<Step>() + bytes.sum::<usize>()
+}
+
+impl Queue {
+    pub fn push(&mut self, step: Step, held_bytes: usize) {
+        self.held_bytes += held_bytes;
+        self.steps.push_back((step, held_bytes));
+    }
+
+    /// Forgets the `count` oldest steps.
+    pub fn remove(&mut self, count: usize) {
+        self.held_bytes -= self.steps.drain(..count).map(|(_, bytes)| bytes).sum::<usize>();
+        if self.steps.is_empty() {
+            self.steps.shrink_to(KEPT_STEPS_MAX);
+        }
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Step> + Clone {
+        self.steps.iter().map(|(step, _)| step)
+    }
+
+    pub fn len(&self) -> usize {
+        self.steps.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.steps.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.steps.len() >= STEPS_MAX || self.held_bytes >= HELD_BYTES_MAX
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+}

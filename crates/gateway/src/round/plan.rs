@@ -1,0 +1,343 @@
+//! Which of a connection's steps make the next round, and what is sent to the cluster for them.
+//!
+//! A round is a sequence of *phases*, usually one. A phase sends its queries and its batch of writes
+//! side by side. A command goes in the earliest phase that keeps it behind the earlier commands on its
+//! keys, so `SET a, GET a, SET b, GET b` takes two. Writes to one key in one phase are joined into a
+//! *run*, which is one entry in one log. This module does no I/O.
+
+use bytes::Bytes;
+use huddle_client::{Asked, Database, Operation, Projection};
+use huddle_wire::limits::{
+    ARGUMENTS_BYTES_MAX, RESULTS_BYTES_MAX, VALUE_BYTES_MAX, WRITE_BYTES_MAX,
+};
+use rustc_hash::FxHashMap;
+
+use super::{Past, SAFE_READ_KEYS};
+use crate::shape::Shape;
+use crate::step::{Access, Step, Transaction};
+
+/// A round takes another step only while it stays within these. Its first may be of any size. Guessed.
+const KEYS_MAX: usize = 4096;
+const PHASES_MAX: usize = 16;
+/// The most writes that yield a string, such as `GETDEL`. Their results can't be refused. Guessed.
+const YIELDING_WRITES_MAX: usize = 32;
+/// The most such writes that are joined into one run. Derived: so that their results always fit.
+const YIELDING_WRITES_PER_RUN_MAX: usize = RESULTS_BYTES_MAX / VALUE_BYTES_MAX / 2;
+
+/// One round.
+#[derive(Debug, Default)]
+pub struct Plan {
+    pub step_count: usize,
+    pub database: Option<Database>,
+    pub phases: Vec<Phase>,
+    /// Where the results will be: one source for each read, and one for each key of anything else.
+    pub sources: Vec<Source>,
+    pub read_keys: usize,
+    pub has_writes: bool,
+    /// What [`Past::query_number`] becomes.
+    pub query_number: u64,
+    read_steps: usize,
+}
+
+#[derive(Debug, Default)]
+pub struct Phase {
+    pub queries: Vec<Query>,
+    pub runs: Vec<Run>,
+}
+
+#[derive(Debug)]
+pub struct Query {
+    /// The query that the client sees, of which this may be only a part.
+    pub number: u64,
+    pub asked: Asked,
+}
+
+#[derive(Debug)]
+pub struct Run {
+    pub key: Bytes,
+    pub operations: Vec<Operation>,
+    bytes: usize,
+    yielding_writes: usize,
+}
+
+/// A query or a run. Commands take their results from its front, in the order of the commands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    Query { phase: usize, index: usize },
+    Run { phase: usize, index: usize },
+}
+
+struct Planner<'a> {
+    plan: Plan,
+    past: &'a Past,
+    /// The last thing to be done to each key. Until a write comes, nothing needs it, and it is empty.
+    latest: FxHashMap<&'a Bytes, Source>,
+    /// For each phase, the query that the next read joins.
+    open_queries: [Option<usize>; PHASES_MAX],
+    key_count: usize,
+    projection_bytes: usize,
+    yielding_writes: usize,
+}
+
+impl Plan {
+    /// Takes steps for as long as they fit. The first must not be a task.
+    pub fn new<'a>(steps: impl Iterator<Item = &'a Step> + Clone, past: &'a Past) -> Self {
+        let mut planner = Planner::new(past);
+        for step in steps.clone() {
+            let is_taken = match step {
+                Step::Reply(_) => true,
+                Step::Last => planner.close_query(),
+                Step::Task(..) => false,
+                Step::Access(database, access) => {
+                    planner.admit(*database, [access].into_iter(), &steps) && planner.add(access)
+                }
+                Step::Transaction(database, transaction) => {
+                    planner.admit(*database, transaction.accesses(), &steps)
+                        && planner.add_transaction(transaction)
+                }
+            };
+            if !is_taken {
+                break;
+            }
+            planner.plan.step_count += 1;
+        }
+        assert!(planner.plan.step_count > 0, "a round's first step always fits");
+        planner.plan
+    }
+
+    /// Whether it could be dropped after it was sent, and planned again with fewer reads.
+    pub fn can_be_cut(&self) -> bool {
+        !self.has_writes && self.read_steps > 1
+    }
+}
+
+impl<'a> Planner<'a> {
+    fn new(past: &'a Past) -> Self {
+        let plan = Plan { query_number: past.query_number, ..Plan::default() };
+        let (latest, open_queries) = Default::default();
+        Self {
+            plan,
+            past,
+            latest,
+            open_queries,
+            key_count: 0,
+            projection_bytes: 0,
+            yielding_writes: 0,
+        }
+    }
+
+    /// Counts one step's accesses toward the limits, and says whether they fit.
+    fn admit(
+        &mut self,
+        database: Database,
+        accesses: impl Iterator<Item = &'a Access>,
+        steps: &(impl Iterator<Item = &'a Step> + Clone),
+    ) -> bool {
+        let is_first = self.key_count == 0;
+        let (mut read_keys, mut has_writes) = (self.plan.read_keys, self.plan.has_writes);
+        for access in accesses {
+            self.key_count += access.key_count();
+            self.projection_bytes += access.projection_bytes();
+            match access {
+                Access::Read { keys, .. } => read_keys += keys.len(),
+                Access::Write { operations, .. } => {
+                    has_writes = true;
+                    self.yielding_writes +=
+                        operations.iter().filter(|(_, it)| yields_string(it)).count();
+                }
+            }
+        }
+        // A round that has written can't be tried again, so it doesn't gamble on the values' size.
+        let unknown_keys_max = if has_writes { 2 * SAFE_READ_KEYS } else { KEYS_MAX };
+        let fits = self.plan.database == Some(database)
+            && self.key_count <= KEYS_MAX
+            && read_keys <= self.past.read_keys_max.unwrap_or(unknown_keys_max)
+            && self.projection_bytes <= ARGUMENTS_BYTES_MAX
+            && self.yielding_writes <= YIELDING_WRITES_MAX;
+        if !fits && !is_first {
+            return false;
+        }
+        if has_writes && !self.plan.has_writes {
+            self.note_earlier_reads(steps.clone().take(self.plan.step_count));
+        }
+        self.plan.read_steps += usize::from(read_keys > self.plan.read_keys);
+        (self.plan.database, self.plan.read_keys, self.plan.has_writes) =
+            (Some(database), read_keys, has_writes);
+        true
+    }
+
+    /// Before the first write, every read is in the first phase.
+    fn note_earlier_reads(&mut self, steps: impl Iterator<Item = &'a Step>) {
+        let noted = |key| (key, Source::Query { phase: 0, index: 0 });
+        for step in steps {
+            match step {
+                Step::Access(_, access) => self.latest.extend(access.keys().map(noted)),
+                Step::Transaction(_, all) => {
+                    self.latest.extend(all.accesses().flat_map(Access::keys).map(noted))
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn add(&mut self, access: &'a Access) -> bool {
+        let is_write = matches!(access, Access::Write { .. });
+        let Some(phase) = self.earliest_phase(access.keys().map(|key| (key, is_write))) else {
+            return false;
+        };
+        match access {
+            Access::Read { shape, keys, projection } => {
+                self.add_read(phase, shape, keys, projection)
+            }
+            Access::Write { operations, .. } => {
+                for (key, operation) in operations {
+                    let source = self.add_run(phase, key, vec![operation.clone()]);
+                    self.plan.sources.push(source);
+                }
+            }
+        }
+        true
+    }
+
+    fn add_read(
+        &mut self,
+        phase: usize,
+        shape: &Shape,
+        keys: &'a [Bytes],
+        projection: &Projection,
+    ) {
+        // Multi-gets that piled up behind a running round are a busy client's separate requests.
+        let is_alone = shape.is_own_query() || keys.len() > 1 && self.past.is_backlog;
+        if shape.is_own_query() {
+            self.close_query();
+        }
+        let source =
+            self.ask(phase, is_alone, keys, (*shape != Shape::Cells).then_some(projection));
+        self.plan.sources.push(source);
+        if shape.is_own_query() {
+            self.close_query();
+        }
+    }
+
+    /// A key that is written has all its commands in one run. The others are in the round's query.
+    fn add_transaction(&mut self, transaction: &'a Transaction) -> bool {
+        let runs = transaction.runs();
+        let mut written: FxHashMap<_, _> = runs.iter().map(|&(key, _)| (key, None)).collect();
+        let keys = transaction.accesses().flat_map(Access::keys);
+        let Some(phase) = self.earliest_phase(keys.map(|key| (key, written.contains_key(key))))
+        else {
+            return false;
+        };
+        for (key, operations) in runs {
+            written.insert(key, Some(self.add_run(phase, key, operations)));
+        }
+        for access in transaction.accesses() {
+            for key in access.keys() {
+                let source = match (written.get(key), access) {
+                    (Some(&Some(run)), _) => run,
+                    (_, Access::Read { projection, .. }) => {
+                        self.ask(phase, false, std::slice::from_ref(key), Some(projection))
+                    }
+                    (_, Access::Write { .. }) => {
+                        unreachable!("every key that is written has a run")
+                    }
+                };
+                self.plan.sources.push(source);
+            }
+        }
+        true
+    }
+
+    /// The first phase in which each key may be written, or read, if the round can have that phase.
+    fn earliest_phase(&mut self, keys: impl Iterator<Item = (&'a Bytes, bool)>) -> Option<usize> {
+        let earliest = |(key, is_write): (&Bytes, bool)| match self.latest.get(key) {
+            None => 0,
+            Some(&Source::Query { phase, .. }) => phase + usize::from(is_write),
+            Some(&Source::Run { phase, .. }) => phase + usize::from(!is_write),
+        };
+        let phase = if self.latest.is_empty() { 0 } else { keys.map(earliest).max().unwrap_or(0) };
+        if phase == self.plan.phases.len() && phase < PHASES_MAX {
+            self.plan.phases.push(Phase::default());
+        }
+        (phase < PHASES_MAX).then_some(phase)
+    }
+
+    /// Adds keys to a query. Without a projection, it asks where they are.
+    fn ask(
+        &mut self,
+        phase: usize,
+        is_alone: bool,
+        keys: &'a [Bytes],
+        projection: Option<&Projection>,
+    ) -> Source {
+        let queries = &mut self.plan.phases[phase].queries;
+        let index = self.open_queries[phase].filter(|_| !is_alone).unwrap_or_else(|| {
+            let asked = if projection.is_some() { Asked::Strings } else { Asked::Cells };
+            queries.push(Query { number: self.plan.query_number, asked: asked(Vec::new()) });
+            queries.len() - 1
+        });
+        if !is_alone {
+            self.open_queries[phase] = Some(index);
+        }
+        queries[index].extend(keys, projection.unwrap_or(&Projection::String));
+        let source = Source::Query { phase, index };
+        if self.plan.has_writes {
+            self.latest.extend(keys.iter().map(|key| (key, source)));
+        }
+        source
+    }
+
+    /// Later reads belong to another query. It always fits in the round.
+    fn close_query(&mut self) -> bool {
+        self.plan.query_number += 1;
+        self.open_queries = Default::default();
+        true
+    }
+
+    fn add_run(&mut self, phase: usize, key: &'a Bytes, operations: Vec<Operation>) -> Source {
+        let bytes = operations.iter().map(Operation::size_bytes).sum();
+        let yielding_writes = operations.iter().filter(|it| yields_string(it)).count();
+        let runs = &mut self.plan.phases[phase].runs;
+        if let Some(&source @ Source::Run { phase: last_phase, index }) = self.latest.get(key)
+            && last_phase == phase
+            && runs[index].bytes + bytes <= WRITE_BYTES_MAX
+            && runs[index].yielding_writes + yielding_writes <= YIELDING_WRITES_PER_RUN_MAX
+        {
+            let run = &mut runs[index];
+            run.operations.extend(operations);
+            run.bytes += bytes;
+            run.yielding_writes += yielding_writes;
+            return source;
+        }
+        let source = Source::Run { phase, index: runs.len() };
+        runs.push(Run { key: key.clone(), operations, bytes, yielding_writes });
+        self.latest.insert(key, source);
+        source
+    }
+}
+
+impl Query {
+    #[inline]
+    fn extend(&mut self, more: &[Bytes], projection: &Projection) {
+        match &mut self.asked {
+            Asked::Strings(keys) | Asked::Cells(keys) if *projection == Projection::String => {
+                keys.extend_from_slice(more);
+            }
+            Asked::Strings(keys) | Asked::Cells(keys) => {
+                self.asked = Asked::Projections(
+                    keys.drain(..).map(|key| (key, Projection::String)).collect(),
+                );
+                self.extend(more, projection);
+            }
+            Asked::Projections(asked) => {
+                asked.extend(more.iter().map(|key| (key.clone(), projection.clone())));
+            }
+        }
+    }
+}
+
+/// Whether its result may be as large as the item.
+fn yields_string(operation: &Operation) -> bool {
+    use Operation::{GetDelete, GetExpire, Read, Set};
+    matches!(operation, Set { get: true, .. } | GetDelete | GetExpire(_) | Read(_))
+}

@@ -1,0 +1,183 @@
+//! Giving each command of a round its share of the results, and its reply.
+//!
+//! Invariants: a key that couldn't be reached is never shown as absent. If any key of a command or of
+//! a transaction failed, the whole reply is one error that names those keys, and every other key was
+//! written as asked.
+
+use bytes::Bytes;
+use huddle_client::{ItemError, Value};
+
+use super::Past;
+use super::plan::Source;
+use super::read::{Answers, Overflow};
+use super::write::Outcomes;
+use crate::failure::{Failure, name_keys};
+use crate::observe::Tally;
+use crate::resp::Outbox;
+use crate::shape::Shape;
+use crate::step::{Access, Member, Step, Transaction};
+
+/// All that the cluster said in one round.
+#[derive(Default)]
+pub struct Results {
+    pub phases: Vec<(Vec<Answers>, Outcomes)>,
+}
+
+struct Replier<'a> {
+    results: Results,
+    /// The sources of the steps that haven't been answered yet.
+    sources: &'a [Source],
+    /// The query that [`Past`] was last told of.
+    noted: Option<Source>,
+    past: &'a mut Past,
+    outbox: &'a mut Outbox,
+    tally: &'a Tally,
+}
+
+type Taken = Result<Value, Failure>;
+
+impl Results {
+    pub fn answers(&self) -> impl Iterator<Item = &Answers> {
+        self.phases.iter().flat_map(|(answers, _)| answers)
+    }
+
+    pub fn overflow(&self) -> Option<Overflow> {
+        self.answers().find_map(|answers| answers.overflow)
+    }
+
+    pub fn reply<'a>(
+        self,
+        steps: impl Iterator<Item = &'a Step>,
+        sources: &[Source],
+        past: &mut Past,
+        outbox: &mut Outbox,
+        tally: &Tally,
+    ) {
+        let mut replier = Replier { results: self, sources, noted: None, past, outbox, tally };
+        for step in steps {
+            match step {
+                Step::Reply(reply) => reply.write(replier.outbox),
+                Step::Last => replier.outbox.integer(replier.past.servers.len()),
+                Step::Access(_, Access::Read { shape, keys, .. }) => {
+                    replier.reply_to_read(shape, keys)
+                }
+                Step::Access(_, write) => replier.reply_to_keys(write),
+                Step::Transaction(_, transaction) => replier.reply_to_transaction(transaction),
+                Step::Task(..) => unreachable!("a task is never part of a plan"),
+            }
+        }
+    }
+
+    fn take(&mut self, source: Source) -> Taken {
+        match source {
+            Source::Query { phase, index } => {
+                self.phases[phase].0[index].values.next().flatten().ok_or(Failure::Unavailable)
+            }
+            Source::Run { phase, index } => match &mut self.phases[phase].1.runs[index] {
+                Ok(values) => values.next().ok_or(Failure::Unknown),
+                Err(failure) => Err(*failure),
+            },
+        }
+    }
+
+    /// Why a source failed as a whole, if it did.
+    fn reason(&self, source: Source) -> Option<String> {
+        let error = match source {
+            Source::Query { phase, index } => &self.phases[phase].0[index].error,
+            Source::Run { phase, .. } => &self.phases[phase].1.error,
+        };
+        error.as_ref().map(|error| format!(" ({error})"))
+    }
+}
+
+impl<'a> Replier<'a> {
+    fn next_sources(&mut self, count: usize) -> &'a [Source] {
+        let sources = self.sources.split_off(..count).expect("the plan has every step's sources");
+        for &source in sources {
+            if let Source::Query { phase, index } = source
+                && self.noted.replace(source) != Some(source)
+            {
+                self.past.note_answered(&self.results.phases[phase].0[index]);
+            }
+        }
+        sources
+    }
+
+    #[inline]
+    fn reply_to_read(&mut self, shape: &Shape, keys: &[Bytes]) {
+        let source = self.next_sources(1)[0];
+        let Source::Query { phase, index } = source else { unreachable!("a read is in a query") };
+        let Answers { values, servers, .. } = &mut self.results.phases[phase].0[index];
+        let own = &values.as_slice()[..keys.len()];
+        let needs_strings = *shape == Shape::Fetch;
+        let is_sound = |value: &Option<Value>| {
+            matches!(value, Some(Value::Bytes(_))) || value.is_some() && !needs_strings
+        };
+        if own.iter().all(is_sound) {
+            let own = values.take(keys.len()).map(|value| value.expect("it was just checked"));
+            return shape.write(own, servers.len(), self.outbox);
+        }
+        let take = |_| match self.results.take(source) {
+            Ok(Value::Absent) if needs_strings => Err(Failure::Missing),
+            taken => taken,
+        };
+        let taken: Vec<_> = keys.iter().map(take).collect();
+        if !self.report_failures(keys.iter(), &taken, &[source]) {
+            self.outbox.error(&ItemError::WrongType.to_string());
+        }
+    }
+
+    /// For a command that has a source for each key.
+    fn reply_to_keys(&mut self, access: &Access) {
+        let sources = self.next_sources(access.key_count());
+        let taken: Vec<_> = sources.iter().map(|&source| self.results.take(source)).collect();
+        if !self.report_failures(access.keys(), &taken, sources) {
+            access.shape().write(taken.into_iter().map(succeeded), 0, self.outbox);
+        }
+    }
+
+    fn reply_to_transaction(&mut self, transaction: &Transaction) {
+        if !transaction.is_whole {
+            return transaction.members.iter().for_each(|member| match member {
+                Member::Reply(reply) => reply.write(self.outbox),
+                Member::Access(access) => self.reply_to_keys(access),
+            });
+        }
+        let sources = self.next_sources(transaction.accesses().map(Access::key_count).sum());
+        let taken: Vec<_> = sources.iter().map(|&source| self.results.take(source)).collect();
+        if self.report_failures(transaction.accesses().flat_map(Access::keys), &taken, sources) {
+            return;
+        }
+        self.outbox.array(transaction.members.len());
+        let mut values = taken.into_iter().map(succeeded);
+        for member in &transaction.members {
+            match member {
+                Member::Reply(reply) => reply.write(self.outbox),
+                Member::Access(access) => {
+                    access.shape().write(values.by_ref().take(access.key_count()), 0, self.outbox);
+                }
+            }
+        }
+    }
+
+    /// Replies with an error if any of `keys` failed, and says whether it did.
+    fn report_failures<'key>(
+        &mut self,
+        keys: impl Iterator<Item = &'key Bytes>,
+        taken: &[Taken],
+        sources: &[Source],
+    ) -> bool {
+        let failures = taken.iter().map(|taken| taken.as_ref().err().copied());
+        let Some(gravest) = failures.clone().flatten().min() else { return false };
+        self.tally.count_failure(gravest);
+        let named =
+            name_keys(failures.zip(keys).filter_map(|(failure, key)| Some((failure?, key))));
+        let reason = sources.iter().find_map(|&source| self.results.reason(source));
+        self.outbox.error(&(named.unwrap_or_default() + &reason.unwrap_or_default()));
+        true
+    }
+}
+
+fn succeeded(taken: Taken) -> Value {
+    taken.expect("failures have been reported")
+}

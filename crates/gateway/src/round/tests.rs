@@ -1,0 +1,73 @@
+//! How pipelines are cut into rounds, phases, queries and runs.
+
+use bytes::Bytes;
+
+use super::Past;
+use super::plan::{Phase, Plan};
+use crate::gateway::Gateway;
+use crate::queue::Queue;
+use crate::session::Session;
+
+/// The first round of a pipeline: each query as `?keys`, each run as `key*operations`, with a bar
+/// between phases, and then how many steps are left for later rounds.
+fn first_round(pipeline: &str, past: &Past) -> String {
+    let gateway = Gateway::without_cluster();
+    let (mut session, mut queue) = (Session::new(1, &gateway), Queue::default());
+    for command in pipeline.split(", ") {
+        let mut words: Vec<Bytes> = command.split(' ').map(|word| word.to_owned().into()).collect();
+        session.interpret(&words.remove(0), words, |step, bytes| queue.push(step, bytes));
+    }
+    let plan = Plan::new(queue.iter(), past);
+    let phases: Vec<_> = plan.phases.iter().map(describe).collect();
+    format!("{} +{}", phases.join(" | "), queue.len() - plan.step_count)
+}
+
+fn describe(Phase { queries, runs }: &Phase) -> String {
+    let text = |key: &Bytes| key.escape_ascii().to_string();
+    let queries =
+        queries.iter().map(|it| format!("?{}", it.asked.keys().map(text).collect::<String>()));
+    let runs = runs.iter().map(|run| format!("{}*{}", text(&run.key), run.operations.len()));
+    queries.chain(runs).collect::<Vec<_>>().join(" ")
+}
+
+#[track_caller]
+fn check(pipeline: &str, expected: &str) {
+    assert_eq!(first_round(pipeline, &Past::default()), expected);
+}
+
+#[test]
+fn reads_of_any_kind_make_one_query() {
+    check("GET a, PING, MGET b c, HMGET d x y, SET z 1, TTL e, EXISTS f a", "?abcdefa z*1 +0");
+    check("GET a, MULTI, GET b, HGETALL c, EXEC", "?abc +0");
+}
+
+#[test]
+fn commands_that_report_a_fanout_separate_queries() {
+    check("GET a, GET b, HUDDLE.LAST, GET c, HUDDLE.FETCH d e, GET f", "?ab ?c ?de ?f +0");
+}
+
+#[test]
+fn multi_gets_that_piled_up_are_separate_queries() {
+    let past = Past { is_backlog: true, ..Past::default() };
+    assert_eq!(first_round("MGET a b, GET c, MGET d e, GET f", &past), "?ab ?cf ?de +0");
+}
+
+#[test]
+fn a_read_and_a_write_of_one_key_are_in_different_phases() {
+    check("SET a 1, GET a, SET b 1, GET b", "a*1 b*1 | ?ab +0");
+    check("GET a, EXPIRE a 9, GET b, EXPIRE b 9, INCR b", "?ab | a*1 b*2 +0");
+    check("SET a 1, MGET a b, GET b, DEL b", "a*1 | ?abb | b*1 +0");
+}
+
+#[test]
+fn all_that_a_transaction_does_to_a_written_key_is_one_run() {
+    check("MULTI, GET a, MGET a b, INCR a, EXPIRE a 9, TTL a, EXEC", "?b a*5 +0");
+}
+
+#[test]
+fn a_round_ends_at_a_task_another_database_or_a_limit() {
+    check("GET a, DBSIZE, GET b", "?a +2");
+    check("GET a, SELECT 1, GET b", "?a +1");
+    assert!(first_round(&["INCR a, GET a"; 9].join(", "), &Past::default()).ends_with("?a +2"));
+    check(&["GETDEL a"; 9].join(", "), "a*4 a*4 a*1 +0");
+}

@@ -1,0 +1,187 @@
+//! What one connection has agreed to, and may do.
+//!
+//! Commands are interpreted here in the order sent, before any of them is carried out. Invariants:
+//! no step is made for a client without the right to it; none is made between `MULTI` and `EXEC`;
+//! and none touches a key while the connection's last `SELECT` stands refused.
+
+mod login;
+mod transaction;
+
+use bytes::Bytes;
+use huddle_client::Database;
+
+use crate::command::words::{integer, is, unknown_command, wrong_arity};
+use crate::command::{self, Action, KEYS_MAX, Refusal, Right, SessionCommand, Spec};
+use crate::config;
+use crate::gateway::Gateway;
+use crate::queue::held_bytes_of;
+use crate::resp::{Limits, Protocol, Reply};
+use crate::step::Step;
+pub use login::Passwords;
+use transaction::Queued;
+
+/// Room for an `MSET` of the most keys, or of some of the largest values.
+const CLIENT_LIMITS: Limits = Limits { arguments_max: 2 * KEYS_MAX + 1, bytes_max: 32 << 20 };
+/// Room to log in.
+const STRANGER_LIMITS: Limits = Limits { arguments_max: 1024, bytes_max: 16 << 10 };
+
+const NO_AUTHENTICATION: &str = "NOAUTH Authentication required.";
+const NO_DATABASE: &str = "ERR no database is selected, since this connection's SELECT was refused";
+
+/// The state of one connection.
+#[derive(Clone)]
+pub struct Session<'a> {
+    gateway: &'a Gateway,
+    id: u64,
+    right: Right,
+    protocol: Protocol,
+    name: Option<Bytes>,
+    wrong_passwords: u32,
+    /// None after a refused `SELECT`. Some clients log the error and carry on, and must not reach a
+    /// database that they didn't choose.
+    database: Option<Database>,
+    /// The commands since `MULTI`.
+    queued: Option<Queued>,
+    /// Whether a `WATCH` was refused, and the client can't have seen that yet.
+    relies_on_watch: bool,
+    ended: bool,
+}
+
+impl<'a> Session<'a> {
+    pub fn new(id: u64, gateway: &'a Gateway) -> Self {
+        Self {
+            gateway,
+            id,
+            right: gateway.passwords.right(|_| false),
+            protocol: Protocol::Resp2,
+            name: None,
+            wrong_passwords: 0,
+            database: Some(Database::default()),
+            queued: None,
+            relies_on_watch: false,
+            ended: false,
+        }
+    }
+
+    pub fn is_stranger(&self) -> bool {
+        self.right == Right::Stranger
+    }
+
+    /// How large its next command may be.
+    pub fn limits(&self) -> Limits {
+        if self.is_stranger() { STRANGER_LIMITS } else { CLIENT_LIMITS }
+    }
+
+    /// Whether no more of its commands are to be read.
+    pub fn has_ended(&self) -> bool {
+        self.ended
+    }
+
+    pub fn end(&mut self) {
+        self.ended = true;
+    }
+
+    /// The memory that its unfinished transaction takes.
+    pub fn held_bytes(&self) -> usize {
+        self.queued.as_ref().map_or(0, Queued::held_bytes)
+    }
+
+    /// Every command so far has been answered, and no other has come.
+    pub fn note_idle(&mut self) {
+        self.relies_on_watch = false;
+    }
+
+    /// Decides what to do for the command `name`, and gives `emit` its step, with the memory that the
+    /// step keeps. Only `EXEC` can have more than one.
+    pub fn interpret(
+        &mut self,
+        name: &[u8],
+        arguments: Vec<Bytes>,
+        mut emit: impl FnMut(Step, usize),
+    ) {
+        let held_bytes = held_bytes_of(&arguments);
+        let step = match self.admit(name, &arguments) {
+            Ok(Spec { action: Action::Session(SessionCommand::Exec), .. }) => {
+                let queued_bytes = self.held_bytes();
+                self.execute().map(|(first_steps, last)| {
+                    first_steps.into_iter().for_each(|step| emit(step, 0));
+                    (last, queued_bytes)
+                })
+            }
+            Ok(spec) if self.queued.is_some() => self.queue(spec, arguments).map(|step| (step, 0)),
+            Ok(spec) => self.step(spec, arguments).map(|step| (step, held_bytes)),
+            Err(refusal) => Err(self.spoil_transaction(refusal)),
+        };
+        let (step, held_bytes) =
+            step.unwrap_or_else(|refusal| (Step::Reply(Reply::Error(refusal)), 0));
+        emit(step, held_bytes);
+    }
+
+    fn admit(&mut self, name: &[u8], arguments: &[Bytes]) -> Result<&'static Spec, Refusal> {
+        let Some(spec) = Spec::find(name) else {
+            // A web page can make a browser post commands to a port on its own machine.
+            self.ended |= is(name, "post") || is(name, "host:");
+            return Err(unknown_command(name, arguments));
+        };
+        if spec.right > self.right && self.is_stranger() {
+            Err(NO_AUTHENTICATION.into())
+        } else if spec.right > self.right {
+            Err(format!("NOPERM '{}' needs the operator's password", spec.name))
+        } else if !spec.takes(arguments.len() + 1) {
+            Err(wrong_arity(spec.name))
+        } else {
+            Ok(spec)
+        }
+    }
+
+    /// The arity has been checked, so the arguments that it promises are there.
+    fn step(&mut self, spec: &Spec, arguments: Vec<Bytes>) -> Result<Step, Refusal> {
+        let database = self.database.ok_or(NO_DATABASE);
+        Ok(match spec.action {
+            Action::Access(parse) => {
+                let access = parse(arguments)?;
+                command::check_limits(&access)?;
+                Step::Access(database?, access)
+            }
+            Action::DatabaseTask(parse) => Step::Task(database?, parse(arguments)?),
+            Action::ClusterTask(parse) => Step::Task(Database::default(), parse(arguments)?),
+            Action::Answer(answer) => Step::Reply(answer(&arguments)?),
+            Action::Session(SessionCommand::Last) => Step::Last,
+            Action::Session(command) => Step::Reply(self.carry_out(command, &arguments)?),
+        })
+    }
+
+    fn carry_out(
+        &mut self,
+        command: SessionCommand,
+        arguments: &[Bytes],
+    ) -> Result<Reply, Refusal> {
+        match command {
+            SessionCommand::Auth => self.authenticate(arguments)?,
+            SessionCommand::Hello => return self.hello(arguments),
+            SessionCommand::Client => return self.client(arguments),
+            SessionCommand::Config => return config::run(arguments, &self.gateway.args),
+            SessionCommand::Reset => return Ok(self.reset()),
+            SessionCommand::Quit => self.end(),
+            SessionCommand::Select => self.select(&arguments[0])?,
+            SessionCommand::Multi => self.begin()?,
+            SessionCommand::Discard => self.discard()?,
+            SessionCommand::Watch => return Err(self.refuse_watch()),
+            SessionCommand::Unwatch => self.relies_on_watch = false,
+            SessionCommand::Last | SessionCommand::Exec => unreachable!("these make steps"),
+        }
+        Ok(Reply::OK)
+    }
+
+    fn select(&mut self, word: &[u8]) -> Result<(), Refusal> {
+        self.database = None;
+        let database = integer(word)?.try_into().ok().and_then(Database::new);
+        self.database = Some(database.ok_or("ERR DB index is out of range")?);
+        Ok(())
+    }
+
+    fn reset(&mut self) -> Reply {
+        *self = Self { wrong_passwords: self.wrong_passwords, ..Self::new(self.id, self.gateway) };
+        Reply::Switch(self.protocol, Box::new(Reply::Simple("RESET")))
+    }
+}

@@ -1,0 +1,178 @@
+//! `MULTI`, `EXEC`, `DISCARD` and `WATCH`.
+//!
+//! Commands are queued as they were sent, and interpreted only at `EXEC`, as in Redis. The rule is
+//! `MSET`'s: all that a transaction does to one key is atomic, and nothing is atomic across keys.
+//! Invariant: a transaction that can't be run under that rule, or under the stricter one of
+//! `--strict-multi`, is aborted before any of it has run.
+
+use bytes::Bytes;
+use huddle_client::{Database, Operation, Rejected};
+use rustc_hash::FxHashMap;
+
+use super::Session;
+use crate::command::{self, Action, KEYS_MAX, Refusal, SessionCommand, Spec};
+use crate::queue::held_bytes_of;
+use crate::resp::Reply;
+use crate::step::{Access, Member, Step, Task, Transaction};
+
+/// The most memory for the commands of one transaction. Guessed: twice the longest command.
+const QUEUED_BYTES_MAX: usize = 64 << 20;
+
+const NO_WATCH: &str =
+    "ERR Huddle has no WATCH; SET's IFEQ and NX, INCR and HSETNX change a key atomically";
+
+/// The commands since `MULTI`.
+#[derive(Clone)]
+pub enum Queued {
+    Commands {
+        commands: Vec<(&'static Spec, Vec<Bytes>)>,
+        held_bytes: usize,
+    },
+    /// One was refused, so none will be run.
+    Spoiled,
+}
+
+impl Queued {
+    pub fn held_bytes(&self) -> usize {
+        if let Self::Commands { held_bytes, .. } = self { *held_bytes } else { 0 }
+    }
+}
+
+impl Session<'_> {
+    pub(super) fn begin(&mut self) -> Result<(), Refusal> {
+        if self.queued.is_some() {
+            return Err("ERR MULTI calls can not be nested".into());
+        }
+        self.queued = Some(if std::mem::take(&mut self.relies_on_watch) {
+            Queued::Spoiled
+        } else {
+            Queued::Commands { commands: Vec::new(), held_bytes: 0 }
+        });
+        Ok(())
+    }
+
+    pub(super) fn discard(&mut self) -> Result<(), Refusal> {
+        self.queued.take().map(drop).ok_or_else(|| "ERR DISCARD without MULTI".into())
+    }
+
+    /// A transaction that was sent along with its `WATCH` must not run unguarded.
+    pub(super) fn refuse_watch(&mut self) -> Refusal {
+        self.relies_on_watch = self.queued.is_none();
+        self.spoil_transaction(NO_WATCH.into())
+    }
+
+    /// Passes `refusal` on, and sees that an open transaction will be aborted.
+    pub(super) fn spoil_transaction(&mut self, refusal: Refusal) -> Refusal {
+        if let Some(queued) = &mut self.queued {
+            *queued = Queued::Spoiled;
+        }
+        refusal
+    }
+
+    /// Deals with a command that comes between `MULTI` and `EXEC`.
+    pub(super) fn queue(
+        &mut self,
+        spec: &'static Spec,
+        arguments: Vec<Bytes>,
+    ) -> Result<Step, Refusal> {
+        use SessionCommand::{Discard, Multi, Quit, Reset, Watch};
+        if let Action::Session(Multi | Discard | Watch | Reset | Quit) = spec.action {
+            return self.step(spec, arguments);
+        }
+        if spec.name.starts_with("huddle.") {
+            return Err(
+                self.spoil_transaction("ERR Command not allowed inside a transaction".into())
+            );
+        }
+        if let Some(Queued::Commands { commands, held_bytes }) = &mut self.queued {
+            *held_bytes += held_bytes_of(&arguments);
+            if *held_bytes > QUEUED_BYTES_MAX {
+                let refusal =
+                    format!("ERR a transaction may take at most {QUEUED_BYTES_MAX} bytes");
+                return Err(self.spoil_transaction(refusal));
+            }
+            commands.push((spec, arguments));
+        }
+        Ok(Step::Reply(Reply::Simple("QUEUED")))
+    }
+
+    /// The steps that together reply to `EXEC`: any first ones, and the last.
+    pub(super) fn execute(&mut self) -> Result<(Vec<Step>, Step), Refusal> {
+        let Queued::Commands { commands, .. } =
+            self.queued.take().ok_or("ERR EXEC without MULTI")?
+        else {
+            return Err("EXECABORT Transaction discarded because of previous errors.".into());
+        };
+        // A SELECT in a transaction that is aborted must leave no trace.
+        let mut trial = self.clone();
+        let (count, mut steps) = (commands.len(), Vec::new());
+        for (spec, arguments) in commands {
+            let step = trial.step(spec, arguments);
+            append(&mut steps, step.unwrap_or_else(|refusal| Step::Reply(Reply::Error(refusal))));
+        }
+        check(&steps, self.gateway.args.strict_multi)
+            .map_err(|reason| format!("EXECABORT Transaction discarded because of: {reason}"))?;
+        *self = trial;
+        match &mut steps[..] {
+            [Step::Transaction(_, transaction)] => transaction.is_whole = true,
+            _ => steps.insert(0, Step::Reply(Reply::ArrayStart(count))),
+        }
+        let last = steps.pop().expect("there is a transaction, or the start of an array");
+        Ok((steps, last))
+    }
+}
+
+/// Joins `step` to the transaction before it, unless it is a task or is for another database.
+fn append(steps: &mut Vec<Step>, step: Step) {
+    let (database, member) = match step {
+        Step::Reply(reply) => (None, Member::Reply(reply)),
+        Step::Access(database, access) => (Some(database), Member::Access(access)),
+        other => return steps.push(other),
+    };
+    match steps.last_mut() {
+        Some(Step::Transaction(own, transaction))
+            if database.is_none_or(|it| it == *own) || transaction.accesses().next().is_none() =>
+        {
+            *own = database.unwrap_or(*own);
+            transaction.members.push(member);
+        }
+        _ => {
+            let transaction = Transaction { members: vec![member], is_whole: false };
+            steps.push(Step::Transaction(database.unwrap_or_default(), transaction));
+        }
+    }
+}
+
+fn check(steps: &[Step], is_strict: bool) -> Result<(), Refusal> {
+    let mut places = FxHashMap::<(Database, &Bytes), usize>::default();
+    let mut takes_every_key = false;
+    for (place, step) in steps.iter().enumerate() {
+        let Step::Transaction(database, transaction) = step else {
+            takes_every_key |= !matches!(step, Step::Task(_, Task::Info(_)));
+            continue;
+        };
+        if transaction.accesses().map(Access::key_count).sum::<usize>() > KEYS_MAX {
+            return Err(format!("ERR {}", Rejected::TooManyKeys));
+        }
+        command::check_argument_bytes(transaction.accesses().map(Access::projection_bytes).sum())?;
+        for (_, run) in transaction.runs() {
+            command::check_argument_bytes(run.iter().map(Operation::size_bytes).sum())?;
+        }
+        if is_strict || steps.len() > 1 {
+            let mut keys = transaction.accesses().flat_map(Access::keys);
+            if keys.any(|key| *places.entry((*database, key)).or_insert(place) != place) {
+                return Err("ERR a key comes both before and after a SELECT or a command on a \
+                    whole database, so Huddle can't make its commands atomic"
+                    .into());
+            }
+        }
+    }
+    if is_strict && (places.len() > 1 || takes_every_key) {
+        return Err(
+            "ERR the transaction spans keys, which --strict-multi refuses because Huddle is \
+            atomic only for each key"
+                .into(),
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,148 @@
+//! What a command asks for, once it has been parsed and checked.
+//!
+//! Invariants: a step is within every limit, so a bad command can't spoil the commands that are sent
+//! to the cluster with it; and all that a step does to one key has one outcome, so what its reply
+//! says of a key is the whole truth about that key.
+
+use bytes::Bytes;
+use huddle_client::{CellId, Database, Operation, Order, Projection, ScanOptions};
+use rustc_hash::FxHashMap;
+
+use crate::resp::Reply;
+use crate::shape::Shape;
+
+/// What has to be done for one command.
+#[derive(Debug)]
+pub enum Step {
+    /// Nothing but to reply, in turn.
+    Reply(Reply),
+    /// To report the fan-out of the query before it.
+    Last,
+    Access(Database, Access),
+    Transaction(Database, Transaction),
+    /// It runs after everything before it, and before everything after it.
+    Task(Database, Task),
+}
+
+/// One command on named keys.
+#[derive(Debug)]
+pub enum Access {
+    /// Asks the same of each key.
+    Read { shape: Shape, keys: Vec<Bytes>, projection: Projection },
+    /// Does one thing to each key. No key comes twice.
+    Write { shape: Shape, operations: Vec<(Bytes, Operation)> },
+}
+
+/// Commands from between `MULTI` and `EXEC`. What they do to each key is atomic.
+#[derive(Debug)]
+pub struct Transaction {
+    pub members: Vec<Member>,
+    /// Whether these are all of `EXEC`'s commands, so that its reply is theirs to write.
+    pub is_whole: bool,
+}
+
+/// One command of a [`Transaction`].
+#[derive(Debug)]
+pub enum Member {
+    Reply(Reply),
+    Access(Access),
+}
+
+/// A question about a whole database or the cluster, or an order to one.
+#[derive(Debug)]
+pub enum Task {
+    Scan {
+        cursor: u64,
+        options: ScanOptions,
+    },
+    /// A scan for a type that Huddle doesn't have.
+    ScanNothing,
+    Keys(Bytes),
+    CountKeys,
+    FlushDatabase,
+    FlushAll,
+    Info(Vec<Bytes>),
+    Status,
+    Cluster,
+    Explain(Bytes),
+    Move(CellId, Vec<Bytes>),
+    Order(Order),
+}
+
+impl Step {
+    /// Whether it is a read that forms one query with the reads sent along with it.
+    pub fn is_pipelined_read(&self) -> bool {
+        matches!(self, Self::Access(_, Access::Read { shape, .. }) if !shape.is_own_query())
+    }
+}
+
+impl Access {
+    pub fn read(shape: Shape, keys: Vec<Bytes>, projection: Projection) -> Self {
+        Self::Read { shape, keys, projection }
+    }
+
+    pub fn write(shape: Shape, key: &Bytes, operation: Operation) -> Self {
+        Self::Write { shape, operations: vec![(key.clone(), operation)] }
+    }
+
+    pub fn shape(&self) -> &Shape {
+        let (Self::Read { shape, .. } | Self::Write { shape, .. }) = self;
+        shape
+    }
+
+    pub fn key_count(&self) -> usize {
+        match self {
+            Self::Read { keys, .. } => keys.len(),
+            Self::Write { operations, .. } => operations.len(),
+        }
+    }
+
+    /// What it counts toward the limit on one query's projections.
+    pub fn projection_bytes(&self) -> usize {
+        match self {
+            Self::Read { keys, projection, .. } => keys.len() * projection.size_bytes(),
+            Self::Write { .. } => 0,
+        }
+    }
+
+    /// The keys, in the order given.
+    pub fn keys(&self) -> impl Iterator<Item = &Bytes> + Clone {
+        let (read, written) = match self {
+            Self::Read { keys, .. } => (&keys[..], &[][..]),
+            Self::Write { operations, .. } => (&[][..], &operations[..]),
+        };
+        read.iter().chain(written.iter().map(|(key, _)| key))
+    }
+}
+
+impl Transaction {
+    pub fn accesses(&self) -> impl Iterator<Item = &Access> + Clone {
+        self.members.iter().filter_map(|member| match member {
+            Member::Access(access) => Some(access),
+            Member::Reply(_) => None,
+        })
+    }
+
+    /// For each key that is written, all that is done to it, reads included, in order.
+    pub fn runs(&self) -> Vec<(&Bytes, Vec<Operation>)> {
+        let mut positions = FxHashMap::default();
+        let mut runs = Vec::new();
+        let writes = self.accesses().filter(|access| matches!(access, Access::Write { .. }));
+        for key in writes.flat_map(Access::keys) {
+            positions.entry(key).or_insert_with(|| {
+                runs.push((key, Vec::new()));
+                runs.len() - 1
+            });
+        }
+        for access in self.accesses() {
+            for (index, key) in access.keys().enumerate() {
+                let Some(&position) = positions.get(key) else { continue };
+                runs[position].1.push(match access {
+                    Access::Read { projection, .. } => Operation::Read(projection.clone()),
+                    Access::Write { operations, .. } => operations[index].1.clone(),
+                });
+            }
+        }
+        runs
+    }
+}

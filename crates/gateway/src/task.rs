@@ -1,0 +1,127 @@
+//! The commands that take a whole database, ask about the cluster, or steer it. Those that ask about
+//! the cluster answer in JSON.
+
+use bytes::Bytes;
+use huddle_client::{Client, Database, Effect, Error, Explanation, ScanOptions};
+use serde_json::{Value, json};
+
+use crate::command::empty_page;
+use crate::failure::{Failure, name_all, name_keys};
+use crate::gateway::{Gateway, Worker};
+use crate::info;
+use crate::memory::Holding;
+use crate::observe::Status;
+use crate::resp::Reply;
+use crate::round::Round;
+use crate::step::Task;
+
+/// `HUDDLE.CLUSTER` lists every server's peer address only up to this many.
+const SEEDS_MAX: usize = 32;
+/// A `SCAN` looks at no more keys than this, whatever its `COUNT`. Guessed: about 4 MiB at worst.
+const SCAN_KEYS_MAX: usize = 8192;
+/// What each key of a `KEYS` reply takes beside its bytes. Derived: a reply, and its framing.
+const LISTED_KEY_OVERHEAD_BYTES: usize = size_of::<Reply>() + 16;
+
+pub async fn run(round: &Round<'_>, database: Database, task: &Task) -> Reply {
+    let result = match task {
+        Task::Info(sections) => return info::run(round.worker, sections).await,
+        _ => attempt(round, database, task).await,
+    };
+    result.unwrap_or_else(|error| Reply::Error(describe(&error, round.worker)))
+}
+
+async fn attempt(round: &Round<'_>, database: Database, task: &Task) -> Result<Reply, Error> {
+    let client = &round.worker.client().await?.database(database);
+    let json = |value: Value| Reply::bulk(value.to_string());
+    Ok(match task {
+        Task::Scan { cursor, options } => {
+            let options =
+                ScanOptions { count: options.count.min(SCAN_KEYS_MAX), ..options.clone() };
+            let page = client.scan(*cursor, &options).await?;
+            let keys = Reply::Array(page.keys.into_iter().map(Reply::Bulk).collect());
+            Reply::Array(vec![Reply::bulk(page.cursor.to_string()), keys])
+        }
+        Task::ScanNothing => empty_page(),
+        Task::Keys(pattern) => list_keys(client, pattern, round.holding, round.other_bytes).await?,
+        Task::CountKeys => Reply::Integer(client.key_count().await? as i64),
+        Task::FlushDatabase => client.flush_database().await.map(|()| Reply::OK)?,
+        Task::FlushAll => client.flush_all().await.map(|()| Reply::OK)?,
+        Task::Info(_) => unreachable!("INFO needs no cluster"),
+        Task::Status => json(json!(Status::new(client.status().await))),
+        Task::Cluster => json(cluster(&round.worker.gateway, client)),
+        Task::Explain(key) => json(explanation(key, &client.explain(key.clone()).await?)),
+        Task::Move(target, keys) => match client.move_to(*target, keys.clone()).await {
+            Err(Error::Unknown(reason)) => Reply::Error(name_all(Failure::Unknown, keys, &reason)),
+            moved => Reply::Integer(moved? as i64),
+        },
+        Task::Order(order) => {
+            let result = client.order(order.clone()).await;
+            tracing::info!(?order, ?result, "passed on an operator's order");
+            if result? == Effect::Pending { Reply::Simple("PENDING") } else { Reply::OK }
+        }
+    })
+}
+
+/// A whole scan, which is given up if the gateway has no room for its keys.
+async fn list_keys(
+    client: &Client,
+    pattern: &Bytes,
+    holding: &Holding<'_>,
+    mut held_bytes: usize,
+) -> Result<Reply, Error> {
+    let options = ScanOptions { pattern: Some(pattern.clone()), ..ScanOptions::default() };
+    let (mut keys, mut cursor) = (Vec::new(), 0);
+    loop {
+        let page = client.scan(cursor, &options).await?;
+        held_bytes +=
+            page.keys.iter().map(|key| 2 * key.len() + LISTED_KEY_OVERHEAD_BYTES).sum::<usize>();
+        if !holding.try_raise_to(held_bytes) {
+            return Err(Error::Refused("too many keys for the gateway's memory: use SCAN".into()));
+        }
+        // A key is a slice of its page, and would keep all of that page in memory.
+        keys.extend(page.keys.iter().map(|key| Reply::Bulk(Bytes::copy_from_slice(key))));
+        cursor = page.cursor;
+        if cursor == 0 {
+            return Ok(Reply::Array(keys));
+        }
+    }
+}
+
+/// What a program needs to reach the cluster as this gateway does, with the client library.
+fn cluster(gateway: &Gateway, client: &Client) -> Value {
+    let map = client.map();
+    let seeds = map.servers.iter().take(SEEDS_MAX).map(|server| &server.peer_address);
+    json!({
+        "cluster": client.cluster(),
+        "cluster_id": client.cluster_id().to_string(),
+        "seeds": seeds.collect::<Vec<_>>(),
+        "copies": gateway.args.copies,
+    })
+}
+
+fn explanation(key: &Bytes, explanation: &Explanation) -> Value {
+    let Explanation { exists, cell, home, rents, price } = explanation;
+    let rents = rents.iter().map(|(cell, rent)| json!({ "cell": cell, "rent": rent }));
+    json!({
+        "key": key.escape_ascii().to_string(),
+        "exists": exists,
+        "cell": cell,
+        "home": home,
+        "rents": rents.collect::<Vec<_>>(),
+        "price": price,
+    })
+}
+
+fn describe(error: &Error, worker: &Worker) -> String {
+    let (failure, text) = match error {
+        Error::Refused(reason) => return format!("ERR {reason}"),
+        Error::Unknown(_) | Error::Stopped => (Failure::Unknown, format!("UNKNOWN ({error})")),
+        Error::Unreachable { keys, .. } => {
+            let named = name_keys(keys.iter().map(|key| (Failure::Unavailable, key)));
+            (Failure::Unavailable, named.unwrap_or_else(|| "UNAVAILABLE".into()))
+        }
+        _ => (Failure::Unavailable, format!("UNAVAILABLE ({error})")),
+    };
+    worker.tally().count_failure(failure);
+    text
+}

@@ -1,0 +1,93 @@
+//! `MULTI` and `EXEC`: atomic for each key, and never across keys.
+
+use crate::support::TestCluster;
+use crate::talk::Talk;
+
+#[test]
+fn a_transaction_replies_as_in_redis() {
+    let cluster = TestCluster::start(3);
+    Talk::open(cluster.address()).script(
+        "
+        MULTI           -> +OK
+        MULTI           -> -ERR MULTI calls can not be nested
+        MSET a 1 c 1    -> +QUEUED
+        HSET a f 1      -> +QUEUED
+        SET a 1 NX XX   -> +QUEUED
+        INCR a          -> +QUEUED
+        MGET a b        -> +QUEUED
+        EXEC            -> *5 +OK -WRONGTYPE Operation against a key holding the wrong kind of value -ERR syntax error :2 *2 $1 2 $-1
+        MULTI           -> +OK
+        DEL a           -> +QUEUED
+        GET             -> -ERR wrong number...
+        EXEC            -> -EXECABORT Transaction discarded because of previous errors.
+        MULTI           -> +OK
+        SELECT 1        -> +QUEUED
+        DISCARD         -> +OK
+        EXEC            -> -ERR EXEC without MULTI
+        MULTI           -> +OK
+        GET a           -> +QUEUED
+        SELECT 1        -> +QUEUED
+        SET a 9         -> +QUEUED
+        DBSIZE          -> +QUEUED
+        EXEC            -> *4 $1 2 +OK +OK :1
+        MULTI           -> +OK
+        EXEC            -> *0
+        MULTI           -> +OK
+        INCR a          -> +QUEUED
+        DBSIZE          -> +QUEUED
+        INCR a          -> +QUEUED
+        EXEC            -> -EXECABORT...
+        GET a           -> $1 9
+        ",
+    );
+}
+
+#[test]
+fn a_transaction_sent_along_with_its_watch_is_not_run() {
+    let cluster = TestCluster::start(3);
+    let mut talk = Talk::open(cluster.address());
+    let transaction = "MULTI -> +OK \n INCR a -> +QUEUED \n EXEC ->";
+    talk.script(&format!("WATCH a -> -ERR Huddle has no WATCH... \n {transaction} -EXECABORT..."));
+    talk.script("WATCH a -> -ERR Huddle has no WATCH...");
+    talk.script(&format!("{transaction} *1 :1"));
+}
+
+#[test]
+fn a_strict_gateway_refuses_a_transaction_that_spans_keys() {
+    let cluster =
+        TestCluster::start_with(3, |options, _| options.gateway_args.push("--strict-multi".into()));
+    Talk::open(cluster.address()).script(
+        "
+        MULTI           -> +OK
+        INCR a          -> +QUEUED
+        EXPIRE a 100    -> +QUEUED
+        EXEC            -> *2 :1 :1
+        MULTI           -> +OK
+        INCR a          -> +QUEUED
+        GET b           -> +QUEUED
+        EXEC            -> -EXECABORT Transaction discarded because of: ERR the transaction spans keys...
+        GET a           -> $1 1
+        ",
+    );
+}
+
+#[test]
+fn nobody_sees_a_key_in_the_middle_of_a_transaction() {
+    let cluster = TestCluster::start(3);
+    let add_twice = |mut redis| {
+        for _ in 0..100 {
+            let mut transaction = redis::pipe();
+            transaction.atomic().incr("a", 1).get("a").incr("a", 1);
+            let (first, read, second): (u32, u32, u32) = transaction.query(&mut redis).unwrap();
+            assert_eq!((first % 2, read, second), (1, first, first + 1));
+            let seen: u32 = redis::cmd("GET").arg("a").query(&mut redis).unwrap();
+            assert_eq!(seen % 2, 0);
+        }
+    };
+    std::thread::scope(|scope| {
+        for redis in [(); 4].map(|()| cluster.redis()) {
+            scope.spawn(move || add_twice(redis));
+        }
+    });
+    Talk::open(cluster.address()).script("GET a -> $3 800");
+}
