@@ -4,57 +4,17 @@ import contextlib
 import json
 import os
 import shutil
+import socket
 import ssl
 import subprocess
-import tempfile
+import sys
 import threading
 import unittest
-import urllib.request
-from pathlib import Path
 
 import redis
-from lab import Huddle
-
-HERE = Path(__file__).parent
-PROGRAM = os.path.abspath(os.environ["HUDDLE"])
-PASSWORD = "open-sesame"
-
-
-def run(*command, text=None):
-    environment = {**os.environ, "REDISCLI_AUTH": PASSWORD}
-    done = subprocess.run(list(map(str, command)), input=text, env=environment, text=True, timeout=600,
-                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
-    assert done.returncode == 0, done.stdout
-    return done.stdout
-
-
-class ClusterTest(unittest.TestCase):
-    """Each subclass gets a cluster of its own."""
-
-    servers = 9
-
-    @classmethod
-    def options(cls):
-        return []
-
-    @classmethod
-    def setUpClass(cls):
-        cls.scratch = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
-        cls.password_file = cls.scratch / "password"
-        cls.password_file.write_text(PASSWORD + "\n")
-        options = ["--password-file", cls.password_file, *cls.options()]
-        cls.cluster = cls.enterClassContext(Huddle(PROGRAM, cls.servers, *options))
-        cls.port = int(cls.cluster.gateways[0]["address"].split(":")[1])
-        cls.http = cls.cluster.gateways[0]["http"]
-
-    def connect(self, **options):
-        return self.enterContext(redis.Redis("127.0.0.1", self.port, password=PASSWORD, **options))
-
-    def get(self, url, context=None):
-        request = urllib.request.Request(url, headers={"Authorization": f"Bearer {PASSWORD}"})
-        direct = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
-        with urllib.request.build_opener(*direct).open(request) as response:
-            return response.read().decode()
+import redis_suite
+from lab import wait_until
+from support import HERE, PASSWORD, PROGRAM, ClusterTest, run
 
 
 class Clients(ClusterTest):
@@ -93,13 +53,14 @@ class Clients(ClusterTest):
             pipeline = client.pipeline(transaction=False)
             pipeline.set("k", 1).set("k", 2, nx=True).set("k", 3, ifeq="1").get("k").delete("k").exists("k")
             self.assertEqual(pipeline.execute(), [True, None, True, b"3", 1, 0])
-            with self.assertRaisesRegex(redis.ResponseError, "transaction=False"):
-                client.pipeline().set("k", 4).execute()
-            self.assertIsNone(client.get("k"))
+            transaction = client.pipeline().set("k", 4, ex=100).incr("k").ttl("k").getdel("k")
+            self.assertEqual(transaction.execute()[1::2], [5, b"5"])
+            with self.assertRaisesRegex(redis.ResponseError, "no WATCH"):
+                client.pipeline().watch("k")
 
             self.assertEqual(client.info()["redis_mode"], "standalone")
             self.assertIn(client.client_getname(), ["shop", b"shop"])
-            self.assertEqual(client.config_get("databases"), {"databases": "1"})
+            self.assertEqual(client.config_get("databases"), {"databases": "16"})
             self.assertEqual(client.command()["mget"]["arity"], -2)
 
     def test_redis_py_sends_a_long_pipeline_before_it_reads(self):
@@ -108,8 +69,56 @@ class Clients(ClusterTest):
             pipeline.get("long").echo(b"v" * 2048)
         self.assertEqual(pipeline.execute(), [True] + [b"v" * 2048] * 20_000)
 
+    def test_redis_py_pipelines_are_gathered(self):
+        """These are long enough for redis-py to write them in several parts."""
+        client = self.connect(max_connections=1)
+        for transaction in True, False:
+            items = {f"basket:{transaction}:{number:0100}": b"%d" % number for number in range(150)}
+            client.mset(items)
+
+            def is_gathered(items=items, transaction=transaction):
+                for _ in range(20):
+                    pipeline = client.pipeline(transaction=transaction)
+                    for key in items:
+                        pipeline.get(key)
+                    self.assertEqual(pipeline.execute(), list(items.values()))
+                fanout = client.execute_command("HUDDLE.LAST")
+                return fanout == 1 and len(set(client.execute_command("HUDDLE.LOCATE", *items))) == 1
+
+            wait_until(is_gathered, "the pipeline to be gathered")
+
     def test_ioredis(self):
         run("node", HERE / "ioredis.js", self.port, self.password_file)
+
+    def test_redis_cli_scans_and_watches(self):
+        self.connect(db=5).mset({f"shelf:{number}": number for number in range(300)})
+        cli = ["redis-cli", "-p", self.port, "-n", 5]
+        self.assertEqual(len(set(run(*cli, "--scan", "--pattern", "shelf:1*").split())), 111)
+        self.assertIn("Sampled 300 keys", run(*cli, "--bigkeys"))
+        command = [*map(str, ["stdbuf", "-oL", *cli]), "--no-auth-warning", "-a", PASSWORD, "--stat"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+            try:
+                keys, _memory, clients, *_ = [process.stdout.readline() for _ in range(3)][-1].split()
+            finally:
+                process.terminate()
+        self.assertTrue(int(keys) >= 300 and int(clients) >= 1)
+
+    def test_redis_exporter(self):
+        self.connect(db=6).set("session", 1, ex=1000)
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            address = f"127.0.0.1:{probe.getsockname()[1]}"
+        options = ["-redis.addr", f"127.0.0.1:{self.port}", "-redis.password", PASSWORD]
+        command = ["prometheus-redis-exporter", *options, "-web.listen-address", address]
+        with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:
+            def has_scraped():
+                with contextlib.suppress(OSError):
+                    lines = self.get(f"http://{address}/metrics").splitlines()
+                    return {"redis_up 1", 'redis_db_keys{db="db6"} 1', 'redis_db_keys_expiring{db="db6"} 1'} <= set(lines)
+
+            try:
+                wait_until(has_scraped, "the exporter to show the key")
+            finally:
+                process.terminate()
 
     def test_promtool(self):
         self.connect().get("anything")
@@ -118,6 +127,35 @@ class Clients(ClusterTest):
             metrics = self.get(f"http://{process['http']}/metrics")
             self.assertEqual(run("promtool", "check", "metrics", text=metrics), "")
             self.assertTrue(all(line.startswith(("#", "huddle_")) for line in metrics.splitlines()))
+
+
+class Applications(ClusterTest):
+    """With default settings, and so without a password."""
+
+    password = None
+
+    def run_python(self, script):
+        # Feast wants another version of redis-py, so these have packages of their own.
+        run(sys.executable, HERE / script, self.port, self.scratch, PYTHONPATH="target/stock/applications")
+
+    def test_django(self):
+        self.run_python("django_site.py")
+
+    def test_feast(self):
+        self.run_python("feast_store.py")
+
+    def test_node_redis_and_keyv(self):
+        run("node", HERE / "node-redis.js", self.port)
+
+
+class AgainstRedis(ClusterTest):
+    password = None
+
+    def test_its_own_suite(self):
+        redis_suite.check(self.port, self.scratch)
+
+    def test_random_commands(self):
+        print(run(sys.executable, HERE / "differential.py", PROGRAM), end=" ", file=sys.stderr)
 
 
 class Tls(ClusterTest):

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import Redis6 from "ioredis";
 import Redis5 from "ioredis-5";
+import { assertGathered } from "./gathered.js";
 
 const port = Number(process.argv[2]);
 const password = readFileSync(process.argv[3], "utf8").trim();
@@ -26,8 +27,9 @@ for (const [name, Redis] of Object.entries({ Redis5, Redis6 })) {
   assert.deepEqual(replies, ["OK", null, "1", 1, null].map((reply) => [null, reply]));
   assert.deepEqual(await Promise.all(keys.map((key) => redis.get(key))), values);
 
-  await assert.rejects(redis.multi().set(name, "3").exec(), /EXECABORT/);
-  assert.equal(await redis.exists(name), 0);
+  const results = await redis.multi().set(name, "3").incr(name).del(name).exec();
+  assert.deepEqual(results, ["OK", 4, 1].map((reply) => [null, reply]));
+  await assertGathered(keys, (key) => redis.get(key), (...words) => redis.call(...words));
   await assert.rejects(redis.lpush(name, "x"), /unknown command/);
   assert.equal(await redis.quit(), "OK");
 }

@@ -1,0 +1,67 @@
+"""Runs Redis's own tests against a gateway. They come from Debian's source package.
+
+Every test must pass, unless docs/gateway.md lists it with a reason, or it fails only because it sends a
+command that Huddle doesn't offer. A listed test that passes is an error too, so the list stays true.
+"""
+
+import fnmatch
+import re
+import subprocess
+import sys
+import tarfile
+import unittest
+from pathlib import Path
+
+UNITS = ["unit/type/string", "unit/type/incr", "unit/type/hash", "unit/expire", "unit/scan", "unit/keyspace"]
+OPTIONS = ["--durable", "--clients", "1", "--ignore-encoding", "--ignore-digest", "--tags", "-needs:debug -needs:repl"]
+GUIDE = Path(__file__).parents[2] / "docs" / "gateway.md"
+CACHE = Path("target/stock/redis-source").resolve()
+
+
+def fetch_source():
+    """Uses the machine's own Debian sources, with lists of its own, so the machine is left as it was."""
+    if not list(CACHE.glob("redis_*.orig.tar.*")):
+        for folder in "lists/partial", "archives/partial", "sources":
+            (CACHE / folder).mkdir(parents=True, exist_ok=True)
+        for path in [*Path("/etc/apt").glob("sources.list"), *Path("/etc/apt/sources.list.d").glob("debian*")]:
+            text = re.sub(r"(?m)^(Types: )?deb\b(?!-)", r"\1deb-src", path.read_text())
+            (CACHE / "sources" / path.name).write_text(text)
+        places = ["Etc::SourceList=/dev/null", f"Etc::SourceParts={CACHE}/sources", f"State::Lists={CACHE}/lists",
+                  f"Cache={CACHE}"]
+        for words in ["update"], ["source", "--download-only", "redis"]:
+            command = ["apt-get", *(f"-oDir::{place}" for place in places), *words]
+            subprocess.run(command, cwd=CACHE, capture_output=True, timeout=300, check=True)
+    return next(CACHE.glob("redis_*.orig.tar.*"))
+
+
+def listed_patterns():
+    """The names in the first column of the guide's table. They may have a `*`."""
+    section = GUIDE.read_text().split("## Redis's own tests")[1].split("\n## ")[0]
+    return [name for cell in re.findall(r"(?m)^\| (`.*?) \|", section) for name in re.findall("`(.*?)`", cell)]
+
+
+def check(port, scratch):
+    try:
+        source = fetch_source()
+    except (OSError, subprocess.SubprocessError) as error:
+        raise unittest.SkipTest(f"NOT RUN: can't get Debian's source package of Redis: {error}") from error
+    with tarfile.open(source) as archive:
+        archive.extractall(scratch, filter="data")
+    units = [word for unit in UNITS for word in ("--single", unit)]
+    command = ["tclsh", "tests/test_helper.tcl", "--host", "127.0.0.1", "--port", str(port), *OPTIONS, *units]
+    output = subprocess.run(command, cwd=next(scratch.glob("redis-*")), env={"PATH": "/usr/bin:/bin"}, timeout=1200,
+                            capture_output=True, text=True, errors="replace", check=False).stdout
+    (CACHE / "output.txt").write_text(output)
+    results = output.split("The End")[0]
+    assert len(re.findall(r"(?m)^\[\d+/\d+ done\]", results)) == len(UNITS), output[-3000:]
+
+    passed = re.findall(r"(?m)^\[ok\]: (.*) \(\d+ ms\)$", results)
+    # An error outside any test has no name, and cuts its file short.
+    failed = [(name.split(" in tests/")[0], text) for name, text in re.findall(r"(?ms)^\[err\]: (.*?)$(.*?)(?=^\[|\Z)", results)]
+    patterns = listed_patterns()
+    lacking = [name for name, text in failed if "ERR unknown command" in text and "(procedure \"test\"" not in name]
+    others = [name for name, _ in failed if name not in lacking]
+    unexplained = [name for name in others if not any(fnmatch.fnmatchcase(name, each) for each in patterns)]
+    stale = [each for each in patterns if not fnmatch.filter(others, each)]
+    print(f"{len(passed)} pass, {len(lacking)} need other commands, {len(others)} are listed", end=" ", file=sys.stderr)
+    assert not unexplained and not stale, f"failed: {unexplained}; listed, but didn't fail: {stale}; see {CACHE}"
