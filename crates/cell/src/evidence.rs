@@ -51,6 +51,15 @@ impl Evidence {
         }
     }
 
+    /// Counts items whose reads teach placement nothing.
+    pub fn count(&mut self, leader: &mut Option<Leader>, items: u64) {
+        self.items_served += items;
+        match leader {
+            Some(leader) => leader.ledger.served(items),
+            None => self.items_unsent += items,
+        }
+    }
+
     pub fn send(&mut self, base: &mut Base) {
         let queries = std::mem::take(&mut self.queries);
         let items_served = std::mem::take(&mut self.items_unsent);

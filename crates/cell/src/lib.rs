@@ -15,6 +15,7 @@ mod copies;
 mod evidence;
 mod expiry;
 mod feed;
+mod fetching;
 mod hints;
 mod inspect;
 mod item;
@@ -31,6 +32,7 @@ mod writing;
 use std::sync::Arc;
 
 use huddle_replica::Replica;
+use huddle_store::Fetch;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Report;
 use huddle_wire::data::{Refusal, Request, RequestBody};
@@ -42,11 +44,14 @@ use copies::Copies;
 use evidence::Evidence;
 use expiry::Expiry;
 use feed::Feed;
+use fetching::Fetching;
 use hints::Recent;
 pub use inspect::Inspection;
 use leader::Leader;
 use pending::Pending;
 use proposal::Asker;
+use reading::Advised;
+pub use reading::{Reader, Served};
 use round::Round;
 
 /// Which replica this is.
@@ -69,6 +74,8 @@ pub struct Cell {
     copies: Copies,
     feed: Feed,
     recent: Recent,
+    advised: Advised,
+    fetching: Fetching,
     evidence: Evidence,
     expiry: Expiry,
     wall_clock: WallClock,
@@ -86,6 +93,8 @@ impl Cell {
             feed: Feed::new(replica.applied()),
             base: Base::new(config, replica, map.clone()),
             recent: Recent::new(now),
+            advised: Advised::default(),
+            fetching: Fetching::default(),
             pending: Pending::default(),
             last_writes: writing::LastWrites::default(),
             copies: Copies::default(),
@@ -224,6 +233,12 @@ impl Cell {
     /// The next thing to send.
     pub fn poll_output(&mut self) -> Option<Output> {
         self.base.outputs.pop_front()
+    }
+
+    /// What to read from the disk, on another thread, before some entry can be applied. Advance
+    /// the cell when that has been done. A table in memory never asks for any.
+    pub fn poll_fetch(&mut self) -> Option<Fetch> {
+        self.fetching.poll_fetch()
     }
 
     /// The next report for the coordinator.

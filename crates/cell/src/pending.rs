@@ -7,12 +7,18 @@
 //! at a follower only from then on, and not while it is being synced.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use huddle_replica::Replica;
 use huddle_wire::KeyHash;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::state::{Command, Touched};
+
+/// Guessed: copying so many hashes for other threads takes about as long as a query.
+const SHARED_ITEMS_MAX: usize = 4096;
+
+pub(crate) type PendingItems = Arc<FxHashSet<KeyHash>>;
 
 #[derive(Debug, Default)]
 pub(crate) struct Pending {
@@ -23,19 +29,24 @@ pub(crate) struct Pending {
     in_order: VecDeque<(u64, KeyHash)>,
     /// The last unapplied entry that gives slots away.
     slots_index: Option<u64>,
+    /// The last result of [`Pending::items`], until something changes.
+    shared: Option<PendingItems>,
 }
 
 impl Pending {
-    /// Takes note of the log's new entries, and returns what they touch.
-    pub fn track(&mut self, replica: &Replica) -> Vec<(u64, Touched)> {
+    /// Takes note of the log's new entries, shows each to `inspect`, and returns what they touch.
+    pub fn track(
+        &mut self,
+        replica: &Replica,
+        mut inspect: impl FnMut(u64, &Command),
+    ) -> Vec<(u64, Touched)> {
         let mut news = Vec::new();
         let unapplied = replica.unapplied(self.tracked_through);
         for entry in unapplied.take_while(|entry| entry.index <= replica.vouched_index()) {
             self.tracked_through = entry.index;
-            let Some(touched) = Command::decode(&entry.command).and_then(|new| new.touched())
-            else {
-                continue;
-            };
+            let command = Command::decode(&entry.command).inspect(|new| inspect(entry.index, new));
+            let Some(touched) = command.and_then(|new| new.touched()) else { continue };
+            self.shared = None;
             match &touched {
                 Touched::Slots => self.slots_index = Some(entry.index),
                 Touched::Items(items) => {
@@ -57,9 +68,17 @@ impl Pending {
         while let Some((at, hash)) = self.in_order.pop_front_if(|(at, _)| *at <= index) {
             if self.last_index.get(&hash) == Some(&at) {
                 self.last_index.remove(&hash);
+                self.shared = None;
             }
         }
         self.slots_index = self.slots_index.filter(|&at| at > index);
+    }
+
+    /// The items, for other threads. None if there are too many, or if slots are being given away.
+    pub fn items(&mut self) -> Option<PendingItems> {
+        let is_few = self.last_index.len() <= SHARED_ITEMS_MAX && self.slots_index.is_none();
+        let copy = || Arc::new(self.last_index.keys().copied().collect());
+        is_few.then(|| self.shared.get_or_insert_with(copy).clone())
     }
 
     pub fn is_empty(&self) -> bool {

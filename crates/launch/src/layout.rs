@@ -218,6 +218,10 @@ impl Layout {
         ] {
             command.extend([option.to_owned(), value]);
         }
+        if !options.server_args.iter().any(|word| word.starts_with("--threads")) {
+            let share = || huddle_server::default_threads(self.servers.len());
+            command.extend(["--threads".into(), options.threads.unwrap_or_else(share).to_string()]);
+        }
         command.extend(self.settings.to_words());
         command.extend_from_slice(&options.server_args);
         let dir = path::absolute(dir)?;

@@ -33,6 +33,9 @@ pub struct Options {
     /// Leased copies that one router may keep; 0 is off
     #[arg(long, value_name = "N")]
     pub copies: Option<u64>,
+    /// Threads that answer reads in each server [default: its share of the cores, up to 8]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=256))]
+    pub threads: Option<u16>,
     /// A file with the password for clients, operator commands and HTTP
     #[arg(long, value_name = "FILE")]
     pub password_file: Option<PathBuf>,
@@ -65,6 +68,7 @@ impl Options {
             port: 0,
             gateways: 1,
             copies: None,
+            threads: None,
             password_file: None,
             certs: None,
             client_tls: false,

@@ -27,6 +27,7 @@ mod replicas;
 mod stopping;
 
 pub use config::{Config, Storage};
+pub use huddle_cell::{Reader, Served};
 pub use huddle_replica::{Timing, last_applied};
 pub use huddle_wire::Group;
 pub use huddle_wire::founding::Host;

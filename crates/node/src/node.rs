@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use huddle_cell::Cell;
+use huddle_cell::{Cell, Reader, Served};
 use huddle_coordinator::Coordinator;
+use huddle_store::Fetch;
 use huddle_wire::control::{Control, Notice, ServerStatus};
 use huddle_wire::coordination::{Echo, Effect};
 use huddle_wire::data::{Refusal, Reply, ReplyBody, Request, RequestBody};
@@ -172,6 +173,24 @@ impl Node {
             }
             _ => self.handle_request(now, connection, request),
         }
+    }
+
+    /// Takes note of a read that a [`Reader`] has answered.
+    pub fn handle_served(&mut self, now: Time, served: Served) {
+        if let Some(cell) = self.cell_mut() {
+            cell.handle_served(now, served);
+        }
+    }
+
+    /// What other threads may answer reads from, if it has a seat in a cell. Publish a new one, or
+    /// the lack of one, before sending any output.
+    pub fn reader(&mut self) -> Option<Reader> {
+        self.cell_mut().map(Cell::reader)
+    }
+
+    /// Work for a thread that may wait for the disk. Advance the node when it has been done.
+    pub fn poll_fetch(&mut self) -> Option<Fetch> {
+        self.cell_mut()?.poll_fetch()
     }
 
     /// Takes a router's or an operator's message from the peer port.

@@ -353,12 +353,17 @@ impl Replica {
     /// Whether a lease covers a read at `now`. A follower must still not answer for a key that
     /// an unapplied entry touches, if it has [vouched](Replica::vouched_index) for that entry.
     pub fn may_read(&self, now: Time) -> bool {
+        self.may_read_until().is_some_and(|until| now < until)
+    }
+
+    /// When the lease that [`Replica::may_read`] relies on runs out, if there is one.
+    pub fn may_read_until(&self) -> Option<Time> {
         let until = match (&self.leadership, self.following.lease) {
             (Some(leadership), _) if self.leads() => leadership.lease_until(),
             (None, Some(lease)) if self.applied.index >= lease.floor => lease.until,
-            _ => return false,
+            _ => return None,
         };
-        now < until || planted::is_on(Bug::ReadOnExpiredLease)
+        Some(if planted::is_on(Bug::ReadOnExpiredLease) { Time::NEVER } else { until })
     }
 
     /// How long this leader may promise something to a third party, who counts from when it asked.

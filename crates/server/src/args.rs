@@ -7,6 +7,9 @@ use anyhow::{Context, ensure};
 use huddle_node::{Config, Host};
 use huddle_wire::{Placement, ServerEntry, ServerId, Settings};
 
+/// Derived: so many threads fill a link of 100 Gbit/s with values of 2 KB.
+const DEFAULT_THREADS_MAX: usize = 8;
+
 const EXAMPLES: &str = "\
 Examples:
   One of three servers on three machines:
@@ -66,6 +69,9 @@ pub struct Args {
     #[arg(long)]
     pub insecure: bool,
 
+    /// Threads that answer reads; with 1, the thread that runs Raft does [default: the cores, up to 8]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
+    pub threads: Option<u16>,
     /// A spare takes the seat of a server that is silent this long; 0 is never
     #[arg(long, default_value_t = 300, value_name = "SECONDS")]
     pub replace_after: u64,
@@ -138,7 +144,18 @@ impl SettingsArgs {
     }
 }
 
+/// The threads for each of `servers` that share this machine's cores.
+pub fn default_threads(servers: usize) -> u16 {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    (cores / servers.max(1)).clamp(1, DEFAULT_THREADS_MAX) as u16
+}
+
 impl Args {
+    /// How many threads answer reads.
+    pub fn threads(&self) -> usize {
+        self.threads.unwrap_or_else(|| default_threads(1)).into()
+    }
+
     /// Checks the options against each other, and says how the node is to start.
     pub(crate) fn config(&self, seed: u64) -> anyhow::Result<Config> {
         for address in [&self.listen, &self.peer_listen] {

@@ -1,12 +1,16 @@
 //! The sending side of every connection that was opened to this server, and the memory they hold.
 //!
 //! A caller that doesn't read its replies is first no longer read from, and then cut off. When all
-//! callers together hold too much, the one that holds most is cut off. Routers treat a closed
+//! callers together hold too much, each thread with more than its share cuts off the one that holds
+//! most. Routers treat a closed
 //! connection as a loss of whatever was in flight, so cutting one off never costs an answer.
 //!
 //! Values are lent by the table, and go from its memory map to the socket. Those that a socket
 //! doesn't take at once are copied, so that no caller keeps the table from reusing its pages.
 
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::task::{Context, Poll, Waker};
 
 use huddle_net::FrameWriter;
@@ -20,6 +24,8 @@ const BACKLOG_BYTES: usize = 2 << 20;
 const QUEUED_BYTES_MAX: usize = 64 << 20;
 /// What all callers together may hold, in unsent frames and in frames partly received.
 const TOTAL_BYTES_MAX: usize = 256 << 20;
+/// A connection's number has its thread's above this many bits.
+const THREAD_SHIFT: u32 = 48;
 
 struct Caller {
     writer: FrameWriter,
@@ -35,43 +41,65 @@ impl Caller {
     }
 }
 
-/// Every open connection to either port.
+/// What the callers of all threads add up to.
 #[derive(Default)]
+pub struct Totals {
+    /// Connections that are open.
+    pub connections: AtomicUsize,
+    /// The memory that they hold.
+    pub held_bytes: AtomicUsize,
+    /// Callers cut off, ever.
+    pub cut_off: AtomicU64,
+    /// Requests taken on the data port, ever.
+    pub requests: AtomicU64,
+    /// Those of them that had waited long, or found no room to wait.
+    pub requests_old: AtomicU64,
+    /// How often a read was parked until the disk had answered.
+    pub fetches: AtomicU64,
+    /// The threads that have had callers.
+    threads: AtomicUsize,
+}
+
+/// The open connections of one thread.
 pub struct Callers {
     open: FxHashMap<ConnectionId, Caller>,
     /// Those that have been queued something since the last flush of all.
     unflushed: Vec<ConnectionId>,
     last_id: u64,
-    total_bytes: usize,
-    /// Callers cut off, ever.
-    pub cut_off: u64,
+    held_bytes: usize,
+    /// Shared with the other threads.
+    pub totals: Arc<Totals>,
 }
 
 impl Callers {
+    /// For the thread with this number. The node's own is zero.
+    pub fn new(thread: usize, totals: Arc<Totals>) -> Self {
+        totals.threads.fetch_add(1, Relaxed);
+        let (open, unflushed) = Default::default();
+        Self { open, unflushed, last_id: (thread as u64) << THREAD_SHIFT, held_bytes: 0, totals }
+    }
+
+    /// The number of the thread that has a connection.
+    pub fn thread_of(id: ConnectionId) -> usize {
+        (id.0 >> THREAD_SHIFT) as usize
+    }
+
     /// Adds a connection that `task` reads.
     pub fn add(&mut self, writer: FrameWriter, task: Waker) -> ConnectionId {
         self.last_id += 1;
         let id = ConnectionId(self.last_id);
         self.open.insert(id, Caller { writer, task, receiving_bytes: 0, is_unflushed: false });
+        self.totals.connections.fetch_add(1, Relaxed);
         id
     }
 
     /// Drops a connection's queue, and wakes its task so that it ends.
     pub fn remove(&mut self, id: ConnectionId) {
         if let Some(caller) = self.open.remove(&id) {
-            self.total_bytes -= caller.held_bytes();
+            self.totals.connections.fetch_sub(1, Relaxed);
+            self.note_held(caller.held_bytes(), 0);
             caller.task.wake();
         }
-    }
-
-    /// How many are open.
-    pub fn count(&self) -> usize {
-        self.open.len()
-    }
-
-    /// The memory that they hold.
-    pub fn total_bytes(&self) -> usize {
-        self.total_bytes
     }
 
     /// Whether everything queued has been written.
@@ -87,8 +115,8 @@ impl Callers {
     /// Notes the memory that a connection holds for a frame still arriving.
     pub fn set_receiving(&mut self, id: ConnectionId, bytes: usize) {
         let Some(caller) = self.open.get_mut(&id) else { return };
-        self.total_bytes = self.total_bytes - caller.receiving_bytes + bytes;
-        caller.receiving_bytes = bytes;
+        let before = std::mem::replace(&mut caller.receiving_bytes, bytes);
+        self.note_held(before, bytes);
         self.shed();
     }
 
@@ -103,7 +131,8 @@ impl Callers {
             self.unflushed.push(id);
         }
         caller.writer.push(message);
-        self.total_bytes += caller.writer.queued_bytes() - before;
+        let after = caller.writer.queued_bytes();
+        self.note_held(before, after);
         self.shed();
     }
 
@@ -121,16 +150,27 @@ impl Callers {
         let flushed = caller.writer.poll_flush(&mut Context::from_waker(&caller.task));
         caller.writer.unshare();
         caller.is_unflushed = false;
-        self.total_bytes -= before - caller.writer.queued_bytes();
+        let after = caller.writer.queued_bytes();
+        if before >= BACKLOG_BYTES && after < BACKLOG_BYTES {
+            caller.task.wake_by_ref();
+        }
+        self.note_held(before, after);
         if let Poll::Ready(Err(_)) = flushed {
             self.remove(id);
-        } else if before >= BACKLOG_BYTES && caller.writer.queued_bytes() < BACKLOG_BYTES {
-            caller.task.wake_by_ref();
+        }
+    }
+
+    fn note_held(&mut self, before: usize, after: usize) {
+        if after != before {
+            self.held_bytes = self.held_bytes - before + after;
+            self.totals.held_bytes.fetch_add(after.wrapping_sub(before), Relaxed);
         }
     }
 
     fn shed(&mut self) {
-        while self.total_bytes > TOTAL_BYTES_MAX {
+        while self.totals.held_bytes.load(Relaxed) > TOTAL_BYTES_MAX
+            && self.held_bytes > TOTAL_BYTES_MAX / self.totals.threads.load(Relaxed)
+        {
             let largest = self.open.iter().max_by_key(|(_, caller)| caller.held_bytes());
             let (&id, _) = largest.expect("somebody holds those bytes");
             self.cut_off(id);
@@ -138,9 +178,9 @@ impl Callers {
     }
 
     fn cut_off(&mut self, id: ConnectionId) {
-        self.cut_off += 1;
-        if self.cut_off.is_power_of_two() {
-            tracing::warn!(so_far = self.cut_off, "cut off a caller that held too much memory");
+        let so_far = self.totals.cut_off.fetch_add(1, Relaxed) + 1;
+        if so_far.is_power_of_two() {
+            tracing::warn!(so_far, "cut off a caller that held too much memory");
         }
         self.remove(id);
     }

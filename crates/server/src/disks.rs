@@ -17,6 +17,7 @@ use huddle_wire::founding::Affiliation;
 use tokio::sync::Notify;
 
 use crate::folder::Folder;
+use crate::readers::Published;
 
 /// Address space for a table is sized for at least this, since an operator may raise the capacity.
 const TABLE_BYTES_MIN: u64 = 256 << 30;
@@ -31,16 +32,19 @@ pub struct Disks {
     catching_up: BTreeSet<Group>,
     /// Told whenever a disk makes progress.
     wake: Arc<Notify>,
+    /// It may keep a closed disk's files in use, so it is withdrawn before they are touched again.
+    published: Published,
 }
 
 impl Disks {
-    pub fn new(folder: Folder, config: &Config, wake: Arc<Notify>) -> Self {
+    pub fn new(folder: Folder, config: &Config, wake: Arc<Notify>, published: Published) -> Self {
         Self {
             folder,
             capacity_bytes: config.settings.capacity_bytes,
             trust_own_disk: config.trust_own_disk,
             catching_up: BTreeSet::new(),
             wake,
+            published,
         }
     }
 
@@ -93,6 +97,7 @@ impl Storage for Disks {
     }
 
     fn open(&mut self, group: Group) -> Disk {
+        self.published.store(None);
         let (wake, path) = (self.wake.clone(), self.folder.disk_path(group));
         let options = Options {
             folder: path.clone(),
@@ -116,6 +121,7 @@ impl Storage for Disks {
     }
 
     fn discard(&mut self, group: Group) {
+        self.published.store(None);
         tracing::info!(?group, "deleting the disk of a seat that this server no longer has");
         huddle_store::delete(&self.folder.disk_path(group)).unwrap_or_else(|error| stop(error));
     }

@@ -1,39 +1,44 @@
 //! The one thread of logic: it feeds the node its inputs, and sends what the node says.
 //!
-//! Each connection has a task that hands the node its frames ([`Server::poll_input`]). One more
-//! task ([`drive`]) runs after all that were ready, and advances the node once for the whole batch.
-//! All share one thread, so nothing is locked and no message crosses a channel.
+//! Each connection has a task that hands the node its frames. One more task ([`drive`]) runs after
+//! all that were ready, and advances the node once for the whole batch. All share one thread, so
+//! nothing is locked. With more threads, the data port's connections go to `readers` instead.
 //!
 //! The clock is read *after* a frame has left the socket, and the node's state can't change during
 //! a call. So a lease that holds at that reading covers the read, however long we then stall.
+//!
+//! Invariant: the node's state is published to the readers before any of its output is queued.
 
 use std::cell::RefCell;
+use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use huddle_net::{Caller, Error, FrameReader, Port, clock};
+use huddle_net::{Caller, Connection, Error, FrameReader, Hello, clock};
 use huddle_node::Node;
+use huddle_store::Fetch;
 use huddle_wire::codec::{Encoded, Message};
-use huddle_wire::founding::{ClusterId, Sender};
+use huddle_wire::data::{Request, RequestBody};
+use huddle_wire::founding::Sender;
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::{ConnectionId, ServerId, Time};
 use tokio::sync::Notify;
+use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::sleep_until;
 
-use crate::callers::Callers;
+use crate::callers::{Callers, Totals};
+use crate::data_port::Answerer;
 use crate::diary::Diary;
 use crate::links::Links;
+use crate::readers::{Readers, ToNode};
 
 /// The most frames taken from one connection before the others get a turn.
 const TURN_FRAMES_MAX: usize = 64;
-/// A turn on the data port ends after this long, so that one caller's burst delays no other's reads.
-const TURN: Duration = Duration::from_micros(100);
-/// A connection that has been behind for this long has its reads refused until it is empty. This is
-/// sooner than a router asks a second server under load, so little work is done twice.
-const BEHIND_MAX: Duration = Duration::from_millis(100);
+/// Requests from the reading threads get the node for this long at a time. Guessed.
+const READERS_TURN: Duration = Duration::from_millis(1);
 /// A link is closed after one to two of these without a message.
 const LINK_IDLE: Duration = Duration::from_secs(30);
 
@@ -52,110 +57,49 @@ pub struct Server {
     pub links: Links,
     /// Asks for the node to be advanced.
     pub wake: Arc<Notify>,
-    /// Frames taken on the data port, ever.
-    pub requests: u64,
-    /// Those of them that found their connection far behind.
-    pub requests_old: u64,
+    /// The threads that answer reads, unless this one does.
+    pub readers: Option<Rc<Readers>>,
     /// Frames taken from routers on the peer port, ever.
     pub controls: u64,
     /// The last map sent to a server, by version. A new one goes to all, and they share its bytes.
     map_frame: (u64, Encoded),
 }
 
-/// One connection, as its reading task knows it.
-pub struct Source {
-    /// Its number.
-    pub id: ConnectionId,
-    /// The port that it reached.
-    pub port: Port,
-    /// Who opened it.
-    pub caller: Caller,
-    /// The cluster that it said it belongs to.
-    pub cluster_id: Option<ClusterId>,
-    /// Since when requests have been waiting on it without a break.
-    pub behind_since: Option<Time>,
-}
-
 impl Server {
     /// A server without connections. The node's disks must notify `wake`.
-    pub fn new(node: Node, links: Links, wake: Arc<Notify>) -> Self {
-        Self {
-            node,
-            callers: Callers::default(),
-            links,
-            wake,
-            requests: 0,
-            requests_old: 0,
-            controls: 0,
-            map_frame: Default::default(),
-        }
+    pub fn new(node: Node, links: Links, wake: Arc<Notify>, totals: Arc<Totals>) -> Self {
+        let (callers, map_frame) = (Callers::new(0, totals), Default::default());
+        Self { node, callers, links, wake, readers: None, controls: 0, map_frame }
     }
 
-    /// Does what can be done for one connection. Ready once the connection is finished.
-    pub fn poll_input(
+    /// Does what can be done for one connection to the peer port. Ready once it is finished.
+    fn poll_peer(
         &mut self,
         context: &mut Context,
-        source: &mut Source,
+        (id, hello): (ConnectionId, &Hello),
         reader: &mut FrameReader,
     ) -> Poll<Result<(), Error>> {
-        self.callers.flush(source.id);
-        let result = self.take_frames(context, source, reader);
-        self.callers.set_receiving(source.id, reader.held_bytes());
-        self.callers.flush_all();
-        result
-    }
-
-    fn take_frames(
-        &mut self,
-        context: &mut Context,
-        &mut Source { id, port, caller, cluster_id, ref mut behind_since }: &mut Source,
-        reader: &mut FrameReader,
-    ) -> Poll<Result<(), Error>> {
-        let ends = clock::now() + TURN;
         for _ in 0..TURN_FRAMES_MAX {
             if !self.callers.has_room(id).ok_or(Error::Closed)? {
                 return Poll::Pending;
             }
-            let Poll::Ready(frame) = reader.poll_frame(context)? else {
-                *behind_since = None;
-                return Poll::Pending;
-            };
+            let frame = ready!(reader.poll_frame(context))?;
             let now = clock::now();
-            match (port, caller) {
-                (Port::Data, _) => {
-                    self.requests += 1;
-                    if now - *behind_since.get_or_insert(now) > BEHIND_MAX {
-                        self.requests_old += 1;
-                        self.node.handle_old_request(now, id, Message::decode(frame)?);
-                    } else {
-                        self.node.handle_request(now, id, Message::decode(frame)?);
-                    }
-                }
-                (_, Caller::Router) => {
+            match hello.caller {
+                Caller::Router => {
                     self.controls += 1;
                     self.node.handle_control(now, id, Message::decode(frame)?);
                 }
-                (_, Caller::Server(server)) => {
-                    let sender = Sender { server, cluster_id };
+                Caller::Server(server) => {
+                    let sender = Sender { server, cluster_id: hello.cluster_id };
                     self.node.handle_peer(now, sender, Message::decode(frame)?);
                 }
             }
-            self.queue_outputs();
-            self.wake.notify_one();
-            if port == Port::Data && reader.has_frame() && clock::now() >= ends {
-                break;
-            }
+            self.after_input();
         }
         // This wakes the task only after those whose sockets have become ready meanwhile.
         _ = pin!(tokio::task::yield_now()).poll(context);
         Poll::Pending
-    }
-
-    /// Forgets a connection that has ended.
-    pub fn handle_closed(&mut self, id: ConnectionId) {
-        self.callers.remove(id);
-        self.node.handle_closed(id);
-        self.wake.notify_one();
     }
 
     /// Whether nothing is waiting to be written.
@@ -163,20 +107,44 @@ impl Server {
         self.callers.is_flushed() && self.links.is_flushed()
     }
 
-    fn advance(&mut self, now: Time) {
-        self.node.set_wall_clock(clock::wall_clock());
-        self.node.advance(now);
-        self.queue_outputs();
-        self.callers.flush_all();
+    fn after_input(&mut self) {
+        if let Some(first) = self.node.poll_output() {
+            self.publish_and_queue(Some(first));
+        }
+        self.wake.notify_one();
     }
 
-    fn queue_outputs(&mut self) {
-        while let Some(output) = self.node.poll_output() {
-            match output {
-                Output::Reply(to, reply) => self.callers.push(to, &reply),
-                Output::Notice(to, notice) => self.callers.push(to, &notice),
-                Output::Peer(to, message) => self.send(to, &message),
+    fn advance(&mut self, now: Time) {
+        for served in self.readers.iter().flat_map(|readers| readers.take_served()) {
+            self.node.handle_served(now, served);
+        }
+        self.node.set_wall_clock(clock::wall_clock());
+        self.node.advance(now);
+        let first = self.node.poll_output();
+        self.publish_and_queue(first);
+        self.callers.flush_all();
+        while let Some(fetch) = self.node.poll_fetch() {
+            let wake = self.wake.clone();
+            tokio::task::spawn_blocking(move || {
+                fetch.run();
+                wake.notify_one();
+            });
+        }
+    }
+
+    /// Every output passes through here.
+    fn publish_and_queue(&mut self, mut next: Option<Output>) {
+        if let Some(readers) = &self.readers {
+            readers.publish(self.node.reader());
+        }
+        while let Some(output) = next {
+            match (output, &self.readers) {
+                (Output::Reply(to, reply), Some(readers)) => readers.reply(to, reply),
+                (Output::Reply(to, reply), None) => self.callers.push(to, &reply),
+                (Output::Notice(to, notice), _) => self.callers.push(to, &notice),
+                (Output::Peer(to, message), _) => self.send(to, &message),
             }
+            next = self.node.poll_output();
         }
     }
 
@@ -188,6 +156,70 @@ impl Server {
             self.map_frame = (map.version, Encoded(message.to_bytes()));
         }
         self.links.push(to, address, &self.map_frame.1);
+    }
+}
+
+impl Answerer for Server {
+    fn callers(&mut self) -> &mut Callers {
+        &mut self.callers
+    }
+
+    fn missing(&self, request: &Request) -> Option<Fetch> {
+        let RequestBody::Read(read) = &request.body else { return None };
+        self.node.cell()?.missing(read)
+    }
+
+    fn answer(&mut self, connection: ConnectionId, request: Request, _: usize) {
+        self.node.handle_request(clock::now(), connection, request);
+        self.after_input();
+    }
+
+    fn answer_old(&mut self, connection: ConnectionId, request: Request, _: usize) {
+        self.node.handle_old_request(clock::now(), connection, request);
+        self.after_input();
+    }
+
+    fn handle_closed(&mut self, connection: ConnectionId) {
+        self.callers.remove(connection);
+        self.node.handle_closed(connection);
+        self.wake.notify_one();
+    }
+}
+
+/// Serves one connection to the peer port until it ends.
+pub async fn serve_peer(server: Shared, connection: Connection, hello: Hello) {
+    let Connection { mut reader, writer } = connection;
+    let task = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
+    let id = server.borrow_mut().callers.add(writer, task);
+    let ended = poll_fn(|context| {
+        let mut server = server.borrow_mut();
+        server.callers.flush(id);
+        let result = server.poll_peer(context, (id, &hello), &mut reader);
+        server.callers.set_receiving(id, reader.held_bytes());
+        server.callers.flush_all();
+        result
+    });
+    if let Err(error @ (Error::Malformed(_) | Error::TooLong(_))) = ended.await {
+        tracing::debug!(caller = ?hello.caller, %error, "closing a connection to the peer port");
+    }
+    server.borrow_mut().handle_closed(id);
+}
+
+/// Hands the node what the reading threads can't answer themselves. It never returns.
+pub async fn serve_readers(server: Shared, mut from_threads: UnboundedReceiver<ToNode>) {
+    let mut turn_ends = Time::ZERO;
+    while let Some(message) = from_threads.recv().await {
+        match message {
+            ToNode::Request(connection, request, _place) => {
+                server.borrow_mut().answer(connection, request, 0)
+            }
+            ToNode::Closed(connection) => server.borrow_mut().handle_closed(connection),
+        }
+        // A backlog must not keep the node from its peers.
+        if !from_threads.is_empty() && clock::now() >= turn_ends {
+            tokio::task::yield_now().await;
+            turn_ends = clock::now() + READERS_TURN;
+        }
     }
 }
 

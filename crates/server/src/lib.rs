@@ -1,10 +1,12 @@
 //! `huddle server`: sockets, timers and a data folder around one [`huddle_node::Node`].
 //!
-//! Everything runs on one thread, except the store's syncs. Nothing here decides anything about
-//! items, votes or leases, so whatever the fault simulation shows of the node holds for the server.
+//! The node runs on one thread. Others sync the disks, fetch from them, and answer reads from a
+//! frozen state of the node (`readers`). Nothing here decides anything about items, votes or
+//! leases, so whatever the fault simulation shows of the node holds for the server.
 
 mod args;
 mod callers;
+mod data_port;
 mod diary;
 mod disks;
 mod event_loop;
@@ -16,6 +18,7 @@ mod links;
 mod memory_faults;
 mod metrics;
 mod ports;
+mod readers;
 mod rounds;
 
 use std::cell::RefCell;
@@ -24,8 +27,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use args::{Args, SettingsArgs, parse_bytes};
-use huddle_net::{Password, Port, Security, clock};
+pub use args::{Args, SettingsArgs, default_threads, parse_bytes};
+use huddle_net::{Password, Security, clock};
 use huddle_node::Node;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Notify;
@@ -37,7 +40,7 @@ use crate::event_loop::{Server, Shared};
 use crate::folder::{Folder, Locked};
 use crate::links::Links;
 use crate::ports::Door;
-use crate::rounds::Rounds;
+use crate::readers::{Published, Readers};
 
 /// A process that was just killed may hold its ports and its folder for a moment longer.
 const PREDECESSOR_WAIT: Duration = Duration::from_secs(1);
@@ -49,12 +52,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // A limit on the size of files then fails a write, as a full disk does, instead of killing us.
     // SAFETY: no handler is installed.
     unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
-    let mut builder = tokio::runtime::Builder::new_current_thread();
-    let runtime = builder.enable_all().build_local(Default::default())?;
+    let runtime = runtime().build_local(Default::default())?;
     let result = runtime.block_on(serve(args));
     // Whatever was acknowledged is synced already, so a slow disk needn't hold up the exit.
     std::mem::forget(runtime);
     result
+}
+
+/// A runtime for one thread, with a pool of others that wait for the disk.
+fn runtime() -> tokio::runtime::Builder {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_all().max_blocking_threads(data_port::FETCHING_THREADS_MAX).thread_name("fetch");
+    builder
 }
 
 async fn serve(args: Args) -> anyhow::Result<()> {
@@ -74,28 +83,26 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     }
 
     let wake = Arc::new(Notify::new());
-    let disks = Disks::new(folder, &config, wake.clone());
+    let published = Published::default();
+    let disks = Disks::new(folder, &config, wake.clone(), published.clone());
     let node = Node::new(config, Box::new(disks), clock::now());
     // Only now, so that a fault in opening the disks ends the process instead of repeating.
     memory_faults::restart_on_fault()?;
     let links = Links::new(args.cluster.clone(), node.as_sender(), security.clone());
-    let server = Rc::new(RefCell::new(Server::new(node, links, wake)));
+    let open_files_max = usize::try_from(huddle_net::raise_open_file_limit()).unwrap_or(usize::MAX);
+    let (cluster, threads, totals) = (args.cluster.clone(), args.threads(), Arc::default());
+    let door = Door { cluster, security, open_files_max, threads, totals };
+    let server = Rc::new(RefCell::new(Server::new(node, links, wake.clone(), door.totals.clone())));
+    if threads > 1 {
+        let (readers, from_threads) = Readers::new(threads, door.clone(), wake, published);
+        server.borrow_mut().readers = Some(Rc::new(readers));
+        spawn_local(event_loop::serve_readers(server.clone(), from_threads));
+    }
 
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
-    let open_files_max = usize::try_from(huddle_net::raise_open_file_limit()).unwrap_or(usize::MAX);
-    let rounds = Rc::new(Rounds::default());
-    let door = Door {
-        server: server.clone(),
-        rounds: rounds.clone(),
-        cluster: args.cluster.clone(),
-        security,
-        open_files_max,
-    };
-    let door = Rc::new(door);
-    spawn_local(async move { rounds.run().await });
-    spawn_local(ports::serve(door.clone(), data_port, Port::Data));
-    spawn_local(ports::serve(door, peer_port, Port::Peer));
+    spawn_local(ports::serve_data(door.clone(), server.clone(), data_port));
+    spawn_local(ports::serve_peers(door, server.clone(), peer_port));
     if let Some(http_port) = http_port {
         spawn_local(metrics::serve(server.clone(), http_port, password));
     }
@@ -121,10 +128,18 @@ async fn hand_over(server: &Shared) {
     while !server.borrow().node.may_exit(clock::now()) {
         sleep(POLL_INTERVAL).await;
     }
-    let deadline = Instant::now() + FLUSH_WAIT;
-    while !server.borrow().is_flushed() && Instant::now() < deadline {
-        sleep(POLL_INTERVAL).await;
-    }
+    let readers = server.borrow().readers.clone();
+    let flushed = async {
+        while !server.borrow().is_flushed() {
+            sleep(POLL_INTERVAL).await;
+        }
+        while let Some(readers) = &readers
+            && !readers.are_flushed().await
+        {
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    _ = tokio::time::timeout(FLUSH_WAIT, flushed).await;
     tracing::info!("stopped");
 }
 

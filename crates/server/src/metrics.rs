@@ -3,6 +3,9 @@
 //! Figures are read from the event loop when they are asked for, so they cost a request nothing.
 //! A health check is answered by that loop too: a server that is stuck doesn't pass one.
 
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+
 use huddle_net::http::{self, Request, Response};
 use huddle_net::{Password, clock};
 use prometheus_client::metrics::counter::ConstCounter;
@@ -43,22 +46,33 @@ fn answer(server: &Server, request: &Request, password: Option<&Password>) -> Re
 
 fn measure(server: &Server) -> Registry {
     let Server { node, callers, links, .. } = server;
-    let now = clock::now();
+    let (now, totals) = (clock::now(), &callers.totals);
+    let (count, size) =
+        (|it: &AtomicU64| it.load(Relaxed), |it: &AtomicUsize| it.load(Relaxed) as u64);
     let status = node.status(now);
     let mut gauges = vec![
         ("ready", "Whether it is a spare or a caught-up replica", node.is_ready(now).into()),
         ("map_version", "The version of its cluster map", status.map_version),
-        ("connections", "Connections that others have opened to it", callers.count() as u64),
+        ("connections", "Connections that others have opened to it", size(&totals.connections)),
         ("links", "Connections that it keeps to other servers", links.count() as u64),
-        ("buffered_bytes", "Memory held for callers' frames", callers.total_bytes() as u64),
+        ("buffered_bytes", "Memory held for callers' frames", size(&totals.held_bytes)),
     ];
     let mut counters = vec![
-        ("requests", "Reads and writes received from routers", server.requests),
-        ("requests_old", "Those that had waited long: the reads were refused", server.requests_old),
+        ("requests", "Reads and writes received from routers", count(&totals.requests)),
+        (
+            "requests_old",
+            "Those that had waited long: the reads were refused",
+            count(&totals.requests_old),
+        ),
+        ("fetches", "Times that a read was set aside to wait for the disk", count(&totals.fetches)),
         ("controls", "Other messages received from routers and operators", server.controls),
         ("peer_messages_sent", "Messages for other servers", links.sent),
         ("peer_messages_dropped", "Messages for other servers that found no room", links.dropped),
-        ("callers_cut_off", "Connections closed for holding too much memory", callers.cut_off),
+        (
+            "callers_cut_off",
+            "Connections closed for holding too much memory",
+            count(&totals.cut_off),
+        ),
     ];
     if let Some(cell) = status.cell {
         gauges.extend([

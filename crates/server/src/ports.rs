@@ -4,36 +4,38 @@
 //! silent ones can't keep members out. Routers can't take the last connections from servers.
 
 use std::collections::VecDeque;
-use std::future::poll_fn;
 use std::rc::Rc;
-use std::task::{Context, Poll};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use huddle_net::{Caller, Connection, Error, Hello, Port, Security, Welcome};
+use huddle_net::{Caller, Connection, Hello, Port, Security, Welcome};
 use huddle_wire::founding::Sender;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{JoinHandle, spawn_local};
 
-use crate::event_loop::{Shared, Source};
-use crate::rounds::Rounds;
+use crate::callers::Totals;
+use crate::data_port::DataPort;
+use crate::event_loop::{self, Shared};
 
 const CONNECTIONS_MAX: usize = 32_768;
 const HANDSHAKES_MAX: usize = 1024;
 /// How long to wait when the system can't give us a socket.
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
-/// What a port needs in order to admit a caller.
+/// What any thread needs in order to admit a caller.
+#[derive(Clone)]
 pub struct Door {
-    /// Whom the callers reach.
-    pub server: Shared,
-    /// When those on the data port may work.
-    pub rounds: Rc<Rounds>,
     /// The cluster's name.
     pub cluster: String,
-    /// How they prove themselves.
+    /// How callers prove themselves.
     pub security: Security,
     /// How many files this process may have open.
     pub open_files_max: usize,
+    /// How many threads share the data port.
+    pub threads: usize,
+    /// What all threads' callers add up to.
+    pub totals: Arc<Totals>,
 }
 
 impl Door {
@@ -41,55 +43,84 @@ impl Door {
     fn has_room_for(&self, caller: Caller) -> bool {
         let most = CONNECTIONS_MAX.min(self.open_files_max / 2);
         let most = if caller == Caller::Router { most - most / 8 } else { most };
-        self.server.borrow().callers.count() < most
+        self.totals.connections.load(Ordering::Relaxed) < most
+    }
+
+    fn welcome(&self, server: &Shared) -> Welcome {
+        let Sender { server, cluster_id } = server.borrow().node.as_sender();
+        Welcome { cluster: self.cluster.clone(), cluster_id, server }
     }
 }
 
-/// Takes calls for ever.
-pub async fn serve(door: Rc<Door>, listener: TcpListener, port: Port) {
-    let mut handshakes = VecDeque::<JoinHandle<()>>::new();
-    let handshakes_max = HANDSHAKES_MAX.min(door.open_files_max / 8).max(1);
+/// The calls to one port that one thread has yet to hear a hello from.
+pub struct Handshakes {
+    door: Rc<Door>,
+    port: Port,
+    running: VecDeque<JoinHandle<()>>,
+}
+
+impl Handshakes {
+    /// There are none yet.
+    pub fn new(door: Door, port: Port) -> Self {
+        Self { door: Rc::new(door), port, running: VecDeque::new() }
+    }
+
+    /// Greets a caller, and then has `serve` take over in a task of its own.
+    pub fn begin(
+        &mut self,
+        socket: TcpStream,
+        me: Welcome,
+        serve: impl AsyncFnOnce(Connection, Hello) + 'static,
+    ) {
+        let (door, port) = (self.door.clone(), self.port);
+        let threads = if port == Port::Data { door.threads } else { 1 };
+        self.running.retain(|handshake| !handshake.is_finished());
+        if self.running.len() >= (HANDSHAKES_MAX.min(door.open_files_max / 8) / threads).max(1) {
+            self.running.pop_front().inspect(|oldest| oldest.abort());
+        }
+        self.running.push_back(spawn_local(async move {
+            match huddle_net::accept(socket, &door.security, &me, port).await {
+                Ok((connection, hello)) if door.has_room_for(hello.caller) => {
+                    spawn_local(serve(connection, hello));
+                }
+                Ok(_) => tracing::debug!(?port, "too many connections"),
+                // The caller is told why, and logs it. Logging here would let strangers fill the disk.
+                Err(error) => tracing::debug!(?port, %error, "a call was refused"),
+            }
+        }));
+    }
+}
+
+/// Takes calls on the peer port for ever.
+pub async fn serve_peers(door: Door, server: Shared, listener: TcpListener) {
+    let mut handshakes = Handshakes::new(door.clone(), Port::Peer);
     loop {
-        let Ok((socket, _)) = listener.accept().await else {
-            tokio::time::sleep(ACCEPT_RETRY).await;
-            continue;
-        };
-        handshakes.retain(|handshake| !handshake.is_finished());
-        if handshakes.len() >= handshakes_max {
-            handshakes.pop_front().inspect(|oldest| oldest.abort());
-        }
-        handshakes.push_back(spawn_local(greet(door.clone(), socket, port)));
+        let (socket, server) = (accept(&listener).await, server.clone());
+        handshakes.begin(socket, door.welcome(&server), async move |connection, hello| {
+            event_loop::serve_peer(server, connection, hello).await;
+        });
     }
 }
 
-async fn greet(door: Rc<Door>, socket: TcpStream, port: Port) {
-    let Sender { server, cluster_id } = door.server.borrow().node.as_sender();
-    let me = Welcome { cluster: door.cluster.clone(), cluster_id, server };
-    match huddle_net::accept(socket, &door.security, &me, port).await {
-        Ok((connection, hello)) if door.has_room_for(hello.caller) => {
-            spawn_local(read(door.clone(), connection, hello));
+/// Takes calls on the data port for ever. They go to the reading threads, if there are any.
+pub async fn serve_data(door: Door, server: Shared, listener: TcpListener) {
+    let mut handshakes = Handshakes::new(door.clone(), Port::Data);
+    let (readers, port) = (server.borrow().readers.clone(), DataPort::start(server.clone()));
+    loop {
+        let (socket, port) = (accept(&listener).await, port.clone());
+        let me = door.welcome(&server);
+        match &readers {
+            Some(readers) => readers.assign(socket, me).await,
+            None => handshakes.begin(socket, me, async move |it, _| port.serve(it).await),
         }
-        Ok(_) => tracing::debug!(?port, "too many connections"),
-        // The caller is told why, and logs it. Logging here would let strangers fill the disk.
-        Err(error) => tracing::debug!(?port, %error, "a call was refused"),
     }
 }
 
-async fn read(door: Rc<Door>, connection: Connection, hello: Hello) {
-    let Hello { port, caller, cluster_id, .. } = hello;
-    let Door { server, rounds, .. } = &*door;
-    let Connection { mut reader, writer } = connection;
-    let task = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
-    let id = server.borrow_mut().callers.add(writer, task);
-    let mut source = Source { id, port, caller, cluster_id, behind_since: None };
-    let mut turn =
-        |context: &mut Context| server.borrow_mut().poll_input(context, &mut source, &mut reader);
-    let ended = poll_fn(|context| match port {
-        Port::Data => rounds.poll_turn(context, &mut turn),
-        Port::Peer => turn(context),
-    });
-    if let Err(error @ (Error::Malformed(_) | Error::TooLong(_))) = ended.await {
-        tracing::debug!(?port, ?caller, %error, "closing a connection");
+async fn accept(listener: &TcpListener) -> TcpStream {
+    loop {
+        match listener.accept().await {
+            Ok((socket, _)) => return socket,
+            Err(_) => tokio::time::sleep(ACCEPT_RETRY).await,
+        }
     }
-    server.borrow_mut().handle_closed(id);
 }

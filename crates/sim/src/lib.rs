@@ -13,6 +13,7 @@ mod faults;
 mod founding;
 mod network;
 mod operator;
+mod reading_threads;
 mod routers;
 mod scenario;
 mod servers;
@@ -79,6 +80,8 @@ pub enum Workload {
 pub struct Options {
     /// What the clients do.
     pub workload: Workload,
+    /// Whether servers answer reads on other threads than their node's.
+    pub reading_threads: bool,
     /// A bug to plant.
     pub bug: Option<Bug>,
     /// Print every step.
@@ -92,6 +95,7 @@ pub fn run(seed: u64, options: Options) -> Tally {
     planted::plant(options.bug);
     probe::take();
     let mut world = world::World::new(seed, options.workload, options.trace);
+    world.has_reading_threads = options.reading_threads;
     let result = catch_unwind(AssertUnwindSafe(|| world.run())).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic");

@@ -20,6 +20,9 @@ struct Args {
     /// What the clients do.
     #[arg(long, value_enum, default_value_t)]
     workload: Workload,
+    /// Let servers answer reads on other threads, as with `huddle server --threads 2`.
+    #[arg(long)]
+    reading_threads: bool,
     /// How many to run at once; by default, one for each core.
     #[arg(long)]
     threads: Option<usize>,
@@ -43,6 +46,7 @@ fn main() -> ExitCode {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let options = Options {
         workload: args.workload,
+        reading_threads: args.reading_threads,
         bug: args.plant,
         trace: args.trace,
         stop_at_first: false,

@@ -59,7 +59,7 @@ impl World {
         self.random.random_range(20..=self.scenario.latency_max)
     }
 
-    fn is_cut(&self, from: Process, to: Process) -> bool {
+    pub fn is_cut(&self, from: Process, to: Process) -> bool {
         self.network.cuts.get(&(from, to)).is_some_and(|&until| self.now < until)
     }
 

@@ -19,6 +19,7 @@ use rand::Rng;
 use crate::checks::{Checked, MoveEvent};
 use crate::founding::HOSTS;
 use crate::network::{Process, ToRouter, ToServer};
+use crate::reading_threads::ReadingThreads;
 use crate::world::{Clock, Event, MILLISECOND, Micros, SECOND, World};
 
 /// A server's data folder. It outlives the process.
@@ -72,6 +73,7 @@ impl Storage for SharedFolder {
 pub(crate) struct Server {
     /// None while the process is down.
     pub node: Option<Node>,
+    pub reading_threads: Option<ReadingThreads>,
     pub folder: Rc<RefCell<Folder>>,
     pub backup: Backup,
     pub clock: Clock,
@@ -86,6 +88,7 @@ impl Server {
     pub fn new(clock: Clock) -> Self {
         Self {
             node: None,
+            reading_threads: None,
             folder: Rc::default(),
             backup: Backup::default(),
             clock,
@@ -126,6 +129,7 @@ impl World {
         let host = &mut self.servers[server];
         (host.clock, host.is_stopping) = (Clock::new(&mut self.random), false);
         let storage = Box::new(SharedFolder(host.folder.clone()));
+        host.reading_threads = self.has_reading_threads.then(ReadingThreads::default);
         host.node = Some(Node::new(config, storage, host.clock.read(self.now)));
         self.step_server(server, |_, _| {})
     }
@@ -170,7 +174,9 @@ impl World {
             self.wake_server_at(server, self.now + 50);
             return Ok(());
         }
+        host.reading_threads.iter_mut().for_each(|threads| threads.collect(node, now));
         node.advance(now);
+        host.reading_threads.iter_mut().for_each(|threads| threads.publish(node));
         let outputs: Vec<_> = std::iter::from_fn(|| node.poll_output()).collect();
         let sender = node.as_sender();
         let (timeout, may_exit) = (node.poll_timeout(), host.is_stopping && node.may_exit(now));
@@ -201,7 +207,7 @@ impl World {
     }
 
     /// Ledgers seldom advise a copy in so short a run. Any advice is legal, so this adds some.
-    fn meddle(&mut self, mut reply: Reply) -> Reply {
+    pub fn meddle(&mut self, mut reply: Reply) -> Reply {
         if let ReplyBody::Read { answers, .. } = &mut reply.body {
             for answer in answers {
                 if let Answer::Value { copy: copy @ CopyOffer::None, .. } = answer
@@ -286,6 +292,9 @@ impl World {
     }
 
     pub fn deliver_to_server(&mut self, link: usize) -> Checked {
+        if self.has_reading_threads && self.answer_on_reading_thread(link) {
+            return Ok(());
+        }
         let (router, server) = (self.network.links[link].router, self.network.links[link].server);
         if let Some(at) = self.stalled_until(Process::Router(router), Process::Server(server)) {
             self.schedule(at, Event::AtServer(link));

@@ -76,6 +76,23 @@ fn hashes_counters_expiries_and_scans_keep_every_promise_while_clocks_jump() {
 }
 
 #[test]
+fn reads_on_other_threads_keep_every_promise() {
+    for (seeds, workload) in [(400, Workload::Strings), (100, Workload::Commands)] {
+        let tally = run(seeds, Options { workload, reading_threads: true, ..Options::default() });
+        assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
+        for probe in [
+            "cell: a reader answered",
+            "cell: a follower sent a reader to the leader",
+            "sim: a reading thread left a read to the node",
+            "sim: a reading thread answered while the node stood still",
+        ] {
+            let ran = tally.probes.contains_key(probe);
+            assert!(ran || !cfg!(debug_assertions), "never ran: {probe}");
+        }
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let commands = Options { workload: Workload::Commands, ..Options::default() };
     assert_eq!(run(20, commands), run(20, commands));
@@ -92,6 +109,7 @@ fn every_planted_bug_is_caught() {
             | Bug::ReleaseChangedItem
             | Bug::OmitKey
             | Bug::ReadPastPendingWrite
+            | Bug::PublishAfterSending
             | Bug::IgnoreLeaseHolders
             | Bug::SkipRevocation => &[Promise::Latest],
             Bug::DropStagedOnTimeout | Bug::CancelBeforeVerdict => &[Promise::OneOwner],
@@ -115,8 +133,15 @@ fn every_planted_bug_is_caught() {
             | Bug::RepeatUnknownWrite => Workload::Commands,
             _ => Workload::Strings,
         };
-        let tally =
-            run(SEEDS, Options { workload, bug: Some(bug), stop_at_first: true, trace: false });
+        let reading_threads = bug == Bug::PublishAfterSending;
+        let options = Options {
+            workload,
+            reading_threads,
+            bug: Some(bug),
+            stop_at_first: true,
+            trace: false,
+        };
+        let tally = run(SEEDS, options);
         let caught = tally.violations.values().any(|found| broken.contains(&found.promise));
         assert!(caught, "{bug:?} should break {broken:?}, but: {:?}", tally.violations);
     }

@@ -16,6 +16,8 @@ mod salvage;
 mod table;
 mod worker;
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 
 pub use context::Options;
@@ -128,19 +130,50 @@ impl<'a> Head<'a> {
     }
 }
 
-/// A sorted map. Changes show at once; a crash takes it back to exactly some checkpoint, no older
-/// than the last one synced. It never returns damaged data: it stops the process instead.
-pub trait Table {
+/// Keys that are made only if they are needed.
+pub type LazyKeys<'a> = &'a mut dyn ExactSizeIterator<Item = Vec<u8>>;
+
+/// Reads from the disk into the kernel's cache, for a thread that may wait. It changes no answer.
+pub struct Fetch(Box<dyn FnOnce() + Send>);
+
+impl Fetch {
+    /// Wraps the work.
+    pub fn new(work: impl FnOnce() + Send + 'static) -> Self {
+        Self(Box::new(work))
+    }
+
+    /// Returns once the disk has answered.
+    pub fn run(self) {
+        (self.0)();
+    }
+}
+
+/// Reads single keys of a table. It never returns damaged data: it stops the process instead.
+pub trait Lookup {
     /// The value of `key`.
     fn get(&self, key: &[u8]) -> Option<&[u8]>;
     /// The values of `keys`, in order. It stops early once they add up to `bytes_max`. A value may
-    /// keep the disk's space from being reused: copy any that must wait for long.
+    /// keep the disk's space from being reused: copy any that must wait for long. The table learns
+    /// from this which values to store together.
     fn lend(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
         let values = keys.iter().map(|key| self.get(key).map(Bytes::copy_from_slice));
         take_bytes(values, bytes_max)
     }
-    /// Starts to read from the disk what a look-up of `key` will need, and doesn't wait for it.
-    fn prefetch(&self, _key: &[u8]) {}
+    /// What to fetch first, if reading `keys` up to `bytes_max` would wait for the disk. While all
+    /// that it checks is in memory it checks only a sample, so it may overlook some.
+    fn missing(&self, _keys: LazyKeys<'_>, _bytes_max: usize) -> Option<Fetch> {
+        None
+    }
+}
+
+/// A table as it was at one instant, which any thread may read.
+pub type FrozenTable = Arc<dyn Lookup + Send + Sync>;
+
+/// A sorted map. Changes show at once; a crash takes it back to exactly some checkpoint, no older
+/// than the last one synced. It never returns damaged data: it stops the process instead.
+pub trait Table: Lookup {
+    /// The table as it is now. It keeps the disk's space from being reused, so replace it soon.
+    fn freeze(&mut self) -> FrozenTable;
     /// Visits the pairs from the key `from` upward.
     fn scan(&self, from: &[u8], visit: Visitor<'_>);
     /// The head of the value of `key`. A table on a disk doesn't read the rest.

@@ -10,13 +10,16 @@ use std::cell::{RefCell, RefMut};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::{Disk, Head, Log, LogContents, LogWrite, Snapshot, Table, Ticket, Visitor};
+use crate::{
+    Disk, FrozenTable, Head, Log, LogContents, LogWrite, Lookup, Snapshot, Table, Ticket, Visitor,
+};
 
 /// Shared until written, so that snapshots and images cost nothing to take.
-type Pairs = Rc<BTreeMap<Bytes, Bytes>>;
+type Pairs = Arc<BTreeMap<Bytes, Bytes>>;
 
 /// The handle through which a test controls one simulated disk. Clones share the disk.
 #[derive(Clone, Default)]
@@ -195,8 +198,8 @@ impl TableWrite {
             TableWrite::Changes(changes) => {
                 for (key, value) in changes {
                     match value {
-                        Some(value) => Rc::make_mut(pairs).insert(key, value),
-                        None => Rc::make_mut(pairs).remove(&key),
+                        Some(value) => Arc::make_mut(pairs).insert(key, value),
+                        None => Arc::make_mut(pairs).remove(&key),
                     };
                 }
             }
@@ -283,9 +286,23 @@ impl MemoryTable {
     }
 }
 
-impl Table for MemoryTable {
+struct FrozenPairs(Pairs);
+
+impl Lookup for FrozenPairs {
+    fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        self.0.get(key).map(|value| &value[..])
+    }
+}
+
+impl Lookup for MemoryTable {
     fn get(&self, key: &[u8]) -> Option<&[u8]> {
         self.pairs.get(key).map(|value| self.count_read(value))
+    }
+}
+
+impl Table for MemoryTable {
+    fn freeze(&mut self) -> FrozenTable {
+        Arc::new(FrozenPairs(self.pairs.clone()))
     }
 
     fn scan(&self, from: &[u8], visit: Visitor<'_>) {
@@ -303,12 +320,12 @@ impl Table for MemoryTable {
     fn put(&mut self, key: &[u8], value: Vec<u8>) {
         let (key, value) = (Bytes::copy_from_slice(key), Bytes::from(value));
         self.note_change(key.clone(), Some(value.clone()));
-        Rc::make_mut(&mut self.pairs).insert(key, value);
+        Arc::make_mut(&mut self.pairs).insert(key, value);
     }
 
     fn delete(&mut self, key: &[u8]) {
         self.note_change(Bytes::copy_from_slice(key), None);
-        Rc::make_mut(&mut self.pairs).remove(key);
+        Arc::make_mut(&mut self.pairs).remove(key);
     }
 
     fn checkpoint(&mut self) -> Ticket {
@@ -340,7 +357,7 @@ impl Table for MemoryTable {
     }
 
     fn extend_replacement(&mut self, pairs: Vec<(Bytes, Bytes)>) {
-        Rc::make_mut(&mut self.replacement).extend(pairs);
+        Arc::make_mut(&mut self.replacement).extend(pairs);
     }
 
     fn finish_replacement(&mut self) -> Ticket {

@@ -31,6 +31,8 @@ pub enum Bug {
     UncountedRedirect,
     /// A follower serves a key although its log holds a write to it that isn't applied yet.
     ReadPastPendingWrite,
+    /// A server shows its reading threads a state only after it has sent messages about it.
+    PublishAfterSending,
     /// A leader applies entries that a lease holder doesn't have.
     IgnoreLeaseHolders,
     /// A leader applies a write without waiting for copies to be revoked.
@@ -53,7 +55,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 19] = [
+    pub const ALL: [Self; 20] = [
         Self::AcknowledgeBeforeSync,
         Self::ReadOnExpiredLease,
         Self::ReleaseChangedItem,
@@ -64,6 +66,7 @@ impl Bug {
         Self::OmitKey,
         Self::UncountedRedirect,
         Self::ReadPastPendingWrite,
+        Self::PublishAfterSending,
         Self::IgnoreLeaseHolders,
         Self::SkipRevocation,
         Self::StageBeyondCapacity,

@@ -1,14 +1,12 @@
 //! The entries of a cell's log, and what applying one tells the leader that proposed it.
 
 use bytes::Bytes;
-use huddle_store::Table;
 use huddle_wire::data::{Outcome, Write};
 use huddle_wire::moves::{Cargo, Handover, OfferId, Pointer, Request, Verdict, keys_bytes};
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange, UnixMillis};
 use serde::{Deserialize, Serialize};
 
 use super::RecoveryCommand;
-use super::layout::{ItemKey, Section};
 
 /// One log entry. `room_bytes` is the fill up to which placement admits the entry's bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +46,18 @@ pub(crate) enum Step {
 }
 
 impl Step {
+    /// A Stage names the keys for its Settle, which names none.
+    fn keys(&self) -> Vec<&[u8]> {
+        match self {
+            Self::Stage { cargo: Cargo::Items(parcels), .. } => {
+                parcels.iter().map(|parcel| &parcel.key[..]).collect()
+            }
+            Self::Release { items, .. } => items.iter().map(|(key, _)| &key[..]).collect(),
+            Self::Repoint { pointers, .. } => pointers.iter().map(|(key, _)| &key[..]).collect(),
+            _ => Vec::new(),
+        }
+    }
+
     /// How many items it deals with, which says how long applying it takes.
     pub fn items(&self) -> usize {
         match self {
@@ -100,14 +110,12 @@ impl Command {
         (!bytes.is_empty()).then(|| postcard::from_bytes(bytes).expect("a log entry is a command"))
     }
 
-    /// Lets the disk read all its records at once, where applying it would read them in turn.
-    pub fn prefetch(&self, table: &dyn Table) {
-        let fetch = |key: ItemKey<'_>| key.within(Section::Records, |name| table.prefetch(name));
+    /// The keys whose records applying it will read, as far as the entry itself names them.
+    pub fn keys(&self) -> Vec<&[u8]> {
         match self {
-            Self::Write { writes, .. } if writes.len() > 1 => {
-                writes.iter().for_each(|write| fetch(ItemKey::new(&write.key)));
-            }
-            _ => {}
+            Self::Write { writes, .. } => writes.iter().map(|write| &write.key[..]).collect(),
+            Self::Round(steps) => steps.iter().flat_map(Step::keys).collect(),
+            _ => Vec::new(),
         }
     }
 

@@ -1,14 +1,12 @@
 //! Finding an item, and replacing its record while keeping the totals and indexes true.
 
-use bytes::Bytes;
 use huddle_store::Table;
 use huddle_wire::data::Redirect;
-use huddle_wire::{KeyHash, MoveId};
+use huddle_wire::moves::Pointer;
+use huddle_wire::{CellId, KeyHash, MoveId};
 
-use super::layout::{
-    Header, Item, ItemHeader, ItemKey, Record, Section, charge_bytes, lend_all, scan_keys,
-};
-use super::slots::Tenure;
+use super::layout::{Header, Item, ItemHeader, ItemKey, Record, Section, charge_bytes, scan_keys};
+use super::slots::{Slots, Tenure};
 use super::{Applier, State};
 
 /// A look-up by hash alone gives up after this many keys with that hash. Guessed: only a client
@@ -36,16 +34,6 @@ impl State {
     /// The same without reading the value.
     pub fn header(table: &dyn Table, key: ItemKey<'_>) -> Option<Header> {
         key.within(Section::Records, |name| table.head(name)).map(Header::decode)
-    }
-
-    /// The values of those keys that are owned and have one, as [`Table::lend`] gives them.
-    pub fn lend_values(
-        table: &dyn Table,
-        keys: &[ItemKey<'_>],
-        bytes_max: usize,
-    ) -> impl Iterator<Item = Option<Bytes>> {
-        let records = lend_all(table, Section::Records, keys, bytes_max);
-        records.into_iter().map(|record| record.and_then(Record::into_value))
     }
 
     /// Calls `then` with an owned item that has this hash, if there is one. It may miss one
@@ -79,16 +67,32 @@ impl State {
             Some(Record::Pointer(pointer)) => Some(pointer),
             None => None,
         };
+        let staged = |id| self.staged(id, key.bytes);
+        Whereabouts::of_unowned(self.id, &self.slots, key, pointer, proof, staged)
+    }
+}
+
+impl<'t> Whereabouts<'t> {
+    /// For a key under which the cell `id` has this pointer, or else no record. `staged` gives
+    /// the item that a move has staged under that key.
+    pub fn of_unowned(
+        id: CellId,
+        slots: &Slots,
+        key: ItemKey<'_>,
+        pointer: Option<Pointer>,
+        proof: Option<MoveId>,
+        staged: impl Fn(MoveId) -> Option<Item<'t>>,
+    ) -> Self {
         // A new home may have been handed a pointer to itself, for an item that it has only staged.
-        let own_proof = pointer.filter(|pointer| pointer.cell == self.id).and_then(|p| p.proof);
+        let own_proof = pointer.filter(|pointer| pointer.cell == id).and_then(|p| p.proof);
         for id in proof.into_iter().chain(own_proof) {
-            if let Some(item) = self.staged(id, key.bytes) {
-                return Whereabouts::Released(id, item);
+            if let Some(item) = staged(id) {
+                return Self::Released(id, item);
             }
         }
-        Whereabouts::Elsewhere(match (pointer, self.slots.tenure(key.hash.slot())) {
+        Self::Elsewhere(match (pointer, slots.tenure(key.hash.slot())) {
             (Some(pointer), _) => Redirect::Moved { cell: pointer.cell, proof: pointer.proof },
-            (None, Some(Tenure::Home { .. })) => return Whereabouts::Absent,
+            (None, Some(Tenure::Home { .. })) => return Self::Absent,
             (None, Some(Tenure::GoneTo(cell))) => Redirect::HomeMoved(cell),
             (None, None) => Redirect::AskHome,
         })

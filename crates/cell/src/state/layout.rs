@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::{Buf, Bytes};
-use huddle_store::{Head, Table};
+use huddle_store::{Fetch, Head, Lookup, Table};
 use huddle_wire::limits::{QUALIFIED_KEY_BYTES_MAX, RECORD_OVERHEAD_BYTES};
 use huddle_wire::moves::{Parcel, Pointer};
 use huddle_wire::policy::Mark;
@@ -114,12 +114,17 @@ impl<'a> Record<'a> {
         })
     }
 
-    /// Cuts a stored record down to its value, if it has one.
-    pub fn into_value(mut stored: Bytes) -> Option<Bytes> {
-        (stored[0] == TAG_VALUE).then(|| {
+    /// Cuts a stored item down to its value, which a tombstone lacks. A pointer is the error.
+    #[inline]
+    pub fn into_value(mut stored: Bytes) -> Result<Option<Bytes>, Pointer> {
+        if stored[0] == TAG_VALUE {
             stored.advance(ITEM_HEADER_BYTES);
-            stored
-        })
+            return Ok(Some(stored));
+        }
+        match Record::decode(&stored) {
+            Record::Owned(_) => Ok(None),
+            Record::Pointer(pointer) => Err(pointer),
+        }
     }
 
     pub fn encode(self) -> Vec<u8> {
@@ -220,9 +225,9 @@ pub(crate) fn charge_bytes(key: &[u8], value: Option<&[u8]>) -> u64 {
         + RECORD_OVERHEAD_BYTES
 }
 
-/// What an item section holds under each of the keys, as far as [`Table::lend`] goes.
-pub(super) fn lend_all(
-    table: &dyn Table,
+/// What an item section holds under each of the keys, as far as [`Lookup::lend`] goes.
+pub(crate) fn lend_all(
+    table: &dyn Lookup,
     section: Section,
     keys: &[ItemKey<'_>],
     bytes_max: usize,
@@ -233,6 +238,16 @@ pub(super) fn lend_all(
     let mut rest = &all[..];
     let names = keys.iter().map(|key| rest.split_off(..name_bytes(key)).expect("joined above"));
     table.lend(&names.collect::<Vec<_>>(), bytes_max)
+}
+
+/// What to fetch first, if reading the records of these keys would wait for the disk.
+pub(crate) fn missing_records<'k>(
+    table: &dyn Lookup,
+    keys: impl ExactSizeIterator<Item = &'k [u8]>,
+    bytes_max: usize,
+) -> Option<Fetch> {
+    let mut names = keys.map(|key| ItemKey::new(key).within(Section::Records, <[u8]>::to_vec));
+    table.missing(&mut names, bytes_max)
 }
 
 /// Visits the keys of an item section, from the hash `from` upward, until `visit` returns false.

@@ -35,7 +35,10 @@ use census::ExpiryPlace;
 pub(crate) use command::{Applied, Capacity, Command, Step, Touched};
 pub(crate) use home::{NoHandover, plan_handover};
 pub(crate) use items::Whereabouts;
-pub(crate) use layout::{Header, ItemHeader, ItemKey, Record, Section, charge_bytes, scan_keys};
+pub(crate) use layout::{
+    Header, Item, ItemHeader, ItemKey, Record, Section, charge_bytes, lend_all, missing_records,
+    scan_keys,
+};
 pub(crate) use recovery::{Recovery, RecoveryCommand, plan_rebuild};
 pub(crate) use slots::{Slots, Tenure};
 use source::Decided;
@@ -139,7 +142,6 @@ impl State {
         arrived: &mut Vec<(KeyHash, Mark)>,
     ) -> Applied {
         let before = self.totals.clone();
-        command.prefetch(table);
         let applied = Applier { state: self, table, index, arrived }.run(command);
         self.totals.peak_bytes = self.totals.peak_bytes.max(self.totals.bytes);
         if self.totals != before {

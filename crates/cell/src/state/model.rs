@@ -357,9 +357,15 @@ fn releasing_a_changed_item_is_caught() {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Pairs(BTreeMap<Bytes, Bytes>);
 
-impl Table for Pairs {
+impl huddle_store::Lookup for Pairs {
     fn get(&self, key: &[u8]) -> Option<&[u8]> {
         self.0.get(key).map(|value| &value[..])
+    }
+}
+
+impl Table for Pairs {
+    fn freeze(&mut self) -> huddle_store::FrozenTable {
+        std::sync::Arc::new(self.clone())
     }
     fn scan(&self, from: &[u8], visit: Visitor<'_>) {
         self.0.iter().filter(|(key, _)| &key[..] >= from).all(|(key, value)| visit(key, value));

@@ -121,3 +121,18 @@ fn clusters_that_start_together_never_share_a_port() {
     let all: std::collections::BTreeSet<_> = clusters.iter().flat_map(|(ports, _)| ports).collect();
     assert!(all.len() == 600 || !cfg!(target_os = "linux"));
 }
+
+/// By default the number of threads depends on the machine, so the other tests may use only one way.
+#[test]
+fn reads_stay_right_on_one_thread_and_on_three_while_the_leader_is_killed() {
+    for threads in [1, 3] {
+        let mut cluster = TestCluster::start_with(3, |options, _| options.threads = Some(threads));
+        let load = Load::start(cluster.address());
+        let leader = cluster.leader(0);
+        cluster.kill(leader);
+        load.keep_going();
+        cluster.restart(leader).unwrap();
+        cluster.wait_ready().unwrap();
+        load.finish();
+    }
+}

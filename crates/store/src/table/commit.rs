@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::format::{
     Entry, Frame, Kind, LEAF_VALUE_BYTES_MAX, Locator, Space, TRAILER_BYTES, checksum, trailer,
 };
+use super::index::Index;
 use super::inspect::PAGE_HEADER_BYTES;
 use super::packs::Packs;
 use crate::context::{Commits, encode_numbers};
@@ -41,6 +42,9 @@ pub(super) struct Commit<'f> {
     /// The number and the frames of the pack that is being filled.
     filling: Option<(u64, Vec<u8>)>,
     hole_bytes: usize,
+    index: &'f Index,
+    /// The hashes of the keys whose frames in packs are no longer theirs.
+    outdated: Vec<u64>,
 }
 
 impl<'f> Commit<'f> {
@@ -48,14 +52,28 @@ impl<'f> Commit<'f> {
         transaction: RwTxn<'f>,
         tree: Database<Raw, Raw>,
         contents: &'f mut Contents,
+        index: &'f Index,
     ) -> Self {
-        Self { transaction, tree, contents, filling: None, hole_bytes: 0 }
+        Self {
+            transaction,
+            tree,
+            contents,
+            filling: None,
+            hole_bytes: 0,
+            index,
+            outdated: Vec::new(),
+        }
     }
 
     /// Sets or deletes a key.
     pub fn change(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), DiskError> {
         let is_large = value.is_some_and(|value| value.len() > LEAF_VALUE_BYTES_MAX);
         self.replace(key, value, is_large)
+    }
+
+    /// Sets a key, and packs its value next to the last one packed, however small it is.
+    pub fn put_packed(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
+        self.replace(key, Some(value), true)
     }
 
     /// Returns once the changes are durable.
@@ -67,7 +85,9 @@ impl<'f> Commit<'f> {
         let summary =
             encode_numbers(&[commits.log, commits.table, transaction, self.contents.digest]);
         self.store(Space::Summary, &[], Kind::Plain, &summary)?;
-        Ok(self.transaction.commit()?)
+        self.transaction.commit()?;
+        self.index.advance(transaction, &self.outdated);
+        Ok(())
     }
 
     fn replace(&mut self, key: &[u8], value: Option<&[u8]>, packs: bool) -> Result<(), DiskError> {
@@ -79,6 +99,7 @@ impl<'f> Commit<'f> {
                 let frame_bytes = Frame::bytes(key.len(), old.head.value_bytes);
                 self.contents.packs.note_frame_dropped(old.pack, frame_bytes)?;
                 self.hole_bytes += frame_bytes;
+                self.outdated.push(key_hash);
             }
         }
         let checksum = match value {
@@ -93,7 +114,7 @@ impl<'f> Commit<'f> {
     /// Returns the value's checksum.
     fn add_to_pack(&mut self, key: &[u8], key_hash: u64, value: &[u8]) -> Result<u64, DiskError> {
         let frame_bytes = Frame::bytes(key.len(), value.len());
-        let is_shared = frame_bytes <= SHARED_FRAME_BYTES_MAX;
+        let is_shared = frame_bytes <= SHARED_FRAME_BYTES_MAX && super::PACKS_VALUES;
         let filled_bytes = self.filling.as_ref().map_or(0, |(_, frames)| frames.len());
         if is_shared && filled_bytes + frame_bytes > PACK_BYTES_MAX {
             self.store_filling()?;
@@ -156,7 +177,7 @@ impl<'f> Commit<'f> {
         let mut budget_bytes = CLEANING_BYTES_MIN + 4 * self.hole_bytes;
         loop {
             self.delete_empty_packs()?;
-            match self.contents.packs.next_to_clean() {
+            match self.contents.packs.next_to_clean().filter(|_| super::PACKS_VALUES) {
                 Some(pack) if budget_bytes > 0 => {
                     budget_bytes = budget_bytes.saturating_sub(self.empty_pack(pack)?);
                 }

@@ -7,12 +7,14 @@
 use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use heed::types::Bytes as Raw;
 use heed::{Database, Env, EnvFlags, EnvOpenOptions, MdbError, WithoutTls};
 use memmap2::{Advice, MmapOptions, MmapRaw};
 
 use super::commit::{Commit, Contents};
+use super::index::Index;
 use super::inspect::{inspect, newest_meta};
 use super::pages::Pages;
 use super::view::View;
@@ -25,6 +27,8 @@ use crate::manifest::Manifest;
 const VIEWS_MAX: u32 = 2000;
 /// Derived: LMDB's list of readers has a header, and then one cache line for each.
 const READER_LIST_BYTES: usize = (VIEWS_MAX as usize + 4) * 64;
+/// As long as the wait for the folder's lock.
+const CLOSING_WAIT: Duration = Duration::from_secs(2);
 
 pub(super) struct TableFile {
     pub manifest: Manifest,
@@ -34,6 +38,7 @@ pub(super) struct TableFile {
     file: File,
     /// The views' own map of the file. LMDB doesn't say where its map is.
     map: Arc<MmapRaw>,
+    index: Arc<Index>,
 }
 
 impl TableFile {
@@ -66,6 +71,10 @@ impl TableFile {
         let path = manifest.table_path(&context.current);
         // LMDB would make this file sparse and map it, which on a full disk ends in SIGBUS.
         fs::write(format!("{}-lock", path.display()), vec![0; READER_LIST_BYTES])?;
+        // Another thread may still be sending a value from this file's last life.
+        if let Some(closing) = path.canonicalize().ok().and_then(heed::env_closing_event) {
+            closing.wait_timeout(CLOSING_WAIT);
+        }
         let mut options = EnvOpenOptions::new().read_txn_without_tls();
         options.map_size(map_bytes as usize).max_readers(VIEWS_MAX);
         // SAFETY: the folder's lock keeps other writers away, and the file is new or inspected.
@@ -79,18 +88,20 @@ impl TableFile {
         let file = File::open(path)?;
         let map = MmapOptions::new().len(map_bytes as usize).map_raw_read_only(&file)?;
         map.advise(Advice::Random)?;
-        Ok(Self { manifest, environment, tree, contents, file, map: Arc::new(map) })
+        let index = Arc::new(Index::new());
+        index.advance(environment.info().last_txn_id as u64, &[]);
+        Ok(Self { manifest, environment, tree, contents, file, map: Arc::new(map), index })
     }
 
     pub fn begin(&mut self) -> Result<Commit<'_>, DiskError> {
-        Ok(Commit::new(self.environment.write_txn()?, self.tree, &mut self.contents))
+        Ok(Commit::new(self.environment.write_txn()?, self.tree, &mut self.contents, &self.index))
     }
 
     /// The last commit. Another needs `&mut self`, so none comes between the header and the pin.
     pub fn view(&self) -> Result<View, DiskError> {
         let pin = self.environment.clone().static_read_txn()?;
         let pages = Pages::new(self.map.clone(), newest_meta(&self.file)?, pin)?;
-        Ok(View { pages: Arc::new(pages) })
+        Ok(View { pages: Arc::new(pages), index: self.index.clone() })
     }
 
     /// Views of the file go on working. Its space is freed with the last of them.

@@ -5,6 +5,7 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::format::Entry;
 use super::view::View;
@@ -41,11 +42,10 @@ impl Layer {
         Remains { changes: self.changes.into_iter(), by_hash: self.by_hash.into_values() }
     }
 
-    pub fn set(&mut self, key: &[u8], key_hash: u64, value: Option<Bytes>) {
-        let key_bytes = key.len();
+    pub fn set(&mut self, key: Bytes, value: Option<Bytes>) {
+        let (key_bytes, key_hash) = (key.len(), xxh3_64(&key));
         let size = |value: &Option<Bytes>| key_bytes + value.as_ref().map_or(0, Bytes::len);
         self.bytes += size(&value);
-        let key = Bytes::copy_from_slice(key);
         self.by_hash.insert(key_hash, (key.clone(), value.clone()));
         self.bytes -= self.changes.insert(key, value).as_ref().map_or(0, size);
     }
@@ -60,6 +60,10 @@ impl Layer {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    pub fn changes(&self) -> impl Iterator<Item = (&Bytes, &Option<Bytes>)> {
+        self.changes.iter()
     }
 
     pub fn changes_from(&self, from: &[u8]) -> impl Iterator<Item = Change<'_>> + use<'_> {

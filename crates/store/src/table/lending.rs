@@ -1,82 +1,169 @@
 //! Reading many values at once, without copying any.
 //!
-//! Reading one value after another would spend most of the time waiting for memory or the disk. So
-//! all are located first, and then checked in the order in which they lie in the file, each while
-//! later ones are being fetched. A batch that stalls asks the kernel for all the rest at once.
+//! Reading one value after another would spend most of the time waiting for memory. So all are
+//! located first, by the index if it knows them and else by the tree. Then they are checked in the
+//! order in which they lie in the file, each while later ones are being fetched.
 
-use std::time::{Duration, Instant};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::FileTable;
 use super::format::{Entry, Frame};
+use super::grouping::{Grouping, STRAYS_MIN, Source, Stray};
 use super::pages::Span;
+use super::residency::{self, Residency};
 use super::view::View;
-use crate::DiskError;
-use crate::error::require;
+use crate::context::Context;
+use crate::{DiskError, Fetch, LazyKeys};
 
-/// How many values ahead of the one being checked the next is fetched.
+/// How many values ahead of the one being checked the next is fetched. Measured.
 const FETCH_AHEAD_VALUES: usize = 2;
 /// Past this, the processor sees the pattern by itself.
 const FETCH_AHEAD_BYTES_MAX: usize = 4096;
 const CACHE_LINE_BYTES: usize = 64;
 /// LMDB's pages are this size, or a multiple of it.
 const PAGE_BYTES_MIN: u64 = 4096;
-/// A batch reads the clock after its first two values, and then after this many more.
-const LAP_VALUES: usize = 8;
-/// Two reads of a fast disk. From memory a lap takes a quarter of this, even in a large table.
-const LAP_MAX: Duration = Duration::from_micros(100);
+/// Values lie together if no more than this many of their length would fit between them.
+const GAP_VALUES_MAX: u64 = 4;
+/// This many values that lie together aren't strays, and nor are fewer with this many bytes.
+const CLUSTER_VALUES_MIN: usize = 4;
+const CLUSTER_BYTES_MIN: u64 = 32 << 10;
+/// A read with fewer strays than one in so many keys is as good as packed. Guessed.
+const KEYS_PER_STRAY: usize = 20;
 
-/// Times a pass over a batch, until the first stall.
-struct Stopwatch(Option<Instant>);
+/// What recent changes have done to a key: nothing, or deleted it, or given it a value.
+pub(super) type Changed<'a> = Option<Option<&'a Bytes>>;
 
-impl Stopwatch {
-    fn start(values: usize) -> Self {
-        Self((values > LAP_VALUES / 2).then(Instant::now))
-    }
-
-    /// True at most once. A wrong guess costs only some needless advice to the kernel.
-    fn finds_stall(&mut self, position: usize) -> bool {
-        let Some(began) = self.0.filter(|_| position % LAP_VALUES == 2) else { return false };
-        self.0 = Some(Instant::now()).filter(|now| *now - began <= LAP_MAX);
-        self.0.is_none()
-    }
+/// What the threads that read one table share, apart from its contents.
+pub(super) struct Shared {
+    pub context: Arc<Context>,
+    pub grouping: Grouping,
+    pub residency: Residency,
 }
 
-/// A value in the file that a batch asks for.
+/// A state of the table: a view of the file, and a way to look up the changes since.
+pub(super) struct Lender<'a, Changes> {
+    pub shared: &'a Arc<Shared>,
+    pub view: &'a View,
+    pub changes: Changes,
+}
+
+/// A key of a batch that has a value.
+#[derive(Clone, Copy)]
 struct Wanted {
+    /// Where it is in the file; nowhere if it is among the recent changes.
     frame: Span,
     key_hash: u64,
     /// Its key's place in the batch.
     position: usize,
 }
 
-impl FileTable {
-    pub(super) fn lend_overlapped(
-        &self,
-        keys: &[&[u8]],
-        bytes_max: usize,
-    ) -> Result<Vec<Option<Bytes>>, DiskError> {
-        let (mut values, mut bytes) = (Vec::with_capacity(keys.len()), 0);
-        let mut wanted = Vec::with_capacity(keys.len());
-        for (position, key) in keys.iter().enumerate() {
+/// A batch whose keys have been looked for.
+struct Located {
+    /// So far, only the values that are among the recent changes.
+    values: Vec<Option<Bytes>>,
+    changed: Vec<Wanted>,
+    /// In the file's order.
+    stored: Vec<Wanted>,
+}
+
+impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
+    pub fn get(&self, key: &[u8]) -> Option<&'a [u8]> {
+        let key_hash = xxh3_64(key);
+        match (self.changes)(key, key_hash) {
+            Some(value) => value.map(|value| &value[..]),
+            None => self.shared.context.or_stop(self.view.get(key, key_hash)),
+        }
+    }
+
+    pub fn lend(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
+        let values = self.locate(keys, bytes_max).and_then(|mut located| {
+            self.note_strays(keys, &located, Source::Cache);
+            check_all(self.view, keys, &located.stored, &mut located.values)?;
+            Ok(located.values)
+        });
+        self.shared.context.or_stop(values)
+    }
+
+    /// What must be read from the disk before [`Lender::lend`] can do without it.
+    pub fn missing(&self, keys: LazyKeys<'_>, bytes_max: usize) -> Option<Fetch> {
+        let Shared { context, residency, .. } = &**self.shared;
+        let checked_max = residency.keys_to_check(keys.len());
+        let mut stored = keys.filter(|key| (self.changes)(key, xxh3_64(key)).is_none());
+        let mut keys: Vec<_> = stored.by_ref().take(checked_max).collect();
+        if keys.is_empty() || !context.or_stop(residency.would_wait(self.view, &keys, bytes_max)) {
+            return None;
+        }
+        keys.extend(stored);
+        let (shared, view) = (self.shared.clone(), self.view.clone());
+        Some(Fetch::new(move || {
+            let keys: Vec<&[u8]> = keys.iter().map(|key| &**key).collect();
+            let lender = Lender { shared: &shared, view: &view, changes: |_: &[u8], _| None };
+            let located = residency::fetch(&view, &keys, bytes_max)
+                .and_then(|()| lender.locate(&keys, bytes_max));
+            lender.note_strays(&keys, &shared.context.or_stop(located), Source::Disk);
+        }))
+    }
+
+    /// Stops after the value with which `bytes_max` is reached.
+    fn locate(&self, keys: &[&[u8]], bytes_max: usize) -> Result<Located, DiskError> {
+        let key_hashes: Vec<_> = keys.iter().map(|key| xxh3_64(key)).collect();
+        let indexed = self.view.indexed(&key_hashes);
+        let (mut values, mut stored) =
+            (Vec::with_capacity(keys.len()), Vec::with_capacity(keys.len()));
+        let (mut changed, mut searched, mut bytes) = (Vec::new(), Vec::new(), 0);
+        for (position, (key, &key_hash)) in keys.iter().zip(&key_hashes).enumerate() {
             if bytes >= bytes_max {
                 break;
             }
-            let key_hash = xxh3_64(key);
-            let changed = self.changed(key, key_hash);
-            values.push(changed.flatten().cloned());
-            if let Some(value) = changed {
+            let change = (self.changes)(key, key_hash);
+            values.push(change.flatten().cloned());
+            if let Some(value) = change {
                 bytes += value.map_or(0, Bytes::len);
-            } else if let Some(place) = self.view.locate(key, key_hash)? {
-                bytes += place.frame.bytes() - Frame::bytes(key.len(), 0);
-                wanted.push(Wanted { frame: place.frame, key_hash, position });
+                changed.extend(value.map(|_| Wanted {
+                    frame: Span::default(),
+                    key_hash,
+                    position,
+                }));
+                continue;
             }
+            let frame = match indexed[position] {
+                Some(frame) => frame,
+                None => {
+                    let Some(place) = self.view.locate(key, key_hash)? else { continue };
+                    searched.push((key_hash, place));
+                    place.frame
+                }
+            };
+            bytes += frame.bytes().saturating_sub(Frame::bytes(key.len(), 0));
+            stored.push(Wanted { frame, key_hash, position });
         }
-        wanted.sort_unstable_by_key(|wanted| wanted.frame.start);
-        check_all(&self.view, keys, &wanted, &mut values)?;
-        Ok(values)
+        self.view.remember(&searched);
+        stored.sort_unstable_by_key(|wanted| wanted.frame.start);
+        Ok(Located { values, changed, stored })
+    }
+
+    fn note_strays(&self, keys: &[&[u8]], located: &Located, source: Source) {
+        let Located { values, changed, stored } = located;
+        let clusters = stored.chunk_by(|left, right| {
+            right.frame.start <= left.frame.end + GAP_VALUES_MAX * left.frame.bytes() as u64
+        });
+        let is_small = |cluster: &&[Wanted]| {
+            let bytes = cluster.iter().map(|wanted| wanted.frame.bytes() as u64);
+            cluster.len() < CLUSTER_VALUES_MIN && bytes.sum::<u64>() < CLUSTER_BYTES_MIN
+        };
+        let strays = clusters.filter(is_small).flatten().chain(changed);
+        let count = strays.clone().count();
+        if count < STRAYS_MIN.max(keys.len() / KEYS_PER_STRAY) || !super::PACKS_VALUES {
+            return;
+        }
+        let strays = strays.map(|&Wanted { frame, key_hash, position }| {
+            let value_bytes = values[position].as_ref().map_or(frame.bytes(), Bytes::len);
+            Stray { key: keys[position], key_hash, value_bytes }
+        });
+        let source = if changed.len() * 2 > count { Source::RecentChanges } else { source };
+        self.shared.grouping.note(&strays.collect::<Vec<_>>(), source);
     }
 }
 
@@ -87,24 +174,23 @@ fn check_all(
     wanted: &[Wanted],
     values: &mut [Option<Bytes>],
 ) -> Result<(), DiskError> {
-    let (mut stopwatch, mut done) = (Stopwatch::start(wanted.len()), 0);
+    let mut later = wanted.iter().skip(FETCH_AHEAD_VALUES);
     for run in wanted.chunk_by(|left, right| has_no_page_between(left.frame, right.frame)) {
         let span = Span { start: run[0].frame.start, end: run[run.len() - 1].frame.end };
         let loan = view.pages.lend(span)?;
         for &Wanted { frame, key_hash, position } in run {
-            if stopwatch.finds_stall(done) {
-                wanted[done..].iter().for_each(|later| view.pages.read_ahead(later.frame));
-            }
-            if let Some(later) = wanted.get(done + FETCH_AHEAD_VALUES) {
+            if let Some(later) = later.next() {
                 let bytes = view.pages.read(later.frame)?;
                 let bytes = &bytes[..bytes.len().min(FETCH_AHEAD_BYTES_MAX)];
                 bytes.iter().step_by(CACHE_LINE_BYTES).for_each(prefetch);
             }
             let frame = Frame::parse(&loan[(frame.start - span.start) as usize..])?;
-            require(frame.is_of(keys[position]), "a pack has the wrong value")?;
-            let (value, _) = Entry::check(key_hash, frame.stored)?.plain()?;
-            values[position] = Some(loan.slice_ref(value));
-            done += 1;
+            values[position] = if frame.is_of(keys[position]) {
+                Some(loan.slice_ref(Entry::check(key_hash, frame.stored)?.plain()?.0))
+            } else {
+                // Two keys have one hash, or else the frame is damaged, which this finds too.
+                view.get(keys[position], key_hash)?.map(Bytes::copy_from_slice)
+            };
         }
     }
     Ok(())

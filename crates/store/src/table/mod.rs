@@ -4,46 +4,73 @@
 //! it in one synced transaction. A layer is dropped only once the reader's view of the file holds
 //! it, so the layers over the view are always the whole table.
 //!
-//! Reads borrow from the file's memory map. One that misses the kernel's cache waits for the disk.
+//! | module | what it does |
+//! |---|---|
+//! | `format` | what is stored in LMDB: small values, packs of other values, and locators |
+//! | `file`, `inspect` | open the file, after checking all of it |
+//! | `writer`, `commit`, `packs` | write it, and reclaim the holes in packs |
+//! | `pages`, `tree`, `view` | read one commit through a memory map: bytes, nodes, checked pairs |
+//! | `lending`, `index` | read a batch without copying it, and mostly without the tree |
+//! | `grouping` | learn from those batches which values to pack together |
+//! | `residency` | tell whether a batch would wait for the disk |
+//! | `frozen` | the table at one instant, for other threads and for snapshots |
 
 mod commit;
 mod file;
 mod format;
+mod frozen;
+mod grouping;
+mod index;
 mod inspect;
 mod layer;
 mod lending;
 mod packs;
 mod pages;
+mod residency;
 mod tree;
 mod view;
 mod writer;
 
 use std::collections::VecDeque;
 use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::file::TableFile;
+use self::frozen::{Frozen, OpenChanges, no_changes};
 use self::layer::{Layer, Remains};
+use self::lending::{Changed, Lender, Shared};
 use self::view::View;
 use self::writer::{Done, Job, Writer};
 use crate::context::{Commits, Context};
 use crate::manifest::Manifest;
 use crate::worker::Worker;
-use crate::{DiskError, Head, KEY_BYTES_MAX, Snapshot, Table, Ticket, Visitor};
+use crate::{
+    DiskError, Fetch, FrozenTable, Head, KEY_BYTES_MAX, LazyKeys, Lookup, Snapshot, Table, Ticket,
+    Visitor,
+};
 
-/// For one key. Thousands may be asked for at once, and not all be read.
-const PREFETCH_BYTES_MAX: usize = 32 << 10;
+const PACKS_VALUES: bool = !cfg!(feature = "index-alone");
+/// Groups wait this long for others to share their syncs, if no checkpoint is coming. Guessed.
+const REPACK_WAIT: Duration = Duration::from_secs(1);
 
 pub(crate) struct FileTable {
-    context: Arc<Context>,
+    shared: Arc<Shared>,
     view: View,
     /// Oldest first, each with the ticket that will make it durable or obsolete.
     sealed: VecDeque<(Ticket, Arc<Layer>)>,
     open: Layer,
-    /// What is left of the last layer that was dropped.
+    /// The same changes for other threads, if the table has ever been frozen.
+    open_changes: Option<OpenChanges>,
+    /// The last freeze, until something changes.
+    frozen: Option<FrozenTable>,
+    /// The last layer that was dropped, which a frozen table may still share.
+    dropped: Option<Arc<Layer>>,
+    /// What is left of the one before.
     remains: Option<Remains>,
+    repacking: Repacking,
     /// Bytes of a replacement that the writer has yet to store.
     replacement_bytes: usize,
     issued: Ticket,
@@ -52,10 +79,20 @@ pub(crate) struct FileTable {
     worker: Worker<Job>,
 }
 
-struct FileSnapshot {
-    context: Arc<Context>,
-    view: View,
-    layers: Vec<Arc<Layer>>,
+/// Commits that only pack groups. Most groups ride with a checkpoint instead.
+#[derive(Clone, Copy)]
+enum Repacking {
+    Idle,
+    GroupsWait {
+        since: Instant,
+    },
+    Running {
+        since: Instant,
+    },
+    /// For as long as the last one took, so that they take half of the writer's time at most.
+    Resting {
+        until: Instant,
+    },
 }
 
 impl FileTable {
@@ -73,14 +110,20 @@ impl FileTable {
     fn start(context: Arc<Context>, file: TableFile) -> Result<Self, DiskError> {
         let view = file.view()?;
         let (sender, done) = mpsc::channel();
-        let mut writer = Writer::new(context.clone(), file, sender);
+        let (grouping, residency) = Default::default();
+        let shared = Arc::new(Shared { context: context.clone(), grouping, residency });
+        let mut writer = Writer::new(shared.clone(), file, sender);
         Ok(Self {
-            worker: Worker::start("table", context.clone(), move |jobs| writer.work(jobs))?,
-            context,
+            worker: Worker::start("table", context, move |jobs| writer.work(jobs))?,
+            shared,
             view,
             sealed: VecDeque::new(),
             open: Layer::default(),
+            open_changes: None,
+            frozen: None,
+            dropped: None,
             remains: None,
+            repacking: Repacking::Idle,
             replacement_bytes: 0,
             issued: Ticket(0),
             synced: Ticket(0),
@@ -93,20 +136,33 @@ impl FileTable {
         std::iter::once(&self.open).chain(self.sealed.iter().rev().map(|(_, layer)| &**layer))
     }
 
-    /// What the layers have done to a key, if anything.
-    fn changed(&self, key: &[u8], key_hash: u64) -> Option<Option<&Bytes>> {
+    fn changed(&self, key: &[u8], key_hash: u64) -> Changed<'_> {
         self.layers().find_map(|layer| layer.get(key, key_hash))
+    }
+
+    fn lender<'a>(&'a self) -> Lender<'a, impl Fn(&[u8], u64) -> Changed<'a>> {
+        let changes = |key: &[u8], key_hash| self.changed(key, key_hash);
+        Lender { shared: &self.shared, view: &self.view, changes }
     }
 
     fn change(&mut self, key: &[u8], value: Option<Vec<u8>>) {
         assert!((1..=KEY_BYTES_MAX).contains(&key.len()), "a table key of {} bytes", key.len());
-        self.open.set(key, xxh3_64(key), value.map(Bytes::from));
+        let (key, value) = (Bytes::copy_from_slice(key), value.map(Bytes::from));
+        self.frozen = None;
+        if let Some(open_changes) = &mut self.open_changes {
+            open_changes.insert_mut(key.clone(), value.clone());
+        }
+        self.open.set(key, value);
     }
 
     fn seal(&mut self) {
         if self.open.bytes() > 0 {
-            self.sealed
-                .push_back((Ticket(self.issued.0 + 1), Arc::new(std::mem::take(&mut self.open))));
+            let layer = Arc::new(std::mem::take(&mut self.open));
+            self.sealed.push_back((Ticket(self.issued.0 + 1), layer));
+            self.frozen = None;
+            if let Some(changes) = &mut self.open_changes {
+                self.worker.send(Job::Free(std::mem::replace(changes, no_changes())));
+            }
         }
     }
 
@@ -115,44 +171,82 @@ impl FileTable {
         self.issued.0 += 1;
         self.issued
     }
+
+    fn frozen_with(&self, open: OpenChanges) -> Frozen {
+        let sealed = self.sealed.iter().rev().map(|(_, layer)| layer.clone()).collect();
+        Frozen { shared: self.shared.clone(), view: self.view.clone(), sealed, open }
+    }
+
+    fn free_some(&mut self) {
+        if let Some(layer) = self.dropped.take() {
+            self.remains = Arc::into_inner(layer).map(Layer::into_remains);
+        }
+        self.remains.take_if(|remains| !remains.free_some());
+    }
+
+    fn repack_if_due(&mut self) {
+        let grouping = &self.shared.grouping;
+        let is_checkpoint_coming = self.open.bytes() > 0 || self.synced < self.issued;
+        self.repacking = match self.repacking {
+            Repacking::Idle if !grouping.is_empty() => {
+                Repacking::GroupsWait { since: Instant::now() }
+            }
+            Repacking::GroupsWait { .. } if grouping.is_empty() => Repacking::Idle,
+            Repacking::GroupsWait { since }
+                if grouping.is_full()
+                    || !is_checkpoint_coming && since.elapsed() >= REPACK_WAIT =>
+            {
+                self.worker.send(Job::Repack);
+                Repacking::Running { since: Instant::now() }
+            }
+            Repacking::Resting { until } if Instant::now() >= until => Repacking::Idle,
+            unchanged => unchanged,
+        };
+    }
 }
 
-impl Table for FileTable {
+impl Lookup for FileTable {
     fn get(&self, key: &[u8]) -> Option<&[u8]> {
-        let key_hash = xxh3_64(key);
-        match self.changed(key, key_hash) {
-            Some(value) => value.map(|value| &value[..]),
-            None => self.context.or_stop(self.view.get(key, key_hash)),
-        }
+        self.lender().get(key)
     }
 
     fn lend(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
-        self.context.or_stop(self.lend_overlapped(keys, bytes_max))
+        self.lender().lend(keys, bytes_max)
     }
 
-    fn prefetch(&self, key: &[u8]) {
-        if let Some(place) = self.context.or_stop(self.view.locate(key, xxh3_64(key))) {
-            let bytes = place.frame.bytes().min(PREFETCH_BYTES_MAX);
-            if place.stays {
-                self.view.pages.read_ahead(pages::Span::at(place.frame.start, bytes));
-            }
+    fn missing(&self, keys: LazyKeys<'_>, bytes_max: usize) -> Option<Fetch> {
+        self.lender().missing(keys, bytes_max)
+    }
+}
+
+impl Table for FileTable {
+    fn freeze(&mut self) -> FrozenTable {
+        if let Some(frozen) = &self.frozen {
+            return frozen.clone();
         }
+        let open = self.open_changes.get_or_insert_with(|| {
+            let mut all = no_changes();
+            self.open.changes().for_each(|(key, value)| all.insert_mut(key.clone(), value.clone()));
+            all
+        });
+        let open = open.clone();
+        self.frozen.insert(Arc::new(self.frozen_with(open))).clone()
     }
 
     fn head(&self, key: &[u8]) -> Option<Head<'_>> {
         let key_hash = xxh3_64(key);
         match self.changed(key, key_hash) {
             Some(value) => value.map(|value| Head::of(value)),
-            None => self.context.or_stop(self.view.head(key, key_hash)),
+            None => self.shared.context.or_stop(self.view.head(key, key_hash)),
         }
     }
 
     fn scan_heads(&self, from: &[u8], visit: &mut dyn FnMut(&[u8], Head<'_>) -> bool) {
-        self.context.or_stop(layer::scan_heads(self.layers(), &self.view, from, visit));
+        self.shared.context.or_stop(layer::scan_heads(self.layers(), &self.view, from, visit));
     }
 
     fn scan(&self, from: &[u8], visit: Visitor<'_>) {
-        self.context.or_stop(layer::scan(self.layers(), &self.view, from, visit));
+        self.shared.context.or_stop(layer::scan(self.layers(), &self.view, from, visit));
     }
 
     fn put(&mut self, key: &[u8], value: Vec<u8>) {
@@ -172,16 +266,25 @@ impl Table for FileTable {
     }
 
     fn synced(&mut self) -> Ticket {
+        self.free_some();
         for done in self.done.try_iter() {
+            self.frozen = None;
             match done {
                 Done::Stored { replacement_bytes } => self.replacement_bytes -= replacement_bytes,
                 Done::Reached(ticket, view) => (self.synced, self.view) = (ticket, view),
+                Done::Repacked(view) => {
+                    self.view = view;
+                    if let Repacking::Running { since } = self.repacking {
+                        let until = Instant::now() + since.elapsed();
+                        self.repacking = Repacking::Resting { until };
+                    }
+                }
             }
         }
         while let Some((_, layer)) = self.sealed.pop_front_if(|(due, _)| *due <= self.synced) {
-            self.remains = Arc::into_inner(layer).map(Layer::into_remains);
+            self.dropped = Some(layer);
         }
-        self.remains.take_if(|remains| !remains.free_some());
+        self.repack_if_due();
         self.synced
     }
 
@@ -191,8 +294,7 @@ impl Table for FileTable {
 
     fn snapshot(&mut self) -> Box<dyn Snapshot> {
         self.seal();
-        let layers = self.sealed.iter().rev().map(|(_, layer)| layer.clone()).collect();
-        Box::new(FileSnapshot { context: self.context.clone(), view: self.view.clone(), layers })
+        Box::new(self.frozen_with(no_changes()))
     }
 
     fn begin_replacement(&mut self) {
@@ -208,20 +310,5 @@ impl Table for FileTable {
         let ticket = self.next_ticket();
         self.worker.send(Job::FinishReplacement(ticket));
         ticket
-    }
-}
-
-impl Snapshot for FileSnapshot {
-    fn scan(&self, from: &[u8], visit: Visitor<'_>) {
-        self.context.or_stop(layer::scan(
-            self.layers.iter().map(|layer| &**layer),
-            &self.view,
-            from,
-            visit,
-        ));
-    }
-
-    fn prefetch(&self, from: &[u8], bytes: usize) {
-        self.context.or_stop(self.view.entries_from(from).and_then(|it| it.prefetch(bytes)));
     }
 }

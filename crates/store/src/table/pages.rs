@@ -5,6 +5,7 @@
 //! as long as it likes. Free pages may change at any time, so no slice may cover one: every
 //! [`Span`] must come from walking this commit's tree, or be known to have stayed in place.
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -81,6 +82,30 @@ impl Pages {
     pub fn lend(self: &Arc<Self>, span: Span) -> Result<Bytes, DiskError> {
         self.read(span)?;
         Ok(Bytes::from_owner(Loan { pages: self.clone(), span }))
+    }
+
+    /// The numbers of the kernel's pages under a span.
+    pub fn numbers(span: Span) -> Range<usize> {
+        let page_bytes = rustix::param::page_size();
+        span.start as usize / page_bytes..(span.end as usize).div_ceil(page_bytes)
+    }
+
+    /// Which of those are in the kernel's cache. If it won't say, they all count as cached.
+    pub fn cached_pages(&self, span: Span) -> Vec<bool> {
+        let (numbers, page_bytes) = (Self::numbers(span), rustix::param::page_size());
+        let mut flags = vec![1_u8; numbers.len()];
+        let start = self.map.as_mut_ptr().wrapping_add(numbers.start * page_bytes);
+        // SAFETY: it touches no page of the range, and writes one byte for each into `flags`.
+        unsafe { libc::mincore(start.cast(), flags.len() * page_bytes, flags.as_mut_ptr().cast()) };
+        flags.into_iter().map(|flags| flags & 1 == 1).collect()
+    }
+
+    /// Waits until a span is in the kernel's cache, and mapped.
+    pub fn touch(&self, span: Span) -> Result<(), DiskError> {
+        let bytes = self.read(span)?;
+        let on_each_page = bytes.iter().step_by(rustix::param::page_size()).chain(bytes.last());
+        on_each_page.for_each(|byte| _ = std::hint::black_box(*byte));
+        Ok(())
     }
 
     /// Has the kernel start to read a span, which may be any part of the file.

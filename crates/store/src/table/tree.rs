@@ -72,10 +72,13 @@ impl<'a> Sought<'a> {
 }
 
 impl<'a> Page<'a> {
+    fn span(pages: &Pages, number: u64) -> Span {
+        Span::at(number.saturating_mul(pages.meta.page_bytes as u64), pages.meta.page_bytes)
+    }
+
     fn read(pages: &'a Pages, number: u64, kind: u16) -> Result<Self, DiskError> {
-        let page_bytes = pages.meta.page_bytes;
-        let start = number.saturating_mul(page_bytes as u64);
-        let bytes = pages.read(Span::at(start, page_bytes))?;
+        let span = Self::span(pages, number);
+        let (bytes, start) = (pages.read(span)?, span.start);
         let field = |at: usize| u16::from_ne_bytes([bytes[at], bytes[at + 1]]);
         let offsets = bytes.get(PAGE_HEADER_BYTES..field(12).into()).unwrap_or(&[]).as_chunks().0;
         let is_sound = bytes[..8] == number.to_ne_bytes() && field(10) == kind;
@@ -115,10 +118,47 @@ impl<'a> Page<'a> {
         Ok(low)
     }
 
+    /// A branch's first name is empty, and stands for everything below its second.
+    fn child_place(&self, sought: &Sought) -> Result<usize, DiskError> {
+        Ok(self.search(1, sought, Ordering::is_le)? - 1)
+    }
+
     fn child(&self, place: usize) -> Result<u64, DiskError> {
         let (header, ..) = self.parts(place)?;
         Ok(u64::from(header.size) | u64::from(header.flags) << 32)
     }
+}
+
+/// Whether `is_cached` holds for each page that a search would read, and for the leaf beside the
+/// last if the search ends at its edge. No page is touched before `is_cached` has accepted it.
+pub(super) fn is_search_cached(
+    pages: &Pages,
+    space: Space,
+    key: &[u8],
+    is_cached: &mut impl FnMut(Span) -> bool,
+) -> Result<bool, DiskError> {
+    let sought = Sought::new(space, key);
+    let (mut number, mut parent) = (pages.meta.pairs.root, None);
+    for _ in 1..pages.meta.pairs.depth.min(DEPTH_MAX as u64) {
+        if !is_cached(Page::span(pages, number)) {
+            return Ok(false);
+        }
+        let branch = Page::read(pages, number, BRANCH_PAGE)?;
+        let place = branch.child_place(&sought)?;
+        (number, parent) = (branch.child(place)?, Some((branch, place)));
+    }
+    if !is_cached(Page::span(pages, number)) {
+        return Ok(false);
+    }
+    let (leaf, Some((branch, place))) = (Page::read(pages, number, LEAF_PAGE)?, parent) else {
+        return Ok(true);
+    };
+    let beside = match leaf.search(0, &sought, Ordering::is_lt)? {
+        0 if sought.order_of(leaf.parts(0)?.1).is_ne() => place.checked_sub(1),
+        end if end == leaf.offsets.len() => Some(place + 1).filter(|&it| it < branch.offsets.len()),
+        _ => None,
+    };
+    beside.map_or(Ok(true), |place| Ok(is_cached(Page::span(pages, branch.child(place)?))))
 }
 
 impl<'a> Cursor<'a> {
@@ -130,8 +170,7 @@ impl<'a> Cursor<'a> {
         require((1..=DEPTH_MAX).contains(&depth), "a tree has a bad root")?;
         for step in &mut path[..depth - 1] {
             let branch = Page::read(pages, number, BRANCH_PAGE)?;
-            // A branch's first name is empty, and stands for everything below its second.
-            let place = branch.search(1, &sought, Ordering::is_le)? - 1;
+            let place = branch.child_place(&sought)?;
             *step = (number as u32, place as u16);
             number = branch.child(place)?;
         }

@@ -12,8 +12,9 @@ use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::format::{Entry, Frame, Locator, Space};
+use super::index::Index;
 use super::pages::{Pages, Span};
-use super::tree::{Cursor, Node};
+use super::tree::{self, Cursor, Node};
 use crate::error::require;
 use crate::{DiskError, Head};
 
@@ -21,6 +22,7 @@ use crate::{DiskError, Head};
 #[derive(Clone)]
 pub(super) struct View {
     pub pages: Arc<Pages>,
+    pub index: Arc<Index>,
 }
 
 /// Where the frame of a pair is.
@@ -56,6 +58,33 @@ impl View {
             }
         };
         self.find(key, key_hash)?.map(place).transpose()
+    }
+
+    /// The frame that the index has under each hash. It may be that of another key.
+    pub fn indexed(&self, key_hashes: &[u64]) -> Vec<Option<Span>> {
+        match self.index.of_commit(self.pages.meta.transaction) {
+            Some(places) => key_hashes.iter().map(|&key_hash| places.get(key_hash)).collect(),
+            None => vec![None; key_hashes.len()],
+        }
+    }
+
+    /// Tells the index what [`View::locate`] has found for keys with these hashes.
+    pub fn remember(&self, found: &[(u64, Place)]) {
+        self.index.insert(self.pages.meta.transaction, found);
+    }
+
+    /// Whether `is_cached` holds for the pages that [`View::locate`] would read.
+    pub fn is_search_cached(
+        &self,
+        key: &[u8],
+        key_hash: u64,
+        is_cached: &mut impl FnMut(Span) -> bool,
+    ) -> Result<bool, DiskError> {
+        if !tree::is_search_cached(&self.pages, Space::Pairs, key, is_cached)? {
+            return Ok(false);
+        }
+        let Some((_, Entry::Locator(locator))) = self.find(key, key_hash)? else { return Ok(true) };
+        tree::is_search_cached(&self.pages, Space::Packs, &locator.pack.to_be_bytes(), is_cached)
     }
 
     /// The value that an entry holds or locates.

@@ -6,9 +6,13 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
+use rustc_hash::FxHashSet;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::file::TableFile;
+use super::frozen::OpenChanges;
 use super::layer::Layer;
+use super::lending::Shared;
 use super::view::View;
 use crate::context::{Commits, Context};
 use crate::manifest::Manifest;
@@ -17,6 +21,10 @@ use crate::{DiskError, Ticket};
 pub(super) enum Job {
     /// The layers since the last checkpoint, oldest first.
     Checkpoint(Ticket, Vec<Arc<Layer>>),
+    /// Packs the groups that reads have made, without a change to any pair.
+    Repack,
+    /// Freeing this takes milliseconds, which the caller can't spare.
+    Free(OpenChanges),
     BeginReplacement,
     ExtendReplacement(Vec<(Bytes, Bytes)>),
     FinishReplacement(Ticket),
@@ -25,6 +33,8 @@ pub(super) enum Job {
 pub(super) enum Done {
     /// The ticket is durable, and the view shows exactly that checkpoint.
     Reached(Ticket, View),
+    /// The view shows the same pairs as the last one.
+    Repacked(View),
     Stored {
         replacement_bytes: usize,
     },
@@ -32,6 +42,7 @@ pub(super) enum Done {
 
 pub(super) struct Writer {
     context: Arc<Context>,
+    shared: Arc<Shared>,
     file: TableFile,
     replacement: Option<TableFile>,
     last_generation: u64,
@@ -39,9 +50,10 @@ pub(super) struct Writer {
 }
 
 impl Writer {
-    pub fn new(context: Arc<Context>, file: TableFile, done: mpsc::Sender<Done>) -> Self {
+    pub fn new(shared: Arc<Shared>, file: TableFile, done: mpsc::Sender<Done>) -> Self {
         Self {
-            context,
+            context: shared.context.clone(),
+            shared,
             last_generation: file.manifest.table_generation,
             file,
             replacement: None,
@@ -61,16 +73,17 @@ impl Writer {
                         ticket = later;
                         layers.extend(more);
                     }
-                    let commits = self.next_commits();
-                    let mut commit = self.file.begin()?;
-                    let mut changes = layers.iter().flat_map(|layer| layer.changes_from(&[]));
-                    changes.try_for_each(|(key, value)| commit.change(key, value))?;
-                    commit.finish(commits)?;
-                    drop(changes);
+                    self.commit(&layers)?;
                     // So that the reader has the last of each, and frees it at its own pace.
                     drop(layers);
                     self.reach(ticket)?;
                 }
+                Job::Repack => {
+                    self.commit(&[])?;
+                    self.context.table_commits.fetch_add(1, Ordering::Release);
+                    self.tell(Done::Repacked(self.file.view()?));
+                }
+                Job::Free(changes) => drop(changes),
                 Job::BeginReplacement => {
                     self.replacement.take().map(TableFile::remove).transpose()?;
                 }
@@ -92,6 +105,29 @@ impl Writer {
             }
         }
         Ok(())
+    }
+
+    /// Commits the layers, oldest first, and with them packs each group that reads have made.
+    fn commit(&mut self, layers: &[Arc<Layer>]) -> Result<(), DiskError> {
+        let (groups, before, commits) =
+            (self.shared.grouping.take(), self.file.view()?, self.next_commits());
+        let mut commit = self.file.begin()?;
+        let mut packed = FxHashSet::default();
+        for key in groups.iter().flatten().map(|key| &**key) {
+            let key_hash = xxh3_64(key);
+            let value = match layers.iter().rev().find_map(|layer| layer.get(key, key_hash)) {
+                Some(value) => value.map(|value| &value[..]),
+                None => before.get(key, key_hash)?,
+            };
+            if let Some(value) = value {
+                commit.put_packed(key, value)?;
+                packed.insert(key);
+            }
+        }
+        let changes = layers.iter().flat_map(|layer| layer.changes_from(&[]));
+        let mut others = changes.filter(|(key, _)| !packed.contains(key));
+        others.try_for_each(|(key, value)| commit.change(key, value))?;
+        commit.finish(commits)
     }
 
     fn replacement_with(&mut self, pairs: &[(Bytes, Bytes)]) -> Result<TableFile, DiskError> {

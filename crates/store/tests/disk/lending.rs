@@ -26,9 +26,8 @@ fn a_batch_agrees_with_single_reads_and_stops_at_its_limit() {
     assert_eq!(disk.table.lend(&keys[1..4], usize::MAX), singly[1..4]);
 }
 
-/// Large values take as long to check as small ones take to come from a disk.
 #[test]
-fn a_batch_that_stalls_reads_ahead_and_gives_the_same_answers() {
+fn a_batch_of_large_values_and_odd_keys_agrees_with_single_reads() {
     let folder = tempfile::tempdir().unwrap();
     let mut disk = open(folder.path()).unwrap();
     let keys = keys();
@@ -36,7 +35,6 @@ fn a_batch_that_stalls_reads_ahead_and_gives_the_same_answers() {
     checkpoint(&mut disk);
     let mut keys: Vec<_> = keys.iter().map(Vec::as_slice).collect();
     keys.extend([&[][..], &[0xff; 600]]);
-    keys.iter().for_each(|key| disk.table.prefetch(key));
 
     let singly = keys.iter().map(|key| disk.table.get(key).map(Bytes::copy_from_slice));
     assert!(disk.table.lend(&keys, usize::MAX).into_iter().eq(singly));
@@ -59,4 +57,53 @@ fn a_lent_value_outlives_overwrites_a_replacement_and_the_disk() {
     for (key, value) in keys.iter().zip(lent) {
         assert_eq!(value.unwrap(), vec![key[0]; 50 * key[0] as usize]);
     }
+}
+
+/// The disk's lock would stop a second life from opening it under a reader of the first.
+#[test]
+fn a_disk_opens_again_once_the_last_reader_of_its_former_life_has_ended() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut disk = open(folder.path()).unwrap();
+    fill(&mut disk, 0);
+    let lent = disk.table.freeze().lend(&[&[99]], usize::MAX);
+    drop(disk);
+    std::thread::scope(|scope| {
+        scope.spawn(move || {
+            std::thread::sleep(Duration::from_millis(50));
+            assert_eq!(lent, [Some(vec![99; 99 * 50].into())]);
+        });
+        fill(&mut open(folder.path()).unwrap(), 1);
+    });
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_table_that_has_left_the_cache_says_what_to_fetch_until_it_is_back() {
+    use std::os::fd::AsFd;
+    // Not the usual place for temporary files, which may be in memory.
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let mut disk = open(folder.path()).unwrap();
+    (0..5000_u32).for_each(|item| disk.table.put(&item.to_be_bytes(), vec![item as u8; 2000]));
+    checkpoint(&mut disk);
+    drop(disk);
+    let disk = open(folder.path()).unwrap();
+    let keys: Vec<_> = (0..6000_u32).step_by(100).map(|item| item.to_be_bytes().to_vec()).collect();
+    let missing = || disk.table.missing(&mut keys.iter().cloned(), usize::MAX);
+    let file = std::fs::File::open(folder.path().join("current/table-1")).unwrap();
+    rustix::fs::fadvise(file.as_fd(), 0, None, rustix::fs::Advice::DontNeed).unwrap();
+
+    let Some(fetch) = missing() else { return eprintln!("skipped: this file system is in memory") };
+    std::thread::spawn(|| fetch.run()).join().unwrap();
+    assert!(missing().is_none());
+
+    let faults_before = major_faults();
+    let values = disk.table.lend(&keys.iter().map(Vec::as_slice).collect::<Vec<_>>(), usize::MAX);
+    assert_eq!((values.iter().flatten().count(), major_faults()), (50, faults_before));
+}
+
+/// How often this thread has waited for the disk to give it a page.
+#[cfg(target_os = "linux")]
+fn major_faults() -> u64 {
+    let status = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+    status.rsplit_once(')').unwrap().1.split_whitespace().nth(9).unwrap().parse().unwrap()
 }

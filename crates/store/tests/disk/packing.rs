@@ -1,5 +1,6 @@
 //! Values that share packs are still overwritten and deleted one by one, and their space comes back.
 
+use huddle_store::Lookup;
 use rand::SeedableRng;
 
 use super::*;
@@ -63,4 +64,71 @@ fn the_space_of_deleted_values_is_used_again() {
     let survivors = (0..20_000).step_by(30).map(|item| value(item, 0));
     assert!(all_pairs(&disk).into_iter().map(|(_, value)| value).eq(survivors));
     assert!(table_bytes(folder.path()) < 8 << 20);
+}
+
+fn lend(table: &dyn Lookup, items: &[u32]) -> Vec<Option<Bytes>> {
+    let keys: Vec<_> = items.iter().map(|item| item.to_be_bytes()).collect();
+    table.lend(&keys.iter().map(|key| &key[..]).collect::<Vec<_>>(), usize::MAX)
+}
+
+/// Lent values point into the file's memory map, so their addresses show where they lie.
+fn pieces(values: &[Option<Bytes>]) -> usize {
+    let mut starts: Vec<_> = values.iter().flatten().map(|value| value.as_ptr().addr()).collect();
+    starts.sort_unstable();
+    starts.chunk_by(|left, right| right - left < 8192).count()
+}
+
+#[test]
+#[cfg(not(feature = "index-alone"))]
+fn a_set_that_is_read_again_and_again_comes_to_lie_together_without_any_write() {
+    for value_bytes in [100, VALUE_BYTES] {
+        let folder = scratch();
+        let mut disk = open(folder.path()).unwrap();
+        let value = |item| value(item, 0)[..value_bytes].to_vec();
+        (0..20_000_u32).for_each(|item| disk.table.put(&item.to_be_bytes(), value(item)));
+        checkpoint(&mut disk);
+        let (before, set) = (all_pairs(&disk), (0..20_000).step_by(200).collect::<Vec<_>>());
+        assert_eq!(pieces(&lend(&*disk.table, &set)), 100);
+
+        wait_until(|| disk.table.synced().0 > 0 && pieces(&lend(&*disk.table, &set)) <= 4);
+        let expected = set.iter().map(|&item| Some(value(item).into()));
+        assert!(lend(&*disk.table, &set).into_iter().eq(expected));
+        drop(disk);
+        assert!(all_pairs(&open(folder.path()).unwrap()) == before);
+    }
+}
+
+/// The index, groups, cleaning and frozen tables all at once, against a plain map.
+#[test]
+fn batches_and_frozen_tables_stay_right_while_sets_are_changed_and_packed() {
+    let (folder, mut random) = (scratch(), SmallRng::seed_from_u64(2));
+    let mut disk = open(folder.path()).unwrap();
+    let mut model: Vec<Option<Bytes>> = vec![None; 3000];
+    let mut frozen = (disk.table.freeze(), model.clone());
+    for round in 0..30_000 {
+        let item = random.random_range(0..3000_u32);
+        let set = (item % 50..3000).step_by(50).filter(|_| random.random_bool(0.8));
+        let set: Vec<_> = set.collect();
+        let agrees = |table: &dyn Lookup, model: &[Option<Bytes>]| {
+            lend(table, &set).iter().eq(set.iter().map(|&item| &model[item as usize]))
+        };
+        match random.random_range(0..200) {
+            0..90 => {
+                let bytes = [8, 400, 600, VALUE_BYTES][random.random_range(0..4)];
+                let value = value(item, round)[..bytes].to_vec();
+                model[item as usize] = Some(value.clone().into());
+                disk.table.put(&item.to_be_bytes(), value);
+            }
+            90..105 => {
+                model[item as usize] = None;
+                disk.table.delete(&item.to_be_bytes());
+            }
+            105..170 => assert!(agrees(&*disk.table, &model), "round {round}"),
+            170..190 => assert!(agrees(&*frozen.0, &frozen.1), "round {round}"),
+            190..193 => frozen = (disk.table.freeze(), model.clone()),
+            193 => _ = disk.table.checkpoint(),
+            194 => checkpoint(&mut disk),
+            _ => _ = disk.table.synced(),
+        }
+    }
 }

@@ -1,0 +1,152 @@
+//! Whether a replica may answer a read, and what it answers. Nothing here changes any state.
+
+use bytes::Bytes;
+use huddle_replica::Replica;
+use huddle_store::{self as store, Fetch};
+use huddle_wire::data::{Answer, Lookup, Read, Refusal, Warrant};
+use huddle_wire::item::Value;
+use huddle_wire::limits::{REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
+use huddle_wire::planted::{self, Bug};
+use huddle_wire::{CellId, KeyHash, MoveId, Time, UnixMillis, keyspace, probe};
+
+use crate::item::{self, Question};
+use crate::state::{Item, ItemKey, Record, Section, Slots, Whereabouts, lend_all, missing_records};
+
+/// A value's checksum is checked even if only its presence is asked. Gigabytes would cost the lease.
+const CHECKED_BYTES_MAX: usize = 32 << 20;
+
+/// What entitles a replica to answer.
+#[derive(Clone, Copy)]
+pub(super) struct Standing {
+    lease_until: Option<Time>,
+    pub leads: bool,
+    joined: bool,
+}
+
+impl Standing {
+    pub fn of(replica: &Replica) -> Self {
+        let lease_until = replica.may_read_until();
+        Self { lease_until, leads: replica.leads(), joined: replica.joined() }
+    }
+
+    pub fn admit(self, now: Time, read: &Read) -> Result<(), Refusal> {
+        if !is_within_limits(read) {
+            return Err(Refusal::Invalid);
+        }
+        match read.warrant {
+            Warrant::Lease if self.lease_until.is_some_and(|until| now < until) => Ok(()),
+            Warrant::Quorum if self.leads => Ok(()),
+            Warrant::Witness if self.joined => Ok(()),
+            Warrant::Quorum => Err(Refusal::NotLeader),
+            Warrant::Lease | Warrant::Witness => Err(Refusal::NotReady),
+        }
+    }
+}
+
+/// What a replica found for a read.
+pub(super) struct Findings {
+    pub answers: Vec<Answer>,
+    /// The hashes of the items that an application is sent something of, in order.
+    pub served: Vec<KeyHash>,
+    /// The positions of the items whose expiry has passed. Their answer is to ask the leader.
+    pub due: Vec<usize>,
+}
+
+/// What to fetch first, if [`look_up`] would wait for the disk.
+pub(super) fn missing(table: &dyn store::Lookup, read: &Read) -> Option<Fetch> {
+    if read.warrant == Warrant::Witness || !is_within_limits(read) {
+        return None;
+    }
+    let keys = read.lookups.iter().map(|lookup| &lookup.key[..]);
+    missing_records(table, keys, lent_bytes_max(read))
+}
+
+/// A cell's state, as far as reads need it.
+pub(super) struct Holdings<'a> {
+    pub id: CellId,
+    pub table: &'a dyn store::Lookup,
+    pub slots: &'a Slots,
+    /// The item that a move has staged here under a key.
+    pub staged: &'a dyn Fn(MoveId, &[u8]) -> Option<Item<'a>>,
+}
+
+/// `is_pending` says whether another replica may have applied a change to an item that this hasn't.
+pub(super) fn look_up(
+    Holdings { id, table, slots, staged }: Holdings,
+    is_pending: impl Fn(KeyHash) -> bool,
+    read: &Read,
+    wall_time: UnixMillis,
+) -> Findings {
+    let keys: Vec<_> = read.lookups.iter().map(|lookup| ItemKey::new(&lookup.key)).collect();
+    let mut records = lend_all(table, Section::Records, &keys, lent_bytes_max(read)).into_iter();
+    let (mut served, mut due) = (Vec::with_capacity(keys.len()), Vec::new());
+    let (wants_strings, mut reply_bytes) = (read.wants_values && read.projections.is_empty(), 0);
+    let answers = keys.iter().zip(&read.lookups).enumerate().map(|(position, (&key, lookup))| {
+        let Some(record) = records.next().filter(|_| reply_bytes < REPLY_BYTES_MAX) else {
+            return Answer::Again;
+        };
+        if is_pending(key.hash) && !planted::is_on(Bug::ReadPastPendingWrite) {
+            probe::hit("cell: a follower sent a reader to the leader");
+            return Answer::AskLeader;
+        }
+        let staged = |id| staged(id, key.bytes);
+        let unowned =
+            |pointer| Whereabouts::of_unowned(id, slots, key, pointer, lookup.proof, staged);
+        let stored = match record.map(Record::into_value).transpose() {
+            // The usual `MGET` takes a shorter way to the same answer.
+            Ok(Some(Some(stored))) if wants_strings && item::is_plain_string(&stored) => {
+                reply_bytes += stored.len();
+                served.push(key.hash);
+                return item::answer_plain_string(stored);
+            }
+            Ok(Some(value)) => value.ok_or(Answer::Absent),
+            Ok(None) => not_owned(unowned(None)),
+            Err(pointer) => not_owned(unowned(Some(pointer))),
+        };
+        let answer = stored.map(|it| item::answer(it, Question::of(read, position), wall_time));
+        let Some(answer) = answer.unwrap_or_else(Some) else {
+            due.push(position);
+            return Answer::AskLeader;
+        };
+        reply_bytes += value_bytes(&answer);
+        if read.wants_values && is_served(&answer) {
+            served.push(key.hash);
+        }
+        answer
+    });
+    Findings { answers: answers.collect(), served, due }
+}
+
+pub(super) fn is_served(answer: &Answer) -> bool {
+    matches!(answer, Answer::Value { .. } | Answer::Projected(_))
+}
+
+/// The bytes of an item that is only staged here, or else the answer that says why there are none.
+fn not_owned(whereabouts: Whereabouts) -> Result<Bytes, Answer> {
+    match whereabouts {
+        Whereabouts::Owned(item) | Whereabouts::Released(_, item) => {
+            probe::hit("cell: served on a reader's proof");
+            item.value.map(Bytes::copy_from_slice).ok_or(Answer::Absent)
+        }
+        Whereabouts::Absent => Err(Answer::Absent),
+        Whereabouts::Elsewhere(redirect) => Err(Answer::Redirect(redirect)),
+    }
+}
+
+fn is_within_limits(read: &Read) -> bool {
+    let fits = |lookup: &Lookup| keyspace::is_within_limit(&lookup.key);
+    read.lookups.len() <= REQUEST_KEYS_MAX && read.lookups.iter().all(fits)
+}
+
+fn lent_bytes_max(read: &Read) -> usize {
+    let is_presence = !read.wants_values && read.projections.is_empty();
+    if is_presence { CHECKED_BYTES_MAX } else { REPLY_BYTES_MAX }
+}
+
+fn value_bytes(answer: &Answer) -> usize {
+    match answer {
+        Answer::Value { value, .. } => value.len(),
+        Answer::Projected(values) => values.iter().map(Value::size_bytes).sum(),
+        _ => 0,
+    }
+}

@@ -1,0 +1,114 @@
+//! Serving one cell's share of a query.
+//!
+//! A leader applies an entry before any other replica may, so its state is always the latest. A
+//! follower with a lease has every entry that the leader has applied, but may not have applied it
+//! yet: it answers for the other items, and sends the reader to the leader for such a one. A server
+//! never forwards a read, and makes one wait only while its expired items are deleted (`expiry`).
+//!
+//! The cell answers reads itself, here, and so may a [`Reader`] on another thread. Both use
+//! `answers`, which changes nothing.
+
+mod answers;
+mod reader;
+
+use huddle_store::Fetch;
+use huddle_wire::data::{Answer, CopyOffer, Lookup, Read, ReplyBody, Warrant};
+use huddle_wire::{KeyHash, Time, UnixMillis};
+
+use self::answers::{Findings, Holdings, Standing, is_served};
+pub(crate) use self::reader::Advised;
+pub use self::reader::{Reader, Served};
+use crate::Cell;
+use crate::base::Base;
+use crate::copies::Copies;
+use crate::item::Stored;
+use crate::proposal::Asker;
+use crate::state::{ItemKey, Whereabouts};
+
+impl Cell {
+    /// What to fetch first, if answering the read would wait for the disk.
+    pub fn missing(&self, read: &Read) -> Option<Fetch> {
+        answers::missing(self.base.replica.table(), read)
+    }
+
+    pub(crate) fn read(&mut self, now: Time, asker: Asker, read: Read) {
+        if let Err(refusal) = Standing::of(&self.base.replica).admit(now, &read) {
+            return self.base.refuse(asker, refusal);
+        }
+        if read.warrant == Warrant::Witness {
+            return self.base.reply(asker, ReplyBody::Read { answers: Vec::new(), grant: None });
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.crowding.note_read(now);
+        }
+        let wall_time = self.wall_clock.at(now);
+        let findings = self.look_up(&read, wall_time);
+        if findings.due.is_empty() || !self.hold_read(wall_time, asker, &read, &findings.due) {
+            self.answer(now, asker, &read, findings);
+        }
+    }
+
+    /// Answers a read that was held at `wall_time`, as if it had only just come.
+    pub(crate) fn read_again(
+        &mut self,
+        now: Time,
+        wall_time: UnixMillis,
+        asker: Asker,
+        read: &Read,
+    ) {
+        match Standing::of(&self.base.replica).admit(now, read) {
+            Ok(()) => self.answer(now, asker, read, self.look_up(read, wall_time)),
+            Err(refusal) => self.base.refuse(asker, refusal),
+        }
+    }
+
+    fn look_up(&self, read: &Read, wall_time: UnixMillis) -> Findings {
+        let Base { replica, state, .. } = &self.base;
+        let is_latest = self.pending.is_empty() || replica.leads();
+        let is_pending = |hash| !is_latest && self.pending.index_for(hash).is_some();
+        let staged = &|id, key: &[u8]| state.staged(id, key);
+        let holdings =
+            Holdings { id: state.id, table: replica.table(), slots: &state.slots, staged };
+        answers::look_up(holdings, is_pending, read, wall_time)
+    }
+
+    fn answer(&mut self, now: Time, asker: Asker, read: &Read, findings: Findings) {
+        let Findings { mut answers, served, .. } = findings;
+        let mut grant = None;
+        if let Some(leader) = &mut self.leader {
+            let term = self.base.replica.leads().then(|| self.base.replica.term());
+            let found = read.lookups.iter().zip(&mut answers).filter(|(_, it)| is_served(it));
+            for ((lookup, answer), &hash) in found.zip(&served) {
+                let Answer::Value { copy, .. } = answer else { continue };
+                let may_copy = lookup.wants_copy && self.pending.index_for(hash).is_none();
+                let stamp = term.filter(|_| may_copy).and_then(|term| {
+                    let expires_at = expiry_of(&self.base, lookup)
+                        .filter(|&at| Copies::may_copy(at, self.wall_clock.at(now)))?;
+                    self.copies.grant(now, term, read.router, hash, expires_at)
+                });
+                if stamp.is_some() {
+                    (grant, *copy) = (stamp, CopyOffer::Granted);
+                } else if leader.ledger.is_shared(hash) {
+                    *copy = CopyOffer::Advised;
+                }
+            }
+        }
+        self.base.reply(asker, ReplyBody::Read { answers, grant });
+        self.note_recent(now, &served);
+        self.evidence.record(now, &mut self.leader, read.summary.as_ref(), served);
+    }
+
+    fn note_recent(&mut self, now: Time, served: &[KeyHash]) {
+        self.recent.record(now, served, |hash| !self.base.state.slots.is_home(hash.slot()));
+    }
+}
+
+/// When an item that the cell owns expires.
+fn expiry_of(base: &Base, lookup: &Lookup) -> Option<UnixMillis> {
+    match base.state.find(base.replica.table(), ItemKey::new(&lookup.key), lookup.proof) {
+        Whereabouts::Owned(item) | Whereabouts::Released(_, item) => {
+            Some(Stored::parse(item.value?).expires_at.unwrap_or(UnixMillis::NEVER))
+        }
+        Whereabouts::Absent | Whereabouts::Elsewhere(_) => None,
+    }
+}

@@ -1,0 +1,200 @@
+//! Answering reads on other threads, from a frozen state of the replica (read-copy-update).
+//!
+//! A [`Reader`] answers exactly as its cell would have when it was taken. That stays right, for as
+//! long as the lease in it runs, if the shell keeps two rules:
+//!
+//! 1. It publishes a new reader before it sends any of the cell's output.
+//! 2. A thread takes the published reader after it has received the request, and then reads its clock.
+//!
+//! Whatever the cell has done since the last reader was published, nobody else knows of it. So the
+//! reader is the state of a replica that was paused at that instant, and a pause is always safe. In
+//! particular a follower's reader lists a write as pending before the leader hears that it is held.
+//!
+//! A reader changes nothing. A read that must change something is left to the cell: one that asks a
+//! leader for a copy, or finds an expired item there. So is one that needs a staged item. What was
+//! served reaches the ledger later.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use huddle_store::{Fetch, FrozenTable};
+use huddle_wire::data::{Answer, CopyOffer, Read, Refusal, Reply, ReplyBody, Warrant};
+use huddle_wire::policy::Summary;
+use huddle_wire::{CellId, KeyHash, MoveId, RequestId, ServerId, Time, WallClock, probe};
+use rustc_hash::FxHashSet;
+
+use super::answers::{self, Findings, Holdings, Standing, is_served};
+use crate::Cell;
+use crate::leader::Leader;
+use crate::pending::PendingItems;
+use crate::state::Slots;
+
+/// Guessed: twice the copies that a router keeps by default. The list starts again when it is full.
+const ADVISED_ITEMS_MAX: usize = 4096;
+/// Guessed: an item that deserves copies is in very many reads, so a few are enough to find it.
+const READS_PER_ADVICE: u64 = 4;
+
+/// One replica of a cell as it was at one instant. Any thread may use it.
+pub struct Reader {
+    cell: CellId,
+    standing: Standing,
+    table: FrozenTable,
+    slots: Slots,
+    /// It covers the numbers of the moves that are staged here. Only the cell has their items.
+    staged_moves: Range<u64>,
+    /// None if there are too many to share, or if whole slots are being given away.
+    pending: Option<PendingItems>,
+    advised: Arc<FxHashSet<KeyHash>>,
+    wall_clock: WallClock,
+    term: u64,
+    quorum_stamp: Option<u64>,
+    leader: Option<ServerId>,
+    load: u32,
+}
+
+/// What a reader served, for [`Cell::handle_served`].
+#[derive(Debug, Default)]
+pub struct Served {
+    summary: Option<Summary>,
+    items: Vec<KeyHash>,
+    /// Items of other reads, which count as load but teach placement nothing.
+    more_items: u64,
+}
+
+/// The items that a leader's readers advise routers to copy. They can't ask the ledger.
+#[derive(Debug, Default)]
+pub(crate) struct Advised {
+    items: Arc<FxHashSet<KeyHash>>,
+    reads: u64,
+}
+
+impl Cell {
+    /// Freezes what answering a read needs. See [`Reader`] for how to use it safely.
+    pub fn reader(&mut self) -> Reader {
+        let (replica, state) = (&mut self.base.replica, &self.base.state);
+        let staged = state.incoming.first_key_value().zip(state.incoming.last_key_value());
+        Reader {
+            cell: state.id,
+            standing: Standing::of(replica),
+            table: replica.table_mut().freeze(),
+            slots: state.slots.clone(),
+            staged_moves: staged.map_or(0..0, |((&first, _), (&last, _))| first..last + 1),
+            pending: if replica.leads() {
+                Some(PendingItems::default())
+            } else {
+                self.pending.items()
+            },
+            advised: self.advised.items.clone(),
+            wall_clock: self.wall_clock,
+            term: replica.term(),
+            quorum_stamp: replica.quorum_stamp(),
+            leader: replica.leader(),
+            load: self.base.load,
+        }
+    }
+
+    /// Takes note of a read that a reader has answered.
+    pub fn handle_served(&mut self, now: Time, served: Served) {
+        let Served { summary, items, more_items } = served;
+        if let Some(leader) = &self.leader {
+            self.advised.review(leader, &items);
+        }
+        self.note_recent(now, &items);
+        self.evidence.record(now, &mut self.leader, summary.as_ref(), items);
+        self.evidence.count(&mut self.leader, more_items);
+    }
+}
+
+impl Reader {
+    /// The cell that it answers for.
+    pub fn cell(&self) -> CellId {
+        self.cell
+    }
+
+    /// What to fetch first, if answering the read would wait for the disk.
+    pub fn missing(&self, read: &Read) -> Option<Fetch> {
+        answers::missing(&*self.table, read)
+    }
+
+    /// Answers a read, or returns none if only the cell itself can.
+    pub fn answer(&self, now: Time, id: RequestId, read: &Read) -> Option<(Reply, Served)> {
+        if let Err(refusal) = self.standing.admit(now, read) {
+            return Some((self.refusal(id, refusal), Served::default()));
+        }
+        let reply = |answers| self.reply(id, ReplyBody::Read { answers, grant: None });
+        if read.warrant == Warrant::Witness {
+            return Some((reply(Vec::new()), Served::default()));
+        }
+        if self.standing.leads && read.lookups.iter().any(|lookup| lookup.wants_copy) {
+            return None;
+        }
+        let pending = self.pending.as_ref()?;
+        let (is_pending, wall_time) = (|hash| pending.contains(&hash), self.wall_clock.at(now));
+        let needs_staged = std::cell::Cell::new(false);
+        let staged = &|id: MoveId, _: &[u8]| {
+            needs_staged.update(|needs| needs || self.staged_moves.contains(&id.number));
+            None
+        };
+        let holdings = Holdings { id: self.cell, table: &*self.table, slots: &self.slots, staged };
+        let Findings { mut answers, served, due } =
+            answers::look_up(holdings, is_pending, read, wall_time);
+        if needs_staged.get() || self.standing.leads && !due.is_empty() {
+            return None;
+        }
+        self.advise(&mut answers, &served);
+        probe::hit("cell: a reader answered");
+        Some((
+            reply(answers),
+            Served { summary: read.summary.clone(), items: served, more_items: 0 },
+        ))
+    }
+
+    /// Says that nothing was done.
+    pub fn refusal(&self, id: RequestId, refusal: Refusal) -> Reply {
+        self.reply(id, ReplyBody::Refused(refusal))
+    }
+
+    fn reply(&self, id: RequestId, body: ReplyBody) -> Reply {
+        let &Self { term, quorum_stamp, leader, load, .. } = self;
+        Reply { id, term, quorum_stamp, leader, load, body }
+    }
+
+    fn advise(&self, answers: &mut [Answer], served: &[KeyHash]) {
+        if !self.standing.leads || self.advised.is_empty() {
+            return;
+        }
+        for (answer, hash) in answers.iter_mut().filter(|answer| is_served(answer)).zip(served) {
+            if let Answer::Value { copy, .. } = answer
+                && self.advised.contains(hash)
+            {
+                *copy = CopyOffer::Advised;
+            }
+        }
+    }
+}
+
+impl Served {
+    /// Adds another read's items to this one's count, for when there is no room to keep it.
+    pub fn count_also(&mut self, other: &Self) {
+        self.more_items += other.items.len() as u64 + other.more_items;
+    }
+}
+
+impl Advised {
+    fn review(&mut self, leader: &Leader, served: &[KeyHash]) {
+        self.reads += 1;
+        if !self.reads.is_multiple_of(READS_PER_ADVICE) {
+            return;
+        }
+        for hash in served {
+            match (leader.ledger.is_shared(*hash), self.items.contains(hash)) {
+                (true, false) if self.items.len() >= ADVISED_ITEMS_MAX => {
+                    self.items = Arc::default()
+                }
+                (true, false) => _ = Arc::make_mut(&mut self.items).insert(*hash),
+                (false, true) => _ = Arc::make_mut(&mut self.items).remove(hash),
+                _ => {}
+            }
+        }
+    }
+}

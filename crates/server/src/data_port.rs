@@ -1,0 +1,204 @@
+//! Serves routers' connections, on the node's thread or on a reading thread.
+//!
+//! A read that would wait for the disk is *parked*: a pool of threads fetches what it lacks, and it
+//! is then tried again as if it had only just come. Meanwhile the connection's later requests go
+//! on, so replies may overtake each other. Writes are never parked, and stay in order.
+//!
+//! A read is refused if it is old, or if too many are parked. Its router then asks elsewhere.
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use huddle_net::{Connection, Error, FrameReader, clock};
+use huddle_store::Fetch;
+use huddle_wire::codec::Message;
+use huddle_wire::data::Request;
+use huddle_wire::{ConnectionId, Time};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::{JoinSet, spawn_local};
+
+use crate::callers::Callers;
+use crate::rounds::Rounds;
+
+/// The most requests taken from one connection before the others get a turn.
+const TURN_REQUESTS_MAX: usize = 64;
+/// A turn ends after this long, so that one caller's burst delays no other's reads.
+const TURN: Duration = Duration::from_micros(100);
+/// A read that has waited this long is refused. This is sooner than a router asks a second server
+/// under load, so little work is done twice.
+const BEHIND_MAX: Duration = Duration::from_millis(100);
+/// After this many fetches a read is answered even if it must wait, so that it surely ends.
+const FETCHES_MAX: u8 = 3;
+/// The threads that may wait for the disk for one serving thread. They start when needed. Guessed:
+/// each asks for several pieces at once, which fills a fast disk's queue.
+pub const FETCHING_THREADS_MAX: usize = 32;
+
+/// What answers the requests that one thread receives.
+pub trait Answerer: 'static {
+    /// That thread's connections.
+    fn callers(&mut self) -> &mut Callers;
+    /// What to fetch first, if answering would wait for the disk.
+    fn missing(&self, request: &Request) -> Option<Fetch>;
+    /// Sees to a reply. It must read the clock itself, after it has chosen the state to read.
+    fn answer(&mut self, connection: ConnectionId, request: Request, frame_bytes: usize);
+    /// The same for a request that has waited long: a read is refused.
+    fn answer_old(&mut self, connection: ConnectionId, request: Request, frame_bytes: usize);
+    /// Forgets a connection that has ended.
+    fn handle_closed(&mut self, connection: ConnectionId);
+}
+
+/// Bounds the requests that wait in one queue, by number and by size.
+pub struct Room(Arc<Semaphore>);
+
+impl Room {
+    /// Guessed: 256 requests, or fewer with up to 32 MB, which is twice the longest frame.
+    const PLACES: usize = 256;
+    const PLACE_BYTES: usize = 128 << 10;
+
+    /// All its places are free.
+    pub fn new() -> Self {
+        Self(Arc::new(Semaphore::new(Self::PLACES)))
+    }
+
+    /// A place for a request, until the result is dropped.
+    pub fn take(&self, frame_bytes: usize) -> Option<OwnedSemaphorePermit> {
+        let places = frame_bytes.div_ceil(Self::PLACE_BYTES).max(1) as u32;
+        self.0.clone().try_acquire_many_owned(places).ok()
+    }
+}
+
+/// One thread's share of the data port.
+pub struct DataPort<A> {
+    answerer: Rc<RefCell<A>>,
+    rounds: Rc<Rounds>,
+    parking: Room,
+}
+
+/// One connection, as its task knows it.
+struct Source {
+    id: ConnectionId,
+    reader: FrameReader,
+    /// Since when requests have been waiting on it without a break.
+    behind_since: Option<Time>,
+    parked: JoinSet<(Arrival, OwnedSemaphorePermit)>,
+}
+
+/// A request that is ready to be tried.
+struct Arrival {
+    request: Request,
+    frame_bytes: usize,
+    is_old: bool,
+    fetches: u8,
+}
+
+impl<A: Answerer> DataPort<A> {
+    /// Needs a runtime.
+    pub fn start(answerer: Rc<RefCell<A>>) -> Rc<Self> {
+        let rounds = Rc::new(Rounds::default());
+        let port = Self { answerer, rounds: rounds.clone(), parking: Room::new() };
+        spawn_local(async move { rounds.run().await });
+        Rc::new(port)
+    }
+
+    /// Serves one connection until it ends.
+    pub async fn serve(self: Rc<Self>, Connection { reader, writer }: Connection) {
+        let task = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
+        let id = self.answerer.borrow_mut().callers().add(writer, task);
+        let mut source = Source { id, reader, behind_since: None, parked: JoinSet::new() };
+        let mut turn = |context: &mut Context| self.poll_turn(context, &mut source);
+        let ended = poll_fn(|context| self.rounds.poll_turn(context, &mut turn));
+        if let Err(error @ (Error::Malformed(_) | Error::TooLong(_))) = ended.await {
+            tracing::debug!(%error, "closing a connection to the data port");
+        }
+        self.answerer.borrow_mut().handle_closed(id);
+    }
+
+    /// Does what can be done for one connection. Ready once the connection is finished.
+    fn poll_turn(&self, context: &mut Context, source: &mut Source) -> Poll<Result<(), Error>> {
+        let answerer = &mut *self.answerer.borrow_mut();
+        answerer.callers().flush(source.id);
+        let result = self.take_requests(context, answerer, source);
+        answerer.callers().set_receiving(source.id, source.reader.held_bytes());
+        answerer.callers().flush_all();
+        result
+    }
+
+    fn take_requests(
+        &self,
+        context: &mut Context,
+        answerer: &mut A,
+        source: &mut Source,
+    ) -> Poll<Result<(), Error>> {
+        let ends = clock::now() + TURN;
+        for _ in 0..TURN_REQUESTS_MAX {
+            if !answerer.callers().has_room(source.id).ok_or(Error::Closed)? {
+                return Poll::Pending;
+            }
+            let arrival = std::task::ready!(source.poll_arrival(context))?;
+            let totals = &answerer.callers().totals;
+            totals.requests.fetch_add(u64::from(arrival.fetches == 0), Ordering::Relaxed);
+            self.try_request(answerer, source, arrival);
+            let has_more = source.reader.has_frame() || !source.parked.is_empty();
+            if has_more && clock::now() >= ends {
+                break;
+            }
+        }
+        // This wakes the task only after those whose sockets have become ready meanwhile.
+        _ = pin!(tokio::task::yield_now()).poll(context);
+        Poll::Pending
+    }
+
+    fn try_request(&self, answerer: &mut A, source: &mut Source, arrival: Arrival) {
+        if !arrival.is_old {
+            let may_park = arrival.fetches < FETCHES_MAX;
+            let Some(fetch) = may_park.then(|| answerer.missing(&arrival.request)).flatten() else {
+                return answerer.answer(source.id, arrival.request, arrival.frame_bytes);
+            };
+            if let Some(place) = self.parking.take(arrival.frame_bytes) {
+                answerer.callers().totals.fetches.fetch_add(1, Ordering::Relaxed);
+                return source.park(arrival, fetch, place);
+            }
+        }
+        answerer.callers().totals.requests_old.fetch_add(1, Ordering::Relaxed);
+        answerer.answer_old(source.id, arrival.request, arrival.frame_bytes);
+    }
+}
+
+impl Source {
+    /// Reads whose fetch has ended come before new requests.
+    fn poll_arrival(&mut self, context: &mut Context) -> Poll<Result<Arrival, Error>> {
+        if let Poll::Ready(Some(fetched)) = self.parked.poll_join_next(context) {
+            return Poll::Ready(fetched.map(|(arrival, _)| arrival).map_err(|_| Error::Closed));
+        }
+        let Poll::Ready(frame) = self.reader.poll_frame(context)? else {
+            self.behind_since = None;
+            return Poll::Pending;
+        };
+        let (now, frame_bytes) = (clock::now(), frame.len());
+        let is_old = now - *self.behind_since.get_or_insert(now) > BEHIND_MAX;
+        Poll::Ready(Ok(Arrival {
+            request: Request::decode(frame)?,
+            frame_bytes,
+            is_old,
+            fetches: 0,
+        }))
+    }
+
+    fn park(&mut self, mut arrival: Arrival, fetch: Fetch, place: OwnedSemaphorePermit) {
+        let parked_at = clock::now();
+        self.parked.spawn_blocking(move || {
+            arrival.fetches += 1;
+            arrival.is_old = clock::now() - parked_at > BEHIND_MAX;
+            if !arrival.is_old {
+                fetch.run();
+            }
+            (arrival, place)
+        });
+    }
+}

@@ -1,0 +1,265 @@
+//! Threads that answer reads beside the node's own, when `--threads` is more than one.
+//!
+//! Each connection to the data port belongs to one of them. It answers from the [`Reader`] that the
+//! node's thread published last, so neither ever waits for the other. `Reader` says why that is
+//! safe, and which two rules this module and `event_loop` must keep. Writes, and the few reads that
+//! change something, go to the node's thread through a queue, and their replies come back.
+//!
+//! A read wakes no other thread: what it served waits until the node's thread looks, or until many
+//! have gathered. A thread starts with its first connection.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex};
+
+use arc_swap::ArcSwapOption;
+use huddle_net::{Port, Welcome, clock};
+use huddle_node::{Reader, Served};
+use huddle_store::Fetch;
+use huddle_wire::ConnectionId;
+use huddle_wire::data::{Read, Refusal, Reply, ReplyBody, Request, RequestBody};
+use tokio::net::TcpStream;
+use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot};
+
+use crate::callers::{Callers, Totals};
+use crate::data_port::{Answerer, DataPort, Room};
+use crate::ports::{Door, Handshakes};
+
+/// So many reads wake the node's thread. Guessed: a wake-up is then a small part of their cost.
+const SERVED_BATCH: usize = 32;
+/// Any more are only counted. Measured: the ledger takes these in within a few milliseconds.
+const SERVED_MAX: usize = 512;
+/// Sockets on their way to one thread.
+const SOCKETS_WAITING_MAX: usize = 16;
+
+/// What reads are answered from.
+pub type Published = Arc<ArcSwapOption<Reader>>;
+
+/// What a reading thread hands to the node.
+pub enum ToNode {
+    /// The permit bounds the queue.
+    Request(ConnectionId, Request, OwnedSemaphorePermit),
+    /// It follows the connection's last request.
+    Closed(ConnectionId),
+}
+
+enum ToThread {
+    /// There is one at most for each request that the node was handed.
+    Reply(ConnectionId, Reply),
+    AskIfFlushed(oneshot::Sender<bool>),
+}
+
+type Call = (std::net::TcpStream, Welcome, Arc<()>);
+
+/// What all the threads share.
+struct Shared {
+    published: Published,
+    served: Mutex<Vec<Served>>,
+    wake_node: Arc<Notify>,
+    to_node: mpsc::UnboundedSender<ToNode>,
+    totals: Arc<Totals>,
+    door: Door,
+}
+
+/// The reading threads, as the node's thread sees them.
+pub struct Readers {
+    shared: Arc<Shared>,
+    count: usize,
+    started: RefCell<Vec<Handle>>,
+}
+
+struct Handle {
+    calls: mpsc::Sender<Call>,
+    inbox: mpsc::UnboundedSender<ToThread>,
+    /// Each of the thread's connections holds a clone.
+    load: Arc<()>,
+}
+
+/// One reading thread's state.
+struct ReadingThread {
+    shared: Arc<Shared>,
+    callers: Callers,
+    to_node: Room,
+}
+
+impl Readers {
+    /// Also returns the queue that the node's thread must drain.
+    pub fn new(
+        count: usize,
+        door: Door,
+        wake_node: Arc<Notify>,
+        published: Published,
+    ) -> (Self, mpsc::UnboundedReceiver<ToNode>) {
+        let (to_node, from_threads) = mpsc::unbounded_channel();
+        let (served, totals) = (Mutex::default(), door.totals.clone());
+        let shared = Arc::new(Shared { published, served, wake_node, to_node, totals, door });
+        (Self { shared, count, started: RefCell::default() }, from_threads)
+    }
+
+    /// Replaces what reads are answered from. With none, they all go to the node.
+    pub fn publish(&self, reader: Option<Reader>) {
+        self.shared.published.store(reader.map(Arc::new));
+    }
+
+    /// What the threads have served since the last call.
+    pub fn take_served(&self) -> Vec<Served> {
+        std::mem::take(&mut self.shared.served.lock().expect("nothing panics under this lock"))
+    }
+
+    /// Passes a reply to the thread that has its connection.
+    pub fn reply(&self, connection: ConnectionId, reply: Reply) {
+        let started = self.started.borrow();
+        if let Some(handle) = started.get(Callers::thread_of(connection).wrapping_sub(1)) {
+            _ = handle.inbox.send(ToThread::Reply(connection, reply));
+        }
+    }
+
+    /// Whether every reply so far has been written.
+    pub async fn are_flushed(&self) -> bool {
+        let inboxes: Vec<_> = self.started.borrow().iter().map(|it| it.inbox.clone()).collect();
+        for inbox in inboxes {
+            let (answer, answered) = oneshot::channel();
+            _ = inbox.send(ToThread::AskIfFlushed(answer));
+            if answered.await == Ok(false) {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Gives a new connection to the thread that has fewest.
+    pub async fn assign(&self, socket: TcpStream, me: Welcome) {
+        if let (Ok(socket), Some((calls, load))) = (socket.into_std(), self.least_loaded()) {
+            _ = calls.send((socket, me, load)).await;
+        }
+    }
+
+    fn least_loaded(&self) -> Option<(mpsc::Sender<Call>, Arc<()>)> {
+        let mut started = self.started.borrow_mut();
+        let connections = |handle: &Handle| Arc::strong_count(&handle.load) - 1;
+        if started.len() < self.count && started.iter().all(|handle| connections(handle) > 0) {
+            match self.start(started.len() + 1) {
+                Ok(handle) => started.push(handle),
+                Err(error) => tracing::warn!(%error, "can't start a reading thread"),
+            }
+        }
+        let handle = started.iter().min_by_key(|handle| connections(handle))?;
+        Some((handle.calls.clone(), handle.load.clone()))
+    }
+
+    fn start(&self, number: usize) -> std::io::Result<Handle> {
+        let (calls, new_calls) = mpsc::channel(SOCKETS_WAITING_MAX);
+        let (inbox, messages) = mpsc::unbounded_channel();
+        let (shared, runtime) = (self.shared.clone(), crate::runtime().build()?);
+        let work = move || {
+            let tasks = tokio::task::LocalSet::new();
+            tasks.block_on(&runtime, run(shared, number, new_calls, messages));
+        };
+        std::thread::Builder::new().name(format!("read-{number}")).spawn(work)?;
+        Ok(Handle { calls, inbox, load: Arc::default() })
+    }
+}
+
+async fn run(
+    shared: Arc<Shared>,
+    number: usize,
+    mut calls: mpsc::Receiver<Call>,
+    mut inbox: mpsc::UnboundedReceiver<ToThread>,
+) {
+    let callers = Callers::new(number, shared.totals.clone());
+    let mut handshakes = Handshakes::new(shared.door.clone(), Port::Data);
+    let thread = Rc::new(RefCell::new(ReadingThread { shared, callers, to_node: Room::new() }));
+    let port = DataPort::start(thread.clone());
+    tokio::task::spawn_local(async move {
+        while let Some((socket, me, load)) = calls.recv().await {
+            let (Ok(socket), port) = (TcpStream::from_std(socket), port.clone()) else { continue };
+            handshakes.begin(socket, me, async move |connection, _| {
+                port.serve(connection).await;
+                drop(load);
+            });
+        }
+    });
+    while let Some(first) = inbox.recv().await {
+        let callers = &mut thread.borrow_mut().callers;
+        for message in std::iter::once(first).chain(std::iter::from_fn(|| inbox.try_recv().ok())) {
+            match message {
+                ToThread::Reply(connection, reply) => callers.push(connection, &reply),
+                ToThread::AskIfFlushed(answer) => _ = answer.send(callers.is_flushed()),
+            }
+        }
+        callers.flush_all();
+    }
+}
+
+impl ReadingThread {
+    fn refuse(&mut self, connection: ConnectionId, request: &Request) {
+        let (id, refusal) = (request.id, Refusal::Overloaded);
+        let body = ReplyBody::Refused(refusal);
+        let bare = Reply { id, term: 0, quorum_stamp: None, leader: None, load: 0, body };
+        let reply =
+            self.shared.published.load().as_ref().map_or(bare, |it| it.refusal(id, refusal));
+        self.callers.push(connection, &reply);
+    }
+
+    fn note_served(&self, served: Served) {
+        let mut all = self.shared.served.lock().expect("nothing panics under this lock");
+        match all.get_mut(SERVED_MAX - 1) {
+            Some(last) => last.count_also(&served),
+            None => all.push(served),
+        }
+        if all.len() == SERVED_BATCH {
+            drop(all);
+            self.shared.wake_node.notify_one();
+        }
+    }
+}
+
+impl Answerer for ReadingThread {
+    fn callers(&mut self) -> &mut Callers {
+        &mut self.callers
+    }
+
+    fn missing(&self, request: &Request) -> Option<Fetch> {
+        let published = self.shared.published.load();
+        let (reader, read) = read_for(published.as_deref(), request)?;
+        reader.missing(read)
+    }
+
+    fn answer(&mut self, connection: ConnectionId, request: Request, frame_bytes: usize) {
+        // The request has been received, so first comes the reader, and then the clock.
+        let published = self.shared.published.load();
+        let answered = read_for(published.as_deref(), &request)
+            .and_then(|(reader, read)| reader.answer(clock::now(), request.id, read));
+        if let Some((reply, served)) = answered {
+            self.callers.push(connection, &reply);
+            self.note_served(served);
+        } else if let Some(place) = self.to_node.take(frame_bytes) {
+            _ = self.shared.to_node.send(ToNode::Request(connection, request, place));
+        } else {
+            self.shared.totals.requests_old.fetch_add(1, Ordering::Relaxed);
+            self.refuse(connection, &request);
+        }
+    }
+
+    fn answer_old(&mut self, connection: ConnectionId, request: Request, frame_bytes: usize) {
+        match request.body {
+            RequestBody::Read(_) => self.refuse(connection, &request),
+            _ => self.answer(connection, request, frame_bytes),
+        }
+    }
+
+    fn handle_closed(&mut self, connection: ConnectionId) {
+        self.callers.remove(connection);
+        _ = self.shared.to_node.send(ToNode::Closed(connection));
+    }
+}
+
+/// The request's read, if it is one, and the reader, if it is of that cell.
+fn read_for<'a>(
+    reader: Option<&'a Reader>,
+    request: &'a Request,
+) -> Option<(&'a Reader, &'a Read)> {
+    let RequestBody::Read(read) = &request.body else { return None };
+    Some((reader.filter(|reader| reader.cell() == request.cell)?, read))
+}

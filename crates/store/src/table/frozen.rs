@@ -1,0 +1,63 @@
+//! States of the table that no later change affects: for other threads to read, and for snapshots.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rustc_hash::FxBuildHasher;
+
+use super::layer::{self, Layer};
+use super::lending::{Changed, Lender, Shared};
+use super::view::View;
+use crate::{Fetch, LazyKeys, Lookup, Snapshot, Visitor};
+
+/// The changes of the open layer, in a persistent map: a clone costs nothing, and stays as it is.
+pub(super) type OpenChanges = rpds::HashTrieMap<Bytes, Option<Bytes>, archery::ArcK, FxBuildHasher>;
+
+pub(super) struct Frozen {
+    pub shared: Arc<Shared>,
+    pub view: View,
+    /// Newest first.
+    pub sealed: Vec<Arc<Layer>>,
+    /// Empty in a snapshot, which seals the open layer so that it can scan it.
+    pub open: OpenChanges,
+}
+
+pub(super) fn no_changes() -> OpenChanges {
+    OpenChanges::new_with_hasher_and_ptr_kind(FxBuildHasher)
+}
+
+impl Frozen {
+    fn lender<'a>(&'a self) -> Lender<'a, impl Fn(&[u8], u64) -> Changed<'a>> {
+        let changes = |key: &[u8], key_hash| {
+            let open = if self.open.is_empty() { None } else { self.open.get(key) };
+            let sealed = || self.sealed.iter().find_map(|layer| layer.get(key, key_hash));
+            open.map(Option::as_ref).or_else(sealed)
+        };
+        Lender { shared: &self.shared, view: &self.view, changes }
+    }
+}
+
+impl Lookup for Frozen {
+    fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        self.lender().get(key)
+    }
+
+    fn lend(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
+        self.lender().lend(keys, bytes_max)
+    }
+
+    fn missing(&self, keys: LazyKeys<'_>, bytes_max: usize) -> Option<Fetch> {
+        self.lender().missing(keys, bytes_max)
+    }
+}
+
+impl Snapshot for Frozen {
+    fn scan(&self, from: &[u8], visit: Visitor<'_>) {
+        let layers = self.sealed.iter().map(|layer| &**layer);
+        self.shared.context.or_stop(layer::scan(layers, &self.view, from, visit));
+    }
+
+    fn prefetch(&self, from: &[u8], bytes: usize) {
+        self.shared.context.or_stop(self.view.entries_from(from).and_then(|it| it.prefetch(bytes)));
+    }
+}

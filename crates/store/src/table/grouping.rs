@@ -1,0 +1,209 @@
+//! Learns from reads which values to pack together.
+//!
+//! A *stray* is a value that a read had to fetch from a place of its own. A read's strays are
+//! sampled by their lowest hashes (a bottom-k sketch). If most of the sample were last seen in one
+//! earlier read, both reads are of one *set*. Each such repeat pays rent, and once that covers the
+//! price of rewriting them, the set's strays become a *group*, which the next commit packs.
+//!
+//! Say that a set of 140 values is read three quarters at a time. Its 17th read from memory, or
+//! its 3rd from the disk, makes a group of 105, and the next few reads add the rest. Later
+//! overwrites make new strays, which are packed in turn. The price doubles each time, which bounds
+//! the waste on sets that no layout suits.
+//!
+//! Nothing here is durable, and each replica learns for itself. A bad group costs only a rewrite.
+
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+/// Fewer strays than this aren't worth a look. Guessed.
+pub(super) const STRAYS_MIN: usize = 4;
+const SAMPLE_KEYS: usize = 8;
+/// Measured roughly: rewriting a value costs as much as reading it as a stray this often.
+const FIRST_PRICE: u32 = 16;
+const PRICE_MAX: u32 = FIRST_PRICE << 4;
+/// The reads after a purchase that may add to its group.
+const GROUP_READS_MAX: u32 = 8;
+/// Guessed: 2 MB and as much again, for 14,000 sets. All is forgotten when they are full.
+const SIGHTINGS_MAX: usize = 112_000;
+/// What one commit may rewrite. Guessed: a tenth of a second's work or so.
+const WAITING_BYTES_MAX: usize = 32 << 20;
+/// A stray counts as at least this long, since rewriting it costs a leaf. It bounds the keys kept.
+const STRAY_BYTES_MIN: usize = 2048;
+
+/// Where most of a read's strays came from. Each stands for the rent that a repeat pays.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Source {
+    Cache = 1,
+    Disk = 8,
+    /// The next checkpoint writes them anyway, so packing them costs nothing.
+    RecentChanges = 16,
+}
+
+pub(super) struct Stray<'a> {
+    pub key: &'a [u8],
+    pub key_hash: u64,
+    pub value_bytes: usize,
+}
+
+/// Keys whose values should lie together.
+pub(super) type Group = Vec<Box<[u8]>>;
+
+/// Shared by all that read or write one table.
+#[derive(Default)]
+pub(super) struct Grouping {
+    sets: Mutex<Sets>,
+    /// What the groups that wait for a commit add up to.
+    waiting_bytes: AtomicUsize,
+}
+
+#[derive(Default)]
+struct Sets {
+    /// By key hash: the set in whose sample the key was last.
+    sightings: FxHashMap<u64, u32>,
+    /// Only for sets that have been read twice.
+    accounts: FxHashMap<u32, Account>,
+    last_number: u32,
+    /// By set: the group, and how many reads have added to it.
+    groups: FxHashMap<u32, (Group, u32)>,
+    grouped: FxHashSet<u64>,
+}
+
+struct Account {
+    rent: u32,
+    price: u32,
+}
+
+impl Grouping {
+    /// Takes note of one read. It never waits: a read that finds another at work is left out.
+    pub fn note(&self, strays: &[Stray], source: Source) {
+        let sample = lowest_hashes(strays);
+        let Ok(mut sets) = self.sets.try_lock() else { return };
+        let Some(set) = sets.recognise(&sample) else { return };
+        if !self.is_full() && (sets.groups.contains_key(&set) || sets.pay(set, source)) {
+            self.waiting_bytes.fetch_add(sets.extend_group(set, strays), Ordering::Relaxed);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting_bytes.load(Ordering::Relaxed) == 0
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.waiting_bytes.load(Ordering::Relaxed) >= WAITING_BYTES_MAX
+    }
+
+    /// Hands the groups to a commit. No key is in two of them.
+    pub fn take(&self) -> Vec<Group> {
+        let Ok(mut sets) = self.sets.lock() else { return Vec::new() };
+        self.waiting_bytes.store(0, Ordering::Relaxed);
+        sets.grouped = FxHashSet::default();
+        std::mem::take(&mut sets.groups).into_values().map(|(group, _)| group).collect()
+    }
+}
+
+impl Sets {
+    /// Returns the set if it has been seen before.
+    fn recognise(&mut self, sample: &[u64]) -> Option<u32> {
+        let seen: Vec<u32> =
+            sample.iter().filter_map(|hash| self.sightings.get(hash)).copied().collect();
+        let votes = |set: u32| seen.iter().filter(|&&other| other == set).count();
+        let known = seen.iter().copied().find(|&set| votes(set) >= (sample.len() / 2).max(3));
+        if self.sightings.len() >= SIGHTINGS_MAX || self.accounts.len() >= SIGHTINGS_MAX {
+            self.sightings.clear();
+            self.accounts.clear();
+        }
+        self.last_number = self.last_number.wrapping_add(1);
+        let set = known.unwrap_or(self.last_number);
+        self.sightings.extend(sample.iter().map(|&hash| (hash, set)));
+        known
+    }
+
+    /// Says whether the rent has reached the price.
+    fn pay(&mut self, set: u32, source: Source) -> bool {
+        let account = self.accounts.entry(set).or_insert(Account { rent: 0, price: FIRST_PRICE });
+        account.rent += source as u32;
+        let buys = account.rent >= account.price;
+        if buys {
+            *account = Account { rent: 0, price: PRICE_MAX.min(account.price * 2) };
+        }
+        buys
+    }
+
+    /// Returns the bytes added.
+    fn extend_group(&mut self, set: u32, strays: &[Stray]) -> usize {
+        let (group, reads) = self.groups.entry(set).or_default();
+        if *reads >= GROUP_READS_MAX {
+            return 0;
+        }
+        *reads += 1;
+        let mut bytes = 0;
+        for stray in strays.iter().filter(|stray| self.grouped.insert(stray.key_hash)) {
+            group.push(stray.key.into());
+            bytes += stray.value_bytes.max(STRAY_BYTES_MIN);
+        }
+        // An empty group counts too, so that their number is bounded.
+        bytes.max(STRAY_BYTES_MIN)
+    }
+}
+
+fn lowest_hashes(strays: &[Stray]) -> Vec<u64> {
+    let mut hashes: Vec<_> = strays.iter().map(|stray| stray.key_hash).collect();
+    if hashes.len() > SAMPLE_KEYS {
+        hashes.select_nth_unstable(SAMPLE_KEYS);
+        hashes.truncate(SAMPLE_KEYS);
+    }
+    hashes
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    fn read(grouping: &Grouping, items: impl Iterator<Item = u32>, source: Source) {
+        let keys: Vec<_> = items.map(u32::to_be_bytes).collect();
+        let strays = keys.iter().map(|key| {
+            let key_hash = xxhash_rust::xxh3::xxh3_64(key);
+            Stray { key, key_hash, value_bytes: 2000 }
+        });
+        grouping.note(&strays.collect::<Vec<_>>(), source);
+    }
+
+    #[test]
+    fn sets_that_are_read_in_parts_become_one_group_each() {
+        let (grouping, mut random) = (Grouping::default(), SmallRng::seed_from_u64(1));
+        for turn in 0..400 {
+            let set = turn % 10 * 140..(turn % 10 + 1) * 140;
+            read(&grouping, set.filter(|_| random.random_bool(0.75)), Source::Cache);
+        }
+
+        let groups = grouping.take();
+        let set_of = |key: &[u8]| u32::from_be_bytes(key.try_into().unwrap()) / 140;
+        assert_eq!(groups.iter().filter(|group| group.len() >= 135).count(), 10);
+        assert!(groups.iter().all(|keys| keys.iter().all(|key| set_of(key) == set_of(&keys[0]))));
+        assert!(grouping.is_empty());
+    }
+
+    #[test]
+    fn reads_with_nothing_in_common_make_no_group() {
+        let (grouping, mut random) = (Grouping::default(), SmallRng::seed_from_u64(1));
+        for _ in 0..20_000 {
+            read(&grouping, (0..100).map(|_| random.random_range(0..100_000)), Source::Disk);
+        }
+        assert!(grouping.is_empty());
+    }
+
+    #[test]
+    fn a_set_that_packing_never_helps_is_rewritten_ever_less_often() {
+        let grouping = Grouping::default();
+        let rewrites = (0..3000).filter(|_| {
+            read(&grouping, 0..50, Source::Cache);
+            !grouping.take().is_empty()
+        });
+        assert!((10..=16).contains(&rewrites.count()));
+    }
+}

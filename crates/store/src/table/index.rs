@@ -1,0 +1,142 @@
+//! A cache of where the values that were read lately lie in the file, so that reading them again
+//! needs no search of the tree.
+//!
+//! Invariant: the index describes exactly one commit, and serves only views of that commit. The
+//! writer carries it over to the next one by dropping what that commit changed or moved.
+//!
+//! It knows a key only by its hash, so the reader must compare the key in the frame. It leaves out
+//! absent keys, and values so long that a search is nothing beside reading them.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{RwLock, RwLockReadGuard};
+
+use rustc_hash::FxHashMap;
+
+use super::pages::Span;
+use super::view::Place;
+
+/// Each shard is small enough to grow or be thinned between two reads.
+const SHARDS: usize = 64;
+/// Derived: it fills a map of 32,768 slots. All shards hold 1.8 million places in 36 MB, which is
+/// four times the items in sets on a server of the shop in docs/sizing.md.
+const SHARD_PLACES_MAX: usize = 28_000;
+/// Guessed: 4 MB. These are dropped at every commit, and what is read in sets gets packed anyway.
+const LEAF_PLACES_MAX: usize = 200_000;
+/// A span is kept in one word: its start, and then this many bits for its length.
+const LENGTH_BITS: u32 = 18;
+const NO_COMMIT: u64 = u64::MAX;
+
+/// Shared by all that read or write one file.
+pub(super) struct Index {
+    /// The same as in `places`, so that a reader needn't wait for the lock to learn that it is late.
+    commit: AtomicU64,
+    places: RwLock<Places>,
+}
+
+pub(super) struct Places {
+    commit: u64,
+    /// By key hash: the frames that stay where they are until their own pair changes.
+    in_packs: [FxHashMap<u64, u64>; SHARDS],
+    /// Those that any commit may move.
+    in_leaves: FxHashMap<u64, u64>,
+}
+
+impl Places {
+    #[inline]
+    pub fn get(&self, key_hash: u64) -> Option<Span> {
+        let in_pack = self.in_packs[key_hash as usize % SHARDS].get(&key_hash);
+        let word = *in_pack.or_else(|| self.in_leaves.get(&key_hash))?;
+        Some(Span::at(word >> LENGTH_BITS, word as usize % (1 << LENGTH_BITS)))
+    }
+
+    fn insert(&mut self, key_hash: u64, Place { frame, stays }: Place) {
+        if frame.bytes() >= 1 << LENGTH_BITS {
+            return;
+        }
+        let (places, places_max) = match stays {
+            true => (&mut self.in_packs[key_hash as usize % SHARDS], SHARD_PLACES_MAX),
+            false => (&mut self.in_leaves, LEAF_PLACES_MAX),
+        };
+        if places.len() >= places_max {
+            // A random half goes. A hot item is back after one search.
+            let is_kept = |hash: u64| hash.wrapping_mul(key_hash | 1) >> 63 == 0;
+            let kept: Vec<_> = places.drain().filter(|&(hash, _)| is_kept(hash)).collect();
+            places.extend(kept.into_iter().take(places_max * 3 / 4));
+        }
+        places.insert(key_hash, frame.start << LENGTH_BITS | frame.bytes() as u64);
+    }
+}
+
+impl Index {
+    pub fn new() -> Self {
+        let in_packs = std::array::from_fn(|_| FxHashMap::default());
+        let places = Places { commit: NO_COMMIT, in_packs, in_leaves: FxHashMap::default() };
+        Self { commit: NO_COMMIT.into(), places: RwLock::new(places) }
+    }
+
+    /// The places, if they are those of this commit. Don't touch the file while holding them.
+    pub fn of_commit(&self, commit: u64) -> Option<RwLockReadGuard<'_, Places>> {
+        if self.commit.load(Ordering::Relaxed) != commit {
+            return None;
+        }
+        self.places.read().ok().filter(|places| places.commit == commit)
+    }
+
+    /// Remembers what searches of this commit have found, unless there is a later one.
+    pub fn insert(&self, commit: u64, found: &[(u64, Place)]) {
+        if !found.is_empty()
+            && self.commit.load(Ordering::Relaxed) == commit
+            && let Ok(mut places) = self.places.write()
+            && places.commit == commit
+        {
+            found.iter().for_each(|&(key_hash, place)| places.insert(key_hash, place));
+        }
+    }
+
+    /// Moves on to `commit`. `changed` has the hash of each key changed or moved since the last.
+    pub fn advance(&self, commit: u64, changed: &[u64]) {
+        self.commit.store(NO_COMMIT, Ordering::Relaxed);
+        let Ok(mut places) = self.places.write() else { return };
+        for key_hash in changed {
+            places.in_packs[*key_hash as usize % SHARDS].remove(key_hash);
+        }
+        places.in_leaves.clear();
+        places.commit = commit;
+        drop(places);
+        self.commit.store(commit, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn place(number: u64, stays: bool) -> (u64, Place) {
+        let key_hash = xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes());
+        (key_hash, Place { frame: Span::at(number * 100, 100), stays })
+    }
+
+    #[test]
+    fn a_commit_keeps_only_the_packed_values_that_it_left_alone() {
+        let (index, found) = (Index::new(), [place(1, true), place(2, true), place(3, false)]);
+        index.advance(7, &[]);
+        index.insert(7, &found);
+        index.advance(8, &[found[1].0]);
+        index.insert(7, &found);
+
+        assert!(index.of_commit(7).is_none());
+        let places = index.of_commit(8).unwrap();
+        assert_eq!(found.map(|(hash, _)| places.get(hash)), [Some(found[0].1.frame), None, None]);
+    }
+
+    #[test]
+    fn a_scan_of_a_huge_table_leaves_the_index_within_its_bounds() {
+        let index = Index::new();
+        index.advance(1, &[]);
+        (0..3_000_000).for_each(|number| index.insert(1, &[place(number, number % 8 != 0)]));
+
+        let places = index.of_commit(1).unwrap();
+        assert!(places.in_packs.iter().all(|shard| shard.capacity() < 32_768));
+        assert!(places.in_leaves.len() <= LEAF_PLACES_MAX);
+    }
+}

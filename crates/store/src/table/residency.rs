@@ -1,0 +1,136 @@
+//! Finds out whether a read would wait for the disk, and waits for it on another thread.
+//!
+//! Touching a page of the memory map that isn't in the kernel's cache stops the thread. `mincore`
+//! says so beforehand, but costs a system call. So while all is cached, only one key in 32 is
+//! checked. One miss makes every key be checked, until many in a row have been found cached.
+//!
+//! So a thread may still wait: for a few dozen reads when the cache first goes cold, and for a page
+//! that is evicted between the check and the read.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::format::Frame;
+use super::pages::{Pages, Span};
+use super::view::View;
+use crate::DiskError;
+
+/// Guessed: it adds about a tenth of a system call to a key.
+const SAMPLE_INTERVAL_KEYS: u64 = 32;
+/// Derived: checks go on while more than about one key in 10,000 misses.
+const CHECKED_KEYS_AFTER_A_MISS: u64 = 1 << 16;
+/// Values this close are asked for in one piece. Guessed: a disk reads this in the time of a seek.
+const GAP_BYTES_MAX: u64 = 32 << 10;
+/// Each round loads one more level of two searches, for a pair and for its pack, and then values.
+const FETCH_ROUNDS_MAX: usize = 12;
+
+/// Decides which keys to check.
+#[derive(Default)]
+pub(super) struct Residency {
+    keys_read: AtomicU64,
+    checks_all_until: AtomicU64,
+}
+
+impl Residency {
+    /// How many to check of a batch of `count` keys, which are about to be read.
+    pub fn keys_to_check(&self, count: usize) -> usize {
+        let before = self.keys_read.fetch_add(count as u64, Ordering::Relaxed);
+        if before < self.checks_all_until.load(Ordering::Relaxed) {
+            return count;
+        }
+        usize::from(before % SAMPLE_INTERVAL_KEYS + count as u64 >= SAMPLE_INTERVAL_KEYS)
+    }
+
+    /// Whether reading these keys would wait for the disk.
+    pub fn would_wait(
+        &self,
+        view: &View,
+        keys: &[Vec<u8>],
+        bytes_max: usize,
+    ) -> Result<bool, DiskError> {
+        let misses = !uncached(view, keys.iter().map(Vec::as_slice), bytes_max)?.is_empty();
+        if misses {
+            let until = self.keys_read.load(Ordering::Relaxed) + CHECKED_KEYS_AFTER_A_MISS;
+            self.checks_all_until.store(until, Ordering::Relaxed);
+        }
+        Ok(misses)
+    }
+}
+
+/// Returns once what a read of these keys needs is in the cache. It asks for all that it can at
+/// once, so that the disk works on them together.
+pub(super) fn fetch(view: &View, keys: &[&[u8]], bytes_max: usize) -> Result<(), DiskError> {
+    for _ in 0..FETCH_ROUNDS_MAX {
+        let spans = uncached(view, keys.iter().copied(), bytes_max)?;
+        if spans.is_empty() {
+            break;
+        }
+        extents(&spans).for_each(|(extent, _)| view.pages.read_ahead(extent));
+        spans.iter().try_for_each(|&span| view.pages.touch(span))?;
+    }
+    Ok(())
+}
+
+/// What a read of these keys would wait for first, in the file's order: pages of the tree, and the
+/// frames of those keys whose search needs no more of it.
+fn uncached<'k>(
+    view: &View,
+    keys: impl Iterator<Item = &'k [u8]>,
+    bytes_max: usize,
+) -> Result<Vec<Span>, DiskError> {
+    let (mut frames, mut spans) = locate_if_cached(view, keys, bytes_max)?;
+    frames.sort_unstable_by_key(|frame| frame.start);
+    for (extent, frames) in extents(&frames) {
+        let cached = view.pages.cached_pages(extent);
+        let first_page = Pages::numbers(extent).start;
+        let is_cached = |frame: &Span| Pages::numbers(*frame).all(|it| cached[it - first_page]);
+        spans.extend(frames.iter().filter(|frame| !is_cached(frame)));
+    }
+    spans.sort_unstable_by_key(|span| span.start);
+    Ok(spans)
+}
+
+/// The frames of the keys that can be located without the disk, up to `bytes_max`, and the pages of
+/// the tree at which the other keys' searches stop.
+fn locate_if_cached<'k>(
+    view: &View,
+    keys: impl Iterator<Item = &'k [u8]>,
+    mut bytes_max: usize,
+) -> Result<(Vec<Span>, Vec<Span>), DiskError> {
+    let (keys, key_hashes): (Vec<_>, Vec<_>) = keys.map(|key| (key, xxh3_64(key))).unzip();
+    let (mut frames, mut pages, mut searched) = (Vec::new(), Vec::new(), Vec::new());
+    let mut known = FxHashMap::default();
+    let mut is_cached = |page: Span| {
+        *known.entry(page.start).or_insert_with(|| {
+            let is_cached = !view.pages.cached_pages(page).contains(&false);
+            pages.extend((!is_cached).then_some(page));
+            is_cached
+        })
+    };
+    for ((key, &key_hash), mut frame) in keys.iter().zip(&key_hashes).zip(view.indexed(&key_hashes))
+    {
+        if frame.is_none()
+            && view.is_search_cached(key, key_hash, &mut is_cached)?
+            && let Some(place) = view.locate(key, key_hash)?
+        {
+            searched.push((key_hash, place));
+            frame = Some(place.frame);
+        }
+        frames.extend(frame);
+        let value_bytes = frame.map_or(0, Span::bytes).saturating_sub(Frame::bytes(key.len(), 0));
+        let Some(left) = bytes_max.checked_sub(value_bytes) else { break };
+        bytes_max = left;
+    }
+    view.remember(&searched);
+    Ok((frames, pages))
+}
+
+/// Joins sorted spans that are close.
+fn extents(spans: &[Span]) -> impl Iterator<Item = (Span, &[Span])> {
+    spans.chunk_by(|left, right| right.start <= left.end + GAP_BYTES_MAX).map(|spans| {
+        let end = spans.iter().map(|span| span.end).max().unwrap_or(0);
+        (Span { start: spans[0].start, end }, spans)
+    })
+}
