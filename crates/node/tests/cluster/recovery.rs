@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_router::{Found, Want};
+use huddle_router::{Change, Found, Options, Want, Written};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::{Effect, Order};
-use huddle_wire::{CellId, CellStage, Group, RequestId, ServerId, Settings};
+use huddle_wire::recovery::RecoveryStep;
+use huddle_wire::{CellId, CellStage, Group, KeyHash, RequestId, ServerId, Settings};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -81,7 +82,7 @@ fn recover_and_refill(shop: &mut Shop) -> BTreeSet<u32> {
     let kept = surviving(shop);
     assert!(called_absent.is_disjoint(&kept), "an item that survived was called absent");
     shop.forget(ITEMS.filter(|item| !kept.contains(item)));
-    shop.restart_router(Default::default());
+    shop.restart_router(Options { hint_bytes_max: 0, ..Options::default() });
     shop.read(ITEMS);
 
     shop.write(ITEMS);
@@ -113,6 +114,34 @@ fn a_lost_cell_is_written_off_and_only_the_items_that_it_owned_are_gone() {
     order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap();
     let kept = recover_and_refill(&mut shop);
     assert!(ITEMS.zip(owners).all(|(item, owner)| kept.contains(&item) == (owner != CellId(1))));
+}
+
+#[test]
+fn a_large_directory_is_rebuilt_in_parts_once_its_new_home_has_room() {
+    let mut shop = Shop::open_with(9, 9, Settings { capacity_bytes: 1 << 20, ..hashed() });
+    let many = 1000..11_000;
+    for first in many.clone().step_by(2000) {
+        shop.write(first..first + 2000);
+        shop.gather(first..first + 2000, CellId(2));
+    }
+    shop.settle();
+    lose(&mut shop, CellId(1));
+    shop.run(seconds(11));
+    let map = shop.map();
+    for cell in [CellId(0), CellId(2)] {
+        let keys = (20_000..).map(key).filter(|key| map.home(KeyHash::of(key)) == cell);
+        let sets = keys.take(1100).map(|key| Change::set(key, vec![7; 1000]));
+        assert!(shop.try_change(sets.collect()).contains(&Written::Full));
+    }
+
+    order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap();
+    shop.run(seconds(30));
+    assert_eq!(shop.map().losses.step, Some(RecoveryStep::Rebuild));
+
+    order(&mut shop, Order::SetCapacity(2 << 20)).unwrap();
+    shop.wait_until("the recovery is over", |cluster| cluster.map().losses.step.is_none());
+    shop.restart_router(Options { hint_bytes_max: 0, ..Options::default() });
+    shop.read(many);
 }
 
 #[test]
