@@ -42,11 +42,12 @@ struct Audit {
     last_value: AtomicU64,
     stopped: AtomicBool,
     history: History,
+    commands: clients::Commands,
     findings: Findings,
 }
 
 impl Audit {
-    fn new(seed: u64, gateways: Vec<String>, password: Option<Vec<u8>>) -> Self {
+    fn new(seed: u64, gateways: Vec<String>, password: Option<Vec<u8>>, is_ours: bool) -> Self {
         Self {
             seed,
             prefix: format!("audit-{:08x}", fresh_number() as u32),
@@ -56,6 +57,7 @@ impl Audit {
             last_value: AtomicU64::new(0),
             stopped: AtomicBool::new(false),
             history: History::default(),
+            commands: clients::Commands::new(is_ours),
             findings: Findings::default(),
         }
     }
@@ -104,10 +106,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let span = Duration::from_secs(args.seconds);
     let (audit, mut lab) = if args.gateways.is_empty() {
         let lab = Lab::start(&args.lab).context("can't start a cluster")?;
-        (Audit::new(seed, lab.gateways(), None), Some(lab))
+        (Audit::new(seed, lab.gateways(), None, true), Some(lab))
     } else {
         let password = args.password_file.as_deref().map(huddle_net::read_password).transpose()?;
-        (Audit::new(seed, args.gateways.clone(), password.map(|password| password.to_vec())), None)
+        (
+            Audit::new(
+                seed,
+                args.gateways.clone(),
+                password.map(|password| password.to_vec()),
+                false,
+            ),
+            None,
+        )
     };
     status::Status::ask(&mut clients::Session::new(&audit, 0))
         .context("can't get the cluster's status")?;
@@ -127,6 +137,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let last_reads_from = audit.now_micros();
     let held_bytes = clients::read_everything(&audit);
     limits::check_accounting(&audit, &held_bytes);
+    audit.commands.check(&audit);
     audit.history.check(last_reads_from, &audit.findings);
 
     let report = audit.findings.take_report(seed);

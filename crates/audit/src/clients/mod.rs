@@ -3,6 +3,7 @@
 //! A set is used for a while and then gives way to a fresh one. That keeps placement learning, and
 //! each key's history short enough to search. Old sets are read now and then, and at last deleted.
 
+mod commands;
 mod session;
 mod watcher;
 
@@ -16,6 +17,7 @@ use huddle_history::Condition;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, rngs::SmallRng};
 
+pub use self::commands::Commands;
 pub use self::session::{Answer, Session, Word};
 use crate::Audit;
 use crate::keys::{Family, Key, Set};
@@ -67,6 +69,10 @@ impl<'a> Load<'a> {
         for (number, observer) in (0..WATCHERS).zip(observer.into_iter().cycle()) {
             scope.spawn(move || watcher::watch(self.audit, observer, number));
         }
+        for number in 0..commands::CLIENTS {
+            scope.spawn(move || self.repeat_commands("mixed client", number, Commands::act));
+        }
+        scope.spawn(|| self.repeat_commands("scanner", 0, Commands::survey));
         scope.spawn(|| self.fill_and_empty());
         scope.spawn(|| self.repeat("sweeper", 0, |session, _| self.delete_a_retired_set(session)));
     }
@@ -76,9 +82,30 @@ impl<'a> Load<'a> {
         (0..PLACES).flat_map(|place| self.shared_set(place, 0).keys()).collect()
     }
 
-    fn repeat(&self, role: &str, number: u32, mut step: impl FnMut(&mut Session, &mut SmallRng)) {
-        let (mut session, mut random) =
-            (Session::new(self.audit, number as usize), self.audit.random(role, number));
+    fn repeat(&self, role: &str, number: u32, step: impl FnMut(&mut Session, &mut SmallRng)) {
+        self.repeat_in(0, role, number, step);
+    }
+
+    fn repeat_commands(
+        &self,
+        role: &str,
+        number: u32,
+        step: fn(&Commands, &Audit, &mut Session, &mut SmallRng),
+    ) {
+        self.repeat_in(commands::DATABASE, role, number, |session, random| {
+            step(&self.audit.commands, self.audit, session, random)
+        });
+    }
+
+    fn repeat_in(
+        &self,
+        database: u8,
+        role: &str,
+        number: u32,
+        mut step: impl FnMut(&mut Session, &mut SmallRng),
+    ) {
+        let mut session = Session::new(self.audit, number as usize).in_database(database);
+        let mut random = self.audit.random(role, number);
         while self.audit.is_running() {
             if random.random_ratio(1, 20) {
                 session.use_gateway(random.random_range(0..self.audit.gateways.len()));

@@ -20,6 +20,7 @@ pub struct Session<'a> {
     audit: &'a Audit,
     /// The gateway to try first. Each failure moves on to the next.
     gateway: usize,
+    database: u8,
     connections: BTreeMap<usize, redis::Connection>,
 }
 
@@ -46,7 +47,16 @@ pub enum Answer {
 
 impl<'a> Session<'a> {
     pub fn new(audit: &'a Audit, gateway: usize) -> Self {
-        Self { audit, gateway: gateway % audit.gateways.len(), connections: BTreeMap::new() }
+        Self {
+            audit,
+            gateway: gateway % audit.gateways.len(),
+            database: 0,
+            connections: BTreeMap::new(),
+        }
+    }
+
+    pub fn in_database(self, database: u8) -> Self {
+        Self { database, ..self }
     }
 
     pub fn use_gateway(&mut self, gateway: usize) {
@@ -55,7 +65,29 @@ impl<'a> Session<'a> {
 
     /// Sends one command, without recording it.
     pub fn call(&mut self, words: &[impl AsRef<[u8]>]) -> RedisResult<Value> {
-        let result = self.connection().and_then(|connection| exchange(connection, words));
+        self.talk(|connection| exchange(connection, words))
+    }
+
+    /// Sends commands together, and then takes their replies, without recording them.
+    pub fn pipeline(&mut self, lines: &[Vec<String>]) -> RedisResult<Vec<Value>> {
+        let packed =
+            lines.iter().flat_map(|words| redis::Cmd::new().arg(words).get_packed_command());
+        self.talk(|connection| {
+            connection.send_packed_command(&packed.collect::<Vec<_>>())?;
+            lines.iter().map(|_| connection.recv_response()).collect()
+        })
+    }
+
+    /// Connects if need be. A write that never had a connection needn't be recorded as unknown.
+    pub fn is_connected(&mut self) -> bool {
+        self.talk(|_| Ok(())).is_ok()
+    }
+
+    fn talk<T>(
+        &mut self,
+        exchange: impl FnOnce(&mut redis::Connection) -> RedisResult<T>,
+    ) -> RedisResult<T> {
+        let result = self.connection().and_then(exchange);
         if result.is_err() {
             self.connections.remove(&self.gateway);
             self.use_gateway(self.gateway + 1);
@@ -73,6 +105,10 @@ impl<'a> Session<'a> {
             connection.set_write_timeout(Some(REPLY_TIMEOUT))?;
             if let Some(password) = &self.audit.password {
                 exchange(&mut connection, &[&b"AUTH"[..], password])?.extract_error()?;
+            }
+            if self.database != 0 {
+                exchange(&mut connection, &["SELECT", &self.database.to_string()])?
+                    .extract_error()?;
             }
             self.connections.insert(self.gateway, connection);
         }
@@ -213,10 +249,7 @@ impl<'a> Session<'a> {
     ) -> Named {
         let keys: Vec<_> = changes.iter().map(|&(key, _)| key).collect();
         let all = |word| keys.iter().map(|&key| (key, word)).collect::<Named>();
-        // A write that never had a connection needn't weaken the history as an unknown one.
-        if self.connection().is_err() {
-            self.use_gateway(self.gateway + 1);
-            std::thread::sleep(RECONNECT_PAUSE);
+        if !self.is_connected() {
             return all(Word::Unavailable);
         }
         let start = self.audit.now_micros();

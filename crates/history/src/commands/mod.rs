@@ -60,6 +60,7 @@ pub enum Command {
         get: bool,
     },
     Del,
+    Flushdb,
     Getdel,
     Getex(Lifetime),
     Pexpireat(i64, ExpireOption),
