@@ -93,3 +93,50 @@ fn with_the_coordinator_and_a_cell_down_errors_are_exact_and_moves_dont_fall() {
     assert!(status.servers.iter().all(|server| server.cell != Some(down) || !server.up));
     cluster.signal(Process::Server(paused.0), Signal::CONT);
 }
+
+#[test]
+fn databases_are_scanned_counted_and_flushed_apart_wherever_their_items_are() {
+    let (cluster, runtime) = (TestCluster::start(6), Runtime::new().unwrap());
+    let first = connect(&cluster, &runtime, RouterOptions::default());
+    let ninth = first.database(Database::new(9).unwrap());
+    let (mut keys, _) = (
+        fill(&first, &runtime, 3000, &"first".into()),
+        fill(&ninth, &runtime, 40, &"ninth".into()),
+    );
+    wait_until("the ninth's have moved", || {
+        let _ = runtime.block_on(ninth.move_to(CellId(1), keys[..40].to_vec()));
+        let cells = runtime.block_on(ninth.locate(keys[..40].to_vec()));
+        cells.is_ok_and(|cells| cells.values == [CellId(1); 40])
+    });
+    let scan = |client: &Client, options: ScanOptions| {
+        let mut all = ScanPage::default();
+        loop {
+            let page =
+                eventually("a page", || runtime.block_on(client.scan(all.cursor, &options)).ok());
+            all.keys.extend(page.keys);
+            all.cursor = page.cursor;
+            if all.cursor == 0 {
+                all.keys.sort();
+                return all.keys;
+            }
+        }
+    };
+    let count =
+        |client: &Client| eventually("a count", || runtime.block_on(client.key_count()).ok());
+    let pattern = Some(Bytes::from([&keys[3][..], b"?"].concat()));
+    assert_eq!(scan(&ninth, ScanOptions { pattern, count: 7, kind: None }), keys[30..40]);
+    assert!(
+        scan(&ninth, ScanOptions { kind: Some(Kind::Hash), ..ScanOptions::default() }).is_empty()
+    );
+    assert_eq!((count(&first), count(&ninth)), (3000, 40));
+
+    // Their homes keep pointers to them for a while yet.
+    eventually("it is flushed", || runtime.block_on(ninth.flush_database()).ok());
+    assert_eq!(count(&ninth), 0);
+    keys.sort();
+    assert_eq!(scan(&first, ScanOptions::default()), keys);
+    eventually("all is flushed", || runtime.block_on(ninth.flush_all()).ok());
+    wait_until("nothing is counted", || {
+        runtime.block_on(first.key_counts()) == Ok([KeyCount::default(); DATABASES])
+    });
+}
