@@ -1,4 +1,4 @@
-//! Checks every interleaving of moves, writes, deletes and a handover, for one key on three cells.
+//! Checks every interleaving of moves, writes, expiries and a handover, for one key on three cells.
 //!
 //! The cells are the production [`State`], so only the leaders and the network are modelled. A
 //! message is never used up, which covers loss, repeats and any order. A leader remembers nothing
@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use huddle_store::{Snapshot, Table, Ticket, Visitor};
 use huddle_wire::data::{Condition, Edit, Outcome, Redirect, Write};
+use huddle_wire::item::{Deadline, Expiry, Operation};
 use huddle_wire::moves::{Cargo, Claim, Handover, OfferId, Verdict};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::policy::Mark;
@@ -18,12 +19,15 @@ use huddle_wire::{CellId, MoveId, Slot, SlotRange, UnixMillis};
 use stateright::{Checker, Model, Property};
 
 use super::{Applied, Command, ItemKey, Record, State, Step, Whereabouts, settled_pointer};
-use crate::item::Stored;
+use crate::item::{Stored, is_placeholder};
 
 const KEY: &[u8] = b"k";
 const CELLS: [CellId; 3] = [CellId(0), CellId(1), CellId(2)];
 const SLOTS: SlotRange = SlotRange { first: Slot(0), last: Slot(u16::MAX) };
 const ROOM_BYTES: u64 = 1 << 20;
+const EXPIRES_AT: UnixMillis = UnixMillis(1);
+/// Times at which an item has expired, and at which its placeholder has too.
+const LATER: [UnixMillis; 2] = [UnixMillis(2), UnixMillis(1 << 40)];
 
 #[derive(Clone, Copy, Default)]
 struct Bounds {
@@ -33,6 +37,8 @@ struct Bounds {
     handovers: u8,
     /// How many more offers may be staged than were made.
     repeats: u8,
+    /// Whether each value has an expiry, which a leader may find to have passed at any time.
+    expires: bool,
     bug: Option<Bug>,
 }
 
@@ -83,9 +89,8 @@ impl Cluster {
         match (self.apply(cell, command.clone()), command) {
             (Applied::Steps(mut steps), _) => self.follow_up(cell, steps.remove(0)),
             (Applied::Written(outcomes), Command::Write { writes, .. }) => {
-                if matches!(outcomes[0], Outcome::Applied { .. }) {
-                    let Edit::Replace { value, .. } = &writes[0].edit else { unreachable!() };
-                    self.latest = value.as_ref().map(|value| value[0]);
+                if matches!(outcomes[0], Outcome::Applied { .. } | Outcome::Ran(_)) {
+                    self.latest = value_after(&writes[0].edit);
                     self.writes += 1;
                 }
             }
@@ -166,7 +171,8 @@ impl Cluster {
         let (state, table) = self.state(cell);
         match state.find(table, ItemKey::new(KEY), proof) {
             Whereabouts::Owned(item) | Whereabouts::Released(_, item) => {
-                Ok(item.value.map(|value| Stored::parse(value).payload[0]))
+                let value = item.value.filter(|value| !is_placeholder(value));
+                Ok(value.map(|value| Stored::parse(value).payload[0]))
             }
             Whereabouts::Absent => Ok(None),
             Whereabouts::Elsewhere(redirect) => Err(redirect),
@@ -240,7 +246,7 @@ impl Model for Bounds {
             let capacity = super::Capacity { serial: 0, bytes: ROOM_BYTES };
             cluster.run(cell, Command::Found { slots, capacity });
         }
-        cluster.run(CELLS[0], write(Some(0), None));
+        cluster.run(CELLS[0], self.set(0, None));
         vec![Cluster { writes: 0, ..cluster }]
     }
 
@@ -258,8 +264,14 @@ impl Model for Bounds {
             let mut propose =
                 |command: Command| actions.push(Action::Apply(cell, command.encode()));
             for proof in cluster.proofs_for(cell).filter(|_| cluster.writes < self.writes) {
-                propose(write(Some(cluster.writes + 1), proof));
-                propose(write(None, proof));
+                propose(self.set(cluster.writes + 1, proof));
+                if self.expires {
+                    LATER
+                        .into_iter()
+                        .for_each(|time| propose(write(Edit::Run(Vec::new()), proof, time)));
+                } else {
+                    propose(write(replace(None), proof, UnixMillis(0)));
+                }
             }
             for (&id, open) in &state.outgoing {
                 let home_knows = state.slots.is_home(Slot(0))
@@ -293,6 +305,10 @@ impl Model for Bounds {
             Property::always("one owner", |_, it: &Cluster| it.has_one_owner()),
             Property::always("found from home", |_, it: &Cluster| it.is_found_from_home()),
             Property::always("nothing left", |_, it: &Cluster| it.leaves_nothing_behind()),
+            Property::always("counted", |bounds: &Self, it: &Cluster| {
+                let is_true = |(state, table): (State, &Pairs)| state.census_is_true(table);
+                !bounds.expires || CELLS.into_iter().all(|cell| is_true(it.state(cell)))
+            }),
             Property::sometimes("its hardest case", |bounds: &Self, it: &Cluster| {
                 match (bounds.handovers, bounds.writes) {
                     (0, 2..) => it.was_recreated_after_a_move(),
@@ -304,11 +320,32 @@ impl Model for Bounds {
     }
 }
 
-fn write(value: Option<u8>, proof: Option<MoveId>) -> Command {
-    let (key, value) = (Bytes::from_static(KEY), value.map(|value| vec![value].into()));
-    let writes =
-        vec![Write { key, proof, edit: Edit::Replace { value, condition: Condition::Always } }];
-    Command::Write { writes, room_bytes: ROOM_BYTES, wall_time: UnixMillis(0) }
+impl Bounds {
+    fn set(&self, value: u8, proof: Option<MoveId>) -> Command {
+        let expiring = Operation::set(vec![value], Expiry::Set(Deadline::At(EXPIRES_AT)));
+        let edit = if self.expires { Edit::Run(vec![expiring]) } else { replace(Some(value)) };
+        write(edit, proof, UnixMillis(0))
+    }
+}
+
+fn replace(value: Option<u8>) -> Edit {
+    Edit::Replace { value: value.map(|value| vec![value].into()), condition: Condition::Always }
+}
+
+fn write(edit: Edit, proof: Option<MoveId>, wall_time: UnixMillis) -> Command {
+    let writes = vec![Write { key: Bytes::from_static(KEY), proof, edit }];
+    Command::Write { writes, room_bytes: ROOM_BYTES, wall_time }
+}
+
+/// What the key holds after one of those edits. A run of no operations expires it.
+fn value_after(edit: &Edit) -> Option<u8> {
+    match edit {
+        Edit::Replace { value, .. } => value.as_ref().map(|value| value[0]),
+        Edit::Run(operations) => match operations.first()? {
+            Operation::Set { value, .. } => Some(value[0]),
+            other => unreachable!("{other:?} is never proposed"),
+        },
+    }
 }
 
 fn explore(bounds: Bounds) -> impl Checker<Bounds> {
@@ -326,6 +363,13 @@ fn a_key_is_written_deleted_and_recreated_while_it_moves() {
 #[test]
 fn an_offer_is_staged_again_after_its_item_has_moved_on() {
     explore(Bounds { moves: 2, writes: 1, repeats: 1, ..Bounds::default() }).assert_properties();
+}
+
+#[test]
+fn a_key_expires_and_is_written_again_while_it_moves_and_its_slot_changes_hands() {
+    let bounds = Bounds { expires: true, ..Bounds::default() };
+    explore(Bounds { moves: 2, writes: 2, ..bounds }).assert_properties();
+    explore(Bounds { moves: 1, writes: 2, handovers: 1, ..bounds }).assert_properties();
 }
 
 #[test]
