@@ -28,6 +28,8 @@ pub struct Disks {
     /// The capacity in force, as far as is known.
     capacity_bytes: u64,
     trust_own_disk: bool,
+    /// The groups whose disk was deleted in this life. Their next must start empty, whatever is kept.
+    deleted: BTreeSet<Group>,
     /// The groups whose open disk replaces a kept one, and has not caught up.
     catching_up: BTreeSet<Group>,
     /// Told whenever a disk makes progress.
@@ -42,6 +44,7 @@ impl Disks {
             folder,
             capacity_bytes: config.settings.capacity_bytes,
             trust_own_disk: config.trust_own_disk,
+            deleted: BTreeSet::new(),
             catching_up: BTreeSet::new(),
             wake,
             published,
@@ -59,7 +62,7 @@ impl Disks {
         };
         if huddle_store::has_kept_disk(&options.folder)? {
             self.catching_up.insert(group);
-            if self.trust_own_disk {
+            if self.trust_own_disk && !self.deleted.contains(&group) {
                 drop(disk);
                 salvage(group, options)?;
                 disk = huddle_store::open(options.clone())?;
@@ -123,6 +126,7 @@ impl Storage for Disks {
     fn discard(&mut self, group: Group) {
         self.published.store(None);
         tracing::info!(?group, "deleting the disk of a seat that this server no longer has");
+        self.deleted.insert(group);
         huddle_store::delete(&self.folder.disk_path(group)).unwrap_or_else(|error| stop(error));
     }
 
