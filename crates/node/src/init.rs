@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use huddle_wire::control::Control;
 use huddle_wire::founding::{Affiliation, ClusterId, FoundingStatus};
+use huddle_wire::planted::{self, Bug};
 use huddle_wire::{ServerId, probe};
 
 /// How long an empty host must have run before it is founded. Derived: a coordinator greets a
@@ -65,6 +66,8 @@ pub enum Obstacle {
 /// Decides from what servers have just said, with at most one status for each. `new_id` is random,
 /// and is used only if no host has an id.
 pub fn next_step(statuses: &[FoundingStatus], new_id: ClusterId, listen_time: Duration) -> Step {
+    let listen_time =
+        if planted::is_on(Bug::InitWithoutListening) { Duration::ZERO } else { listen_time };
     decide(statuses, new_id, listen_time).unwrap_or_else(|step| step)
 }
 

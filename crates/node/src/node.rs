@@ -196,10 +196,11 @@ impl Node {
     /// Takes a router's or an operator's message from the peer port.
     pub fn handle_control(&mut self, now: Time, connection: ConnectionId, control: Control) {
         let notice = match control {
-            Control::GetMap { known_version } => {
-                let map = self.map().filter(|_| self.membership.identity.may_invite());
-                map.filter(|map| map.version > known_version).cloned().map(Notice::Map)
-            }
+            Control::GetMap { known_version } => self
+                .map_for_routers()
+                .filter(|map| map.version > known_version)
+                .cloned()
+                .map(Notice::Map),
             Control::GetFoundingStatus => {
                 Some(Notice::FoundingStatus(self.founding_status(now).into()))
             }
@@ -327,6 +328,11 @@ impl Node {
     /// Its map, if it has one yet.
     pub fn map(&self) -> Option<&Arc<Map>> {
         self.membership.map()
+    }
+
+    /// The same, once another member has shown that this server's folder isn't a stray one.
+    pub fn map_for_routers(&self) -> Option<&Arc<Map>> {
+        self.map().filter(|_| self.membership.identity.may_invite())
     }
 
     /// Its replica of a cell, if it has a seat in one.

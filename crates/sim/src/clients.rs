@@ -236,7 +236,8 @@ impl World {
     }
 
     /// With the cluster at rest, every router must reach every key.
-    pub fn read_everything(&mut self) -> Checked {
+    /// Reads every key through every router. Keys may be unreachable.
+    pub fn try_reading_everything(&mut self) -> Checked {
         self.clients.keys_unreachable = 0;
         for router in 0..self.routers.len() {
             self.read(router, (0..self.clients.keys.len()).collect(), Want::Values)?;
@@ -246,6 +247,11 @@ impl World {
                 self.run_for(100 * MILLISECOND)?;
             }
         }
+        Ok(())
+    }
+
+    pub fn read_everything(&mut self) -> Checked {
+        self.try_reading_everything()?;
         let is_whole = self.clients.is_idle() && self.clients.keys_unreachable == 0;
         ensure(is_whole, Promise::Rest, || "some keys can't be read with everything up".into())
     }

@@ -1,7 +1,6 @@
 //! What goes wrong. Any number of faults may overlap, except that a Raft group never has two bad
 //! disks at once: that is the limit of the promises.
 
-use huddle_store::memory::MemoryDisk;
 use huddle_wire::{CellStage, Group, ServerId, probe};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -27,13 +26,17 @@ pub(crate) enum Fault {
     StallDisk,
     WipeDisk,
     RestoreBackup,
+    /// A server starts on its folder from an earlier cluster.
+    ForeignDisk,
+    /// An operator runs `init` again.
+    InitAgain,
     CrashRouter,
     PauseRouter,
     ResetConnections,
 }
 
 impl Fault {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 14] = [
         Self::Crash,
         Self::Blackout,
         Self::Restart,
@@ -43,13 +46,15 @@ impl Fault {
         Self::StallDisk,
         Self::WipeDisk,
         Self::RestoreBackup,
+        Self::ForeignDisk,
+        Self::InitAgain,
         Self::CrashRouter,
         Self::PauseRouter,
         Self::ResetConnections,
     ];
 
     pub fn spoils_disk(self) -> bool {
-        matches!(self, Self::WipeDisk | Self::RestoreBackup)
+        matches!(self, Self::WipeDisk | Self::RestoreBackup | Self::ForeignDisk)
     }
 }
 
@@ -74,10 +79,10 @@ impl World {
             Fault::Isolate => self.isolate(server, until),
             Fault::CutLinks => self.cut_links(until),
             Fault::StallDisk => self.servers[server].disk_stalled_until = until,
-            Fault::WipeDisk => self.spoil_disk(server, Backup::default(), span),
-            Fault::RestoreBackup => {
-                self.spoil_disk(server, self.servers[server].backup.clone(), span)
-            }
+            Fault::WipeDisk => self.restore(server, Backup::default(), span),
+            Fault::RestoreBackup => self.restore(server, self.servers[server].backup.clone(), span),
+            Fault::ForeignDisk => self.misplace_folder(server, span),
+            Fault::InitAgain => self.run_init_by_mistake(),
             Fault::CrashRouter => self.crash_router(router),
             Fault::PauseRouter => self.routers[router].paused_until = until,
             Fault::ResetConnections => {
@@ -149,21 +154,29 @@ impl World {
     }
 
     fn take_a_backup(&mut self) {
-        for server in &mut self.servers {
-            if self.random.random_bool(0.4) {
-                let folder = server.folder.borrow();
-                let images = folder.disks.iter().map(|(&group, disk)| (group, disk.image()));
-                server.backup = Backup {
-                    affiliation: folder.affiliation,
-                    images: images.collect(),
-                    map: folder.map.clone(),
-                };
+        for server in 0..self.servers.len() {
+            if self.random.random_bool(0.4) && !self.is_foreign(server) {
+                let host = &mut self.servers[server];
+                host.backup = host.folder.borrow().backup();
             }
         }
     }
 
-    fn spoil_disk(&mut self, server: usize, backup: Backup, down_for: Micros) {
-        let Some(map) = self.newest_map() else { return };
+    fn restore(&mut self, server: usize, backup: Backup, down_for: Micros) {
+        let name = if backup.images.is_empty() { "sim: an empty disk" } else { "sim: an old disk" };
+        if self.spoil_disk(server, backup, down_for).is_some() {
+            probe::hit(name);
+        }
+    }
+
+    /// Replaces a server's folder, if its groups' other disks are sound, and returns the old one.
+    pub fn spoil_disk(
+        &mut self,
+        server: usize,
+        backup: Backup,
+        down_for: Micros,
+    ) -> Option<Folder> {
+        let map = self.newest_map().filter(|_| !self.is_foreign(server))?;
         let me = ServerId(server as u32);
         let cells = map.live_cells().map(|(cell, entry)| (Group::Cell(cell), entry.seats));
         let groups = cells.chain([(Group::Coordinator, map.coordinator)]);
@@ -181,26 +194,16 @@ impl World {
         let hosts = map.coordinator.servers;
         let is_second = hosts.contains(&me) && hosts.iter().any(|it| *it != me && is_leaving(it));
         if is_second || !mates.iter().all(|mate| self.checks.sound_disks.contains(mate)) {
-            return;
+            return None;
         }
-        probe::hit(if backup.images.is_empty() {
-            "sim: an empty disk"
-        } else {
-            "sim: an old disk"
-        });
         self.checks.sound_disks.retain(|&(at, _)| at != server);
         self.crash_server(server, down_for);
-        let disks = backup.images.into_iter().map(|(group, image)| {
-            let disk = MemoryDisk::new();
-            disk.restore(image);
-            (group, disk)
-        });
-        *self.servers[server].folder.borrow_mut() =
-            Folder { affiliation: backup.affiliation, disks: disks.collect(), map: backup.map };
+        let replaced = self.servers[server].folder.replace(backup.restore());
         // The worst time for it: a peer that is behind has only this server to vote with.
         if let Some(&(mate, _)) = mates.choose(&mut self.random).filter(|_| self.random.random()) {
             let until = self.now + self.fault_span();
             self.isolate(mate, until);
         }
+        Some(replaced)
     }
 }

@@ -10,6 +10,7 @@ mod checks;
 mod clients;
 mod commands;
 mod faults;
+mod foreign;
 mod founding;
 mod network;
 mod operator;
@@ -92,9 +93,10 @@ pub struct Options {
 
 /// Runs one seed.
 pub fn run(seed: u64, options: Options) -> Tally {
+    let mut world = world::World::new(seed, options.workload, options.trace);
+    world.foreign_folders = foreign::folders(world.scenario.founders);
     planted::plant(options.bug);
     probe::take();
-    let mut world = world::World::new(seed, options.workload, options.trace);
     world.has_reading_threads = options.reading_threads;
     let result = catch_unwind(AssertUnwindSafe(|| world.run())).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);

@@ -73,7 +73,8 @@ impl World {
 
     pub fn send_to_peer(&mut self, from: Sender, to: usize, message: PeerMessage) {
         let is_cut = self.is_cut(Process::Server(from.server.0 as usize), Process::Server(to));
-        if is_cut || self.mishap(self.scenario.loss_odds) {
+        // A foreign folder's map may name servers that don't exist.
+        if is_cut || to >= self.servers.len() || self.mishap(self.scenario.loss_odds) {
             return;
         }
         let repeat = self.mishap(self.scenario.repeat_odds).then(|| message.clone());

@@ -34,10 +34,14 @@ impl World {
         }
         // It gets its map from any server, however old that server's is.
         let asked = &self.servers[self.random.random_range(0..self.servers.len())];
-        let Some(map) = asked.node.as_ref().and_then(|node| node.map()).cloned() else {
+        let answer = asked.node.as_ref().and_then(|node| {
+            Some((node.affiliation().cluster_id()?, node.map_for_routers()?.clone()))
+        });
+        let Some((cluster_id, map)) = answer else {
             self.schedule_within(200 * MILLISECOND, Event::Start(Process::Router(router)));
             return Ok(());
         };
+        self.checks.identity.check_id("a router", cluster_id)?;
         let (id, options) = (RouterId(self.random.random()), self.scenario.routers[router].clone());
         let host = &mut self.routers[router];
         host.router = Some(Router::new(id, options, map, host.clock.read(self.now)));

@@ -44,6 +44,10 @@ pub(crate) struct Scenario {
     /// Whether spares take over seats. A new holder starts with an empty disk, and the promises
     /// cover one bad disk in a group at a time, so such a run spoils no others.
     pub replaces: bool,
+    /// Whether faults are aimed at the founding, before the storm.
+    pub has_troubled_founding: bool,
+    /// Whether the run ends with the three first hosts emptied at once.
+    pub empties_first_hosts: bool,
     /// Faults last 5 s at most, so some runs exclude a silent replica sooner than a server would.
     pub timing: Timing,
 }
@@ -80,6 +84,8 @@ impl Scenario {
             reshapes,
             replaces,
             timing: timing(random),
+            has_troubled_founding: random.random_bool(0.25),
+            empties_first_hosts: random.random_bool(0.08),
         }
     }
 }

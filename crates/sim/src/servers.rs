@@ -38,6 +38,24 @@ pub(crate) struct Backup {
     pub map: Option<Arc<Map>>,
 }
 
+impl Folder {
+    pub fn backup(&self) -> Backup {
+        let images = self.disks.iter().map(|(&group, disk)| (group, disk.image())).collect();
+        Backup { affiliation: self.affiliation, images, map: self.map.clone() }
+    }
+}
+
+impl Backup {
+    pub fn restore(self) -> Folder {
+        let disks = self.images.into_iter().map(|(group, image)| {
+            let disk = MemoryDisk::new();
+            disk.restore(image);
+            (group, disk)
+        });
+        Folder { affiliation: self.affiliation, disks: disks.collect(), map: self.map }
+    }
+}
+
 struct SharedFolder(Rc<RefCell<Folder>>);
 
 impl Storage for SharedFolder {
@@ -149,7 +167,7 @@ impl World {
                 Writes::default()
             });
         }
-        self.checks.durability.note_disks(server, &host.folder.borrow());
+        self.note_disks(server);
         // A killed process closes its connections. A machine that loses power says nothing.
         let closes = self.random.random();
         for link in 0..self.network.links.len() {
@@ -161,6 +179,12 @@ impl World {
         self.schedule_within(down_for, Event::Start(Process::Server(server)));
     }
 
+    fn note_disks(&mut self, server: usize) {
+        if !self.is_foreign(server) {
+            self.checks.durability.note_disks(server, &self.servers[server].folder.borrow());
+        }
+    }
+
     /// Gives a running server an input, lets it work, and checks what it did.
     pub fn step_server(&mut self, server: usize, input: impl FnOnce(&mut Node, Time)) -> Checked {
         let host = &mut self.servers[server];
@@ -168,6 +192,7 @@ impl World {
         if let Some(commands) = &self.commands {
             node.set_wall_clock(commands.wall_clocks.of(server, self.now, now));
         }
+        let affiliation_before = node.affiliation();
         input(node, now);
         // A real shell takes in several inputs before it lets the node work.
         if self.random.random_bool(0.05) {
@@ -178,10 +203,13 @@ impl World {
         node.advance(now);
         host.reading_threads.iter_mut().for_each(|threads| threads.publish(node));
         let outputs: Vec<_> = std::iter::from_fn(|| node.poll_output()).collect();
-        let sender = node.as_sender();
+        let (sender, affiliation) = (node.as_sender(), node.affiliation());
         let (timeout, may_exit) = (node.poll_timeout(), host.is_stopping && node.may_exit(now));
         let offered = outputs.iter().any(carries_offer).then_some(MoveEvent::Offer);
         let step_taken = self.check_server(server)?.or(offered);
+        if affiliation != affiliation_before && self.ambush_founding(server) {
+            return Ok(());
+        }
         let is_ambushed = step_taken.is_some() && self.mishap(self.scenario.ambush_odds);
         if !is_ambushed || self.random.random() {
             outputs.into_iter().for_each(|output| self.carry_out(sender, output));
@@ -271,7 +299,7 @@ impl World {
             let Writes { log, table } = disk.unsynced();
             disk.sync(Writes { log: some(log), table: some(table) });
         }
-        self.checks.durability.note_disks(server, &host.folder.borrow());
+        self.note_disks(server);
         self.nudge_server(server)
     }
 
@@ -302,7 +330,10 @@ impl World {
         }
         let Some(what) = self.network.links[link].to_server.pop_front() else { return Ok(()) };
         self.note(format_args!("router {router} -> server {server}: {what:?}"));
-        let (is_up, connection) = (self.servers[server].node.is_some(), ConnectionId(link as u64));
+        // A router's handshake names the cluster's id.
+        let cluster_id = self.servers[server].node.as_ref().map(|it| it.affiliation().cluster_id());
+        let is_up = cluster_id == Some(self.checks.identity.founded());
+        let connection = ConnectionId(link as u64);
         // Not after a pause: the reads that piled up meanwhile must meet the check of the lease.
         let is_behind = (self.now + server as Micros * SECOND / 7) % (2 * SECOND)
             < 40 * MILLISECOND
@@ -335,12 +366,14 @@ impl World {
 
     /// The newest map that any server has saved.
     pub fn newest_map(&self) -> Option<Arc<Map>> {
-        let maps = self.servers.iter().filter_map(|server| server.folder.borrow().map.clone());
+        let own = (0..self.servers.len()).filter(|&server| !self.is_foreign(server));
+        let maps = own.filter_map(|server| self.servers[server].folder.borrow().map.clone());
         maps.max_by_key(|map| map.version)
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = (usize, &Node)> {
-        self.servers.iter().enumerate().filter_map(|(at, server)| Some((at, server.node.as_ref()?)))
+        let own = self.servers.iter().enumerate().filter(|&(at, _)| !self.is_foreign(at));
+        own.filter_map(|(at, server)| Some((at, server.node.as_ref()?)))
     }
 }
 

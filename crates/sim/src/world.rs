@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
+use std::rc::Rc;
+use std::time::Duration;
 
+use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::founding::Sender;
 use huddle_wire::peer::PeerMessage;
@@ -14,10 +17,11 @@ use rustc_hash::FxBuildHasher;
 use crate::checks::{Checked, Checks, Promise, Violation};
 use crate::clients::Clients;
 use crate::commands::Commands;
+use crate::foreign::Misplaced;
 use crate::network::{Network, Process};
 use crate::routers::RouterHost;
 use crate::scenario::Scenario;
-use crate::servers::Server;
+use crate::servers::{Backup, Server};
 use crate::{Tally, Workload};
 
 /// True time, which no process can read.
@@ -69,7 +73,10 @@ pub(crate) enum Event {
     Wake(Process),
     Sync(usize),
     Start(Process),
-    Init,
+    /// A step of a run of `init` that has this listening time.
+    Init(Duration),
+    InitOrder(usize, Box<Control>),
+    MendFolder,
     Operation,
     /// A read of a key that has just been written or read, which is when a stale answer shows.
     Chase(usize),
@@ -93,6 +100,9 @@ pub(crate) struct World {
     pub tally: Tally,
     pub is_stormy: bool,
     pub has_reading_threads: bool,
+    pub is_founding_troubled: bool,
+    pub foreign_folders: Rc<[Backup]>,
+    pub misplaced: Option<Misplaced>,
     queue: BTreeMap<(Micros, u64), Event>,
     events_scheduled: u64,
     trace: bool,
@@ -121,6 +131,9 @@ impl World {
             tally: Tally::default(),
             is_stormy: true,
             has_reading_threads: false,
+            is_founding_troubled: false,
+            foreign_folders: Rc::default(),
+            misplaced: None,
             queue: BTreeMap::new(),
             events_scheduled: 0,
             random,
@@ -129,16 +142,20 @@ impl World {
         }
     }
 
-    pub fn run(&mut self) -> Checked {
+    pub fn run_storm(&mut self) -> Checked {
         self.note(format_args!("{:?}", self.scenario));
         for process in self.processes() {
             self.schedule_within(100 * MILLISECOND, Event::Start(process));
         }
-        self.schedule_within(100 * MILLISECOND, Event::Init);
+        self.begin_founding()?;
         for event in [Event::Operation, Event::OperatorMove, Event::OperatorOrder, Event::Fault] {
             self.schedule_within(2 * SECOND, event);
         }
-        self.run_for(self.scenario.storm)?;
+        self.run_for(self.scenario.storm)
+    }
+
+    pub fn run(&mut self) -> Checked {
+        self.run_storm()?;
         self.end_storm();
         self.come_to_rest()?;
         self.await_drains()?;
@@ -147,6 +164,9 @@ impl World {
             return self.conclude_commands();
         }
         self.read_everything()?;
+        if self.scenario.empties_first_hosts {
+            self.empty_first_hosts()?;
+        }
         self.check_histories()
     }
 
@@ -188,7 +208,12 @@ impl World {
             Event::Sync(server) => return self.sync_disk(server),
             Event::Start(Process::Server(server)) => return self.start_server(server),
             Event::Start(Process::Router(router)) => return self.start_router(router),
-            Event::Init => return self.step_init(),
+            Event::Init(listen_time) => return self.step_init(listen_time),
+            Event::InitOrder(host, order) => return self.deliver_order(host, *order),
+            Event::MendFolder => {
+                self.mend_folder();
+                return Ok(());
+            }
             _ if !self.is_stormy => return Ok(()),
             Event::Chase(key) => return self.chase(key),
             Event::CancelDrain(cell) => return self.give(Order::CancelDrain(cell)),

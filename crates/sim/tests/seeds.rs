@@ -20,6 +20,15 @@ fn every_promise_holds_and_the_rare_paths_run() {
     let others = [
         "sim: an empty disk",
         "sim: an old disk",
+        "sim: a foreign disk",
+        "sim: a crash on taking init's id",
+        "sim: a crash on becoming a member",
+        "sim: a host was emptied during the founding",
+        "sim: init was run again",
+        "sim: the first hosts were emptied",
+        "init: passed on the id that a host had",
+        "node: an empty server was invited",
+        "node: ignored a server of another cluster",
         "cell: a changed item stayed",
         "cell: a request for an offer that has ended was cancelled",
         "cell: a new leader resumed a staged move",
@@ -113,9 +122,8 @@ fn every_planted_bug_is_caught() {
             | Bug::IgnoreLeaseHolders
             | Bug::SkipRevocation => &[Promise::Latest],
             Bug::DropStagedOnTimeout | Bug::CancelBeforeVerdict => &[Promise::OneOwner],
-            Bug::VoteFromOldDisk | Bug::CountExcludedReplica | Bug::IgnoreClusterId => {
-                &[Promise::ComingBack]
-            }
+            Bug::VoteFromOldDisk | Bug::CountExcludedReplica => &[Promise::ComingBack],
+            Bug::IgnoreClusterId | Bug::InitWithoutListening => &[Promise::OneCluster],
             Bug::ReusePermitEarly => &[Promise::Budget],
             Bug::UncountedRedirect => &[Promise::Fanout],
             Bug::ExpireOnOwnClock | Bug::ScanSkipsPointers | Bug::RepeatUnknownWrite => {

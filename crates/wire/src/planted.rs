@@ -25,6 +25,8 @@ pub enum Bug {
     ReusePermitEarly,
     /// A server takes messages from servers of another cluster.
     IgnoreClusterId,
+    /// `init` founds a cluster without listening for calls from an existing one.
+    InitWithoutListening,
     /// A router answers "absent" for a key that it couldn't reach.
     OmitKey,
     /// A router leaves the servers that it was redirected to out of the fan-out.
@@ -55,7 +57,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 22] = [
         Self::AcknowledgeBeforeSync,
         Self::ReadOnExpiredLease,
         Self::ReleaseChangedItem,
@@ -63,6 +65,8 @@ impl Bug {
         Self::DropStagedOnTimeout,
         Self::VoteFromOldDisk,
         Self::ReusePermitEarly,
+        Self::IgnoreClusterId,
+        Self::InitWithoutListening,
         Self::OmitKey,
         Self::UncountedRedirect,
         Self::ReadPastPendingWrite,

@@ -156,6 +156,25 @@ fn replaced_first_hosts_that_come_back_empty_become_spares_even_if_init_is_run()
     shop.read(ITEMS);
 }
 
+/// Spares are called by nobody until the coordinator finds them silent.
+#[test]
+fn init_listens_for_long_enough_when_the_first_hosts_have_become_spares() {
+    let mut shop = Shop::open(6, 3);
+    for host in 0..3 {
+        shop.order(Order::Replace(ServerId(host))).unwrap();
+        shop.wait_until_ready();
+    }
+    let id = cluster_id(&mut shop, 3);
+    for attempt in 0..12 {
+        shop.run(seconds(5) + Duration::from_millis(310 * attempt));
+        assert!((0..3).all(|host| shop.node(host).cell().is_none()));
+        (0..3).for_each(|host| shop.wipe(host));
+        (0..3).for_each(|host| shop.start(host));
+        assert_eq!(run_init(&mut shop), Step::Done(id));
+        shop.wait_until_ready();
+    }
+}
+
 #[test]
 fn emptied_first_hosts_never_start_again_empty_even_if_init_is_run() {
     let mut shop = Shop::open(6, 3);

@@ -6,6 +6,7 @@
 mod drains;
 mod durability;
 mod fanout;
+mod identity;
 mod limits;
 mod ownership;
 mod rest;
@@ -36,6 +37,8 @@ pub enum Promise {
     Fanout,
     /// 6: replicas agree, and one that comes back has caught up before it takes part.
     ComingBack,
+    /// 6: a cluster is founded once, and shares nothing with another.
+    OneCluster,
     /// Once faults stop, every move ends, nothing has leaked, and every key can be read.
     Rest,
     /// No assertion in the code fails.
@@ -79,6 +82,7 @@ pub(crate) fn ensure(holds: bool, promise: Promise, detail: impl FnOnce() -> Str
 pub(crate) struct Checks {
     pub durability: durability::Durability,
     pub fanout: fanout::Observer,
+    pub identity: identity::Identity,
     /// The replicas that have caught up since their disk was last spoilt.
     pub sound_disks: BTreeSet<(usize, Group)>,
     ownership: ownership::Ownership,
@@ -90,6 +94,7 @@ impl Checks {
         Self {
             durability: durability::Durability::default(),
             fanout: fanout::Observer::default(),
+            identity: identity::Identity::default(),
             sound_disks: BTreeSet::new(),
             ownership: ownership::Ownership::default(),
             limits: limits::Limits::new((&scenario.settings).into()),
@@ -100,8 +105,14 @@ impl Checks {
 impl World {
     /// Checks a server that has just worked. Says so if it was the first to apply a step of a move.
     pub fn check_server(&mut self, server: usize) -> Checked<Option<MoveEvent>> {
+        let is_foreign = self.is_foreign(server);
         let (host, checks) = (&self.servers[server], &mut self.checks);
         let Some(node) = &host.node else { return Ok(None) };
+        if is_foreign {
+            identity::check_foreign(node, self.foreign_folders[server].map.as_ref())?;
+            return Ok(None);
+        }
+        checks.identity.check_server(node)?;
         if let Some(map) = node.map() {
             checks.limits.note_map(self.now, map)?;
         }

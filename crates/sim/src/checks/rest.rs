@@ -17,6 +17,9 @@ impl World {
         if let Some(server) = self.server_with_overdue_item() {
             return Some(format!("server {server} still holds an item that has expired"));
         }
+        if !self.checks.identity.init_has_succeeded() || self.misplaced.is_some() {
+            return Some("init hasn't succeeded, or a server has a foreign folder".into());
+        }
         let map = self.newest_map();
         if map.as_ref().is_some_and(|it| it.settings.capacity_bytes != it.promised.capacity_bytes) {
             return Some("a lower capacity is neither promised nor given up".into());

@@ -1,0 +1,76 @@
+//! Data folders of an earlier cluster that had the same name and servers.
+//!
+//! They come from another simulated run, with many elections and writes, so their terms and logs
+//! would beat those of a young cluster. That run is the same for every seed, and is made once.
+//!
+//! Only one server has such a folder at a time: two would take each other for their cluster.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use huddle_wire::{planted, probe};
+use rand::Rng;
+
+use crate::Workload;
+use crate::faults::Fault;
+use crate::servers::{Backup, Folder};
+use crate::world::{Event, MILLISECOND, Micros, SECOND, World};
+
+/// The earlier clusters' seeds begin here, far from those that are run.
+const FIRST_SEED: u64 = 1 << 62;
+
+/// A server that runs on a foreign folder.
+pub(crate) struct Misplaced {
+    pub server: usize,
+    own_folder: Folder,
+}
+
+thread_local! {
+    static FOLDERS: RefCell<BTreeMap<usize, Rc<[Backup]>>> = RefCell::default();
+}
+
+/// The folders of a cluster with this many founders. Call it before planting a bug or counting probes.
+pub(crate) fn folders(founders: usize) -> Rc<[Backup]> {
+    FOLDERS.with_borrow_mut(|made| made.entry(founders).or_insert_with(|| make(founders)).clone())
+}
+
+fn make(founders: usize) -> Rc<[Backup]> {
+    planted::plant(None);
+    let mut worlds = (FIRST_SEED..).map(|seed| World::new(seed, Workload::default(), false));
+    let mut world = worlds.find(|it| it.scenario.founders == founders).expect("seeds are many");
+    let scenario = &mut world.scenario;
+    (scenario.faults, scenario.fault_gap) = (vec![Fault::Restart], 300 * MILLISECOND);
+    (scenario.operation_gap, scenario.write_odds) = (10 * MILLISECOND, 0.7);
+    (scenario.storm, scenario.has_troubled_founding) = (15 * SECOND, false);
+    if let Err(violation) = world.run_storm() {
+        panic!("the earlier cluster broke a promise: {violation}");
+    }
+    world.servers[..founders].iter().map(|server| server.folder.borrow().backup()).collect()
+}
+
+impl World {
+    pub fn is_foreign(&self, server: usize) -> bool {
+        self.misplaced.as_ref().is_some_and(|misplaced| misplaced.server == server)
+    }
+
+    /// Starts a server on its folder from the earlier cluster. An operator mends that later.
+    pub fn misplace_folder(&mut self, server: usize, span: Micros) {
+        let foreign = self.foreign_folders.get(server).filter(|_| self.misplaced.is_none());
+        let Some(foreign) = foreign.cloned() else { return };
+        if let Some(own_folder) = self.spoil_disk(server, foreign, 20 * MILLISECOND) {
+            probe::hit("sim: a foreign disk");
+            self.misplaced = Some(Misplaced { server, own_folder });
+            self.schedule(self.now + span, Event::MendFolder);
+        }
+    }
+
+    /// The operator gives the server its own folder back, or an empty one.
+    pub fn mend_folder(&mut self) {
+        let server = self.misplaced.as_ref().expect("only that schedules this").server;
+        self.crash_server(server, 20 * MILLISECOND);
+        let own_folder = self.misplaced.take().map(|misplaced| misplaced.own_folder);
+        let folder = own_folder.filter(|_| self.random.random()).unwrap_or_default();
+        self.servers[server].folder.replace(folder);
+    }
+}
