@@ -247,3 +247,23 @@ removed: see `the_servers_of_a_drained_cell_can_be_switched_off_though_they_host
 For 3 s after one server died, another of its group could be replaced, which left one disk. Only
 heartbeats from after the order count now: see
 `a_server_is_not_replaced_just_after_another_of_its_group_has_died`.
+
+## Empty servers founded a second cluster
+
+Found from outside, and shown by `servers_found_nothing_and_store_nothing_without_init` and
+`emptied_first_hosts_never_start_again_empty_even_if_init_is_run`. The coordinator's first three hosts,
+started on empty folders, founded a cluster before the real one had called them. Saved keys read as
+absent, and acknowledged writes went to the wrong cluster. Only `huddle init` [founds one](founding.md) now.
+
+## One foreign disk overwrote two good ones
+
+Found from outside, and shown by `a_folder_of_another_cluster_changes_nothing_and_is_kept`. A folder
+from an earlier cluster of the same name had a higher term, so its server became the leader. Clusters
+now have a random id, on every folder and in every handshake.
+
+## `init` didn't listen for long enough
+
+Found by reading the new code, and shown by
+`init_listens_for_long_enough_when_the_first_hosts_have_become_spares`. A spare could go seven seconds
+without a call from its cluster, and `init` listened for five. The coordinator now greets silent
+servers every second, and `init` listens for six.

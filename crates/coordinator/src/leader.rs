@@ -241,9 +241,10 @@ impl Leader {
     }
 
     /// A silent server may have missed the election, or have lost its map and know no present host.
+    /// `huddle init` relies on how soon such a server is greeted.
     fn greet_silent(&mut self, context: &mut Context<'_>, map: &Map) {
         if context.now >= self.next_greeting {
-            self.next_greeting = context.now + SILENCE;
+            self.next_greeting = context.now + HEARTBEAT_INTERVAL;
             let silent = self.roster.silent(context.now, map, SILENCE);
             let Some(me) = map.server(context.config.me) else { return };
             for server in silent {

@@ -26,8 +26,8 @@ use crate::{Config, Storage};
 /// For this long after it starts, an empty server listens only to the hosts that `--coordinators`
 /// names. Guessed: hosts that are up answer in milliseconds.
 const HOSTS_FIRST: Duration = Duration::from_secs(1);
-/// How long a call from a member keeps `init` from founding. Derived: a coordinator greets a silent
-/// server at least every four seconds.
+/// How long a call from a member keeps `init` from founding. Guessed: a member calls its hosts
+/// every second, and one that has been stopped shouldn't hold `init` up for long.
 const CALL_MEMORY: Duration = Duration::from_secs(5);
 
 /// How the sender of a message stands to this server.

@@ -20,9 +20,9 @@ use huddle_wire::founding::{Affiliation, ClusterId, FoundingStatus};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{ServerId, probe};
 
-/// How long an empty host must have run before it is founded. Derived: a coordinator greets a
-/// silent server at least every four seconds, and members call more often than that.
-pub const LISTEN_TIME: Duration = Duration::from_secs(5);
+/// How long an empty host must have run before it is founded. Derived: a coordinator finds a server
+/// silent after three seconds, and greets it within two more. The last second is slack.
+pub const LISTEN_TIME: Duration = Duration::from_secs(6);
 
 /// What `init` does next.
 #[derive(Clone, Debug, PartialEq)]

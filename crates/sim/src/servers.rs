@@ -136,7 +136,10 @@ impl World {
         }
         self.note(format_args!("server {server} starts"));
         let host = |at| Host { id: entry(at).id, peer_address: entry(at).peer_address };
-        let (hosts, founders) = (HOSTS.map(host), self.scenario.founders);
+        // Later starts leave `--founders` at its default, as in a cluster that has grown from three.
+        let founders =
+            if self.checks.identity.init_has_succeeded() { 3 } else { self.scenario.founders };
+        let hosts = HOSTS.map(host);
         let config = Config {
             settings: self.scenario.settings.clone(),
             log_bytes_max: self.scenario.log_bytes_max,
