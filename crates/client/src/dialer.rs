@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use huddle_net::{Caller, Connection, Hello, Port, Security};
+use huddle_net::{Connection, Hello, Port, Security};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::founding::ClusterId;
 use huddle_wire::{Map, ServerEntry};
@@ -60,7 +60,7 @@ impl Dialer {
         let address = if port == Port::Data { &server.address } else { &server.peer_address };
         let cluster = Some(self.cluster.to_string());
         let (cluster_id, server) = (Some(self.cluster_id), Some(server.id));
-        let hello = Hello { cluster, cluster_id, caller: Caller::Router, port, server };
+        let hello = Hello { cluster, cluster_id, server, ..Hello::from_router(port) };
         let connected = huddle_net::connect(address, &self.security, &hello).await;
         if let Err(error @ huddle_net::Error::Refused(_)) = &connected {
             let mut next_warning = lock(&self.next_warning);

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use huddle_wire::coordination::Report;
 use huddle_wire::recovery::RecoveryStep;
+use huddle_wire::version::Supported;
 use huddle_wire::{
     CellEntry, CellId, CellStage, Group, Homes, Map, Promised, Seats, ServerEntry, ServerId,
     Settings, Time,
@@ -62,6 +63,8 @@ impl Layout {
         let promised = Promised::from(&settings);
         let map = Map {
             version: 1,
+            // Every founder can read it, and `upgrading` raises it as far as they allow.
+            format_version: Supported::by_this_build().oldest,
             servers,
             cells,
             coordinator,

@@ -23,6 +23,7 @@ use crate::orders::Survey;
 use crate::permits::Posting;
 use crate::roster::Roster;
 use crate::state::{Round, State};
+use crate::upgrading;
 use crate::{Config, HEARTBEAT_INTERVAL, SILENCE};
 
 /// The least time between rounds. Whatever arrives meanwhile shares one entry.
@@ -108,6 +109,9 @@ impl Leader {
             permits_outstanding: state.permits.outstanding(),
             reports: self.bids.reports().cloned().collect(),
             silent: silent.unwrap_or_default(),
+            upgrade_awaits: state
+                .map()
+                .map_or(Vec::new(), |map| upgrading::awaited(map, now, &self.roster)),
         }
     }
 
@@ -302,6 +306,7 @@ impl Leader {
         if !draining::leaving_hosts(&committed.map).is_empty() {
             survey.move_leaving_host(&mut draft);
         }
+        upgrading::raise_version(&mut draft, now, &self.roster);
         self.press_waiting_orders(context);
         draft
     }

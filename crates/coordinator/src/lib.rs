@@ -8,6 +8,7 @@
 //! - Every map and every grant that leaves here is committed.
 //! - No 60 seconds see more moves than the budget (`permits`).
 //! - A lower capacity or budget is promised only once nothing can pass it (`limits`).
+//! - The format version rises only once every server supports the next (`upgrading`).
 //! - A seat changes hands only while its group's other two holders are caught up (`seating`).
 //!
 //! It never sees an item or a query, and no answer depends on it: while it is down, only moves and
@@ -27,6 +28,7 @@ mod recovery;
 mod roster;
 mod seating;
 mod state;
+mod upgrading;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -114,7 +116,12 @@ impl Coordinator {
 
     /// Does whatever is due. Call it after each batch of inputs.
     pub fn advance(&mut self, now: Time) {
+        let version_before = self.state.format_version();
         self.apply_committed(now);
+        // The server must save a new format version before anything is logged in it.
+        if self.state.format_version() != version_before {
+            return;
+        }
         if self.leader.is_none() && self.replica.leads() {
             let leader = Leader::new(now, self.replica.term(), &self.state, &mut self.outputs);
             self.leader = Some(leader);
@@ -122,7 +129,7 @@ impl Coordinator {
         let round =
             self.leading(now).and_then(|(leader, mut context)| leader.advance(&mut context));
         if let Some(round) = round {
-            let position = self.replica.propose(round.encode().into());
+            let position = self.replica.propose(round.encode(self.state.format_version()).into());
             if let Some(leader) = &mut self.leader {
                 leader.proposed(position.ok(), &mut self.outputs);
             }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use huddle_store::Table;
 use huddle_wire::Map;
+use huddle_wire::version::{FormatVersion, Supported, decode_stored, encode_stored};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -32,8 +33,8 @@ pub(crate) struct Round {
 }
 
 impl Round {
-    pub fn encode(&self) -> Vec<u8> {
-        encode(self)
+    pub fn encode(&self, version: FormatVersion) -> Vec<u8> {
+        encode_stored(version, self)
     }
 }
 
@@ -58,23 +59,30 @@ impl State {
         self.map().map_or(0, |map| map.version)
     }
 
+    /// The format of what is written next.
+    pub fn format_version(&self) -> FormatVersion {
+        self.map().map_or(Supported::by_this_build().oldest, |map| map.format_version)
+    }
+
     pub fn apply(&mut self, command: &[u8], table: &mut dyn Table) {
-        // A leader's first entry is empty. Every replica skips the same entries.
-        let Ok(round) = postcard::from_bytes::<Round>(command) else { return };
+        // A leader's first entry is empty.
+        if command.is_empty() {
+            return;
+        }
+        // The entry that raises the version is itself stored in the older one, since the folder's
+        // version is raised only after it is applied.
+        let (round, version): (Round, _) = (decode_own(command), self.format_version());
         self.permits.post(&round.posting);
-        table.put(PERMITS_KEY, encode(&self.permits));
+        table.put(PERMITS_KEY, encode_stored(version, &self.permits));
         if let Some(layout) = round.layout {
-            table.put(LAYOUT_KEY, encode(&layout));
+            table.put(LAYOUT_KEY, encode_stored(version, &layout));
             self.layout = Some(layout);
         }
     }
 }
 
-fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("plain data always encodes")
-}
-
-/// Starting afresh would forget the permits in use, so an unreadable table stops the process.
+/// Starting afresh would forget the permits in use, and skipping an entry would make replicas
+/// differ. So whatever can't be read stops the process.
 fn decode_own<T: DeserializeOwned>(bytes: &[u8]) -> T {
-    postcard::from_bytes(bytes).expect("the table returns what was put into it")
+    decode_stored(bytes).expect("the log and the table hold only what this build can read")
 }

@@ -26,6 +26,8 @@ struct Status {
     moves_paused: bool,
     placement: String,
     read_limit: Option<u64>,
+    format_version: u16,
+    upgrade_awaits: Vec<u32>,
     coordinator: Coordinator,
     lost_cells: Vec<u16>,
     recovery: Option<String>,
@@ -85,6 +87,12 @@ fn write_summary(output: &mut impl Write, status: &Status) -> io::Result<()> {
     let [first, second, third] = coordinator.servers;
     let state = if coordinator.up { "up" } else { "DOWN" };
     writeln!(output, "coordinator  {state}, on servers {first}, {second} and {third}")?;
+
+    write!(output, "formats      version {}", status.format_version)?;
+    if !status.upgrade_awaits.is_empty() {
+        write!(output, "; an upgrade awaits servers {:?}", status.upgrade_awaits)?;
+    }
+    writeln!(output)?;
 
     if let Some((step, cell)) = status.recovery.as_ref().zip(status.lost_cells.last()) {
         writeln!(output, "RECOVERING   from the loss of cell {cell}, at the step \"{step}\"")?;

@@ -8,6 +8,7 @@ use huddle_wire::ServerId;
 use huddle_wire::codec::Message;
 use huddle_wire::control::Control;
 use huddle_wire::founding::ClusterId;
+use huddle_wire::version::Versions;
 
 use crate::hello::{Greeting, admit, receive_greeting};
 use crate::http::{Response, serve_connection};
@@ -56,11 +57,22 @@ fn connection(input: &[u8]) -> Connection {
 
 #[test]
 fn fuzz_hello_and_frames() {
-    let me =
-        Welcome { cluster: "shop".into(), cluster_id: Some(ClusterId(7)), server: ServerId(3) };
+    let me = Welcome {
+        cluster: "shop".into(),
+        cluster_id: Some(ClusterId(7)),
+        server: ServerId(3),
+        versions: Versions::of_this_build(),
+    };
     let hello = |caller, port| {
         let (cluster, server) = (Some(me.cluster.clone()), Some(me.server));
-        framed(&Greeting(Hello { cluster, cluster_id: me.cluster_id, caller, port, server }))
+        framed(&Greeting(Hello {
+            cluster,
+            cluster_id: me.cluster_id,
+            caller,
+            port,
+            server,
+            versions: me.versions,
+        }))
     };
     let controls = framed(&Control::GetMap { known_version: 7 }).repeat(3);
     let examples = [

@@ -1,14 +1,16 @@
-//! The first frame in each direction. Each opens with a magic word and the wire version, in a
-//! layout that never changes, so that any two versions can tell each other apart.
+//! The first frame in each direction. Each opens with a magic word and the range of format versions
+//! that its sender supports, so that any two builds can tell each other apart. The rest is read
+//! before a version is agreed, so a later release may only add fields at its end.
 
 use std::future::poll_fn;
 use std::io;
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
-use huddle_wire::codec::{Malformed, Message, WIRE_VERSION, from_postcard, put_postcard};
+use huddle_wire::codec::{Malformed, Message, put_postcard};
 use huddle_wire::founding::ClusterId;
 use huddle_wire::limits::FRAME_BYTES_MAX;
+use huddle_wire::version::{FormatVersion, Supported, Versions};
 use huddle_wire::{Port, ServerId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -25,6 +27,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(1800);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 
 const MAGIC: &[u8] = b"huddle";
+/// Builds before this version give one number, not a range.
+const FIRST_WITH_RANGE: FormatVersion = FormatVersion(5);
 const GREETING_BYTES_MAX: usize = 1024;
 
 /// What the caller says first.
@@ -42,12 +46,21 @@ pub struct Hello {
     pub port: Port,
     /// The server that it means to reach, if it knows.
     pub server: Option<ServerId>,
+    /// The caller's formats.
+    pub versions: Versions,
 }
 
 impl Hello {
     /// From a router that takes whichever cluster and server it finds.
     pub fn from_router(port: Port) -> Self {
-        Self { cluster: None, cluster_id: None, caller: Caller::Router, port, server: None }
+        Self {
+            cluster: None,
+            cluster_id: None,
+            caller: Caller::Router,
+            port,
+            server: None,
+            versions: Versions::of_this_build(),
+        }
     }
 }
 
@@ -69,6 +82,8 @@ pub struct Welcome {
     pub cluster_id: Option<ClusterId>,
     /// Its id.
     pub server: ServerId,
+    /// Its formats.
+    pub versions: Versions,
 }
 
 /// Calls `HOST:PORT`, and waits a bounded time to be welcomed.
@@ -109,7 +124,7 @@ pub async fn accept(
 }
 
 pub(crate) fn admit(hello: &Hello, me: &Welcome, port: Port) -> Result<(), String> {
-    let Welcome { cluster, cluster_id, server } = me;
+    let Welcome { cluster, cluster_id, server, versions } = me;
     if let Some(wanted) = hello.cluster.as_ref().filter(|&wanted| wanted != cluster) {
         return Err(format!("this server belongs to the cluster {cluster:?}, not {wanted:?}"));
     }
@@ -128,6 +143,9 @@ pub(crate) fn admit(hello: &Hello, me: &Welcome, port: Port) -> Result<(), Strin
     }
     if let Some(wanted) = hello.server.filter(|wanted| wanted != server) {
         return Err(format!("this is server {server}, not server {wanted}"));
+    }
+    if hello.caller != Caller::Router && !versions.suit_server(hello.versions) {
+        return Err(format!("this server {versions}, and the caller {}", hello.versions));
     }
     match (port, hello.port, hello.caller) {
         (Port::Data, Port::Peer, _) => Err("this is a data port, not a peer port".into()),
@@ -152,17 +170,29 @@ pub(crate) async fn receive_greeting<T: DeserializeOwned>(
         frame => frame?,
     };
     reader.limit_frames(FRAME_BYTES_MAX);
-    match split_version(&frame).ok_or_else(foreign)? {
-        (WIRE_VERSION, body) => Ok(from_postcard(body)?),
-        (version, _) => Err(Error::Refused(format!(
-            "one end speaks wire version {version}, and the other version {WIRE_VERSION}"
-        ))),
+    let ((theirs, body), ours) =
+        (split_range(&frame).ok_or_else(foreign)?, Supported::by_this_build());
+    if !ours.overlaps(theirs) {
+        return Err(Error::Refused(format!("one end supports {theirs}, and the other {ours}")));
     }
+    Ok(read_known_fields(body)?)
 }
 
-fn split_version(frame: &[u8]) -> Option<(u16, &[u8])> {
-    let (version, body) = frame.strip_prefix(MAGIC)?.split_first_chunk()?;
-    Some((u16::from_le_bytes(*version), body))
+fn split_range(frame: &[u8]) -> Option<(Supported, &[u8])> {
+    let (oldest, rest) = split_version(frame.strip_prefix(MAGIC)?)?;
+    let (newest, body) =
+        if oldest < FIRST_WITH_RANGE { (oldest, rest) } else { split_version(rest)? };
+    Some((Supported { oldest, newest }, body))
+}
+
+fn split_version(bytes: &[u8]) -> Option<(FormatVersion, &[u8])> {
+    let (version, rest) = bytes.split_first_chunk()?;
+    Some((FormatVersion(u16::from_le_bytes(*version)), rest))
+}
+
+/// Ignores whatever a later release has added at the end.
+fn read_known_fields<T: DeserializeOwned>(body: &[u8]) -> Result<T, Malformed> {
+    postcard::from_bytes(body).map_err(|_| Malformed)
 }
 
 pub(crate) struct Greeting<T>(pub T);
@@ -170,14 +200,13 @@ pub(crate) struct Greeting<T>(pub T);
 impl<T: Serialize + DeserializeOwned> Message for Greeting<T> {
     fn encode_head(&self, head: &mut BytesMut) {
         head.put_slice(MAGIC);
-        head.put_u16_le(WIRE_VERSION);
+        let Supported { oldest, newest } = Supported::by_this_build();
+        head.put_u16_le(oldest.0);
+        head.put_u16_le(newest.0);
         put_postcard(head, &self.0);
     }
 
     fn decode(frame: Bytes) -> Result<Self, Malformed> {
-        match split_version(&frame) {
-            Some((WIRE_VERSION, body)) => from_postcard(body).map(Self),
-            _ => Err(Malformed),
-        }
+        read_known_fields(split_range(&frame).ok_or(Malformed)?.1).map(Self)
     }
 }

@@ -1,6 +1,6 @@
 //! What every Huddle process needs from the operating system: a clock, and framed connections.
 //!
-//! A connection opens with a [`Hello`] that carries the wire version and the cluster's name and
+//! A connection opens with a [`Hello`] that carries format versions and the cluster's name and
 //! id, and then carries frames of [`huddle_wire::codec`]. It is plain TCP or mutual TLS, as [`Security`]
 //! says. This crate doesn't retry or reconnect, and leaves the bound on queued frames to its caller.
 //!

@@ -6,20 +6,22 @@ use huddle_net::{Caller, Connection, Error, Hello, Port, Security, Welcome};
 use huddle_wire::control::Control;
 use huddle_wire::founding::ClusterId;
 use huddle_wire::limits::FRAME_BYTES_MAX;
+use huddle_wire::version::{FormatVersion, Supported, Versions, WIRE_VERSION};
 use huddle_wire::{RequestId, ServerId};
 use tokio::io::{AsyncWriteExt, duplex, empty, sink};
 
 /// Calls the peer port of server 4 of the cluster "shop".
 async fn call(cluster: Option<&str>, caller: Caller, port: Port, server: u32) -> Result<(), Error> {
     let (cluster, server) = (cluster.map(Into::into), Some(ServerId(server)));
-    shake_hands(Hello { cluster, cluster_id: None, caller, port, server }, None).await
+    shake_hands(Hello { cluster, caller, server, ..Hello::from_router(port) }, None).await
 }
 
 /// The same, when that server has the id `cluster_id`.
 async fn shake_hands(hello: Hello, cluster_id: Option<ClusterId>) -> Result<(), Error> {
     let listener = huddle_net::listen("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    let me = Welcome { cluster: "shop".into(), cluster_id, server: ServerId(4) };
+    let versions = Versions { active: Some(WIRE_VERSION), ..Versions::of_this_build() };
+    let me = Welcome { cluster: "shop".into(), cluster_id, server: ServerId(4), versions };
     let answer = async {
         let (socket, _) = listener.accept().await.unwrap();
         huddle_net::accept(socket, &Security::Plain, &me, Port::Peer).await
@@ -65,6 +67,40 @@ async fn clusters_of_one_name_are_told_apart_by_their_ids() {
         (router(ours), None, "has joined no cluster"),
     ] {
         assert!(shake_hands(hello, called).await.unwrap_err().to_string().contains(reason));
+    }
+}
+
+#[tokio::test]
+async fn servers_must_support_each_others_active_version() {
+    let (ours, next) = (WIRE_VERSION, FormatVersion(WIRE_VERSION.0 + 1));
+    let server = |oldest, newest, active| Hello {
+        cluster: Some("shop".into()),
+        caller: Caller::Server(ServerId(1)),
+        versions: Versions { supported: Supported { oldest, newest }, active },
+        ..Hello::from_router(Port::Peer)
+    };
+    shake_hands(server(ours, next, Some(ours)), None).await.unwrap();
+    for hello in [server(ours, next, Some(next)), server(next, next, None)] {
+        assert!(shake_hands(hello, None).await.unwrap_err().to_string().contains("format version"));
+    }
+}
+
+#[tokio::test]
+async fn a_build_with_no_version_in_common_is_told_both_ranges() {
+    for (numbers, expected) in [([4, 0], "format version 4,"), ([900, 901], "versions 900 to 901,")]
+    {
+        let listener = huddle_net::listen("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let other_build = async {
+            let (mut socket, _) = listener.accept().await.unwrap();
+            let numbers = numbers.map(u16::to_le_bytes).concat();
+            socket.write_all(&[&[10, 0, 0, 0], &b"huddle"[..], &numbers].concat()).await.unwrap();
+            socket
+        };
+        let hello = Hello::from_router(Port::Peer);
+        let (called, _socket) =
+            tokio::join!(huddle_net::connect(&address, &Security::Plain, &hello), other_build);
+        assert!(called.err().unwrap().to_string().contains(expected));
     }
 }
 

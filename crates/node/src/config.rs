@@ -6,6 +6,7 @@ use std::time::Duration;
 use huddle_replica::Timing;
 use huddle_store::Disk;
 use huddle_wire::founding::{Affiliation, Host};
+use huddle_wire::version::FormatVersion;
 use huddle_wire::{Group, Map, ServerEntry, Settings};
 
 /// How one server starts. The same configuration serves for every restart.
@@ -55,6 +56,10 @@ pub trait Storage {
     fn affiliation(&self) -> Affiliation;
     /// Saves that, and returns once it is synced.
     fn save_affiliation(&mut self, affiliation: Affiliation);
+    /// The newest format that anything in the folder may have; none before the first is saved.
+    fn format_version(&self) -> Option<FormatVersion>;
+    /// Saves that, and returns once it is synced.
+    fn save_format_version(&mut self, version: FormatVersion);
     /// The groups that have a disk here.
     fn groups(&self) -> Vec<Group>;
     /// Opens a group's disk, or makes an empty one. Any earlier [`Disk`] of it has been dropped.

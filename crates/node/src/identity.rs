@@ -1,10 +1,12 @@
-//! Which cluster a server belongs to, and so whose messages it accepts.
+//! Which cluster a server belongs to and which formats it uses, and so whose messages it accepts.
 //!
 //! A folder gets a cluster's id in one of two ways. `huddle init` gives a new id to the three hosts
 //! of the coordinator (see `init`). Every other empty server is *invited* by a member.
 //!
 //! Invariants:
 //! - The id is synced before anything else is stored or sent under it, and never changes.
+//! - The folder's format version is raised before any message from a server with a higher one is
+//!   handled, and before a map with a higher one is used.
 //! - Only servers with the same id exchange Raft messages, moves or maps.
 //! - A coordinator starts from three empty disks only in a life in which `init` asked for that,
 //!   and never on a server that knows its cluster to be founded.
@@ -19,6 +21,7 @@ use std::time::Duration;
 
 use huddle_wire::founding::{Affiliation, ClusterId, FoundingStatus, Host, Sender};
 use huddle_wire::planted::{self, Bug};
+use huddle_wire::version::{FormatVersion, Supported, Versions};
 use huddle_wire::{ServerEntry, ServerId, Time, probe};
 
 use crate::{Config, Storage};
@@ -35,8 +38,8 @@ const CALL_MEMORY: Duration = Duration::from_secs(5);
 pub(crate) enum Relation {
     /// Both have the same id.
     SameCluster,
-    /// They have different ids.
-    OtherCluster,
+    /// They have different ids, or one can't read the other's formats.
+    Stranger,
     /// The sender has no id.
     SenderIsEmpty,
     /// The sender has this id, and this server has none.
@@ -49,6 +52,7 @@ pub(crate) struct Identity {
     founders: usize,
     started_at: Time,
     affiliation: Affiliation,
+    versions: Versions,
     /// Whether another server with the same id has been heard in this life.
     has_company: bool,
     /// Whether `init` has asked, in this life, for the cluster to be founded.
@@ -59,13 +63,17 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
-    pub fn new(config: &Config, affiliation: Affiliation, now: Time) -> Self {
+    pub fn new(config: &Config, storage: &dyn Storage, now: Time) -> Self {
         Self {
             me: config.server.id,
             hosts: config.coordinators.clone(),
             founders: config.founders,
             started_at: now,
-            affiliation,
+            affiliation: storage.affiliation(),
+            versions: Versions {
+                supported: Supported::by_this_build(),
+                active: storage.format_version(),
+            },
             // With the override, the operator says that this disk is right, even if it is the last.
             has_company: config.trust_own_disk,
             was_asked_to_found: false,
@@ -76,6 +84,18 @@ impl Identity {
 
     pub fn affiliation(&self) -> Affiliation {
         self.affiliation
+    }
+
+    pub fn versions(&self) -> Versions {
+        self.versions
+    }
+
+    /// Raises the folder's format version, unless it is as high already.
+    pub fn raise_version(&mut self, version: FormatVersion, storage: &mut dyn Storage) {
+        if Some(version) > self.versions.active && self.versions.supported.contains(version) {
+            storage.save_format_version(version);
+            self.versions.active = Some(version);
+        }
     }
 
     pub fn is_member(&self) -> bool {
@@ -94,6 +114,12 @@ impl Identity {
 
     /// Notes that a message has come, and says how to treat it.
     pub fn hear(&mut self, now: Time, sender: Sender, storage: &mut dyn Storage) -> Relation {
+        // Handshakes check this too, but a connection may be older than this server's version.
+        if !self.versions.suit_server(sender.versions) && !planted::is_on(Bug::IgnoreFormatVersion)
+        {
+            probe::hit("node: ignored a server of another format version");
+            return Relation::Stranger;
+        }
         let is_host = self.is_host(sender.server);
         if !self.is_member() && self.candidates.len() < self.founders {
             self.candidates.insert(sender.server);
@@ -102,6 +128,7 @@ impl Identity {
         let ours = self.affiliation.cluster_id();
         if ours == Some(theirs) || (ours.is_some() && planted::is_on(Bug::IgnoreClusterId)) {
             self.has_company |= sender.server != self.me;
+            sender.versions.active.into_iter().for_each(|it| self.raise_version(it, storage));
             // Only hosts have the id before the cluster is founded.
             if !is_host {
                 self.note_founded(storage);
@@ -115,7 +142,7 @@ impl Identity {
             return Relation::ReceiverIsEmpty(theirs);
         }
         probe::hit("node: ignored a server of another cluster");
-        Relation::OtherCluster
+        Relation::Stranger
     }
 
     /// Whether this empty server may join the cluster of `member` now.
@@ -167,6 +194,8 @@ impl Identity {
     }
 
     fn save(&mut self, affiliation: Affiliation, storage: &mut dyn Storage) {
+        // From now on it stores things, in this format at least.
+        self.raise_version(self.versions.supported.oldest, storage);
         storage.save_affiliation(affiliation);
         self.affiliation = affiliation;
     }

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use huddle_coordinator::HEARTBEAT_INTERVAL;
 use huddle_wire::coordination::Echo;
-use huddle_wire::founding::Affiliation;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, CellStage, Map, Seats, ServerEntry, ServerId, Time};
 
@@ -49,14 +48,14 @@ pub(crate) struct Membership {
 impl Membership {
     pub fn new(
         config: &Config,
-        affiliation: Affiliation,
+        identity: Identity,
         map: Option<Map>,
         life: u64,
         now: Time,
     ) -> Self {
         let hosts = &config.coordinators;
         Self {
-            identity: Identity::new(config, affiliation, now),
+            identity,
             me: config.server.clone(),
             life,
             map: map.map(Arc::new),

@@ -11,11 +11,12 @@ use huddle_wire::coordination::{Echo, Effect};
 use huddle_wire::data::{Refusal, Reply, ReplyBody, Request, RequestBody};
 use huddle_wire::founding::{Affiliation, ClusterId, FoundingStatus, Sender};
 use huddle_wire::peer::{Output, PeerMessage};
+use huddle_wire::version::FormatVersion;
 use huddle_wire::{ConnectionId, Map, RequestId, ServerId, Time, WallClock};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::identity::Relation;
+use crate::identity::{Identity, Relation};
 use crate::membership::Membership;
 use crate::replicas::{Replicas, Standing};
 use crate::stopping::Stopping;
@@ -41,8 +42,8 @@ impl Node {
     /// Starts a life of the server, from whatever `storage` holds.
     pub fn new(mut config: Config, mut storage: Box<dyn Storage>, now: Time) -> Self {
         let mut random = SmallRng::seed_from_u64(config.seed);
-        let (affiliation, map) = (storage.affiliation(), storage.load_map());
-        let membership = Membership::new(&config, affiliation, map, random.random(), now);
+        let (identity, map) = (Identity::new(&config, &*storage, now), storage.load_map());
+        let membership = Membership::new(&config, identity, map, random.random(), now);
         config.seed = random.random();
         let mut replicas = Replicas::new(config, storage);
         replicas.follow_map(now, &membership);
@@ -70,7 +71,7 @@ impl Node {
             Relation::SameCluster => self.handle_member(now, from, message),
             Relation::SenderIsEmpty => self.handle_empty_server(now, from, message),
             Relation::ReceiverIsEmpty(id) => self.consider_joining(now, from, id, message),
-            Relation::OtherCluster => {}
+            Relation::Stranger => {}
         }
     }
 
@@ -301,17 +302,28 @@ impl Node {
         self.membership.identity.affiliation()
     }
 
-    /// What its handshakes must say of it. This changes once, when an empty server gets an id.
+    /// What its handshakes must say of it. This changes when it gets an id or a format version.
     pub fn as_sender(&self) -> Sender {
-        Sender { server: self.id(), cluster_id: self.affiliation().cluster_id() }
+        Sender {
+            server: self.id(),
+            cluster_id: self.affiliation().cluster_id(),
+            versions: self.membership.identity.versions(),
+        }
     }
 
     /// Whether it has a map, isn't stopping, and has caught up in every group where it has a seat.
     pub fn is_ready(&self, now: Time) -> bool {
         self.map().is_some()
             && self.stopping.is_none()
+            && self.unsupported_version().is_none()
             && self.cell().is_none_or(|cell| cell.status(now).ready)
             && self.coordinator().is_none_or(|coordinator| coordinator.replica().joined())
+    }
+
+    /// The cluster's format version, if it has turned out to be beyond this build. That happens to
+    /// a server that went back to an older build just as the version was raised. It should exit.
+    pub fn unsupported_version(&self) -> Option<FormatVersion> {
+        self.replicas.unsupported_version
     }
 
     /// Starts stopping gracefully: it hands over leadership, and then refuses new work.
@@ -385,10 +397,14 @@ impl Node {
     }
 
     fn adopt(&mut self, now: Time, map: &Arc<Map>) {
+        if map.format_version > self.membership.identity.versions().supported.newest {
+            return self.replicas.close_as_outdated(map.format_version);
+        }
         if !self.membership.adopt(map) {
             return;
         }
         self.membership.identity.note_founded(&mut *self.replicas.storage);
+        self.membership.identity.raise_version(map.format_version, &mut *self.replicas.storage);
         self.replicas.storage.save_map(map);
         // A replica that is about to close may still have answers to send.
         self.collect_outputs();

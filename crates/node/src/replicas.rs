@@ -12,6 +12,7 @@ use huddle_coordinator::Coordinator;
 use huddle_replica::{Position, Replica};
 use huddle_wire::coordination::Heartbeat;
 use huddle_wire::peer::Output;
+use huddle_wire::version::FormatVersion;
 use huddle_wire::{CellId, Group, Map, Seats, Time, probe};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -41,6 +42,8 @@ pub(crate) struct Replicas {
     pub seat: Option<Seat>,
     pub coordinator: Option<Coordinator>,
     pub storage: Box<dyn Storage>,
+    /// Set once the cluster uses a format that this build lacks. No replica runs after that.
+    pub unsupported_version: Option<FormatVersion>,
     config: Config,
     disks: BTreeSet<Group>,
     random: SmallRng,
@@ -50,13 +53,23 @@ impl Replicas {
     pub fn new(config: Config, storage: Box<dyn Storage>) -> Self {
         let disks = storage.groups().into_iter().collect();
         let random = SmallRng::seed_from_u64(config.seed);
-        Self { seat: None, coordinator: None, storage, config, disks, random }
+        Self {
+            seat: None,
+            coordinator: None,
+            storage,
+            unsupported_version: None,
+            config,
+            disks,
+            random,
+        }
     }
 
     /// Runs exactly the replicas that the map calls for, and tells them what it says.
     pub fn follow_map(&mut self, now: Time, membership: &Membership) {
         // A server that belongs to no cluster stores nothing.
-        if membership.identity.affiliation().cluster_id().is_none() {
+        if membership.identity.affiliation().cluster_id().is_none()
+            || self.unsupported_version.is_some()
+        {
             return;
         }
         self.follow_hosts(now, membership);
@@ -75,6 +88,12 @@ impl Replicas {
             self.seat = Some(Seat { id, cell, vacating_since: None });
         }
         self.review_bootstrap(membership);
+    }
+
+    /// Closes both replicas for good, before either can write in a format that it doesn't know.
+    pub fn close_as_outdated(&mut self, version: FormatVersion) {
+        probe::hit("node: its build is too old for the map");
+        (self.seat, self.coordinator, self.unsupported_version) = (None, None, Some(version));
     }
 
     fn follow_hosts(&mut self, now: Time, membership: &Membership) {
@@ -212,6 +231,7 @@ impl Replicas {
             server: membership.me().clone(),
             life: membership.life(),
             map_version: membership.map_version(),
+            newest_version: membership.identity.versions().supported.newest,
             ready: standing.ready.into_iter().flatten().collect(),
             disks: self.disks.iter().copied().collect(),
             vacated: standing.vacated,

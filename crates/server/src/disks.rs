@@ -14,6 +14,7 @@ use huddle_node::{Config, Group, Storage};
 use huddle_store::{Disk, DiskError, Options};
 use huddle_wire::Map;
 use huddle_wire::founding::Affiliation;
+use huddle_wire::version::FormatVersion;
 use tokio::sync::Notify;
 
 use crate::folder::Folder;
@@ -93,6 +94,15 @@ impl Storage for Disks {
 
     fn save_affiliation(&mut self, affiliation: Affiliation) {
         self.folder.save_affiliation(affiliation).unwrap_or_else(|error| stop(error));
+    }
+
+    fn format_version(&self) -> Option<FormatVersion> {
+        self.folder.format_version()
+    }
+
+    fn save_format_version(&mut self, version: FormatVersion) {
+        tracing::info!(%version, "the data folder has a new format version");
+        self.folder.save_format_version(version).unwrap_or_else(|error| stop(error));
     }
 
     fn groups(&self) -> Vec<Group> {

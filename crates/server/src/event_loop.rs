@@ -24,6 +24,7 @@ use huddle_wire::codec::{Encoded, Message};
 use huddle_wire::data::{Request, RequestBody};
 use huddle_wire::founding::Sender;
 use huddle_wire::peer::{Output, PeerMessage};
+use huddle_wire::version::rehearsal::{NextPeerMessage, uses_next_format};
 use huddle_wire::{ConnectionId, ServerId, Time};
 use tokio::sync::Notify;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -91,7 +92,8 @@ impl Server {
                     self.node.handle_control(now, id, Message::decode(frame)?);
                 }
                 Caller::Server(server) => {
-                    let sender = Sender { server, cluster_id: hello.cluster_id };
+                    let sender =
+                        Sender { server, cluster_id: hello.cluster_id, versions: hello.versions };
                     self.node.handle_peer(now, sender, Message::decode(frame)?);
                 }
             }
@@ -120,6 +122,10 @@ impl Server {
         }
         self.node.set_wall_clock(clock::wall_clock());
         self.node.advance(now);
+        if let Some(version) = self.node.unsupported_version() {
+            tracing::error!(%version, "stopping: the cluster's format version needs a newer release");
+            std::process::exit(1);
+        }
         let first = self.node.poll_output();
         self.publish_and_queue(first);
         self.callers.flush_all();
@@ -149,8 +155,12 @@ impl Server {
     }
 
     fn send(&mut self, to: ServerId, message: &PeerMessage) {
-        self.links.call_as(self.node.as_sender());
+        let me = self.node.as_sender();
+        self.links.call_as(me);
         let Some(address) = self.node.peer_address(to) else { return };
+        if me.versions.active.is_some_and(uses_next_format) {
+            return self.links.push(to, address, &NextPeerMessage(message.clone()));
+        }
         let PeerMessage::Map(map) = message else { return self.links.push(to, address, message) };
         if self.map_frame.0 != map.version {
             self.map_frame = (map.version, Encoded(message.to_bytes()));

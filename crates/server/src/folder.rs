@@ -15,13 +15,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use huddle_node::Group;
-use huddle_wire::codec::{WIRE_VERSION, from_postcard};
 use huddle_wire::founding::Affiliation;
+use huddle_wire::version::{FormatVersion, Supported, decode_stored, encode_stored};
 use huddle_wire::{CellId, Map, ServerId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Rises with every change to what a folder holds.
+/// Tells this layout from those of 0.1 and 0.2. Later changes raise the [`FormatVersion`] instead.
 const FORMAT: u32 = 3;
 const IDENTITY_FILE: &str = "identity";
 const MAP_FILE: &str = "map";
@@ -46,6 +46,7 @@ struct Identity {
     cluster: String,
     server: ServerId,
     affiliation: Affiliation,
+    format_version: Option<FormatVersion>,
 }
 
 /// A folder that this process has locked, and found to be its own.
@@ -61,7 +62,8 @@ impl Folder {
         let claim = || {
             fs::create_dir_all(path)?;
             let (cluster, affiliation) = (cluster.to_owned(), Affiliation::Empty);
-            let identity = Identity { format: FORMAT, cluster, server, affiliation };
+            let identity =
+                Identity { format: FORMAT, cluster, server, affiliation, format_version: None };
             let mut folder = Self { path: path.to_owned(), lock: File::open(path)?, identity };
             match folder.lock.try_lock() {
                 Ok(()) => {}
@@ -69,7 +71,7 @@ impl Folder {
                 Err(TryLockError::Error(error)) => bail!(error),
             }
             if let Some(found) = folder.read(IDENTITY_FILE)? {
-                folder.identity.affiliation = check_identity(&found, &folder.identity)?;
+                folder.identity = check_identity(&found, &folder.identity)?;
             }
             // The folder may be new, or the last life may have died before it synced its identity.
             huddle_store::sync_names(path)?;
@@ -86,9 +88,25 @@ impl Folder {
         self.identity.affiliation
     }
 
-    /// Saves that. A crash leaves either the old identity or the new one.
+    /// Saves that, with a sync.
     pub fn save_affiliation(&mut self, affiliation: Affiliation) -> io::Result<()> {
         self.identity.affiliation = affiliation;
+        self.save_identity()
+    }
+
+    /// The newest format that anything in the folder may have.
+    pub fn format_version(&self) -> Option<FormatVersion> {
+        self.identity.format_version
+    }
+
+    /// Saves that, with a sync.
+    pub fn save_format_version(&mut self, version: FormatVersion) -> io::Result<()> {
+        self.identity.format_version = Some(version);
+        self.save_identity()
+    }
+
+    /// A crash leaves either the old identity or the new one.
+    fn save_identity(&self) -> io::Result<()> {
         let (file, draft) = self.draft(IDENTITY_FILE, &serde_json::to_vec(&self.identity)?)?;
         file.sync_all()?;
         fs::rename(draft, self.path.join(IDENTITY_FILE))?;
@@ -116,13 +134,12 @@ impl Folder {
 
     /// The saved map, unless it is missing, damaged or of another version.
     pub fn load_map(&self) -> Option<Map> {
-        decode_map(&self.read(MAP_FILE).ok()??)
+        decode_stored(&self.read(MAP_FILE).ok()??).ok()
     }
 
     /// Saves the map, without waiting for a sync.
     pub fn save_map(&self, map: &Map) -> anyhow::Result<()> {
-        let bytes = postcard::to_extend(map, WIRE_VERSION.to_le_bytes().to_vec())?;
-        self.write(MAP_FILE, &bytes)?;
+        self.write(MAP_FILE, &encode_stored(map.format_version, map))?;
         Ok(())
     }
 
@@ -154,8 +171,8 @@ impl Folder {
     }
 }
 
-/// Returns the affiliation in `found`, if the rest of it is as in `me`.
-fn check_identity(found: &[u8], me: &Identity) -> anyhow::Result<Affiliation> {
+/// Reads `found`, if it names the same server and cluster as `me`, in a format that can be used.
+fn check_identity(found: &[u8], me: &Identity) -> anyhow::Result<Identity> {
     let found: serde_json::Value = serde_json::from_slice(found)?;
     let format = &found["format"];
     ensure!(
@@ -163,18 +180,22 @@ fn check_identity(found: &[u8], me: &Identity) -> anyhow::Result<Affiliation> {
         "it is in format {format}, and this version reads only format {FORMAT}. The folder was left \
          as it is: run the version that wrote it, or give this server an empty folder"
     );
-    let Identity { cluster, server, affiliation, .. } = serde_json::from_value(found)?;
+    let supported = Supported::by_this_build();
+    if let Some(version) = Option::deserialize(&found["format_version"])? {
+        ensure!(
+            supported.contains(version),
+            "it is in format version {version}, and this program supports {supported}"
+        );
+    }
+    let found: Identity = serde_json::from_value(found)?;
+    let Identity { cluster, server, .. } = &found;
     ensure!(
-        cluster == me.cluster,
+        *cluster == me.cluster,
         "it belongs to another cluster, {cluster:?}, not {:?}",
         me.cluster
     );
-    ensure!(server == me.server, "it belongs to server {server}, not server {}", me.server);
-    Ok(affiliation)
-}
-
-fn decode_map(bytes: &[u8]) -> Option<Map> {
-    from_postcard(bytes.strip_prefix(&WIRE_VERSION.to_le_bytes())?).ok()
+    ensure!(*server == me.server, "it belongs to server {server}, not server {}", me.server);
+    Ok(found)
 }
 
 fn unseal(mut bytes: Vec<u8>) -> Option<Vec<u8>> {
@@ -203,6 +224,7 @@ fn or_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 
 #[cfg(test)]
 mod tests {
+    use huddle_wire::version::WIRE_VERSION;
     use huddle_wire::{CellEntry, CellStage, Homes, Seats, ServerEntry, Settings};
 
     use super::*;
@@ -247,8 +269,13 @@ mod tests {
     #[test]
     fn fuzz_identities_and_maps() {
         let affiliation = Affiliation::Member(huddle_wire::founding::ClusterId(u64::MAX));
-        let me =
-            Identity { format: FORMAT, cluster: "shop".into(), server: ServerId(1), affiliation };
+        let me = Identity {
+            format: FORMAT,
+            cluster: "shop".into(),
+            server: ServerId(1),
+            affiliation,
+            format_version: Some(WIRE_VERSION),
+        };
         let seats = Seats { generation: 1, servers: [0, 1, 2].map(ServerId) };
         let entry = |id| ServerEntry {
             id,
@@ -258,6 +285,7 @@ mod tests {
         };
         let map = Map {
             version: 1,
+            format_version: WIRE_VERSION,
             servers: seats.servers.map(entry).into(),
             cells: vec![CellEntry { seats, stage: CellStage::Active, founding_slots: None }],
             coordinator: seats,
@@ -267,12 +295,12 @@ mod tests {
             losses: Default::default(),
             promised: (&Settings::default()).into(),
         };
-        let map = postcard::to_extend(&map, WIRE_VERSION.to_le_bytes().to_vec()).unwrap();
+        let map = encode_stored(WIRE_VERSION, &map);
         let examples = [serde_json::to_vec(&me).unwrap(), map];
         huddle_fuzz::fuzz("identity and map files", &examples, |bytes| {
             assert_eq!(unseal(bytes.to_vec()), None);
             let contents = unseal([bytes, checksum(bytes).as_bytes()].concat()).unwrap();
-            check_identity(&contents, &me).is_ok() || decode_map(&contents).is_some()
+            check_identity(&contents, &me).is_ok() || decode_stored::<Map>(&contents).is_ok()
         });
     }
 }

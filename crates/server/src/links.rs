@@ -122,6 +122,7 @@ impl Links {
             caller: Caller::Server(self.me.server),
             port: Port::Peer,
             server: Some(to),
+            versions: self.me.versions,
         };
         let queue = Rc::<RefCell<Queue>>::default();
         let task =

@@ -61,6 +61,9 @@ impl Fault {
 impl World {
     pub fn inject_fault(&mut self) -> Checked {
         self.take_a_backup();
+        if self.scenario.upgrades && self.random.random() {
+            self.upgrade_one();
+        }
         let Some(&fault) = self.scenario.faults.choose(&mut self.random) else { return Ok(()) };
         let (server, router) = (self.victim(), self.random.random_range(0..self.routers.len()));
         let span = self.fault_span();
@@ -104,6 +107,7 @@ impl World {
     pub fn end_storm(&mut self) {
         self.note(format_args!("the storm ends"));
         self.is_stormy = false;
+        while self.upgrade_one() {}
         self.network.cuts.clear();
         self.servers.iter_mut().for_each(|server| server.disk_stalled_until = 0);
         for process in self.processes() {

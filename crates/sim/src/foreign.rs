@@ -43,6 +43,7 @@ fn make(founders: usize) -> Rc<[Backup]> {
     (scenario.faults, scenario.fault_gap) = (vec![Fault::Restart], 300 * MILLISECOND);
     (scenario.operation_gap, scenario.write_odds) = (10 * MILLISECOND, 0.7);
     (scenario.storm, scenario.has_troubled_founding) = (15 * SECOND, false);
+    scenario.upgrades = false;
     if let Err(violation) = world.run_storm() {
         panic!("the earlier cluster broke a promise: {violation}");
     }

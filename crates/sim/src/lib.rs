@@ -18,6 +18,7 @@ mod reading_threads;
 mod routers;
 mod scenario;
 mod servers;
+mod upgrading;
 mod world;
 
 use std::collections::BTreeMap;

@@ -48,6 +48,8 @@ pub(crate) struct Scenario {
     pub has_troubled_founding: bool,
     /// Whether the run ends with the three first hosts emptied at once.
     pub empties_first_hosts: bool,
+    /// Whether servers change to the next build. Only a build with debug assertions has one.
+    pub upgrades: bool,
     /// Faults last 5 s at most, so some runs exclude a silent replica sooner than a server would.
     pub timing: Timing,
 }
@@ -86,6 +88,7 @@ impl Scenario {
             timing: timing(random),
             has_troubled_founding: random.random_bool(0.25),
             empties_first_hosts: random.random_bool(0.08),
+            upgrades: random.random_bool(0.15) && cfg!(debug_assertions),
         }
     }
 }

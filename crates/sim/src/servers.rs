@@ -13,6 +13,7 @@ use huddle_wire::data::{Answer, CopyOffer, Reply, ReplyBody};
 use huddle_wire::founding::{Affiliation, Sender};
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
+use huddle_wire::version::{FormatVersion, rehearsal};
 use huddle_wire::{ConnectionId, Group, Map, ServerEntry, ServerId, Time};
 use rand::Rng;
 
@@ -26,6 +27,7 @@ use crate::world::{Clock, Event, MILLISECOND, Micros, SECOND, World};
 #[derive(Default)]
 pub(crate) struct Folder {
     pub affiliation: Affiliation,
+    pub format_version: Option<FormatVersion>,
     pub disks: BTreeMap<Group, MemoryDisk>,
     pub map: Option<Arc<Map>>,
 }
@@ -34,6 +36,7 @@ pub(crate) struct Folder {
 #[derive(Clone, Default)]
 pub(crate) struct Backup {
     pub affiliation: Affiliation,
+    pub format_version: Option<FormatVersion>,
     pub images: BTreeMap<Group, Image>,
     pub map: Option<Arc<Map>>,
 }
@@ -41,7 +44,12 @@ pub(crate) struct Backup {
 impl Folder {
     pub fn backup(&self) -> Backup {
         let images = self.disks.iter().map(|(&group, disk)| (group, disk.image())).collect();
-        Backup { affiliation: self.affiliation, images, map: self.map.clone() }
+        Backup {
+            affiliation: self.affiliation,
+            format_version: self.format_version,
+            images,
+            map: self.map.clone(),
+        }
     }
 }
 
@@ -52,7 +60,12 @@ impl Backup {
             disk.restore(image);
             (group, disk)
         });
-        Folder { affiliation: self.affiliation, disks: disks.collect(), map: self.map }
+        Folder {
+            affiliation: self.affiliation,
+            format_version: self.format_version,
+            disks: disks.collect(),
+            map: self.map,
+        }
     }
 }
 
@@ -65,6 +78,14 @@ impl Storage for SharedFolder {
 
     fn save_affiliation(&mut self, affiliation: Affiliation) {
         self.0.borrow_mut().affiliation = affiliation;
+    }
+
+    fn format_version(&self) -> Option<FormatVersion> {
+        self.0.borrow().format_version
+    }
+
+    fn save_format_version(&mut self, version: FormatVersion) {
+        self.0.borrow_mut().format_version = Some(version);
     }
 
     fn groups(&self) -> Vec<Group> {
@@ -98,6 +119,7 @@ pub(crate) struct Server {
     pub paused_until: Micros,
     pub disk_stalled_until: Micros,
     pub is_stopping: bool,
+    pub runs_next_build: bool,
     wake_at: Option<Micros>,
     is_syncing: bool,
 }
@@ -113,6 +135,7 @@ impl Server {
             paused_until: 0,
             disk_stalled_until: 0,
             is_stopping: false,
+            runs_next_build: false,
             wake_at: None,
             is_syncing: false,
         }
@@ -135,6 +158,7 @@ impl World {
             return Ok(());
         }
         self.note(format_args!("server {server} starts"));
+        self.install_build(server);
         let host = |at| Host { id: entry(at).id, peer_address: entry(at).peer_address };
         // Later starts leave `--founders` at its default, as in a cluster that has grown from three.
         let founders =
@@ -195,6 +219,7 @@ impl World {
         if let Some(commands) = &self.commands {
             node.set_wall_clock(commands.wall_clocks.of(server, self.now, now));
         }
+        rehearsal::switch(host.runs_next_build);
         let affiliation_before = node.affiliation();
         input(node, now);
         // A real shell takes in several inputs before it lets the node work.
@@ -208,6 +233,7 @@ impl World {
         let outputs: Vec<_> = std::iter::from_fn(|| node.poll_output()).collect();
         let (sender, affiliation) = (node.as_sender(), node.affiliation());
         let (timeout, may_exit) = (node.poll_timeout(), host.is_stopping && node.may_exit(now));
+        self.check_versions(server)?;
         let offered = outputs.iter().any(carries_offer).then_some(MoveEvent::Offer);
         let step_taken = self.check_server(server)?.or(offered);
         if affiliation != affiliation_before && self.ambush_founding(server) {

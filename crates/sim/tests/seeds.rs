@@ -20,6 +20,9 @@ fn every_promise_holds_and_the_rare_paths_run() {
     let others = [
         "sim: an empty disk",
         "sim: an old disk",
+        "sim: a server went back to the older build",
+        "coordinator: raised the format version",
+        "node: ignored a server of another format version",
         "sim: a foreign disk",
         "sim: a crash on taking init's id",
         "sim: a crash on becoming a member",
@@ -124,6 +127,7 @@ fn every_planted_bug_is_caught() {
             Bug::DropStagedOnTimeout | Bug::CancelBeforeVerdict => &[Promise::OneOwner],
             Bug::VoteFromOldDisk | Bug::CountExcludedReplica => &[Promise::ComingBack],
             Bug::IgnoreClusterId | Bug::InitWithoutListening => &[Promise::OneCluster],
+            Bug::IgnoreFormatVersion => &[Promise::Upgrade, Promise::Invariants],
             Bug::ReusePermitEarly => &[Promise::Budget],
             Bug::UncountedRedirect => &[Promise::Fanout],
             Bug::ExpireOnOwnClock | Bug::ScanSkipsPointers | Bug::RepeatUnknownWrite => {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::policy::{Demand, Outlook};
 use crate::recovery::Progress;
+use crate::version::FormatVersion;
 use crate::{CellId, Group, ServerEntry, ServerId, SlotRange};
 
 /// Every server sends this once a second, and sooner when it changes. The first one registers it.
@@ -19,6 +20,8 @@ pub struct Heartbeat {
     pub life: u64,
     /// The version of its map; zero if it has none.
     pub map_version: u64,
+    /// The newest format version that its build supports.
+    pub newest_version: FormatVersion,
     /// The groups in which it has caught up, each with the generation of the seats that it knows.
     pub ready: Vec<(Group, u64)>,
     /// The groups of which it keeps a disk, whether or not it still has a seat there.
@@ -153,4 +156,6 @@ pub struct Overview {
     pub reports: Vec<Report>,
     /// The servers that haven't been heard from lately.
     pub silent: Vec<ServerId>,
+    /// During an upgrade, the servers that are down or still on the older build.
+    pub upgrade_awaits: Vec<ServerId>,
 }

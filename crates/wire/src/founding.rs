@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::ServerId;
+use crate::version::Versions;
 
 /// Drawn at random when a cluster is founded. It tells apart clusters that have the same name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -57,6 +58,8 @@ pub struct Sender {
     pub server: ServerId,
     /// Its cluster; none while its folder is empty.
     pub cluster_id: Option<ClusterId>,
+    /// The formats that it supports and uses.
+    pub versions: Versions,
 }
 
 /// A server that hosts the coordinator.

@@ -24,6 +24,7 @@ pub mod probe;
 pub mod recovery;
 pub mod replica;
 mod time;
+pub mod version;
 
 pub use ids::*;
 pub use map::*;

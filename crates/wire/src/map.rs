@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::recovery::Losses;
+use crate::version::FormatVersion;
 use crate::{CellId, KeyHash, ServerId, Slot, SlotRange};
 
 /// The whole map. A higher version replaces a lower one.
@@ -13,6 +14,8 @@ use crate::{CellId, KeyHash, ServerId, Slot, SlotRange};
 pub struct Map {
     /// Rises with every change.
     pub version: u64,
+    /// The cluster's active format version: see [`crate::version`]. It never falls.
+    pub format_version: FormatVersion,
     /// Every server, spares included, sorted by id.
     pub servers: Vec<ServerEntry>,
     /// Every cell that there has ever been, indexed by id.

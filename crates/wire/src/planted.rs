@@ -27,6 +27,8 @@ pub enum Bug {
     IgnoreClusterId,
     /// `init` founds a cluster without listening for calls from an existing one.
     InitWithoutListening,
+    /// A server takes messages from one whose format version it doesn't support.
+    IgnoreFormatVersion,
     /// A router answers "absent" for a key that it couldn't reach.
     OmitKey,
     /// A router leaves the servers that it was redirected to out of the fan-out.
@@ -67,6 +69,7 @@ impl Bug {
         Self::ReusePermitEarly,
         Self::IgnoreClusterId,
         Self::InitWithoutListening,
+        Self::IgnoreFormatVersion,
         Self::OmitKey,
         Self::UncountedRedirect,
         Self::ReadPastPendingWrite,

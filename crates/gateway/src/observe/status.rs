@@ -21,6 +21,9 @@ pub struct Status {
     capacity: u64,
     read_limit: Option<u64>,
     map_version: u64,
+    format_version: u16,
+    /// During an upgrade, the servers that are down or still on the older release.
+    upgrade_awaits: Vec<ServerId>,
     coordinator: Coordinator,
     /// The cells that were written off.
     lost_cells: Vec<CellId>,
@@ -87,6 +90,8 @@ impl Status {
             capacity: cluster.capacity_bytes(),
             read_limit: settings.read_limit,
             map_version: map.version,
+            format_version: map.format_version.0,
+            upgrade_awaits: overview.iter().flat_map(|it| it.upgrade_awaits.clone()).collect(),
             coordinator: Coordinator { up: overview.is_some(), servers: map.coordinator.servers },
             lost_cells: map.losses.cells.clone(),
             recovery: map.losses.step,

@@ -15,6 +15,7 @@ use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::{Reply, Request};
 use huddle_wire::founding::{Affiliation, ClusterId, Sender};
 use huddle_wire::peer::{Output, PeerMessage};
+use huddle_wire::version::{FormatVersion, Versions};
 use huddle_wire::{ConnectionId, Map, RouterId, ServerEntry, ServerId, Settings, Time};
 
 const STEP: Duration = Duration::from_millis(1);
@@ -28,6 +29,7 @@ pub const REPLACE_AFTER: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub struct Folder {
     pub affiliation: Affiliation,
+    pub format_version: Option<FormatVersion>,
     pub disks: BTreeMap<Group, MemoryDisk>,
     pub map: Option<Map>,
 }
@@ -41,6 +43,14 @@ impl Storage for Shared {
 
     fn save_affiliation(&mut self, affiliation: Affiliation) {
         self.0.borrow_mut().affiliation = affiliation;
+    }
+
+    fn format_version(&self) -> Option<FormatVersion> {
+        self.0.borrow().format_version
+    }
+
+    fn save_format_version(&mut self, version: FormatVersion) {
+        self.0.borrow_mut().format_version = Some(version);
     }
 
     fn groups(&self) -> Vec<Group> {
@@ -280,7 +290,11 @@ impl Cluster {
                 // A forged sender that doesn't exist claims the receiver's cluster.
                 let [sender, receiver] = [from, to].map(|it| self.servers.get(it.0 as usize));
                 let cluster_id = sender.or(receiver)?.folder.borrow().affiliation.cluster_id();
-                self.running(to)?.handle_peer(now, Sender { server: from, cluster_id }, message);
+                self.running(to)?.handle_peer(
+                    now,
+                    Sender { server: from, cluster_id, versions: Versions::of_this_build() },
+                    message,
+                );
             }
             Packet::Request(connection, request) if self.servers_are_behind => {
                 self.running(server_of(connection)?)?.handle_old_request(now, connection, request);

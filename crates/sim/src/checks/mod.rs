@@ -39,6 +39,8 @@ pub enum Promise {
     ComingBack,
     /// 6: a cluster is founded once, and shares nothing with another.
     OneCluster,
+    /// No server holds anything in a format that its build or its folder's version doesn't cover.
+    Upgrade,
     /// Once faults stop, every move ends, nothing has leaked, and every key can be read.
     Rest,
     /// No assertion in the code fails.

@@ -20,6 +20,9 @@ impl World {
         if !self.checks.identity.init_has_succeeded() || self.misplaced.is_some() {
             return Some("init hasn't succeeded, or a server has a foreign folder".into());
         }
+        if let Some(why) = self.unfinished_upgrade() {
+            return Some(why);
+        }
         let map = self.newest_map();
         if map.as_ref().is_some_and(|it| it.settings.capacity_bytes != it.promised.capacity_bytes) {
             return Some("a lower capacity is neither promised nor given up".into());

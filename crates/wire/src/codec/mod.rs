@@ -17,10 +17,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::control::{Control, Notice};
 use crate::peer::PeerMessage;
+use crate::version::rehearsal;
 pub use outbox::Outbox;
-
-/// Rises with every change to any message. Both ends of a connection must agree on it.
-pub const WIRE_VERSION: u16 = 5;
 
 /// The size of the length that opens each frame.
 pub const LENGTH_BYTES: usize = 4;
@@ -109,7 +107,7 @@ impl Message for PeerMessage {
     fn decode(frame: Bytes) -> Result<Self, Malformed> {
         match frame.split_last_chunk() {
             Some((body, &sum)) if u64::from_le_bytes(sum) == xxh3_64(body) => from_postcard(body),
-            _ => Err(Malformed),
+            _ => rehearsal::decode(&frame),
         }
     }
 }

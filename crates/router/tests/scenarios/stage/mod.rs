@@ -78,6 +78,7 @@ impl Stage {
             founding_slots: None,
         };
         let map = Map {
+            format_version: huddle_wire::version::WIRE_VERSION,
             version: 1,
             servers: Vec::new(),
             cells: (0..cells).map(entry).collect(),

@@ -1,0 +1,58 @@
+//! Raises the cluster's format version once every server supports a higher one.
+//!
+//! This only chooses a good moment. Safety doesn't depend on it: a server that went back to an
+//! older build just before the raise is refused by the others (see [`huddle_wire::version`]).
+
+use std::time::Duration;
+
+use huddle_wire::version::FormatVersion;
+use huddle_wire::{Map, ServerId, Time, probe};
+
+use crate::layout::Draft;
+use crate::roster::Roster;
+
+/// A server without a seat holds an upgrade back until it has been silent for this long. The map
+/// lists servers that are gone for good. Guessed: longer than a restart takes.
+const SPARE_SILENCE: Duration = Duration::from_secs(60);
+
+/// Raises the version in the draft, if it can be raised.
+pub(crate) fn raise_version(draft: &mut Draft<'_>, now: Time, roster: &Roster) {
+    // Asked first, since it is false in nearly every round and the rest looks at every seat.
+    if !is_under_way(&draft.map, now, roster) {
+        return;
+    }
+    // A server that is down may come back on any build, and none is less than any version.
+    let common = offers(&draft.map, now, roster).map(|(_, newest)| newest).min().flatten();
+    if let Some(version) = common.filter(|&version| version > draft.map.format_version) {
+        probe::hit("coordinator: raised the format version");
+        draft.to_mut().map_mut().format_version = version;
+    }
+}
+
+/// The servers that keep the version from being raised, while any server supports a higher one.
+pub(crate) fn awaited(map: &Map, now: Time, roster: &Roster) -> Vec<ServerId> {
+    if !is_under_way(map, now, roster) {
+        return Vec::new();
+    }
+    let behind = offers(map, now, roster).filter(|&(_, newest)| newest <= Some(map.format_version));
+    behind.map(|(server, _)| server).collect()
+}
+
+fn is_under_way(map: &Map, now: Time, roster: &Roster) -> bool {
+    let mut alive = roster.heartbeats().filter(|it| roster.alive(now, it.server.id).is_some());
+    alive.any(|heartbeat| heartbeat.newest_version > map.format_version)
+}
+
+/// Each server that counts, with the newest version that it supports if it is up.
+fn offers(
+    map: &Map,
+    now: Time,
+    roster: &Roster,
+) -> impl Iterator<Item = (ServerId, Option<FormatVersion>)> {
+    let mut gone = roster.silent(now, map, SPARE_SILENCE);
+    gone.retain(|&server| {
+        map.cell_of(server).is_none() && !map.coordinator.servers.contains(&server)
+    });
+    let counted = map.servers.iter().filter(move |it| gone.binary_search(&it.id).is_err());
+    counted.map(move |it| (it.id, roster.alive(now, it.id).map(|beat| beat.newest_version)))
+}

@@ -1,0 +1,115 @@
+//! This build opens the data folders of earlier releases, which are kept in `tests/fixtures`.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use redis::Commands;
+use serde_json::Value;
+
+use crate::support::*;
+
+const SERVERS: u32 = 6;
+/// Long enough for a checkpoint, which puts the sample into the tables.
+const CHECKPOINT_WAIT: Duration = Duration::from_secs(6);
+/// Large enough to be stored apart from small values.
+const LARGE_VALUE_BYTES: usize = 100_000;
+
+/// What every fixture holds. Fixtures outlive this code, so add to it only under a condition.
+fn store_sample(cluster: &TestCluster) {
+    let (mut redis, keys) = (cluster.redis(), keys("item", 300));
+    fill(&mut redis, &keys);
+    let _: u32 = redis::cmd("HUDDLE.MOVE").arg(1).arg(&keys[..100]).query(&mut redis).unwrap();
+    let () = redis.set("large", vec![7u8; LARGE_VALUE_BYTES]).unwrap();
+    let () = redis.set("deleted", "x").and_then(|()| redis.del("deleted")).unwrap();
+    succeeds(cluster.command("admin move-budget 4321"));
+}
+
+fn check_sample(cluster: &TestCluster) {
+    let (mut redis, keys) = (cluster.redis(), keys("item", 300));
+    wait_until("the items can be read", || try_fetch(&mut redis, &keys).is_ok());
+    let owners: Vec<u16> = redis::cmd("HUDDLE.LOCATE").arg(&keys[..100]).query(&mut redis).unwrap();
+    assert_eq!(owners, [1; 100]);
+    assert!(redis.get::<_, Vec<u8>>("large").unwrap() == [7; LARGE_VALUE_BYTES]);
+    assert!(!redis.exists::<_, bool>("deleted").unwrap());
+    assert_eq!(cluster.status()["move_budget"], 4321);
+
+    let () = redis.set("new", "written by this build").unwrap();
+    let moved = redis::cmd("HUDDLE.MOVE").arg(0).arg(&keys[..100]).query::<u32>(&mut redis);
+    assert_eq!(moved.unwrap(), 100);
+    fetch(&mut redis, &keys);
+}
+
+fn start_hashed() -> TestCluster {
+    TestCluster::start_with(SERVERS, |options, _| {
+        options.settings.placement = Some(huddle_wire::Placement::Hash);
+    })
+}
+
+fn tar(action: &str, archive: &Path, folder: &Path, more: &[String]) {
+    let mut command = Command::new("tar");
+    succeeds(command.arg(action).arg(archive).arg("-C").arg(folder).args(more).output().unwrap());
+}
+
+/// The servers are killed just after some writes, so that those are only in their logs.
+fn save(archive: &Path) {
+    let mut cluster = start_hashed();
+    store_sample(&cluster);
+    std::thread::sleep(CHECKPOINT_WAIT);
+    fill(&mut cluster.redis(), &keys("item", 300)[250..]);
+    cluster.all().for_each(|process| cluster.kill(process));
+    let folders: Vec<_> = (0..SERVERS).map(|id| format!("server-{id}")).collect();
+    let names = [&folders[..], &["cluster.json".to_owned()]].concat();
+    tar("-czf", archive, &cluster.scratch.path().join("cluster"), &names);
+}
+
+/// Starts a cluster on an archive's folders. Every server has a new address.
+fn open(archive: &Path, adjust_command: impl Fn(&mut Vec<String>)) -> TestCluster {
+    let mut cluster = start_hashed();
+    cluster.all().for_each(|process| cluster.kill(process));
+    let folder = cluster.scratch.path().join("cluster");
+    cluster.manifest.servers.iter().for_each(|server| fs::remove_dir_all(&server.dir).unwrap());
+    tar("-xzf", archive, &folder, &[]);
+
+    let saved: Value =
+        serde_json::from_slice(&fs::read(folder.join("cluster.json")).unwrap()).unwrap();
+    let manifest = &mut cluster.manifest;
+    let servers = manifest.servers.iter_mut().map(|server| &mut server.command);
+    for command in servers.chain(manifest.gateways.iter_mut().map(|gateway| &mut gateway.command)) {
+        let name = command.iter_mut().find(|word| **word == manifest.cluster).unwrap();
+        *name = saved["cluster"].as_str().unwrap().to_owned();
+        adjust_command(command);
+    }
+    cluster.launch().unwrap();
+    cluster.wait_ready().unwrap();
+    cluster
+}
+
+#[test]
+#[ignore = "scripts/make_fixture.sh runs it"]
+fn save_a_fixture() {
+    save(Path::new(&std::env::var_os("HUDDLE_FIXTURE").expect("HUDDLE_FIXTURE names the archive")));
+}
+
+#[test]
+fn the_folders_of_every_earlier_release_are_opened() {
+    let fixtures = files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures"));
+    for archive in fixtures.iter().filter(|path| path.extension().is_some_and(|it| it == "gz")) {
+        check_sample(&open(archive, |_| {}));
+    }
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn the_next_release_opens_the_folders_of_this_build() {
+    use crate::upgrading::{Build, install};
+
+    let scratch = tempfile::tempdir().unwrap();
+    let archive = scratch.path().join("folders.tar.gz");
+    save(&archive);
+    let cluster = open(&archive, |command| install(command, Build::Next));
+    check_sample(&cluster);
+    let next = huddle_wire::version::rehearsal::NEXT_VERSION.0;
+    wait_until("it is upgraded", || cluster.status()["format_version"] == next);
+}
