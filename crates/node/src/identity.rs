@@ -93,7 +93,9 @@ impl Identity {
     /// Raises the folder's format version, unless it is as high already.
     pub fn raise_version(&mut self, version: FormatVersion, storage: &mut dyn Storage) {
         if Some(version) > self.versions.active && self.versions.supported.contains(version) {
-            storage.save_format_version(version);
+            if !planted::is_on(Bug::ForgetFormatVersion) || self.versions.active.is_none() {
+                storage.save_format_version(version);
+            }
             self.versions.active = Some(version);
         }
     }
@@ -115,8 +117,7 @@ impl Identity {
     /// Notes that a message has come, and says how to treat it.
     pub fn hear(&mut self, now: Time, sender: Sender, storage: &mut dyn Storage) -> Relation {
         // Handshakes check this too, but a connection may be older than this server's version.
-        if !self.versions.suit_server(sender.versions) && !planted::is_on(Bug::IgnoreFormatVersion)
-        {
+        if !self.versions.suit_server(sender.versions) {
             probe::hit("node: ignored a server of another format version");
             return Relation::Stranger;
         }

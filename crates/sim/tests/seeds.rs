@@ -127,7 +127,7 @@ fn every_planted_bug_is_caught() {
             Bug::DropStagedOnTimeout | Bug::CancelBeforeVerdict => &[Promise::OneOwner],
             Bug::VoteFromOldDisk | Bug::CountExcludedReplica => &[Promise::ComingBack],
             Bug::IgnoreClusterId | Bug::InitWithoutListening => &[Promise::OneCluster],
-            Bug::IgnoreFormatVersion => &[Promise::Upgrade, Promise::Invariants],
+            Bug::ForgetFormatVersion => &[Promise::Upgrade],
             Bug::ReusePermitEarly => &[Promise::Budget],
             Bug::UncountedRedirect => &[Promise::Fanout],
             Bug::ExpireOnOwnClock | Bug::ScanSkipsPointers | Bug::RepeatUnknownWrite => {

@@ -27,8 +27,8 @@ pub enum Bug {
     IgnoreClusterId,
     /// `init` founds a cluster without listening for calls from an existing one.
     InitWithoutListening,
-    /// A server takes messages from one whose format version it doesn't support.
-    IgnoreFormatVersion,
+    /// A server uses a higher format version without saving that in its folder.
+    ForgetFormatVersion,
     /// A router answers "absent" for a key that it couldn't reach.
     OmitKey,
     /// A router leaves the servers that it was redirected to out of the fan-out.
@@ -69,7 +69,7 @@ impl Bug {
         Self::ReusePermitEarly,
         Self::IgnoreClusterId,
         Self::InitWithoutListening,
-        Self::IgnoreFormatVersion,
+        Self::ForgetFormatVersion,
         Self::OmitKey,
         Self::UncountedRedirect,
         Self::ReadPastPendingWrite,

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
+use huddle_launch::Process;
 use redis::Commands;
 use serde_json::Value;
 
@@ -81,8 +82,17 @@ fn open(archive: &Path, adjust_command: impl Fn(&mut Vec<String>)) -> TestCluste
         *name = saved["cluster"].as_str().unwrap().to_owned();
         adjust_command(command);
     }
-    cluster.launch().unwrap();
-    cluster.wait_ready().unwrap();
+    (0..SERVERS).for_each(|id| cluster.restart(Process::Server(id)).unwrap());
+    // A gateway that is given a map with only the old addresses can reach nobody to get a newer one.
+    wait_until("every map has the new addresses", || {
+        let servers = &cluster.manifest.servers;
+        servers.iter().all(|server| {
+            let map = fs::read(server.dir.join("map")).unwrap_or_default();
+            let map = String::from_utf8_lossy(&map);
+            servers.iter().all(|other| map.contains(&other.peer_address))
+        })
+    });
+    cluster.restart(Process::Gateway(0)).and_then(|()| cluster.wait_ready()).unwrap();
     cluster
 }
 

@@ -289,10 +289,15 @@ impl Cluster {
             Packet::Peer { from, to, message } => {
                 // A forged sender that doesn't exist claims the receiver's cluster.
                 let [sender, receiver] = [from, to].map(|it| self.servers.get(it.0 as usize));
-                let cluster_id = sender.or(receiver)?.folder.borrow().affiliation.cluster_id();
+                let sender = sender.or(receiver)?;
+                let cluster_id = sender.folder.borrow().affiliation.cluster_id();
+                let versions = sender
+                    .node
+                    .as_ref()
+                    .map_or(Versions::of_this_build(), |it| it.as_sender().versions);
                 self.running(to)?.handle_peer(
                     now,
-                    Sender { server: from, cluster_id, versions: Versions::of_this_build() },
+                    Sender { server: from, cluster_id, versions },
                     message,
                 );
             }

@@ -17,6 +17,7 @@ mod overload;
 mod recovery;
 mod shop;
 mod storms;
+mod upgrading;
 
 use std::time::Duration;
 

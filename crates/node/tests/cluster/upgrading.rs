@@ -1,0 +1,80 @@
+//! When the format version rises. The next release is [`rehearsal`]'s, which only debug builds have.
+#![cfg(debug_assertions)]
+
+use huddle_wire::ServerId;
+use huddle_wire::version::rehearsal::{self, NEXT_VERSION};
+use huddle_wire::version::{FormatVersion, WIRE_VERSION};
+
+use crate::seconds;
+use crate::shop::{ITEMS, Shop};
+
+/// A node notes its build's range as it starts. The thread is left able to decode both formats.
+fn restart_on(shop: &mut Shop, server: u32, build: FormatVersion) {
+    shop.kill(server);
+    rehearsal::switch(build == NEXT_VERSION);
+    shop.start(server);
+    rehearsal::switch(true);
+}
+
+fn upgrade(shop: &mut Shop, servers: impl IntoIterator<Item = u32>) {
+    for server in servers {
+        restart_on(shop, server, NEXT_VERSION);
+        shop.wait_until_ready();
+    }
+}
+
+#[test]
+fn a_seated_server_that_is_down_holds_an_upgrade_back_and_a_dead_spare_does_not() {
+    let mut shop = Shop::open(7, 6);
+    upgrade(&mut shop, 0..6);
+    shop.kill(6);
+    shop.kill(5);
+    shop.run(seconds(90));
+    assert_eq!(shop.overview().unwrap().upgrade_awaits, [ServerId(5)]);
+    assert_eq!(shop.map().format_version, WIRE_VERSION);
+
+    upgrade(&mut shop, [5]);
+    shop.trade_until("it is upgraded", |shop| shop.map().format_version == NEXT_VERSION);
+}
+
+#[test]
+fn a_server_that_goes_back_just_as_the_version_is_raised_takes_no_part_until_it_is_upgraded() {
+    let mut has_applied_the_raise = false;
+    for straggler in 0..3 {
+        rehearsal::switch(false);
+        let mut shop = Shop::open(4, 3);
+        upgrade(&mut shop, 0..3);
+        shop.run(seconds(3));
+        let leader = shop.coordinator_leader().unwrap();
+        let last_index =
+            |shop: &mut Shop| shop.node(leader).coordinator().unwrap().replica().last_index();
+        let before = last_index(&mut shop);
+        restart_on(&mut shop, 3, NEXT_VERSION);
+        while last_index(&mut shop) == before {
+            shop.step();
+        }
+        // The power fails with the raise in the leader's log, and one server comes back older.
+        (0..4).for_each(|server| shop.servers[server].node = None);
+        for server in 0..4 {
+            restart_on(
+                &mut shop,
+                server,
+                if server == straggler { WIRE_VERSION } else { NEXT_VERSION },
+            );
+        }
+        shop.run(seconds(5));
+
+        assert_eq!(shop.map().format_version, NEXT_VERSION);
+        assert_eq!(
+            shop.servers[straggler as usize].folder.borrow().format_version,
+            Some(WIRE_VERSION)
+        );
+        let now = shop.now;
+        assert!(!shop.node(straggler).is_ready(now));
+        has_applied_the_raise |= shop.node(straggler).unsupported_version().is_some();
+        shop.write(ITEMS);
+        upgrade(&mut shop, [straggler]);
+        shop.read(ITEMS);
+    }
+    assert!(has_applied_the_raise, "the older build was never the first to apply it");
+}
