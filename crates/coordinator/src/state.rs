@@ -47,8 +47,9 @@ impl State {
     }
 
     pub fn save(&self, table: &mut dyn Table) {
-        table.put(PERMITS_KEY, encode(&self.permits));
-        self.layout.iter().for_each(|layout| table.put(LAYOUT_KEY, encode(layout)));
+        let version = self.format_version();
+        table.put(PERMITS_KEY, encode_stored(version, &self.permits));
+        self.layout.iter().for_each(|layout| table.put(LAYOUT_KEY, encode_stored(version, layout)));
     }
 
     pub fn map(&self) -> Option<&Arc<Map>> {

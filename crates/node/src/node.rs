@@ -376,6 +376,7 @@ impl Node {
 
     fn rebuild_coordinator(&mut self, now: Time, map: &Arc<Map>) -> Result<(), String> {
         if rebuilding::is_needed(now, map, &self.membership, self.coordinator())? {
+            self.membership.identity.raise_version(map.format_version, &mut *self.replicas.storage);
             self.replicas.rebuild_coordinator(now, map);
             self.adopt(now, map);
         }

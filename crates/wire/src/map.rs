@@ -14,7 +14,7 @@ use crate::{CellId, KeyHash, ServerId, Slot, SlotRange};
 pub struct Map {
     /// Rises with every change.
     pub version: u64,
-    /// The cluster's active format version: see [`crate::version`]. It never falls.
+    /// The cluster's active format version: see [`crate::version`].
     pub format_version: FormatVersion,
     /// Every server, spares included, sorted by id.
     pub servers: Vec<ServerEntry>,
