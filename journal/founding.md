@@ -63,7 +63,8 @@ late and lost orders, crashes as a server takes the id or becomes a member, and 
 During the storm a server may get a folder from another simulated cluster, and `init` may be run again.
 Some seeds end with all three first hosts emptied. A new check, `OneCluster`, watches every step.
 
-SIMULATION_FIGURES
+    cargo run --profile checked -p huddle-sim -- --seeds 2000 --probes
+    cargo run --profile checked -p huddle-sim -- --seeds 500 --plant IgnoreClusterId      # or InitWithoutListening
 
 ## What is still not safe
 

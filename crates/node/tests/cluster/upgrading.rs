@@ -8,6 +8,13 @@ use huddle_wire::version::{FormatVersion, WIRE_VERSION};
 use crate::seconds;
 use crate::shop::{ITEMS, Shop};
 
+fn open_with_a_spare(founders: u32) -> Shop {
+    rehearsal::switch(false);
+    let mut shop = Shop::open(founders + 1, founders);
+    shop.wait_until("the spare is in the map", |it| it.map().server(ServerId(founders)).is_some());
+    shop
+}
+
 /// A node notes its build's range as it starts. The thread is left able to decode both formats.
 fn restart_on(shop: &mut Shop, server: u32, build: FormatVersion) {
     shop.kill(server);
@@ -25,7 +32,7 @@ fn upgrade(shop: &mut Shop, servers: impl IntoIterator<Item = u32>) {
 
 #[test]
 fn a_seated_server_that_is_down_holds_an_upgrade_back_and_a_dead_spare_does_not() {
-    let mut shop = Shop::open(7, 6);
+    let mut shop = open_with_a_spare(6);
     upgrade(&mut shop, 0..6);
     shop.kill(6);
     shop.kill(5);
@@ -41,8 +48,7 @@ fn a_seated_server_that_is_down_holds_an_upgrade_back_and_a_dead_spare_does_not(
 fn a_server_that_goes_back_just_as_the_version_is_raised_takes_no_part_until_it_is_upgraded() {
     let mut has_applied_the_raise = false;
     for straggler in 0..3 {
-        rehearsal::switch(false);
-        let mut shop = Shop::open(4, 3);
+        let mut shop = open_with_a_spare(3);
         upgrade(&mut shop, 0..3);
         shop.run(seconds(3));
         let leader = shop.coordinator_leader().unwrap();
@@ -56,11 +62,8 @@ fn a_server_that_goes_back_just_as_the_version_is_raised_takes_no_part_until_it_
         // The power fails with the raise in the leader's log, and one server comes back older.
         (0..4).for_each(|server| shop.servers[server].node = None);
         for server in 0..4 {
-            restart_on(
-                &mut shop,
-                server,
-                if server == straggler { WIRE_VERSION } else { NEXT_VERSION },
-            );
+            let build = if server == straggler { WIRE_VERSION } else { NEXT_VERSION };
+            restart_on(&mut shop, server, build);
         }
         shop.run(seconds(5));
 
