@@ -65,6 +65,25 @@ fn a_drained_cell_can_be_switched_off() {
 }
 
 #[test]
+fn a_drain_can_be_cancelled_and_a_second_takes_the_coordinator_off_the_cell() {
+    let mut cluster = TestCluster::start(6);
+    let keys = keys("item", 300);
+    fill(&mut cluster.redis(), &keys);
+    for order in ["pause", "drain 0", "cancel-drain 0", "resume"] {
+        succeeds(cluster.command(&format!("admin {order}")));
+    }
+    wait_until("the cell is active", || cluster.status()["cells"][0]["stage"] == "active");
+
+    succeeds(cluster.command("admin drain 0"));
+    wait_until("its servers are spares", || cells(&cluster)[..3].iter().all(Value::is_null));
+    (0..3).for_each(|server| _ = cluster.terminate(Process::Server(server)));
+    fetch(&mut cluster.redis(), &keys);
+    wait_until("an order is obeyed", || {
+        cluster.command("admin move-budget 70000").status.success()
+    });
+}
+
+#[test]
 fn a_spare_replaces_a_server_that_stays_dead() {
     let mut cluster = TestCluster::start_with(4, |options, _| {
         options.server_args.push("--replace-after=5".into());
