@@ -31,11 +31,11 @@ Any change that no held call explains fails the test, be it from a new system ca
 The one exception is LMDB's list of readers, which is never recovered. Each script also names operations
 that it must reach. That check fired at once: our first script for purges never deleted a copied file.
 
-**What is tried.** Eight scripts make 659 operations. Before each, the process is killed; and the power is
+**What is tried.** Eight scripts make about 670 operations. Before each, the process is killed; and the power is
 lost, with nothing unsynced kept, with a random part kept, and with each unsynced change lost alone. Each
 operation also fails with `EIO`, and each that needs space finds the disk full, with a write cut short.
 Every distinct outcome is restarted, written to, and loses power again, both at the end and at a random
-operation, and is restarted once more. That makes about 7,200 lives, and takes about a minute on two
+operation, and is restarted once more. That makes over 7,000 lives, and takes about a minute on two
 cores. The log's files are 8 KiB here, not 2 MiB, so that a few writes rotate and purge them.
 
 ## What it found

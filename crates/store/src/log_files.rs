@@ -24,11 +24,17 @@ const HEADER: &[u8] =
     b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\0";
 /// The extensions of the engine's two sequences of files: new records, and those a purge has copied.
 const QUEUES: [&str; 2] = ["raftlog", "rewrite"];
+const LOCK_FILE: &str = "LOCK";
 
 /// Checks every header, and finishes a file whose creation a crash interrupted.
 pub(crate) fn prepare(folder: &Path) -> Result<(), DiskError> {
     if !folder.try_exists()? {
         return Ok(());
+    }
+    // The disk's own lock keeps others out. The engine's may outlive its holder by a moment, and the
+    // engine wouldn't wait for it.
+    if folder.join(LOCK_FILE).try_exists()? {
+        fs::remove_file(folder.join(LOCK_FILE))?;
     }
     for queue in QUEUES {
         let files = files_of(folder, queue)?;

@@ -127,6 +127,16 @@ fn the_file_that_lmdb_writes_through_a_map_has_no_holes() {
     assert!(metadata.blocks() * 512 >= metadata.len());
 }
 
+/// A child process has copies of its parent's descriptors, and so their locks, until it calls `exec`.
+#[test]
+fn a_leftover_lock_of_the_logs_engine_does_not_stop_an_open() {
+    let folder = tempfile::tempdir().unwrap();
+    open(folder.path()).unwrap();
+    let leftover = std::fs::File::open(folder.path().join("current/log/LOCK")).unwrap();
+    leftover.lock().unwrap();
+    open(folder.path()).unwrap();
+}
+
 #[test]
 fn a_folder_in_use_is_neither_opened_nor_discarded() {
     let folder = tempfile::tempdir().unwrap();
