@@ -118,6 +118,7 @@ impl Replica {
             None => self.following.leader_trimmed,
         };
         let limit = self.checkpoints.durable_index.min(self.pinned_after());
+        let limit = limit.min(self.raft.raft_log.persisted);
         let log = self.raft.mut_store();
         log.trim(limit.min(held_by_all), 0);
         log.trim(limit, self.config.absent_log_bytes_max(self.table_bytes));

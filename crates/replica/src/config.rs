@@ -55,6 +55,11 @@ impl Config {
         (self.log_bytes_max / 4).max(64 << 10)
     }
 
+    /// A leader refuses proposals while its own disk lacks this much.
+    pub(crate) fn unsynced_log_bytes_max(&self) -> usize {
+        self.unapplied_bytes_max().saturating_mul(4)
+    }
+
     /// A checkpoint starts early once this much has been applied.
     pub(crate) fn checkpoint_bytes(&self) -> usize {
         self.log_bytes_max / 4

@@ -53,6 +53,11 @@ impl Replica {
         self.raft.commit_apply(self.applied.index);
     }
 
+    /// Raft doesn't expect an entry to be applied before this replica's own disk has it.
+    pub(crate) fn report_applied(&mut self) {
+        self.raft.commit_apply(self.applied.index.min(self.raft.raft_log.persisted));
+    }
+
     pub(crate) fn handle_raft(&mut self, peer: Seat, term: u64, message: RaftMessage) {
         if term == 0 || !self.is_safe_to_step(term, &message) {
             return probe::hit("replica: an impossible message is dropped");

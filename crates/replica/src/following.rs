@@ -129,7 +129,8 @@ impl Replica {
         let asked = self.wants_lease().then_some(self.now);
         self.vouched_index = self.vouched_index.max(self.last_index());
         self.send(peer, Body::Pong { sent: ping.sent, last: self.log().last(), asked });
-        if self.pulling.is_none() && self.lacks(ping.trimmed) {
+        // With a hung disk it would only make the leader keep a snapshot and a long log.
+        if self.pulling.is_none() && self.lacks(ping.trimmed) && self.saver.is_synced() {
             self.start_pulling_snapshot(peer);
         }
     }

@@ -27,6 +27,9 @@ pub(crate) struct Leadership {
     fenced: Follower,
     /// When it decided to hand over.
     yielding_since: Option<Time>,
+    pub preferred_successor: Option<Seat>,
+    /// Since when its table has had no room to apply entries.
+    table_full_since: Option<Time>,
     /// The last applied entry that the followers were told of.
     pub announced_index: u64,
 }
@@ -56,6 +59,8 @@ impl Leadership {
             followers: [Follower::default(); 3],
             fenced: Follower::default(),
             yielding_since: None,
+            preferred_successor: None,
+            table_full_since: None,
             announced_index: 0,
         }
     }
@@ -155,9 +160,20 @@ impl Leadership {
         follower.held_index >= index && now < follower.answered + self.timing.lease
     }
 
-    /// Ranks followers as successors: the longest log, then the one that answered last.
-    pub fn fitness(&self, peer: Seat) -> (u64, Time) {
-        (self.followers[peer].held_index, self.followers[peer].answered)
+    /// Ranks followers as successors: the longest log, then the preferred, then the last to answer.
+    pub fn fitness(&self, peer: Seat) -> (u64, bool, Time) {
+        let follower = &self.followers[peer];
+        (follower.held_index, self.preferred_successor == Some(peer), follower.answered)
+    }
+
+    pub fn note_table(&mut self, now: Time, is_full: bool) {
+        self.table_full_since = is_full.then(|| self.table_full_since.unwrap_or(now));
+    }
+
+    /// Whether its table has long been full while both followers have room, as their leases show.
+    pub fn is_blocked_by_own_table(&self, now: Time) -> bool {
+        self.table_full_since.is_some_and(|since| now - since >= self.timing.disk_stall)
+            && self.followers.iter().filter(|follower| now < follower.lease_until).count() == 2
     }
 
     pub fn timeout(&self, now: Time, committed: u64) -> Time {

@@ -4,21 +4,34 @@
 //! answers it. It frees its followers from their promises only after all its leases are over.
 
 use huddle_wire::replica::{Body, Ping, Position};
-use huddle_wire::{Time, probe};
+use huddle_wire::{ServerId, Time, probe};
 use raft::eraftpb::MessageType;
 
 use crate::consensus::raft_id;
 use crate::exclusion::third_seat;
 use crate::following::Resignation;
+use crate::leadership::Leadership;
 use crate::{Replica, Seat};
 
 /// A checkpoint may take this many times as long as a log write before the disk counts as stalled.
 const CHECKPOINT_STALL_FACTOR: u32 = 10;
 
 impl Replica {
+    /// If this replica leads, it hands over once its leases have run out: to `preferred`, unless the
+    /// other follower has more of the log. Unlike after [`Replica::resign`], it may lead again.
+    pub fn transfer_leadership(&mut self, now: Time, preferred: ServerId) {
+        let seat = self.state.seats.servers.iter().position(|server| *server == preferred);
+        if let Some(leadership) = &mut self.leadership {
+            leadership.start_yielding(now);
+            leadership.preferred_successor = seat;
+        }
+    }
+
     pub(crate) fn advance_leading(&mut self) {
+        let table_is_full = self.table_is_full();
+        self.leadership.iter_mut().for_each(|leader| leader.note_table(self.now, table_is_full));
         let (now, is_stalled) = (self.now, self.is_worse_than_followers());
-        let is_done = is_stalled || self.applied.index == self.last_index();
+        let is_done = table_is_full || self.applied.index == self.last_index();
         let Some(leadership) = &mut self.leadership else { return };
         if leadership.is_unheard(now) {
             probe::hit("replica: an unheard leader steps down");
@@ -104,7 +117,9 @@ impl Replica {
     /// When every disk is slow, an election would only add to the wait.
     fn is_worse_than_followers(&self) -> bool {
         let log = &self.raft.raft_log;
+        let table_alone = |leader: &Leadership| leader.is_blocked_by_own_table(self.now);
         self.disk_has_stalled() && (log.committed > log.persisted || self.table_has_stalled())
+            || self.leadership.as_ref().is_some_and(table_alone)
     }
 
     fn send_entries(&mut self) {

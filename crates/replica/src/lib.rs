@@ -127,7 +127,7 @@ pub struct Replica {
     /// The snapshots that peers are pulling from this replica.
     transfers: [Option<Transfer>; 3],
     /// The commands that a leader let through while it was slowing them are paid for by then.
-    trickled_until: Time,
+    trickled_until: [Time; 2],
     events: VecDeque<Event>,
 }
 
@@ -158,7 +158,7 @@ impl Replica {
             pulling: None,
             transfers_begun: 0,
             transfers: [None, None, None],
-            trickled_until: Time::ZERO,
+            trickled_until: [Time::ZERO; 2],
             events: VecDeque::new(),
             random,
             config,
@@ -257,11 +257,12 @@ impl Replica {
     /// so the caller must apply it before any other call. Its command may be empty.
     pub fn next_to_apply(&mut self, now: Time, limit_index: u64) -> Option<LogEntry> {
         self.now = now;
+        // A leader needn't wait for its own disk: a committed entry is on two.
         let released = match &self.leadership {
             Some(leadership) => leadership.apply_limit(now),
-            None => self.following.leader_applied,
+            None => self.following.leader_applied.min(self.raft.raft_log.persisted),
         };
-        let durable = self.raft.raft_log.committed.min(self.raft.raft_log.persisted);
+        let durable = self.raft.raft_log.committed;
         let index = self.applied.index + 1;
         if !self.joined() || index > limit_index.min(released).min(durable) {
             return None;
@@ -272,7 +273,7 @@ impl Replica {
         }
         let entry = self.log().after(self.applied.index).next()?.clone();
         self.applied = Position { term: entry.term, index };
-        self.raft.commit_apply(index);
+        self.report_applied();
         Some(entry)
     }
 
@@ -401,6 +402,7 @@ impl Replica {
             // Raft must hear of the sync before any peer does: it may win an election next.
             if self.joined() {
                 self.raft.on_persist_entries(synced.last.index, synced.last.term);
+                self.report_applied();
                 self.absorb_raft();
             }
             self.events.extend(synced.held);

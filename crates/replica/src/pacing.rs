@@ -15,6 +15,9 @@ use crate::Replica;
 const TRICKLE_LOG_SPAN: Duration = Duration::from_secs(16);
 /// How far ahead of the trickle a burst may run, and the most that one large command counts for.
 const TRICKLE_BURST: Duration = Duration::from_millis(500);
+/// Commands this much smaller than the log have a trickle of their own, so that large ones can't
+/// crowd them out: 16 KiB on a server. Guessed.
+const SMALL_COMMANDS_PER_LOG: usize = 1024;
 
 /// How many bytes of log may wait for one peer before proposals are slowed.
 pub(crate) struct Allowance {
@@ -49,12 +52,14 @@ impl Replica {
         if !self.is_outrunning_a_transfer() {
             return true;
         }
-        let from = self.trickled_until.max(self.now);
+        let is_small = command_bytes <= self.config.log_bytes_max / SMALL_COMMANDS_PER_LOG;
+        let trickled_until = &mut self.trickled_until[usize::from(is_small)];
+        let from = (*trickled_until).max(self.now);
         if from > self.now + TRICKLE_BURST {
             return false;
         }
         let logs = command_bytes as f64 / self.config.log_bytes_max as f64;
-        self.trickled_until = from + TRICKLE_LOG_SPAN.mul_f64(logs).min(TRICKLE_BURST);
+        *trickled_until = from + TRICKLE_LOG_SPAN.mul_f64(logs).min(TRICKLE_BURST);
         true
     }
 }

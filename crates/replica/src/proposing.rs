@@ -70,6 +70,12 @@ impl Replica {
             probe::hit("replica: a proposal is refused as too much is unapplied");
             return Err(ProposeError::Busy);
         }
+        if self.log().bytes_after(self.raft.raft_log.persisted)
+            >= self.config.unsynced_log_bytes_max()
+        {
+            probe::hit("replica: a proposal is refused as the leader's disk is far behind");
+            return Err(ProposeError::Busy);
+        }
         if !self.pace(command.len()) {
             probe::hit("replica: a proposal is refused for a rebuilding peer's sake");
             return Err(ProposeError::Busy);

@@ -30,7 +30,8 @@ pub(crate) struct Transfer {
     /// The highest key that the peer has asked for the pairs after.
     taken_through: Bytes,
     allowance: Allowance,
-    expires: Time,
+    /// When the peer last asked for a page, or acknowledged an entry.
+    active_at: Time,
 }
 
 impl Replica {
@@ -52,13 +53,13 @@ impl Replica {
                 transfer.allowance.note_entries_taken(taken_bytes);
                 transfer.snapshot = None;
                 transfer.needed_after = matched;
-                transfer.expires = self.now + QUIET_MAX;
+                transfer.active_at = self.now;
             }
             let pinned_bytes = self.log().bytes_after(transfer.needed_after);
             let has_caught_up = matched >= transfer.needed_after.max(1)
                 && pinned_bytes <= self.config.log_bytes_max / 2;
             let pinned_bytes_max = self.config.pinned_log_bytes_max(self.table_bytes);
-            if pinned_bytes > pinned_bytes_max || self.now >= transfer.expires {
+            if pinned_bytes > pinned_bytes_max || self.now >= transfer.active_at + QUIET_MAX {
                 probe::hit("replica: a transfer is dropped");
             } else if !has_caught_up {
                 self.transfers[peer] = Some(transfer);
@@ -70,12 +71,14 @@ impl Replica {
         self.transfers
             .iter()
             .flatten()
-            .map(|transfer| transfer.expires)
+            .map(|transfer| transfer.active_at + QUIET_MAX)
             .fold(Time::NEVER, Time::min)
     }
 
+    /// A peer that has stopped making progress doesn't count: it may be dead, or its disk hung.
     pub(crate) fn is_outrunning_a_transfer(&self) -> bool {
-        self.transfers.iter().flatten().any(|transfer| {
+        let is_active = |it: &&Transfer| self.now - it.active_at < self.config.timing.disk_stall;
+        self.transfers.iter().flatten().filter(is_active).any(|transfer| {
             let allowed_bytes = transfer.allowance.bytes.max(self.config.log_bytes_max / 2);
             self.log().bytes_after(transfer.needed_after) > allowed_bytes
         })
@@ -111,12 +114,12 @@ impl Replica {
                 needed_after: self.applied.index,
                 taken_through: Bytes::new(),
                 allowance: Allowance::new(pinned_bytes_max, self.table_bytes),
-                expires: self.now,
+                active_at: self.now,
             });
         }
         let transfer =
             self.transfers[peer].as_mut().filter(|transfer| transfer.number == number)?;
-        transfer.expires = self.now + QUIET_MAX;
+        transfer.active_at = self.now;
         let (snapshot, page_bytes) = (transfer.snapshot.as_deref()?, self.config.page_bytes());
         if *after > transfer.taken_through {
             transfer.taken_through = after.clone();

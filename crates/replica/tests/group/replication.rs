@@ -172,7 +172,42 @@ fn a_follower_that_dies_while_it_is_rebuilt_never_stops_the_writes() {
 
     let passed: Vec<_> = (0..40).map(|_| flood(&mut group, 1000)).collect();
     assert!(passed.iter().all(|count| *count > 0), "{passed:?}");
-    assert!(passed[20] * 10 < passed[39], "it was slowed, and is no longer: {passed:?}");
+    assert!(passed[2..].iter().all(|count| count * 2 > passed[39]), "it was slowed: {passed:?}");
+}
+
+#[test]
+fn a_follower_whose_disk_hangs_does_not_slow_a_flood_of_writes() {
+    let mut group = Group::started();
+    let usual = flood(&mut group, 1000);
+    group.servers[2].sync_millis = u64::MAX;
+    // So much fills its table's memory at once, and it falls behind the leader's log.
+    for _ in 0..60 {
+        let _ = group.replica_mut(0).propose(Bytes::from(vec![7; 30_000]));
+        group.run(20);
+    }
+    let passed: Vec<_> = (0..10).map(|_| flood(&mut group, 1000)).collect();
+    assert!(passed.iter().all(|count| count * 2 > usual), "{usual}, and then {passed:?}");
+
+    group.servers[2].sync_millis = 2;
+    group.settle();
+}
+
+#[test]
+fn large_writes_that_are_slowed_for_a_rebuild_do_not_crowd_out_small_ones() {
+    let mut group = Group::started();
+    group.write(500);
+    group.wipe(2);
+    group.delay_millis = 40..=40;
+    group.start(2);
+    // Until the lease of its former process ends, no write of any size is applied.
+    group.run(600);
+    let mut refusals = 0;
+    for _ in 0..100 {
+        refusals += usize::from(group.replica_mut(0).propose(vec![7; 4000].into()).is_err());
+        assert!(group.replica_mut(0).propose(Bytes::from("tiny")).is_ok());
+        group.run(20);
+    }
+    assert!(refusals > 10, "nothing was slowed");
 }
 
 #[test]
@@ -204,8 +239,11 @@ fn a_leader_whose_log_stalls_gives_way() {
     group.servers[0].sync_millis = u64::MAX;
     let write = group.propose(0).unwrap();
     let millis = group.wait_until("it is applied", |group| group.checker.is_applied(write));
+    assert!(millis < 10, "two disks have it, and it waited {millis} ms for the third");
+    let led_by_another = |group: &Group| group.leader().is_some_and(|leader| leader != 0);
+    let millis = millis + group.wait_until("another leads", led_by_another);
     assert!(millis < 1700, "{millis}");
-    assert_ne!(group.leader(), Some(0));
+    group.write(1);
 }
 
 #[test]
@@ -215,7 +253,8 @@ fn a_leader_whose_table_stalls_gives_way() {
     while group.replica_mut(0).propose(Bytes::from(vec![7; 20_000])).is_ok() {
         group.run(20);
     }
-    group.wait_until("another leads", |group| group.leader().is_some_and(|leader| leader != 0));
+    let led_by_another = |group: &Group| group.leader().is_some_and(|leader| leader != 0);
+    assert!(group.wait_until("another leads", led_by_another) < 1700);
     group.write(1);
 }
 
