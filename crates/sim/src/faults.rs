@@ -30,13 +30,15 @@ pub(crate) enum Fault {
     ForeignDisk,
     /// An operator runs `init` again.
     InitAgain,
+    /// See `stale_exclusion`.
+    RestoreStaleExclusion,
     CrashRouter,
     PauseRouter,
     ResetConnections,
 }
 
 impl Fault {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::Crash,
         Self::Blackout,
         Self::Restart,
@@ -48,13 +50,17 @@ impl Fault {
         Self::RestoreBackup,
         Self::ForeignDisk,
         Self::InitAgain,
+        Self::RestoreStaleExclusion,
         Self::CrashRouter,
         Self::PauseRouter,
         Self::ResetConnections,
     ];
 
     pub fn spoils_disk(self) -> bool {
-        matches!(self, Self::WipeDisk | Self::RestoreBackup | Self::ForeignDisk)
+        matches!(
+            self,
+            Self::WipeDisk | Self::RestoreBackup | Self::ForeignDisk | Self::RestoreStaleExclusion
+        )
     }
 }
 
@@ -86,6 +92,7 @@ impl World {
             Fault::RestoreBackup => self.restore(server, self.servers[server].backup.clone(), span),
             Fault::ForeignDisk => self.misplace_folder(server, span),
             Fault::InitAgain => self.run_init_by_mistake(),
+            Fault::RestoreStaleExclusion => self.begin_stale_exclusion(server),
             Fault::CrashRouter => self.crash_router(router),
             Fault::PauseRouter => self.routers[router].paused_until = until,
             Fault::ResetConnections => {
@@ -166,7 +173,7 @@ impl World {
         }
     }
 
-    fn restore(&mut self, server: usize, backup: Backup, down_for: Micros) {
+    pub fn restore(&mut self, server: usize, backup: Backup, down_for: Micros) {
         let name = if backup.images.is_empty() { "sim: an empty disk" } else { "sim: an old disk" };
         if self.spoil_disk(server, backup, down_for).is_some() {
             probe::hit(name);

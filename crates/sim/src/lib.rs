@@ -18,6 +18,7 @@ mod reading_threads;
 mod routers;
 mod scenario;
 mod servers;
+mod stale_exclusion;
 mod upgrading;
 mod world;
 

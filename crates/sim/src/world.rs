@@ -22,6 +22,7 @@ use crate::network::{Network, Process};
 use crate::routers::RouterHost;
 use crate::scenario::Scenario;
 use crate::servers::{Backup, Server};
+use crate::stale_exclusion::StaleExclusion;
 use crate::{Tally, Workload};
 
 /// True time, which no process can read.
@@ -84,6 +85,7 @@ pub(crate) enum Event {
     OperatorOrder,
     CancelDrain(CellId),
     Fault,
+    StaleExclusion(StaleExclusion),
 }
 
 pub(crate) struct World {
@@ -218,6 +220,10 @@ impl World {
             Event::Chase(key) => return self.chase(key),
             Event::CancelDrain(cell) => return self.give(Order::CancelDrain(cell)),
             Event::Operation if self.commands.is_some() => self.send_commands()?,
+            Event::StaleExclusion(fault) => {
+                self.continue_stale_exclusion(fault);
+                return Ok(());
+            }
             Event::Operation => self.operate()?,
             Event::OperatorMove => self.order_move()?,
             Event::OperatorOrder => self.order_change()?,
