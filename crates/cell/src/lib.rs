@@ -24,6 +24,7 @@ mod listing;
 mod mail;
 mod pending;
 mod proposal;
+mod reachability;
 mod reading;
 mod round;
 mod state;
@@ -50,6 +51,7 @@ pub use inspect::Inspection;
 use leader::Leader;
 use pending::Pending;
 use proposal::Asker;
+use reachability::Reachability;
 use reading::Advised;
 pub use reading::{Reader, Served};
 use round::Round;
@@ -79,6 +81,7 @@ pub struct Cell {
     evidence: Evidence,
     expiry: Expiry,
     wall_clock: WallClock,
+    reachability: Reachability,
     leader: Option<Leader>,
     /// Whether the last turn left entries that could have been applied.
     has_backlog: bool,
@@ -101,6 +104,7 @@ impl Cell {
             evidence: Evidence::new(now),
             expiry: Expiry::default(),
             wall_clock: WallClock::default(),
+            reachability: Reachability::default(),
             leader: None,
             has_backlog: false,
             requests: 0,
@@ -146,6 +150,9 @@ impl Cell {
                 }
             }
             (CellMessage::Directive(directive), Some(leader)) => leader.direct(now, directive),
+            (CellMessage::LeaderUnreachable { silent_for }, Some(_)) => {
+                self.handle_complaint(now, from, self.base.config.me, silent_for);
+            }
             (CellMessage::Move { .. }, _) | (_, None) => {}
         }
     }
@@ -154,6 +161,7 @@ impl Cell {
     pub fn handle_request(&mut self, now: Time, connection: ConnectionId, request: Request) {
         let asker = Asker { connection, id: request.id };
         self.requests += 1;
+        self.reachability.note_request(now);
         match request.body {
             _ if request.cell != self.base.state.id => self.base.refuse(asker, Refusal::WrongCell),
             RequestBody::Read(read) => self.read(now, asker, read),
@@ -177,6 +185,9 @@ impl Cell {
                 base.notify(connection, hints::page(base, &self.recent, list, from));
             }
             (Control::Revoked { router, stamp }, _) => self.copies.confirm(router, stamp),
+            (Control::LeaderUnreachable { leader, silent_for }, _) => {
+                self.handle_complaint(now, self.base.config.me, leader, silent_for);
+            }
             (Control::RenewCopies { router, asked_at }, Some(_)) => {
                 self.copies.revoke_expiring(base, router, self.wall_clock.at(now));
                 self.copies.renew(now, base, connection, router, asked_at);
@@ -226,6 +237,8 @@ impl Cell {
         if std::mem::take(&mut self.base.has_proposed) || applied_any {
             self.advance_replica(now);
         }
+        let replica = &self.base.replica;
+        self.reachability.note_progress(now, replica.applied(), replica.last_index());
         self.feed.advance(now, &mut self.base);
         self.evidence.measure_load(now, &mut self.base);
     }

@@ -54,6 +54,9 @@ impl Background {
         self.ask_for_hints(now, shared);
         let Shared { cluster, copies, .. } = shared;
         let watches = &self.watches;
+        while let Some((cell, report)) = cluster.silences.poll_report() {
+            watches.send(cell, report, cluster);
+        }
         if copies.due() <= now {
             for cell in copies.leases_to_renew(now) {
                 let renewal = Control::RenewCopies { router: shared.id, asked_at: now };

@@ -14,6 +14,7 @@ use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
 
 use crate::server::{Link, Need, Server};
+use crate::silence::Silences;
 use crate::{Output, Port};
 
 /// Homes are remembered for runs of this many slots: few enough runs to stay in the cache.
@@ -33,6 +34,7 @@ pub(crate) struct Cluster {
     homes: Vec<Option<CellId>>,
     leaderships: Vec<Leadership>,
     servers: FxHashMap<ServerId, Server>,
+    pub silences: Silences,
     pub random: SmallRng,
     /// Cells whose leader should be looked for again.
     pub doubted: Vec<CellId>,
@@ -48,6 +50,7 @@ impl Cluster {
             homes: Vec::new(),
             leaderships: Vec::new(),
             servers: FxHashMap::default(),
+            silences: Silences::default(),
             random: SmallRng::seed_from_u64(seed),
             doubted: Vec::new(),
             map_is_old: false,
@@ -144,6 +147,9 @@ impl Cluster {
         if need == Need::Leader
             && let Some(leader) = self.leader(cell).filter(|&leader| Some(leader) != except)
         {
+            if self.server(leader).has_lost_connection() {
+                self.silences.miss(now, cell, leader, now);
+            }
             let server = self.connect(now, leader);
             if !server.is_stalled(now) && !server.refused_within(now, LEADER_PATIENCE) {
                 match server.link {
@@ -159,6 +165,13 @@ impl Cluster {
             Some((self.connect(now, id).rank(now, need, chance)?, id))
         });
         ranked.min().map(|(_, id)| id)
+    }
+
+    /// Like [`Self::pick`], but a write waits rather than join others that a leader hasn't answered.
+    pub fn pick_for_write(&mut self, now: Time, cell: CellId) -> Option<ServerId> {
+        let id = self.pick(now, cell, Need::Leader, None)?;
+        let replied_at = self.server(id).replied_at;
+        (!self.silences.is_silent(now, cell, id, replied_at)).then_some(id)
     }
 
     fn connect(&mut self, now: Time, id: ServerId) -> &Server {

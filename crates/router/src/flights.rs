@@ -86,6 +86,16 @@ impl Flights {
         self.by_id.first_key_value().map(|(&id, flight)| (id, flight))
     }
 
+    /// Oldest first.
+    pub fn older_than(
+        &self,
+        now: Time,
+        age: Duration,
+    ) -> impl Iterator<Item = (RequestId, &Flight)> {
+        let flights = self.by_id.iter().map(|(&id, flight)| (id, flight));
+        flights.take_while(move |(_, flight)| now - flight.sent_at >= age)
+    }
+
     pub fn to_server(&self, server: ServerId) -> Vec<RequestId> {
         self.by_id.iter().filter(|(_, flight)| flight.server == server).map(|(&id, _)| id).collect()
     }

@@ -27,6 +27,7 @@ mod renewals;
 mod router;
 mod server;
 mod shared;
+mod silence;
 mod snapshots;
 mod types;
 mod watches;

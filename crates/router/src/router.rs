@@ -22,12 +22,16 @@ use crate::copies::Copies;
 use crate::flights::{Flight, Flights};
 use crate::operation::{Batch, Failure, Listing, Operation, Query};
 use crate::shared::Shared;
+use crate::silence::REPORTED_SILENCE;
 use crate::{
     Change, Counters, Hints, OPERATION_KEYS_MAX, Options, Output, Port, Reads, Rejected, Ticket,
     Want,
 };
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
+/// How long a write waits for a server that no longer leads. Derived: an election takes about 0.7 s,
+/// and a former leader that is well learns the outcome a few milliseconds after it.
+const DEPOSED_LEADER_PATIENCE: Duration = Duration::from_secs(1);
 
 /// One router.
 pub struct Router {
@@ -254,6 +258,7 @@ impl Router {
             self.overslept = !self.overslept && now - self.sweep_at > SWEEP_INTERVAL / 2;
             if !self.overslept {
                 self.hedge_late_flights(now);
+                self.notice_silent_leaders(now);
             }
             self.stirred.clear();
             self.stirred.extend(self.operations.keys());
@@ -295,6 +300,29 @@ impl Router {
                 operation.handle_failure(now, id, flight, Failure::Late);
             }
         }
+    }
+
+    /// A write that a former leader hasn't answered ends as unknown now, and not at its deadline,
+    /// so that its client can go on with the new leader.
+    fn notice_silent_leaders(&mut self, now: Time) {
+        let Shared { cluster, flights, .. } = &mut self.shared;
+        let mut stranded = Vec::new();
+        for (id, flight) in flights.older_than(now, REPORTED_SILENCE) {
+            let (cell, server) = (flight.cell, flight.server);
+            let leader = cluster.leader(cell);
+            let silent_since = cluster.server(server).replied_at.max(flight.sent_at);
+            if leader == Some(server) && now - silent_since >= REPORTED_SILENCE {
+                cluster.silences.miss(now, cell, server, silent_since);
+                cluster.doubt(cell);
+            } else if leader.is_some_and(|leader| leader != server)
+                && !flight.is_read()
+                && now - flight.sent_at >= DEPOSED_LEADER_PATIENCE
+            {
+                probe::hit("router: gave up a write to a former leader");
+                stranded.push(id);
+            }
+        }
+        stranded.into_iter().for_each(|id| self.fail(now, id, Failure::Lost));
     }
 
     /// Forgets requests that have outlived their deadline, and closes a connection that has been

@@ -73,6 +73,11 @@ impl Server {
         now < self.stalled_until
     }
 
+    /// Whether a connection has broken or failed to open, and no other has opened since.
+    pub fn has_lost_connection(&self) -> bool {
+        self.link != Link::Open && self.closings > 0
+    }
+
     pub fn owes_enough_reads(&self) -> bool {
         self.reads_allowed.is_some_and(|allowed| self.reads_awaited >= allowed)
     }

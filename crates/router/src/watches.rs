@@ -74,7 +74,9 @@ impl Watch {
     fn open(&mut self, now: Time, cell: CellId, cluster: &mut Cluster) {
         let Some(seats) = cluster.seats(cell) else { return self.due = Time::NEVER };
         let seat = seats.iter().position(|&server| server == self.server).unwrap_or(0);
-        self.server = live_leader(now, cell, cluster).unwrap_or(seats[(seat + 1) % seats.len()]);
+        let [next, last] = [1, 2].map(|step| seats[(seat + step) % seats.len()]);
+        let other = if cluster.server(next).is_stalled(now) { last } else { next };
+        self.server = live_leader(now, cell, cluster).unwrap_or(other);
         cluster.outputs.push_back(Output::Connect(self.server, Port::Peer));
         (self.phase, self.due) = (Phase::Opening, now + self.greeting_timeout());
     }

@@ -57,6 +57,8 @@ fn every_promise_holds_and_the_rare_paths_run() {
         "replica: a silent peer is excluded",
         "replica: an excluded peer is readmitted",
         "replica: it rejoins without an excluded peer's answer",
+        "cell: a leader that a router can't reach hands over",
+        "router: gave up a write to a former leader",
         "router: a request never left",
         "router: a grant came too late",
         "router: a full table was renewed",

@@ -37,6 +37,9 @@ pub enum Control {
     RenewCopies { router: RouterId, asked_at: Time },
     /// Confirms that every revocation up to `stamp` has been obeyed.
     Revoked { router: RouterId, stamp: CopyStamp },
+    /// Tells any replica that the router has had no answer from `leader` for so long, although it
+    /// needs one. The leader may then hand over. There is no reply.
+    LeaderUnreachable { leader: ServerId, silent_for: Duration },
     /// Asks a leader to move those of `keys` that it owns to `target`.
     Move { id: RequestId, target: CellId, keys: Vec<Bytes> },
     /// Asks a leader what its ledger holds for `key`.

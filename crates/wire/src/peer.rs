@@ -3,6 +3,7 @@
 //! Any of these messages may be lost, repeated or reordered.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +62,8 @@ pub enum CellMessage {
     /// From a follower to its leader: queries that the follower served, and how many items it has
     /// served in all since the last such message.
     Evidence { queries: Vec<(Summary, Vec<KeyHash>)>, items_served: u64 },
+    /// From a follower to its leader: a router has had no answer from the leader for so long.
+    LeaderUnreachable { silent_for: Duration },
     /// From the coordinator.
     Directive(Directive),
 }

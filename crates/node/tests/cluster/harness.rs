@@ -105,6 +105,8 @@ pub struct Cluster {
     pub network: VecDeque<Packet>,
     /// Picks the packets that never arrive.
     pub loses: Box<dyn Fn(&Packet) -> bool>,
+    /// Ports between which and the router everything is lost.
+    pub cut_from_router: Vec<(ServerId, Port)>,
     /// Makes every request count as one that has waited long.
     pub servers_are_behind: bool,
     connections: BTreeMap<ConnectionId, (ServerId, Port)>,
@@ -155,6 +157,7 @@ impl Cluster {
             settings,
             network: VecDeque::new(),
             loses: Box::new(|_| false),
+            cut_from_router: Vec::new(),
             servers_are_behind: false,
             connections: BTreeMap::new(),
             counter: 0,
@@ -283,7 +286,9 @@ impl Cluster {
         let now = self.now;
         let server_of = |connection: ConnectionId| match connection.0.checked_sub(OPERATOR) {
             Some(server) => Some(ServerId(server as u32)),
-            None => self.connections.get(&connection).map(|&(server, _)| server),
+            None => (self.connections.get(&connection))
+                .filter(|end| !self.cut_from_router.contains(end))
+                .map(|&(server, _)| server),
         };
         match packet {
             Packet::Peer { from, to, message } => {
@@ -338,6 +343,7 @@ impl Cluster {
         self.router.iter_mut().for_each(|router| router.advance(now));
         while let Some(output) = self.router.as_mut().and_then(Router::poll_output) {
             match output {
+                Connect(server, port) if self.cut_from_router.contains(&(server, port)) => {}
                 Connect(server, port) if self.admits_router(server) => {
                     self.counter += 1;
                     self.connections.insert(ConnectionId(self.counter), (server, port));

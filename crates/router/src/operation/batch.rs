@@ -14,7 +14,6 @@ use super::Failure;
 use super::search::{Search, Share};
 use super::trail::{Basis, Stage, Trail};
 use crate::flights::{Flight, Purpose};
-use crate::server::Need;
 use crate::shared::Shared;
 use crate::{Change, Output, Ticket, Written};
 
@@ -60,7 +59,7 @@ impl Batch {
         let ready = self.search.ready(now, shared);
         for mut keys in ready.chunk_by(|left, right| left.0 == right.0) {
             let cell = keys[0].0;
-            let Some(server) = shared.cluster.pick(now, cell, Need::Leader, None) else { continue };
+            let Some(server) = shared.cluster.pick_for_write(now, cell) else { continue };
             while !keys.is_empty() {
                 let (request, rest) = keys.split_at(self.fitting(keys));
                 keys = rest;

@@ -1,0 +1,89 @@
+//! Decides when a leader that routers can't reach hands over to another replica.
+//!
+//! Raft sees only the links between replicas, so such a leader would stay for ever. A router that
+//! gets no answer tells any replica, which passes that on to the leader. The router may be the one
+//! at fault, and a new leader starts with an empty ledger, so the leader asks for more evidence
+//! while other routers still reach it. It also limits how often it hands over.
+//!
+//! No answer depends on this module: a wrong decision costs one change of leader.
+
+use std::time::Duration;
+
+use huddle_wire::peer::CellMessage;
+use huddle_wire::{ServerId, Time, probe};
+
+use crate::Cell;
+
+/// A leader without a request for this long may be cut off from every router. Derived: a little
+/// less than a router waits before it complains.
+const ISOLATED_AFTER: Duration = Duration::from_millis(400);
+/// How long a router must have gone unanswered while others reach the leader. Guessed: longer than
+/// an overloaded machine keeps a process waiting.
+const ONE_ROUTER_SILENCE: Duration = Duration::from_secs(2);
+/// The least time between two of one server's handovers, when no router reaches it. Guessed.
+const ISOLATED_INTERVAL: Duration = Duration::from_secs(3);
+/// The same, when some do. Routers that each reach another server would otherwise never settle.
+const ONE_ROUTER_INTERVAL: Duration = Duration::from_secs(30);
+/// An entry that takes this long to be applied explains a router's wait. Derived: as above.
+const SLOW_ENTRY: Duration = ISOLATED_AFTER;
+
+#[derive(Default)]
+pub(crate) struct Reachability {
+    request_at: Time,
+    handed_over_at: Option<Time>,
+    /// An unapplied entry's index, and when it was first seen.
+    timed_entry: Option<(u64, Time)>,
+    /// Until then, a silence may be due to a slow entry.
+    slow_until: Time,
+}
+
+impl Reachability {
+    pub fn note_request(&mut self, now: Time) {
+        self.request_at = now;
+    }
+
+    /// Times one entry after another, from the log to the state.
+    pub fn note_progress(&mut self, now: Time, applied_index: u64, last_index: u64) {
+        if self.timed_entry.is_some_and(|(_, since)| now - since >= SLOW_ENTRY) {
+            self.slow_until = now + SLOW_ENTRY;
+        }
+        self.timed_entry.take_if(|(index, _)| last_index.min(*index) <= applied_index);
+        if applied_index < last_index {
+            self.timed_entry.get_or_insert((last_index, now));
+        }
+    }
+
+    fn should_hand_over(&self, now: Time, silent_for: Duration) -> bool {
+        let interval = match now - self.request_at >= ISOLATED_AFTER {
+            _ if now < self.slow_until => return false,
+            true => ISOLATED_INTERVAL,
+            false if silent_for >= ONE_ROUTER_SILENCE => ONE_ROUTER_INTERVAL,
+            false => return false,
+        };
+        self.handed_over_at.is_none_or(|at| now - at >= interval)
+    }
+}
+
+impl Cell {
+    /// A router has told `hearer`, which may be this server, that `leader` doesn't answer it.
+    pub(crate) fn handle_complaint(
+        &mut self,
+        now: Time,
+        hearer: ServerId,
+        leader: ServerId,
+        silent_for: Duration,
+    ) {
+        let (me, replica) = (self.base.config.me, &mut self.base.replica);
+        if replica.leader() != Some(leader) {
+            return;
+        }
+        if leader != me {
+            return self.base.send(leader, CellMessage::LeaderUnreachable { silent_for });
+        }
+        if self.reachability.should_hand_over(now, silent_for) {
+            probe::hit("cell: a leader that a router can't reach hands over");
+            self.reachability.handed_over_at = Some(now);
+            replica.transfer_leadership(now, hearer);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! No fault of one server stops its cell's writes for more than two seconds of virtual time.
+
+use std::time::Duration;
+
+use huddle_router::{Change, Port, Written};
+use huddle_wire::control::Control;
+use huddle_wire::coordination::Order;
+use huddle_wire::{CellId, ServerId};
+
+use crate::harness::Packet;
+use crate::seconds;
+use crate::shop::{ITEMS, Shop, key};
+
+const CELL: CellId = CellId(1);
+const BOTH_PORTS: [Port; 2] = [Port::Data, Port::Peer];
+
+/// How long one client, which waits for each reply, goes without a successful write.
+fn stall(shop: &mut Shop) -> Duration {
+    let (began, key) = (shop.now, key(shop.native_of(CELL)));
+    let mut write = || shop.try_change(vec![Change::set(key.clone(), "write 1")]);
+    let saved = (0..5).any(|_| matches!(write()[..], [Written::Applied { .. }]));
+    assert!(saved, "no write succeeds: {}", shop.describe());
+    shop.now - began
+}
+
+fn cut_from_router(shop: &mut Shop, server: u32, ports: &[Port]) {
+    shop.cut_from_router.extend(ports.iter().map(|port| (ServerId(server), *port)));
+}
+
+fn complain(shop: &mut Shop, silent_for: Duration) {
+    if let Some(server) = shop.leader_of(CELL) {
+        shop.tell(server, Control::LeaderUnreachable { leader: ServerId(server), silent_for });
+    }
+}
+
+#[test]
+fn a_leader_that_routers_cannot_reach_hands_over() {
+    for ports in [&BOTH_PORTS[..], &[Port::Data]] {
+        let mut shop = Shop::open(6, 6);
+        for _ in 0..4 {
+            let leader = shop.leader_of(CELL).unwrap();
+            cut_from_router(&mut shop, leader, ports);
+            let stall = stall(&mut shop);
+            assert!(stall < seconds(2), "{ports:?}: {stall:?}");
+
+            let term = shop.status_of(CELL).term;
+            shop.run(seconds(10));
+            assert_eq!(shop.status_of(CELL).term, term);
+            shop.cut_from_router.clear();
+            shop.run(seconds(10));
+            shop.read(ITEMS);
+        }
+    }
+}
+
+#[test]
+fn a_write_to_a_paused_or_partitioned_leader_does_not_hold_its_client_until_the_deadline() {
+    for ports in [&BOTH_PORTS[..], &[]] {
+        let mut shop = Shop::open(6, 6);
+        let leader = shop.leader_of(CELL).unwrap();
+        cut_from_router(&mut shop, leader, ports);
+        shop.loses = Box::new(
+            move |packet| matches!(packet, Packet::Peer { from, to, .. } if [from.0, to.0].contains(&leader)),
+        );
+        let stall = stall(&mut shop);
+        assert!(stall < Duration::from_millis(1500), "{ports:?}: {stall:?}");
+    }
+}
+
+#[test]
+fn endless_complaints_change_a_busy_cells_leader_only_a_few_times_a_minute() {
+    let mut shop = Shop::open(6, 6);
+    let (term, item) = (shop.status_of(CELL).term, shop.native_of(CELL));
+    let mut trade_for_a_minute = |silent_for| {
+        let end = shop.now + seconds(60);
+        while shop.now < end {
+            shop.write(item..item + 1);
+            complain(&mut shop, silent_for);
+            shop.run(Duration::from_millis(100));
+        }
+        shop.status_of(CELL).term - term
+    };
+    assert_eq!(trade_for_a_minute(seconds(1)), 0, "a brief silence is the router's own trouble");
+    assert!((1..=6).contains(&trade_for_a_minute(seconds(10))));
+}
+
+#[test]
+fn a_cell_and_the_coordinator_outlast_a_restart_beside_a_dead_server_and_seat_a_spare() {
+    let mut shop = Shop::open(7, 6);
+    for dead in [5, 2] {
+        shop.kill(dead);
+    }
+    shop.run(seconds(10));
+    for restarted in [4, 1] {
+        shop.kill(restarted);
+        shop.start(restarted);
+    }
+    assert!(stall(&mut shop) < seconds(2));
+    shop.run(seconds(2));
+    shop.order(Order::Replace(ServerId(5))).unwrap();
+    shop.wait_until_ready();
+    shop.kill(3);
+    shop.read(ITEMS);
+}

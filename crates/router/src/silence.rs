@@ -1,0 +1,64 @@
+//! Notices a leader that this router needs and can't reach, so that its cell can be told.
+//!
+//! A leader is *missed* whenever a request to it is found unanswered, or a connection to it is
+//! wanted and has failed. A silence lasts for as long as it goes on being missed.
+
+use std::time::Duration;
+
+use huddle_wire::control::Control;
+use huddle_wire::{CellId, ServerId, Time};
+use rustc_hash::FxHashMap;
+
+/// A silence this long is reported. Derived: with the 0.6 s that a leader needs to hand over, and
+/// the search for a follower to tell, writes resume within 2 s.
+pub(crate) const REPORTED_SILENCE: Duration = Duration::from_millis(500);
+/// Reports may be lost, so they are repeated this often. Derived: as often as a leader pings.
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// A silence has ended if the leader wasn't missed for this long. Derived: above a retry's pause.
+const SILENCE_GAP_MAX: Duration = Duration::from_millis(250);
+
+struct Silence {
+    leader: ServerId,
+    since: Time,
+    missed_at: Time,
+    report_at: Time,
+}
+
+/// At most one silence for each cell.
+#[derive(Default)]
+pub(crate) struct Silences {
+    by_cell: FxHashMap<CellId, Silence>,
+    reports: Vec<(CellId, Control)>,
+}
+
+impl Silences {
+    /// Nothing has come from `leader` since `since`, although something was due.
+    pub fn miss(&mut self, now: Time, cell: CellId, leader: ServerId, since: Time) {
+        let fresh = || Silence { leader, since, missed_at: now, report_at: now };
+        let silence = self.by_cell.entry(cell).or_insert_with(fresh);
+        if silence.leader != leader || now - silence.missed_at > SILENCE_GAP_MAX {
+            *silence = fresh();
+        }
+        silence.missed_at = now;
+        let silent_for = now - silence.since;
+        if silent_for >= REPORTED_SILENCE && now >= silence.report_at {
+            silence.report_at = now + REPORT_INTERVAL;
+            self.reports.push((cell, Control::LeaderUnreachable { leader, silent_for }));
+        }
+    }
+
+    /// Whether a write to `server` would most likely go unanswered too, and so end as unknown.
+    pub fn is_silent(&self, now: Time, cell: CellId, server: ServerId, replied_at: Time) -> bool {
+        self.by_cell.get(&cell).is_some_and(|silence| {
+            silence.leader == server
+                && replied_at <= silence.since
+                && now - silence.since >= REPORTED_SILENCE
+                && now - silence.missed_at <= SILENCE_GAP_MAX
+        })
+    }
+
+    /// The next report to send to any replica of its cell.
+    pub fn poll_report(&mut self) -> Option<(CellId, Control)> {
+        self.reports.pop()
+    }
+}
