@@ -22,7 +22,7 @@ pub struct Config {
     /// The same on all three replicas.
     pub timing: Timing,
     /// The log is trimmed to about this size, in memory and on disk. For a peer that is away or
-    /// pulling a large table, it may grow to 32 or 128 times as much.
+    /// being rebuilt, it may grow to 32 times as much.
     pub log_bytes_max: usize,
     /// Draws nonces, tokens and jitter. **It must differ at every start.**
     pub seed: u64,
@@ -77,10 +77,14 @@ impl Config {
         share.clamp(self.log_bytes_max, self.log_bytes_max.saturating_mul(32))
     }
 
-    /// How far the log may grow for a peer that is pulling a snapshot: up to a sixteenth of the table.
-    pub(crate) fn pinned_log_bytes_max(&self, table_bytes: u64) -> usize {
-        let for_a_large_table = self.absent_log_bytes_max(table_bytes).saturating_mul(4);
-        for_a_large_table.max(self.log_bytes_max.saturating_mul(32))
+    /// How far the log may grow for a peer that is taking in a copy of the table.
+    pub(crate) fn pinned_log_bytes_max(&self) -> usize {
+        self.log_bytes_max.saturating_mul(32)
+    }
+
+    /// Proposals are slowed while a transfer has this much to send again.
+    pub(crate) fn resent_bytes_max(&self) -> usize {
+        self.log_bytes_max.saturating_mul(2)
     }
 }
 

@@ -33,6 +33,7 @@ mod recovery;
 mod retained;
 mod saver;
 mod serving;
+mod transfer;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -54,7 +55,7 @@ use pulling::Pulling;
 use recovery::State;
 use retained::RetainedLog;
 use saver::Saver;
-use serving::Transfer;
+use serving::Rebuild;
 
 pub use config::{Config, Timing};
 pub use huddle_wire::replica::Position;
@@ -125,7 +126,7 @@ pub struct Replica {
     pulling: Option<Pulling>,
     transfers_begun: u64,
     /// The snapshots that peers are pulling from this replica.
-    transfers: [Option<Transfer>; 3],
+    transfers: [Option<Rebuild>; 3],
     /// The commands that a leader let through while it was slowing them are paid for by then.
     trickled_until: [Time; 2],
     events: VecDeque<Event>,
@@ -174,6 +175,8 @@ impl Replica {
         disk.table.put(recovery::APPLIED_KEY, recovery::encode_applied(position));
         let mut replica = Self::new(config, disk, now);
         replica.state.trusted = true;
+        // An exclusion on a former disk says nothing about the quorums of this group.
+        replica.state.exclusions.iter_mut().for_each(|record| record.round = position.term);
         replica.start_checkpoint();
         replica
     }

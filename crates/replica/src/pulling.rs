@@ -31,8 +31,6 @@ pub(crate) enum Pulling {
 pub(crate) struct Request {
     source: Seat,
     pull: Pull,
-    /// The snapshot that the pages so far belong to.
-    snapshot: Option<Position>,
     attempts: u32,
     due: Time,
 }
@@ -49,20 +47,20 @@ impl Pulling {
 impl Replica {
     pub(crate) fn start_pulling_entries(&mut self, source: Seat) {
         probe::hit("replica: it pulls entries");
-        self.request(source, Pull::Entries(self.log().last()), None);
+        self.request(source, Pull::Entries(self.log().last()));
     }
 
     pub(crate) fn start_pulling_snapshot(&mut self, source: Seat) {
         probe::hit("replica: it pulls a snapshot");
         self.transfers_begun += 1;
-        let pull = Pull::Page { transfer: self.transfers_begun, after: Bytes::new() };
-        self.request(source, pull, None);
+        let pull = Pull::Page { transfer: self.transfers_begun, number: 0 };
+        self.request(source, pull);
     }
 
     /// A swap can't be called back, and is left to finish.
     pub(crate) fn stop_pulling(&mut self) {
         if let Some(Pulling::Requesting(request)) = &self.pulling {
-            if request.snapshot.is_some() {
+            if matches!(request.pull, Pull::Page { number: 1.., .. }) {
                 // This frees the pages taken in so far.
                 self.table.begin_replacement();
             }
@@ -102,7 +100,7 @@ impl Replica {
                 }
                 request.due = self.now + renew * (1 << request.attempts.min(DOUBLINGS_MAX));
                 request.attempts += 1;
-                let (source, pull) = (request.source, request.pull.clone());
+                let (source, pull) = (request.source, request.pull);
                 self.send(source, Body::Pull(pull));
             }
             _ => {}
@@ -112,14 +110,13 @@ impl Replica {
     pub(crate) fn handle_pulled(&mut self, peer: Seat, term: u64, pulled: Pulled) {
         let answered = match &pulled {
             Pulled::Entries { run, .. } => Pull::Entries(run.after),
-            Pulled::Page(page) => Pull::Page { transfer: page.transfer, after: page.after.clone() },
-            Pulled::Refused(pull) => pull.clone(),
+            Pulled::Page(page) => Pull::Page { transfer: page.transfer, number: page.number },
+            Pulled::Refused(pull) => *pull,
         };
         let Some(Pulling::Requesting(request)) = &self.pulling else { return };
         if request.source != peer || request.pull != answered {
             return;
         }
-        let snapshot = request.snapshot;
         // What it takes in may have been committed in the source's term, so it must never again
         // acknowledge anything to the leader of an earlier one.
         if term > self.state.term && self.joined() {
@@ -128,17 +125,17 @@ impl Replica {
         self.state.term = self.state.term.max(term);
         match pulled {
             Pulled::Entries { run, last } => self.take_entries(peer, run, last),
-            Pulled::Page(page) => self.take_page(peer, page, snapshot),
+            Pulled::Page(page) => self.take_page(peer, page),
             Pulled::Refused(Pull::Entries(after)) if after != self.applied => {
-                self.request(peer, Pull::Entries(self.applied), None);
+                self.request(peer, Pull::Entries(self.applied));
             }
             Pulled::Refused(Pull::Entries(_)) => self.start_pulling_snapshot(peer),
             Pulled::Refused(Pull::Page { .. }) => self.give_up_pulling(),
         }
     }
 
-    fn request(&mut self, source: Seat, pull: Pull, snapshot: Option<Position>) {
-        let request = Request { source, pull, snapshot, attempts: 0, due: self.now };
+    fn request(&mut self, source: Seat, pull: Pull) {
+        let request = Request { source, pull, attempts: 0, due: self.now };
         self.pulling = Some(Pulling::Requesting(request));
     }
 
@@ -167,26 +164,24 @@ impl Replica {
         }
         self.pulling = None;
         if self.log().last() < target {
-            self.request(source, Pull::Entries(after), None);
+            self.request(source, Pull::Entries(after));
         }
     }
 
-    fn take_page(&mut self, source: Seat, page: Page, snapshot: Option<Position>) {
-        let Page { transfer, applied, is_last, .. } = page;
-        let is_same_snapshot = snapshot.is_none_or(|snapshot| snapshot == applied);
-        if !is_same_snapshot || !is_possible_page(&page, self.state.term) || !self.lacks(applied) {
+    fn take_page(&mut self, source: Seat, page: Page) {
+        if !is_possible_page(&page, self.state.term) || !self.lacks(page.applied) {
             return self.give_up_pulling();
         }
-        if snapshot.is_none() {
+        let Page { transfer, number, applied, mut changes, is_last } = page;
+        if number == 0 {
             self.table.begin_replacement();
-            let pair = (Bytes::from_static(APPLIED_KEY), encode_applied(applied).into());
-            self.table.extend_replacement(vec![pair]);
         }
-        let after = page.pairs.last().map_or(page.after, |(key, _)| key.clone());
-        self.table.extend_replacement(page.pairs);
         if !is_last {
-            return self.request(source, Pull::Page { transfer, after }, Some(applied));
+            self.table.extend_replacement(changes);
+            return self.request(source, Pull::Page { transfer, number: number + 1 });
         }
+        changes.push((Bytes::from_static(APPLIED_KEY), Some(encode_applied(applied).into())));
+        self.table.extend_replacement(changes);
         if self.joined() {
             // A campaign under way must not succeed while the table is frozen.
             self.step_down(0);
@@ -209,9 +204,8 @@ impl Replica {
 }
 
 fn is_possible_page(page: &Page, term: u64) -> bool {
-    let keys = || page.pairs.iter().map(|(key, _)| key);
+    let is_callers = |key: &Bytes| key.len() <= KEY_BYTES_MAX && key.first() > Some(&0);
     is_possible(page.applied, term)
-        && (page.is_last || !page.pairs.is_empty())
-        && [&page.after].into_iter().chain(keys()).is_sorted_by(|lower, higher| lower < higher)
-        && keys().all(|key| key.len() <= KEY_BYTES_MAX && key.first().is_some_and(|byte| *byte > 0))
+        && (page.is_last || !page.changes.is_empty())
+        && page.changes.iter().all(|(key, _)| is_callers(key))
 }

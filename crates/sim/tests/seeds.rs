@@ -54,6 +54,7 @@ fn every_promise_holds_and_the_rare_paths_run() {
         "coordinator: gave up a lower capacity",
         "coordinator: a lower budget waited for permits",
         "node: lost a seat in a cell",
+        "replica: a key that a transfer has passed is sent again",
         "replica: a silent peer is excluded",
         "replica: an excluded peer is readmitted",
         "replica: it rejoins without an excluded peer's answer",

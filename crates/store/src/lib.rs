@@ -4,6 +4,7 @@
 //! disk. No call waits for a sync: a write returns a [`Ticket`], and the caller later asks how far
 //! the disk has got. A disk that fails never reaches the ticket, so nothing is acknowledged.
 
+mod changed_keys;
 mod context;
 mod error;
 mod folder;
@@ -198,10 +199,13 @@ pub trait Table: Lookup {
 
     /// Freezes a view of the table as it is now.
     fn snapshot(&mut self) -> Box<dyn Snapshot>;
+    /// The keys that were set or deleted since the last call, if that said `goes_on`, each with the
+    /// length of its new value.
+    fn take_changed_keys(&mut self, goes_on: bool) -> Vec<(Bytes, usize)>;
     /// Starts building a replacement for the table, and drops any unfinished one.
     fn begin_replacement(&mut self);
-    /// Adds pairs to the replacement, in key order.
-    fn extend_replacement(&mut self, pairs: Vec<(Bytes, Bytes)>);
+    /// Sets keys of the replacement, or deletes those without a value. Key order is quickest.
+    fn extend_replacement(&mut self, changes: Vec<(Bytes, Option<Bytes>)>);
     /// Swaps the replacement in, atomically. It shows from the call of [`Table::synced`] that first
     /// reaches the ticket; until then the caller must not change the table.
     fn finish_replacement(&mut self) -> Ticket;
@@ -222,8 +226,15 @@ fn take_bytes(
     taken
 }
 
-/// A frozen view of a table.
+/// Work that reads a snapshot, and may wait for the disk.
+pub type SnapshotRead = Box<dyn FnOnce(&dyn Snapshot) + Send>;
+
+/// A frozen view of a table. The disk can't reuse space while it lives, so it should live briefly.
 pub trait Snapshot {
+    /// The value of `key`.
+    fn get(&self, key: &[u8]) -> Option<&[u8]>;
+    /// Runs `read` without keeping the caller waiting, and then reports progress as a sync does.
+    fn read_in_background(&mut self, read: SnapshotRead);
     /// Visits the pairs from the key `from` upward.
     fn scan(&self, from: &[u8], visit: Visitor<'_>);
 

@@ -14,8 +14,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use crate::changed_keys::ChangedKeys;
 use crate::{
-    Disk, FrozenTable, Head, Log, LogContents, LogWrite, Lookup, Snapshot, Table, Ticket, Visitor,
+    Disk, FrozenTable, Head, Log, LogContents, LogWrite, Lookup, Snapshot, SnapshotRead, Table,
+    Ticket, Visitor,
 };
 
 /// Shared until written, so that snapshots and images cost nothing to take.
@@ -93,6 +95,7 @@ impl MemoryDisk {
             pairs: hardware.durable.table.clone(),
             changes: Vec::new(),
             changed_bytes: 0,
+            changed_keys: ChangedKeys::default(),
             issued: Ticket(0),
             synced: Ticket(0),
             unsynced: VecDeque::new(),
@@ -250,6 +253,7 @@ struct MemoryTable {
     pairs: Pairs,
     changes: Vec<(Bytes, Option<Bytes>)>,
     changed_bytes: usize,
+    changed_keys: ChangedKeys,
     issued: Ticket,
     synced: Ticket,
     /// The size of each checkpoint that is not known to be durable.
@@ -275,6 +279,7 @@ impl MemoryTable {
     }
 
     fn note_change(&mut self, key: Bytes, value: Option<Bytes>) {
+        self.changed_keys.note(&key, value.as_ref().map_or(0, Bytes::len));
         assert!(self.swap_at.is_none(), "the table changed while it was being replaced");
         assert!(
             (1..=crate::KEY_BYTES_MAX).contains(&key.len()),
@@ -290,13 +295,13 @@ struct FrozenPairs(Pairs);
 
 impl Lookup for FrozenPairs {
     fn get(&self, key: &[u8]) -> Option<&[u8]> {
-        self.0.get(key).map(|value| &value[..])
+        Snapshot::get(&self.0, key)
     }
 }
 
 impl Lookup for MemoryTable {
     fn get(&self, key: &[u8]) -> Option<&[u8]> {
-        self.pairs.get(key).map(|value| self.count_read(value))
+        Snapshot::get(&self.pairs, key).map(|value| self.count_read(value))
     }
 }
 
@@ -310,7 +315,7 @@ impl Table for MemoryTable {
     }
 
     fn head(&self, key: &[u8]) -> Option<Head<'_>> {
-        self.pairs.get(key).map(|value| Head::of(value))
+        Snapshot::get(&self.pairs, key).map(Head::of)
     }
 
     fn scan_heads(&self, from: &[u8], visit: &mut dyn FnMut(&[u8], Head<'_>) -> bool) {
@@ -352,12 +357,22 @@ impl Table for MemoryTable {
         Box::new(self.pairs.clone())
     }
 
+    fn take_changed_keys(&mut self, goes_on: bool) -> Vec<(Bytes, usize)> {
+        self.changed_keys.take(goes_on)
+    }
+
     fn begin_replacement(&mut self) {
         self.replacement = Pairs::default();
     }
 
-    fn extend_replacement(&mut self, pairs: Vec<(Bytes, Bytes)>) {
-        Arc::make_mut(&mut self.replacement).extend(pairs);
+    fn extend_replacement(&mut self, changes: Vec<(Bytes, Option<Bytes>)>) {
+        let replacement = Arc::make_mut(&mut self.replacement);
+        for (key, value) in changes {
+            match value {
+                Some(value) => replacement.insert(key, value),
+                None => replacement.remove(&key),
+            };
+        }
     }
 
     fn finish_replacement(&mut self) -> Ticket {
@@ -370,6 +385,14 @@ impl Table for MemoryTable {
 }
 
 impl Snapshot for Pairs {
+    fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        BTreeMap::get(self, key).map(|value| &value[..])
+    }
+
+    fn read_in_background(&mut self, read: SnapshotRead) {
+        read(self);
+    }
+
     fn scan(&self, from: &[u8], visit: Visitor<'_>) {
         self.range::<[u8], _>((Bound::Included(from), Bound::Unbounded))
             .all(|(key, value)| visit(key, value));

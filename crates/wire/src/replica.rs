@@ -177,13 +177,13 @@ pub struct Grant {
 }
 
 /// What a replica that is catching up asks for.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Pull {
     /// The entries that follow this one.
     Entries(Position),
-    /// A snapshot's pairs above the key `after`. An empty key starts the numbered transfer.
-    Page { transfer: u64, after: Bytes },
+    /// One page of a transfer of the table. Page zero starts the transfer.
+    Page { transfer: u64, number: u64 },
 }
 
 /// The answer to a [`Pull`].
@@ -198,17 +198,19 @@ pub enum Pulled {
     Refused(Pull),
 }
 
-/// Part of a snapshot.
+/// Changes to a table that is being rebuilt. Applied in order to an empty table, all pages of a
+/// transfer give the sender's table as of the last page's `applied`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Page {
     /// From the request.
     pub transfer: u64,
     /// From the request.
-    pub after: Bytes,
-    /// The last entry applied to the snapshot.
+    pub number: u64,
+    /// The last entry applied to the table that this page was read from.
     pub applied: Position,
-    /// Keys and values, in key order.
-    pub pairs: Vec<(Bytes, Bytes)>,
-    /// Whether the snapshot ends here.
+    /// Keys and their values. A key that has changed since an earlier page comes again, with no
+    /// value if it was deleted.
+    pub changes: Vec<(Bytes, Option<Bytes>)>,
+    /// Whether the transfer ends here.
     pub is_last: bool,
 }

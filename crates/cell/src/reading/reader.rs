@@ -96,6 +96,7 @@ impl Cell {
     /// Takes note of a read that a reader has answered.
     pub fn handle_served(&mut self, now: Time, served: Served) {
         let Served { summary, items, more_items } = served;
+        self.reachability.note_request(now);
         if let Some(leader) = &self.leader {
             self.advised.review(leader, &items);
         }

@@ -432,10 +432,13 @@ impl Table for Pairs {
     fn snapshot(&mut self) -> Box<dyn Snapshot> {
         unreachable!("only a replica asks this")
     }
+    fn take_changed_keys(&mut self, _: bool) -> Vec<(Bytes, usize)> {
+        unreachable!("only a replica asks this")
+    }
     fn begin_replacement(&mut self) {
         unreachable!("only a replica asks this")
     }
-    fn extend_replacement(&mut self, _: Vec<(Bytes, Bytes)>) {
+    fn extend_replacement(&mut self, _: Vec<(Bytes, Option<Bytes>)>) {
         unreachable!("only a replica asks this")
     }
     fn finish_replacement(&mut self) -> Ticket {

@@ -210,27 +210,40 @@ fn large_writes_that_are_slowed_for_a_rebuild_do_not_crowd_out_small_ones() {
     assert!(refusals > 10, "nothing was slowed");
 }
 
-#[test]
-fn the_log_is_kept_for_a_slow_snapshot() {
+/// Writes several logs' worth while server 2 takes one copy of the table. Returns the largest log.
+fn write_during_a_transfer(taker_stalls: bool) -> usize {
     let mut group = Group::started();
     group.isolate(2);
     group.write(500);
     group.heal();
     group.delay_millis = 20..=20;
+    group.servers[2].table_stalled = taker_stalls;
     huddle_wire::probe::take();
 
-    // Several logs' worth is written while the pages travel.
     let mut log_bytes_peak = 0;
     for _ in 0..800 {
         group.propose(0).unwrap();
         group.run(4);
         log_bytes_peak = log_bytes_peak.max(group.replica(0).log_bytes());
     }
+    group.servers[2].table_stalled = false;
     group.settle();
-    assert!(log_bytes_peak > 2 * LOG_BYTES_MAX);
     assert!(group.replica(0).log_bytes() <= LOG_BYTES_MAX);
     let snapshots = huddle_wire::probe::take().remove("replica: it pulls a snapshot");
     assert!(snapshots.is_none_or(|count| count == 1));
+    log_bytes_peak
+}
+
+#[test]
+fn the_log_is_kept_for_a_peer_that_is_slow_to_save_its_copy() {
+    assert!(write_during_a_transfer(true) > 2 * LOG_BYTES_MAX);
+}
+
+/// The log that is kept shows the age of the view, which keeps a real disk from reusing space.
+#[test]
+fn a_slow_transfer_keeps_no_old_view_of_the_table() {
+    let log_bytes_peak = write_during_a_transfer(false);
+    assert!(log_bytes_peak <= 2 * LOG_BYTES_MAX, "{log_bytes_peak}");
 }
 
 #[test]
@@ -305,8 +318,8 @@ fn nonsense(group: &mut Group) -> Body {
         (Position { term: first, index: second }, Position { term: third, index: fourth });
     let run = Run { after: position, entries: vec![(third, Bytes::new()), (fourth, Bytes::new())] };
     let (trial, granted, sent) = (first % 2 == 0, second % 2 == 0, Time { micros: third });
-    let pairs = vec![(Bytes::from(vec![third as u8; fourth as usize % 600]), Bytes::new())];
-    let after = Bytes::new();
+    let key = Bytes::from(vec![third as u8; fourth as usize % 600]);
+    let changes = vec![(key, granted.then(Bytes::new))];
     match group.random.random_range(0..12) {
         0 => Body::Raft(RaftMessage::Append { run, committed: number(group) }),
         1 => Body::Raft(RaftMessage::Accepted { index: first }),
@@ -325,12 +338,12 @@ fn nonsense(group: &mut Group) -> Body {
         7 => Body::Applied(position),
         8 => Body::Resigned { successor: trial },
         9 => Body::Pull(Pull::Entries(position)),
-        10 => Body::Pull(Pull::Page { transfer: first, after }),
+        10 => Body::Pull(Pull::Page { transfer: first, number: second }),
         _ => Body::Pulled(Pulled::Page(Page {
             transfer: 1,
-            after,
+            number: 0,
             applied: position,
-            pairs,
+            changes,
             is_last: true,
         })),
     }

@@ -1,14 +1,14 @@
-//! States of the table that no later change affects: for other threads to read, and for snapshots.
+//! States of the table that no later change affects: for other threads to read.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use rustc_hash::FxBuildHasher;
 
-use super::layer::{self, Layer};
+use super::layer::Layer;
 use super::lending::{Changed, Lender, Shared};
 use super::view::View;
-use crate::{Fetch, LazyKeys, Lookup, Snapshot, Visitor};
+use crate::{Fetch, LazyKeys, Lookup};
 
 /// The changes of the open layer, in a persistent map: a clone costs nothing, and stays as it is.
 pub(super) type OpenChanges = rpds::HashTrieMap<Bytes, Option<Bytes>, archery::ArcK, FxBuildHasher>;
@@ -18,7 +18,6 @@ pub(super) struct Frozen {
     pub view: View,
     /// Newest first.
     pub sealed: Vec<Arc<Layer>>,
-    /// Empty in a snapshot, which seals the open layer so that it can scan it.
     pub open: OpenChanges,
 }
 
@@ -48,16 +47,5 @@ impl Lookup for Frozen {
 
     fn missing(&self, keys: LazyKeys<'_>, bytes_max: usize) -> Option<Fetch> {
         self.lender().missing(keys, bytes_max)
-    }
-}
-
-impl Snapshot for Frozen {
-    fn scan(&self, from: &[u8], visit: Visitor<'_>) {
-        let layers = self.sealed.iter().map(|layer| &**layer);
-        self.shared.context.or_stop(layer::scan(layers, &self.view, from, visit));
-    }
-
-    fn prefetch(&self, from: &[u8], bytes: usize) {
-        self.shared.context.or_stop(self.view.entries_from(from).and_then(|it| it.prefetch(bytes)));
     }
 }

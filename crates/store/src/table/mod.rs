@@ -27,6 +27,7 @@ mod lending;
 mod packs;
 mod pages;
 mod residency;
+mod snapshot;
 mod tree;
 mod view;
 mod writer;
@@ -42,8 +43,10 @@ use self::file::TableFile;
 use self::frozen::{Frozen, OpenChanges, no_changes};
 use self::layer::{Layer, Remains};
 use self::lending::{Changed, Lender, Shared};
+use self::snapshot::FileSnapshot;
 use self::view::View;
 use self::writer::{Done, Job, Writer};
+use crate::changed_keys::ChangedKeys;
 use crate::context::{Commits, Context};
 use crate::manifest::Manifest;
 use crate::worker::Worker;
@@ -73,6 +76,7 @@ pub(crate) struct FileTable {
     repacking: Repacking,
     /// Bytes of a replacement that the writer has yet to store.
     replacement_bytes: usize,
+    changed_keys: ChangedKeys,
     issued: Ticket,
     synced: Ticket,
     done: mpsc::Receiver<Done>,
@@ -125,6 +129,7 @@ impl FileTable {
             remains: None,
             repacking: Repacking::Idle,
             replacement_bytes: 0,
+            changed_keys: ChangedKeys::default(),
             issued: Ticket(0),
             synced: Ticket(0),
             done,
@@ -147,6 +152,7 @@ impl FileTable {
 
     fn change(&mut self, key: &[u8], value: Option<Vec<u8>>) {
         assert!((1..=KEY_BYTES_MAX).contains(&key.len()), "a table key of {} bytes", key.len());
+        self.changed_keys.note(key, value.as_ref().map_or(0, Vec::len));
         let (key, value) = (Bytes::copy_from_slice(key), value.map(Bytes::from));
         self.frozen = None;
         if let Some(open_changes) = &mut self.open_changes {
@@ -294,14 +300,19 @@ impl Table for FileTable {
 
     fn snapshot(&mut self) -> Box<dyn Snapshot> {
         self.seal();
-        Box::new(self.frozen_with(no_changes()))
+        let layers = self.sealed.iter().rev().map(|(_, layer)| layer.clone()).collect();
+        Box::new(FileSnapshot::new(self.shared.context.clone(), self.view.clone(), layers))
+    }
+
+    fn take_changed_keys(&mut self, goes_on: bool) -> Vec<(Bytes, usize)> {
+        self.changed_keys.take(goes_on)
     }
 
     fn begin_replacement(&mut self) {
         self.worker.send(Job::BeginReplacement);
     }
 
-    fn extend_replacement(&mut self, pairs: Vec<(Bytes, Bytes)>) {
+    fn extend_replacement(&mut self, pairs: Vec<(Bytes, Option<Bytes>)>) {
         self.replacement_bytes += writer::pair_bytes(&pairs);
         self.worker.send(Job::ExtendReplacement(pairs));
     }

@@ -26,7 +26,7 @@ pub(super) enum Job {
     /// Freeing this takes milliseconds, which the caller can't spare.
     Free(OpenChanges),
     BeginReplacement,
-    ExtendReplacement(Vec<(Bytes, Bytes)>),
+    ExtendReplacement(Vec<(Bytes, Option<Bytes>)>),
     FinishReplacement(Ticket),
 }
 
@@ -130,7 +130,10 @@ impl Writer {
         commit.finish(commits)
     }
 
-    fn replacement_with(&mut self, pairs: &[(Bytes, Bytes)]) -> Result<TableFile, DiskError> {
+    fn replacement_with(
+        &mut self,
+        pairs: &[(Bytes, Option<Bytes>)],
+    ) -> Result<TableFile, DiskError> {
         let mut replacement = match self.replacement.take() {
             Some(replacement) => replacement,
             None => {
@@ -142,7 +145,7 @@ impl Writer {
             }
         };
         let mut commit = replacement.begin()?;
-        pairs.iter().try_for_each(|(key, value)| commit.change(key, Some(value)))?;
+        pairs.iter().try_for_each(|(key, value)| commit.change(key, value.as_deref()))?;
         commit.finish(self.next_commits())?;
         Ok(replacement)
     }
@@ -165,6 +168,6 @@ impl Writer {
     }
 }
 
-pub(super) fn pair_bytes(pairs: &[(Bytes, Bytes)]) -> usize {
-    pairs.iter().map(|(key, value)| key.len() + value.len()).sum()
+pub(super) fn pair_bytes(pairs: &[(Bytes, Option<Bytes>)]) -> usize {
+    pairs.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len)).sum()
 }

@@ -203,7 +203,8 @@ impl Life {
             self.table = (0..12).map(|_| self.random_pair()).collect();
             let pairs: Vec<_> = self.table.clone().into_iter().collect();
             for page in pairs.chunks(6) {
-                self.disk().table.extend_replacement(page.to_vec());
+                let changes = page.iter().map(|(key, value)| (key.clone(), Some(value.clone())));
+                self.disk().table.extend_replacement(changes.collect());
                 self.wait(|disk| {
                     disk.table.synced();
                     disk.table.unsynced_bytes() == 0

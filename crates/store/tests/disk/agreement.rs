@@ -32,6 +32,9 @@ impl Twins {
             1800..1830 => drop(self.both(|disk| disk.table.checkpoint())),
             1830..1835 => self.both(checkpoint),
             1835..1837 => self.retake_snapshots(),
+            1839..1845 => {
+                drop(self.both(|disk| disk.table.take_changed_keys(value.len() % 2 == 0)))
+            }
             1837 => self.delete_a_range(&key),
             1838 if value.is_empty() => self.replace_table(),
             _ => self.write_log(value),
@@ -57,9 +60,14 @@ impl Twins {
         let pairs: Pairs = self.both(|disk| all_pairs(disk)).into_iter().step_by(2).collect();
         self.both(|disk| {
             disk.table.begin_replacement();
-            disk.table.extend_replacement(vec![("abandoned".into(), "page".into())]);
+            disk.table.extend_replacement(vec![("abandoned".into(), Some("page".into()))]);
             disk.table.begin_replacement();
-            pairs.chunks(100).for_each(|page| disk.table.extend_replacement(page.to_vec()));
+            for page in pairs.chunks(100) {
+                let changes = page.iter().map(|(key, value)| (key.clone(), Some(value.clone())));
+                disk.table.extend_replacement(changes.collect());
+            }
+            let deleted = pairs.iter().step_by(7).map(|(key, _)| (key.clone(), None));
+            disk.table.extend_replacement(deleted.collect());
             let ticket = disk.table.finish_replacement();
             let before = all_pairs(disk);
             wait_until(|| disk.table.synced() >= ticket);

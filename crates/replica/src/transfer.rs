@@ -1,0 +1,231 @@
+//! One copy of the table on its way to one peer, made while the table goes on changing.
+//!
+//! A frozen view of the table keeps the disk from reusing space, and a peer that starts from an old
+//! view needs all the log since then. So no view is kept for long. This is the *pre-copy* of live
+//! migration: the scan continues on a new view every second or so, and keys that it has passed and
+//! that have changed since are sent again.
+//!
+//! Invariant: once the peer has taken all pages so far, it holds exactly the current view's pairs up
+//! to the scan's position, except for the `stale` keys. So when the scan is complete and no key is
+//! stale, it holds that view.
+//!
+//! Pages are read on the table's background thread, so a cold disk delays no read of a client's.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_store::{Snapshot, Table};
+use huddle_wire::replica::{Page, Position};
+use huddle_wire::{Time, probe};
+
+/// How long one view is used, or kept for a peer that asks for nothing. Guessed: a view costs only
+/// a thread, and this is less than the time between two checkpoints.
+pub(crate) const VIEW_AGE_MAX: Duration = Duration::from_secs(1);
+/// What a pair costs in a page beside its key and value. Derived: two lengths, rounded up.
+const PAIR_OVERHEAD_BYTES: usize = 16;
+/// Keys below this are the replica's own, and each replica writes them itself.
+const FIRST_CALLER_KEY: &[u8] = &[1];
+
+/// The sender's side of one transfer.
+pub(crate) struct Transfer {
+    number: u64,
+    view: Option<View>,
+    scan: Scan,
+    /// Keys that the peer holds with an older value than the view's.
+    stale: Keys,
+    /// Keys that have changed since the view was taken.
+    changed: Keys,
+    latest: Latest,
+}
+
+struct View {
+    snapshot: Box<dyn Snapshot>,
+    applied: Position,
+    taken_at: Time,
+}
+
+/// How far the scan has got.
+#[derive(Clone)]
+enum Scan {
+    After(Bytes),
+    Complete,
+}
+
+/// The page that was asked for last.
+enum Latest {
+    None,
+    Reading(u64, mpsc::Receiver<(Page, Scan)>),
+    /// Kept, in case it is lost.
+    Read(Page),
+}
+
+/// Keys, with what each will cost in a page.
+#[derive(Default)]
+struct Keys {
+    costs: BTreeMap<Bytes, usize>,
+    bytes: usize,
+}
+
+impl Keys {
+    fn insert(&mut self, key: Bytes, cost_bytes: usize) {
+        self.bytes += cost_bytes;
+        self.bytes -= self.costs.insert(key, cost_bytes).unwrap_or(0);
+    }
+
+    /// Removes keys until they cost `bytes_max`.
+    fn take(&mut self, bytes_max: usize) -> Vec<Bytes> {
+        let (mut keys, bytes_left) = (Vec::new(), self.bytes.saturating_sub(bytes_max));
+        while self.bytes > bytes_left
+            && let Some((key, cost_bytes)) = self.costs.pop_first()
+        {
+            self.bytes -= cost_bytes;
+            keys.push(key);
+        }
+        keys
+    }
+}
+
+impl Transfer {
+    pub fn new(number: u64) -> Self {
+        let (stale, changed) = Default::default();
+        let scan = Scan::After(Bytes::new());
+        Self { number, view: None, scan, stale, changed, latest: Latest::None }
+    }
+
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
+    /// The last entry in what the peer will end up with, if the present view turns out to be the last.
+    pub fn applied(&self) -> Option<Position> {
+        match &self.latest {
+            Latest::Read(page) if page.is_last => Some(page.applied),
+            _ => self.view.as_ref().map(|view| view.applied),
+        }
+    }
+
+    /// Whether the last page has been read.
+    pub fn is_complete(&self) -> bool {
+        matches!(&self.latest, Latest::Read(page) if page.is_last)
+    }
+
+    /// About how much must be sent again.
+    pub fn backlog_bytes(&self) -> usize {
+        self.stale.bytes + self.changed.bytes
+    }
+
+    /// Must be told of every change to the table before it is given that table again.
+    pub fn note_changed(&mut self, key: &Bytes, value_bytes: usize) {
+        if !self.is_complete() && key[..] >= *FIRST_CALLER_KEY {
+            self.changed.insert(key.clone(), key.len() + value_bytes + PAIR_OVERHEAD_BYTES);
+        }
+    }
+
+    /// The page with this number, if it is the one that was read last.
+    pub fn page(&self, number: u64) -> Option<&Page> {
+        let Latest::Read(page) = &self.latest else { return None };
+        (page.number == number).then_some(page)
+    }
+
+    /// The number of the page that may be read next; none while one is being read, or at the end.
+    pub fn next_page(&self) -> Option<u64> {
+        match &self.latest {
+            Latest::None => Some(0),
+            Latest::Read(page) if !page.is_last => Some(page.number + 1),
+            Latest::Reading(..) | Latest::Read(_) => None,
+        }
+    }
+
+    /// Moves on to a view of the table as it is now, if there is none or it is time to. The last
+    /// view is kept until its stale keys have been sent, or there would always be more.
+    pub fn renew_view(
+        &mut self,
+        now: Time,
+        table: &mut dyn Table,
+        applied: Position,
+        changed_bytes_max: usize,
+    ) {
+        let is_old = |view: &View| {
+            now - view.taken_at >= VIEW_AGE_MAX || self.changed.bytes >= changed_bytes_max
+        };
+        let is_scanning = matches!(self.scan, Scan::After(_));
+        if self.view.as_ref().is_some_and(|view| !(is_scanning && is_old(view))) {
+            return;
+        }
+        for (key, cost_bytes) in std::mem::take(&mut self.changed).costs {
+            if !matches!(&self.scan, Scan::After(position) if key > position) {
+                probe::hit("replica: a key that a transfer has passed is sent again");
+                self.stale.insert(key, cost_bytes);
+            }
+        }
+        self.view = Some(View { snapshot: table.snapshot(), applied, taken_at: now });
+    }
+
+    /// Lets the disk reuse space while the peer asks for nothing.
+    pub fn release_view(&mut self) {
+        if !matches!(self.latest, Latest::Reading(..)) {
+            self.view = None;
+        }
+    }
+
+    /// Starts to read the next page. Stale keys fill at most half of it while the scan goes on.
+    pub fn start_reading(&mut self, page_bytes: usize) {
+        let (Some(number), Some(view)) = (self.next_page(), &mut self.view) else { return };
+        let stale_share = if matches!(self.scan, Scan::Complete) { 1 } else { 2 };
+        let stale_keys = self.stale.take(page_bytes / stale_share);
+        let (transfer, applied, is_last) = (self.number, view.applied, self.stale.bytes == 0);
+        let page = Page { transfer, number, applied, changes: Vec::new(), is_last };
+        let (scan, (sender, receiver)) = (self.scan.clone(), mpsc::channel());
+        view.snapshot.read_in_background(Box::new(move |snapshot| {
+            // The transfer may have been dropped meanwhile.
+            let _ = sender.send(fill_page(snapshot, page, stale_keys, scan, page_bytes));
+        }));
+        self.latest = Latest::Reading(number, receiver);
+    }
+
+    /// The page that was being read, once.
+    pub fn poll_page(&mut self) -> Option<&Page> {
+        let Latest::Reading(number, receiver) = &self.latest else { return None };
+        let (number, (page, scan)) = (*number, receiver.try_recv().ok()?);
+        if page.is_last {
+            (self.view, self.changed) = Default::default();
+        }
+        (self.latest, self.scan) = (Latest::Read(page), scan);
+        self.page(number)
+    }
+}
+
+/// Adds the stale keys' values to an empty page, and then continues the scan until it is full.
+fn fill_page(
+    snapshot: &dyn Snapshot,
+    mut page: Page,
+    stale_keys: Vec<Bytes>,
+    scan: Scan,
+    bytes_max: usize,
+) -> (Page, Scan) {
+    let mut bytes = 0;
+    for key in stale_keys {
+        let value = snapshot.get(&key).map(Bytes::copy_from_slice);
+        bytes += key.len() + value.as_ref().map_or(0, Bytes::len) + PAIR_OVERHEAD_BYTES;
+        page.changes.push((key, value));
+    }
+    let Scan::After(after) = scan else { return (page, scan) };
+    let (from, mut scan) = (FIRST_CALLER_KEY.max(&after[..]), Scan::Complete);
+    snapshot.prefetch(from, bytes_max.saturating_sub(bytes));
+    snapshot.scan(from, &mut |key, value| {
+        if key <= &after[..] {
+            return true;
+        }
+        let key = Bytes::copy_from_slice(key);
+        bytes += key.len() + value.len() + PAIR_OVERHEAD_BYTES;
+        page.changes.push((key.clone(), Some(Bytes::copy_from_slice(value))));
+        if bytes >= bytes_max {
+            scan = Scan::After(key);
+        }
+        bytes < bytes_max
+    });
+    page.is_last &= matches!(scan, Scan::Complete);
+    (page, scan)
+}

@@ -1,0 +1,73 @@
+//! A frozen view of the real table, and the thread that reads it for a peer that is being rebuilt.
+//!
+//! The thread rests for as long as each read took. So it uses at most half of one core or of the
+//! disk's time, and less of the disk the busier that is.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::layer::{self, Layer};
+use super::view::View;
+use crate::context::Context;
+use crate::worker::Worker;
+use crate::{Snapshot, SnapshotRead, Visitor};
+
+/// Derived: with a read as long, it is within the 100 ms after which a peer asks again.
+const REST_MAX: Duration = Duration::from_millis(40);
+
+pub(super) struct FileSnapshot {
+    context: Arc<Context>,
+    view: View,
+    /// Newest first.
+    layers: Vec<Arc<Layer>>,
+    /// Started by the first read in the background.
+    worker: Option<Worker<SnapshotRead>>,
+}
+
+impl FileSnapshot {
+    pub fn new(context: Arc<Context>, view: View, layers: Vec<Arc<Layer>>) -> Self {
+        Self { context, view, layers, worker: None }
+    }
+
+    fn start_worker(&self) -> Worker<SnapshotRead> {
+        let snapshot = Self::new(self.context.clone(), self.view.clone(), self.layers.clone());
+        let mut rests_until = Instant::now();
+        let work = move |reads: Vec<SnapshotRead>| {
+            for read in reads {
+                std::thread::sleep(rests_until.saturating_duration_since(Instant::now()));
+                let began = Instant::now();
+                read(&snapshot);
+                rests_until = Instant::now() + began.elapsed().min(REST_MAX);
+                (snapshot.context.options.on_progress)();
+            }
+            Ok(())
+        };
+        self.context.or_stop(Worker::start("snapshot", self.context.clone(), work))
+    }
+}
+
+impl Snapshot for FileSnapshot {
+    fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        let key_hash = xxh3_64(key);
+        match self.layers.iter().find_map(|layer| layer.get(key, key_hash)) {
+            Some(value) => value.map(|value| &value[..]),
+            None => self.context.or_stop(self.view.get(key, key_hash)),
+        }
+    }
+
+    fn scan(&self, from: &[u8], visit: Visitor<'_>) {
+        let layers = self.layers.iter().map(|layer| &**layer);
+        self.context.or_stop(layer::scan(layers, &self.view, from, visit));
+    }
+
+    fn prefetch(&self, from: &[u8], bytes: usize) {
+        self.context.or_stop(self.view.entries_from(from).and_then(|it| it.prefetch(bytes)));
+    }
+
+    fn read_in_background(&mut self, read: SnapshotRead) {
+        let worker = self.worker.take().unwrap_or_else(|| self.start_worker());
+        self.worker.insert(worker).send(read);
+    }
+}
