@@ -48,9 +48,7 @@ impl Replica {
         let announced_index =
             std::mem::replace(&mut leadership.announced_index, self.applied.index);
 
-        if !self.is_lingering() {
-            self.send_entries();
-        }
+        self.send_entries();
         if is_ping_due && !hands_over {
             self.send_pings();
         } else if announced_index < self.applied.index {
@@ -86,10 +84,7 @@ impl Replica {
             progress.become_probe();
             progress.next_idx = trimmed.index + 1;
         }
-        // Raft would answer by sending what lingers.
-        if !(self.is_lingering() && self.matched(peer) >= self.raft.raft_log.persisted) {
-            self.step_bare(MessageType::MsgHeartbeatResponse, peer, term, 0);
-        }
+        self.step_bare(MessageType::MsgHeartbeatResponse, peer, term, 0);
     }
 
     /// Stops counting on anything that a seat has acknowledged.

@@ -59,7 +59,6 @@ use serving::Rebuild;
 
 pub use config::{Config, Timing};
 pub use huddle_wire::replica::Position;
-pub use proposing::Urgency;
 pub use recovery::last_applied;
 
 /// A place in [`Seats::servers`].
@@ -114,8 +113,6 @@ pub struct Replica {
     applied: Position,
     /// The highest index that this life has synced, or named in a pong. It never falls.
     vouched_index: u64,
-    /// Until then, a leader neither writes nor sends its newest entries.
-    linger_until: Time,
     checkpoints: Checkpoints,
     links: Links,
     contacts: Contacts,
@@ -149,7 +146,6 @@ impl Replica {
             table_bytes: 0,
             applied: recovered.applied,
             vouched_index: recovered_last_index,
-            linger_until: Time::ZERO,
             checkpoints: Checkpoints::new(recovered.applied.index),
             links: Links::new(&mut random),
             contacts: Contacts::new(now, config.timing),
@@ -242,9 +238,8 @@ impl Replica {
     /// When to call [`Replica::advance`] next, unless an input comes or the disk progresses first.
     pub fn poll_timeout(&self) -> Time {
         let unsaved = self.saver.is_behind(self.log(), &self.state);
-        let save_at = if self.is_lingering() { self.linger_until } else { self.now };
         let timeouts = [
-            if unsaved { save_at } else { Time::NEVER },
+            if unsaved { self.now } else { Time::NEVER },
             self.hello_timeout(),
             self.pulling.as_ref().map_or(Time::NEVER, Pulling::timeout),
             self.role_timeout(),
@@ -397,10 +392,8 @@ impl Replica {
 
     /// Hands the log's changes to the disk, and sends whatever was waiting for a sync.
     fn save(&mut self) {
-        if !self.is_lingering() {
-            self.saver.write(self.now, self.raft.mut_store(), &self.state);
-        }
-        while let Some(synced) = self.saver.pop_synced(self.now) {
+        self.saver.write(self.now, self.raft.mut_store(), &self.state);
+        while let Some(synced) = self.saver.pop_synced() {
             self.vouched_index = self.vouched_index.max(synced.last.index);
             // Raft must hear of the sync before any peer does: it may win an election next.
             if self.joined() {

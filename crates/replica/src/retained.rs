@@ -112,11 +112,6 @@ impl RetainedLog {
         self.cleared || self.unwritten_from.is_some() || is_emptied
     }
 
-    /// The size of the entries that haven't been handed to the disk.
-    pub fn unwritten_bytes(&self) -> usize {
-        self.unwritten_from.map_or(0, |index| self.bytes_after(index - 1))
-    }
-
     /// The changes since the last call.
     pub fn take_write(&mut self) -> LogWrite {
         let from = self.unwritten_from.take().unwrap_or(u64::MAX);

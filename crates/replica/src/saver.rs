@@ -26,10 +26,6 @@ pub(crate) struct Saver {
     held: Vec<Event>,
     held_count: usize,
     unsynced: VecDeque<Write>,
-    /// When the last write began.
-    pub written_at: Time,
-    /// How long the last write took.
-    pub write_span: Duration,
 }
 
 /// One write, and what waits for it.
@@ -51,8 +47,6 @@ impl Saver {
             held: Vec::new(),
             held_count: 0,
             unsynced: VecDeque::new(),
-            written_at: Time::ZERO,
-            write_span: Duration::ZERO,
         }
     }
 
@@ -75,7 +69,6 @@ impl Saver {
             let mut write = log.take_write();
             write.state = state_changed.then(|| state.encode());
             self.written_state = Some(*state);
-            self.written_at = now;
             self.disk.write(write)
         } else if let Some(latest) = self.unsynced.back_mut() {
             return latest.held.append(&mut self.held);
@@ -95,7 +88,7 @@ impl Saver {
     }
 
     /// The oldest write, once it is durable.
-    pub fn pop_synced(&mut self, now: Time) -> Option<Write> {
+    pub fn pop_synced(&mut self) -> Option<Write> {
         let ticket = self.unsynced.front()?.ticket;
         if ticket > self.disk.synced() && !planted::is_on(Bug::AcknowledgeBeforeSync) {
             return None;
@@ -103,9 +96,6 @@ impl Saver {
         let write = self.unsynced.pop_front()?;
         self.held_count -= write.held.len();
         self.synced_state = Some(write.state);
-        if ticket != Ticket(0) {
-            self.write_span = now - write.began;
-        }
         Some(write)
     }
 

@@ -1,7 +1,7 @@
 //! Writes, checkpoints, the log's bounds, and followers that fall behind it.
 
 use bytes::Bytes;
-use huddle_replica::{ProposeError, Urgency};
+use huddle_replica::ProposeError;
 use huddle_wire::Time;
 use huddle_wire::replica::{
     Body, Page, Ping, Position, Pull, Pulled, RaftMessage, ReplicaMessage, Run,
@@ -35,27 +35,6 @@ fn a_write_waits_for_two_disks() {
 
     group.servers[1].sync_millis = 2;
     group.wait_until("it is applied", |group| group.checker.is_applied(write));
-}
-
-#[test]
-fn an_unhurried_entry_waits_for_the_disk_to_rest_or_for_an_ordinary_one() {
-    let mut group = Group::started();
-    group.servers.iter_mut().for_each(|server| server.sync_millis = 5);
-    let unhurried = |group: &mut Group| {
-        group.write(1);
-        let entry =
-            group.replica_mut(0).propose_with(Urgency::Soon, Bytes::from("a move")).unwrap();
-        group.run(20);
-        assert!(!group.checker.is_applied(entry));
-        entry
-    };
-
-    let entry = unhurried(&mut group);
-    assert!(group.wait_until("it goes alone", |group| group.checker.is_applied(entry)) < 100);
-
-    unhurried(&mut group);
-    let write = group.propose(0).unwrap();
-    assert!(group.wait_until("both go", |group| group.checker.is_applied(write)) < 12);
 }
 
 #[test]
