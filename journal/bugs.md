@@ -267,3 +267,10 @@ Found by reading the new code, and shown by
 `init_listens_for_long_enough_when_the_first_hosts_have_become_spares`. A spare could go seven seconds
 without a call from its cluster, and `init` listened for five. The coordinator now greets silent
 servers every second, and `init` listens for six.
+
+## `init` founded an empty cluster beside disks that had lost their identity
+
+Found by reading the new code, and shown by `init_founds_nothing_over_disks_that_only_lost_their_identity`.
+Servers without an `identity` file set their disks aside and count as empty. If none still had the
+cluster's id, `init` founded a new one, and saved keys read as absent. It now refuses, unless the
+override is set.

@@ -52,7 +52,8 @@ impl Config {
 
 /// A server's data folder. An implementation that can't do as asked stops the process.
 pub trait Storage {
-    /// The cluster that the folder belongs to. One that belongs to none has no disks and no map.
+    /// The cluster that the folder belongs to. One that belongs to none has no map, and only
+    /// disks that have been set aside.
     fn affiliation(&self) -> Affiliation;
     /// Saves that, and returns once it is synced.
     fn save_affiliation(&mut self, affiliation: Affiliation);

@@ -53,6 +53,8 @@ pub(crate) struct Identity {
     started_at: Time,
     affiliation: Affiliation,
     versions: Versions,
+    started_with_disks: bool,
+    trusts_own_disk: bool,
     /// Whether another server with the same id has been heard in this life.
     has_company: bool,
     /// Whether `init` has asked, in this life, for the cluster to be founded.
@@ -74,6 +76,8 @@ impl Identity {
                 supported: Supported::by_this_build(),
                 active: storage.format_version(),
             },
+            started_with_disks: !storage.groups().is_empty(),
+            trusts_own_disk: config.trust_own_disk,
             // With the override, the operator says that this disk is right, even if it is the last.
             has_company: config.trust_own_disk,
             was_asked_to_found: false,
@@ -184,6 +188,8 @@ impl Identity {
             uptime: now - self.started_at,
             affiliation: self.affiliation,
             is_established: self.may_invite() && map_version > 1,
+            has_unclaimed_disks: self.started_with_disks && self.affiliation == Affiliation::Empty,
+            trusts_own_disk: self.trusts_own_disk,
             hosts: self.hosts.clone(),
             founders_missing: self.founders.saturating_sub(self.candidates.len()) as u32,
             called_by: recent_call.map(|(_, server, cluster_id)| (server, cluster_id)),

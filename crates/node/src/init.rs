@@ -61,6 +61,8 @@ pub enum Obstacle {
     IdsDiffer((ServerId, ClusterId), (ServerId, ClusterId)),
     /// This server belongs to a founded cluster, and the hosts have not joined it.
     ExistingMember(ServerId, ClusterId),
+    /// This server has data of a cluster whose id no server remembers.
+    UnclaimedDisks(ServerId),
 }
 
 /// Decides from what servers have just said, with at most one status for each. `new_id` is random,
@@ -98,6 +100,10 @@ fn decide(
     }
     if let Some((server, id)) = hosts.iter().find_map(|host| host.called_by) {
         return Ok(Step::Refuse(Obstacle::ExistingMember(server, id)));
+    }
+    let is_overridden = statuses.iter().any(|status| status.trusts_own_disk);
+    if let Some(status) = statuses.iter().find(|it| it.has_unclaimed_disks && !is_overridden) {
+        return Ok(Step::Refuse(Obstacle::UnclaimedDisks(status.server)));
     }
     let missing = hosts.iter().map(|host| host.founders_missing).max().unwrap_or(0);
     if missing > 0 {
@@ -159,6 +165,11 @@ impl fmt::Display for Obstacle {
                 formatter,
                 "server {one} belongs to cluster {its_id}, and server {other} to cluster \
                  {other_id}: start the one that is wrong on another folder"
+            ),
+            Self::UnclaimedDisks(server) => write!(
+                formatter,
+                "server {server} has data in a folder that has lost its identity. To recover that \
+                 data, restart it with --trust-own-disk. To give it up, start it on an empty folder"
             ),
             Self::ExistingMember(server, id) => write!(
                 formatter,

@@ -84,6 +84,10 @@ pub struct FoundingStatus {
     pub affiliation: Affiliation,
     /// Whether it is in touch with its cluster, and that has got beyond its first map.
     pub is_established: bool,
+    /// Whether it found disks in a folder that had lost its identity, and set them aside.
+    pub has_unclaimed_disks: bool,
+    /// Whether it was started with `--trust-own-disk`, and so would use such disks.
+    pub trusts_own_disk: bool,
     /// Its `--coordinators`.
     pub hosts: [Host; 3],
     /// How many more servers must start before there are `--founders` of them.

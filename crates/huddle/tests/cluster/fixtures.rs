@@ -6,7 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use huddle_launch::Process;
-use redis::Commands;
+use redis::{Commands, Connection, FromRedisValue};
 use serde_json::Value;
 
 use crate::support::*;
@@ -16,6 +16,13 @@ const SERVERS: u32 = 6;
 const CHECKPOINT_WAIT: Duration = Duration::from_secs(6);
 /// Large enough to be stored apart from small values.
 const LARGE_VALUE_BYTES: usize = 100_000;
+/// In the year 2100.
+const FAR_FUTURE_UNIX_MILLIS: u64 = 4_102_444_800_000;
+
+fn run<T: FromRedisValue>(redis: &mut Connection, command: &str) -> T {
+    let words: Vec<_> = command.split(' ').collect();
+    redis::cmd(words[0]).arg(&words[1..]).query(redis).unwrap()
+}
 
 /// What every fixture holds. Fixtures outlive this code, so add to it only under a condition.
 fn store_sample(cluster: &TestCluster) {
@@ -24,6 +31,15 @@ fn store_sample(cluster: &TestCluster) {
     let _: u32 = redis::cmd("HUDDLE.MOVE").arg(1).arg(&keys[..100]).query(&mut redis).unwrap();
     let () = redis.set("large", vec![7u8; LARGE_VALUE_BYTES]).unwrap();
     let () = redis.set("deleted", "x").and_then(|()| redis.del("deleted")).unwrap();
+    for command in [
+        "HSET hash field value",
+        "INCRBY counter 41",
+        &format!("SET expiring x PXAT {FAR_FUTURE_UNIX_MILLIS}"),
+        "SELECT 3",
+        "SET counter elsewhere",
+    ] {
+        run::<redis::Value>(&mut redis, command);
+    }
     succeeds(cluster.command("admin move-budget 4321"));
 }
 
@@ -34,6 +50,12 @@ fn check_sample(cluster: &TestCluster) {
     assert_eq!(owners, [1; 100]);
     assert!(redis.get::<_, Vec<u8>>("large").unwrap() == [7; LARGE_VALUE_BYTES]);
     assert!(!redis.exists::<_, bool>("deleted").unwrap());
+    assert_eq!(run::<String>(&mut redis, "HGET hash field"), "value");
+    assert_eq!(run::<u32>(&mut redis, "INCR counter"), 42);
+    assert_eq!(run::<u64>(&mut redis, "PEXPIRETIME expiring"), FAR_FUTURE_UNIX_MILLIS);
+    let mut other_database = cluster.redis();
+    run::<()>(&mut other_database, "SELECT 3");
+    assert_eq!(run::<String>(&mut other_database, "GET counter"), "elsewhere");
     assert_eq!(cluster.status()["move_budget"], 4321);
 
     let () = redis.set("new", "written by this build").unwrap();

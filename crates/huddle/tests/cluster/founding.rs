@@ -111,3 +111,22 @@ fn a_gateway_and_a_folder_that_outlive_their_cluster_are_refused_by_the_next() {
     assert!(fs::read(dir.join("identity")).unwrap() == identity && dir.join("cell-0").exists());
     fails_saying(init_command(&cluster).output().unwrap(), "start the one that is wrong");
 }
+
+#[test]
+fn init_founds_nothing_over_disks_that_only_lost_their_identity() {
+    let (mut cluster, keys) = (TestCluster::start(3), keys("item", 200));
+    fill(&mut cluster.redis(), &keys);
+    let Process::Server(survivor) = cluster.leader(0) else { unreachable!() };
+    cluster.all().for_each(|process| cluster.kill(process));
+    for server in &cluster.manifest.servers {
+        fs::remove_file(server.dir.join("identity")).unwrap();
+    }
+    cluster.launch().unwrap();
+    fails_saying(init_command(&cluster).output().unwrap(), "has lost its identity");
+
+    cluster.manifest.servers[survivor as usize].command.push("--trust-own-disk".into());
+    cluster.restart(Process::Server(survivor)).unwrap();
+    init(&cluster);
+    cluster.wait_ready().unwrap();
+    wait_until("the items can be read", || try_fetch(&mut cluster.redis(), &keys).is_ok());
+}
