@@ -24,7 +24,7 @@ value, and under 1 MB in all.
 | End a handover after 1 MiB of values | It still reads the whole cell twice on each replica, and one slot may hold more than that. Not built. |
 | Scan keys without their checksums | A damaged key would leave the directory, and the new home would call the real one absent. Not built. |
 | Send one upper bound in place of each epoch | Moves that began before the handover would have lower epochs, and their news would be ignored. Not built. |
-| **Let the table return a value's checked first bytes and its length** | Chosen: `Table::head` and `Table::scan_heads`. |
+| **Let the table return a value's checked first bytes and its length** | Chosen: `Lookup::head` and `Table::scan_heads`. |
 
 A cell can now scan its records only in that way. The other scans on the server's thread:
 

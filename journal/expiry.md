@@ -90,5 +90,7 @@ never returns. Simulated clocks are set wrong by up to 30 ms, 0.5 s, 3 s or a da
 
     cargo run --profile checked -p huddle-sim -- --workload commands --seeds 2000
 
+The exhaustive model also lets a key expire at any step of a move or a handover.
+
 The first version of that workload let 28 pages of a scan be awaited at once, and the search gave up
 on 2 of 300 seeds. It now allows two, as it already bounded the writers of each key.

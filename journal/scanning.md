@@ -22,7 +22,8 @@ Leaving pointers out is the planted bug `ScanSkipsPointers`, which 47 of the fir
 
 - **A pointer may lead to nothing:** the item may have been deleted or have expired. So the client
   asks the owners for each listed key's type, in a query that is no evidence for placement. That
-  also serves `TYPE`.
+  also serves `TYPE`. It reads only the records' heads: reading the values would fill the cache with
+  them, and a few scans would teach the table to [pack](packs.md) them in the order of hashes.
 - **The cursor is the hash's top 48 bits.** Some clients keep it in a double or a signed integer. A
   page never ends among keys that share those bits, so no key is returned twice.
 - **A page is at most 1,024 records,** read without their values, and only from a leader: a follower
@@ -52,4 +53,5 @@ the records of a large one.
 ## Limits
 
 - Keys that were made to share a hash must fit in one page. Beyond 12 MiB of them, a scan fails there.
+- A page is read on the server's thread of logic. From a cold disk, other work waits for its 1,024 heads.
 - A page relies on the leader's lease, even through a gateway started with `--reads quorum`.

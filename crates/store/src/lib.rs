@@ -149,10 +149,17 @@ impl Fetch {
     }
 }
 
+/// The `bytes_max` that tells [`Lookup::missing`] that no value will be read.
+pub const HEADS_ONLY: usize = 0;
+
 /// Reads single keys of a table. It never returns damaged data: it stops the process instead.
 pub trait Lookup {
     /// The value of `key`.
     fn get(&self, key: &[u8]) -> Option<&[u8]>;
+    /// The head of the value of `key`. A table on a disk doesn't read the rest.
+    fn head(&self, key: &[u8]) -> Option<Head<'_>> {
+        self.get(key).map(Head::of)
+    }
     /// The values of `keys`, in order. It stops early once they add up to `bytes_max`. A value may
     /// keep the disk's space from being reused: copy any that must wait for long. The table learns
     /// from this which values to store together.
@@ -161,7 +168,8 @@ pub trait Lookup {
         take_bytes(values, bytes_max)
     }
     /// What to fetch first, if reading `keys` up to `bytes_max` would wait for the disk. While all
-    /// that it checks is in memory it checks only a sample, so it may overlook some.
+    /// that it checks is in memory it checks only a sample, so it may overlook some. With
+    /// [`HEADS_ONLY`] it is for reading their heads.
     fn missing(&self, _keys: LazyKeys<'_>, _bytes_max: usize) -> Option<Fetch> {
         None
     }
@@ -177,10 +185,6 @@ pub trait Table: Lookup {
     fn freeze(&mut self) -> FrozenTable;
     /// Visits the pairs from the key `from` upward.
     fn scan(&self, from: &[u8], visit: Visitor<'_>);
-    /// The head of the value of `key`. A table on a disk doesn't read the rest.
-    fn head(&self, key: &[u8]) -> Option<Head<'_>> {
-        self.get(key).map(Head::of)
-    }
     /// Like [`Table::scan`], but visits only the head of each value.
     fn scan_heads(&self, from: &[u8], visit: &mut dyn FnMut(&[u8], Head<'_>) -> bool) {
         self.scan(from, &mut |key, value| visit(key, Head::of(value)));

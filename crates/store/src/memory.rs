@@ -300,6 +300,10 @@ impl Lookup for FrozenPairs {
 }
 
 impl Lookup for MemoryTable {
+    fn head(&self, key: &[u8]) -> Option<Head<'_>> {
+        Snapshot::get(&self.pairs, key).map(Head::of)
+    }
+
     fn get(&self, key: &[u8]) -> Option<&[u8]> {
         Snapshot::get(&self.pairs, key).map(|value| self.count_read(value))
     }
@@ -312,10 +316,6 @@ impl Table for MemoryTable {
 
     fn scan(&self, from: &[u8], visit: Visitor<'_>) {
         Snapshot::scan(&self.pairs, from, &mut |key, value| visit(key, self.count_read(value)));
-    }
-
-    fn head(&self, key: &[u8]) -> Option<Head<'_>> {
-        Snapshot::get(&self.pairs, key).map(Head::of)
     }
 
     fn scan_heads(&self, from: &[u8], visit: &mut dyn FnMut(&[u8], Head<'_>) -> bool) {

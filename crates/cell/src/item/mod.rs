@@ -75,6 +75,11 @@ pub(crate) fn answer(
     })
 }
 
+/// Whether [`answer`] needs more of an item for this than its first [`HEAD_BYTES_MAX`] bytes.
+pub(crate) fn needs_payload(projection: &Projection) -> bool {
+    !matches!(projection, Projection::Kind | Projection::TimeToLive | Projection::ExpiryTime)
+}
+
 /// Whether `bytes` are a string without an expiry.
 #[inline]
 pub(crate) fn is_plain_string(bytes: &[u8]) -> bool {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use huddle_replica::Replica;
-use huddle_store::{self as store, Fetch};
+use huddle_store::{self as store, Fetch, HEADS_ONLY};
 use huddle_wire::data::{Answer, Lookup, Read, Refusal, Warrant};
 use huddle_wire::item::Value;
 use huddle_wire::limits::{REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
@@ -11,9 +11,6 @@ use huddle_wire::{CellId, KeyHash, MoveId, Time, UnixMillis, keyspace, probe};
 
 use crate::item::{self, Question};
 use crate::state::{Item, ItemKey, Record, Section, Slots, Whereabouts, lend_all, missing_records};
-
-/// A value's checksum is checked even if only its presence is asked. Gigabytes would cost the lease.
-const CHECKED_BYTES_MAX: usize = 32 << 20;
 
 /// What entitles a replica to answer.
 #[derive(Clone, Copy)]
@@ -138,9 +135,11 @@ fn is_within_limits(read: &Read) -> bool {
     read.lookups.len() <= REQUEST_KEYS_MAX && read.lookups.iter().all(fits)
 }
 
+/// A scan reads no value. That spares the disk, and the table doesn't learn to pack its pages together.
 fn lent_bytes_max(read: &Read) -> usize {
-    let is_presence = !read.wants_values && read.projections.is_empty();
-    if is_presence { CHECKED_BYTES_MAX } else { REPLY_BYTES_MAX }
+    let needs_value =
+        read.wants_values || read.projections.iter().flatten().any(item::needs_payload);
+    if needs_value { REPLY_BYTES_MAX } else { HEADS_ONLY }
 }
 
 fn value_bytes(answer: &Answer) -> usize {

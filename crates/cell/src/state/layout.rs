@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::{Buf, Bytes};
-use huddle_store::{Fetch, Head, Lookup, Table};
+use huddle_store::{Fetch, HEADS_ONLY, Head, Lookup, Table};
 use huddle_wire::limits::{QUALIFIED_KEY_BYTES_MAX, RECORD_OVERHEAD_BYTES};
 use huddle_wire::moves::{Parcel, Pointer};
 use huddle_wire::policy::Mark;
@@ -225,13 +225,18 @@ pub(crate) fn charge_bytes(key: &[u8], value: Option<&[u8]>) -> u64 {
         + RECORD_OVERHEAD_BYTES
 }
 
-/// What an item section holds under each of the keys, as far as [`Lookup::lend`] goes.
+/// What an item section holds under each of the keys, as far as [`Lookup::lend`] goes. With
+/// [`HEADS_ONLY`] it is the start of each record: a whole pointer, or up to an item's type and expiry.
 pub(crate) fn lend_all(
     table: &dyn Lookup,
     section: Section,
     keys: &[ItemKey<'_>],
     bytes_max: usize,
 ) -> Vec<Option<Bytes>> {
+    if bytes_max == HEADS_ONLY {
+        let head = |key: &ItemKey<'_>| key.within(section, |name| table.head(name));
+        return keys.iter().map(|key| Some(Bytes::copy_from_slice(head(key)?.bytes))).collect();
+    }
     let name_bytes = |key: &ItemKey<'_>| 1 + size_of::<KeyHash>() + key.bytes.len();
     let mut all = Vec::with_capacity(keys.iter().map(name_bytes).sum());
     keys.iter().for_each(|key| key.within(section, |name| all.extend_from_slice(name)));

@@ -5,11 +5,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_node::Group;
 use huddle_router::{Answered, Change, Found, Output, Want, Written};
 use huddle_wire::codec::Message;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
-use huddle_wire::item::{Deadline, Expiry, Operation, Projection, Value};
+use huddle_wire::item::{Deadline, Expiry, Kind, Operation, Projection, Value};
 use huddle_wire::keyspace::{Cursor, Database, List, Page};
 use huddle_wire::limits::{FRAME_BYTES_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use huddle_wire::{CellId, KeyHash, RequestId, Settings, WallClock};
@@ -212,6 +213,21 @@ fn a_cache_that_is_refilled_after_each_expiry_is_gathered_only_once() {
     let moves: u64 = (0..3).map(|cell| shop.status_of(CellId(cell)).moved).sum();
     println!("{moves} moves, and {visits} visits in {queries} queries");
     assert!(moves <= CARTS.len() as u64 && visits < queries * 5 / 4);
+}
+
+#[test]
+fn a_page_of_a_scan_and_the_types_of_its_keys_cost_no_value() {
+    let mut shop = Shop::open(3, 3);
+    let bytes_read = |shop: &Shop| -> u64 {
+        let folders = shop.servers.iter().map(|server| server.folder.borrow());
+        folders.map(|it| it.disks[&Group::Cell(CellId(0))].value_bytes_read()).sum()
+    };
+    let before = bytes_read(&shop);
+    let keys = list(&mut shop, Cursor(0), 1000).keys;
+    let asked = keys.into_iter().map(|key| (key, Projection::Kind)).collect();
+    let found = project(&mut shop, asked, Want::Presence).found;
+    assert_eq!(found, vec![Found::Projected(Value::Kind(Kind::String)); ITEMS.len()]);
+    assert_eq!(bytes_read(&shop), before);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use rustc_hash::FxBuildHasher;
 use super::layer::Layer;
 use super::lending::{Changed, Lender, Shared};
 use super::view::View;
-use crate::{Fetch, LazyKeys, Lookup};
+use crate::{Fetch, Head, LazyKeys, Lookup};
 
 /// The changes of the open layer, in a persistent map: a clone costs nothing, and stays as it is.
 pub(super) type OpenChanges = rpds::HashTrieMap<Bytes, Option<Bytes>, archery::ArcK, FxBuildHasher>;
@@ -39,6 +39,10 @@ impl Frozen {
 impl Lookup for Frozen {
     fn get(&self, key: &[u8]) -> Option<&[u8]> {
         self.lender().get(key)
+    }
+
+    fn head(&self, key: &[u8]) -> Option<Head<'_>> {
+        self.lender().head(key)
     }
 
     fn lend(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {

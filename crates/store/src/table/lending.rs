@@ -15,7 +15,7 @@ use super::pages::Span;
 use super::residency::{self, Residency};
 use super::view::View;
 use crate::context::Context;
-use crate::{DiskError, Fetch, LazyKeys};
+use crate::{DiskError, Fetch, Head, LazyKeys};
 
 /// How many values ahead of the one being checked the next is fetched. Measured.
 const FETCH_AHEAD_VALUES: usize = 2;
@@ -74,6 +74,14 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
         match (self.changes)(key, key_hash) {
             Some(value) => value.map(|value| &value[..]),
             None => self.shared.context.or_stop(self.view.get(key, key_hash)),
+        }
+    }
+
+    pub fn head(&self, key: &[u8]) -> Option<Head<'a>> {
+        let key_hash = xxh3_64(key);
+        match (self.changes)(key, key_hash) {
+            Some(value) => value.map(|value| Head::of(value)),
+            None => self.shared.context.or_stop(self.view.head(key, key_hash)),
         }
     }
 

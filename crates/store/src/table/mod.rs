@@ -37,7 +37,6 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use xxhash_rust::xxh3::xxh3_64;
 
 use self::file::TableFile;
 use self::frozen::{Frozen, OpenChanges, no_changes};
@@ -216,6 +215,10 @@ impl Lookup for FileTable {
         self.lender().get(key)
     }
 
+    fn head(&self, key: &[u8]) -> Option<Head<'_>> {
+        self.lender().head(key)
+    }
+
     fn lend(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
         self.lender().lend(keys, bytes_max)
     }
@@ -237,14 +240,6 @@ impl Table for FileTable {
         });
         let open = open.clone();
         self.frozen.insert(Arc::new(self.frozen_with(open))).clone()
-    }
-
-    fn head(&self, key: &[u8]) -> Option<Head<'_>> {
-        let key_hash = xxh3_64(key);
-        match self.changed(key, key_hash) {
-            Some(value) => value.map(|value| Head::of(value)),
-            None => self.shared.context.or_stop(self.view.head(key, key_hash)),
-        }
     }
 
     fn scan_heads(&self, from: &[u8], visit: &mut dyn FnMut(&[u8], Head<'_>) -> bool) {

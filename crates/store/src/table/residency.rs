@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::format::Frame;
 use super::pages::{Pages, Span};
 use super::view::View;
-use crate::DiskError;
+use crate::{DiskError, HEADS_ONLY};
 
 /// Guessed: it adds about a tenth of a system call to a key.
 const SAMPLE_INTERVAL_KEYS: u64 = 32;
@@ -109,6 +109,12 @@ fn locate_if_cached<'k>(
             is_cached
         })
     };
+    if bytes_max == HEADS_ONLY {
+        for (key, &key_hash) in keys.iter().zip(&key_hashes) {
+            view.is_search_cached(key, key_hash, &mut is_cached)?;
+        }
+        return Ok((frames, pages));
+    }
     for ((key, &key_hash), mut frame) in keys.iter().zip(&key_hashes).zip(view.indexed(&key_hashes))
     {
         if frame.is_none()
