@@ -63,7 +63,13 @@ late and lost orders, crashes as a server takes the id or becomes a member, and 
 During the storm a server may get a folder from another simulated cluster, and `init` may be run again.
 Some seeds end with all three first hosts emptied. A new check, `OneCluster`, watches every step.
 
-    cargo run --profile checked -p huddle-sim -- --seeds 2000 --probes
+At `a286493`, 20,000 seeds broke no promise. They had 11,639 crashes at a step of the founding, 9,267
+hosts emptied during it, 9,143 foreign folders, and 1,584 endings with the first hosts emptied. Of 500
+seeds, 136 catch a server that ignores the id, and 16 an `init` that doesn't listen. At first none caught
+the second: `init` also waits for `--founders`, and so hears of the others anyway. Only a cluster that
+has grown from three depends on the listening, so later starts in the simulation now say three.
+
+    cargo run --profile checked -p huddle-sim -- --first 2000 --seeds 20000 --probes
     cargo run --profile checked -p huddle-sim -- --seeds 500 --plant IgnoreClusterId      # or InitWithoutListening
 
 ## What is still not safe
@@ -74,6 +80,8 @@ Some seeds end with all three first hosts emptied. A new check, `OneCluster`, wa
 - Two servers with folders from the *same* earlier cluster vouch for each other. They can't harm the
   real cluster's disks, but can recruit an empty server or a new gateway. Three that formed a cell
   would serve that cell's old values to such a gateway.
+- Two runs of `init` at once, with the first host emptied between them, could leave two ids. `init`
+  then says which folders differ. They hold nothing yet. No seed has reached this.
 - The id is on the folder, not in each file. A `cell-N` subfolder copied in from another cluster counts
   as an old disk of this one.
 - A cluster that is cloned by copying its folders has the same id. Keep clones on another network.

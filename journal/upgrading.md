@@ -48,5 +48,8 @@ change only in how they travel.
 
 About one seed in seven of the simulation upgrades during its storm, and servers go back whenever
 their folder allows. We first planted "take messages from a server of any version", and 600 seeds
-didn't catch it: rule 3 stopped the old server each time, before it met a new entry. The planted bug
-is now that the folder's version isn't saved.
+didn't catch it, probably because rule 3 stops the old server as soon as it is sent the new map. The planted bug
+is now that the folder's version isn't saved, which 86 of 500 seeds catch. At `a286493`, 20,000 seeds
+raised the version 3,166 times, and took a server back 2,856 times. One reached rule 3.
+
+    cargo run --profile checked -p huddle-sim -- --first 2000 --seeds 20000 --probes
