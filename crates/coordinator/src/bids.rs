@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use huddle_placement::{Bid, Market, Supply};
+use huddle_placement::{Bid, MOVE_PRICE_DEFAULT_VISITS, Market, Supply};
 use huddle_wire::coordination::{Directive, Drain, Report};
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::policy::Outlook;
@@ -45,6 +45,7 @@ impl Bids {
         if self.recent(now, report.cell).is_some_and(|last| last.applied > report.applied) {
             return;
         }
+        self.market.record(&report.demand);
         // A report that crossed a grant asks for the same permits again.
         let granting = self.latest.get(&report.cell).is_some_and(|last| last.granting);
         let waiting = granting || wants_permits(&report);
@@ -71,7 +72,13 @@ impl Bids {
         let mut free = if settings.moves_paused { 0 } else { permits.free(settings.move_budget) };
 
         let bids: Vec<_> = self.latest.values().filter_map(|it| it.bid(now, map)).collect();
-        let round = self.market.round(now, Supply { free_permits: free, settings }, &bids);
+        let supply = Supply {
+            free_permits: free,
+            returned_permits: permits.returned_total(),
+            move_price: MOVE_PRICE_DEFAULT_VISITS,
+            settings,
+        };
+        let round = self.market.round(now, supply, &bids);
         self.outlook = Arc::new(round.outlook);
         self.latest.values_mut().for_each(|latest| latest.fresh = false);
         for (cell, count) in round.grants {

@@ -50,7 +50,9 @@ impl<'a> Survey<'a> {
         match *order {
             Order::SetMoveBudget(budget) => return Ok(self.set_move_budget(draft, budget)),
             Order::SetCapacity(bytes) => self.set_capacity(draft, bytes)?,
-            Order::SetReadLimit(Some(0)) => return Err(Never("a read limit can't be zero".into())),
+            Order::SetReadLimit(huddle_wire::ReadLimit::ItemsPerSecond(0)) => {
+                return Err(Never("a read limit can't be zero".into()));
+            }
             Order::SetReadLimit(limit) => draft.to_mut().map_mut().settings.read_limit = limit,
             Order::PauseMoves(paused) => draft.to_mut().map_mut().settings.moves_paused = paused,
             Order::AddCell => self.add_cell(draft)?,

@@ -95,6 +95,10 @@ impl Permits {
         self.accounts.values().map(|account| account.moved).sum()
     }
 
+    pub fn returned_total(&self) -> u64 {
+        self.accounts.values().map(|account| account.returned).sum()
+    }
+
     pub fn outstanding(&self) -> u64 {
         self.accounts.values().map(|account| account.outstanding()).sum()
     }

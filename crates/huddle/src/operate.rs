@@ -53,9 +53,10 @@ enum Order {
         #[arg(value_parser = parse_bytes)]
         bytes: u64,
     },
-    /// Set how many items a second placement may steer onto one server, or "off"
+    /// Set the load that placement may steer onto one server: auto, off, items a second, or a
+    /// multiple of the mean such as 1.5x
     ReadLimit {
-        #[arg(value_name = "ITEMS|off")]
+        #[arg(value_name = "auto|off|N|Nx")]
         limit: String,
     },
     /// Begin no more moves

@@ -28,6 +28,7 @@ struct Status {
     read_limit: Option<u64>,
     format_version: u16,
     upgrade_awaits: Vec<u32>,
+    read_limit_setting: String,
     coordinator: Coordinator,
     lost_cells: Vec<u16>,
     recovery: Option<String>,
@@ -99,7 +100,11 @@ fn write_summary(output: &mut impl Write, status: &Status) -> io::Result<()> {
     }
 
     let limit = status.read_limit.map(|limit| format!("{limit} items a second on one server"));
-    writeln!(output, "placement    {placement}; read limit {}", limit.as_deref().unwrap_or("off"))?;
+    writeln!(
+        output,
+        "placement    {placement}; read limit {}",
+        limit.as_ref().unwrap_or(&status.read_limit_setting)
+    )?;
 
     let recent = status.moves_last_minute.map_or("?".to_owned(), |recent| recent.to_string());
     let paused = if status.moves_paused { "; PAUSED" } else { "" };

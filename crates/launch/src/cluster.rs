@@ -190,12 +190,15 @@ impl Cluster {
         for (order, asked, kept) in [
             ("CAPACITY", asked.capacity, &mut kept.capacity),
             ("BUDGET", asked.move_budget, &mut kept.move_budget),
-            ("READ-LIMIT", asked.read_limit, &mut kept.read_limit),
         ] {
             if let Some(value) = asked.filter(|_| asked != *kept) {
                 self.gateway(0)?.call(&["HUDDLE.ADMIN", order, &value.to_string()])?;
                 *kept = asked;
             }
+        }
+        if let Some(limit) = asked.read_limit.filter(|_| asked.read_limit != kept.read_limit) {
+            self.gateway(0)?.call(&["HUDDLE.ADMIN", "READ-LIMIT", &limit.to_string()])?;
+            kept.read_limit = Some(limit);
         }
         self.layout.settings = kept;
         self.layout.save(&self.options.dir)

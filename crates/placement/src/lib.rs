@@ -14,17 +14,24 @@
 //! those. All state may be lost at any time, at the cost of learning it again. There is no I/O, and
 //! time is an argument.
 
+#[macro_use]
+mod knob;
+
 mod copies;
+mod forecast;
 mod holdings;
 mod ledger;
-mod mark;
 mod market;
+mod move_history;
 mod planner;
 mod price;
 
 pub use copies::CopyChooser;
+pub use forecast::BINS as FORECAST_BINS;
 pub use holdings::{Held, Holdings, Kind, room_bytes};
 pub use ledger::{Explanation, Ledger, Plan};
-pub use market::{Bid, Market, Round, Supply};
+pub use market::{ALLOWANCE_VISITS, Bid, EXPLORATION_SHARE, Market, Round, Supply};
 pub use planner::Planner;
-pub use price::{PRICE_VISITS, THRESHOLD_MAX_VISITS, THRESHOLD_MIN_VISITS};
+pub use price::{FORECAST_TRUST, MOVE_PRICE_DEFAULT_VISITS, MOVE_PRICE_RANGE_VISITS};
+
+const SERVERS_PER_CELL: f32 = 3.0;

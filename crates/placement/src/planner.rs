@@ -3,6 +3,10 @@
 //! Its main job is to name the *anchor*. A new set is scattered, and no one cell is better than
 //! another until all of its items agree on one. Routers never talk to each other, and each sees a
 //! different part of the set each time, so the choice must depend little on which part that is.
+//!
+//! The anchor is the cell that holds clearly more of the query than chance would give it. If there
+//! is none, it is the cell of the query's first key in an order that all routers share (MinHash). A
+//! cell that can take no more load keeps what it has, and the rest of the set gathers elsewhere.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -10,11 +14,26 @@ use std::sync::Arc;
 use huddle_wire::policy::{CellOutlook, Outlook, Summary};
 use huddle_wire::{CellId, KeyHash};
 
-/// A summary names at most this many cells, since it is sent to every cell of the query.
+/// A summary names at most this many cells, since it is sent to every cell of the query. Measured:
+/// eight do as well (`journal/rent-or-buy.md`).
 pub(crate) const SUMMARY_CELLS_MAX: usize = 16;
 /// Only this many keys may stand in for each other as the anchor. If all could, the last cell with
 /// room would be the anchor of every query, and would draw in items that have nothing in common.
+/// Guessed.
 const RANKED_KEYS: usize = 4;
+/// A cell with this much of its load limit can take in no more of a set. Derived: ledgers gather up
+/// to 88%.
+const SATURATED_PERCENT: u8 = 85;
+/// This few items are stragglers, which even a saturated cell may admit. Guessed.
+const STRAGGLERS_MAX: usize = 4;
+
+/// A cell that holds more than this many items of a query holds more than chance would give it:
+/// three standard deviations more, plus two, or else a clear majority.
+pub(crate) fn chance_limit(query_items: usize, cells: usize) -> f32 {
+    let mean = query_items as f32 / cells.max(1) as f32;
+    let majority = query_items as f32 * if cells > 2 { 0.5 } else { 0.75 };
+    majority.min(mean + 3.0 * mean.sqrt() + 2.0)
+}
 
 /// Sums queries up. Routers that hold the same outlook and hints choose the same anchor.
 #[derive(Debug, Default)]
@@ -47,15 +66,17 @@ impl Planner {
     /// copies are left out. There is no summary of no items.
     pub fn summarize(&mut self, items: &[(KeyHash, CellId)]) -> Option<Summary> {
         let &(_, first) = items.first()?;
+        let sizes = Summary {
+            items: u16::try_from(items.len()).unwrap_or(u16::MAX),
+            cells_if_hashed: self.cells_if_hashed(items.len()),
+            ..Summary::default()
+        };
         if items.iter().all(|&(_, cell)| cell == first) {
-            let cells = vec![(first, u16::try_from(items.len()).unwrap_or(u16::MAX))];
-            return Some(Summary { anchor: Some(first), cells, company_elsewhere: 0 });
+            let cells = vec![(first, sizes.items)];
+            return Some(Summary { anchor: Some(first), cells, cell_count: 1, ..sizes });
         }
         self.count(items);
-        let anchor = self
-            .fullest_cell(items.len())
-            .or_else(|| self.cell_for_split_set(items.len()))
-            .or_else(|| self.cell_of_first_key(items));
+        let anchor = self.anchor(items);
         for &(cell, _) in &self.touched {
             self.counts[usize::from(cell.0)] = 0;
         }
@@ -67,7 +88,19 @@ impl Planner {
         let (cells, unlisted) = self.touched.split_at(listed);
         let saved = unlisted.iter().map(|&(_, count)| f32::from(count) / (f32::from(count) + 1.0));
         let company = saved.sum::<f32>() / self.cells.saturating_sub(listed).max(1) as f32;
-        Some(Summary { anchor, cells: cells.to_vec(), company_elsewhere: (company * 255.0) as u8 })
+        Some(Summary {
+            anchor,
+            cells: cells.to_vec(),
+            company_elsewhere: (company * 255.0) as u8,
+            cell_count: self.touched.len() as u16,
+            ..sizes
+        })
+    }
+
+    /// The mean number of cells that hold this many items, if each is put in one at random.
+    fn cells_if_hashed(&self, items: usize) -> f32 {
+        let cells = self.cells.max(1) as f32;
+        cells * (1.0 - (1.0 - 1.0 / cells).powi(items.min(1 << 20) as i32))
     }
 
     fn count(&mut self, items: &[(KeyHash, CellId)]) {
@@ -87,39 +120,57 @@ impl Planner {
         }
     }
 
+    fn anchor(&self, items: &[(KeyHash, CellId)]) -> Option<CellId> {
+        let size = items.len();
+        let saturated = self.clear_cells(size).filter(|&(cell, _)| self.is_saturated(cell));
+        let rest = size - saturated.map(|(_, count)| count).sum::<usize>();
+        if rest < size && rest > knob!("K_STRAG", STRAGGLERS_MAX as f32) as usize {
+            let open = self.clear_cells(size).filter(|&(cell, count)| {
+                !self.is_saturated(cell) && self.outlook_of(cell).has_room_for(rest - count)
+            });
+            let unsettled = items.iter().filter(|&&(_, cell)| !self.is_saturated(cell));
+            return fullest(open).or_else(|| self.cell_of_first_key(unsettled, rest));
+        }
+        self.fullest_cell(size)
+            .or_else(|| self.cell_for_split_set(size))
+            .or_else(|| self.cell_of_first_key(items.iter(), size))
+    }
+
     /// The cells that hold more of the query than chance would give them.
     fn clear_cells(&self, size: usize) -> impl Iterator<Item = (CellId, usize)> {
-        let chance = size as f32 / self.cells.max(1) as f32;
-        let majority = size as f32 * if self.cells > 2 { 0.5 } else { 0.75 };
-        let clear = majority.min(chance + 3.0 * chance.sqrt() + 2.0);
-        let cells = self.touched.iter().filter(move |&&(_, count)| f32::from(count) > clear);
+        let limit = chance_limit(size, self.cells);
+        let cells = self.touched.iter().filter(move |&&(_, count)| f32::from(count) > limit);
         cells.map(|&(cell, count)| (cell, usize::from(count)))
     }
 
-    /// A busy cell must hold a quarter of the query already, and a very busy one half.
+    /// A congested cell must hold a quarter of the query already, and a very congested one half.
     fn fullest_cell(&self, size: usize) -> Option<CellId> {
-        let suitable = self.clear_cells(size).filter(|&(cell, count)| {
+        fullest(self.clear_cells(size).filter(|&(cell, count)| {
             let outlook = self.outlook_of(cell);
             outlook.has_room_for(size - count)
-                && count * 4 > size * usize::from(outlook.heat.min(2))
-        });
-        suitable.max_by_key(|&(cell, count)| (count, cell)).map(|(cell, _)| cell)
+                && count * 4
+                    > size * usize::from(outlook.congestion.min(knob!("K_CONG", 0.0) as u8))
+        }))
     }
 
-    /// A set that lies in a few full cells can only be whole somewhere else.
+    /// A set that lies mostly in a few full cells can only be whole somewhere else.
     fn cell_for_split_set(&self, size: usize) -> Option<CellId> {
         let gathered: usize = self.clear_cells(size).map(|(_, count)| count).sum();
         let (lowest, _) = self.clear_cells(size).min().filter(|_| gathered * 4 > size * 3)?;
-        let roomy = (0..=u16::MAX).zip(&self.outlook.cells).filter(|(_, cell)| {
-            cell.open && cell.heat == 0 && usize::from(cell.room_items) >= size * 3 / 2
-        });
+        let roomy = (0..=u16::MAX)
+            .zip(&self.outlook.cells)
+            .filter(|(_, cell)| cell.open && cell.congestion == 0 && has_ample_room(cell, size));
         // Each set ranks the cells differently, and every reading of one set ranks them alike.
         let rank = |id: u16| KeyHash::of([id.to_le_bytes(), lowest.0.to_le_bytes()].as_flattened());
         roomy.map(|(id, _)| id).max_by_key(|&id| rank(id)).map(CellId)
     }
 
-    /// Most readings of a set hold the same first key, in an order that all routers share.
-    fn cell_of_first_key(&self, items: &[(KeyHash, CellId)]) -> Option<CellId> {
+    /// Most readings of a set hold the same first key. `size` of the items are to gather.
+    fn cell_of_first_key<'a>(
+        &self,
+        items: impl Iterator<Item = &'a (KeyHash, CellId)>,
+        size: usize,
+    ) -> Option<CellId> {
         let mut first = [(u64::MAX, None); RANKED_KEYS];
         for &(hash, cell) in items {
             // The hash's top bits pick the home, so they can't also rank the keys.
@@ -129,14 +180,20 @@ impl Planner {
                 first.sort_unstable_by_key(|&(rank, _)| rank);
             }
         }
-        let lacking = |cell: CellId| items.len() - usize::from(self.counts[usize::from(cell.0)]);
+        let lacking = |cell: CellId| size.saturating_sub(self.counts[usize::from(cell.0)].into());
         let cells = first.into_iter().filter_map(|(_, cell)| cell);
         let roomy = cells.filter(|&cell| self.outlook_of(cell).has_room_for(lacking(cell)));
         // A cell that must evict first takes the set in slowly, and at two moves for each item.
         roomy.min_by_key(|&cell| {
             let outlook = self.outlook_of(cell);
-            (outlook.heat, usize::from(outlook.room_items) < lacking(cell) * 3 / 2)
+            (outlook.congestion, !has_ample_room(&outlook, lacking(cell)))
         })
+    }
+
+    fn is_saturated(&self, cell: CellId) -> bool {
+        let outlook = self.outlook_of(cell);
+        outlook.load_percent >= knob!("K_SAT", SATURATED_PERCENT.into()) as u8
+            && !outlook.invites_bursts
     }
 
     /// Until it hears otherwise, a router takes a cell to be quiet and to have room.
@@ -144,4 +201,13 @@ impl Planner {
         let unheard_of = CellOutlook { open: true, room_items: u16::MAX, ..CellOutlook::default() };
         self.outlook.cells.get(usize::from(cell.0)).copied().unwrap_or(unheard_of)
     }
+}
+
+fn fullest(cells: impl Iterator<Item = (CellId, usize)>) -> Option<CellId> {
+    cells.max_by_key(|&(cell, count)| (count, cell)).map(|(cell, _)| cell)
+}
+
+/// A query reads only part of its set, so the set needs room for about half as many items again.
+fn has_ample_room(cell: &CellOutlook, query_items: usize) -> bool {
+    usize::from(cell.room_items) >= query_items * 3 / 2
 }

@@ -1,61 +1,68 @@
-//! The price of a move, the bounds on when to pay it, and the scales that bids are sent in.
+//! The price of a move, and the bounds on how early and how late it is paid.
 
-use huddle_wire::Settings;
-use huddle_wire::policy::{Outlook, Worth};
+use huddle_wire::policy::{Gain, Outlook};
 
-/// What one more item in a move costs, in visits. `journal/move-price.md` has the measurement.
-pub const PRICE_VISITS: f32 = 4.0;
+/// What moving one item costs, in visits, until a cluster has measured its own price.
+///
+/// Measured: it is 8 to 15 when all servers share one machine, and 1 to 3 over a network.
+pub const MOVE_PRICE_DEFAULT_VISITS: f32 = 10.0;
+/// The least and the most that a cell accepts as a price. Guessed: far outside what has been seen.
+pub const MOVE_PRICE_RANGE_VISITS: (f32, f32) = (0.25, 1024.0);
 
-/// The rents at which an item may be bought, and then one more to tell long lives from short ones.
-pub(crate) const STEPS_VISITS: [f32; 10] = [1.1, 1.6, 2.2, 3.1, 4.0, 5.6, 8.0, 11.3, 16.0, 24.0];
+/// Whatever the forecast says, an item moves no earlier than at the price divided by this, and no
+/// later than at the price times this. So a bet costs at most one more than this many times what
+/// hindsight would have paid. Measured: `journal/remaining-gain.md` has other values.
+pub const FORECAST_TRUST: f32 = 8.0;
+/// Derived: one read pays at most one visit, and one read must never move an item.
+const RENT_MIN_VISITS: f32 = 1.1;
 
-/// However well bets have paid, no item moves before it has wasted this much. So a bet that is lost
-/// at once costs less than five times what hindsight would have paid.
-pub const THRESHOLD_MIN_VISITS: f32 = STEPS_VISITS[0];
+/// The bounds on [`MoveThreshold::noise_factor`]. Measured: `journal/rent-or-buy.md`.
+const NOISE_FACTOR_MIN: f32 = 0.4;
+pub(crate) const NOISE_FACTOR_MAX: f32 = 4.0;
 
-/// However badly bets have paid, an item that has wasted this much moves. So waiting costs about
-/// five times what hindsight would have paid, at worst.
-pub const THRESHOLD_MAX_VISITS: f32 = STEPS_VISITS[STEPS_VISITS.len() - 2];
+/// While permits are short, an item bids only from this part of the scarcity price, which keeps the
+/// list of waiting items short. Guessed.
+const BID_MIN_OF_SCARCITY_PRICE: f32 = 0.25;
+/// Rent above this many times the price in force is halved, so that the latest reads count most.
+/// Derived: half of it must still buy a move, whatever the forecast.
+const RENT_MAX_PRICES: f32 = 2.0 * FORECAST_TRUST;
 
-const DOUBT_MIN: f32 = 0.4;
-pub(crate) const DOUBT_MAX: f32 = THRESHOLD_MAX_VISITS / PRICE_VISITS;
+/// Evictions get permits first: they make room for other moves, or keep the read limit.
+pub(crate) const GAIN_OF_EVICTION: Gain = Gain(u8::MAX);
 
-/// What it takes to move, as the market has learned it.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Bar {
-    pub threshold: f32,
-    pub doubt: f32,
+/// A price from outside, made safe to use.
+pub(crate) fn bounded(price_visits: f32) -> f32 {
+    let (least, most) = MOVE_PRICE_RANGE_VISITS;
+    if price_visits > 0.0 { price_visits.clamp(least, most) } else { MOVE_PRICE_DEFAULT_VISITS }
 }
 
-impl Bar {
-    /// Plain rent or buy, for when nothing has been learned.
-    pub const PLAIN: Self = Self { threshold: PRICE_VISITS, doubt: 1.0 };
+/// What it takes for an item to move. All amounts are in visits.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct MoveThreshold {
+    /// The least that the move must be expected to save.
+    pub price: f32,
+    /// The least rent that the item must have paid.
+    pub rent_min: f32,
+    /// The rent at which an item's counters are halved.
+    pub rent_max: f32,
+    /// The least bid that may win a permit soon.
+    pub bid_min: f32,
+    /// How many times the price an item must pay if its queries don't agree on an anchor.
+    pub noise_factor: f32,
+}
 
+impl MoveThreshold {
     /// The bounds are applied here, by the cell, so they hold whatever it is sent.
     pub fn of(outlook: &Outlook) -> Self {
-        let learned = |value: Option<f32>| value.filter(|value| *value > 0.0);
-        let threshold = learned(outlook.threshold).unwrap_or(Self::PLAIN.threshold);
-        let doubt = learned(Some(outlook.doubt)).unwrap_or(Self::PLAIN.doubt);
+        let price = bounded(outlook.move_price);
+        let scarcity_price = outlook.scarcity_price.max(0.0);
+        let noise_factor = if outlook.noise_factor > 0.0 { outlook.noise_factor } else { 1.0 };
         Self {
-            threshold: threshold.clamp(THRESHOLD_MIN_VISITS, THRESHOLD_MAX_VISITS),
-            doubt: doubt.clamp(DOUBT_MIN, DOUBT_MAX),
+            price,
+            rent_min: (price / knob!("K_TRUST", FORECAST_TRUST)).max(RENT_MIN_VISITS),
+            rent_max: knob!("K_RMAX", RENT_MAX_PRICES) * price.max(scarcity_price).max(4.0),
+            bid_min: knob!("K_GATE", BID_MIN_OF_SCARCITY_PRICE) * scarcity_price,
+            noise_factor: noise_factor.clamp(NOISE_FACTOR_MIN, NOISE_FACTOR_MAX),
         }
     }
-}
-
-/// Items a second that a cell's three servers may serve together; infinite if there is no limit.
-pub(crate) fn cell_read_limit(settings: &Settings) -> f32 {
-    settings.read_limit.map_or(f32::INFINITY, |limit| 3.0 * limit as f32)
-}
-
-/// Evictions come first: they make room for other moves, or keep the read limit.
-pub(crate) const WORTH_OF_EVICTION: Worth = Worth(u8::MAX);
-
-/// Four steps to each doubling, from 2^-24 visits a second.
-pub(crate) fn worth(visits_per_second: f32) -> Worth {
-    Worth((((visits_per_second.log2() + 24.0) * 4.0) as u8).min(WORTH_OF_EVICTION.0 - 1))
-}
-
-pub(crate) fn visits_per_second(worth: Worth) -> f32 {
-    ((f32::from(worth.0) + 0.5) / 4.0 - 24.0).exp2()
 }

@@ -13,6 +13,8 @@ const REPORT_DELAY: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub struct Budget {
     free: u64,
+    /// Permits that were given back unused, ever.
+    pub returned: u64,
     /// When each spent permit is free again, oldest first.
     spent: VecDeque<Time>,
     last_minute: VecDeque<Time>,
@@ -22,7 +24,7 @@ pub struct Budget {
 impl Budget {
     pub fn new(permits: u64) -> Self {
         let (spent, last_minute) = Default::default();
-        Self { free: permits, spent, last_minute, peak_per_minute: 0 }
+        Self { free: permits, returned: 0, spent, last_minute, peak_per_minute: 0 }
     }
 
     /// Permits that may be taken now.
@@ -39,6 +41,7 @@ impl Budget {
 
     pub fn give_back(&mut self, permits: u64) {
         self.free += permits;
+        self.returned += permits;
     }
 
     /// One item moved, under a permit taken earlier.

@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use huddle_placement::{Held, Holdings, Kind, room_bytes};
-use huddle_trace::{Catalogue, Item};
+use huddle_trace::{Item, Trace};
 use huddle_wire::limits::RECORD_OVERHEAD_BYTES;
 use huddle_wire::policy::{Mark, Reason};
-use huddle_wire::{CellId, Homes, KeyHash, Settings, Time};
+use huddle_wire::{CellId, Homes, KeyHash, ReadLimit, Settings, Time};
 use rustc_hash::FxHashMap;
 
 use crate::Config;
@@ -77,6 +77,10 @@ struct Cell {
 pub struct Cluster {
     pub settings: Settings,
     pub budget: Budget,
+    /// In visits.
+    pub move_price: f32,
+    /// The items a second that rivals may steer onto a cell. They are told the trace's mean load.
+    pub cell_read_limit: f32,
     places: Vec<Place>,
     histories: Vec<History>,
     by_hash: FxHashMap<KeyHash, Item>,
@@ -90,11 +94,11 @@ pub struct Cluster {
 
 impl Cluster {
     /// Every item of the catalogue, at home.
-    pub fn new(config: &Config, catalogue: &Catalogue) -> Self {
+    pub fn new(config: &Config, trace: &Trace) -> Self {
         let homes = Homes::even(config.cells() as u16);
         let mut cells: Vec<Cell> = (0..config.cells()).map(|_| Cell::default()).collect();
         let (mut places, mut histories) = (Vec::new(), Vec::new());
-        for key in catalogue.keys() {
+        for key in trace.catalogue().keys() {
             let hash = KeyHash::of(key);
             let home = homes.of(hash.slot());
             let pointer_bytes = key.len() as u64 + RECORD_OVERHEAD_BYTES;
@@ -113,13 +117,15 @@ impl Cluster {
         let settings = Settings {
             capacity_bytes: fullest.max((mean * (1.0 + config.slack)) as u64).max(1),
             move_budget: config.move_budget,
-            read_limit: config.read_limit,
+            read_limit: config.modelled_read_limit(),
             evidence_bytes: config.evidence_bytes,
             ..Settings::default()
         };
         Self {
             settings,
             budget: Budget::new(config.move_budget),
+            move_price: config.move_price,
+            cell_read_limit: cell_read_limit(config, trace),
             places,
             histories,
             by_hash,
@@ -246,6 +252,18 @@ impl Cluster {
     /// The most that any cell has held, as a part of its capacity.
     pub fn peak_fill(&self) -> f64 {
         self.peak_bytes as f64 / self.settings.capacity_bytes as f64
+    }
+}
+
+fn cell_read_limit(config: &Config, trace: &Trace) -> f32 {
+    match config.modelled_read_limit() {
+        ReadLimit::ItemsPerSecond(limit) => 3.0 * limit as f32,
+        ReadLimit::PercentOfMean(percent) => {
+            let reads: usize = trace.queries().map(<[Item]>::len).sum();
+            let per_second = reads as f64 / trace.query_count() as f64 * config.rate;
+            f32::from(percent) / 100.0 * per_second as f32 / config.cells() as f32
+        }
+        ReadLimit::Auto | ReadLimit::Off => f32::INFINITY,
     }
 }
 

@@ -2,9 +2,12 @@
 
 use anyhow::ensure;
 use clap::Parser;
-use huddle_wire::Settings;
+use huddle_placement::{MOVE_PRICE_DEFAULT_VISITS, MOVE_PRICE_RANGE_VISITS};
+use huddle_wire::{ReadLimit, Settings};
 
 use crate::PolicyName;
+
+const AUTO_PERCENT_OF_MEAN: u16 = 300;
 
 /// The modelled cluster, and how the trace is played to it.
 #[derive(Clone, Debug, Parser)]
@@ -24,11 +27,16 @@ pub struct Config {
     /// Capacity above the mean holding, or the fullest cell under hashing if that is more.
     #[arg(long, default_value_t = 0.25)]
     pub slack: f64,
-    /// Items a second that placement may steer onto one server [default: no limit].
-    #[arg(long)]
-    pub read_limit: Option<u64>,
+    /// Items a second that placement may steer onto one server; or a multiple of the mean, such as
+    /// 1.5x; or off. Here auto is 3x, since a modelled server has no CPU to measure.
+    #[arg(long, default_value_t = Settings::default().read_limit, value_name = "auto|off|N|Nx")]
+    pub read_limit: ReadLimit,
+    /// What moving one item costs, in visits to a server. A real cluster starts with this default,
+    /// and then measures its own.
+    #[arg(long, default_value_t = MOVE_PRICE_DEFAULT_VISITS, value_name = "VISITS")]
+    pub move_price: f32,
     /// Leased copies that one router may keep; 0 is off.
-    #[arg(long, default_value_t = 0)]
+    #[arg(long, default_value_t = huddle_router::Options::default().copies)]
     pub copies: usize,
     /// Memory for co-access evidence in one cell.
     #[arg(long, default_value_t = Settings::default().evidence_bytes)]
@@ -58,6 +66,14 @@ impl Config {
         self.servers as usize / 3
     }
 
+    /// The read limit, with `auto` replaced by what it means here.
+    pub(crate) fn modelled_read_limit(&self) -> ReadLimit {
+        match self.read_limit {
+            ReadLimit::Auto => ReadLimit::PercentOfMean(AUTO_PERCENT_OF_MEAN),
+            given => given,
+        }
+    }
+
     pub(crate) fn check(&self) -> anyhow::Result<()> {
         ensure!((3..=30_000).contains(&self.servers), "--servers must be from 3 to 30000");
         ensure!((0.01..=1e9).contains(&self.rate), "--rate must be from 0.01 to 1000000000");
@@ -68,7 +84,11 @@ impl Config {
             "--period-seconds must be from 1 to 86400"
         );
         ensure!(self.passes != Some(0), "--passes must be at least 1");
-        ensure!(self.read_limit != Some(0), "--read-limit must be at least 1");
+        let (least, most) = MOVE_PRICE_RANGE_VISITS;
+        ensure!(
+            (least..=most).contains(&self.move_price),
+            "--move-price must be from {least} to {most}"
+        );
         ensure!(self.evidence_bytes <= 1 << 30, "--evidence-bytes must be at most 1 GiB");
         let value_bytes_max = huddle_wire::limits::VALUE_BYTES_MAX as u64;
         ensure!(

@@ -186,7 +186,7 @@ impl Tally {
             fanout_hashed: second_half.fanout_hashed,
             visits_saved: second_half.fanout_hashed
                 - second_half.fanout
-                - f64::from(huddle_placement::PRICE_VISITS) * second_half.moves_per_query,
+                - f64::from(config.move_price) * second_half.moves_per_query,
             moves_per_query: second_half.moves_per_query,
             batches_per_query: batches as f64
                 / (self.current.queries - self.at_half.queries) as f64,

@@ -74,7 +74,7 @@ struct World {
 
 impl World {
     fn new(trace: &Trace, config: &Config) -> Self {
-        let cluster = Cluster::new(config, trace.catalogue());
+        let cluster = Cluster::new(config, trace);
         let policy = config.policy.build(config, &cluster);
         let routers = Routers::new(config, &cluster);
         Self { cluster, routers, policy, next_tick: Time::ZERO + TICK }

@@ -43,7 +43,12 @@ pub fn page(
         line("mean server", GREY, &|sample| sample.mean_server_reads),
         line("busiest server of each moment", BLUE, &|sample| sample.busiest_server_reads),
     ];
-    load.extend(config.read_limit.map(|limit| line("read limit", RED, &|_| limit as f64)));
+    load.extend(
+        config
+            .read_limit
+            .items_per_second()
+            .map(|limit| line("read limit", RED, &|_| limit as f64)),
+    );
 
     let seconds: Vec<_> = outcome.timeline.iter().map(|sample| sample.seconds).collect();
     let plots = [

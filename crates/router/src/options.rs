@@ -24,7 +24,7 @@ impl Default for Options {
         Self {
             deadline: Duration::from_secs(3),
             reads: Reads::AnyReplica,
-            copies: 0,
+            copies: 2000,
             hint_bytes_max: 64 << 20,
             keys_in_flight_max: 1 << 18,
             value_bytes_max: 512 << 20,

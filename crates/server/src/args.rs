@@ -98,9 +98,10 @@ pub struct SettingsArgs {
     /// Items that the whole cluster may move in any 60 seconds [default: 60000]
     #[arg(long, value_name = "N")]
     pub move_budget: Option<u64>,
-    /// Items a second that placement may steer onto one server [default: no limit]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
-    pub read_limit: Option<u64>,
+    /// The load that placement may steer onto one server: auto (busy servers shed load to quiet
+    /// ones), off, N items a second, or a multiple of the mean such as 1.5x [default: auto]
+    #[arg(long, value_name = "auto|off|N|Nx")]
+    pub read_limit: Option<huddle_wire::ReadLimit>,
     /// Memory for co-access evidence in one cell [default: 1MiB]
     #[arg(long, value_parser = parse_bytes, value_name = "BYTES")]
     pub evidence_bytes: Option<u64>,
@@ -117,7 +118,7 @@ impl SettingsArgs {
             placement: self.placement.unwrap_or(usual.placement),
             capacity_bytes: self.capacity.unwrap_or(usual.capacity_bytes),
             move_budget: self.move_budget.unwrap_or(usual.move_budget),
-            read_limit: self.read_limit.or(usual.read_limit),
+            read_limit: self.read_limit.unwrap_or(usual.read_limit),
             evidence_bytes: self.evidence_bytes.unwrap_or(usual.evidence_bytes),
             inbound_bytes_per_second: self.inbound_rate.unwrap_or(usual.inbound_bytes_per_second),
             ..usual
@@ -135,7 +136,7 @@ impl SettingsArgs {
             ("--placement", placement),
             ("--capacity", text(self.capacity)),
             ("--move-budget", text(self.move_budget)),
-            ("--read-limit", text(self.read_limit)),
+            ("--read-limit", self.read_limit.map(String::from)),
             ("--evidence-bytes", text(self.evidence_bytes)),
             ("--inbound-rate", text(self.inbound_rate)),
         ];

@@ -114,7 +114,7 @@ pub enum Order {
     /// Sets every server's capacity, in bytes.
     SetCapacity(u64),
     /// Sets or lifts the read limit.
-    SetReadLimit(Option<u64>),
+    SetReadLimit(crate::ReadLimit),
     /// Stops or resumes moves.
     PauseMoves(bool),
     /// Forms a cell from three spares, and gives it a fair share.

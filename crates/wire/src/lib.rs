@@ -21,6 +21,7 @@ pub mod peer;
 pub mod planted;
 pub mod policy;
 pub mod probe;
+mod read_limit;
 pub mod recovery;
 pub mod replica;
 mod time;
@@ -28,4 +29,5 @@ pub mod version;
 
 pub use ids::*;
 pub use map::*;
+pub use read_limit::ReadLimit;
 pub use time::*;

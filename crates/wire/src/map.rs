@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::ReadLimit;
 use crate::recovery::Losses;
 use crate::version::FormatVersion;
 use crate::{CellId, KeyHash, ServerId, Slot, SlotRange};
@@ -196,8 +197,8 @@ pub struct Settings {
     pub capacity_bytes: u64,
     /// Items that the whole cluster may move in any 60 seconds.
     pub move_budget: u64,
-    /// Items a second that placement may steer onto one server.
-    pub read_limit: Option<u64>,
+    /// How much load placement may steer onto one server.
+    pub read_limit: ReadLimit,
     /// Memory for co-access evidence in one cell.
     pub evidence_bytes: u64,
     /// Bytes a second that one cell takes in by moves.
@@ -212,7 +213,7 @@ impl Default for Settings {
             placement: Placement::Adaptive,
             capacity_bytes: 4 << 30,
             move_budget: 60_000,
-            read_limit: None,
+            read_limit: ReadLimit::Auto,
             evidence_bytes: 1 << 20,
             inbound_bytes_per_second: 16 << 20,
             moves_paused: false,

@@ -13,6 +13,21 @@ pub struct Summary {
     pub cells: Vec<(CellId, u16)>,
     /// How much company an item would have at the other cells: 255ths of a visit saved, on average.
     pub company_elsewhere: u8,
+    /// How many items it reads, at all cells together.
+    pub items: u16,
+    /// How many cells it reads them at.
+    pub cell_count: u16,
+    /// How many cells a query of that size touches with hashing, on average.
+    pub cells_if_hashed: f32,
+}
+
+impl Summary {
+    /// How many items it reads at its anchor; zero if that is not among the cells listed.
+    #[inline]
+    pub fn items_at_anchor(&self) -> u16 {
+        let anchor = self.cells.iter().find(|&&(cell, _)| Some(cell) == self.anchor);
+        anchor.map_or(0, |&(_, count)| count)
+    }
 }
 
 /// What a cell's ledger asks of the coordinator, and what it has learned.
@@ -20,27 +35,94 @@ pub struct Summary {
 pub struct Demand {
     /// Permits that the ledger would spend now.
     pub permits: u32,
-    /// Those permits by the worth of their moves, best first.
-    pub bids: Vec<(Worth, u32)>,
+    /// Those permits by the visits that their moves are expected to save, highest first.
+    pub bids: Vec<(Gain, u32)>,
     /// Items that would move, but for want of room at their targets.
     pub queues: Vec<Queue>,
 
     /// Items a second that the cell's three servers serve together.
     pub reads_per_second: f32,
+    /// Its load, as the read limit counts it.
+    pub load: LoadReport,
     /// How many more items it could gather as it is.
     pub room_items: u16,
     /// Whether it could make more room by evicting items that nobody reads.
     pub holds_cold_items: bool,
-    /// For each step of rent, how many watched items got past it and how many were never read
-    /// again, since the last report. Empty if none.
-    pub fates: Vec<(u16, u16)>,
-    /// The visits that items on trial promised to save since the last report, and those they did.
-    pub trials: (f32, f32),
+    /// What became of the items in its survival sample, since the last report.
+    pub survival: Vec<SurvivalCount>,
+    /// How well rent predicted gains in its holdout tests, since the last report.
+    pub holdout: HoldoutCount,
+    /// Its visits since the last report.
+    pub traffic: Traffic,
 }
 
-/// The visits a second that one move is expected to save, on a logarithmic scale.
+/// One cell's load, in item reads a second. Under the automatic read limit, other work is counted as
+/// the item reads that cost as much.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LoadReport {
+    /// What it will be once the moves under way have ended.
+    pub expected: f32,
+    /// What it was over the last few hundred visits.
+    pub average: f32,
+    /// What it was over the last few seconds.
+    pub recent: f32,
+    /// The part of their CPU that the cell's servers used over the same seconds, from 0 to 1.
+    pub utilization: f32,
+    /// Whether its limit is on average load, and it has been far enough below it to exceed it now.
+    pub invites_bursts: bool,
+}
+
+/// How often the sets of one class were read again, and how often they ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SurvivalCount {
+    /// The class: an index into [`Outlook::forecast`].
+    pub bin: u16,
+    /// Further reads.
+    pub reads: u32,
+    /// Ends, less earlier ones that proved false.
+    pub ends: i16,
+}
+
+/// What some items' rent predicted that they would gain elsewhere, and what they then would have.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct HoldoutCount {
+    pub predicted_visits: f32,
+    pub gained_visits: f32,
+}
+
+/// The visits that one cell served, and its share of those that the same queries would have made
+/// with hashing. Summed over all cells, the difference is what placement saved.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Traffic {
+    pub visits: u32,
+    pub visits_if_hashed: f32,
+}
+
+/// A number of visits or reads that a move is expected to save, on a logarithmic scale: eight steps
+/// to each doubling, from 1/64.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Worth(pub u8);
+pub struct Gain(pub u8);
+
+impl Gain {
+    /// The nearest step.
+    pub fn of(value: f32) -> Self {
+        Self(((value.log2() + 6.0) * 8.0).round() as u8)
+    }
+
+    /// The number that it stands for.
+    pub fn value(self) -> f32 {
+        Self::between(self, self, 0.0)
+    }
+
+    /// The number that is a `part` of the way from one gain to another, on this scale.
+    #[inline]
+    pub fn between(from: Self, to: Self, part: f32) -> f32 {
+        let steps = f32::from(from.0) + (f32::from(to.0) - f32::from(from.0)) * part;
+        (steps / 8.0 - 6.0).exp2()
+    }
+}
 
 /// The items of one cell that wait for room at another.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,7 +132,7 @@ pub struct Queue {
     /// How many wait.
     pub items: u16,
     /// The most that one of them would save there.
-    pub best: Worth,
+    pub visits_per_second: f32,
 }
 
 /// Prices and loads, cluster-wide.
@@ -58,12 +140,16 @@ pub struct Queue {
 pub struct Outlook {
     /// The coordinator's clock. It may jump when its leader changes.
     pub seconds: u32,
-    /// The rent at which buying has lately paid best, in visits; none until that is known.
-    pub threshold: Option<f32>,
-    /// How many times over rent must be paid, for how much of it has lately proved to be luck.
-    pub doubt: f32,
-    /// While permits are short, moves worth less than this get none.
-    pub cutoff: Worth,
+    /// What moving one item costs, in visits; zero until the coordinator has said.
+    pub move_price: f32,
+    /// The visits that a move has lately had to save to win a permit; zero while there are enough.
+    pub scarcity_price: f32,
+    /// In the latest round, lower bids won no permit. Zero if all bids won.
+    pub cutoff: Gain,
+    /// For each class of item, how many more reads a move may count on. Empty until any is known.
+    pub forecast: Vec<Gain>,
+    /// How many times the price must be paid in rent that may have grown by chance.
+    pub noise_factor: f32,
     /// Every cell, indexed by id.
     pub cells: Vec<CellOutlook>,
 }
@@ -79,10 +165,14 @@ pub struct CellOutlook {
     pub holds_cold_items: bool,
     /// How many items wait for room there.
     pub queued_items: u16,
-    /// Its reads, in hundredths of the read limit; zero if there is no limit.
+    /// The load that its three servers may carry together; zero if there is no limit.
+    pub load_limit: f32,
+    /// Its load, in hundredths of that limit; zero if there is none.
     pub load_percent: u8,
+    /// Whether it would gather a new set even if that takes it over the limit for a while.
+    pub invites_bursts: bool,
     /// Zero for a quiet cell, and higher the more that new sets should avoid it.
-    pub heat: u8,
+    pub congestion: u8,
 
     /// The visits a second that an item must save to deserve its space there.
     pub space_price: f32,

@@ -25,8 +25,10 @@ pub fn order(arguments: Vec<Bytes>) -> Result<Task, Refusal> {
     Ok(Task::Order(match &arguments[..] {
         [verb, items] if is(verb, "budget") => Order::SetMoveBudget(number(items)?),
         [verb, bytes] if is(verb, "capacity") => Order::SetCapacity(number(bytes)?),
-        [verb, off] if is(verb, "read-limit") && is(off, "off") => Order::SetReadLimit(None),
-        [verb, items] if is(verb, "read-limit") => Order::SetReadLimit(Some(number(items)?)),
+        [verb, limit] if is(verb, "read-limit") => {
+            let limit = String::from_utf8_lossy(limit).parse();
+            Order::SetReadLimit(limit.map_err(|problem| format!("ERR {problem}"))?)
+        }
         [verb] if is(verb, "pause") => Order::PauseMoves(true),
         [verb] if is(verb, "resume") => Order::PauseMoves(false),
         [verb] if is(verb, "add-cell") => Order::AddCell,
@@ -39,7 +41,7 @@ pub fn order(arguments: Vec<Bytes>) -> Result<Task, Refusal> {
         [verb, server] if is(verb, "replace") => Order::Replace(ServerId(number(server)?)),
         _ => {
             return Err("ERR HUDDLE.ADMIN takes BUDGET items, CAPACITY bytes, \
-                READ-LIMIT items|OFF, PAUSE, RESUME, ADD-CELL, DRAIN cell, CANCEL-DRAIN cell, \
+                READ-LIMIT AUTO|OFF|items, PAUSE, RESUME, ADD-CELL, DRAIN cell, CANCEL-DRAIN cell, \
                 REPLACE server, WRITE-OFF cell ACCEPT-DATA-LOSS or REBUILD-COORDINATOR"
                 .into());
         }

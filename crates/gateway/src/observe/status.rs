@@ -20,6 +20,7 @@ pub struct Status {
     placement: Placement,
     capacity: u64,
     read_limit: Option<u64>,
+    read_limit_setting: String,
     map_version: u64,
     format_version: u16,
     /// During an upgrade, the servers that are down or still on the older release.
@@ -88,7 +89,8 @@ impl Status {
             moves_paused: settings.moves_paused,
             placement: settings.placement,
             capacity: cluster.capacity_bytes(),
-            read_limit: settings.read_limit,
+            read_limit: settings.read_limit.items_per_second(),
+            read_limit_setting: settings.read_limit.to_string(),
             map_version: map.version,
             format_version: map.format_version.0,
             upgrade_awaits: overview.iter().flat_map(|it| it.upgrade_awaits.clone()).collect(),

@@ -1,212 +1,262 @@
-//! One item's evidence: its rent toward a few cells, and whether that rent is enough to move it.
+//! One item's evidence: its rent toward a few cells, and whether a move to one of them would pay.
 //!
-//! Rent is signed: a read that would have cost more at a cell votes against it. It never goes below
-//! zero, so a change of habits shows at once. There are two ways to earn a move. An item whose
-//! queries agree on an *anchor* needs only the learned threshold. Any other must reach the price,
-//! times the market's doubt, and stand out from its own noise.
+//! A move must be expected to save its price. If the item's latest queries agree on an *anchor*,
+//! little rent is needed besides. Toward any other cell, rent may have grown by chance, so it must
+//! also have reached the price, times the market's noise factor, and be statistically significant.
 
 use huddle_wire::CellId;
+use huddle_wire::policy::Gain;
 
-use super::rhythm::Rhythm;
+use super::read_rate::ReadRate;
+use super::rent_counter::RentCounter;
 use super::visit::Visit;
-use crate::PRICE_VISITS;
-use crate::price::Bar;
+use crate::forecast::{self, QueryKind};
+use crate::price::{FORECAST_TRUST, MoveThreshold};
 
-const SLOTS: usize = 3;
+/// Measured: two do as well (`journal/rent-or-buy.md`), and three fit in a cache line.
+const COUNTERS: usize = 3;
 /// A new entry's anchor, which no query names.
 const NO_CELL: CellId = CellId(u16::MAX);
-/// A cell must save at least this part of what the item pays, or its rent leaks away.
-const LEAK: f32 = 0.02;
-/// Rent this high is halved, so that a long wait doesn't outweigh the latest reads.
-const RENT_MAX_VISITS: f32 = 64.0;
-/// How many standard errors rent must stand above zero, how many more for each strike, and how far
-/// trust may lower that.
+/// A cell must save at least this part of what the item pays, or the rent toward it falls. Guessed.
+const SAVING_MIN: f32 = 0.02;
+/// How many standard errors rent must be above zero, how many more for each recent move, and the
+/// least that the noise factor may multiply that by. Measured on the real traces.
 const SIGMAS: f32 = 2.5;
-const SIGMAS_PER_STRIKE: f32 = 0.25;
-const SIGMAS_DOUBT_MIN: f32 = 0.6;
-/// Trust is earned by items that are read often, so it isn't extended to rent of fewer reads.
+const SIGMAS_PER_RECENT_MOVE: f32 = 0.25;
+const SIGMAS_FACTOR_MIN: f32 = 0.6;
+/// A noise factor below one was learned from items that are read often, so it applies only from
+/// this many reads. Measured: `journal/rent-or-buy.md`.
 const TRUSTED_READS: u16 = 16;
-/// How many queries in a row must share an anchor. An item that many sets share sees two agree by
-/// chance all the time, so it needs more.
+/// How many queries in a row must share an anchor. An item that many sets share often sees two
+/// agree by chance, so it needs more. Measured: `journal/rent-or-buy.md`.
 const STREAK: u8 = 2;
 const STREAK_IF_SHARED: u8 = 5;
+/// Each time that this many more queries in a row have had one anchor, rent toward other cells is
+/// halved: the set that paid it has probably ended. Guessed.
+const STREAK_THAT_HALVES_OTHERS: u8 = 8;
+/// A counter of at most this many reads belongs to a set that is new to the item. Guessed.
+const NEW_SET_READS: u16 = 4;
+/// Without an anchor, this many gaps must have been seen since the item's last long silence. Else
+/// one stray read could spend the rent of a set that has ended. Guessed.
+const UNANCHORED_GAPS_MIN: f32 = 6.0;
 /// An item is shared once this much that it paid is unclaimed. A write takes as much away.
+/// Derived: it is the cost of revoking a copy.
 const SHARED_VISITS: f32 = 2.0;
+/// Guessed: four writes in a row end the advice to copy.
 const UNCLAIMED_MAX_VISITS: f32 = 8.0;
-
-/// The rent toward one cell, since it was last zero. The slot is free while its rent is zero.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Slot {
-    pub cell: CellId,
-    reads: u16,
-    pub rent: f32,
-    /// The sum of the squares of its gains and losses, which tells how much of it may be luck.
-    squares: f32,
-}
-
-impl Slot {
-    pub fn gain_per_read(&self) -> f32 {
-        self.rent / f32::from(self.reads.max(1))
-    }
-
-    #[inline]
-    fn add(&mut self, gain: f32) {
-        if self.reads == u16::MAX {
-            self.halve();
-        }
-        self.rent = (self.rent + gain).max(0.0);
-        self.squares += gain * gain;
-        self.reads += 1;
-    }
-
-    fn halve(&mut self) {
-        (self.rent, self.squares) = (self.rent / 2.0, self.squares / 2.0);
-        self.reads = self.reads.div_ceil(2);
-    }
-}
 
 /// What an item's mark says about its next move.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Past {
-    pub strikes: u8,
+    pub recent_moves: u8,
     /// Whether its last move was to somewhere other than an anchor, as those of shared items are.
-    pub strayed: bool,
+    pub was_unanchored: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Stage {
+    /// It may yet be chosen for the holdout.
+    #[default]
+    New,
+    /// It has had its one chance of that.
+    Considered,
+    /// It is in a plan.
+    Leaving,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Entry {
-    pub slots: [Slot; SLOTS],
-    pub rhythm: Rhythm,
+    pub counters: [RentCounter; COUNTERS],
+    pub rate: ReadRate,
     /// The latest query's anchor, and how many in a row had it.
     anchor: CellId,
     streak: u8,
-    /// By how much its best cell has fallen short of saving half of what it paid.
+    /// The latest query's kind.
+    kind: QueryKind,
+    /// By how much its best cell has fallen short of saving half of what it paid, in visits.
     unclaimed: f32,
     /// None until the item's mark has been looked up, which is never done while serving a read.
     pub past: Option<Past>,
-    /// Whether it is in a plan.
-    pub is_leaving: bool,
-    /// Whether it has had its one chance of a trial.
-    pub was_tried: bool,
+    pub stage: Stage,
 }
 
-// With its hash, an entry is one cache line's worth.
+// With its hash, an entry is the size of a cache line.
 const _: () = assert!(size_of::<Entry>() == 56);
 
 impl Entry {
     pub fn new(millis: u32) -> Self {
-        Self { rhythm: Rhythm::new(millis), anchor: NO_CELL, ..Self::default() }
+        Self { rate: ReadRate::new(millis), anchor: NO_CELL, ..Self::default() }
     }
 
     #[inline]
     pub fn read(&mut self, visit: &Visit<'_>) {
-        let seconds = self.rhythm.read(visit.millis);
-        let gain = |cell| visit.gain(cell, seconds) - visit.cost * LEAK;
-        let (mut leading_rent, mut leading_gain) = (0.0, 0.0);
-        for slot in self.slots.iter_mut().filter(|slot| slot.rent > 0.0) {
-            let gain = gain(slot.cell);
-            if slot.rent > leading_rent {
-                (leading_rent, leading_gain) = (slot.rent, gain);
-            }
-            slot.add(gain);
-        }
-        if leading_rent > RENT_MAX_VISITS * self.strike_factor() {
-            self.slots.iter_mut().for_each(Slot::halve);
-        }
-        // Rent that the sets at this cell vote away was never another cell's to claim.
-        let voted_away = (-leading_gain).clamp(0.0, leading_rent);
-        let claimed =
-            if visit.is_at_anchor { visit.cost - voted_away } else { leading_gain.max(0.0) };
-        self.unclaimed =
-            (self.unclaimed + visit.cost / 2.0 - claimed).clamp(0.0, UNCLAIMED_MAX_VISITS);
-
+        let gap_millis = self.rate.read(visit.millis);
+        let gain = |cell| visit.gain(cell, gap_millis as f32 / 1000.0) - visit.cost * SAVING_MIN;
+        self.kind = visit.kind;
+        self.pay_rent(visit, gain);
         if let Some(anchor) = visit.anchor {
-            let first = u8::from(!visit.is_wary);
+            let first = u8::from(!visit.needs_longer_streak);
             self.streak = if anchor == self.anchor { self.streak.saturating_add(1) } else { first };
             self.anchor = anchor;
-            self.nominate(anchor, gain, f32::from(self.streak.max(1)).powi(2), visit.luck);
+            self.nominate(anchor, gain, f32::from(self.streak.max(1)).powi(2), visit.random);
+            self.forget_earlier_sets(gap_millis);
         } else {
             self.streak = 0;
         }
         if let Some(nominee) = visit.nominee {
-            self.nominate(nominee, gain, 1.0, visit.luck);
+            self.nominate(nominee, gain, 1.0, visit.random);
         }
     }
 
-    /// Gives `cell` the weakest slot, at odds of its weighted gain to that slot's rent.
     #[inline]
-    fn nominate(&mut self, cell: CellId, gain: impl Fn(CellId) -> f32, weight: f32, luck: f32) {
-        let mut weakest = 0;
-        for (index, slot) in self.slots.iter().enumerate() {
-            if slot.cell == cell && slot.rent > 0.0 {
+    fn pay_rent(&mut self, visit: &Visit<'_>, gain: impl Fn(CellId) -> f32) {
+        let (mut leading_rent, mut leading_gain) = (0.0, 0.0);
+        for counter in self.counters.iter_mut().filter(|counter| counter.rent > 0.0) {
+            let gain = gain(counter.cell);
+            if counter.rent > leading_rent {
+                (leading_rent, leading_gain) = (counter.rent, gain);
+            }
+            counter.add(gain);
+        }
+        if leading_rent > visit.rent_max * self.price_factor() {
+            self.counters.iter_mut().for_each(RentCounter::halve);
+        }
+        // A read at the item's own anchor is claimed by this cell, except for the rent that it takes
+        // from the leading counter: an item that sets on two cells pull both ways belongs to neither.
+        let rent_lost = (-leading_gain).clamp(0.0, leading_rent);
+        let claimed =
+            if visit.is_at_anchor { visit.cost - rent_lost } else { leading_gain.max(0.0) };
+        self.unclaimed =
+            (self.unclaimed + visit.cost / 2.0 - claimed).clamp(0.0, UNCLAIMED_MAX_VISITS);
+    }
+
+    /// Gives `cell` the lowest counter, at odds of its weighted gain to that counter's rent.
+    #[inline]
+    fn nominate(&mut self, cell: CellId, gain: impl Fn(CellId) -> f32, weight: f32, random: f32) {
+        let mut lowest = 0;
+        for (index, counter) in self.counters.iter().enumerate() {
+            if counter.cell == cell && counter.rent > 0.0 {
                 return;
             }
-            if slot.rent < self.slots[weakest].rent {
-                weakest = index;
+            if counter.rent < self.counters[lowest].rent {
+                lowest = index;
             }
         }
         let gain = gain(cell);
-        if gain > 0.0 && luck * (gain * weight + self.slots[weakest].rent) <= gain * weight {
-            self.slots[weakest] = Slot { cell, reads: 1, rent: gain, squares: gain * gain };
+        if gain > 0.0 && random * (gain * weight + self.counters[lowest].rent) <= gain * weight {
+            self.counters[lowest] = RentCounter::new(cell, gain);
         }
     }
 
-    /// Whether the latest queries agree that the item belongs at this slot's cell.
+    /// The forecast is about the set that reads the item now, so older reads must not blur it.
     #[inline]
-    pub fn is_anchored(&self, slot: &Slot) -> bool {
-        let is_shared = self.is_shared() || self.past.is_some_and(|past| past.strayed);
-        slot.cell == self.anchor && self.streak >= if is_shared { STREAK_IF_SHARED } else { STREAK }
+    fn forget_earlier_sets(&mut self, latest_gap_millis: u32) {
+        let anchor = self.anchor;
+        if self.streak == STREAK && knob!("K_RESTART", 1.0) > 0.0 {
+            let is_new =
+                |it: &RentCounter| it.cell == anchor && it.rent > 0.0 && it.reads <= NEW_SET_READS;
+            if !self.is_shared() && self.counters.iter().any(is_new) {
+                self.rate.restart_if_faster(latest_gap_millis);
+            }
+        } else if self.streak % STREAK_THAT_HALVES_OTHERS == STREAK_THAT_HALVES_OTHERS - 1
+            && knob!("K_STALE", 1.0) > 0.0
+        {
+            let others = self.counters.iter_mut().filter(|counter| counter.cell != anchor);
+            others.for_each(RentCounter::halve);
+        }
     }
 
-    /// Whether a slot's rent has earned a move.
+    /// Whether the latest queries agree that the item belongs at this counter's cell.
     #[inline]
-    pub fn can_afford(&self, slot: &Slot, bar: Bar) -> bool {
-        if slot.rent < bar.threshold * self.strike_factor() {
+    pub fn is_anchored(&self, counter: &RentCounter) -> bool {
+        let is_shared = self.is_shared() || self.past.is_some_and(|past| past.was_unanchored);
+        let streak_min = if is_shared { STREAK_IF_SHARED } else { STREAK };
+        // A query that lacks its set's first key names another anchor, and two may do so in a row.
+        let is_leading =
+            || self.counters.iter().all(|other| other.rent * knob!("K_LEAD", 1.0) <= counter.rent);
+        counter.cell == self.anchor
+            && self.streak >= streak_min
+            && (self.streak >= STREAK_IF_SHARED || is_leading())
+    }
+
+    #[inline]
+    pub fn anchored_counter(&self) -> Option<&RentCounter> {
+        self.counters.iter().find(|counter| counter.rent > 0.0 && self.is_anchored(counter))
+    }
+
+    /// Whether a counter holds enough rent to be believed. It doesn't say that a move would pay.
+    #[inline]
+    pub fn has_enough_rent(&self, counter: &RentCounter, threshold: &MoveThreshold) -> bool {
+        if counter.rent < threshold.rent_min * self.price_factor() {
             return false;
         }
-        let sigmas = SIGMAS + SIGMAS_PER_STRIKE * f32::from(self.strikes());
-        let doubt_min = if slot.reads < TRUSTED_READS { 1.0 } else { SIGMAS_DOUBT_MIN };
-        let sigmas = sigmas * bar.doubt.max(doubt_min);
-        let stands_out = slot.rent * slot.rent >= sigmas * sigmas * slot.squares;
-        let price = PRICE_VISITS * bar.doubt * self.strike_factor();
-        self.is_anchored(slot) || (slot.rent >= price && stands_out)
-    }
-
-    #[inline]
-    pub fn can_afford_any(&self, bar: Bar) -> bool {
-        self.slots.iter().any(|slot| self.can_afford(slot, bar))
-    }
-
-    /// The slot to buy, of those that are `usable`. The anchor's wins unless it is far behind.
-    pub fn choice(&self, bar: Bar, usable: impl Fn(&Slot) -> bool) -> Option<Slot> {
-        let weight = |slot: &Slot| slot.rent * if self.is_anchored(slot) { 2.0 } else { 1.0 };
-        let choices = self.slots.iter().filter(|slot| self.can_afford(slot, bar) && usable(slot));
-        choices.max_by(|a, b| weight(a).total_cmp(&weight(b))).copied()
-    }
-
-    #[inline]
-    pub fn strikes(&self) -> u8 {
-        self.past.map_or(0, |past| past.strikes)
-    }
-
-    /// Each strike doubles the rent needed.
-    #[inline]
-    pub fn strike_factor(&self) -> f32 {
-        f32::from(1u8 << self.strikes())
-    }
-
-    /// How much the entry deserves its place: roughly the visits a millisecond that it may yet
-    /// save. One read shows no rate, so it counts for a tenth of the usual rate of others.
-    #[inline]
-    pub fn merit(&self, millis: u32, usual_gap_millis: f32) -> f32 {
-        let rent = self.slots.iter().fold(self.unclaimed, |most, slot| most.max(slot.rent));
-        let (gaps, age_millis) = (self.rhythm.gaps(), self.rhythm.age_millis(millis) as f32);
-        if gaps == 0.0 {
-            return rent.min(1.0) / 10.0 / (age_millis + usual_gap_millis);
+        if self.is_anchored(counter) {
+            return self.rate.gaps() > 0.0;
         }
-        // A long record is surer, and would take long to build again.
-        let confidence = gaps / (gaps + 4.0) * (1.0 + gaps.sqrt() / 2.0);
-        let silence_millis = self.rhythm.idle_millis(millis) as f32 * gaps / 4.0;
+        let sigmas = SIGMAS + SIGMAS_PER_RECENT_MOVE * f32::from(self.recent_moves());
+        let factor_min = if counter.reads < TRUSTED_READS { 1.0 } else { SIGMAS_FACTOR_MIN };
+        counter.rent
+            >= threshold.price.min(knob!("K_UNANCH", 1e9))
+                * threshold.noise_factor
+                * self.price_factor()
+            && counter.is_significant(sigmas * threshold.noise_factor.max(factor_min))
+            && self.rate.gaps() >= UNANCHORED_GAPS_MIN
+    }
+
+    /// The visits that a move to this counter's cell is expected to save, as of the last read.
+    #[inline]
+    pub fn expected_gain(&self, counter: &RentCounter, forecast: &[Gain]) -> f32 {
+        let gap_millis = self.rate.gap_millis();
+        let reads = forecast::reads_to_come(forecast, self.kind, gap_millis, counter.reads);
+        let reads = if self.is_anchored(counter) { reads } else { reads * knob!("K_KEPT", 0.7) };
+        let per_read = if self.is_anchored(counter) && self.kind.0 & 1 == 0 {
+            counter.gain_per_agreeing_read()
+        } else {
+            counter.gain_per_read()
+        };
+        (per_read * reads).max(counter.rent / FORECAST_TRUST)
+    }
+
+    /// The expected gain of a move to this counter's cell, if the move is worth its price.
+    #[inline]
+    pub fn gain_if_worthwhile(
+        &self,
+        counter: &RentCounter,
+        threshold: &MoveThreshold,
+        forecast: &[Gain],
+    ) -> Option<f32> {
+        let gain =
+            self.has_enough_rent(counter, threshold).then(|| self.expected_gain(counter, forecast));
+        gain.filter(|&gain| gain >= threshold.price * self.price_factor())
+    }
+
+    #[inline]
+    pub fn recent_moves(&self) -> u8 {
+        self.past.map_or(0, |past| past.recent_moves)
+    }
+
+    /// Each recent move doubles the price of the next, which stops an item going back and forth.
+    #[inline]
+    pub fn price_factor(&self) -> f32 {
+        f32::from(1u8 << self.recent_moves())
+    }
+
+    /// How much the entry deserves its place in the table: roughly the visits a millisecond that it
+    /// may yet save. The weights are measured: `journal/rent-or-buy.md`, "A small ledger".
+    #[inline]
+    pub fn priority(&self, millis: u32, usual_gap_millis: f32) -> f32 {
+        /// One read shows no rate, so it counts for this part of the usual rate of other items.
+        const FIRST_READ_WEIGHT: f32 = 0.1;
+        /// A rate is half believed after this many gaps.
+        const HALF_BELIEVED_GAPS: f32 = 4.0;
+        let rent = self.counters.iter().fold(self.unclaimed, |most, it| most.max(it.rent));
+        let (gaps, age_millis) = (self.rate.gaps(), self.rate.age_millis(millis) as f32);
+        if gaps == 0.0 {
+            return FIRST_READ_WEIGHT * rent.min(1.0) / (age_millis + usual_gap_millis);
+        }
+        // A long record is more reliable, and would take long to build again.
+        let confidence = gaps / (gaps + HALF_BELIEVED_GAPS) * (1.0 + gaps.sqrt() / 2.0);
+        let silence_millis = self.rate.idle_millis(millis) as f32 * gaps / HALF_BELIEVED_GAPS;
         rent.min(gaps) * confidence / (age_millis + silence_millis + 1.0)
     }
 

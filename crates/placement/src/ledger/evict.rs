@@ -8,9 +8,9 @@ use huddle_wire::{CellId, KeyHash};
 
 use super::Plan;
 use crate::Holdings;
-use crate::mark::Terms;
+use crate::move_history::{Motive, MoveHistory};
 
-/// An item that is shed gets this many strikes, lest it be gathered straight back.
+/// An item that is shed gets this many recent_moves, lest it be gathered straight back.
 const SHED_STRIKES: u8 = 2;
 
 #[derive(Debug, Default)]
@@ -41,18 +41,18 @@ impl Evictions {
         for (hash, (target, reads_per_second)) in chosen {
             let Some(held) = holdings.item(hash) else { continue };
             self.leaving.insert(hash, reads_per_second);
-            let before = Terms::of(held.mark);
+            let before = MoveHistory::of(held.mark);
             let new_strikes = if reads_per_second > 0.0 { SHED_STRIKES } else { 0 };
-            let strikes = before.strikes_at(seconds) + new_strikes;
-            let terms =
-                Terms { moved_at_seconds: seconds, strikes, steps: 0, reads_per_second, ..before };
-            let plan = || Plan {
-                target,
-                reason: Reason::Evict,
-                items: Vec::new(),
-                gain_visits_per_second: 0.0,
+            let recent_moves = before.recent_moves_at(seconds) + new_strikes;
+            let history = MoveHistory {
+                moved_at_seconds: seconds,
+                recent_moves,
+                motive: Motive::Unanchored,
+                reads_per_second,
+                ..before
             };
-            plans.entry(target).or_insert_with(plan).items.push((hash, terms.pack()));
+            let plan = || Plan::new(target, Reason::Evict);
+            plans.entry(target).or_insert_with(plan).items.push((hash, history.pack()));
         }
         plans.into_values().collect()
     }

@@ -1,27 +1,37 @@
-//! Which of the items that have earned a move go first, and where.
+//! Which of the items whose moves would pay go first, and where to.
 //!
-//! A move is worth the visits a second that it will save. The ledger bids that for its permits, and
-//! spends them best first. It never bids for a move that it would not make.
+//! An item bids the visits that its move is expected to save. The ledger reports those bids, and
+//! spends the permits that it wins on the highest. It never bids for a move that it would not make.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use huddle_wire::policy::{Demand, Queue, Reason, Worth};
+use huddle_wire::policy::{Demand, Gain, Queue, Reason};
 use huddle_wire::{CellId, KeyHash, Time};
 
-use super::entry::{Entry, Past, Slot};
-use super::fates::steps_passed;
+use super::entry::{Entry, Past, Stage};
+use super::rent_counter::RentCounter;
 use super::{Ledger, Plan, load, millis};
-use crate::mark::Terms;
-use crate::{Holdings, price};
+use crate::move_history::{Motive, MoveHistory};
+use crate::price::{GAIN_OF_EVICTION, MoveThreshold};
+use crate::{Holdings, forecast};
 
-/// Bids are low by this many standard errors. Among thousands of estimates the highest is mostly
-/// luck, and a few more reads cost far less than a scarce permit spent on the wrong item.
-const BID_SIGMAS: f32 = 5.0;
-/// So that looking them over takes little time, only this many items wait for permits, and four
-/// times as many for room, unless the cell's share of the budget would move more within a few
-/// seconds.
+/// Bids are low by this many standard errors of the item's rate. The highest of thousands of noisy
+/// estimates is mostly noise, and a few more reads cost far less than a scarce permit spent on the
+/// wrong item. It only ranks moves, and stops none. Measured: `journal/remaining-gain.md`.
+const BID_SIGMAS: f32 = 3.0;
+/// While permits are short, this many items wait for them, or a sixteenth of the cell's share of
+/// the budget if that is more. The others bid again at their next read. Guessed.
 const WAITING_MIN: usize = 32;
+const WAITING_PART_OF_SHARE: usize = 16;
+/// This many times as many may wait for room at their targets. Guessed.
+const WAITING_FOR_ROOM_FACTOR: usize = 4;
+/// An item that has missed so many reads is no longer a candidate. Guessed.
+const LIVENESS_MIN: f32 = 0.01;
+/// The anchor is chosen over another cell unless that has this many times its rent. Guessed.
+const ANCHOR_PREFERENCE: f32 = 2.0;
+/// An item that saves a third of a visit on each read is one of the last of its set. Guessed.
+const STRAGGLER_GAIN_VISITS: f32 = 1.0 / 3.0;
 
 /// An item that would move now, given a permit.
 struct Candidate {
@@ -29,8 +39,23 @@ struct Candidate {
     /// Its place in the table.
     index: usize,
     target: CellId,
-    worth: Worth,
-    terms: Terms,
+    bid: Gain,
+    visits_per_second: f32,
+    history: MoveHistory,
+}
+
+/// Whether an item that has just been read should be looked at when permits are next asked for.
+#[inline]
+pub(super) fn may_move(entry: &Entry, threshold: &MoveThreshold, forecast: &[Gain]) -> bool {
+    entry.counters.iter().any(|counter| {
+        let gain = entry.gain_if_worthwhile(counter, threshold, forecast);
+        gain.is_some_and(|gain| bid_visits(entry, gain) >= threshold.bid_min)
+    })
+}
+
+#[inline]
+fn bid_visits(entry: &Entry, gain: f32) -> f32 {
+    gain * entry.rate.caution(knob!("K_SIGMAS", BID_SIGMAS))
 }
 
 impl Ledger {
@@ -41,8 +66,8 @@ impl Ledger {
         demand: &mut Demand,
     ) {
         let candidates = self.candidates(now, holdings, &mut demand.queues);
-        let alike = candidates.chunk_by(|a, b| a.worth == b.worth);
-        demand.bids.extend(alike.map(|alike| (alike[0].worth, alike.len() as u32)));
+        let alike = candidates.chunk_by(|a, b| a.bid == b.bid);
+        demand.bids.extend(alike.map(|alike| (alike[0].bid, alike.len() as u32)));
     }
 
     pub(super) fn plan_gathering(
@@ -54,28 +79,23 @@ impl Ledger {
         let candidates = self.candidates(now, holdings, &mut Vec::new());
         self.has_bids = candidates.len() > permits;
         let mut plans = BTreeMap::new();
-        for Candidate { hash, index, target, terms, .. } in candidates.into_iter().take(permits) {
+        for candidate in candidates.into_iter().take(permits) {
+            let Candidate { hash, index, target, .. } = candidate;
             if holdings.item(hash).is_none() {
                 self.table.remove(hash);
                 continue;
             }
             self.table.set_due(index, false);
-            self.table.at(index).is_leaving = true;
-            let plan = || Plan {
-                target,
-                reason: Reason::Gather,
-                items: Vec::new(),
-                gain_visits_per_second: 0.0,
-            };
-            let plan = plans.entry(target).or_insert_with(plan);
-            plan.items.push((hash, terms.pack()));
-            plan.gain_visits_per_second += terms.gain_per_read * terms.reads_per_second;
+            self.table.at(index).stage = Stage::Leaving;
+            let plan = plans.entry(target).or_insert_with(|| Plan::new(target, Reason::Gather));
+            plan.items.push((hash, candidate.history.pack()));
+            plan.gain_visits_per_second += candidate.visits_per_second;
         }
         plans.into_values().collect()
     }
 
-    /// The items that are ready to move, best first. Those that wait for room join `queues`. An
-    /// item that stops being due here is due again at its next read, if it still can afford to be.
+    /// The items that are ready to move, highest bid first. Those that wait for room join `queues`.
+    /// An item that stops being due here is considered again at its next read.
     fn candidates(
         &mut self,
         now: Time,
@@ -83,7 +103,7 @@ impl Ledger {
         queues: &mut Vec<Queue>,
     ) -> Vec<Candidate> {
         let budget_share = self.move_budget as usize / self.outlook.cells.len().max(1);
-        let waiting_max = WAITING_MIN.max(budget_share / 16);
+        let waiting_max = WAITING_MIN.max(budget_share / WAITING_PART_OF_SHARE);
         self.declined.retain(|_, until| *until > now);
         let (mut candidates, mut kept_out) = (Vec::new(), 0);
         for (hash, index) in self.table.due() {
@@ -93,11 +113,11 @@ impl Ledger {
             };
             match self.candidate(now, (hash, index), &entry, queues) {
                 Some(candidate) => candidates.push(candidate),
-                None if kept_out < 4 * waiting_max => kept_out += 1,
+                None if kept_out < WAITING_FOR_ROOM_FACTOR * waiting_max => kept_out += 1,
                 None => self.table.set_due(index, false),
             }
         }
-        candidates.sort_by_key(|candidate| Reverse(candidate.worth));
+        candidates.sort_by_key(|candidate| Reverse(candidate.bid));
         if self.permits_are_short() && candidates.len() > waiting_max {
             candidates.drain(waiting_max..).for_each(|last| self.table.set_due(last.index, false));
         }
@@ -105,7 +125,7 @@ impl Ledger {
         candidates
     }
 
-    /// The item's entry, if it can afford a move now that its mark is known, and is still read.
+    /// The item's entry, if a move would pay now that its mark is known, and it is still read.
     fn still_due(
         &mut self,
         now: Time,
@@ -115,11 +135,14 @@ impl Ledger {
     ) -> Option<Entry> {
         let entry = self.table.at(index);
         if entry.past.is_none() {
-            let terms = Terms::of(holdings.item(hash)?.mark);
-            let strikes = terms.strikes_at(self.outlook.seconds);
-            entry.past = Some(Past { strikes, strayed: terms.strikes > 0 && terms.steps == 0 });
+            let history = MoveHistory::of(holdings.item(hash)?.mark);
+            entry.past = Some(Past {
+                recent_moves: history.recent_moves_at(self.outlook.seconds),
+                was_unanchored: history.recent_moves > 0 && history.motive == Motive::Unanchored,
+            });
         }
-        (entry.can_afford_any(self.bar) && !entry.rhythm.has_stopped(millis(now))).then_some(*entry)
+        let is_read = entry.rate.liveness(millis(now)) >= LIVENESS_MIN;
+        (is_read && may_move(entry, &self.threshold, &self.outlook.forecast)).then_some(*entry)
     }
 
     fn candidate(
@@ -129,53 +152,90 @@ impl Ledger {
         entry: &Entry,
         queues: &mut Vec<Queue>,
     ) -> Option<Candidate> {
-        if self.rests.holds(now, hash) {
+        if self.cooldowns.holds(now, hash) {
             return None;
         }
-        let reads_per_second = entry.rhythm.reads_per_second(millis(now), 1.0);
-        let terms = |slot: &Slot| Terms {
-            moved_at_seconds: self.outlook.seconds,
-            strikes: entry.strikes() + 1,
-            steps: if entry.is_anchored(slot) { steps_passed(slot.rent) } else { 0 },
-            reads_per_second,
-            gain_per_read: slot.gain_per_read(),
-        };
-        let is_welcome = |slot: &Slot| self.welcomes(slot.cell, terms(slot));
-        let is_full = |slot: &Slot| self.outlook_of(slot.cell).room_items == 0;
-        let mut slot = entry.choice(self.bar, is_welcome)?;
-        if self.trials.holds(hash) && !entry.is_anchored(&slot) {
+        let liveness = entry.rate.liveness(millis(now));
+        let reads_per_second = entry.rate.reads_per_second(1.0);
+        let has_room = |cell: CellId| self.outlook_of(cell).room_items > 0;
+        let (mut counter, mut gain) = self.best_target(entry, liveness, |_| true)?;
+        if self.holdout.holds(hash) && !entry.is_anchored(&counter) {
             return None;
         }
-        if is_full(&slot) {
-            join_queue(queues, slot.cell, price::worth(slot.gain_per_read() * reads_per_second));
-            // A cell with cold items will soon have room, so it isn't worth settling for less.
-            if self.outlook_of(slot.cell).holds_cold_items {
+        if !has_room(counter.cell) {
+            join_queue(queues, counter.cell, counter.gain_per_read() * reads_per_second);
+            // A cell with cold items will soon have room, so a second choice would be wasted.
+            if self.outlook_of(counter.cell).holds_cold_items {
                 return None;
             }
-            slot = entry.choice(self.bar, |slot| is_welcome(slot) && !is_full(slot))?;
+            (counter, gain) = self.best_target(entry, liveness, has_room)?;
         }
-        let sure_reads_per_second = entry.rhythm.reads_per_second(millis(now), BID_SIGMAS);
-        let worth = price::worth(slot.gain_per_read() * sure_reads_per_second);
-        let candidate = Candidate { hash, index, target: slot.cell, worth, terms: terms(&slot) };
-        (!self.declined.contains_key(&slot.cell)).then_some(candidate)
+        let mut history = self.history_after_move(entry, &counter);
+        if let Some(kind) = self.survival.watched_kind(hash, counter.cell) {
+            history.motive = Motive::Watched { kind, read_step: forecast::step_of(counter.reads) };
+        }
+        let bid = Gain::of(bid_visits(entry, gain));
+        (!self.declined.contains_key(&counter.cell)).then_some(Candidate {
+            hash,
+            index,
+            target: counter.cell,
+            bid: bid.clamp(Gain(1), Gain(GAIN_OF_EVICTION.0 - 1)),
+            visits_per_second: counter.gain_per_read() * reads_per_second,
+            history,
+        })
     }
 
-    /// Whether a cell is open, and quiet enough. Part of a group saves nothing by moving, so there
-    /// must be room for the reads of as many such items as it takes to save a whole visit.
-    fn welcomes(&self, cell: CellId, terms: Terms) -> bool {
-        let outlook = self.outlook_of(cell);
-        let group_load = terms.reads_per_second / terms.gain_per_read.min(1.0) / self.load.limit;
-        let load = f32::from(outlook.load_percent) / 100.0 + group_load;
-        cell != self.me && outlook.open && load <= load::ceiling(terms)
+    /// Of the counters whose cells are `usable`, the one to move to, and its expected gain.
+    fn best_target(
+        &self,
+        entry: &Entry,
+        liveness: f32,
+        usable: impl Fn(CellId) -> bool,
+    ) -> Option<(RentCounter, f32)> {
+        let worthwhile = entry.counters.iter().filter_map(|counter| {
+            let gain =
+                entry.gain_if_worthwhile(counter, &self.threshold, &self.outlook.forecast)?;
+            let is_possible = usable(counter.cell) && self.would_admit(entry, counter);
+            (is_possible && gain * liveness >= self.threshold.price)
+                .then_some((*counter, gain * liveness))
+        });
+        let weight = |counter: &RentCounter| {
+            counter.rent * if entry.is_anchored(counter) { ANCHOR_PREFERENCE } else { 1.0 }
+        };
+        worthwhile.max_by(|a, b| weight(&a.0).total_cmp(&weight(&b.0)))
+    }
+
+    fn history_after_move(&self, entry: &Entry, counter: &RentCounter) -> MoveHistory {
+        let is_anchored = entry.is_anchored(counter);
+        let straggling = (counter.gain_per_read() / STRAGGLER_GAIN_VISITS).min(1.0);
+        MoveHistory {
+            moved_at_seconds: self.outlook.seconds,
+            recent_moves: entry.recent_moves() + 1,
+            motive: if is_anchored { Motive::Anchored } else { Motive::Unanchored },
+            reads_per_second: entry.rate.reads_per_second(1.0),
+            straggling: if is_anchored { straggling } else { 0.0 },
+        }
+    }
+
+    /// Whether a counter's cell is open, and has spare load. Moving part of a group saves nothing,
+    /// so the cell must be able to serve as many such items as it takes to save a whole visit.
+    fn would_admit(&self, entry: &Entry, counter: &RentCounter) -> bool {
+        let (target, history) =
+            (self.outlook_of(counter.cell), self.history_after_move(entry, counter));
+        let group_load = history.reads_per_second / counter.gain_per_read().min(1.0);
+        let load = f32::from(target.load_percent) / 100.0 + group_load / self.load.limit;
+        let fits =
+            load <= load::ceiling(history) || (target.invites_bursts && history.is_first_move());
+        counter.cell != self.me && target.open && fits
     }
 }
 
-fn join_queue(queues: &mut Vec<Queue>, target: CellId, worth: Worth) {
+fn join_queue(queues: &mut Vec<Queue>, target: CellId, visits_per_second: f32) {
     match queues.iter_mut().find(|queue| queue.target == target) {
         Some(queue) => {
             queue.items = queue.items.saturating_add(1);
-            queue.best = queue.best.max(worth);
+            queue.visits_per_second = queue.visits_per_second.max(visits_per_second);
         }
-        None => queues.push(Queue { target, items: 1, best: worth }),
+        None => queues.push(Queue { target, items: 1, visits_per_second }),
     }
 }

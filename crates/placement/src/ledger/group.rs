@@ -11,14 +11,19 @@ use huddle_wire::{CellId, KeyHash};
 use crate::planner::SUMMARY_CELLS_MAX;
 
 /// A group is found once this many queries have joined it, or this many have been seen.
+/// Guessed, as are the constants below.
 const JOINS_WANTED: u32 = 32;
 const VISITS_MAX: u32 = 1024;
 const ITEMS_MAX: usize = 4096;
 /// The first query is the one that holds an item drawn from about this many.
 const DRAW_ITEMS: f32 = 512.0;
+/// A query joins a group if they share one item in this many.
+const OVERLAP_ONE_IN: usize = 4;
 
 #[derive(Debug, Default)]
 pub(super) struct Group {
+    /// Whether one shared item is enough to join. It finds sets that are read in small parts.
+    is_loose: bool,
     /// Items to pass before the first query is taken, so that hot groups are the likeliest.
     skip_items: usize,
     /// Each of its items, and how often that was read.
@@ -31,12 +36,17 @@ pub(super) struct Group {
 }
 
 impl Group {
-    pub fn new(luck: f32) -> Self {
-        Self { skip_items: (luck * DRAW_ITEMS) as usize, ..Self::default() }
+    /// `random` is a number below one, which chooses the first query.
+    pub fn new(random: f32, is_loose: bool) -> Self {
+        Self { is_loose, skip_items: (random * DRAW_ITEMS) as usize, ..Self::default() }
     }
 
     pub fn is_found(&self) -> bool {
         self.joins >= JOINS_WANTED || self.visits >= VISITS_MAX
+    }
+
+    pub fn is_one_query_or_loose(&self) -> bool {
+        self.joins <= 1 || self.is_loose
     }
 
     pub fn visit(&mut self, summary: &Summary, items: &[KeyHash]) {
@@ -46,7 +56,8 @@ impl Group {
             self.visits += 1;
             self.items_seen += items.len();
             let overlap = items.iter().filter(|hash| self.reads.contains_key(hash)).count();
-            if overlap * 4 >= items.len().min(self.reads.len()) {
+            let is_close = overlap * OVERLAP_ONE_IN >= items.len().min(self.reads.len());
+            if is_close || (self.is_loose && overlap > 0) {
                 self.join(summary, items);
             }
         }

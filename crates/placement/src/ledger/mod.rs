@@ -1,54 +1,61 @@
-//! A cell leader's part: rent, and the moves that it buys.
+//! A cell leader's part: counting rent, and deciding on moves.
 //!
-//! This file takes evidence in: each `visit` adds rent to the `entry` of each of its items, in a
-//! `table` of fixed size. `gather` turns rent into bids and plans. `room` and `shed` choose items
-//! to `evict`. `fates` and `trials` find out whether bets pay.
+//! `observe` takes evidence in: each `visit` adds rent to the `entry` of each of its items, in a
+//! `table` of fixed size. `gather` turns rent into bids and plans. `room` and `shed` choose items to
+//! `evict`. `survival` and `holdout` measure how well rent predicts what a move saves.
 //!
 //! Invariants: serving a read never asks the store. It allocates nothing, and memory stays within
-//! `evidence_bytes`, but for the one `group` that an overloaded cell is about to shed, and the
-//! items that have just come and must `rest`.
+//! `evidence_bytes`, but for the one `group` that an overloaded cell is about to shed, and the items
+//! that have just arrived and are in their `cooldown`.
 
+mod cooldown;
 mod entry;
 mod evict;
-mod fates;
 mod gather;
 mod group;
+mod holdout;
 mod load;
-mod luck;
-mod rest;
-mod rhythm;
+mod observe;
+mod read_rate;
+mod recency_filter;
+mod rent_counter;
+mod rng;
 mod room;
 mod shed;
+mod survival;
 mod table;
-mod trials;
 mod visit;
-mod warmth;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_wire::policy::{CellOutlook, Demand, Mark, Outlook, Reason, Summary, Worth};
-use huddle_wire::{CellId, KeyHash, Placement, Settings, Time};
+use huddle_wire::policy::{CellOutlook, Demand, Gain, Mark, Outlook, Reason, Traffic};
+use huddle_wire::{CellId, KeyHash, Placement, ReadLimit, Settings, Time};
 
+use self::cooldown::Cooldowns;
+use self::entry::Stage;
 use self::evict::Evictions;
-use self::fates::Fates;
-use self::load::Load;
-use self::luck::Luck;
-use self::rest::Rests;
+use self::holdout::Holdout;
+use self::load::{Load, Weights};
+use self::read_rate::ReadRate;
+use self::recency_filter::RecencyFilter;
+use self::rng::Rng;
 use self::room::Room;
 use self::shed::Shedding;
+use self::survival::SurvivalSample;
 use self::table::Table;
-use self::trials::Trials;
-use self::visit::Visit;
-use self::warmth::Warmth;
-use crate::Holdings;
-use crate::mark::Terms;
-use crate::price::{Bar, WORTH_OF_EVICTION, cell_read_limit};
+use crate::move_history::{Motive, MoveHistory};
+use crate::price::{GAIN_OF_EVICTION, MoveThreshold};
+use crate::{Holdings, forecast};
 
-/// A cell that declined a move is left alone until the outlook can have caught up.
+/// A cell that declined a move is not asked again for this long. Derived: by then a new outlook
+/// shows why.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const EVIDENCE_BYTES_MAX: u64 = 1 << 30;
+/// The recency filter and the survival sample get one part in this many of the memory. Guessed.
+const RECENCY_FILTER_PART: usize = 8;
+const SURVIVAL_SAMPLE_PART: usize = 24;
 
 /// One move that a ledger has decided on. It takes one permit for each item.
 #[derive(Clone, Debug, PartialEq)]
@@ -59,8 +66,14 @@ pub struct Plan {
     pub reason: Reason,
     /// The items, each with the mark that it is to have there.
     pub items: Vec<(KeyHash, Mark)>,
-    /// What they are expected to save together, once they have moved. Zero for an eviction.
+    /// What the items together are expected to save once they have moved; zero for evictions.
     pub gain_visits_per_second: f32,
+}
+
+impl Plan {
+    fn new(target: CellId, reason: Reason) -> Self {
+        Self { target, reason, items: Vec::new(), gain_visits_per_second: 0.0 }
+    }
 }
 
 /// What a ledger holds for one item, in visits.
@@ -68,7 +81,10 @@ pub struct Plan {
 pub struct Explanation {
     /// The rent that it has paid toward other cells.
     pub rents: Vec<(CellId, f32)>,
-    /// The least rent that would move it.
+    /// What a move to the cell with the most rent is expected to save.
+    pub expected_gain: f32,
+    /// What a move must be expected to save: the price of a move, doubled for each recent move of
+    /// this item, or the scarcity price if that is higher.
     pub price: f32,
 }
 
@@ -79,24 +95,27 @@ pub struct Ledger {
     is_adaptive: bool,
     evidence_bytes: u64,
     move_budget: u64,
+    read_limit: ReadLimit,
     outlook: Arc<Outlook>,
-    bar: Bar,
+    threshold: MoveThreshold,
     /// The cell with room where space costs least.
     cheapest: Option<CellId>,
     table: Table,
-    /// Whether any item was ready to move when last looked at, or has come since.
+    /// Whether any item was ready to move when last looked at, or has become so since.
     has_bids: bool,
-    warmth: Warmth,
-    fates: Fates,
-    trials: Trials,
+    recency: RecencyFilter,
+    survival: SurvivalSample,
+    holdout: Holdout,
+    /// Since the last report.
+    traffic: Traffic,
     load: Load,
     room: Room,
     shedding: Shedding,
     evictions: Evictions,
-    rests: Rests,
-    /// Cells that have declined a move, and until when they are left alone.
+    cooldowns: Cooldowns,
+    /// Cells that have declined a move, and when they may be asked again.
     declined: BTreeMap<CellId, Time>,
-    luck: Luck,
+    rng: Rng,
 }
 
 fn millis(now: Time) -> u32 {
@@ -111,21 +130,23 @@ impl Ledger {
             is_adaptive: false,
             evidence_bytes: 0,
             move_budget: 0,
+            read_limit: ReadLimit::Off,
             outlook: Arc::default(),
-            bar: Bar::PLAIN,
+            threshold: MoveThreshold::of(&Outlook::default()),
             cheapest: None,
             table: Table::new(0),
             has_bids: false,
-            warmth: Warmth::new(0, now),
-            fates: Fates::default(),
-            trials: Trials::default(),
+            recency: RecencyFilter::new(0, now),
+            survival: SurvivalSample::new(0),
+            holdout: Holdout::default(),
+            traffic: Traffic::default(),
             load: Load::new(now),
             room: Room::default(),
             shedding: Shedding::default(),
             evictions: Evictions::default(),
-            rests: Rests::default(),
+            cooldowns: Cooldowns::default(),
             declined: BTreeMap::new(),
-            luck: Luck::new(me),
+            rng: Rng::new(me),
         };
         ledger.set_settings(settings);
         ledger
@@ -135,20 +156,23 @@ impl Ledger {
     pub fn set_settings(&mut self, settings: &Settings) {
         self.is_adaptive = settings.placement == Placement::Adaptive;
         self.move_budget = settings.move_budget;
-        self.load.limit = cell_read_limit(settings);
+        self.read_limit = settings.read_limit;
+        self.update_load_limit();
         let evidence_bytes =
             if self.is_adaptive { settings.evidence_bytes.min(EVIDENCE_BYTES_MAX) } else { 0 };
         if evidence_bytes != self.evidence_bytes {
             self.evidence_bytes = evidence_bytes;
-            let bytes = (evidence_bytes as usize).saturating_sub(size_of::<(Fates, Trials)>());
-            self.warmth.resize(bytes / 8);
-            self.table = Table::new(bytes - bytes / 8);
+            self.survival = SurvivalSample::new(evidence_bytes as usize / SURVIVAL_SAMPLE_PART);
+            let samples_bytes = self.survival.bytes() + size_of::<Holdout>();
+            let bytes = (evidence_bytes as usize).saturating_sub(samples_bytes);
+            self.recency.resize(bytes / RECENCY_FILTER_PART);
+            self.table = Table::new(bytes - bytes / RECENCY_FILTER_PART);
         }
     }
 
-    /// Tells of new prices and loads.
+    /// Tells of new prices, forecasts and loads.
     pub fn set_outlook(&mut self, outlook: Arc<Outlook>) {
-        self.bar = Bar::of(&outlook);
+        self.threshold = MoveThreshold::of(&outlook);
         self.cheapest = None;
         if visit::space_price(&outlook, self.me) > 0.0 {
             let cells = (0..=u16::MAX).map(CellId).zip(&outlook.cells);
@@ -158,66 +182,40 @@ impl Ledger {
             self.cheapest = cheapest.map(|(id, _)| id);
         }
         self.outlook = outlook;
+        self.update_load_limit();
     }
 
-    /// Records one query's visit, with those of its items that this cell owned and served.
-    pub fn observe(&mut self, now: Time, summary: &Summary, items: &[KeyHash]) {
-        if !self.is_adaptive || items.is_empty() {
-            return;
-        }
-        self.load.visited(items.len());
-        self.shedding.visit(summary, items);
-        let [luck, draw, coin, door] = self.luck.draw_four();
-        let is_anchor = summary.anchor == Some(self.me);
-        let cheapest = self.cheapest.filter(|_| coin < 0.25);
-        let visit = Visit {
-            millis: millis(now),
-            cost: 1.0 / items.len() as f32,
-            anchor: summary.anchor.filter(|_| !is_anchor),
-            is_at_anchor: is_anchor,
-            is_wary: !is_anchor && visit::is_wary(summary, &self.outlook),
-            nominee: cheapest.or_else(|| visit::draw_cell(summary, self.me, draw)),
-            luck,
-            space_price: visit::space_price(&self.outlook, self.me),
-            summary,
-            outlook: &self.outlook,
+    fn update_load_limit(&mut self) {
+        let published = self.outlook_of(self.me).load_limit;
+        self.load.limit = match self.read_limit {
+            ReadLimit::ItemsPerSecond(limit) => crate::SERVERS_PER_CELL * limit as f32,
+            ReadLimit::Auto | ReadLimit::PercentOfMean(_) if published > 0.0 => published,
+            _ => f32::INFINITY,
         };
-        // An item at its anchor is where it should be, unless its space is wanted.
-        let welcome =
-            if is_anchor && visit.space_price == 0.0 { 0.0 } else { self.table.welcome() };
-        for &hash in items {
-            let was_warm = self.warmth.touch(hash);
-            self.fates.read(hash, summary.anchor, visit.millis);
-            self.trials.read(hash, &visit);
-            let is_welcome = door < if was_warm { 4.0 * welcome } else { welcome };
-            let index = match self.table.find(hash) {
-                Some(index) => index,
-                None if is_welcome => self.table.insert(hash, visit.millis),
-                None => continue,
-            };
-            let is_due = self.table.is_due(index);
-            let entry = self.table.at(index);
-            entry.read(&visit);
-            if is_due || entry.is_leaving {
-                continue;
-            }
-            self.fates.consider(hash, entry, &visit);
-            self.trials.consider(hash, entry, self.bar, visit.millis);
-            if entry.can_afford_any(self.bar) {
-                self.table.set_due(index, true);
-                self.has_bids = true;
-            }
-        }
+        let allows_bursts = matches!(self.read_limit, ReadLimit::PercentOfMean(_));
+        self.load.burst_credit = allows_bursts.then(|| self.load.burst_credit.unwrap_or(0.0));
+        self.load.weights = (self.read_limit == ReadLimit::Auto).then_some(Weights {
+            item_bytes: self.room.mean_item_bytes,
+            move_price_visits: self.threshold.price,
+        });
+    }
+
+    /// Tells how busy the cell's servers are: the mean, over the three, of the CPU time that each
+    /// has lately used as a part of what it could use (0 to 1). Call it about once a second. The
+    /// automatic read limit takes a cell that was never told for idle.
+    pub fn set_utilization(&mut self, utilization: f32) {
+        self.load.utilization = if utilization > 0.0 { utilization.min(1.0) } else { 0.0 };
     }
 
     /// Counts items served by any of the cell's three servers, whether or not they were observed.
     pub fn served(&mut self, items: u64) {
-        self.load.served(items);
+        self.load.uncounted.items = self.load.uncounted.items.saturating_add(items);
     }
 
     /// An item was written or deleted.
     pub fn written(&mut self, hash: KeyHash) {
-        self.warmth.touch(hash);
+        self.load.uncounted.writes += 1;
+        self.recency.touch(hash);
         if let Some(entry) = self.table.get_mut(hash) {
             entry.written();
         }
@@ -225,17 +223,23 @@ impl Ledger {
 
     /// An item was adopted.
     pub fn arrived(&mut self, now: Time, hash: KeyHash, mark: Mark) {
-        self.warmth.touch(hash);
-        let terms = Terms::of(mark);
-        self.fates.arrived(hash, self.me, terms, millis(now));
-        self.rests.begin(now, hash, terms.strikes);
+        self.load.uncounted.moves += 1;
+        self.recency.touch(hash);
+        let history = MoveHistory::of(mark);
+        self.cooldowns.begin(now, hash, history.recent_moves);
+        if let Motive::Watched { kind, read_step } = history.motive {
+            let reads = forecast::start_of(read_step);
+            let rate = ReadRate::restored(millis(now), history.reads_per_second, reads);
+            self.survival.watch(hash, self.me, kind, reads, rate, 1.0);
+        }
     }
 
     /// An item was released.
     pub fn departed(&mut self, hash: KeyHash) {
+        self.load.uncounted.moves += 1;
         self.table.remove(hash);
-        self.fates.forget(hash);
-        self.trials.forget(hash);
+        self.survival.departed(hash);
+        self.holdout.forget(hash);
         self.load.relieve(self.evictions.ended(hash));
     }
 
@@ -246,7 +250,7 @@ impl Ledger {
         for &hash in items {
             self.evictions.ended(hash);
             if let Some(entry) = self.table.get_mut(hash) {
-                entry.is_leaving = false;
+                entry.stage = Stage::Considered;
             }
         }
     }
@@ -261,7 +265,7 @@ impl Ledger {
         self.is_adaptive && (self.has_bids || self.evictions.permits_wanted() > 0)
     }
 
-    /// Whether to report before the next second is up. While permits are short, haste wins none.
+    /// Whether to report before the next second is up. While permits are short, that wins none.
     pub fn is_urgent(&self) -> bool {
         self.wants_permits() && !self.permits_are_short()
     }
@@ -269,13 +273,16 @@ impl Ledger {
     /// What to report. Call [`Self::plan`] first, so that this asks only for what is still lacking.
     pub fn demand(&mut self, now: Time, holdings: &impl Holdings) -> Demand {
         self.load.advance(now);
-        self.rests.forget_ended(now);
-        let mut demand =
-            Demand { reads_per_second: self.load.with_expected(), ..Demand::default() };
+        self.cooldowns.forget_ended(now);
+        let mut demand = Demand {
+            reads_per_second: self.load.items_per_second(),
+            load: self.load.report(),
+            ..Demand::default()
+        };
         if !self.is_adaptive {
             return demand;
         }
-        self.warmth.age(now);
+        self.recency.age(now);
         self.survey(now, holdings);
         if self.evictions.is_idle() {
             self.shed(now);
@@ -284,15 +291,16 @@ impl Ledger {
             self.make_room(now, holdings);
         }
         if let wanted @ 1.. = self.evictions.permits_wanted() {
-            demand.bids.push((WORTH_OF_EVICTION, wanted as u32));
+            demand.bids.push((GAIN_OF_EVICTION, wanted as u32));
         }
         self.demand_gathering(now, holdings, &mut demand);
         Demand {
             permits: demand.bids.iter().map(|&(_, count)| count).sum(),
             room_items: self.room.items(holdings).clamp(0, u16::MAX.into()) as u16,
             holds_cold_items: self.room.holds_cold_items,
-            fates: self.fates.report(millis(now)),
-            trials: self.trials.report(millis(now)),
+            survival: self.survival.report(millis(now)),
+            holdout: self.holdout.report(millis(now)),
+            traffic: std::mem::take(&mut self.traffic),
             ..demand
         }
     }
@@ -309,36 +317,46 @@ impl Ledger {
         plans
     }
 
-    /// Whether the cell is quiet enough to stage the items of a move, given their marks. It checks
-    /// [`crate::room_bytes`] and its inbound rate by itself.
+    /// Whether the cell has enough spare load to stage the items of a move, given their marks. The
+    /// cell checks [`crate::room_bytes`] and its inbound rate by itself.
     pub fn admits(&mut self, now: Time, reason: Reason, marks: &[Mark]) -> bool {
-        let terms = marks.iter().map(|&mark| Terms::of(mark));
-        let reads_per_second: f32 = terms.clone().map(|terms| terms.reads_per_second).sum();
+        let histories = marks.iter().map(|&mark| MoveHistory::of(mark));
+        let reads_per_second: f32 = histories.clone().map(|it| it.reads_per_second).sum();
         let ceiling = match reason {
-            Reason::Gather => terms.map(load::ceiling).fold(0.0, f32::max),
-            Reason::Evict if terms.clone().any(Terms::is_read) => load::RELIEF_CEILING,
+            Reason::Gather
+                if self.load.invites_bursts()
+                    && histories.clone().any(MoveHistory::is_first_move) =>
+            {
+                f32::INFINITY
+            }
+            Reason::Gather => histories.map(load::ceiling).fold(0.0, f32::max),
+            Reason::Evict if histories.clone().any(MoveHistory::is_read) => load::RELIEF_CEILING,
             Reason::Evict | Reason::Order | Reason::Homing => return true,
         };
         self.load.advance(now);
-        let is_quiet = self.load.with_expected() + reads_per_second <= ceiling * self.load.limit;
-        if is_quiet {
+        let fits = self.load.with_admitted() + reads_per_second <= ceiling * self.load.limit;
+        if fits {
             self.load.admit(reads_per_second);
             self.room.owed_items += marks.len() as u64;
         }
-        is_quiet
+        fits
     }
 
     /// What the ledger holds for an item.
     pub fn explain(&self, hash: KeyHash) -> Explanation {
-        let entry = self.table.get(hash);
-        let slots = entry.iter().flat_map(|entry| entry.slots).filter(|slot| slot.rent > 0.0);
-        let rents = slots.map(|slot| (slot.cell, slot.rent)).collect();
-        let strike_factor = entry.map_or(1.0, |entry| entry.strike_factor());
-        Explanation { rents, price: self.bar.threshold * strike_factor }
+        let entry = self.table.get(hash).copied().unwrap_or_default();
+        let counters = entry.counters.iter().filter(|counter| counter.rent > 0.0);
+        let leading = counters.clone().max_by(|a, b| a.rent.total_cmp(&b.rent));
+        Explanation {
+            rents: counters.map(|counter| (counter.cell, counter.rent)).collect(),
+            expected_gain: leading
+                .map_or(0.0, |it| entry.expected_gain(it, &self.outlook.forecast)),
+            price: (self.threshold.price * entry.price_factor()).max(self.outlook.scarcity_price),
+        }
     }
 
     fn permits_are_short(&self) -> bool {
-        self.outlook.cutoff > Worth(0)
+        self.outlook.cutoff > Gain(0)
     }
 
     /// A cell that the outlook doesn't name is closed.

@@ -10,7 +10,7 @@ use huddle_wire::policy::{CellOutlook, Reason};
 use huddle_wire::{CellId, KeyHash, Time};
 
 use super::Ledger;
-use crate::mark::Terms;
+use crate::move_history::MoveHistory;
 use crate::{Held, Holdings, Kind, room_bytes};
 
 /// How often a cell looks whether it has cold items, and at how many of each kind.
@@ -28,7 +28,7 @@ pub(super) struct Room {
     /// Items admitted since room was last made.
     pub owed_items: u64,
     pub holds_cold_items: bool,
-    mean_item_bytes: u64,
+    pub mean_item_bytes: u64,
     /// Where the next sample of natives starts.
     sweep: KeyHash,
     surveyed_at: Option<Time>,
@@ -83,7 +83,7 @@ impl Ledger {
         };
         let mut spare: Vec<u64> = (0..=u16::MAX).zip(&self.outlook.cells).map(spare_at).collect();
         // Cells that evict at once would all pick the emptiest, so each blurs its view.
-        let blurred = spare.iter().map(|&items| (items as f32 * (1.0 + self.luck.draw())) as u64);
+        let blurred = spare.iter().map(|&items| (items as f32 * (1.0 + self.rng.draw())) as u64);
         let Some((1.., emptiest)) = blurred.zip(0..).max() else { return };
         let mut cold = self.sample(holdings, wanted * 4 + 16);
         cold.retain(|held| self.is_cold(now, held));
@@ -101,15 +101,15 @@ impl Ledger {
     /// An item that was gathered here gets the benefit of the doubt, until it has served its
     /// probation and missed several reads.
     fn is_cold(&self, now: Time, held: &Held) -> bool {
-        let terms = Terms::of(held.mark);
-        let missed_reads = terms.reads_per_second * self.warmth.memory(now).as_secs_f32();
-        let is_awaited = terms.strikes_at(self.outlook.seconds) > 0 || missed_reads < 4.0;
-        self.warmth.is_cold(held.hash) && !(terms.strikes > 0 && is_awaited)
+        let history = MoveHistory::of(held.mark);
+        let missed_reads = history.reads_per_second * self.recency.memory(now).as_secs_f32();
+        let is_awaited = history.recent_moves_at(self.outlook.seconds) > 0 || missed_reads < 4.0;
+        self.recency.is_cold(held.hash) && !(history.recent_moves > 0 && is_awaited)
     }
 
     /// Guests and then natives, up to `count` of each, starting somewhere new each time.
     fn sample(&mut self, holdings: &impl Holdings, count: usize) -> Vec<Held> {
-        let anywhere = KeyHash(self.luck.draw_bits());
+        let anywhere = KeyHash(self.rng.draw_bits());
         let mut sample = holdings.sample(Kind::Guest, anywhere, count);
         let natives = holdings.sample(Kind::Native, self.room.sweep, count);
         self.room.sweep =

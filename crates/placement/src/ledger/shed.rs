@@ -22,6 +22,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(5);
 pub(super) struct Shedding {
     group: Option<Group>,
     tries: u8,
+    /// Whether to look for a loose group: no two queries overlapped enough for a close one.
+    wants_loose_group: bool,
     retry_at: Time,
 }
 
@@ -41,19 +43,21 @@ impl Ledger {
     pub(super) fn shed(&mut self, now: Time) {
         let shedding = &mut self.shedding;
         let above = if shedding.tries > 0 { 1.0 } else { SHED_ABOVE };
-        if self.load.measured() <= self.load.limit * above {
-            (shedding.group, shedding.tries) = (None, 0);
+        if !self.load.must_shed(above) {
+            *shedding = Shedding { retry_at: shedding.retry_at, ..Shedding::default() };
             return;
         }
         if now >= shedding.retry_at {
-            shedding.group.get_or_insert_with(|| Group::new(self.luck.draw()));
+            let is_loose = shedding.wants_loose_group;
+            shedding.group.get_or_insert_with(|| Group::new(self.rng.draw(), is_loose));
         }
         let Some(group) = shedding.group.take_if(|group| group.is_found()) else { return };
         shedding.tries += 1;
+        shedding.wants_loose_group = group.is_one_query_or_loose();
         let is_last_try = shedding.tries >= TRIES;
         if let Some((target, items)) = self.relief(&group, is_last_try) {
             self.shedding.tries = 0;
-            for (hash, reads) in items.into_iter().filter(|it| !self.rests.holds(now, it.0)) {
+            for (hash, reads) in items.into_iter().filter(|it| !self.cooldowns.holds(now, it.0)) {
                 self.evictions.choose(hash, target, reads);
             }
         } else if is_last_try {

@@ -1,4 +1,4 @@
-//! The ledger's fixed-size table. When a bucket is full, the entry of least merit gives way.
+//! The ledger's fixed-size table. When a bucket is full, the entry of least priority gives way.
 
 use huddle_wire::KeyHash;
 
@@ -84,18 +84,18 @@ impl Table {
     /// The share of unknown items that should be given entries. When hardly any is read twice, few
     /// are: then entries last long enough to be read again, and a flood of strays costs little
     /// time.
-    pub fn welcome(&self) -> f32 {
+    pub fn admission_odds(&self) -> f32 {
         (self.useful * 16.0).clamp(1.0 / 128.0, 1.0)
     }
 
     fn retire(&mut self, index: usize) {
-        let rhythm = self.entries[index].rhythm;
-        let was_useful = f32::from(u8::from(rhythm.gaps() >= 2.0));
+        let rate = self.entries[index].rate;
+        let was_useful = f32::from(u8::from(rate.gaps() >= 2.0));
         self.useful += (was_useful - self.useful) / 256.0;
         // In a crowded table only the lucky are read twice, so their gaps would be far too short.
-        if let Some(gap_millis) = rhythm.mean_gap_millis().filter(|_| rhythm.gaps() >= 4.0) {
+        if rate.gaps() >= 4.0 {
             // Nudging it up or down finds the median, which a few long gaps can't drag away.
-            let nudge = if gap_millis > self.usual_gap_millis { 1.02 } else { 0.98 };
+            let nudge = if rate.gap_millis() > self.usual_gap_millis { 1.02 } else { 0.98 };
             self.usual_gap_millis = (self.usual_gap_millis * nudge).max(1.0);
         }
         self.set_due(index, false);
@@ -112,11 +112,12 @@ impl Table {
         bucket * WAYS + way
     }
 
-    /// Retires a full bucket's entry of least merit, and returns its way.
+    /// Retires a full bucket's entry of least priority, and returns its way.
     fn make_way(&mut self, bucket: usize, millis: u32) -> usize {
         let entries = self.entries[bucket * WAYS..][..WAYS].iter();
-        let merits = entries.map(|entry| entry.merit(millis, self.usual_gap_millis)).enumerate();
-        let way = merits.min_by(|a, b| a.1.total_cmp(&b.1)).map_or(0, |(way, _)| way);
+        let priorities =
+            entries.map(|entry| entry.priority(millis, self.usual_gap_millis)).enumerate();
+        let way = priorities.min_by(|a, b| a.1.total_cmp(&b.1)).map_or(0, |(way, _)| way);
         self.retire(bucket * WAYS + way);
         way
     }

@@ -7,24 +7,31 @@
 use huddle_wire::CellId;
 use huddle_wire::policy::{Outlook, Summary};
 
-/// Among fewer cells than this, over 2% of unrelated queries have the same anchor.
+use crate::forecast::QueryKind;
+use crate::planner::chance_limit;
+
+/// Derived: among fewer cells than this, over 2% of unrelated queries have the same anchor.
 const FEW_CELLS: usize = 48;
 
 /// What is the same for all items of one visit.
 pub(super) struct Visit<'a> {
     pub millis: u32,
-    /// What each item pays here.
+    /// What each item pays here, in visits.
     pub cost: f32,
     /// The query's anchor, unless that is this cell.
     pub anchor: Option<CellId>,
     pub is_at_anchor: bool,
-    /// Whether it takes one more query than usual to agree on the anchor: see [`is_wary`].
-    pub is_wary: bool,
-    /// A cell that is worth trying if an item has a slot to spare.
+    pub kind: QueryKind,
+    /// See [`needs_longer_streak`].
+    pub needs_longer_streak: bool,
+    /// Another cell to count rent toward, if an item has a counter to spare.
     pub nominee: Option<CellId>,
     /// A random number below one.
-    pub luck: f32,
+    pub random: f32,
+    /// This cell's price of space.
     pub space_price: f32,
+    /// The rent at which an item's counters are halved.
+    pub rent_max: f32,
     pub summary: &'a Summary,
     pub outlook: &'a Outlook,
 }
@@ -36,6 +43,13 @@ impl Visit<'_> {
     pub fn gain(&self, cell: CellId, seconds: f32) -> f32 {
         let space_price = space_price(self.outlook, cell);
         self.cost - self.cost_at(cell) + (self.space_price - space_price) * seconds
+    }
+
+    /// Whether the query is gathering at `cell`, or has more items there than chance would give.
+    pub fn is_gathering_at(&self, cell: CellId) -> bool {
+        let Summary { anchor, cells, items, .. } = self.summary;
+        let limit = chance_limit((*items).into(), self.outlook.cells.len());
+        *anchor == Some(cell) || cells.iter().any(|it| it.0 == cell && f32::from(it.1) > limit)
     }
 
     #[inline]
@@ -55,23 +69,20 @@ pub(super) fn space_price(outlook: &Outlook, cell: CellId) -> f32 {
     outlook.cells.get(usize::from(cell.0)).map_or(0.0, |cell| cell.space_price)
 }
 
-/// Whether an item that the query reads away from its anchor may well be a stray, and would see
-/// that anchor again by chance. That is so if the rest has gathered, and there are few cells.
+/// Whether one more query than usual must agree on the anchor. Once three quarters of a query have
+/// gathered, an item elsewhere may well be unrelated, and among few cells it would soon see the same
+/// anchor again by chance.
 #[inline]
-pub(super) fn is_wary(summary: &Summary, outlook: &Outlook) -> bool {
-    if outlook.cells.len() >= FEW_CELLS {
-        return false;
-    }
-    let size: u64 = summary.cells.iter().map(|&(_, count)| u64::from(count)).sum();
-    let anchor = summary.cells.iter().find(|&&(cell, _)| Some(cell) == summary.anchor);
-    anchor.is_some_and(|&(_, count)| u64::from(count) * 4 > size * 3)
+pub(super) fn needs_longer_streak(summary: &Summary, outlook: &Outlook) -> bool {
+    outlook.cells.len() < FEW_CELLS
+        && u32::from(summary.items_at_anchor()) * 4 > u32::from(summary.items) * 3
 }
 
-/// One of the query's other cells: the fuller of two drawn at random.
+/// One of the query's other cells: the fuller of two, drawn by a `random` number below one.
 #[inline]
-pub(super) fn draw_cell(summary: &Summary, me: CellId, luck: f32) -> Option<CellId> {
+pub(super) fn draw_cell(summary: &Summary, me: CellId, random: f32) -> Option<CellId> {
     let count = summary.cells.len();
-    let pair = (luck * (count * count) as f32) as usize;
+    let pair = (random * (count * count) as f32) as usize;
     let drawn = [summary.cells.get(pair / count.max(1))?, summary.cells.get(pair % count)?];
     let others = drawn.into_iter().filter(|&&(cell, _)| cell != me && Some(cell) != summary.anchor);
     others.max_by_key(|&&(_, count)| count).map(|&(cell, _)| cell)

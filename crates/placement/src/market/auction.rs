@@ -1,38 +1,66 @@
 //! Who gets the free permits: everyone while there are enough, and otherwise the highest bids.
 //!
-//! A permit can't be saved up, so a short budget should all be spent. But it is spent at an even
-//! pace, because a burst would go to whatever happened to be waiting, and leave a better move that
-//! came a moment later to wait a minute.
+//! Permits go out at an even pace, through a token bucket. A burst would go to whatever happened to
+//! be waiting, and leave a better move that came a moment later to wait a minute. The bucket only
+//! spreads the budget: the coordinator's count of permits is what keeps it.
 
 use huddle_wire::CellId;
-use huddle_wire::policy::Worth;
+use huddle_wire::policy::Gain;
 
 use super::{Bid, Supply};
+use crate::price::GAIN_OF_EVICTION;
 
-/// A short budget is spent over this long: a little under a minute, so that none is left idle.
-const PACE_SECONDS: f32 = 55.0;
-const BURST_SECONDS: f32 = 4.0;
-/// While permits are plentiful, a cell gets up to this many more than it asked for.
+/// The budget is spent over this long. Derived: a spent permit is free again after about 62 s.
+const PACE_SECONDS: f32 = 62.0;
+/// The bucket holds this many seconds of the budget. Guessed.
+const BURST_SECONDS: f32 = 3.0;
+/// A small budget may be spent in bursts of an eighth, up to a large set. Guessed.
+const SMALL_BURST: (f32, f32) = (0.125, 256.0);
+/// While permits are plentiful, a cell gets up to this many more than it asked for, out of one part
+/// in this many of the spare ones. Measured: `journal/short-budget.md`.
 const ADVANCE_MAX: u64 = 256;
+const ADVANCE_PART: u64 = 2;
+/// The scarcity price is the cutoff, averaged over about this long. Guessed.
+const SCARCITY_SECONDS: f32 = 5.0;
 
 #[derive(Debug, Default)]
 pub(super) struct Auction {
     /// Permits that the pace allows now.
-    allowance: f32,
+    tokens: f32,
     /// By cell, what has been granted against its latest report.
     granted: Vec<u64>,
-    /// Turns, so that ties don't always favour the same cells.
+    /// Rotates, so that ties don't always favour the same cells.
     first: usize,
+    /// The visits that a move must lately have been expected to save, to win a permit.
+    pub scarcity_price: f32,
+}
+
+pub(super) struct Outcome {
+    pub grants: Vec<(CellId, u32)>,
+    /// Lower bids won nothing.
+    pub cutoff: Gain,
+    /// How many of the permits went to ledgers.
+    pub sold: u64,
 }
 
 impl Auction {
-    /// Returns the grants, and the worth below which nothing was granted.
+    /// Adds tokens for the time that has passed, and for permits that came back unused.
+    pub fn refill(&mut self, seconds: f32, returned_permits: u64, move_budget: u64) {
+        let budget = move_budget as f32;
+        let pace = budget / knob!("K_PACE", PACE_SECONDS);
+        let burst = (pace * knob!("K_BURST", BURST_SECONDS))
+            .max((budget * SMALL_BURST.0).clamp(1.0, SMALL_BURST.1));
+        self.tokens = (self.tokens + pace * seconds + returned_permits as f32).min(burst);
+    }
+
+    /// Grants at most `affordable` permits for gathering, besides those for evictions and orders.
     pub fn hold(
         &mut self,
         seconds: f32,
         supply: Supply<'_>,
+        affordable: u64,
         bids: &[Bid<'_>],
-    ) -> (Vec<(CellId, u32)>, Worth) {
+    ) -> Outcome {
         self.first = (self.first + 1) % bids.len().max(1);
         let (later, first) = bids.split_at(self.first);
         let fresh: Vec<_> = first.iter().chain(later).filter(|bid| bid.fresh).collect();
@@ -41,33 +69,46 @@ impl Auction {
         let needed: Vec<u64> = needed.collect();
 
         let standing = self.standing_bids(bids);
-        let pace = supply.settings.move_budget as f32 / PACE_SECONDS;
-        self.allowance = (self.allowance + pace * seconds).min((pace * BURST_SECONDS).max(1.0));
-        let spare = free.checked_sub(standing.iter().sum());
-        let mut left = if spare.is_some() { free } else { free.min(self.allowance as u64) };
-        let (cutoff, mut left_at_cutoff) = clear(&standing, left);
+        let evictions = standing[usize::from(GAIN_OF_EVICTION.0)];
+        let on_sale = free.min(self.tokens as u64).min(affordable.max(evictions));
+        let (cutoff, mut left_at_cutoff) = clear(&standing, on_sale);
         // A cell that has begun to gather will want more in a moment, and needn't wait for a round.
-        let advance = (spare.unwrap_or(0) / (8 * bids.len().max(1) as u64)).min(ADVANCE_MAX);
+        let spare = on_sale.saturating_sub(standing.iter().sum());
+        let advance = (spare / (ADVANCE_PART * bids.len().max(1) as u64)).min(ADVANCE_MAX);
 
-        let mut grants = Vec::new();
+        let (mut grants, mut left) = (Vec::new(), on_sale);
         for (bid, needed) in fresh.into_iter().zip(needed) {
             let mut won = 0;
-            for &(worth, count) in bid.demand.bids.iter().filter(|&&(worth, _)| worth >= cutoff) {
+            for &(gain, count) in bid.demand.bids.iter().filter(|&&(gain, _)| gain >= cutoff) {
                 let count = u64::from(count);
-                let count = if worth == cutoff { take(&mut left_at_cutoff, count) } else { count };
+                let count = if gain == cutoff { take(&mut left_at_cutoff, count) } else { count };
                 won += take(&mut left, count);
             }
             self.granted[usize::from(bid.cell.0)] = won;
-            self.allowance = (self.allowance - won as f32).max(0.0);
-            let grant = needed + won + if won > 0 { advance } else { 0 };
+            let grant = needed + won + if won > 0 { take(&mut left, advance) } else { 0 };
             if grant > 0 {
                 grants.push((bid.cell, u32::try_from(grant).unwrap_or(u32::MAX)));
             }
         }
-        (grants, cutoff)
+        self.tokens -= (on_sale - left) as f32;
+        self.average_cutoff(seconds, cutoff);
+        Outcome { grants, cutoff, sold: on_sale - left }
     }
 
-    /// How many permits are wanted at each worth. Cells that haven't just reported count too, so
+    fn average_cutoff(&mut self, seconds: f32, cutoff: Gain) {
+        let latest = match cutoff {
+            Gain(0) => 0.0,
+            GAIN_OF_EVICTION => self.scarcity_price,
+            _ => cutoff.value(),
+        };
+        self.scarcity_price +=
+            (latest - self.scarcity_price) * (seconds / SCARCITY_SECONDS).min(1.0);
+        if self.scarcity_price < Gain(0).value() {
+            self.scarcity_price = 0.0;
+        }
+    }
+
+    /// How many permits are wanted at each gain. Cells that haven't just reported count too, so
     /// that their share waits for them.
     fn standing_bids(&mut self, bids: &[Bid<'_>]) -> [u64; 256] {
         let mut standing = [0; 256];
@@ -75,8 +116,8 @@ impl Auction {
             let cell = usize::from(bid.cell.0);
             self.granted.resize(self.granted.len().max(cell + 1), 0);
             let mut granted = if bid.fresh { 0 } else { self.granted[cell] };
-            for &(worth, count) in &bid.demand.bids {
-                standing[usize::from(worth.0)] +=
+            for &(gain, count) in &bid.demand.bids {
+                standing[usize::from(gain.0)] +=
                     u64::from(count) - take(&mut granted, count.into());
             }
         }
@@ -91,13 +132,13 @@ fn take(pool: &mut u64, wanted: u64) -> u64 {
     taken
 }
 
-/// The worth at which `permits` run out, going down from the best, and how many are left for it.
-fn clear(standing: &[u64; 256], mut permits: u64) -> (Worth, u64) {
-    for (worth, &wanted) in (1..=u8::MAX).zip(&standing[1..]).rev() {
+/// The gain at which `permits` run out, going down from the highest, and how many are left for it.
+fn clear(standing: &[u64; 256], mut permits: u64) -> (Gain, u64) {
+    for (gain, &wanted) in (1..=u8::MAX).zip(&standing[1..]).rev() {
         if wanted > permits {
-            return (Worth(worth), permits);
+            return (Gain(gain), permits);
         }
         permits -= wanted;
     }
-    (Worth(0), permits)
+    (Gain(0), permits)
 }

@@ -1,29 +1,36 @@
-//! The coordinator's part: who gets the free permits, and what everyone is told of prices and
-//! loads.
+//! The coordinator's part: who gets the free permits, and what everyone is told of prices,
+//! forecasts and loads.
 
 mod auction;
-mod doubt;
+mod balance;
+mod noise;
+mod savings;
 mod space;
-mod threshold;
+mod survival;
 
 use huddle_wire::policy::{CellOutlook, Demand, Outlook};
 use huddle_wire::{CellId, Settings, Time};
 
 use self::auction::Auction;
-use self::doubt::Doubt;
-use self::threshold::Threshold;
-use crate::price::cell_read_limit;
+use self::balance::Balance;
+use self::noise::Noise;
+use self::savings::Savings;
+pub use self::savings::{ALLOWANCE_VISITS, EXPLORATION_SHARE};
+use self::survival::Survival;
+use crate::price;
 
-/// A new set's own load isn't known yet, so it is steered toward cells that are below both of
-/// these.
-const QUIET_PART_OF_LIMIT: f32 = 0.7;
-const QUIET_TIMES_MEAN: f32 = 1.5;
+/// A longer pause between rounds counts as this long.
+const ROUND_SECONDS_MAX: f32 = 2.0;
 
 /// What there is to share out in one round.
 #[derive(Clone, Copy, Debug)]
 pub struct Supply<'a> {
     /// Permits that may be granted now.
     pub free_permits: u64,
+    /// Permits that cells have given back unused, ever.
+    pub returned_permits: u64,
+    /// What moving one item costs, in visits. It may change from one round to the next.
+    pub move_price: f32,
     /// The budget and the read limit.
     pub settings: &'a Settings,
 }
@@ -48,59 +55,73 @@ pub struct Bid<'a> {
 pub struct Round {
     /// New permits for cells. They add up to no more than were free.
     pub grants: Vec<(CellId, u32)>,
-    /// Prices and loads.
+    /// Prices, forecasts and loads.
     pub outlook: Outlook,
 }
 
 /// Shares permits out. A new coordinator leader starts with a new market.
 #[derive(Debug, Default)]
 pub struct Market {
-    last_round: Option<Time>,
+    /// When the last round was held, and the permits that had been returned by then.
+    last_round: Option<(Time, u64)>,
     auction: Auction,
-    threshold: Threshold,
-    doubt: Doubt,
+    savings: Savings,
+    survival: Survival,
+    noise: Noise,
+    balance: Balance,
     space_prices: Vec<f32>,
 }
 
 impl Market {
+    /// Takes in the counts of a cell's report. Call it once for each report, as it arrives.
+    pub fn record(&mut self, demand: &Demand) {
+        self.savings.credit(demand.traffic);
+        self.survival.record(&demand.survival);
+        self.noise.record(demand.holdout);
+    }
+
     /// Holds a round. Call it every 100 to 250 ms while any cell wants permits, and at least once a
     /// second.
     pub fn round(&mut self, now: Time, supply: Supply<'_>, bids: &[Bid<'_>]) -> Round {
-        let seconds = (now - self.last_round.replace(now).unwrap_or(now)).as_secs_f32().min(2.0);
-        let (grants, cutoff) = self.auction.hold(seconds, supply, bids);
-        let fresh = bids.iter().filter(|bid| bid.fresh).map(|bid| bid.demand);
-        self.threshold.learn(seconds, fresh.clone().map(|demand| &demand.fates[..]));
-        self.doubt.learn(seconds, fresh.map(|demand| demand.trials));
-        let mut cells = describe_cells(supply.settings, bids);
+        let this_round = (now, supply.returned_permits);
+        let (then, returned_then) = self.last_round.replace(this_round).unwrap_or(this_round);
+        let seconds = (now - then).as_secs_f32().min(ROUND_SECONDS_MAX);
+        let returned = supply.returned_permits.saturating_sub(returned_then);
+        let (move_price, budget) = (price::bounded(supply.move_price), supply.settings.move_budget);
+
+        self.savings.debit(-(returned as f64), move_price);
+        self.auction.refill(seconds, returned, budget);
+        let affordable = self.savings.affordable_permits(move_price, budget);
+        let outcome = self.auction.hold(seconds, supply, affordable, bids);
+        self.savings.debit(outcome.sold as f64, move_price);
+
+        self.survival.advance(seconds);
+        self.noise.advance(seconds, move_price);
+        let mut cells = describe_room(bids);
+        self.balance.describe(seconds, supply.settings, bids, &mut cells);
         self.space_prices.resize(cells.len(), 0.0);
-        space::adjust(seconds, bids, &mut self.space_prices, &mut cells);
+        space::adjust(seconds, move_price, bids, &mut self.space_prices, &mut cells);
         let outlook = Outlook {
             seconds: (now.micros / 1_000_000) as u32,
-            threshold: self.threshold.visits(),
-            doubt: self.doubt.factor(),
-            cutoff,
+            move_price,
+            scarcity_price: self.auction.scarcity_price,
+            cutoff: outcome.cutoff,
+            forecast: self.survival.forecast().to_vec(),
+            noise_factor: self.noise.factor(move_price),
             cells,
         };
-        Round { grants, outlook }
+        Round { grants: outcome.grants, outlook }
     }
 }
 
-/// Each cell's room and load, indexed by id. A cell with no bid is closed.
-fn describe_cells(settings: &Settings, bids: &[Bid<'_>]) -> Vec<CellOutlook> {
+/// Each cell's room, indexed by id. A cell with no bid is closed.
+fn describe_room(bids: &[Bid<'_>]) -> Vec<CellOutlook> {
     let count = bids.iter().map(|bid| usize::from(bid.cell.0) + 1).max().unwrap_or(0);
     let mut cells = vec![CellOutlook::default(); count];
-    let limit = cell_read_limit(settings);
-    let mean = bids.iter().map(|bid| bid.demand.reads_per_second).sum::<f32>() / bids.len() as f32;
-    let quiet = (QUIET_PART_OF_LIMIT * limit).min(QUIET_TIMES_MEAN * mean);
     for &Bid { cell, open, demand, .. } in bids {
-        cells[usize::from(cell.0)] = CellOutlook {
-            open,
-            room_items: demand.room_items,
-            holds_cold_items: demand.holds_cold_items,
-            load_percent: (100.0 * demand.reads_per_second / limit) as u8,
-            heat: ((demand.reads_per_second / quiet - 1.0) * 4.0).ceil() as u8,
-            ..CellOutlook::default()
-        };
+        let Demand { room_items, holds_cold_items, .. } = *demand;
+        cells[usize::from(cell.0)] =
+            CellOutlook { open, room_items, holds_cold_items, ..CellOutlook::default() };
     }
     cells
 }

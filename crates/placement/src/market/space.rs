@@ -5,48 +5,50 @@
 //! the difference between two cells' prices as rent, so the one that gains least by staying leaves,
 //! for the place that suits it next best. No cell has to pair items up for swaps.
 
-use huddle_wire::policy::{CellOutlook, Worth};
+use huddle_wire::policy::CellOutlook;
 
 use super::Bid;
-use crate::{PRICE_VISITS, price};
 
 /// In the time that items take to answer, a price rises by this part of the best bid for the space,
 /// or falls by this part of itself for each item of room. Prices that move faster overshoot, and
-/// then items chase them from cell to cell for ever.
+/// then items move from cell to cell for ever. Measured: `journal/space-prices.md`.
 const RISE: f32 = 0.04;
 const FALL_PER_ITEM: f32 = 0.01;
 const ROOM_ITEMS_MAX: f32 = 8.0;
-/// However fast rent is paid, reports and moves take a few seconds to answer.
+/// However fast rent is paid, reports and moves take a few seconds to answer. Guessed.
 const SPEED_MAX: f32 = 0.2;
+/// In visits a second: a lower price is taken as zero, and a higher bid is not believed.
+const PRICE_MIN: f32 = 1e-6;
+const BID_MAX: f32 = 1e9;
 
 /// Moves each price on by `seconds`, and writes the prices and queues into the outlook.
 pub(super) fn adjust(
     seconds: f32,
+    move_price: f32,
     bids: &[Bid<'_>],
     prices: &mut [f32],
     cells: &mut [CellOutlook],
 ) {
-    let mut best = vec![Worth(0); cells.len()];
+    let mut best = vec![0.0_f32; cells.len()];
     for queue in bids.iter().filter(|bid| bid.open).flat_map(|bid| &bid.demand.queues) {
         let target = usize::from(queue.target.0);
         if let Some(cell) = cells.get_mut(target) {
             cell.queued_items = cell.queued_items.saturating_add(queue.items);
-            best[target] = best[target].max(queue.best);
+            best[target] = best[target].max(queue.visits_per_second.min(BID_MAX));
         }
     }
-    for ((cell, price), best) in cells.iter_mut().zip(prices).zip(best) {
+    for ((cell, price), bid) in cells.iter_mut().zip(prices).zip(best) {
         // Items answer a change in about the time that it takes them to pay for a move.
-        let speed = |visits_per_second: f32| (visits_per_second / PRICE_VISITS).min(SPEED_MAX);
+        let speed = |visits_per_second: f32| (visits_per_second / move_price).min(SPEED_MAX);
         if cell.holds_cold_items {
             *price *= 0.5f32.powf(seconds);
         } else if cell.room_items > 0 {
             let room = f32::from(cell.room_items).min(ROOM_ITEMS_MAX);
             *price *= (-seconds * FALL_PER_ITEM * speed(*price) * room).exp();
         } else if cell.queued_items > 0 {
-            let bid = price::visits_per_second(best);
             *price += seconds * RISE * speed(bid.max(*price)) * bid;
         }
-        if *price < 1e-6 {
+        if *price < PRICE_MIN {
             *price = 0.0;
         }
         cell.space_price = *price;

@@ -3,27 +3,19 @@
 //! A run costs its visits beyond one a query, plus the price of each item moved. Hindsight
 //! ignores load, so here the policy does too: steering sets away from busy cells costs moves.
 
-use huddle_placement::{PRICE_VISITS, THRESHOLD_MAX_VISITS, THRESHOLD_MIN_VISITS};
+use huddle_placement::{
+    ALLOWANCE_VISITS, EXPLORATION_SHARE, FORECAST_TRUST, MOVE_PRICE_DEFAULT_VISITS as PRICE_VISITS,
+};
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::toy::Toy;
 
-/// Whatever the market might say: nonsense, both bounds, and beyond them.
-const THRESHOLDS: [f32; 9] = [
-    f32::NAN,
-    -1.0,
-    0.001,
-    THRESHOLD_MIN_VISITS,
-    2.2,
-    PRICE_VISITS,
-    8.0,
-    THRESHOLD_MAX_VISITS,
-    1e9,
-];
-/// A rent of 16 is passed on the 17th read, and `(17 + 4) / 4` is the worst that can be had.
-const RATIO_MAX: f32 = 5.25;
+/// Whatever the market might say of the reads to come.
+const FORECASTS: [f32; 6] = [f32::NAN, 0.0, 3.0, 12.0, 100.0, 1e9];
+/// The bound at the default price: one more than the trust, and a little for whole reads.
+const RATIO_MAX: f32 = 1.0 + FORECAST_TRUST + 0.3;
 
 /// The least that any sequence of moves could cost, by dynamic programming over every placement.
 fn optimum(cells: usize, homes: &[u16], queries: &[Vec<usize>]) -> f32 {
@@ -59,39 +51,52 @@ fn cost(toy: &mut Toy, queries: &[Vec<usize>]) -> f32 {
 
 #[test]
 fn the_optimum_is_plain_ski_rental_for_one_stray() {
-    for (reads, expected) in [(1, 1.0), (3, 3.0), (4, 4.0), (50, 4.0)] {
+    for (reads, expected) in [(1, 1.0), (3, 3.0), (4, 4.0), (50, PRICE_VISITS)] {
         assert_eq!(optimum(2, &[0, 0, 1], &vec![vec![0, 1, 2]; reads]), expected);
     }
 }
 
 #[test]
 fn the_ski_rental_adversary_stops_as_soon_as_the_item_moves() {
-    for threshold in THRESHOLDS {
+    for (price, forecast) in
+        [1.0, 4.0, PRICE_VISITS, 64.0].into_iter().flat_map(|price| FORECASTS.map(|it| (price, it)))
+    {
         let mut toy = Toy::new(3, [0, 0, 0, 0, 1]);
-        toy.threshold = Some(threshold);
+        (toy.move_price, toy.forecast) = (price, Some(forecast));
+        toy.wait(1);
         let mut wasted = 0.0;
         while toy.moves == 0 {
             wasted += (toy.read(0..5) - 1) as f32;
-            assert!(wasted < 100.0, "never bought at {threshold}");
+            assert!(wasted < 1000.0, "never bought with a forecast of {forecast}");
         }
-        let ratio = (wasted + PRICE_VISITS) / f32::min(wasted, PRICE_VISITS);
-        println!("threshold {threshold}: bought after {wasted} visits, {ratio} times the optimum");
-        assert!(ratio <= RATIO_MAX, "{ratio} at {threshold}");
+        let ratio = (wasted + price) / f32::min(wasted, price);
+        println!(
+            "price {price}, forecast {forecast}: bought after {wasted} visits, {ratio} times the optimum"
+        );
+        assert!(ratio <= RATIO_MAX + 1.0 / price, "{ratio}");
     }
 }
 
+/// The forecast is held at its most hopeful, and every set is dropped the moment that it has moved.
 #[test]
-fn an_adversary_that_always_stops_teaches_the_market_to_wait() {
-    let mut toy = Toy::new(3, (0..1000).map(|item| u16::from(item % 5 == 4)));
-    let mut reads_to_move = Vec::new();
-    for set in 0..200 {
-        let moves = toy.moves;
-        let reads = (1..100).find(|_| toy.read(set * 5..set * 5 + 5) > 0 && toy.moves > moves);
-        reads_to_move.push(reads.unwrap());
+fn no_adversary_makes_it_cost_much_more_than_hashing() {
+    let mut random = SmallRng::seed_from_u64(1);
+    let mut toy = Toy::new(20, (0..4000).map(|_| random.random_range(0..20)));
+    (toy.move_price, toy.forecast) = (64.0, Some(1e9));
+    let (mut visits, mut visits_if_hashed) = (0, 0);
+    for set in (0..200).map(|set| set * 20..set * 20 + 20) {
+        let (moves, hashed) = (toy.moves, toy.fanout(set.clone()));
+        for _ in 0..40 {
+            if toy.moves < moves + 10 {
+                (visits, visits_if_hashed) =
+                    (visits + toy.read(set.clone()), visits_if_hashed + hashed);
+            }
+        }
     }
-    assert!(reads_to_move[0] <= 5, "{reads_to_move:?}");
-    assert!(reads_to_move.contains(&17), "{reads_to_move:?}");
-    assert!(reads_to_move.iter().all(|&reads| reads <= 17), "{reads_to_move:?}");
+    let cost = visits as f32 + toy.moves as f32 * toy.move_price;
+    let bound = (1.0 + EXPLORATION_SHARE) * visits_if_hashed as f32 + ALLOWANCE_VISITS;
+    // The account knows only the mean fan-out of hashing, not that of these very sets.
+    assert!(cost <= 1.01 * bound && cost > visits_if_hashed as f32, "{cost} against {bound}");
 }
 
 /// Six items on three cells are cut into sets, and each set is read for a random while.
@@ -102,7 +107,7 @@ fn lasting_sets(random: &mut SmallRng) -> (Vec<u16>, Vec<Vec<usize>>) {
     let sets = items.chunks(random.random_range(2..=6));
     let mut queries = Vec::new();
     for set in sets {
-        queries.extend(vec![set.to_vec(); 1 << random.random_range(0..7)]);
+        queries.extend(vec![set.to_vec(); 1 << random.random_range(0..9)]);
     }
     queries.shuffle(random);
     (homes, queries)
@@ -120,17 +125,17 @@ fn changing_sets(random: &mut SmallRng) -> (Vec<u16>, Vec<Vec<usize>>) {
 type Case = (Vec<u16>, Vec<Vec<usize>>);
 
 /// The mean and the worst ratio to the optimum over many small cases.
-fn ratios(case: fn(&mut SmallRng) -> Case, threshold: Option<f32>) -> (f32, f32) {
+fn ratios(case: fn(&mut SmallRng) -> Case, forecast: Option<f32>) -> (f32, f32) {
     let (mut paid, mut least, mut worst) = (0.0, 0.0, 1.0f32);
     for seed in 0..100 {
         let (homes, queries) = case(&mut SmallRng::seed_from_u64(seed));
         let mut toy = Toy::new(3, homes.iter().copied());
-        (toy.threshold, toy.minds_heat) = (threshold, false);
+        (toy.forecast, toy.avoids_congestion) = (forecast, false);
         let (cost, optimum) = (cost(&mut toy, &queries), optimum(3, &homes, &queries));
         assert!(cost >= optimum, "seed {seed} beat the optimum");
         (paid, least, worst) = (paid + cost, least + optimum, worst.max(cost / optimum));
     }
-    println!("threshold {threshold:?}: {:.2} times the optimum, at worst {worst:.2}", paid / least);
+    println!("forecast {forecast:?}: {:.2} times the optimum, at worst {worst:.2}", paid / least);
     (paid / least, worst)
 }
 
@@ -138,8 +143,8 @@ fn ratios(case: fn(&mut SmallRng) -> Case, threshold: Option<f32>) -> (f32, f32)
 /// anchor may be one that holds few, and up to twice as many items move as hindsight would move.
 #[test]
 fn lasting_sets_stay_within_twice_the_bound_of_the_exact_optimum() {
-    for threshold in [None, Some(THRESHOLD_MIN_VISITS), Some(THRESHOLD_MAX_VISITS)] {
-        assert!(ratios(lasting_sets, threshold).1 <= 2.0 * RATIO_MAX);
+    for forecast in [None, Some(0.0), Some(1e9)] {
+        assert!(ratios(lasting_sets, forecast).1 <= 2.0 * RATIO_MAX);
     }
 }
 

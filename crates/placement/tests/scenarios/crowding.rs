@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use huddle_wire::ReadLimit;
+
 use crate::toy::Toy;
 
 fn read_in_turn(toy: &mut Toy, sets: &[Range<usize>], turns: usize) {
@@ -44,7 +46,7 @@ fn cells_full_of_warm_items_sort_them_out_through_prices() {
 fn a_busy_cell_sheds_a_whole_set() {
     // Each set is read at 100 items a second, and a cell may serve 150.
     let mut toy = Toy::new(3, [0; 40]);
-    toy.settings.read_limit = Some(50);
+    toy.settings.read_limit = ReadLimit::ItemsPerSecond(50);
     read_in_turn(&mut toy, &[0..20, 20..40], 3000);
     assert_eq!([toy.fanout(0..20), toy.fanout(20..40), toy.fanout(0..40)], [1, 1, 2]);
     assert_eq!(toy.moves, 20);
@@ -54,10 +56,30 @@ fn a_busy_cell_sheds_a_whole_set() {
 fn a_set_too_hot_for_one_cell_is_split_and_stays_split() {
     // Each item is read ten times a second, and a cell may serve 300.
     let mut toy = Toy::dealt(8, 40);
-    toy.settings.read_limit = Some(100);
+    toy.settings.read_limit = ReadLimit::ItemsPerSecond(100);
     read_in_turn(&mut toy, std::slice::from_ref(&(0..40)), 6000);
     let moves = toy.moves;
     read_in_turn(&mut toy, std::slice::from_ref(&(0..40)), 12_000);
     assert_eq!((toy.fanout(0..40), toy.moves), (2, moves));
     assert!((0..8).all(|cell| (0..40).filter(|&item| toy.owner(item) == cell).count() <= 30));
+}
+
+#[test]
+fn by_default_only_a_cell_whose_cpu_is_busy_sheds_load() {
+    // Each set is read at 100 items a second.
+    for (cell_capacity, cells_used) in [(10_000.0, 1), (220.0, 2)] {
+        let mut toy = Toy::new(3, [0; 40]);
+        toy.cell_capacity = cell_capacity;
+        read_in_turn(&mut toy, &[0..20, 20..40], 3000);
+        assert_eq!([toy.fanout(0..20), toy.fanout(20..40), toy.fanout(0..40)], [1, 1, cells_used]);
+    }
+}
+
+#[test]
+fn the_part_of_a_hot_set_that_its_anchor_cannot_serve_gathers_at_other_cells() {
+    // Each item is read ten times a second, and a cell may serve 300.
+    let mut toy = Toy::dealt(60, 60);
+    toy.settings.read_limit = ReadLimit::ItemsPerSecond(100);
+    read_in_turn(&mut toy, std::slice::from_ref(&(0..60)), 2000);
+    assert!(toy.fanout(0..60) <= 4, "{} cells", toy.fanout(0..60));
 }

@@ -1,6 +1,6 @@
 //! Sets gather, and what shouldn't move doesn't.
 
-use huddle_placement::{PRICE_VISITS, Planner, THRESHOLD_MIN_VISITS};
+use huddle_placement::Planner;
 use huddle_wire::{CellId, KeyHash, Placement};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -37,24 +37,47 @@ fn queries_with_nothing_in_common_move_next_to_nothing() {
     assert!(toy.moves < 40, "{} moves", toy.moves);
 }
 
-#[test]
-fn bets_that_pay_lower_the_threshold_and_bets_that_fail_raise_it() {
-    let mut toy = Toy::dealt(20, 4000);
-    let mut sets = (0..400).map(|set| set * 10..set * 10 + 10);
-    for set in sets.by_ref().take(20) {
-        (0..40).for_each(|_| _ = toy.read(set.clone()));
-    }
-    assert!(toy.outlook.threshold.is_some_and(|visits| visits < PRICE_VISITS / 2.0));
-
-    for set in sets.by_ref().take(300) {
-        (0..3).for_each(|_| _ = toy.read(set.clone()));
-    }
-    assert!(toy.outlook.threshold >= Some(0.75 * PRICE_VISITS), "{:?}", toy.outlook.threshold);
+/// Reads each of these sets of ten items so many times. Returns the visits of the last, beyond one a
+/// query, and how many items moved.
+fn read_sets(toy: &mut Toy, sets: std::ops::Range<usize>, reads: usize) -> (usize, usize) {
     let moves = toy.moves;
-    for set in sets {
-        (0..3).for_each(|_| _ = toy.read(set.clone()));
+    let wasted = sets.map(|set| (0..reads).map(|_| toy.read(set * 10..set * 10 + 10) - 1).sum());
+    (wasted.fold(0, |_, last| last), toy.moves - moves)
+}
+
+#[test]
+fn sets_that_last_teach_the_cluster_to_move_early_and_sets_that_end_teach_it_to_wait() {
+    let mut toy = Toy::dealt(20, 4000);
+    let (wasted_at_first, _) = read_sets(&mut toy, 0..1, 100);
+    let (wasted_later, _) = read_sets(&mut toy, 1..20, 100);
+    assert!(wasted_later < wasted_at_first && wasted_later <= 3 * 9, "{wasted_later} visits");
+
+    read_sets(&mut toy, 20..300, 6);
+    assert_eq!(read_sets(&mut toy, 300..400, 6).1, 0);
+}
+
+#[test]
+fn the_same_sets_move_at_a_low_price_and_stay_at_a_high_one() {
+    let mut toy = Toy::dealt(20, 4000);
+    toy.move_price = 64.0;
+    read_sets(&mut toy, 0..50, 30);
+    assert_eq!(read_sets(&mut toy, 50..70, 30).1, 0);
+    toy.move_price = 4.0;
+    assert_eq!(read_sets(&mut toy, 70..90, 30).1, 20 * 9);
+}
+
+#[test]
+fn slow_sets_that_last_move_while_fast_sets_that_end_stay() {
+    let mut toy = Toy::dealt(20, 4000);
+    toy.move_price = 30.0;
+    // After each burst of 20 reads of a new set, every slow set so far is read once.
+    for burst in 0..200 {
+        read_sets(&mut toy, burst..burst + 1, 20);
+        read_sets(&mut toy, 300..301 + burst / 20, 1);
     }
-    assert_eq!(toy.moves, moves);
+    let fanout = |set: usize| toy.fanout(set * 10..set * 10 + 10);
+    assert!((100..200).all(|set| fanout(set) == 10));
+    assert!((300..310).all(|set| fanout(set) == 1));
 }
 
 #[test]
@@ -112,7 +135,7 @@ fn a_summary_stays_small_and_does_not_depend_on_the_order_of_keys() {
 fn an_item_that_keeps_moving_must_rest_however_fast_it_pays() {
     // Item 0 is always read with the set that it has just left, ten times a second.
     let mut toy = Toy::new(2, [[0; 10], [1; 10]].concat());
-    (toy.threshold, toy.minds_heat) = (Some(THRESHOLD_MIN_VISITS), false);
+    (toy.forecast, toy.avoids_congestion) = (Some(1e6), false);
     let reads_to_move = [(); 4].map(|()| {
         let owner = toy.owner(0);
         let others = if owner == 0 { 10..20 } else { 1..10 };
@@ -126,7 +149,7 @@ fn an_item_that_keeps_moving_must_rest_however_fast_it_pays() {
 fn a_stray_must_be_read_with_a_set_three_times_among_few_cells_and_twice_among_many() {
     for (cells, reads) in [(4, 3), (100, 2)] {
         let mut toy = Toy::new(cells, [[0; 10].as_slice(), &[1]].concat());
-        (toy.threshold, toy.minds_heat) = (Some(THRESHOLD_MIN_VISITS), false);
+        (toy.forecast, toy.avoids_congestion) = (Some(1e6), false);
         toy.wait(2);
         assert_eq!((0..10).filter(|_| toy.read(0..11) > 1).count(), reads, "on {cells} cells");
     }

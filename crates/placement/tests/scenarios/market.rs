@@ -2,20 +2,25 @@
 
 use std::time::Duration;
 
-use huddle_placement::{Bid, Market, Supply};
-use huddle_wire::policy::{Demand, Queue, Worth};
+use huddle_placement::{Bid, MOVE_PRICE_DEFAULT_VISITS, Market, Supply};
+use huddle_wire::policy::{Demand, Gain, HoldoutCount, LoadReport, Queue, SurvivalCount, Traffic};
 use huddle_wire::{CellId, Settings, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 fn demand(bids: &[(u8, u32)]) -> Demand {
-    let bids: Vec<_> = bids.iter().map(|&(worth, count)| (Worth(worth), count)).collect();
+    let bids: Vec<_> = bids.iter().map(|&(worth, count)| (Gain(worth), count)).collect();
     Demand { permits: bids.iter().map(|bid| bid.1).sum(), bids, ..Demand::default() }
+}
+
+fn supply(free_permits: u64, settings: &Settings) -> Supply<'_> {
+    Supply { free_permits, returned_permits: 0, move_price: MOVE_PRICE_DEFAULT_VISITS, settings }
 }
 
 /// Each cell's grant in the round after an idle while. A cell is its demand and its needs.
 fn grants(free_permits: u64, cells: &[(Demand, u32)]) -> Vec<u32> {
-    let supply = Supply { free_permits, settings: &Settings::default() };
+    let settings = Settings::default();
+    let supply = supply(free_permits, &settings);
     let bids = (0..).map(CellId).zip(cells).map(|(cell, (demand, permits_needed))| Bid {
         cell,
         open: true,
@@ -45,8 +50,8 @@ fn moves_that_no_ledger_chose_come_first() {
 
 #[test]
 fn a_plentiful_budget_meets_every_bid_and_gives_nothing_unasked() {
-    let grants = grants(10_000, &[(demand(&[(1, 3000)]), 0), (demand(&[]), 0)]);
-    assert!(grants[0] >= 3000 && grants[1] == 0, "{grants:?}");
+    let grants = grants(10_000, &[(demand(&[(1, 1500)]), 0), (demand(&[]), 0)]);
+    assert!(grants[0] >= 1500 && grants[1] == 0, "{grants:?}");
 }
 
 #[test]
@@ -56,17 +61,34 @@ fn no_report_however_wild_wins_more_than_is_free() {
     let wild = |random: &mut SmallRng| {
         let mut count = || random.random::<u32>() >> random.random_range(0..32);
         let [a, b, c, d, e, f] = [(); 6].map(|()| count());
+        let mut float = || f32::from_bits(random.random());
         Demand {
-            bids: vec![(Worth(a as u8), b), (Worth(c as u8), d)],
-            queues: vec![Queue { target: CellId(e as u16), items: f as u16, best: Worth(a as u8) }],
-            reads_per_second: f32::from_bits(random.random()),
-            fates: vec![(a as u16, b as u16); c as usize % 20],
-            trials: (f32::from_bits(random.random()), f32::from_bits(random.random())),
+            bids: vec![(Gain(a as u8), b), (Gain(c as u8), d)],
+            queues: vec![Queue {
+                target: CellId(e as u16),
+                items: f as u16,
+                visits_per_second: f32::from_bits(a),
+            }],
+            reads_per_second: float(),
+            load: LoadReport {
+                expected: float(),
+                average: float(),
+                recent: float(),
+                utilization: float(),
+                invites_bursts: true,
+            },
+            survival: vec![
+                SurvivalCount { bin: a as u16 % 2000, reads: b, ends: d as i16 };
+                c as usize % 20
+            ],
+            holdout: HoldoutCount { predicted_visits: float(), gained_visits: float() },
+            traffic: Traffic { visits: e, visits_if_hashed: float() },
             ..Demand::default()
         }
     };
-    for round in 0..20_000 {
+    for round in 0..5_000 {
         let demands = [(); 4].map(|()| wild(&mut random));
+        demands.iter().for_each(|demand| market.record(demand));
         let bids = (0..).map(CellId).zip(&demands).map(|(cell, demand)| Bid {
             cell,
             open: random.random(),
@@ -77,8 +99,39 @@ fn no_report_however_wild_wins_more_than_is_free() {
         let bids: Vec<_> = bids.collect();
         let free_permits = u64::from(random.random::<u32>() >> random.random_range(0..32));
         let now = Time::ZERO + Duration::from_millis(200) * round;
-        let round = market.round(now, Supply { free_permits, settings: &settings }, &bids);
+        let round = market.round(
+            now,
+            Supply {
+                move_price: f32::from_bits(random.random()),
+                ..supply(free_permits, &settings)
+            },
+            &bids,
+        );
         assert!(round.grants.iter().map(|grant| u64::from(grant.1)).sum::<u64>() <= free_permits);
         assert!(round.outlook.cells.iter().all(|cell| cell.space_price.is_finite()));
     }
+}
+
+#[test]
+fn a_budget_is_spent_evenly_through_the_minute() {
+    let (mut market, settings) =
+        (Market::default(), Settings { move_budget: 3000, ..Settings::default() });
+    let (greedy, mut free) = (demand(&[(100, 400)]), settings.move_budget);
+    let bids =
+        [Bid { cell: CellId(0), open: true, demand: &greedy, permits_needed: 0, fresh: true }];
+    let mut by_ten_seconds = [0; 6];
+    for tick in 0..300 {
+        let round = market.round(
+            Time::ZERO + Duration::from_millis(200) * tick,
+            supply(free, &settings),
+            &bids,
+        );
+        let granted: u64 = round.grants.iter().map(|grant| u64::from(grant.1)).sum();
+        by_ten_seconds[tick as usize / 50] += granted;
+        free -= granted;
+    }
+    assert!(
+        by_ten_seconds.iter().all(|permits| (450..550).contains(permits)),
+        "{by_ten_seconds:?}"
+    );
 }

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_placement::{
-    Bid, Held, Holdings, Kind, Ledger, Market, Plan, Planner, Supply, room_bytes,
+    Bid, FORECAST_BINS, Held, Holdings, Kind, Ledger, MOVE_PRICE_DEFAULT_VISITS, Market, Plan,
+    Planner, Supply, room_bytes,
 };
-use huddle_wire::policy::{Mark, Outlook};
+use huddle_wire::policy::{Gain, Mark, Outlook};
 use huddle_wire::{CellId, KeyHash, Settings, Time};
 
 const ITEM_BYTES: u64 = 100;
@@ -14,13 +15,17 @@ const QUERY_GAP: Duration = Duration::from_millis(100);
 
 pub struct Toy {
     pub settings: Settings,
-    /// If set, replaces the threshold that the market has learned.
-    pub threshold: Option<f32>,
+    pub move_price: f32,
+    /// If set, every item is told to expect this many more reads, whatever the market has learned.
+    pub forecast: Option<f32>,
     /// Whether new sets are steered away from the busier cells.
-    pub minds_heat: bool,
+    pub avoids_congestion: bool,
+    /// The items a second that keep a cell's CPU fully busy.
+    pub cell_capacity: f32,
     pub outlook: Arc<Outlook>,
     pub moves: usize,
     now: Time,
+    returned_permits: u64,
     items: Vec<(Held, CellId)>,
     planner: Planner,
     ledgers: Vec<Ledger>,
@@ -41,8 +46,11 @@ impl Toy {
         };
         let ledger = |cell| Ledger::new(CellId(cell), &settings, Time::ZERO);
         Self {
-            threshold: None,
-            minds_heat: true,
+            move_price: MOVE_PRICE_DEFAULT_VISITS,
+            forecast: None,
+            avoids_congestion: true,
+            cell_capacity: f32::INFINITY,
+            returned_permits: 0,
             outlook: Arc::default(),
             moves: 0,
             now: Time::ZERO,
@@ -115,24 +123,36 @@ impl Toy {
         let mut demands = Vec::new();
         for (cell, ledger) in (0..).map(CellId).zip(&mut self.ledgers) {
             ledger.set_settings(&self.settings);
-            demands.push(ledger.demand(self.now, &View(&self.items, cell, &self.settings)));
+            let demand = ledger.demand(self.now, &View(&self.items, cell, &self.settings));
+            ledger.set_utilization(demand.reads_per_second / self.cell_capacity);
+            self.market.record(&demand);
+            demands.push(demand);
         }
         let bid = |(cell, demand)| Bid { cell, open: true, demand, permits_needed: 0, fresh: true };
         let bids: Vec<_> = (0..).map(CellId).zip(&demands).map(bid).collect();
-        let supply = Supply { free_permits: self.settings.move_budget, settings: &self.settings };
+        let supply = Supply {
+            free_permits: self.settings.move_budget,
+            returned_permits: self.returned_permits,
+            move_price: self.move_price,
+            settings: &self.settings,
+        };
         let mut round = self.market.round(self.now, supply, &bids);
-        if !self.minds_heat {
-            round.outlook.cells.iter_mut().for_each(|cell| cell.heat = 0);
+        if !self.avoids_congestion {
+            round.outlook.cells.iter_mut().for_each(|cell| cell.congestion = 0);
         }
-        let threshold = self.threshold.or(round.outlook.threshold);
-        self.outlook = Arc::new(Outlook { threshold, ..round.outlook });
+        if let Some(reads) = self.forecast {
+            round.outlook.forecast = vec![Gain::of(reads); FORECAST_BINS];
+        }
+        self.outlook = Arc::new(round.outlook);
         self.planner.set_outlook(self.outlook.clone());
         self.ledgers.iter_mut().for_each(|ledger| ledger.set_outlook(self.outlook.clone()));
         for (cell, permits) in round.grants {
             let view = View(&self.items, cell, &self.settings);
             let plans = self.ledgers[usize::from(cell.0)].plan(self.now, permits, &view);
             assert!(plans.iter().map(|plan| plan.items.len()).sum::<usize>() <= permits as usize);
+            let moves = self.moves;
             plans.into_iter().for_each(|plan| self.carry_out(cell, plan));
+            self.returned_permits += u64::from(permits) - (self.moves - moves) as u64;
         }
     }
 

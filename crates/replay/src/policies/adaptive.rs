@@ -108,6 +108,7 @@ impl Adaptive {
         if prompted || now - leader.reported_at >= REPORT_INTERVAL {
             let holdings = cluster.holdings(cell);
             leader.demand = leader.ledger.demand(now, &holdings);
+            self.market.record(&leader.demand);
             (leader.reported_at, leader.fresh) = (now, true);
             leader.ledger.set_outlook(self.outlook.clone());
         }
@@ -122,7 +123,12 @@ impl Adaptive {
             fresh: leader.fresh,
         });
         let bids: Vec<_> = bids.collect();
-        let supply = Supply { free_permits: cluster.budget.free(now), settings: &cluster.settings };
+        let supply = Supply {
+            free_permits: cluster.budget.free(now),
+            returned_permits: cluster.budget.returned,
+            move_price: cluster.move_price,
+            settings: &cluster.settings,
+        };
         let round = self.market.round(now, supply, &bids);
         self.outlook = Arc::new(round.outlook);
         self.leaders.iter_mut().for_each(|leader| leader.fresh = false);

@@ -55,7 +55,7 @@ fn sets_that_sleep_stay_gathered() {
 
 #[test]
 fn a_set_larger_than_the_slack_makes_room() {
-    run("giant", "").touches_at_most(2.0);
+    run("giant", "--read-limit off").touches_at_most(2.0);
 }
 
 #[test]

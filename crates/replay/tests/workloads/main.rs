@@ -11,7 +11,8 @@ use clap::{CommandFactory, FromArgMatches};
 use huddle_replay::{Config, Outcome, replay};
 use huddle_trace::Trace;
 
-const TENTH: &str = "simulate --servers 39 --rate 30 --move-budget 300 --evidence-bytes 16384";
+const TENTH: &str = "simulate --servers 39 --rate 30 --move-budget 300 --evidence-bytes 16384 \
+                     --copies 0";
 const LIMITED: &str = "--read-limit 200";
 
 struct Run {
@@ -72,7 +73,7 @@ impl Run {
 
     #[track_caller]
     fn keeps_the_read_limit(self) -> Self {
-        let limit = self.config.read_limit.expect("the run has a limit") as f64;
+        let limit = self.config.read_limit.items_per_second().expect("the run has a limit") as f64;
         let holds = self.outcome.busiest_server_reads <= 1.1 * limit;
         self.check(holds, "a server is too busy")
     }

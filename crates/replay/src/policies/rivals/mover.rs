@@ -62,7 +62,7 @@ impl Mover {
         Self {
             usage: vec![Usage::default(); cluster.item_count()],
             cells: vec![Cell::default(); cluster.cell_ids().len()],
-            limit: cluster.settings.read_limit.map_or(f32::INFINITY, |limit| 3.0 * limit as f32),
+            limit: cluster.cell_read_limit,
             seconds: 0.0,
             wishes: Vec::new(),
             hand: KeyHash(0),

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use huddle_placement::{PRICE_VISITS, room_bytes};
+use huddle_placement::room_bytes;
 use huddle_trace::Item;
 use huddle_wire::policy::Reason;
 use huddle_wire::{CellId, Time};
@@ -57,7 +57,8 @@ impl Periodic {
         let gains = gains(&tested, &before, &after, bounds.cells);
         let pays = |&item: &usize| {
             let (gain, squares) = gains[item];
-            gain * HORIZON_SECONDS / half_seconds >= PRICE_VISITS && gain >= SIGMAS * squares.sqrt()
+            gain * HORIZON_SECONDS / half_seconds >= cluster.move_price
+                && gain >= SIGMAS * squares.sqrt()
         };
         let mut moved: Vec<_> = (0..after.len()).filter(pays).collect();
         moved.sort_by(|&a, &b| gains[a].0.total_cmp(&gains[b].0));

@@ -2,7 +2,6 @@
 //!
 //! Every item has its own counters, so memory is no limit. It never learns whether its bets pay.
 
-use huddle_placement::PRICE_VISITS;
 use huddle_trace::Item;
 use huddle_wire::{CellId, Time};
 
@@ -14,11 +13,12 @@ const LEAK: f32 = 0.1;
 
 pub struct SkiRental {
     rents: Vec<[(CellId, f32); 4]>,
+    price: f32,
 }
 
 impl SkiRental {
     pub fn new(cluster: &Cluster) -> Self {
-        Self { rents: vec![Default::default(); cluster.item_count()] }
+        Self { rents: vec![Default::default(); cluster.item_count()], price: cluster.move_price }
     }
 }
 
@@ -39,7 +39,7 @@ impl Rule for SkiRental {
                 let is_scattered = !shape.clear_cells().contains(&read.cell);
                 pay(rents, anchor, if is_scattered { cost } else { shape.gain(read, anchor) });
             }
-            let due = rents.iter().filter(|slot| slot.1 >= PRICE_VISITS && mover.is_open(slot.0));
+            let due = rents.iter().filter(|slot| slot.1 >= self.price && mover.is_open(slot.0));
             if let Some(&(target, _)) = due.max_by(|a, b| a.1.total_cmp(&b.1)) {
                 mover.wish(read.item, target);
             }

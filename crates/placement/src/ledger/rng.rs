@@ -5,9 +5,9 @@ use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 
 #[derive(Debug)]
-pub(super) struct Luck(SmallRng);
+pub(super) struct Rng(SmallRng);
 
-impl Luck {
+impl Rng {
     pub fn new(cell: CellId) -> Self {
         Self(SmallRng::seed_from_u64(cell.0.into()))
     }

@@ -12,7 +12,7 @@ const GENERATION_MIN: Duration = Duration::from_secs(60);
 const GENERATION_MAX: Duration = Duration::from_secs(300);
 
 #[derive(Debug)]
-pub(super) struct Warmth {
+pub(super) struct RecencyFilter {
     /// The current generation and the one before, word by word.
     words: Vec<[u32; 2]>,
     bits_set: usize,
@@ -20,7 +20,7 @@ pub(super) struct Warmth {
     began_before: Time,
 }
 
-impl Warmth {
+impl RecencyFilter {
     pub fn new(bytes: usize, now: Time) -> Self {
         Self { words: vec![[0; 2]; (bytes / 8).max(1)], bits_set: 0, began: now, began_before: now }
     }

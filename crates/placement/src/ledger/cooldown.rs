@@ -10,14 +10,14 @@ use std::time::Duration;
 use huddle_wire::{KeyHash, Time};
 
 #[derive(Debug, Default)]
-pub(super) struct Rests {
+pub(super) struct Cooldowns {
     until: BTreeMap<KeyHash, Time>,
 }
 
-impl Rests {
+impl Cooldowns {
     /// A first move may have followed a poor guess at the anchor, so it can be put right at once.
-    pub fn begin(&mut self, now: Time, hash: KeyHash, strikes: u8) {
-        let seconds = match strikes {
+    pub fn begin(&mut self, now: Time, hash: KeyHash, recent_moves: u8) {
+        let seconds = match recent_moves {
             0 | 1 => return,
             2 => 1,
             _ => 3,

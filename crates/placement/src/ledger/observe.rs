@@ -1,0 +1,105 @@
+//! Takes in the evidence of one visit. This runs for every read, so it never asks the store and
+//! never allocates.
+
+use huddle_wire::policy::Summary;
+use huddle_wire::{KeyHash, Time};
+
+use super::entry::Stage;
+use super::visit::{self, Visit};
+use super::{Ledger, gather, millis, survival};
+use crate::forecast::QueryKind;
+
+/// While space here has a price, the odds that a visit nominates the cell where space is cheapest
+/// rather than one of its own cells. Guessed.
+const NOMINATE_CHEAPEST_ODDS: f32 = 0.25;
+/// An item that was read lately is this many times as likely to be given an entry. Guessed.
+const RECENT_ITEM_ADMISSION_FACTOR: f32 = 4.0;
+
+impl Ledger {
+    /// Records one query's visit, with those of its items that this cell owned and served.
+    pub fn observe(&mut self, now: Time, summary: &Summary, items: &[KeyHash]) {
+        if !self.is_adaptive || items.is_empty() {
+            return;
+        }
+        self.count_visit(summary, items);
+        let [random, nominee_draw, cheapest_draw, admission_draw] = self.rng.draw_four();
+        let is_at_anchor = summary.anchor == Some(self.me);
+        let cheapest = self.cheapest.filter(|_| cheapest_draw < NOMINATE_CHEAPEST_ODDS);
+        let visit = Visit {
+            millis: millis(now),
+            cost: 1.0 / items.len() as f32,
+            anchor: summary.anchor.filter(|_| !is_at_anchor),
+            is_at_anchor,
+            kind: QueryKind::of(summary),
+            needs_longer_streak: visit::needs_longer_streak(summary, &self.outlook),
+            nominee: cheapest.or_else(|| visit::draw_cell(summary, self.me, nominee_draw)),
+            random,
+            space_price: visit::space_price(&self.outlook, self.me),
+            rent_max: self.threshold.rent_max,
+            summary,
+            outlook: &self.outlook,
+        };
+        // An item at its anchor needs no entry, unless other items are waiting for its space.
+        let is_settled = is_at_anchor && visit.space_price == 0.0;
+        let admission_odds = if is_settled { 0.0 } else { self.table.admission_odds() };
+        let items_away = summary.items.saturating_sub(summary.items_at_anchor());
+        let watch_odds = knob!("K_PERSET", survival::ITEMS_PER_SET) / f32::from(items_away.max(1));
+
+        for &hash in items {
+            let factor = if self.recency.touch(hash) { RECENT_ITEM_ADMISSION_FACTOR } else { 1.0 };
+            self.survival.read(hash, &visit);
+            self.holdout.read(hash, &visit);
+            let index = match self.table.find(hash) {
+                Some(index) => index,
+                None if admission_draw < factor * admission_odds => {
+                    self.table.insert(hash, visit.millis)
+                }
+                None => continue,
+            };
+            let is_due = self.table.is_due(index);
+            let entry = self.table.at(index);
+            entry.read(&visit);
+            if entry.stage == Stage::Leaving {
+                continue;
+            }
+            if sampling_draw(hash) < watch_odds
+                && let Some(counter) = entry.anchored_counter()
+                && entry.has_enough_rent(counter, &self.threshold)
+            {
+                self.survival.watch(
+                    hash,
+                    counter.cell,
+                    visit.kind,
+                    counter.reads,
+                    entry.rate,
+                    counter.gain_per_read() / visit.cost,
+                );
+            }
+            if !is_due {
+                self.holdout.consider(hash, entry, self.threshold, visit.millis);
+                if gather::may_move(entry, &self.threshold, &self.outlook.forecast) {
+                    self.table.set_due(index, true);
+                    self.has_bids = true;
+                }
+            }
+        }
+    }
+
+    /// Counts the visit as load, and toward what placement has saved.
+    #[inline]
+    fn count_visit(&mut self, summary: &Summary, items: &[KeyHash]) {
+        self.load.visited(items.len());
+        self.shedding.visit(summary, items);
+        // Each cell of the query counts an equal share, so that the shares add up to the whole.
+        self.traffic.visits += 1;
+        self.traffic.visits_if_hashed +=
+            summary.cells_if_hashed / f32::from(summary.cell_count.max(1));
+    }
+}
+
+/// A number below one that is fixed for the item, so that the same items of a set are sampled at
+/// every read. The bits used don't choose its home, its anchor or its place in the sample.
+#[inline]
+fn sampling_draw(hash: KeyHash) -> f32 {
+    f32::from(hash.0 as u16 & 0xfff) / 4096.0
+}

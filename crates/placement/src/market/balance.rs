@@ -1,0 +1,104 @@
+//! Sets each cell's load limit, and says how busy it is against that.
+//!
+//! The automatic limit is a share of the CPU of the cell's servers. It is a little above the mean of
+//! all cells, so that no one cell sets the cluster's peak. But it is never below what a server
+//! carries with ease, so that a cluster with time to spare splits no sets.
+
+use huddle_wire::policy::{CellOutlook, LoadReport};
+use huddle_wire::{ReadLimit, Settings};
+
+use super::Bid;
+use crate::SERVERS_PER_CELL;
+
+/// The automatic limit is at least this utilization. Guessed: queues are still short there.
+const COMFORTABLE_UTILIZATION: f32 = 0.6;
+/// Above that, it is this many times the mean. Measured: `journal/balance.md`.
+const BUSY_TIMES_MEAN: f32 = 1.25;
+/// A cell's own load and utilization show its capacity only if it is doing something. So the
+/// cluster's capacity counts too, as much as this utilization of its own would. Guessed.
+const PRIOR_UTILIZATION: f32 = 0.1;
+/// The mean load is averaged over about this long. Guessed.
+const MEAN_SECONDS: f32 = 5.0;
+/// A new set's own load isn't known yet, so it is steered toward cells that are below both of
+/// these. Measured: `journal/read-limit.md`.
+const QUIET_PART_OF_LIMIT: f32 = 0.7;
+const QUIET_TIMES_MEAN: f32 = 1.5;
+/// A cell's congestion rises by one for each such part of the quiet load that it is above it.
+const CONGESTION_STEP: f32 = 0.25;
+/// It changes only once it is wrong by this much, since each change may give a scattered set a new
+/// anchor, toward which its rent starts again. Measured: `journal/balance.md`.
+const CONGESTION_HYSTERESIS_STEPS: f32 = 1.0;
+
+#[derive(Debug, Default)]
+pub(super) struct Balance {
+    mean_load: f32,
+    /// By cell.
+    congestion: Vec<u8>,
+}
+
+/// A report from the network, with anything absurd taken as zero.
+fn load_of(bid: &Bid<'_>) -> LoadReport {
+    let sane = |value: f32| if (0.0..1e12).contains(&value) { value } else { 0.0 };
+    let LoadReport { expected, average, recent, utilization, .. } = bid.demand.load;
+    LoadReport {
+        expected: sane(expected),
+        average: sane(average),
+        recent: sane(recent),
+        utilization: sane(utilization).min(1.0),
+        ..bid.demand.load
+    }
+}
+
+impl Balance {
+    /// Writes each cell's limit, load and congestion into the outlook.
+    pub fn describe(
+        &mut self,
+        seconds: f32,
+        settings: &Settings,
+        bids: &[Bid<'_>],
+        cells: &mut [CellOutlook],
+    ) {
+        let open = bids.iter().filter(|bid| bid.open).map(load_of);
+        let count = open.clone().count().max(1) as f32;
+        let mean = |of: fn(LoadReport) -> f32| open.clone().map(of).sum::<f32>() / count;
+        // It follows a rise at once: a limit that lagged would shed load from every cell.
+        let latest = mean(|load| load.recent);
+        self.mean_load =
+            latest.max(self.mean_load + (latest - self.mean_load) * seconds / MEAN_SECONDS);
+        let utilization_limit =
+            (BUSY_TIMES_MEAN * mean(|load| load.utilization)).max(COMFORTABLE_UTILIZATION);
+        // The load at full utilization, by least squares, so that the busiest cells count most.
+        let usual_capacity =
+            mean(|load| load.recent * load.utilization) / mean(|load| load.utilization.powi(2));
+        let quiet_by_mean = QUIET_TIMES_MEAN * mean(|load| load.average);
+
+        self.congestion.resize(cells.len(), 0);
+        for bid in bids {
+            let load = load_of(bid);
+            let capacity = (load.recent + PRIOR_UTILIZATION * usual_capacity)
+                / (load.utilization + PRIOR_UTILIZATION);
+            let limit = match settings.read_limit {
+                ReadLimit::Auto => utilization_limit * capacity,
+                ReadLimit::Off => f32::INFINITY,
+                ReadLimit::ItemsPerSecond(limit) => SERVERS_PER_CELL * limit as f32,
+                ReadLimit::PercentOfMean(percent) => f32::from(percent) / 100.0 * self.mean_load,
+            };
+            let limit = if limit > 0.0 { limit } else { f32::INFINITY };
+            let quiet = (QUIET_PART_OF_LIMIT * limit).min(quiet_by_mean);
+            let cell = &mut cells[usize::from(bid.cell.0)];
+            cell.load_limit = if limit.is_finite() { limit } else { 0.0 };
+            cell.invites_bursts = load.invites_bursts;
+            cell.load_percent = (100.0 * load.expected / limit) as u8;
+            let (steps, before) = (
+                (load.average / quiet - 1.0) / CONGESTION_STEP,
+                &mut self.congestion[usize::from(bid.cell.0)],
+            );
+            if (steps + 0.5 - f32::from(*before)).abs()
+                > 0.5 + knob!("K_HYST", CONGESTION_HYSTERESIS_STEPS)
+            {
+                *before = steps.ceil() as u8;
+            }
+            cell.congestion = *before;
+        }
+    }
+}

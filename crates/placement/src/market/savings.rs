@@ -1,0 +1,55 @@
+//! Keeps moves from costing more than they save, whatever the traffic and the forecast.
+//!
+//! An account is credited with the visits that queries have saved against hashing, and debited with
+//! the price of each permit. Ledgers get permits to gather only while it is in credit. It starts
+//! with an allowance, and also earns a small part of what hashing would cost, so that gathering can
+//! start and can resume. Summed over any run, therefore:
+//!
+//! ```text
+//! visits + price x moves  <=  (1 + EXPLORATION_SHARE) x visits with hashing + ALLOWANCE_VISITS
+//! ```
+//!
+//! This is the rule of *conservative bandits* (Wu, Shariff, Lattimore and Szepesvári, 2016).
+//! Evictions are debited too, but never wait: they keep cells within their capacity and load.
+
+use huddle_wire::policy::Traffic;
+
+/// What may be spent before anything is saved. Guessed: about a second of one core.
+pub const ALLOWANCE_VISITS: f32 = 50_000.0;
+/// The part of hashing's visits that may be spent on moves that save nothing. Guessed.
+pub const EXPLORATION_SHARE: f32 = 0.02;
+
+#[derive(Debug)]
+pub(super) struct Savings {
+    balance_visits: f64,
+}
+
+impl Default for Savings {
+    fn default() -> Self {
+        Self { balance_visits: ALLOWANCE_VISITS.into() }
+    }
+}
+
+impl Savings {
+    pub fn credit(&mut self, traffic: Traffic) {
+        let earned = (1.0 + knob!("K_EPS", EXPLORATION_SHARE)) * traffic.visits_if_hashed
+            - traffic.visits as f32;
+        if earned.is_finite() {
+            self.balance_visits += f64::from(earned);
+        }
+    }
+
+    /// Debits permits that were granted. Those that came back unused are a negative number.
+    pub fn debit(&mut self, permits: f64, price_visits: f32) {
+        self.balance_visits -= permits * f64::from(price_visits);
+    }
+
+    /// How many permits the account can pay for. It holds no more than the price of one minute's
+    /// budget, so old savings don't pay for a long run of losses, and no more debt than that.
+    pub fn affordable_permits(&mut self, price_visits: f32, move_budget: u64) -> u64 {
+        let price = f64::from(price_visits);
+        let most = (price * move_budget as f64).max(ALLOWANCE_VISITS.into());
+        self.balance_visits = self.balance_visits.clamp(-most, most);
+        (self.balance_visits / price) as u64
+    }
+}
