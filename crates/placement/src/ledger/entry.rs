@@ -208,7 +208,7 @@ impl Entry {
     pub fn expected_gain(&self, counter: &RentCounter, forecast: &[Gain]) -> f32 {
         let gap_millis = self.rate.gap_millis();
         let reads = forecast::reads_to_come(forecast, self.kind, gap_millis, counter.reads);
-        let reads = if self.is_anchored(counter) { reads } else { reads * knob!("K_KEPT", 0.7) };
+        let reads = if self.is_anchored(counter) { reads } else { reads * knob!("K_KEPT", 1.0) };
         let per_read = if self.is_anchored(counter) && self.kind.0 & 1 == 0 {
             counter.gain_per_agreeing_read()
         } else {

@@ -19,7 +19,7 @@ use crate::{Holdings, forecast};
 /// Bids are low by this many standard errors of the item's rate. The highest of thousands of noisy
 /// estimates is mostly noise, and a few more reads cost far less than a scarce permit spent on the
 /// wrong item. It only ranks moves, and stops none. Measured: `journal/remaining-gain.md`.
-const BID_SIGMAS: f32 = 3.0;
+const BID_SIGMAS: f32 = 2.0;
 /// While permits are short, this many items wait for them, or a sixteenth of the cell's share of
 /// the budget if that is more. The others bid again at their next read. Guessed.
 const WAITING_MIN: usize = 32;

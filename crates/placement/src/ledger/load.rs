@@ -39,8 +39,8 @@ const RECENT_MOVE_MARGIN: f32 = 0.03;
 /// A limit that is a multiple of the mean is about fairness, not about what a server can bear. So it
 /// holds on average: a cell may save up this many seconds of its limit, and spend them on a burst
 /// that lasts no longer than the next. Measured: `journal/balance.md`.
-const BURST_CREDIT_SECONDS: f32 = 300.0;
-const BURST_SECONDS_MAX: f32 = 90.0;
+const BURST_CREDIT_SECONDS: f32 = 600.0;
+const BURST_SECONDS_MAX: f32 = 300.0;
 /// A cell invites a burst only with this part of the most credit. Guessed.
 const BURST_CREDIT_MIN: f32 = 0.25;
 /// A cell whose load of the last few seconds is below this part of the limit sheds nothing: what

@@ -15,7 +15,7 @@ const SPEED_UP_FACTOR: f32 = 4.0;
 /// Reads that followers served reach the ledger up to this late. Derived from the ping interval.
 const EVIDENCE_DELAY_MILLIS: u32 = 250;
 /// A silence of up to this many gaps is usual, and lowers no estimate. Guessed.
-const USUAL_SILENCE_GAPS: f32 = 3.0;
+const USUAL_SILENCE_GAPS: f32 = 1.0;
 
 /// Times are milliseconds that wrap, which only spoils an estimate after 49 days of silence.
 #[derive(Clone, Copy, Debug, Default)]
