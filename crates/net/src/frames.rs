@@ -21,12 +21,14 @@ const READ_AHEAD_BYTES_MAX: usize = 512 << 10;
 /// The most pieces handed to one write. A typical reply fits.
 const WRITE_PIECES_MAX: usize = 256;
 
-/// A smaller buffer isn't worth handing on.
-const SPARE_BYTES_MIN: usize = 32 << 10;
+/// Small and large buffers are handed on apart, so that small frames don't hold on to large ones.
+const LARGE_BYTES_MIN: usize = 32 << 10;
 
 thread_local! {
     /// The large buffer that this thread used last. It is still in the cache, unlike a new one.
-    static SPARE: Cell<BytesMut> = Cell::default();
+    static LARGE_SPARE: Cell<BytesMut> = Cell::default();
+    /// The same for small frames, which would otherwise each cost an allocation of 4 KB.
+    static SMALL_SPARE: Cell<BytesMut> = Cell::default();
 }
 
 /// An open connection. Its halves may go to different tasks; it closes when both are dropped.
@@ -147,9 +149,11 @@ impl FrameReader {
         }
         let wanted = missing.unwrap_or(self.usual_bytes + self.usual_bytes / 2);
         let wanted = wanted.min(READ_AHEAD_BYTES_MAX.max(held)) + READ_BYTES_MIN;
-        if held == 0 && wanted >= SPARE_BYTES_MIN {
-            // It is reused only if its frames have all been dropped.
-            self.buffer = SPARE.take();
+        // A spare is reused only if its frames have all been dropped.
+        if held == 0 && wanted >= LARGE_BYTES_MIN {
+            self.buffer = LARGE_SPARE.take();
+        } else if held == 0 && !self.buffer.try_reclaim(wanted) {
+            self.buffer = SMALL_SPARE.take();
         }
         if held >= READ_AHEAD_BYTES_MAX {
             // Doubling would fill the excess with later frames, and this one's values would keep it all.
@@ -162,8 +166,10 @@ impl FrameReader {
 
     fn release_buffer(&mut self) {
         let buffer = std::mem::take(&mut self.buffer);
-        if (SPARE_BYTES_MIN..=READ_AHEAD_BYTES_MAX).contains(&self.usual_bytes) {
-            SPARE.set(buffer);
+        if (LARGE_BYTES_MIN..=READ_AHEAD_BYTES_MAX).contains(&self.usual_bytes) {
+            LARGE_SPARE.set(buffer);
+        } else if buffer.capacity() < LARGE_BYTES_MIN {
+            SMALL_SPARE.set(buffer);
         }
     }
 }

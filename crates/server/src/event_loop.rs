@@ -110,10 +110,14 @@ impl Server {
     }
 
     fn after_input(&mut self) {
+        self.queue_outputs();
+        self.wake.notify_one();
+    }
+
+    fn queue_outputs(&mut self) {
         if let Some(first) = self.node.poll_output() {
             self.publish_and_queue(Some(first));
         }
-        self.wake.notify_one();
     }
 
     fn advance(&mut self, now: Time) {
@@ -180,8 +184,12 @@ impl Answerer for Server {
     }
 
     fn answer(&mut self, connection: ConnectionId, request: Request, _: usize) {
+        let is_read = matches!(request.body, RequestBody::Read(_));
         self.node.handle_request(clock::now(), connection, request);
-        self.after_input();
+        self.queue_outputs();
+        if !is_read || self.node.cell().is_some_and(|cell| cell.have_reads_left_work()) {
+            self.wake.notify_one();
+        }
     }
 
     fn answer_old(&mut self, connection: ConnectionId, request: Request, _: usize) {

@@ -1,10 +1,14 @@
 //! The limit: one round trip on loopback with a query's bytes, and no store behind it.
 //!
-//! A request is two lengths and its keys. The reply is that many bytes from one buffer. Nothing is
-//! looked up, so nothing can be checked.
+//! A request is two lengths and its keys. The reply is that many bytes in one piece, from a random
+//! place in a buffer far larger than the processor's caches, as a store's values would be. Nothing
+//! is looked up, so nothing can be checked.
 
 use std::io::{self, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::sync::LazyLock;
+
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::link::{Link, Reply};
 use crate::Endpoint;
@@ -12,9 +16,15 @@ use crate::work::{Query, Writes};
 
 const LENGTHS_BYTES: usize = 8;
 const REPLY_CHUNK_BYTES: usize = 1 << 20;
+/// Derived: three replicas of the items that `steady` reads.
+const VALUES_BYTES: usize = 512 << 20;
+
+/// Not zeroes, which the kernel would serve from one shared page.
+static VALUES: LazyLock<Vec<u8>> = LazyLock::new(|| vec![1; VALUES_BYTES]);
 
 /// Starts a thread that serves one connection and then ends.
 pub fn listen() -> io::Result<Endpoint> {
+    LazyLock::force(&VALUES);
     let listener = TcpListener::bind("127.0.0.1:0")?;
     let address = listener.local_addr()?.to_string();
     std::thread::spawn(move || serve(listener.accept()?.0));
@@ -23,14 +33,16 @@ pub fn listen() -> io::Result<Endpoint> {
 
 fn serve(stream: TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    let (mut input, filler) = (BufReader::new(&stream), vec![1; REPLY_CHUNK_BYTES]);
+    let (mut input, mut random) = (BufReader::new(&stream), u64::from(stream.local_addr()?.port()));
     loop {
         let mut lengths = [[0; 4]; 2];
         input.read_exact(lengths.as_flattened_mut())?;
         let [request_bytes, mut reply_bytes] = lengths.map(|it| u32::from_le_bytes(it) as usize);
         io::copy(&mut input.by_ref().take(request_bytes as u64), &mut io::sink())?;
         while reply_bytes > 0 {
-            reply_bytes -= (&stream).write(&filler[..reply_bytes.min(filler.len())])?;
+            random = xxh3_64(&random.to_le_bytes());
+            let values = &VALUES[random as usize % (VALUES_BYTES - REPLY_CHUNK_BYTES)..];
+            reply_bytes -= (&stream).write(&values[..reply_bytes.min(REPLY_CHUNK_BYTES)])?;
         }
     }
 }

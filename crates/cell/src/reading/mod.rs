@@ -22,13 +22,26 @@ use crate::Cell;
 use crate::base::Base;
 use crate::copies::Copies;
 use crate::item::Stored;
+use crate::leader::Leader;
 use crate::proposal::Asker;
 use crate::state::{ItemKey, Whereabouts};
+
+/// Derived: well below the reads between two advances that a leader takes for a crowd.
+const READS_PER_ADVANCE_MAX: usize = 8;
 
 impl Cell {
     /// What to fetch first, if answering the read would wait for the disk.
     pub fn missing(&self, read: &Read) -> Option<Fetch> {
         answers::missing(self.base.replica.table(), read)
+    }
+
+    /// Whether the reads since the last [`Cell::advance`] have left it anything that shouldn't wait
+    /// for its next timeout. Most leave nothing, and advancing costs as much as a small read.
+    pub fn have_reads_left_work(&self) -> bool {
+        let has_bids = |leader: &Leader| leader.ledger.wants_permits() || leader.ledger.is_urgent();
+        self.requests >= READS_PER_ADVANCE_MAX
+            || self.base.has_proposed
+            || self.leader.as_ref().is_some_and(has_bids)
     }
 
     pub(crate) fn read(&mut self, now: Time, asker: Asker, read: Read) {
