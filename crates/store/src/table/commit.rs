@@ -15,6 +15,7 @@ use super::format::{
 use super::index::Index;
 use super::inspect::PAGE_HEADER_BYTES;
 use super::packs::Packs;
+use super::pages::read_ahead;
 use crate::context::{Commits, encode_numbers};
 use crate::error::{damaged, require};
 use crate::{DiskError, Head};
@@ -189,7 +190,7 @@ impl<'f> Commit<'f> {
     /// Moves a pack's live values to the one being filled, in their order. Returns its length.
     fn empty_pack(&mut self, pack: u64) -> Result<usize, DiskError> {
         let stored = self.stored_pack(pack)?;
-        read_ahead(stored);
+        read_ahead(stored.as_ptr(), stored.len());
         let frames = Entry::check(xxh3_64(&pack.to_be_bytes()), stored)?.plain()?.0.to_vec();
         let mut offset = 0;
         while offset < frames.len() {
@@ -222,13 +223,4 @@ impl<'f> Commit<'f> {
 pub(super) fn pack_disk_bytes(frames_bytes: usize) -> usize {
     let (bytes, page_bytes) = (PAGE_HEADER_BYTES + frames_bytes + TRAILER_BYTES, 4096);
     if bytes > page_bytes / 2 { bytes.next_multiple_of(page_bytes) } else { bytes }
-}
-
-/// Has the kernel read all of a pack at once, instead of page by page.
-fn read_ahead(stored: &[u8]) {
-    use rustix::mm::{Advice, madvise};
-    let offset = stored.as_ptr().addr() % rustix::param::page_size();
-    let page = stored.as_ptr().wrapping_sub(offset).cast_mut().cast();
-    // SAFETY: this advice changes no memory, wherever it points.
-    _ = unsafe { madvise(page, offset + stored.len(), Advice::WillNeed) };
 }

@@ -11,11 +11,10 @@ use std::time::Duration;
 
 use heed::types::Bytes as Raw;
 use heed::{Database, Env, EnvFlags, EnvOpenOptions, MdbError, WithoutTls};
-use memmap2::{Advice, MmapOptions, MmapRaw};
 
 use super::commit::{Commit, Contents};
 use super::index::Index;
-use super::inspect::{inspect, newest_meta};
+use super::inspect::inspect;
 use super::pages::Pages;
 use super::view::View;
 use crate::DiskError;
@@ -36,8 +35,6 @@ pub(super) struct TableFile {
     tree: Database<Raw, Raw>,
     contents: Contents,
     file: File,
-    /// The views' own map of the file. LMDB doesn't say where its map is.
-    map: Arc<MmapRaw>,
     index: Arc<Index>,
 }
 
@@ -86,11 +83,9 @@ impl TableFile {
             .ok_or_else(|| damaged("the table has no tree"))?;
         transaction.commit()?;
         let file = File::open(path)?;
-        let map = MmapOptions::new().len(map_bytes as usize).map_raw_read_only(&file)?;
-        map.advise(Advice::Random)?;
         let index = Arc::new(Index::new());
         index.advance(environment.info().last_txn_id as u64, &[]);
-        Ok(Self { manifest, environment, tree, contents, file, map: Arc::new(map), index })
+        Ok(Self { manifest, environment, tree, contents, file, index })
     }
 
     pub fn begin(&mut self) -> Result<Commit<'_>, DiskError> {
@@ -99,8 +94,7 @@ impl TableFile {
 
     /// The last commit. Another needs `&mut self`, so none comes between the header and the pin.
     pub fn view(&self) -> Result<View, DiskError> {
-        let pin = self.environment.clone().static_read_txn()?;
-        let pages = Pages::new(self.map.clone(), newest_meta(&self.file)?, pin)?;
+        let pages = Pages::of_last_commit(&self.environment, self.tree, &self.file)?;
         Ok(View { pages: Arc::new(pages), index: self.index.clone() })
     }
 

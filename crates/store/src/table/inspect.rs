@@ -159,6 +159,25 @@ pub(super) fn newest_meta(file: &File) -> Result<Meta, DiskError> {
     Ok(if even.transaction > odd.transaction { even } else { odd })
 }
 
+/// Where in the file the summary's body is.
+pub(super) fn summary_offset(file: &File, meta: &Meta) -> Result<u64, DiskError> {
+    let (name, mut number) = (Space::Summary.name(&[]), meta.pairs.root);
+    let mut page = vec![0; meta.page_bytes];
+    for height in (0..meta.pairs.depth.min(DEPTH_MAX as u64)).rev() {
+        let start = number.saturating_mul(meta.page_bytes as u64);
+        file.read_exact_at(&mut page, start)?;
+        let nodes = nodes(&page, if height == 0 { LEAF_PAGE } else { BRANCH_PAGE }, meta.pairs)?;
+        let node = &nodes[nodes[1..].partition_point(|node| node.key <= name)];
+        if let (0, Value::Inline(stored)) = (height, &node.value)
+            && node.key == name
+        {
+            return Ok(start + (stored.as_ptr().addr() - page.as_ptr().addr()) as u64);
+        }
+        number = node.child;
+    }
+    Err(damaged("the table has no summary"))
+}
+
 fn read_meta(file: &File, offset: u64) -> Result<Meta, DiskError> {
     let mut page = [0; META_BYTES];
     file.read_exact_at(&mut page, offset)?;

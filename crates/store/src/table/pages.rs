@@ -1,20 +1,23 @@
-//! The bytes of one commit of the table's file, through a read-only memory map.
+//! The bytes of one commit of the table's file, through LMDB's read-only memory map.
 //!
 //! LMDB writes copy-on-write: while a read transaction of some commit is open, it changes none of
 //! that commit's pages. [`Pages`] holds such a transaction, so any thread may read those pages for
 //! as long as it likes. Free pages may change at any time, so no slice may cover one: every
 //! [`Span`] must come from walking this commit's tree, or be known to have stayed in place.
 
+use std::fs::File;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use heed::{RoTxn, WithoutTls};
-use memmap2::{Advice, MmapRaw};
+use heed::types::Bytes as Raw;
+use heed::{Database, Env, RoTxn, WithoutTls};
+use rustix::mm::{Advice, madvise};
 
-use super::inspect::Meta;
+use super::format::Space;
+use super::inspect::{Meta, newest_meta, summary_offset};
 use crate::DiskError;
-use crate::error::require;
+use crate::error::{damaged, require};
 
 /// A range of the file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -36,7 +39,8 @@ impl Span {
 /// One commit. Its pages are not reused while this lives.
 pub(super) struct Pages {
     pub meta: Meta,
-    map: Arc<MmapRaw>,
+    /// The address of the file's first byte.
+    map_start: usize,
     /// Where the commit's last page ends.
     end: u64,
     /// Nobody locks it: the mutex only lets a transaction that is never used be shared.
@@ -56,26 +60,37 @@ impl AsRef<[u8]> for Loan {
 }
 
 impl Pages {
-    pub fn new(
-        map: Arc<MmapRaw>,
-        meta: Meta,
-        pin: RoTxn<'static, WithoutTls>,
+    /// No commit may be under way. LMDB doesn't say where its map starts, so this compares the
+    /// summary's address with its place in the file. A second map would double the page tables.
+    pub fn of_last_commit(
+        environment: &Env<WithoutTls>,
+        tree: Database<Raw, Raw>,
+        file: &File,
     ) -> Result<Self, DiskError> {
+        let (pin, meta) = (environment.clone().static_read_txn()?, newest_meta(file)?);
         let end = meta.last_page.saturating_add(1).saturating_mul(meta.page_bytes as u64);
         let is_pinned = meta.transaction == pin.id() as u64;
-        require(is_pinned && end <= map.len() as u64, "the table's header has changed")?;
-        Ok(Self { meta, map, end, _pin: Mutex::new(pin) })
+        let is_mapped = end <= environment.info().map_size as u64;
+        require(is_pinned && is_mapped, "the table's header has changed")?;
+        let summary = tree.get(&pin, &Space::Summary.name(&[]))?;
+        let summary = summary.ok_or_else(|| damaged("the table has no summary"))?;
+        let offset = summary_offset(file, &meta)?;
+        let map_start = summary.as_ptr().expose_provenance().wrapping_sub(offset as usize);
+        require(map_start % rustix::param::page_size() == 0, "the table's summary has moved")?;
+        Ok(Self { meta, map_start, end, _pin: Mutex::new(pin) })
     }
 
     /// Reading the result may wait for the disk.
     #[inline]
     pub fn read(&self, span: Span) -> Result<&[u8], DiskError> {
         require(span.start <= span.end && span.end <= self.end, "the table points past its end")?;
-        // SAFETY: the span is inside the map, which `self` keeps. It lies on pages of this commit
-        // (see the module's opening), which LMDB leaves alone while `self` holds the pin.
-        Ok(unsafe {
-            std::slice::from_raw_parts(self.map.as_ptr().add(span.start as usize), span.bytes())
-        })
+        // SAFETY: the span is inside the map, which the pin keeps. It lies on pages of this commit
+        // (see the module's opening), which LMDB leaves alone for as long as the pin lives.
+        Ok(unsafe { std::slice::from_raw_parts(self.address(span.start as usize), span.bytes()) })
+    }
+
+    fn address(&self, offset: usize) -> *mut u8 {
+        std::ptr::with_exposed_provenance_mut(self.map_start.wrapping_add(offset))
     }
 
     /// Shares a span beyond the life of this reference, without copying it.
@@ -94,7 +109,7 @@ impl Pages {
     pub fn cached_pages(&self, span: Span) -> Vec<bool> {
         let (numbers, page_bytes) = (Self::numbers(span), rustix::param::page_size());
         let mut flags = vec![1_u8; numbers.len()];
-        let start = self.map.as_mut_ptr().wrapping_add(numbers.start * page_bytes);
+        let start = self.address(numbers.start * page_bytes);
         // SAFETY: it touches no page of the range, and writes one byte for each into `flags`.
         unsafe { libc::mincore(start.cast(), flags.len() * page_bytes, flags.as_mut_ptr().cast()) };
         flags.into_iter().map(|flags| flags & 1 == 1).collect()
@@ -111,7 +126,16 @@ impl Pages {
     /// Has the kernel start to read a span, which may be any part of the file.
     pub fn read_ahead(&self, span: Span) {
         if span.start < span.end && span.end <= self.end {
-            _ = self.map.advise_range(Advice::WillNeed, span.start as usize, span.bytes());
+            read_ahead(self.address(span.start as usize), span.bytes());
         }
     }
+}
+
+/// Has the kernel start to read the pages under some mapped bytes.
+pub(super) fn read_ahead(start: *const u8, bytes: usize) {
+    let offset = start.addr() % rustix::param::page_size();
+    // SAFETY: this advice changes no memory, wherever it points.
+    _ = unsafe {
+        madvise(start.wrapping_sub(offset).cast_mut().cast(), offset + bytes, Advice::WillNeed)
+    };
 }
