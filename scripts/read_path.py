@@ -118,7 +118,7 @@ class System:
                 marks.append(counters(self.cluster))
 
         self.cluster.thaw()
-        timing = ["--warmup", 2, "--seconds", options.seconds, *(["--rate", options.rate] if options.rate else [])]
+        timing = ["--warmup", 1, "--seconds", options.seconds, *(["--rate", options.rate] if options.rate else [])]
         with small_caches(self.cluster, options.cache_share) as samples:
             run = self.bench("--load", "none", *timing, on_line=on_line)
         held = sum(server["bytes"] for server in self.cluster.status()["servers"])

@@ -28,6 +28,8 @@ const SHARED_FRAME_BYTES_MAX: usize = PACK_BYTES_MAX / 4;
 /// Derived: a pack that is cleaned is a quarter holes or so at least, so cleaning keeps up.
 const CLEANING_BYTES_MIN: usize = 1 << 20;
 
+pub(super) type HashedKeys = Vec<(u64, Box<[u8]>)>;
+
 /// What a file holds in all.
 #[derive(Default)]
 pub(super) struct Contents {
@@ -44,8 +46,8 @@ pub(super) struct Commit<'f> {
     filling: Option<(u64, Vec<u8>)>,
     hole_bytes: usize,
     index: &'f Index,
-    /// The hashes of the keys whose frames in packs are no longer theirs.
-    outdated: Vec<u64>,
+    /// The keys whose frames in packs are no longer theirs.
+    outdated: HashedKeys,
 }
 
 impl<'f> Commit<'f> {
@@ -77,8 +79,8 @@ impl<'f> Commit<'f> {
         self.replace(key, Some(value), true)
     }
 
-    /// Returns once the changes are durable.
-    pub fn finish(mut self, commits: Commits) -> Result<(), DiskError> {
+    /// Returns once the changes are durable, with the keys that the index has had to drop.
+    pub fn finish(mut self, commits: Commits) -> Result<HashedKeys, DiskError> {
         self.clean()?;
         self.store_filling()?;
         self.delete_empty_packs()?;
@@ -87,8 +89,8 @@ impl<'f> Commit<'f> {
             encode_numbers(&[commits.log, commits.table, transaction, self.contents.digest]);
         self.store(Space::Summary, &[], Kind::Plain, &summary)?;
         self.transaction.commit()?;
-        self.index.advance(transaction, &self.outdated);
-        Ok(())
+        self.index.advance(transaction, &mut self.outdated);
+        Ok(self.outdated)
     }
 
     fn replace(&mut self, key: &[u8], value: Option<&[u8]>, packs: bool) -> Result<(), DiskError> {
@@ -100,7 +102,7 @@ impl<'f> Commit<'f> {
                 let frame_bytes = Frame::bytes(key.len(), old.head.value_bytes);
                 self.contents.packs.note_frame_dropped(old.pack, frame_bytes)?;
                 self.hole_bytes += frame_bytes;
-                self.outdated.push(key_hash);
+                self.outdated.push((key_hash, key.into()));
             }
         }
         let checksum = match value {

@@ -83,8 +83,7 @@ impl TableFile {
             .ok_or_else(|| damaged("the table has no tree"))?;
         transaction.commit()?;
         let file = File::open(path)?;
-        let index = Arc::new(Index::new());
-        index.advance(environment.info().last_txn_id as u64, &[]);
+        let index = Arc::new(Index::new(environment.info().last_txn_id as u64));
         Ok(Self { manifest, environment, tree, contents, file, index })
     }
 

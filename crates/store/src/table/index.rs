@@ -68,10 +68,11 @@ impl Places {
 }
 
 impl Index {
-    pub fn new() -> Self {
+    /// An empty index of this commit.
+    pub fn new(commit: u64) -> Self {
         let in_packs = std::array::from_fn(|_| FxHashMap::default());
-        let places = Places { commit: NO_COMMIT, in_packs, in_leaves: FxHashMap::default() };
-        Self { commit: NO_COMMIT.into(), places: RwLock::new(places) }
+        let places = Places { commit, in_packs, in_leaves: FxHashMap::default() };
+        Self { commit: commit.into(), places: RwLock::new(places) }
     }
 
     /// The places, if they are those of this commit. Don't touch the file while holding them.
@@ -94,12 +95,11 @@ impl Index {
     }
 
     /// Moves on to `commit`. `changed` has the hash of each key changed or moved since the last.
-    pub fn advance(&self, commit: u64, changed: &[u64]) {
+    /// Only those that the index knew are left in it.
+    pub fn advance<Key>(&self, commit: u64, changed: &mut Vec<(u64, Key)>) {
         self.commit.store(NO_COMMIT, Ordering::Relaxed);
         let Ok(mut places) = self.places.write() else { return };
-        for key_hash in changed {
-            places.in_packs[*key_hash as usize % SHARDS].remove(key_hash);
-        }
+        changed.retain(|(hash, _)| places.in_packs[*hash as usize % SHARDS].remove(hash).is_some());
         places.in_leaves.clear();
         places.commit = commit;
         drop(places);
@@ -118,10 +118,9 @@ mod tests {
 
     #[test]
     fn a_commit_keeps_only_the_packed_values_that_it_left_alone() {
-        let (index, found) = (Index::new(), [place(1, true), place(2, true), place(3, false)]);
-        index.advance(7, &[]);
+        let (index, found) = (Index::new(7), [place(1, true), place(2, true), place(3, false)]);
         index.insert(7, &found);
-        index.advance(8, &[found[1].0]);
+        index.advance(8, &mut vec![(found[1].0, ())]);
         index.insert(7, &found);
 
         assert!(index.of_commit(7).is_none());
@@ -131,8 +130,7 @@ mod tests {
 
     #[test]
     fn a_scan_of_a_huge_table_leaves_the_index_within_its_bounds() {
-        let index = Index::new();
-        index.advance(1, &[]);
+        let index = Index::new(1);
         (0..3_000_000).for_each(|number| index.insert(1, &[place(number, number % 8 != 0)]));
 
         let places = index.of_commit(1).unwrap();

@@ -18,6 +18,9 @@ use crate::context::{Commits, Context};
 use crate::manifest::Manifest;
 use crate::{DiskError, Ticket};
 
+/// Readers wait while the index takes these in. Guessed: about as long as a query.
+const INDEXED_AT_ONCE: usize = 256;
+
 pub(super) enum Job {
     /// The layers since the last checkpoint, oldest first.
     Checkpoint(Ticket, Vec<Arc<Layer>>),
@@ -127,7 +130,17 @@ impl Writer {
         let changes = layers.iter().flat_map(|layer| layer.changes_from(&[]));
         let mut others = changes.filter(|(key, _)| !packed.contains(key));
         others.try_for_each(|(key, value)| commit.change(key, value))?;
-        commit.finish(commits)
+        let dropped = commit.finish(commits)?;
+        // Their leaves are in the cache now, and may not be when they are next read.
+        let after = self.file.view()?;
+        for keys in dropped.chunks(INDEXED_AT_ONCE) {
+            let mut places = Vec::new();
+            for (key_hash, key) in keys {
+                places.extend(after.locate(key, *key_hash)?.map(|place| (*key_hash, place)));
+            }
+            after.remember(&places);
+        }
+        Ok(())
     }
 
     fn replacement_with(
