@@ -21,8 +21,8 @@ const PERMITS_IDLE_MAX: Duration = Duration::from_millis(1500);
 #[derive(Debug)]
 pub(super) struct Upkeep {
     pub report: Option<Report>,
-    /// Since when the cell has held free permits and begun no move. More grants don't reset it, or
-    /// a cell that asked for permits which it can't spend would hoard the whole budget.
+    /// Since when the cell has held free permits and spent none. Grants and offers don't reset it,
+    /// or a cell that asked for permits which it can't spend would hoard the whole budget.
     pub permits_idle_since: Option<Time>,
     pub is_proposing: bool,
     report_at: Time,

@@ -111,7 +111,6 @@ impl Leader {
             } else {
                 self.offers.make(now, base, offer);
             }
-            self.upkeep.permits_idle_since = None;
             begun += 1;
         }
         begun
@@ -151,6 +150,9 @@ impl Leader {
         for hash in released.iter().map(|(key, _)| KeyHash::of(key)) {
             self.ledger.departed(hash);
             stayed.retain(|&other| other != hash);
+        }
+        if !released.is_empty() {
+            self.upkeep.permits_idle_since = None;
         }
         self.stayed(now, offer.route, &stayed);
         match (&offer.shipment, offer.route.reason) {
