@@ -67,9 +67,11 @@ impl Base {
 
     /// `shares_write` says that a client's write is about to be synced.
     pub fn end_round_if_due(&mut self, now: Time, shares_write: bool) {
-        let mut round = std::mem::take(&mut self.round);
-        round.end_if_due(now, shares_write, |steps| self.propose(steps, Purpose::Moves).is_ok());
-        self.round = round;
+        if shares_write || now >= self.round.poll_timeout() {
+            let mut round = std::mem::take(&mut self.round);
+            round.end_if_due(now, shares_write, |it| self.propose(it, Purpose::Moves).is_ok());
+            self.round = round;
+        }
     }
 
     /// The pace of the steps that finish a move from `source`. A drain waits for them.

@@ -6,8 +6,9 @@
 //! ends at the first of these:
 //!
 //! - the visits that its waiting has cost add up to the price of a round;
-//! - its most impatient step has waited as long as its [`Pace`] allows;
+//! - the log has lately been quiet, so that waiting would find no company (a token bucket);
 //! - a client's write is about to be synced, which the round can share;
+//! - its most impatient step has waited as long as its [`Pace`] allows;
 //! - it is large enough to delay reads while it is applied.
 //!
 //! Nothing here is durable. A leader that is replaced drops its round, and other cells repeat
@@ -20,12 +21,18 @@ use huddle_wire::policy::Reason;
 
 use crate::state::{Command, Step};
 
-/// What a round costs, with the frames and the feed that follow it. Measured (journal/cheap-moves.md).
-const PRICE_VISITS: f32 = 64.0;
-/// Steps that queries pay for end a round at most this often, unless they pay its price. Measured.
+/// What a round costs, with the frames and the feed that follow it. Measured
+/// (journal/cheap-moves.md), as are the next three.
+const PRICE_VISITS: f32 = 32.0;
+/// A busy log takes a round at most this often, unless it pays its price or shares a write.
 const INTERVAL: Duration = Duration::from_millis(200);
-/// Sharing a write saves the syncs but not the frames, so rounds keep this far apart. Measured.
-const SHARING_INTERVAL: Duration = Duration::from_millis(60);
+/// Sharing a write saves the syncs but not the frames, so such rounds keep this far apart.
+const SHARING_INTERVAL: Duration = Duration::from_millis(50);
+/// Rounds keep this far apart while the log is quiet.
+const QUIET_INTERVAL: Duration = Duration::from_millis(20);
+/// The log is quiet until it is this far ahead of one sync every [`INTERVAL`]. Derived: 50 syncs,
+/// which is about what one set's arrival takes.
+const QUIET_CREDIT: Duration = Duration::from_secs(10);
 /// Ordered steps wait this long for each step that the last round had, so that an operator who
 /// gives one order at a time waits for nobody. Guessed.
 const ORDERED_WAIT_PER_STEP: Duration = Duration::from_millis(20);
@@ -61,9 +68,18 @@ impl Pace {
     }
 }
 
-/// The steps that wait for the next entry.
-#[derive(Debug)]
+/// The steps that wait for the next entry, and when the last entries were made.
+#[derive(Debug, Default)]
 pub(crate) struct Round {
+    open: Open,
+    last_ended_at: Time,
+    last_steps: u32,
+    /// When the syncs so far would have been done, at one every [`INTERVAL`].
+    syncs_earned_at: Time,
+}
+
+#[derive(Debug)]
+struct Open {
     steps: Vec<Step>,
     items: usize,
     bytes: usize,
@@ -72,19 +88,11 @@ pub(crate) struct Round {
     rent_per_second: f32,
     rent_visits: f32,
     rent_at: Time,
-    last_ended_at: Time,
-    last_steps: u32,
     was_refused: bool,
 }
 
-impl Default for Round {
+impl Default for Open {
     fn default() -> Self {
-        Self::after(Time::ZERO, 0)
-    }
-}
-
-impl Round {
-    fn after(last_ended_at: Time, last_steps: u32) -> Self {
         Self {
             steps: Vec::new(),
             items: 0,
@@ -92,30 +100,13 @@ impl Round {
             due: Time::NEVER,
             rent_per_second: 0.0,
             rent_visits: 0.0,
-            rent_at: last_ended_at,
-            last_ended_at,
-            last_steps,
+            rent_at: Time::ZERO,
             was_refused: false,
         }
     }
+}
 
-    pub fn add(&mut self, now: Time, step: Step, pace: Pace) {
-        self.items += step.items();
-        self.bytes += step.rough_bytes();
-        self.steps.push(step);
-        let due = match pace {
-            _ if self.was_refused => self.due,
-            _ if self.is_full() => now,
-            Pace::Now => now,
-            Pace::Ordered => {
-                self.last_ended_at + INTERVAL.min(ORDERED_WAIT_PER_STEP * self.last_steps)
-            }
-            Pace::Paying(rent) => (self.last_ended_at + INTERVAL).min(self.pay_rent(now, rent)),
-            Pace::Tidying => now + TIDYING_WAIT,
-        };
-        self.due = self.due.min(due);
-    }
-
+impl Open {
     /// Adds to what waiting costs, and says when that will have reached the price.
     fn pay_rent(&mut self, now: Time, rent_per_second: f32) -> Time {
         self.rent_visits += self.rent_per_second * (now - self.rent_at).as_secs_f32();
@@ -125,14 +116,34 @@ impl Round {
         let seconds = (PRICE_VISITS - self.rent_visits).max(0.0) / self.rent_per_second;
         now + Duration::try_from_secs_f32(seconds).unwrap_or(INTERVAL).min(INTERVAL)
     }
+}
+
+impl Round {
+    pub fn add(&mut self, now: Time, step: Step, pace: Pace) {
+        self.open.items += step.items();
+        self.open.bytes += step.rough_bytes();
+        self.open.steps.push(step);
+        let is_quiet = self.syncs_earned_at - now < QUIET_CREDIT;
+        let after_last = |wait: Duration| self.last_ended_at + wait.min(INTERVAL);
+        let due = match pace {
+            _ if self.open.was_refused => self.open.due,
+            _ if self.is_full() => now,
+            Pace::Now => now,
+            Pace::Ordered => after_last(ORDERED_WAIT_PER_STEP * self.last_steps),
+            Pace::Paying(_) if is_quiet => after_last(QUIET_INTERVAL),
+            Pace::Paying(rent) => after_last(INTERVAL).min(self.open.pay_rent(now, rent)),
+            Pace::Tidying => now + TIDYING_WAIT,
+        };
+        self.open.due = self.open.due.min(due);
+    }
 
     pub fn is_full(&self) -> bool {
-        self.items >= ITEMS_MAX || self.bytes >= BYTES_MAX
+        self.open.items >= ITEMS_MAX || self.open.bytes >= BYTES_MAX
     }
 
     /// Whether the log has no room for it, so that no new work should begin.
     pub fn was_refused(&self) -> bool {
-        self.was_refused
+        self.open.was_refused
     }
 
     /// Ends the round if it is due, and if `propose` gets it into the log. `shares_write` says that
@@ -144,20 +155,26 @@ impl Round {
         propose: impl FnOnce(&Command) -> bool,
     ) {
         let may_share = shares_write && now >= self.last_ended_at + SHARING_INTERVAL;
-        if self.steps.is_empty() || (now < self.due && !may_share) {
+        let ends = !self.open.steps.is_empty() && (now >= self.open.due || may_share);
+        if shares_write || ends {
+            // The bucket's debt is bounded, so that a busy spell is soon forgotten.
+            let earned_at = self.syncs_earned_at.max(now) + INTERVAL;
+            self.syncs_earned_at = earned_at.min(now + QUIET_CREDIT + 2 * INTERVAL);
+        }
+        if !ends {
             return;
         }
-        let count = self.steps.len() as u32;
-        let command = Command::Round(std::mem::take(&mut self.steps));
+        let count = self.open.steps.len() as u32;
+        let command = Command::Round(std::mem::take(&mut self.open.steps));
         match (propose(&command), command) {
             (false, Command::Round(steps)) => {
-                (self.steps, self.due, self.was_refused) = (steps, now + REFUSED_WAIT, true);
+                self.open = Open { steps, due: now + REFUSED_WAIT, was_refused: true, ..self.open };
             }
-            _ => *self = Self::after(now, count),
+            _ => (self.open, self.last_ended_at, self.last_steps) = (Open::default(), now, count),
         }
     }
 
     pub fn poll_timeout(&self) -> Time {
-        self.due
+        self.open.due
     }
 }
