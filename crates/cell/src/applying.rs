@@ -75,7 +75,7 @@ impl Cell {
             && let Some(entry) = self.base.replica.next_to_apply(now, limit_index)
         {
             let Base { state, replica, .. } = &mut self.base;
-            let applied = Command::decode(&entry.command).map_or(Applied::Done, |command| {
+            let applied = self.pending.take_command(&entry).map_or(Applied::Done, |command| {
                 items += command.items_moved();
                 state.apply(replica.table_mut(), entry.index, command, &mut arrived)
             });

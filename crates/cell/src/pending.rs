@@ -9,7 +9,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use huddle_replica::Replica;
+use huddle_replica::{Position, Replica};
+use huddle_store::LogEntry;
 use huddle_wire::KeyHash;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -18,11 +19,16 @@ use crate::state::{Command, Touched};
 /// Guessed: copying so many hashes for other threads takes about as long as a query.
 const SHARED_ITEMS_MAX: usize = 4096;
 
+/// Guessed: more than a replica that keeps up has unapplied. A longer backlog is decoded twice.
+const DECODED_ENTRIES_MAX: usize = 32;
+
 pub(crate) type PendingItems = Arc<FxHashSet<KeyHash>>;
 
 #[derive(Debug, Default)]
 pub(crate) struct Pending {
     tracked_through: u64,
+    /// The commands of some unapplied entries, so that applying them needn't decode them again.
+    decoded: VecDeque<(Position, Command)>,
     /// The last unapplied entry that touches each item.
     last_index: FxHashMap<KeyHash, u64>,
     /// The same, in the order of the log, for forgetting.
@@ -44,8 +50,13 @@ impl Pending {
         let unapplied = replica.unapplied(self.tracked_through);
         for entry in unapplied.take_while(|entry| entry.index <= replica.vouched_index()) {
             self.tracked_through = entry.index;
-            let command = Command::decode(&entry.command).inspect(|new| inspect(entry.index, new));
-            let Some(touched) = command.and_then(|new| new.touched()) else { continue };
+            let Some(command) = Command::decode(&entry.command) else { continue };
+            inspect(entry.index, &command);
+            let touched = command.touched();
+            if self.decoded.len() < DECODED_ENTRIES_MAX {
+                self.decoded.push_back((position(entry), command));
+            }
+            let Some(touched) = touched else { continue };
             self.shared = None;
             match &touched {
                 Touched::Slots => self.slots_index = Some(entry.index),
@@ -62,6 +73,12 @@ impl Pending {
     /// No entry beyond this one may be applied yet: copies of its items haven't been revoked.
     pub fn tracked_through(&self) -> u64 {
         self.tracked_through
+    }
+
+    /// The command of the next entry to be applied. None for a leader's empty first entry.
+    pub fn take_command(&mut self, entry: &LogEntry) -> Option<Command> {
+        let decoded = self.decoded.pop_front_if(|(at, _)| *at == position(entry));
+        decoded.map(|(_, command)| command).or_else(|| Command::decode(&entry.command))
     }
 
     pub fn applied(&mut self, index: u64) {
@@ -89,4 +106,8 @@ impl Pending {
     pub fn index_for(&self, hash: KeyHash) -> Option<u64> {
         self.last_index.get(&hash).copied().max(self.slots_index)
     }
+}
+
+fn position(entry: &LogEntry) -> Position {
+    Position { term: entry.term, index: entry.index }
 }
