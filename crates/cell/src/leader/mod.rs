@@ -134,6 +134,8 @@ impl Leader {
             MoveMessage::Settled { number } => {
                 self.closing.settled(now, base, MoveId { target: from, number })
             }
+            // The source repeats it, and until then its own pointer serves.
+            MoveMessage::Repoint { .. } if self.crowding.puts_off_news(now) => {}
             MoveMessage::Repoint { pointers } => incoming::repoint(now, base, from, pointers),
             MoveMessage::Repointed { keys } => self.closing.repointing.confirmed(keys),
             MoveMessage::Recovery(message) => self.recovering.handle_message(base, from, message),

@@ -36,12 +36,6 @@ pub(in crate::leader) fn share_bytes(base: &Base) -> u64 {
     burst_bytes / base.map.live_cells().count().max(1) as u64
 }
 
-/// How long so many bytes take at the inbound rate.
-fn span_of(base: &Base, bytes: u64) -> Duration {
-    let rate = base.map.settings.inbound_bytes_per_second.max(1);
-    Duration::from_micros(bytes.min(FRAME_BYTES_MAX as u64) * 1_000_000 / rate)
-}
-
 /// Whether anything of an offer could be staged now. It spares the log what would only be refused.
 fn has_room(base: &Base, reason: Reason, size: Size) -> bool {
     let (totals, room_bytes) =
@@ -72,6 +66,13 @@ pub(in crate::leader) struct Admission {
 }
 
 impl Leader {
+    /// How long so many bytes take at the inbound rate.
+    fn span_of(&self, now: Time, base: &Base, bytes: u64) -> Duration {
+        let rate_max = base.map.settings.inbound_bytes_per_second;
+        let rate = self.crowding.inbound_rate(now, rate_max, base.load);
+        Duration::from_micros(bytes.min(FRAME_BYTES_MAX as u64) * 1_000_000 / rate)
+    }
+
     /// Takes a source's question whether it may send an offer of `size`.
     pub(in crate::leader) fn consider_ask(
         &mut self,
@@ -84,11 +85,11 @@ impl Leader {
         if self.arrivals.has_admitted(source, offer) {
             return;
         }
+        let span = self.span_of(now, base, size.bytes);
         if !has_room(base, reason, size) {
             probe::hit("cell: an ask found no room");
             decline(base, source, offer);
-        } else if !self.admission.invitations.join(now, (source, offer), span_of(base, size.bytes))
-        {
+        } else if !self.admission.invitations.join(now, (source, offer), span) {
             turn_away(base, source, offer, reason);
         }
     }
@@ -120,7 +121,8 @@ impl Leader {
         }
         let room_bytes = room_bytes(base.capacity_bytes(), Some(reason));
         base.add_step(now, Step::Stage { source, offer, cargo, room_bytes }, pace);
-        self.admission.earned_at = self.admission.earned_at.max(now) + span_of(base, size.bytes);
+        self.admission.earned_at =
+            self.admission.earned_at.max(now) + self.span_of(now, base, size.bytes);
         self.arrivals.staging.insert((source, offer), pace);
     }
 }
