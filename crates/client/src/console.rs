@@ -18,6 +18,12 @@ pub(crate) const ID: RequestId = RequestId(0);
 /// How long a server may take to accept a connection, or to answer a question that changes nothing.
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 const SEARCH_PAUSE: Duration = Duration::from_millis(100);
+/// A move of scattered keys asks many servers, so many moves at once need many connections to
+/// each. This many are kept for the next, for about this long. Guessed.
+const IDLE_CONNECTIONS_MAX: usize = 64;
+const IDLE_MAX: Duration = Duration::from_secs(2);
+/// A server that answered this recently is not probed again. Guessed.
+const AWAKE_FOR: Duration = Duration::from_millis(20);
 
 /// Why there is no answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,8 +36,8 @@ pub(crate) enum Silence {
 
 pub(crate) struct Console {
     pub dialer: Dialer,
-    /// At most one for each server.
-    idle: Mutex<BTreeMap<ServerId, Connection>>,
+    /// Each server's unused connections, with when it last answered on each, oldest first.
+    idle: Mutex<BTreeMap<ServerId, Vec<(Instant, Connection)>>>,
     /// The server that last answered as each group's leader.
     leaders: Mutex<BTreeMap<Group, ServerId>>,
 }
@@ -58,13 +64,29 @@ impl Console {
         let Ok(Ok(notice)) = timeout(patience, exchange).await else {
             return Err(Silence::NoAnswer);
         };
-        lock(&self.idle).insert(server.id, connection);
+        self.keep(server.id, connection);
         Ok(notice)
     }
 
+    fn keep(&self, server: ServerId, connection: Connection) {
+        let (now, mut idle) = (Instant::now(), lock(&self.idle));
+        let kept = idle.entry(server).or_default();
+        let stale = kept.partition_point(|(answered_at, _)| now - *answered_at > IDLE_MAX);
+        kept.drain(..stale.max((kept.len() + 1).saturating_sub(IDLE_CONNECTIONS_MAX)));
+        kept.push((now, connection));
+    }
+
+    /// Whether the server is running. A paused one must be found out before it is given anything
+    /// to do, or the outcome would be unknown.
+    async fn is_awake(&self, server: &ServerEntry) -> bool {
+        let answered_at = lock(&self.idle).get(&server.id).and_then(|it| Some(it.last()?.0));
+        answered_at.is_some_and(|at| at.elapsed() < AWAKE_FOR)
+            || self.ask(server, &Control::GetStatus { id: ID }, ANSWER_TIMEOUT).await.is_ok()
+    }
+
     async fn connect(&self, server: &ServerEntry) -> Option<Connection> {
-        let idle = lock(&self.idle).remove(&server.id);
-        if let Some(mut connection) = idle
+        let idle = lock(&self.idle).get_mut(&server.id).and_then(Vec::pop);
+        if let Some((_, mut connection)) = idle
             && connection.reader.poll_frame(&mut Context::from_waker(Waker::noop())).is_pending()
         {
             return Some(connection);
@@ -93,9 +115,7 @@ impl Console {
                 let id =
                     untried.remove(untried.iter().position(|&id| Some(id) == next).unwrap_or(0));
                 let Some(server) = map.server(id) else { continue };
-                // A paused server must be found out before it is given anything to do.
-                let probe = Control::GetStatus { id: ID };
-                if changes && self.ask(server, &probe, ANSWER_TIMEOUT).await.is_err() {
+                if changes && !self.is_awake(server).await {
                     continue;
                 }
                 match self.ask(server, control, patience).await {
