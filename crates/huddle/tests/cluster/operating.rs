@@ -157,7 +157,21 @@ fn a_move_that_fails_says_whether_it_may_have_happened() {
     let mut talk = Talk::open(cluster.address());
     let never_asked = talk.ask(&format!("HUDDLE.MOVE 0 {}", key_in(1)));
     assert_eq!(never_asked, format!("-UNAVAILABLE {}", key_in(1)));
-    let never_answered = talk.ask(&format!("HUDDLE.MOVE 1 {}", key_in(0)));
+    // An offer that its target never stages is certainly not released.
+    let order = format!("HUDDLE.MOVE 1 {}", key_in(0));
+    assert_eq!(talk.ask(&order), ":0");
+
+    let never_answered = std::thread::scope(|scope| {
+        let answer = scope.spawn(|| talk.ask(&order));
+        let has_offer = |server: usize| {
+            let (_, metrics) =
+                http_get(&cluster.manifest.servers[server].http, "/metrics", None).unwrap();
+            metrics.contains("huddle_server_open_moves 1")
+        };
+        wait_until("the order is taken", || (0..3).any(has_offer));
+        (0..3).for_each(|server| cluster.kill(Process::Server(server)));
+        answer.join().unwrap()
+    });
     assert!(never_answered.starts_with(&format!("-UNKNOWN {} (", key_in(0))), "{never_answered}");
 }
 
