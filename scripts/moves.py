@@ -2,7 +2,10 @@
 """Moves at full speed.
 
   rate    orders sets of 100 items from cell to cell as fast as they go, for longer than a permit
-          cools. Also gives the CPU of a gateway that does nothing but follow the feeds.
+          cools. With --scattered each order is of 100 items from all over the cluster. Also gives
+          the CPU of a gateway that does nothing but follow the feeds.
+  beside  times the reads of `steady` at 70% of their peak, in turn with and without one scattered
+          item moving for every six queries. The items that move are not among those read.
   storm   aims every item at one cell while that cell serves reads. Give --gateway to use a new
           cluster that is running elsewhere, founded with the same --inbound-rate. On one machine,
           run it under taskset, and give the target and its reader other cores.
@@ -14,6 +17,7 @@ Set TMPDIR to say where the data goes. It prints one JSON object.
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
 import random
@@ -65,7 +69,7 @@ def bench(options, queries, gateways, *more, load="none", on_line=None):
 
 
 @contextlib.contextmanager
-def ordering(gateways, sets, choose_cell, movers, laps=10**9):
+def ordering(gateways, sets, choose_cell, movers, laps=10**9, keys_of=keys_of):
     """Threads order `sets` to move, each its own share, lap after lap. Yields the threads."""
     stop = threading.Event()
 
@@ -96,7 +100,8 @@ def rate(options, cluster, gateways):
     def sample():
         return time.monotonic(), cluster.status()["moves"], [lab.cpu_seconds(process) for process in watched]
 
-    with ordering(gateways[:-1], sets, lambda: random.randrange(cells), options.movers):
+    keys = (lambda _: random.sample(range(options.items), SET_ITEMS)) if options.scattered else keys_of
+    with ordering(gateways[:-1], sets, lambda: random.randrange(cells), options.movers, keys_of=keys):
         time.sleep(5)
         began, moves_before, cpu_before = sample()
         load = ["--rate", 100, "--clients", 4, "--warmup", 0, "--seconds", options.seconds]
@@ -113,6 +118,35 @@ def rate(options, cluster, gateways):
         "coordinator_cpu_percent": round(100 * max(servers[host] for host in hosts) / seconds, 1),
         "median_server_cpu_percent": round(100 * statistics.median(servers) / seconds, 1),
     } | {name: reads[name] for name in ("fanout", "errors", "wrong_answers")}
+
+
+def beside(options, cluster, gateways):
+    names, cells = [f"moved:{item}" for item in range(options.items)], options.servers // 3
+    connection, value = lab.Connection(gateways[0]), "v" * options.value_bytes
+    for first in range(0, len(names), 500):
+        connection.call("MSET", *(word for name in names[first : first + 500] for word in (name, value)))
+
+    def read(*more):
+        trace = f"builtin:steady,scale={options.servers / 399:.2f},hours=1"
+        return lab.bench(options.program, trace, "--gateway", gateways[0], "--direct", *more)
+
+    peak = read("--load", "read", "--settle", 40, "--find-peak", "--seconds", 3)["queries_per_second"]
+    timing = ["--load", "none", "--settle", 1, "--rate", round(0.7 * peak), "--warmup", 2, "--seconds", 8]
+    order_interval, turns = SET_ITEMS / (0.7 * peak / 6), itertools.count()
+
+    def keys_in_turn(_):
+        time.sleep(max(0, began + next(turns) * order_interval - time.monotonic()))
+        return random.sample(names, SET_ITEMS)
+
+    runs = {"still": [], "moving": []}
+    for _ in range(3):
+        runs["still"].append(read(*timing))
+        began, turns = time.monotonic(), itertools.count()
+        with ordering(gateways, range(128), lambda: random.randrange(cells), 128, keys_of=keys_in_turn):
+            runs["moving"].append(read(*timing))
+        time.sleep(4)
+    figures = ("p99_ms", "moves_per_query", "errors", "wrong_answers")
+    return {"peak": round(peak)} | {f"{way}_{name}": [round(run[name], 3) for run in runs[way]] for way in runs for name in figures}
 
 
 def storm(options, cluster, gateways):
@@ -299,7 +333,7 @@ def answers(gateway):
 
 
 def main():
-    rows = {row.__name__: row for row in (rate, storm, herd)}
+    rows = {row.__name__: row for row in (rate, beside, storm, herd)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("row", choices=rows)
     parser.add_argument("--servers", type=int, default=30)
@@ -307,6 +341,7 @@ def main():
     parser.add_argument("--gateway", help="HOST:PORT,...")
     parser.add_argument("--items", type=int, default=200_000)
     parser.add_argument("--value-bytes", type=int, default=2048)
+    parser.add_argument("--scattered", action="store_true", help="for rate: order items from all over")
     parser.add_argument("--movers", type=int, default=256, help="orders under way at once")
     parser.add_argument("--rate", type=int, default=1000, help="queries a second beside a storm or a herd")
     parser.add_argument("--read-percent", type=float, default=100)
@@ -329,7 +364,8 @@ def main():
     with local as cluster:
         gateways = (options.gateway or cluster.addresses).split(",")
         lab.call(gateways[0], "HUDDLE.ADMIN", "BUDGET", BUDGET)
-        bench(options, [keys_of(0)], gateways, "--load-only", load="all")
+        if options.row != "beside":
+            bench(options, [keys_of(0)], gateways, "--load-only", load="all")
         print(json.dumps(rows[options.row](options, cluster, gateways)))
 
 
