@@ -274,3 +274,15 @@ Found by reading the new code, and shown by `init_founds_nothing_over_disks_that
 Servers without an `identity` file set their disks aside and count as empty. If none still had the
 cluster's id, `init` founded a new one, and saved keys read as absent. It now refuses, unless the
 override is set.
+
+## Refused offers kept a cell's permits for ever
+
+Found by the simulation, on the [new move protocol](cheap-moves.md). A nearly full cell offered one
+eviction a second, and its target refused each. Every offer reset the timer after which idle permits go
+back, so the budget never saw them again. Only a Release resets it now.
+
+## A key that was written without a break held up a drain again
+
+Found by `a_key_that_is_written_without_a_break_does_not_hold_up_a_drain`. Begin used to follow the
+key's last write through the log. Without it, the offer carried a version that a write in the log was
+about to change. Such an offer now waits until the log has been applied.

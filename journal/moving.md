@@ -1,5 +1,8 @@
 # Moving an item: the source drives everything
 
+This is the protocol of 0.1 and 0.2. [Cheap moves](cheap-moves.md) removed Begin, and gave the
+driving to the target. The reasons below for proofs, hash order and handovers still hold.
+
 ## The problem
 
 An item must change cells with exactly one owner at every instant, while it is read and written,
