@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures what rebuilding a replica costs the server that gives the copy: see journal/transfers.md.
 
-    scripts/rebuild.py [--program PATH] [--items N]
+    scripts/rebuild.py [--program PATH] [--items N] [--slow]
 
 One cell holds items of 2 KB, none of them in the kernel's cache. A follower is emptied and rebuilt,
 while clients read a small set from the leader 400 times a second, and overwrite 4 MB a second.
@@ -92,7 +92,7 @@ def empty_caches(cluster):
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def measure(cluster, items):
+def measure(cluster, items, is_slow):
     with multiprocessing.Pool(4) as pool:
         pool.starmap(load, [(cluster.addresses, range(first, items, 4)) for first in range(4)])
     time.sleep(8)
@@ -118,7 +118,11 @@ def measure(cluster, items):
     peak = before
     while not cluster.is_whole() and time.monotonic() < began + 300:
         peak = max(peak, disk_bytes(giver))
-        time.sleep(0.5)
+        if is_slow:
+            cluster.signal(taker, signal.SIGSTOP)
+        time.sleep(0.45)
+        cluster.signal(taker, signal.SIGCONT)
+        time.sleep(0.05)
     seconds = time.monotonic() - began
     ends.set()
     latencies = {True: [], False: []}
@@ -133,11 +137,12 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--program", default=lab.PROGRAM)
     parser.add_argument("--items", type=int, default=500_000)
+    parser.add_argument("--slow", action="store_true", help="let the new replica run only a tenth of the time")
     options = parser.parse_args()
     lab.prepare()
     capacity = 2 * options.items * VALUE_BYTES
     with lab.Huddle(options.program, 3, "--capacity", capacity, "--gateway-arg=--reads=leader") as cluster:
-        measure(cluster, options.items)
+        measure(cluster, options.items, options.slow)
 
 
 if __name__ == "__main__":
