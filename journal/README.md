@@ -29,6 +29,9 @@ Where an option lost by argument and was never built, its entry says so.
 | [coming-back](coming-back.md) | What does a server do with a disk that may be old? |
 | [founding](founding.md) | How is a cluster founded once, and told from another? |
 | [upgrading](upgrading.md) | How do two releases run in one cluster? |
+| [exclusion](exclusion.md) | How can a server restart while another is dead? |
+| [stalls](stalls.md) | How long does each fault of one server stop its cell? |
+| [transfers](transfers.md) | How is a replica rebuilt without filling or slowing the giver? |
 | [leases](leases.md) | When may one server answer alone? |
 | [follower-reads-and-copies](follower-reads-and-copies.md) | How do several readers never go back in time? |
 | [expiry](expiry.md) | How does a key expire for good, whatever the clocks do? |

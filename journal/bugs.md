@@ -286,3 +286,19 @@ back, so the budget never saw them again. Only a Release resets it now.
 Found by `a_key_that_is_written_without_a_break_does_not_hold_up_a_drain`. Begin used to follow the
 key's last write through the log. Without it, the offer carried a version that a write in the log was
 about to change. Such an offer now waits until the log has been applied.
+## One dead server and one restart stopped a cell
+
+Found from outside. Shown by `either_survivor_or_both_may_restart_again_and_again`. The other two now
+[exclude](exclusion.md) a dead server.
+
+## Four faults of one server stopped writes for over 2 s
+
+Found from outside, and by `scripts/stalls.py`; [stalls](stalls.md) has the causes. A leader cut off from the
+gateways: `a_leader_that_routers_cannot_reach_hands_over`. A write that waited for a former leader:
+`a_write_to_a_paused_or_partitioned_leader_does_not_hold_its_client_until_the_deadline`. Hung syncs:
+`a_follower_whose_disk_hangs_does_not_slow_a_flood_of_writes` and `a_leader_whose_log_stalls_gives_way`.
+
+## A rebuild filled its giver's disk
+
+Found by the largest run of 0.2. Shown by `a_slow_transfer_keeps_no_old_view_of_the_table`. See
+[transfers](transfers.md).

@@ -56,6 +56,7 @@ In simulated time, with 1 ms links and 2 ms syncs:
 
     cargo test -p huddle-replica --test group -- --nocapture leases:: gives_way
 
+Since 0.3 the last row is the time until another leads, and [writes don't wait](stalls.md).
 The last three are bounds that the tests assert. The worst election misses the aim of 850 ms. The
 third row is the price of follower reads: without them, a dead follower would delay nothing.
 

@@ -42,6 +42,8 @@ matters because a rebuild that outlasts the log kept for it starts again.
 
 ## A bulk load starved a rebuild
 
+This is 0.2. [Transfers](transfers.md) have since changed, and need far less log.
+
 We saw that happen. While we loaded 120 MB a second into a cell, one follower fell behind, and began
 its snapshot nearly twenty times. It finished only after the load.
 

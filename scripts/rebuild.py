@@ -22,6 +22,7 @@ import lab
 
 VALUE_BYTES, READ_SET, KEYS_PER_READ, KEYS_PER_WRITE = 2000, 2000, 20, 100
 READERS, READS_PER_SECOND, WRITES_PER_SECOND = 4, 400, 20
+SLOW_SECONDS = 60
 
 
 def value(item):
@@ -116,9 +117,10 @@ def measure(cluster, items, is_slow):
     cluster.restart(taker)
     time.sleep(1)
     peak = before
-    while not cluster.is_whole() and time.monotonic() < began + 300:
+    while not cluster.is_whole():
+        assert time.monotonic() < began + 600, "the rebuild never ends"
         peak = max(peak, disk_bytes(giver))
-        if is_slow:
+        if is_slow and time.monotonic() < began + SLOW_SECONDS:
             cluster.signal(taker, signal.SIGSTOP)
         time.sleep(0.45)
         cluster.signal(taker, signal.SIGCONT)
@@ -137,7 +139,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--program", default=lab.PROGRAM)
     parser.add_argument("--items", type=int, default=500_000)
-    parser.add_argument("--slow", action="store_true", help="let the new replica run only a tenth of the time")
+    parser.add_argument("--slow", action="store_true", help="for a minute, let the new replica run a tenth of the time")
     options = parser.parse_args()
     lab.prepare()
     capacity = 2 * options.items * VALUE_BYTES
