@@ -48,6 +48,9 @@ pub struct Args {
     /// Which servers answer reads [default: as in the client library]
     #[arg(long, value_enum)]
     pub reads: Option<ReadsOption>,
+    /// The zone that this gateway is in, as the servers' --domain names it; reads prefer its replicas
+    #[arg(long, value_name = "NAME")]
+    pub domain: Option<String>,
     /// How long a read or a write may take, retries included
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(1..=600_000))]
     #[arg(default_value_t = RouterOptions::default().deadline.as_millis() as u64)]
@@ -109,6 +112,7 @@ impl Args {
                 ReadsOption::Any => Reads::AnyReplica,
                 ReadsOption::Quorum => Reads::Quorum,
             }),
+            domain: self.domain.clone(),
             copies: self.copies,
             hint_bytes_max: self.hint_bytes,
             value_bytes_max: self.buffer_bytes / self.thread_count().min(ROUTER_SHARES_MAX),

@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 
 use crate::server::{Link, Need, Server};
 use crate::silence::Silences;
+use crate::slowness::UsualLatency;
 use crate::{Output, Port};
 
 /// Homes are remembered for runs of this many slots: few enough runs to stay in the cache.
@@ -30,11 +31,13 @@ struct Leadership {
 
 pub(crate) struct Cluster {
     map: Arc<Map>,
+    domain: Option<String>,
     /// The home of each run of slots; none where a run has several.
     homes: Vec<Option<CellId>>,
     leaderships: Vec<Leadership>,
     servers: FxHashMap<ServerId, Server>,
     pub silences: Silences,
+    pub usual_latency: UsualLatency,
     pub random: SmallRng,
     /// Cells whose leader should be looked for again.
     pub doubted: Vec<CellId>,
@@ -44,9 +47,11 @@ pub(crate) struct Cluster {
 }
 
 impl Cluster {
-    pub fn new(map: Arc<Map>, seed: u64) -> Self {
+    pub fn new(map: Arc<Map>, domain: Option<String>, seed: u64) -> Self {
         let mut cluster = Self {
             map: Arc::clone(&map),
+            domain,
+            usual_latency: UsualLatency::default(),
             homes: Vec::new(),
             leaderships: Vec::new(),
             servers: FxHashMap::default(),
@@ -72,6 +77,11 @@ impl Cluster {
             self.homes[first..end.max(first)].fill(Some(cell));
         }
         self.leaderships.resize(map.cells.len(), Leadership::default());
+        if let Some(domain) = &self.domain {
+            for entry in &map.servers {
+                self.servers.entry(entry.id).or_default().is_remote = entry.domain != *domain;
+            }
+        }
         self.map = map;
     }
 
@@ -165,6 +175,24 @@ impl Cluster {
             Some((self.connect(now, id).rank(now, need, chance)?, id))
         });
         ranked.min().map(|(_, id)| id)
+    }
+
+    /// If `picked` is on trial and a replica that isn't can take the read, begins a trial and names
+    /// that replica.
+    pub fn begin_trial(&mut self, now: Time, cell: CellId, picked: ServerId) -> Option<ServerId> {
+        let slowness = &self.server(picked).slowness;
+        if !slowness.is_on_trial() || slowness.is_avoided(now) {
+            return None;
+        }
+        self.server(picked).slowness.begin_trial(now);
+        let other = self.pick(now, cell, Need::Any, Some(picked))?;
+        (!self.server(other).slowness.is_on_trial()).then_some(other)
+    }
+
+    /// Whether a read had better do without the cell's leader, if it can.
+    pub fn has_slow_leader(&self, now: Time, cell: CellId) -> bool {
+        let leader = self.leader(cell).and_then(|leader| self.servers.get(&leader));
+        leader.is_some_and(|it| it.slowness.is_avoided(now) || it.slowness.is_on_trial())
     }
 
     /// Like [`Self::pick`], but a write waits rather than join others that a leader hasn't answered.

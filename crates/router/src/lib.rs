@@ -12,7 +12,7 @@
 //! |---|---|
 //! | `router` | inputs, timers and bounds |
 //! | `operation` | one query, write or page of a scan: following each key, pilots, and the results |
-//! | `cluster`, `server`, `flights` | choosing a replica, and noticing a slow one |
+//! | `cluster`, `server`, `flights`, `slowness` | choosing a replica, and noticing a slow one |
 //! | `hints`, `copies` | where displaced items are, and leased copies of shared ones |
 //! | `background`, `watches`, `snapshots`, `renewals` | keeping all that fresh, over peer ports |
 
@@ -28,6 +28,7 @@ mod router;
 mod server;
 mod shared;
 mod silence;
+mod slowness;
 mod snapshots;
 mod types;
 mod watches;

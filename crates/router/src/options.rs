@@ -9,6 +9,9 @@ pub struct Options {
     pub deadline: Duration,
     /// Which servers answer reads, and on what grounds.
     pub reads: Reads,
+    /// The domain, such as a zone, that the router is in. A read that any replica may answer goes to
+    /// one in this domain, unless it is failing, slow or far behind.
+    pub domain: Option<String>,
     /// How many leased copies to keep. Zero is off. Quorum reads keep none.
     pub copies: usize,
     /// The most memory for hints. Zero is off: items are then found by pilot look-ups alone.
@@ -24,6 +27,7 @@ impl Default for Options {
         Self {
             deadline: Duration::from_secs(3),
             reads: Reads::AnyReplica,
+            domain: None,
             copies: 2000,
             hint_bytes_max: 64 << 20,
             keys_in_flight_max: 1 << 18,

@@ -52,7 +52,7 @@ impl Router {
     pub fn new(id: RouterId, options: Options, map: Arc<Map>, now: Time) -> Self {
         let mut shared = Shared {
             id,
-            cluster: Cluster::new(map, id.0),
+            cluster: Cluster::new(map, options.domain.clone(), id.0),
             flights: Flights::new(),
             hints: Hints::new(options.hint_bytes_max),
             copies: Copies::new(if options.reads == Reads::Quorum { 0 } else { options.copies }),
@@ -220,8 +220,12 @@ impl Router {
         }
         let Some(flight) = self.land(reply.id) else { return };
         if flight.is_read() {
-            self.shared.flights.measure(now - flight.sent_at);
-            self.shared.cluster.server(server).served_read();
+            let (cluster, latency) = (&mut self.shared.cluster, now - flight.sent_at);
+            self.shared.flights.measure(latency);
+            let was_slow = cluster.usual_latency.observe(latency, flight.positions.len());
+            let server = cluster.server(server);
+            server.slowness.judge(now, flight.sent_at, was_slow);
+            server.served_read();
         }
         if let Some(operation) = self.operations.get_mut(&flight.ticket) {
             self.stirred.push(flight.ticket);

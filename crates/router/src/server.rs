@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use huddle_wire::{Time, backoff};
 
+use crate::slowness::Slowness;
+
 const OPENING_TIMEOUT: Duration = Duration::from_secs(2);
 /// The wait for a new connection doubles, up to this, each time that it runs out. Otherwise a
 /// server that is busy with many handshakes would finish none, and be sent them all again.
@@ -16,6 +18,11 @@ const SHUN_MIN: Duration = Duration::from_millis(100);
 const SHUN_MAX: Duration = Duration::from_secs(3);
 /// How many reads a server may owe once it has refused one for overload.
 const READS_ALLOWED_MIN: u32 = 4;
+/// A server in another domain ranks as if it owed this many more reads, so a queue at the near one
+/// spills over to it. Guessed: a few milliseconds of a server's work.
+const REMOTE_PENALTY_READS: u32 = 16;
+/// The same for a slow server. Derived: a well server in another domain comes first.
+const SLOW_PENALTY_READS: u32 = 2 * REMOTE_PENALTY_READS;
 
 /// Which replica a request needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +52,7 @@ pub(crate) struct Rank {
     /// Among servers that have all failed lately, this makes retries take turns.
     failed_at: Option<Time>,
     /// A paused server stops being picked at its first unanswered read, long before any timeout.
+    /// It includes the penalties for distance and slowness.
     reads_awaited: u32,
     load: u64,
 }
@@ -52,6 +60,9 @@ pub(crate) struct Rank {
 #[derive(Debug, Default)]
 pub(crate) struct Server {
     pub link: Link,
+    /// Whether the router has a domain, and this server is in another.
+    pub is_remote: bool,
+    pub slowness: Slowness,
     pub reads_awaited: u32,
     /// Set by a refusal for overload, and raised by each read served. So the reads that it refuses
     /// are never many more than those that it serves, and the rest wait here, where they cost it nothing.
@@ -104,9 +115,11 @@ impl Server {
         // Every router hears much the same loads, so without chance all would pick one server. An
         // old load fades, or a server that was busy once would never be asked again.
         let load = self.load >> (now - self.replied_at).as_secs().min(31);
+        let penalty = u32::from(self.is_remote) * REMOTE_PENALTY_READS
+            + u32::from(self.slowness.is_avoided(now)) * SLOW_PENALTY_READS;
         Some(Rank {
             failed_at: shunned.then_some(self.failed_at),
-            reads_awaited: self.reads_awaited,
+            reads_awaited: self.reads_awaited + if need == Need::Any { penalty } else { 0 },
             load: (u64::from(load) + 100) * (u64::from(chance) + 128),
         })
     }

@@ -178,7 +178,7 @@ pub struct Counters {
     pub redirects: u64,
     /// Requests that were refused or lost.
     pub retries: u64,
-    /// Reads repeated at a second server because the first was slow.
+    /// Reads repeated at a second server because the first was slow, or had been lately.
     pub hedges: u64,
     /// Queries that sent pilot look-ups first.
     pub pilots: u64,

@@ -131,7 +131,11 @@ impl Query {
     ) {
         let cell = keys[0].0;
         let slow = self.slow.iter().rfind(|slow| slow.0 == cell).map(|slow| slow.1);
-        let may_copy = self.want == Want::Values && slow.is_none();
+        let may_copy = self.want == Want::Values
+            && shared.options.copies > 0
+            && slow.is_none()
+            && (shared.options.reads != Reads::AnyReplica
+                || !shared.cluster.has_slow_leader(now, cell));
         let positions: Vec<u32> = keys.iter().map(|&(_, position)| position).collect();
         let lookups = self.lookups(&positions, |position, trail| {
             may_copy
@@ -146,7 +150,7 @@ impl Query {
             Reads::AnyReplica if !needs_leader => (Need::Any, Warrant::Lease, slow),
             Reads::AnyReplica | Reads::Leader => (Need::Leader, Warrant::Lease, slow),
         };
-        let Some(server) = shared.cluster.pick(now, cell, need, except) else { return };
+        let Some(mut server) = shared.cluster.pick(now, cell, need, except) else { return };
         if shared.cluster.server(server).owes_enough_reads() {
             return probe::hit("router: a read waits for a busy leader");
         }
@@ -159,13 +163,31 @@ impl Query {
         } else {
             None
         };
-        let purpose = Purpose::Read { carries_summary: summary.is_some() };
         let wants_values = self.want == Want::Values;
         let projections = self.projections.as_ref().map_or(Vec::new(), |all| {
             positions.iter().map(|&position| all.of(position as usize).to_vec()).collect()
         });
         let read = Read { router: shared.id, warrant, wants_values, lookups, projections, summary };
-        let share = Share { cell, server, positions };
+        if need == Need::Any
+            && except.is_none()
+            && let Some(other) = shared.cluster.begin_trial(now, cell, server)
+        {
+            probe::hit("router: a slow server was sent a trial read");
+            shared.counters.hedges += 1;
+            let trial = Read { summary: None, ..read.clone() };
+            self.send_read(
+                now,
+                Share { cell, server, positions: positions.clone() },
+                trial,
+                shared,
+            );
+            server = other;
+        }
+        self.send_read(now, Share { cell, server, positions }, read, shared);
+    }
+
+    fn send_read(&mut self, now: Time, share: Share, read: Read, shared: &mut Shared) {
+        let purpose = Purpose::Read { carries_summary: read.summary.is_some() };
         self.search.send(now, share, purpose, RequestBody::Read(read), shared);
     }
 

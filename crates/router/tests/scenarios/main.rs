@@ -4,6 +4,7 @@ mod copies;
 mod failover;
 mod finding;
 mod hints;
+mod preferring;
 mod restarting;
 mod stage;
 mod writing;

@@ -26,6 +26,12 @@ pub fn seats(cell: CellId) -> [ServerId; 3] {
     [0, 1, 2].map(|seat| ServerId(u32::from(cell.0) * 3 + seat))
 }
 
+/// Each cell's seats are in `zone-0`, `zone-1` and `zone-2`.
+fn server_entry(id: u32) -> ServerEntry {
+    let (address, peer_address) = Default::default();
+    ServerEntry { id: ServerId(id), address, peer_address, domain: format!("zone-{}", id % 3) }
+}
+
 fn cell_of(server: ServerId) -> CellId {
     CellId((server.0 / 3) as u16)
 }
@@ -50,6 +56,8 @@ pub struct Stage {
     pub leaders: Vec<(u64, Option<ServerId>)>,
     pub dead: BTreeSet<ServerId>,
     pub paused: BTreeSet<ServerId>,
+    /// What is added to the time that these servers take over a request.
+    pub delays: BTreeMap<ServerId, Duration>,
     /// Servers whose sockets take nothing.
     pub clogged: BTreeSet<ServerId>,
     /// Servers that keep to an old term, and still believe that they lead.
@@ -64,6 +72,7 @@ pub struct Stage {
     pub controls: Vec<(ServerId, Control)>,
     open: BTreeSet<(ServerId, Port)>,
     called_at: BTreeMap<(ServerId, Port), Time>,
+    requested_at: BTreeMap<RequestId, Time>,
     in_transit: Vec<Output>,
     answered: BTreeMap<Ticket, Answered>,
     written: BTreeMap<Ticket, Vec<Written>>,
@@ -80,7 +89,7 @@ impl Stage {
         let map = Map {
             format_version: huddle_wire::version::WIRE_VERSION,
             version: 1,
-            servers: Vec::new(),
+            servers: (0..u32::from(cells) * 3).map(server_entry).collect(),
             cells: (0..cells).map(entry).collect(),
             coordinator: entry(0).seats,
             homes: Homes::even(cells),
@@ -100,6 +109,8 @@ impl Stage {
             page_items: 16,
             dead: BTreeSet::new(),
             paused: BTreeSet::new(),
+            delays: BTreeMap::new(),
+            requested_at: BTreeMap::new(),
             clogged: BTreeSet::new(),
             deposed: BTreeMap::new(),
             loads: BTreeMap::new(),
@@ -239,6 +250,7 @@ impl Stage {
                 }
                 Output::Request(server, request) => {
                     assert!(self.open.contains(&(*server, Port::Data)));
+                    self.requested_at.insert(request.id, self.now);
                     self.requests.push((*server, request.clone()));
                 }
                 Output::Control(server, control) => self.controls.push((*server, control.clone())),
@@ -269,6 +281,15 @@ impl Stage {
                 return None;
             }
             Output::Connect(..) if now < self.called_at[&(server, port)] + self.handshake => {
+                self.in_transit.push(output);
+                return None;
+            }
+            Output::Request(_, ref request)
+                if self
+                    .delays
+                    .get(&server)
+                    .is_some_and(|&delay| now <= self.requested_at[&request.id] + delay) =>
+            {
                 self.in_transit.push(output);
                 return None;
             }

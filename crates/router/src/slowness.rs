@@ -1,0 +1,79 @@
+//! Noticing that a server answers, but much more slowly than the others, and that it is well again.
+//!
+//! One slow reply makes a router avoid a server for a moment. If the next is slow too, the server is
+//! only sent *trial* reads: duplicates of reads that another replica is asked for at the same time.
+//! So a server that stays slow delays two reads of each router, however long that lasts. One fast
+//! reply clears it. Trials count in fan-out, which is why one slow reply alone doesn't start them.
+//!
+//! This only orders a cell's replicas. It never keeps a read from the one server that can answer it.
+
+use std::time::Duration;
+
+use huddle_wire::{Time, backoff};
+
+/// A reply is slow if it takes this many times the median, and the two allowances more. Guessed.
+const SLOW_MULTIPLE: u32 = 3;
+/// Guessed: about what a thread waits for a core on a busy machine.
+const ALLOWANCE: Duration = Duration::from_millis(3);
+/// So that a rare large read isn't held against its server. Derived: 2 KB at 100 MB a second.
+const ALLOWANCE_PER_KEY: Duration = Duration::from_micros(20);
+/// Each reply moves the median by one part in this many. Guessed: it doubles within 25 replies.
+const MEDIAN_STEPS: u32 = 32;
+/// The wait for the next try doubles from the first to the second. Guessed.
+const RETRY_WAIT_MIN: Duration = Duration::from_millis(500);
+const RETRY_WAIT_MAX: Duration = Duration::from_secs(4);
+/// After this many slow replies in a row, a server gets only trial reads.
+const SLOW_REPLIES_FOR_TRIALS: u32 = 2;
+
+/// A running estimate of the median latency of one router's reads, over all servers.
+#[derive(Debug, Default)]
+pub(crate) struct UsualLatency(Option<Duration>);
+
+impl UsualLatency {
+    /// Takes in a read of `keys` keys, and says whether it was slow.
+    pub fn observe(&mut self, latency: Duration, keys: usize) -> bool {
+        let median = self.0.get_or_insert(latency);
+        let step = *median / MEDIAN_STEPS + Duration::from_micros(1);
+        *median = latency.clamp(median.saturating_sub(step), *median + step);
+        latency > *median * SLOW_MULTIPLE + ALLOWANCE + ALLOWANCE_PER_KEY * keys as u32
+    }
+}
+
+/// What one server's latest replies have shown.
+#[derive(Debug, Default)]
+pub(crate) struct Slowness {
+    /// How many in a row were slow.
+    slow_replies: u32,
+    /// When the last of them came.
+    judged_at: Time,
+    avoided_until: Time,
+}
+
+impl Slowness {
+    /// Whether reads should go elsewhere, trials included.
+    pub fn is_avoided(&self, now: Time) -> bool {
+        now < self.avoided_until
+    }
+
+    /// Whether a read should be sent to it only as a trial.
+    pub fn is_on_trial(&self) -> bool {
+        self.slow_replies >= SLOW_REPLIES_FOR_TRIALS
+    }
+
+    /// The next trial waits, whatever becomes of this one.
+    pub fn begin_trial(&mut self, now: Time) {
+        self.avoided_until = now + backoff(RETRY_WAIT_MIN, RETRY_WAIT_MAX, self.slow_replies);
+    }
+
+    /// A read that was sent at `sent_at` has been answered.
+    pub fn judge(&mut self, now: Time, sent_at: Time, was_slow: bool) {
+        if !was_slow {
+            *self = Self::default();
+        } else if sent_at >= self.judged_at {
+            // Reads that were in flight together are slow together, and count once.
+            self.slow_replies = self.slow_replies.saturating_add(1);
+            self.judged_at = now;
+            self.avoided_until = now + backoff(RETRY_WAIT_MIN, RETRY_WAIT_MAX, self.slow_replies);
+        }
+    }
+}
