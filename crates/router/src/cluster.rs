@@ -22,6 +22,10 @@ use crate::{Output, Port};
 const SLOTS_PER_RUN: u16 = 16;
 /// A leader that refused, or is slow to accept a connection, is passed over after or for this long.
 const LEADER_PATIENCE: Duration = Duration::from_millis(50);
+/// A share of a query with more keys is a set's, and not a few shared items. Guessed.
+const STRAY_KEYS_MAX: usize = 4;
+/// Guessed: advice comes a fifth as often as without a domain.
+const STRAY_READS_PER_ADVICE: u32 = 16;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Leadership {
@@ -193,6 +197,16 @@ impl Cluster {
     pub fn has_slow_leader(&self, now: Time, cell: CellId) -> bool {
         let leader = self.leader(cell).and_then(|leader| self.servers.get(&leader));
         leader.is_some_and(|it| it.slowness.is_avoided(now) || it.slowness.is_on_trial())
+    }
+
+    /// Whether to read from a leader in another domain, for its advice on copies. Only a leader gives
+    /// any, and it is only of use for the few stray keys that cost a query one more server.
+    pub fn should_seek_advice(&mut self, cell: CellId, keys: usize, query_keys: usize) -> bool {
+        self.domain.is_some()
+            && keys <= STRAY_KEYS_MAX
+            && keys < query_keys
+            && self.leader(cell).is_some()
+            && self.random.random_ratio(1, STRAY_READS_PER_ADVICE)
     }
 
     /// Like [`Self::pick`], but a write waits rather than join others that a leader hasn't answered.

@@ -4,6 +4,7 @@
 mod bad_input;
 mod commands;
 mod disks;
+mod domains;
 mod failing_disks;
 mod fixtures;
 mod floods;

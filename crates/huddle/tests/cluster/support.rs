@@ -58,12 +58,22 @@ impl TestCluster {
 
     /// `adjust` is given the options and a scratch folder.
     pub fn start_with(servers: u32, adjust: impl FnOnce(&mut Options, &Path)) -> Self {
+        Self::start_adjusted(servers, adjust, |_| {})
+    }
+
+    /// The same, and `adjust_commands` may then change each process's command.
+    pub fn start_adjusted(
+        servers: u32,
+        adjust: impl FnOnce(&mut Options, &Path),
+        adjust_commands: impl FnOnce(&mut Manifest),
+    ) -> Self {
         let (_turn, scratch) = (Turn::take(), tempfile::tempdir().unwrap());
         let mut options = Options::new(servers, scratch.path().join("cluster"));
         options.program = Some(PROGRAM.into());
         options.gateway_args.push("--threads=1".into());
         adjust(&mut options, scratch.path());
         let mut this = Self { cluster: Cluster::prepare(&options).unwrap(), scratch, _turn };
+        adjust_commands(&mut this.manifest);
         this.launch().unwrap();
         this.wait_ready().unwrap();
         this

@@ -144,7 +144,8 @@ impl Query {
                 && shared.copies.wants(now, cell, trail.hash)
         });
         let needs_leader = lookups.iter().any(|lookup| lookup.wants_copy)
-            || positions.iter().any(|&position| self.search.trails[position as usize].needs_leader);
+            || positions.iter().any(|&position| self.search.trails[position as usize].needs_leader)
+            || may_copy && shared.cluster.should_seek_advice(cell, keys.len(), self.keys.len());
         let (need, warrant, except) = match shared.options.reads {
             Reads::Quorum => (Need::Leader, Warrant::Quorum, None),
             Reads::AnyReplica if !needs_leader => (Need::Any, Warrant::Lease, slow),

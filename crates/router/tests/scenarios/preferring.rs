@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use huddle_router::{Options, Want};
-use huddle_wire::ServerId;
+use huddle_wire::{CellId, ServerId};
 
 use crate::assert_whole;
 use crate::stage::{Stage, keys, millis};
@@ -119,4 +119,20 @@ fn a_queue_at_the_near_replica_spills_over_to_other_domains() {
 fn a_domain_that_no_replica_is_in_changes_nothing() {
     let (mut stage, set) = one_cell(Some("elsewhere"));
     assert!(run(&mut stage, &set, 900).reads.iter().all(|&reads| reads > 200));
+}
+
+#[test]
+fn a_router_with_a_domain_still_asks_leaders_about_stray_keys_now_and_then() {
+    let options = Options { domain: Some("zone-0".into()), ..Options::default() };
+    let (mut stage, set) = (Stage::warm(2, options), keys("a", 21));
+    stage.put(&set[..20], Some(CellId(0)));
+    stage.put(&set[20..], Some(CellId(1)));
+    (0..10).for_each(|_| assert_whole(&stage.read(&set)));
+    let mut reads = [0; 6];
+    for _ in 0..1000 {
+        assert_whole(&stage.read(&set));
+        stage.servers_asked().into_iter().for_each(|server| reads[server.0 as usize] += 1);
+    }
+    assert_eq!(reads[..3], [1000, 0, 0]);
+    assert!((20..150).contains(&reads[4]) && reads[5] == 0, "{reads:?}");
 }
