@@ -8,6 +8,7 @@
 mod page;
 
 use std::collections::VecDeque;
+use std::hint::black_box;
 
 use huddle_wire::{CellId, KeyHash};
 use rustc_hash::FxHashMap;
@@ -81,10 +82,14 @@ impl Hints {
 
     /// Loads the memory that looking these keys up will need. The loads overlap, which those of
     /// one [`Self::get`] after another can't.
-    pub fn prefetch(&self, hashes: impl Iterator<Item = KeyHash>) {
-        let touched = hashes.map(|hash| self.locate(hash));
-        let sum = touched.fold(0, |sum, (page, spot)| sum ^ self.pages[page].touch(spot));
-        std::hint::black_box(sum);
+    pub fn prefetch(&self, hashes: impl Iterator<Item = KeyHash> + Clone) {
+        // A processor overlaps only the loads that are a few instructions apart, so each of the two
+        // levels is loaded in a loop that does nothing else.
+        let spots = hashes.map(|hash| self.locate(hash));
+        black_box(spots.clone().fold(0, |sum, (page, _)| sum ^ self.pages[page].len()));
+        let entries: Vec<_> =
+            spots.map(|(page, spot)| self.pages[page].first_entry(spot)).collect();
+        black_box(entries.into_iter().fold(0, |sum, entry| sum ^ entry));
     }
 
     /// Where the item was last heard to be, if not at home.

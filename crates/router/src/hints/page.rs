@@ -31,8 +31,9 @@ pub(super) struct Spot {
 pub(super) struct Page {
     /// Each is a fingerprint, a bit that says "used lately", and a cell.
     entries: Vec<u32>,
-    /// Where each bucket ends in `entries`.
-    ends: [u16; BUCKETS],
+    /// Where each bucket starts in `entries`, and where the last ends. The first is always zero,
+    /// which spares each look-up a branch that can't be predicted.
+    bounds: [u16; BUCKETS + 1],
     /// Where the search for an entry to drop goes on from.
     hand: u16,
 }
@@ -49,16 +50,18 @@ impl Page {
     /// The bucket's bounds, and where in it an even spread would put the fingerprint.
     #[inline]
     fn estimate(&self, spot: Spot) -> (usize, usize, usize) {
-        let start = spot.bucket.checked_sub(1).map_or(0, |before| usize::from(self.ends[before]));
-        let end = usize::from(self.ends[spot.bucket]);
+        let start = usize::from(self.bounds[spot.bucket]);
+        let end = usize::from(self.bounds[spot.bucket + 1]);
         let offset = ((end - start) as u64 * u64::from(spot.fingerprint)) >> FINGERPRINT_BITS;
         (start, start + offset as usize, end)
     }
 
-    /// Reads the memory that a search would start at.
+    /// The entry that a search would start at, without reading it.
     #[inline]
-    pub fn touch(&self, spot: Spot) -> u32 {
-        self.entries.get(self.estimate(spot).1).copied().unwrap_or(0)
+    pub fn first_entry(&self, spot: Spot) -> &u32 {
+        // An estimate past the end is common in a sparse page, and mustn't cost a branch.
+        let position = self.estimate(spot).1.min(self.len().saturating_sub(1));
+        self.entries.get(position).unwrap_or(&0)
     }
 
     /// The entry's position, or else where it would go.
@@ -98,12 +101,15 @@ impl Page {
             self.entries.reserve_exact(GROWTH_ENTRIES.min(entries_max - length));
         }
         self.entries.insert(position, spot.fingerprint << FINGERPRINT_SHIFT | u32::from(cell.0));
-        self.ends[spot.bucket..].iter_mut().for_each(|end| *end += 1);
+        self.bounds[spot.bucket + 1..].iter_mut().for_each(|end| *end += 1);
     }
 
     pub fn remove(&mut self, position: usize) {
         self.entries.remove(position);
-        self.ends.iter_mut().filter(|end| usize::from(**end) > position).for_each(|end| *end -= 1);
+        self.bounds
+            .iter_mut()
+            .filter(|end| usize::from(**end) > position)
+            .for_each(|end| *end -= 1);
         if self.entries.capacity() > self.len() + 3 * GROWTH_ENTRIES {
             self.entries.shrink_to(self.len() + GROWTH_ENTRIES);
         }
