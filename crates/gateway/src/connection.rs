@@ -5,7 +5,7 @@
 //! half-way through a command or a reply is closed after a while; an idle one never is.
 
 use std::future::poll_fn;
-use std::io::{self, IoSlice};
+use std::io;
 use std::pin::{Pin, pin};
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
@@ -37,8 +37,6 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 const INPUT_BYTES_USUAL: usize = 8 << 10;
 /// The most read at once, which is about the most in a round of small commands.
 const READ_BYTES_MAX: usize = 2 << 20;
-/// The most pieces handed to one write. A reply of 127 values fits.
-const WRITE_PIECES_MAX: usize = 256;
 
 const OVERLOADED: &str = "ERR the gateway is short of memory, and closes its greediest connections";
 
@@ -247,10 +245,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
 
     fn poll_write(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
         while self.outbox.has_remaining() {
-            let mut pieces = [IoSlice::new(&[]); WRITE_PIECES_MAX];
-            let count = self.outbox.chunks_vectored(&mut pieces);
             let stream = Pin::new(&mut self.stream);
-            match ready!(stream.poll_write_vectored(context, &pieces[..count]))? {
+            match ready!(huddle_net::poll_write_pieces(stream, context, &self.outbox))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                 written => {
                     self.outbox.advance(written);

@@ -18,8 +18,9 @@ use crate::Error;
 const READ_BYTES_MIN: usize = 4 << 10;
 /// The most room set aside for bytes that a frame's length only promises.
 const READ_AHEAD_BYTES_MAX: usize = 512 << 10;
-/// The most pieces handed to one write. A typical reply fits.
-const WRITE_PIECES_MAX: usize = 256;
+
+/// The most pieces handed to one write. Derived: the limit of Linux and macOS.
+const WRITE_PIECES_MAX: usize = 1024;
 
 /// Small and large buffers are handed on apart, so that small frames don't hold on to large ones.
 const LARGE_BYTES_MIN: usize = 32 << 10;
@@ -174,6 +175,21 @@ impl FrameReader {
     }
 }
 
+/// Writes as much of `pending` as one system call can. Each further call for one reply would wake
+/// its reader again.
+pub fn poll_write_pieces(
+    stream: Pin<&mut impl AsyncWrite>,
+    context: &mut Context,
+    pending: &impl Buf,
+) -> Poll<io::Result<usize>> {
+    if pending.chunk().len() == pending.remaining() {
+        return stream.poll_write(context, pending.chunk());
+    }
+    let mut pieces = [IoSlice::new(&[]); WRITE_PIECES_MAX];
+    let count = pending.chunks_vectored(&mut pieces);
+    stream.poll_write_vectored(context, &pieces[..count])
+}
+
 /// Queues frames, and writes many with one system call. The caller bounds the queue.
 pub struct FrameWriter {
     stream: Box<dyn AsyncWrite + Send + Unpin>,
@@ -223,13 +239,7 @@ impl FrameWriter {
     pub fn poll_flush(&mut self, context: &mut Context) -> Poll<Result<(), Error>> {
         while self.outbox.has_remaining() {
             let stream = Pin::new(&mut self.stream);
-            let written = if self.outbox.chunk().len() == self.outbox.remaining() {
-                ready!(stream.poll_write(context, self.outbox.chunk()))
-            } else {
-                let mut pieces = [IoSlice::new(&[]); WRITE_PIECES_MAX];
-                let count = self.outbox.chunks_vectored(&mut pieces);
-                ready!(stream.poll_write_vectored(context, &pieces[..count]))
-            };
+            let written = ready!(poll_write_pieces(stream, context, &self.outbox));
             if written.is_err() && !self.fails_cleanly {
                 self.outbox = Outbox::default();
             }

@@ -26,7 +26,7 @@ mod password;
 mod security;
 mod sockets;
 
-pub use frames::{Connection, FrameReader, FrameWriter};
+pub use frames::{Connection, FrameReader, FrameWriter, poll_write_pieces};
 pub use hello::{Caller, Hello, Welcome, accept, connect};
 pub use huddle_wire::Port;
 pub use password::{Password, read_password};
