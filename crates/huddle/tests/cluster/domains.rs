@@ -20,7 +20,7 @@ fn reads_stay_near(cluster: &TestCluster, keys: &[String]) -> bool {
 
 #[test]
 fn reads_stay_in_the_gateways_domain_leave_it_when_they_must_and_come_back() {
-    let mut cluster = TestCluster::start_adjusted(
+    let cluster = TestCluster::start_adjusted(
         3,
         |options, _| options.gateway_args.push(format!("--domain=zone-{NEAR}")),
         |manifest| {
