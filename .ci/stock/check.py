@@ -182,7 +182,7 @@ class Tls(ClusterTest):
 class Dashboard(ClusterTest):
     @contextlib.contextmanager
     def shoppers(self):
-        """Reads ten sets over and over, each with one item that they all share."""
+        """Reads ten sets over and over, each with one item that they all share, and makes a mistake."""
         client, done = self.connect(), threading.Event()
         sets = [["<b>banner</b>", *(f"aisle{aisle}:{item}" for item in range(40))] for aisle in range(10)]
         client.mset({key: key * 100 for keys in sets for key in keys})
@@ -191,6 +191,7 @@ class Dashboard(ClusterTest):
             while not done.wait(0.02):
                 with contextlib.suppress(redis.ResponseError):
                     [client.mget(keys) for keys in sets]
+                    client.incr("<b>banner</b>")
 
         thread = threading.Thread(target=shop)
         thread.start()

@@ -31,9 +31,12 @@ await logIn(readFileSync(passwordFile, "utf8").trim());
 await sees("#health", "All cells healthy");
 await sees("#fanout-figure p", /hashing: \d/);
 await sees("#moves-figure strong", /^[1-9]/);
-for (const curve of ["fanout-chart .gathered", "fanout-chart .limit", "moves-chart .moved", "moves-chart .limit"]) {
+for (const curve of ["fanout-chart .gathered", "fanout-chart .limit", "moves-chart .moved", "moves-chart .limit",
+  "latency-chart .filled", "errors-chart .down"]) {
   await sees(`#${curve}.curve`);
 }
+await sees("#latency-figure strong", /\d ms$/);
+await sees("#errors-figure p", /[1-9]\d* other errors/);
 assert.equal(await page.locator(".cell").count(), 3);
 // The key that every query reads looks like markup, and must be shown as text.
 await sees("#shared li:first-child code", "<b>banner</b>");
@@ -41,6 +44,18 @@ await page.click("text=1 min");
 await page.hover("#fanout-chart");
 await sees("#fanout-chart .cursor");
 await photograph("light");
+
+// How busy a cell gets depends on the machine, so the figures that must bring a warning are made up.
+for (const [reads, state] of [[[90_000, 1000, 3000], "visible"], [[90_000, 50_000, 30_000], "hidden"]]) {
+  await page.route("**/dashboard.json", async (route) => {
+    const json = await (await route.fetch()).json();
+    json.status.cells.forEach((cell, number) => { cell.reads_per_second = reads[number]; });
+    await route.fulfill({ json });
+  });
+  await page.locator("#uneven", { hasText: "cell 0 serves 90K items" }).waitFor({ state });
+  await photograph(`uneven-${state}`);
+  await page.unrouteAll({ behavior: "wait" });
+}
 
 process.kill(Number(serverPid), "SIGKILL");
 await sees("#health", "1 cell degraded");

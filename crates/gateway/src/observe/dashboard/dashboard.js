@@ -11,9 +11,16 @@ const RECENT_POINTS = 3;
 const ROOMY_CELLS_MAX = 40;
 // A meter is drawn as a warning from this fraction of its limit.
 const HIGH_FRACTION = 0.9;
+// Load is uneven once the busiest cell has this many times the mean of the others,
+const UNEVEN_RATIO = 4;
+// and serves enough items a second for that to matter.
+const UNEVEN_READS_MIN = 5000;
+// The errors that are the cluster's doing, rather than a client's.
+const FAILURES = ["unknown", "unavailable", "full"];
 
 const byId = (id) => document.getElementById(id);
 const sum = (numbers) => numbers.reduce((total, number) => total + number, 0);
+const millis = (micros) => (micros == null ? null : micros / 1000);
 
 const fanoutChart = new Chart(byId("fanout-chart"), [
   { field: "hashed", colour: "limit" },
@@ -23,6 +30,15 @@ const movesChart = new Chart(byId("moves-chart"), [
   { field: "budget", colour: "limit" },
   { field: "moved", colour: "moved", filled: true },
 ], short);
+const latencyChart = new Chart(byId("latency-chart"), [
+  { field: "writeP99", colour: "moved" },
+  { field: "p99", colour: "filled" },
+  { field: "p50", colour: "gathered", filled: true },
+], decimal);
+const errorsChart = new Chart(byId("errors-chart"), [
+  { field: "errors", colour: "limit" },
+  { field: "failures", colour: "down", filled: true },
+], whole);
 
 let secondsShown = 180;
 let points = [];
@@ -35,9 +51,12 @@ function between(earlier, later) {
   return {
     fanout: perQuery("fanout"),
     hashed: perQuery("hashed_fanout"),
-    micros: perQuery("query_micros"),
+    p50: millis(later.query_latency?.p50_micros),
+    p99: millis(later.query_latency?.p99_micros),
+    writeP99: millis(later.write_latency?.p99_micros),
     queries: perSecond("queries"),
-    failed: perSecond("queries_failed"),
+    errors: perSecond("errors"),
+    failures: sum(FAILURES.map(perSecond)),
     writes: perSecond("writes"),
     moved: later.moves_last_minute,
     budget: later.move_budget,
@@ -48,8 +67,7 @@ function showCharts() {
   for (const button of byId("spans").children) {
     button.setAttribute("aria-pressed", Number(button.dataset.seconds) === secondsShown);
   }
-  fanoutChart.show(points, secondsShown);
-  movesChart.show(points, secondsShown);
+  for (const chart of [fanoutChart, movesChart, latencyChart, errorsChart]) chart.show(points, secondsShown);
 }
 
 function showFigure(name, figure, note) {
@@ -74,15 +92,34 @@ function describeMoves(status) {
 
 function showFigures(status, recent) {
   showFigure("fanout", decimal(recent.fanout), describeFanout(recent));
-  const latency = recent.micros == null ? [] : [`${decimal(recent.micros / 1000)} ms mean`];
-  const failed = recent.failed > 0 ? [`${short(recent.failed)} fail`] : [];
-  const writes = `${short(Math.round(recent.writes))} writes a second`;
-  showFigure("queries", whole(recent.queries), [...failed, ...latency, writes].join(" · "));
+  showFigure("queries", whole(recent.queries), `${short(Math.round(recent.writes))} writes a second`);
+  const [p99, p50] = [recent.p99, recent.p50].map((latency) => `${decimal(latency)} ms`);
+  showFigure("latency", ...(recent.p99 == null ? [decimal(null), "no queries just now"] : [p99, `p50: ${p50}`]));
   showFigure("moves", whole(status.moves_last_minute), describeMoves(status));
   const { servers, cells } = status;
   const up = servers.filter((server) => server.up).length;
   const spares = servers.filter((server) => server.cell == null).length;
   showFigure("servers", `${up} / ${servers.length}`, `${plural(cells.length, "cell")} · ${plural(spares, "spare")}`);
+}
+
+function showFailures(earlier, later) {
+  const counts = FAILURES.map((word) => [word, later[word] - earlier[word]]).filter(([, count]) => count > 0);
+  const total = sum(counts.map(([, count]) => count));
+  const others = plural(Math.max(0, later.errors - earlier.errors - total), "other error");
+  const words = counts.map(([word, count]) => `${short(count)} ${word.toUpperCase()}`);
+  showFigure("errors", whole(total), [...words, others].join(" · "));
+  byId("errors-figure").classList.toggle("down", total > 0);
+}
+
+function showUnevenLoad({ cells, placement }) {
+  const known = cells.filter((cell) => cell.stage === "active" && cell.reads_per_second != null);
+  const [busiest, ...others] = known.sort((one, other) => other.reads_per_second - one.reads_per_second);
+  const reads = busiest?.reads_per_second ?? 0;
+  const mean = sum(others.map((cell) => cell.reads_per_second)) / others.length;
+  byId("uneven").hidden = !(reads >= UNEVEN_READS_MIN && reads >= UNEVEN_RATIO * mean);
+  const advice = placement === "hash" ? "" : " If its servers are short of CPU, a lower read limit spreads its sets.";
+  byId("uneven").textContent = `Uneven load: cell ${busiest?.id} serves ${short(Math.round(reads))} items a second, ` +
+    `and the others ${short(Math.round(mean))} on average.${advice}`;
 }
 
 function showHealth(health, text) {
@@ -148,6 +185,8 @@ function show({ cluster, gateway, version, status, history, shared }) {
   byId("where").textContent = `cluster ${cluster} · gateway ${gateway} · v${version}`;
   showHealth(...judge(status));
   showFigures(status, between(history.at(-1 - RECENT_POINTS) ?? history[0], last));
+  showFailures(history.at(-61) ?? history[0], last);
+  showUnevenLoad(status);
   showCharts();
   showCells(status);
   showShared(shared);
