@@ -19,7 +19,7 @@ use crate::gateway::Worker;
 use crate::memory::Holding;
 use crate::pacing::Pacing;
 use crate::queue::Queue;
-use crate::resp::{Outbox, Parser, Reply};
+use crate::resp::{Command, Outbox, Parser, Reply};
 use crate::round::{Past, Round};
 use crate::session::Session;
 use crate::step::Step;
@@ -193,9 +193,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
         while !self.session.has_ended() && !self.queue.is_full() {
             match self.parser.next(&mut self.input, self.session.limits()) {
                 Ok(None) => break,
-                Ok(Some(blank)) if blank.is_empty() => {}
-                Ok(Some(mut arguments)) => {
-                    let name = arguments.remove(0);
+                Ok(Some(Command { name: None, .. })) => {}
+                Ok(Some(Command { name: Some(name), arguments })) => {
                     commands += 1;
                     self.session.interpret(&name, arguments, |step, held_bytes| {
                         reads += usize::from(step.is_pipelined_read());

@@ -46,7 +46,7 @@ fn parse(stream: &[u8], step: usize) -> (Vec<Vec<bytes::Bytes>>, Option<Protocol
         input.extend_from_slice(piece);
         while let Some(parsed) = parser.next(&mut input, LIMITS).transpose() {
             match parsed {
-                Ok(command) => commands.push(command),
+                Ok(command) => commands.push(command.into_words()),
                 Err(error) => return (commands, Some(error)),
             }
         }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use huddle_client::{CellId, Database, Operation, Order, Projection, ScanOptions};
 use rustc_hash::FxHashMap;
 
-use crate::resp::Reply;
+use crate::resp::{Reply, Words};
 use crate::shape::Shape;
 
 /// What has to be done for one command.
@@ -28,7 +28,7 @@ pub enum Step {
 #[derive(Debug)]
 pub enum Access {
     /// Asks the same of each key.
-    Read { shape: Shape, keys: Vec<Bytes>, projection: Projection },
+    Read { shape: Shape, keys: Words, projection: Projection },
     /// Does one thing to each key. No key comes twice.
     Write { shape: Shape, operations: Vec<(Bytes, Operation)> },
 }
@@ -77,7 +77,7 @@ impl Step {
 }
 
 impl Access {
-    pub fn read(shape: Shape, keys: Vec<Bytes>, projection: Projection) -> Self {
+    pub fn read(shape: Shape, keys: Words, projection: Projection) -> Self {
         Self::Read { shape, keys, projection }
     }
 

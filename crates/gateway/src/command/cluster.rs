@@ -1,27 +1,27 @@
 //! Huddle's own commands for operators.
 
-use bytes::Bytes;
 use huddle_client::{CellId, Order, ServerId};
 
 use super::words::{is, number};
 use super::{Refusal, check_keys};
+use crate::resp::Words;
 use crate::step::Task;
 
 /// `HUDDLE.EXPLAIN key`
-pub fn explain(mut arguments: Vec<Bytes>) -> Result<Task, Refusal> {
+pub fn explain(mut arguments: Words) -> Result<Task, Refusal> {
     check_keys(arguments.iter())?;
     Ok(Task::Explain(arguments.remove(0)))
 }
 
 /// `HUDDLE.MOVE cell key...`
-pub fn move_keys(mut arguments: Vec<Bytes>) -> Result<Task, Refusal> {
+pub fn move_keys(mut arguments: Words) -> Result<Task, Refusal> {
     let target = CellId(number(&arguments.remove(0))?);
     check_keys(arguments.iter())?;
-    Ok(Task::Move(target, arguments))
+    Ok(Task::Move(target, arguments.into_vec()))
 }
 
 /// `HUDDLE.ADMIN verb...`
-pub fn order(arguments: Vec<Bytes>) -> Result<Task, Refusal> {
+pub fn order(arguments: Words) -> Result<Task, Refusal> {
     Ok(Task::Order(match &arguments[..] {
         [verb, items] if is(verb, "budget") => Order::SetMoveBudget(number(items)?),
         [verb, bytes] if is(verb, "capacity") => Order::SetCapacity(number(bytes)?),

@@ -6,6 +6,7 @@ use huddle_client::{Operation, Projection};
 use super::Refusal;
 use super::keyspace::{cursor, empty_page, page_options};
 use super::words::{first, integer, is, syntax_error, wrong_arity};
+use crate::resp::Words;
 use crate::shape::Shape;
 use crate::step::Access;
 
@@ -19,19 +20,19 @@ pub fn set(arguments: &[Bytes], shape: Shape, name: &str) -> Result<Access, Refu
 }
 
 /// `HGET key field`, and `HMGET`.
-pub fn get(mut arguments: Vec<Bytes>, shape: Shape) -> Result<Access, Refusal> {
-    let fields = arguments.split_off(1);
+pub fn get(mut arguments: Words, shape: Shape) -> Result<Access, Refusal> {
+    let fields = arguments.drain(1..).collect();
     Ok(Access::read(shape, arguments, Projection::Fields(fields)))
 }
 
 /// `HSTRLEN key field`, and `HEXISTS`.
-pub fn field_length(mut arguments: Vec<Bytes>, shape: Shape) -> Result<Access, Refusal> {
+pub fn field_length(mut arguments: Words, shape: Shape) -> Result<Access, Refusal> {
     let field = arguments.remove(1);
     Ok(Access::read(shape, arguments, Projection::FieldLength(field)))
 }
 
 /// `HSCAN key cursor [MATCH pattern] [COUNT n] [NOVALUES]`. A hash is one item, so it is one page.
-pub fn scan(arguments: Vec<Bytes>) -> Result<Access, Refusal> {
+pub fn scan(arguments: Words) -> Result<Access, Refusal> {
     cursor(&arguments[1])?;
     let (shape, projection) = match page_options(&arguments[2..], "novalues") {
         Ok(options) => {
@@ -47,7 +48,7 @@ pub fn scan(arguments: Vec<Bytes>) -> Result<Access, Refusal> {
 }
 
 /// `HRANDFIELD key [count [WITHVALUES]]`
-pub fn random_fields(arguments: Vec<Bytes>) -> Result<Access, Refusal> {
+pub fn random_fields(arguments: Words) -> Result<Access, Refusal> {
     let count = arguments.get(1).map(|word| integer(word)).transpose()?;
     let with_values = match arguments.get(2..) {
         None | Some([]) => false,

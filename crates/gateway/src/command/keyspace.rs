@@ -6,7 +6,7 @@ use rustc_hash::FxHashSet;
 
 use super::Refusal;
 use super::words::{integer, is, number, syntax_error, unknown_subcommand};
-use crate::resp::Reply;
+use crate::resp::{Reply, Words};
 use crate::shape::Shape;
 use crate::step::{Access, Task};
 
@@ -22,7 +22,7 @@ pub struct PageOptions {
 }
 
 /// `DEL key...`, and `UNLINK`.
-pub fn delete(keys: Vec<Bytes>) -> Result<Access, Refusal> {
+pub fn delete(keys: Words) -> Result<Access, Refusal> {
     let mut seen = FxHashSet::default();
     let distinct = keys.iter().filter(|&key| seen.insert(key));
     let operations = distinct.map(|key| (key.clone(), Operation::Delete)).collect();
@@ -30,18 +30,18 @@ pub fn delete(keys: Vec<Bytes>) -> Result<Access, Refusal> {
 }
 
 /// `MEMORY USAGE key [SAMPLES n]`
-pub fn memory_usage(arguments: Vec<Bytes>) -> Result<Access, Refusal> {
+pub fn memory_usage(arguments: Words) -> Result<Access, Refusal> {
     match &arguments[..] {
         [verb, key] | [verb, key, _, _] if is(verb, "usage") => {
             let shape = Shape::StoredBytes { key_bytes: key.len() };
-            Ok(Access::read(shape, vec![key.clone()], Projection::Item))
+            Ok(Access::read(shape, [key.clone()].into(), Projection::Item))
         }
         _ => Err(unknown_subcommand("MEMORY", &arguments[0])),
     }
 }
 
 /// `SCAN cursor [MATCH pattern] [COUNT n] [TYPE type]`
-pub fn scan(arguments: Vec<Bytes>) -> Result<Task, Refusal> {
+pub fn scan(arguments: Words) -> Result<Task, Refusal> {
     let cursor = cursor(&arguments[0])?;
     let PageOptions { pattern, count, type_name, .. } = page_options(&arguments[1..], "type")?;
     let kind = match type_name {

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use huddle_client::{Condition, Operation, Rejected};
 use huddle_wire::limits::{ARGUMENTS_BYTES_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
 
-use crate::resp::Reply;
+use crate::resp::{Reply, Words};
 use crate::step::{Access, Task};
 pub use keyspace::empty_page;
 pub use table::COMMANDS;
@@ -61,11 +61,11 @@ pub enum KeyPlaces {
 #[derive(Clone, Copy, Debug)]
 pub enum Action {
     /// It reads or writes named keys.
-    Access(fn(Vec<Bytes>) -> Result<Access, Refusal>),
+    Access(fn(Words) -> Result<Access, Refusal>),
     /// It reads or writes a whole database, or needs one to find its keys in.
-    DatabaseTask(fn(Vec<Bytes>) -> Result<Task, Refusal>),
+    DatabaseTask(fn(Words) -> Result<Task, Refusal>),
     /// It asks the cluster, but touches no key.
-    ClusterTask(fn(Vec<Bytes>) -> Result<Task, Refusal>),
+    ClusterTask(fn(Words) -> Result<Task, Refusal>),
     /// Its reply needs nothing but its arguments.
     Answer(fn(&[Bytes]) -> Result<Reply, Refusal>),
     /// It reads or changes the connection's state.

@@ -7,7 +7,7 @@ use rustc_hash::FxHashSet;
 use super::Refusal;
 use super::expiry::Unit;
 use super::words::{first, integer, is, syntax_error, wrong_arity};
-use crate::resp::Reply;
+use crate::resp::{Reply, Words};
 use crate::shape::Shape;
 use crate::step::Access;
 
@@ -63,7 +63,7 @@ impl<'a> Options<'a> {
 }
 
 /// `SET key value [NX | XX | IFEQ old] [GET] [EX s | PX ms | EXAT s | PXAT ms | KEEPTTL]`
-pub fn set(arguments: Vec<Bytes>) -> Result<Access, Refusal> {
+pub fn set(arguments: Words) -> Result<Access, Refusal> {
     let Options { condition, lifetime, get } = Options::parse(&arguments[2..])?;
     let expiry = match lifetime {
         None => Expiry::Never,
@@ -89,7 +89,7 @@ pub fn set_when(arguments: &[Bytes], condition: Condition, get: bool) -> Result<
 }
 
 /// `MSET key value...`
-pub fn set_many(arguments: Vec<Bytes>) -> Result<Access, Refusal> {
+pub fn set_many(arguments: Words) -> Result<Access, Refusal> {
     if arguments.len() % 2 == 1 {
         return Err(wrong_arity("mset"));
     }
@@ -103,7 +103,7 @@ pub fn set_many(arguments: Vec<Bytes>) -> Result<Access, Refusal> {
 }
 
 /// `GETEX key [EX s | PX ms | EXAT s | PXAT ms | PERSIST]`
-pub fn get_expire(arguments: Vec<Bytes>) -> Result<Access, Refusal> {
+pub fn get_expire(arguments: Words) -> Result<Access, Refusal> {
     let Options { condition: None, lifetime, get: false } = Options::parse(&arguments[1..])? else {
         return Err(syntax_error());
     };
@@ -123,20 +123,20 @@ pub fn get_expire(arguments: Vec<Bytes>) -> Result<Access, Refusal> {
 }
 
 /// `GETRANGE key start end`
-pub fn get_range(arguments: Vec<Bytes>) -> Result<Access, Refusal> {
+pub fn get_range(arguments: Words) -> Result<Access, Refusal> {
     let shape = Shape::Range { start: integer(&arguments[1])?, end: integer(&arguments[2])? };
     Ok(Access::read(shape, first(arguments), Projection::String))
 }
 
 /// `SETRANGE key offset bytes`
-pub fn set_range(arguments: Vec<Bytes>) -> Result<Access, Refusal> {
+pub fn set_range(arguments: Words) -> Result<Access, Refusal> {
     let offset = integer(&arguments[1])?.try_into().map_err(|_| "ERR offset is out of range")?;
     let operation = Operation::SetRange { offset, bytes: arguments[2].clone() };
     Ok(Access::write(Shape::Plain, &arguments[0], operation))
 }
 
 /// `DECRBY key decrement`
-pub fn decrement_by(arguments: Vec<Bytes>) -> Result<Access, Refusal> {
+pub fn decrement_by(arguments: Words) -> Result<Access, Refusal> {
     let by = integer(&arguments[1])?.checked_neg().ok_or("ERR decrement would overflow")?;
     Ok(Access::write(Shape::Plain, &arguments[0], Operation::Increment(by)))
 }

@@ -10,11 +10,11 @@ use super::{
     Action, KeyPlaces, Refusal, Right, SessionCommand, Spec, cluster, hashes, keyspace, strings,
 };
 use crate::handshake;
-use crate::resp::Reply;
+use crate::resp::{Reply, Words};
 use crate::shape::Shape;
 use crate::step::{Access, Task};
 
-type Parse<T> = fn(Vec<Bytes>) -> Result<T, Refusal>;
+type Parse<T> = fn(Words) -> Result<T, Refusal>;
 
 /// The commonest come first, since they are searched in order.
 #[rustfmt::skip]
@@ -112,7 +112,7 @@ pub const COMMANDS: &[Spec] = &[
     Spec { right: Right::Stranger, ..session("reset", 1, SessionCommand::Reset) },
     Spec { right: Right::Stranger, ..session("quit", -1, SessionCommand::Quit) },
 
-    on_cluster("info", -1, "fast", |words| Ok(Task::Info(words))),
+    on_cluster("info", -1, "fast", |words| Ok(Task::Info(words.into_vec()))),
     answer("ping", -1, handshake::ping),
     answer("echo", 2, |words| Ok(Reply::Bulk(words[0].clone()))),
     answer("time", 1, |_| Ok(handshake::time())),
@@ -124,7 +124,7 @@ pub const COMMANDS: &[Spec] = &[
 ];
 
 /// A read whose arguments are all keys.
-fn ask(keys: Vec<Bytes>, projection: Projection, shape: Shape) -> Result<Access, Refusal> {
+fn ask(keys: Words, projection: Projection, shape: Shape) -> Result<Access, Refusal> {
     Ok(Access::read(shape, keys, projection))
 }
 

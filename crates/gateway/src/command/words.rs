@@ -5,6 +5,7 @@ use std::str::FromStr;
 use bytes::Bytes;
 
 use super::Refusal;
+use crate::resp::Words;
 
 /// How much of a client's words an error repeats, as in Redis.
 const ECHOED_BYTES_MAX: usize = 128;
@@ -31,7 +32,7 @@ pub fn number<T: FromStr>(word: &[u8]) -> Result<T, Refusal> {
 }
 
 /// Keeps only the first argument, which is the key.
-pub fn first(mut arguments: Vec<Bytes>) -> Vec<Bytes> {
+pub fn first(mut arguments: Words) -> Words {
     arguments.truncate(1);
     arguments
 }

@@ -10,5 +10,5 @@ mod reply;
 
 pub use inline::{push_word, split_words};
 pub use outbox::{Outbox, Protocol};
-pub use parser::{Limits, Parser, ProtocolError};
+pub use parser::{Command, Limits, Parser, ProtocolError, Words};
 pub use reply::Reply;

@@ -6,7 +6,8 @@
 
 use std::ops::Range;
 
-use bytes::{Bytes, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
+use smallvec::SmallVec;
 
 use super::split_words;
 
@@ -16,6 +17,25 @@ const LENGTH_LINE_BYTES_MAX: usize = 16;
 const INLINE_BYTES_MAX: usize = 64 << 10;
 /// The parser keeps room for this many arguments between commands.
 const KEPT_ARGUMENTS_MAX: usize = 256;
+
+/// A command's arguments. One alone takes no allocation, which matters in a pipeline of `GET`s.
+pub type Words = SmallVec<[Bytes; 1]>;
+
+/// One command.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Command {
+    /// None for a blank line or an empty array.
+    pub name: Option<Bytes>,
+    /// The words after the name.
+    pub arguments: Words,
+}
+
+impl Command {
+    /// The name and the arguments.
+    pub fn into_words(self) -> Vec<Bytes> {
+        self.name.into_iter().chain(self.arguments).collect()
+    }
+}
 
 /// How large a command may be.
 #[derive(Clone, Copy, Debug)]
@@ -61,14 +81,14 @@ pub struct Parser {
 }
 
 impl Parser {
-    /// Takes the next whole command off the front of `input`. A blank one has no arguments.
+    /// Takes the next whole command off the front of `input`.
     ///
     /// Between calls the caller may only append to `input`. After an error it must stop.
     pub fn next(
         &mut self,
         input: &mut BytesMut,
         limits: Limits,
-    ) -> Result<Option<Vec<Bytes>>, ProtocolError> {
+    ) -> Result<Option<Command>, ProtocolError> {
         match input.first() {
             None => Ok(None),
             Some(b'*') => self.next_array(input, limits),
@@ -85,7 +105,7 @@ impl Parser {
         &mut self,
         input: &mut BytesMut,
         limits: Limits,
-    ) -> Result<Option<Vec<Bytes>>, ProtocolError> {
+    ) -> Result<Option<Command>, ProtocolError> {
         let declared = match self.declared {
             Some(declared) => declared,
             None => {
@@ -102,19 +122,26 @@ impl Parser {
             self.position = argument.end + 2;
             self.arguments.push(argument.start as u32..argument.end as u32);
         }
-        let command = input.split_to(std::mem::take(&mut self.position)).freeze();
+        let mut command = input.split_to(std::mem::take(&mut self.position)).freeze();
         let view = |range: Range<u32>| command.slice(range.start as usize..range.end as usize);
-        let arguments = self.arguments.drain(..).map(view).collect();
+        let mut ranges = self.arguments.drain(..);
+        let (name, arguments) = (ranges.next(), ranges.map(view).collect());
+        // The name takes over the command's hold on the input, which saves counting another.
+        let name = name.map(|range| {
+            command.truncate(range.end as usize);
+            command.advance(range.start as usize);
+            command
+        });
         self.arguments.shrink_to(KEPT_ARGUMENTS_MAX);
         self.declared = None;
-        Ok(Some(arguments))
+        Ok(Some(Command { name, arguments }))
     }
 
     fn next_inline(
         &mut self,
         input: &mut BytesMut,
         limits: Limits,
-    ) -> Result<Option<Vec<Bytes>>, ProtocolError> {
+    ) -> Result<Option<Command>, ProtocolError> {
         let bytes_max = limits.bytes_max.min(INLINE_BYTES_MAX);
         let unseen = &input[self.position..input.len().min(bytes_max)];
         let Some(offset) = unseen.iter().position(|&byte| byte == b'\n') else {
@@ -127,7 +154,8 @@ impl Parser {
         if words.len() > limits.arguments_max {
             return Err(ProtocolError::TooManyArguments(limits.arguments_max));
         }
-        Ok(Some(words))
+        let mut words = words.into_iter();
+        Ok(Some(Command { name: words.next(), arguments: words.collect() }))
     }
 }
 
@@ -190,7 +218,7 @@ mod tests {
         for piece in stream.chunks(step) {
             input.extend_from_slice(piece);
             while let Some(command) = parser.next(&mut input, LIMITS)? {
-                commands.push(command);
+                commands.push(command.into_words());
             }
         }
         Ok(commands)

@@ -6,6 +6,7 @@ use super::Past;
 use super::plan::{Phase, Plan};
 use crate::gateway::Gateway;
 use crate::queue::Queue;
+use crate::resp::Words;
 use crate::session::Session;
 
 /// The first round of a pipeline: each query as `?keys`, each run as `key*operations`, with a bar
@@ -14,7 +15,7 @@ fn first_round(pipeline: &str, past: &Past) -> String {
     let gateway = Gateway::without_cluster();
     let (mut session, mut queue) = (Session::new(1, &gateway), Queue::default());
     for command in pipeline.split(", ") {
-        let mut words: Vec<Bytes> = command.split(' ').map(|word| word.to_owned().into()).collect();
+        let mut words: Words = command.split(' ').map(|word| word.to_owned().into()).collect();
         session.interpret(&words.remove(0), words, |step, bytes| queue.push(step, bytes));
     }
     let plan = Plan::new(queue.iter(), past);

@@ -15,7 +15,7 @@ use crate::command::{self, Action, KEYS_MAX, Refusal, Right, SessionCommand, Spe
 use crate::config;
 use crate::gateway::Gateway;
 use crate::queue::held_bytes_of;
-use crate::resp::{Limits, Protocol, Reply};
+use crate::resp::{Limits, Protocol, Reply, Words};
 use crate::step::Step;
 pub use login::Passwords;
 use transaction::Queued;
@@ -93,12 +93,7 @@ impl<'a> Session<'a> {
 
     /// Decides what to do for the command `name`, and gives `emit` its step, with the memory that the
     /// step keeps. Only `EXEC` can have more than one.
-    pub fn interpret(
-        &mut self,
-        name: &[u8],
-        arguments: Vec<Bytes>,
-        mut emit: impl FnMut(Step, usize),
-    ) {
+    pub fn interpret(&mut self, name: &[u8], arguments: Words, mut emit: impl FnMut(Step, usize)) {
         let held_bytes = held_bytes_of(&arguments);
         let step = match self.admit(name, &arguments) {
             Ok(Spec { action: Action::Session(SessionCommand::Exec), .. }) => {
@@ -135,7 +130,7 @@ impl<'a> Session<'a> {
     }
 
     /// The arity has been checked, so the arguments that it promises are there.
-    fn step(&mut self, spec: &Spec, arguments: Vec<Bytes>) -> Result<Step, Refusal> {
+    fn step(&mut self, spec: &Spec, arguments: Words) -> Result<Step, Refusal> {
         let database = self.database.ok_or(NO_DATABASE);
         Ok(match spec.action {
             Action::Access(parse) => {

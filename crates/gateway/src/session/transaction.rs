@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use super::Session;
 use crate::command::{self, Action, KEYS_MAX, Refusal, SessionCommand, Spec};
 use crate::queue::held_bytes_of;
-use crate::resp::Reply;
+use crate::resp::{Reply, Words};
 use crate::step::{Access, Member, Step, Task, Transaction};
 
 /// The most memory for the commands of one transaction. Guessed: twice the longest command.
@@ -25,7 +25,7 @@ const NO_WATCH: &str =
 #[derive(Clone)]
 pub enum Queued {
     Commands {
-        commands: Vec<(&'static Spec, Vec<Bytes>)>,
+        commands: Vec<(&'static Spec, Words)>,
         held_bytes: usize,
     },
     /// One was refused, so none will be run.
@@ -70,11 +70,7 @@ impl Session<'_> {
     }
 
     /// Deals with a command that comes between `MULTI` and `EXEC`.
-    pub(super) fn queue(
-        &mut self,
-        spec: &'static Spec,
-        arguments: Vec<Bytes>,
-    ) -> Result<Step, Refusal> {
+    pub(super) fn queue(&mut self, spec: &'static Spec, arguments: Words) -> Result<Step, Refusal> {
         use SessionCommand::{Discard, Multi, Quit, Reset, Watch};
         if let Action::Session(Multi | Discard | Watch | Reset | Quit) = spec.action {
             return self.step(spec, arguments);
