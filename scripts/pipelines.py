@@ -2,6 +2,7 @@
 """Measures pipelines through a gateway. Every reply is checked.
 
 rate       queries a second for gathered sets of 100 keys, read by one MGET or by 100 pipelined GETs
+parts      the queries that one pipeline of 100 GETs becomes, when it is written in several parts
 unrelated  the items moved by pipelines whose commands have nothing to do with each other
 """
 
@@ -9,6 +10,7 @@ import argparse
 import itertools
 import multiprocessing
 import random
+import signal
 import socket
 import sys
 import time
@@ -74,10 +76,14 @@ def loop(address, exchanges, seconds, seed):
     return done / seconds
 
 
+def make_pool(size):
+    return multiprocessing.Pool(size, signal.signal, (signal.SIGTERM, signal.SIG_DFL))
+
+
 def rate(args):
     sets = make_sets(32, SET_KEYS)
     options = "--move-budget", 10**6, "--read-limit", 10**9, f"--gateway-arg=--threads={args.threads}"
-    with Huddle(args.program, args.servers, *options) as cluster, multiprocessing.Pool(args.clients) as pool:
+    with Huddle(args.program, args.servers, *options) as cluster, make_pool(args.clients) as pool:
         for value_bytes in args.value_bytes:
             fill(cluster.addresses, sum(sets, []), value_bytes)
             for number, keys in enumerate(sets):
@@ -87,6 +93,26 @@ def rate(args):
                 for seconds in 0.5, args.seconds:
                     rates = pool.starmap(loop, [(cluster.addresses, exchanges, seconds, seed) for seed in range(args.clients)])
                 print(f"{way} of {value_bytes} bytes: {sum(rates):.0f} queries a second", flush=True)
+
+
+def parts(args):
+    with Huddle(args.program, args.servers) as cluster:
+        def queries():
+            return int(cluster.call("INFO", "huddle").split("huddle_queries:")[1].split()[0])
+
+        for part_keys, keys in zip([100, 40, 1], make_sets(3, SET_KEYS), strict=True):
+            fill(cluster.addresses, keys, 100)
+            link, buffer, before = connect(cluster.addresses), bytearray(1 << 20), queries()
+            requests = [exchange("get", [keys[at:at + part_keys]], 100)[0] for at in range(0, SET_KEYS, part_keys)]
+            expected = exchange("get", [keys], 100)[1]
+            for _ in range(2000):
+                for request in requests[:-1]:
+                    link.sendall(request)
+                ask(link, requests[-1], expected, buffer)
+                time.sleep(0.001)
+            link.sendall(command(b"HUDDLE.LAST"))
+            fanout = int(link.recv(100)[1:])
+            print(f"{len(requests)} writes: {(queries() - before) / 2000:.3f} queries each; the last read {fanout} servers")
 
 
 def unrelated(args):
@@ -120,7 +146,7 @@ def unrelated(args):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("measure", choices=["rate", "unrelated"])
+    parser.add_argument("measure", choices=["rate", "parts", "unrelated"])
     parser.add_argument("--program", default=PROGRAM)
     parser.add_argument("--servers", type=int, default=12)
     parser.add_argument("--seconds", type=float, default=10)
@@ -132,7 +158,7 @@ def main():
     parser.add_argument("--cases", nargs="+", help="unrelated: only these")
     args = parser.parse_args()
     prepare()
-    {"rate": rate, "unrelated": unrelated}[args.measure](args)
+    {"rate": rate, "parts": parts, "unrelated": unrelated}[args.measure](args)
 
 
 if __name__ == "__main__":

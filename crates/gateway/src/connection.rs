@@ -33,6 +33,8 @@ const GREEDY_STALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a closing connection waits for its last reply to be read.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A client with a larger transaction open counts as half-way through a command. Guessed.
+const IDLE_TRANSACTION_BYTES_MAX: usize = 64 << 10;
 /// The input buffer's size for ordinary commands.
 const INPUT_BYTES_USUAL: usize = 8 << 10;
 /// The most read at once, which is about the most in a round of small commands.
@@ -229,7 +231,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
         if self.session.is_stranger() {
             return Some(self.login_deadline);
         }
-        let is_idle = self.input.is_empty() && self.is_written();
+        let is_idle = self.input.is_empty()
+            && self.is_written()
+            && self.session.held_bytes() <= IDLE_TRANSACTION_BYTES_MAX;
         (!is_idle).then(|| Instant::now() + STALL_TIMEOUT)
     }
 

@@ -59,6 +59,6 @@ impl Queue {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.held_bytes
+        self.held_bytes + self.steps.capacity() * size_of::<(Step, usize)>()
     }
 }

@@ -4,16 +4,17 @@
 
 use std::hash::{BuildHasher, RandomState};
 
-use bytes::Bytes;
-use huddle_client::{ItemError, Kind, Value, glob_matches};
+use bytes::{Buf, Bytes};
+use huddle_client::{Kind, Value, glob_matches};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
 use crate::resp::{Outbox, Protocol, Reply};
 
-/// The reply to an `HRANDFIELD` that may repeat fields can be far larger than the hash.
-const RANDOM_FIELDS_BYTES_MAX: usize = 8 << 20;
+/// The reply to an `HRANDFIELD` that may repeat fields can be far larger than the hash. It is refused
+/// if it would take the connection's unsent replies beyond this. Guessed.
+const RANDOM_FIELDS_BYTES_MAX: usize = 32 << 20;
 
 /// The form of a reply. The first six are for commands of many keys.
 #[derive(Debug, PartialEq)]
@@ -194,8 +195,9 @@ fn write_random_fields(
             let bytes =
                 |field: &&[Option<Bytes>]| field.iter().flatten().map(|it| it.len() + 16).sum();
             let largest_bytes: usize = fields.iter().map(bytes).max().unwrap_or(1);
-            if count.unsigned_abs() > (RANDOM_FIELDS_BYTES_MAX / largest_bytes) as u64 {
-                return outbox.error(&ItemError::ResultsTooLarge.to_string());
+            let room_bytes = RANDOM_FIELDS_BYTES_MAX.saturating_sub(outbox.remaining());
+            if count.unsigned_abs() > (room_bytes / largest_bytes) as u64 {
+                return outbox.error("ERR value is out of range: the reply would be too large");
             }
             fields = (count..0).map(|_| fields[random.random_range(..fields.len())]).collect();
         }
