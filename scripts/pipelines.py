@@ -3,6 +3,7 @@
 
 rate       queries a second for gathered sets of 100 keys, read by one MGET or by 100 pipelined GETs
 parts      the queries that one pipeline of 100 GETs becomes, when it is written in several parts
+flood      a gateway's peak memory when --clients pipeline GETs of 1 MiB and never read
 unrelated  the items moved by pipelines whose commands have nothing to do with each other
 """
 
@@ -14,6 +15,7 @@ import signal
 import socket
 import sys
 import time
+from pathlib import Path
 
 from lab import PROGRAM, Connection, Huddle, prepare
 
@@ -85,7 +87,7 @@ def rate(args):
     options = "--move-budget", 10**6, "--read-limit", 10**9, f"--gateway-arg=--threads={args.threads}"
     with Huddle(args.program, args.servers, *options) as cluster, make_pool(args.clients) as pool:
         for value_bytes in args.value_bytes:
-            fill(cluster.addresses, sum(sets, []), value_bytes)
+            fill(cluster.addresses, [*itertools.chain(*sets)], value_bytes)
             for number, keys in enumerate(sets):
                 cluster.call("HUDDLE.MOVE", number % (args.servers // 3), *(key.decode() for key in keys))
             for way in args.ways:
@@ -115,6 +117,19 @@ def parts(args):
             print(f"{len(requests)} writes: {(queries() - before) / 2000:.3f} queries each; the last read {fanout} servers")
 
 
+def flood(args):
+    with Huddle(args.program, 3, f"--gateway-arg=--threads={args.threads}") as cluster:
+        keys = make_sets(1, 40)[0]
+        for key in keys:
+            fill(cluster.addresses, [key], 1 << 20)
+        links = [connect(cluster.addresses) for _ in range(args.clients)]
+        for link in links:
+            link.sendall(b"".join(command(b"GET", key) for key in keys) * 5)
+        time.sleep(args.seconds)
+        status = Path(f"/proc/{cluster.gateways[0]['pid']}/status").read_text()
+        print(f"peak: {int(status.split('VmHWM:')[1].split()[0]) >> 10} MiB")
+
+
 def unrelated(args):
     chance = random.Random(1)
     catalogue, sets = [b"item:%d" % number for number in range(20_000)], make_sets(200, 20)
@@ -130,7 +145,7 @@ def unrelated(args):
     }
     for name in args.cases or cases:
         with Huddle(args.program, args.servers, "--move-budget", 10**6) as cluster:
-            fill(cluster.addresses, catalogue + sum(sets, []), 100)
+            fill(cluster.addresses, catalogue + [*itertools.chain(*sets)], 100)
             link, buffer, started = connect(cluster.addresses), bytearray(1 << 20), time.monotonic()
             for sent in range(int(args.rate * args.seconds)):
                 time.sleep(max(0, started + sent / args.rate - time.monotonic()))
@@ -146,19 +161,19 @@ def unrelated(args):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("measure", choices=["rate", "parts", "unrelated"])
+    parser.add_argument("measure", choices=["rate", "parts", "flood", "unrelated"])
     parser.add_argument("--program", default=PROGRAM)
     parser.add_argument("--servers", type=int, default=12)
     parser.add_argument("--seconds", type=float, default=10)
-    parser.add_argument("--threads", type=int, default=2, help="rate: the gateway's threads")
-    parser.add_argument("--clients", type=int, default=16, help="rate: processes, each with one connection")
+    parser.add_argument("--threads", type=int, default=2, help="rate, flood: the gateway's threads")
+    parser.add_argument("--clients", type=int, default=16, help="rate, flood: connections")
     parser.add_argument("--value-bytes", type=int, nargs="+", default=[100, 2048], help="rate")
     parser.add_argument("--ways", nargs="+", choices=["mget", "get"], default=["mget", "get"], help="rate")
     parser.add_argument("--rate", type=float, default=1000, help="unrelated: pipelines a second")
     parser.add_argument("--cases", nargs="+", help="unrelated: only these")
     args = parser.parse_args()
     prepare()
-    {"rate": rate, "parts": parts, "unrelated": unrelated}[args.measure](args)
+    {"rate": rate, "parts": parts, "flood": flood, "unrelated": unrelated}[args.measure](args)
 
 
 if __name__ == "__main__":
