@@ -52,6 +52,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [server-shell](server-shell.md) | How does a server use threads and sockets? |
 | [handshakes](handshakes.md) | Why did TLS swamp a large cluster? |
 | [gateway-protocol](gateway-protocol.md) | How are Redis commands parsed, pipelined and bounded? |
+| [gateway-pipelines](gateway-pipelines.md) | When is a pipeline one query, and what bounds its memory? |
 | [speed](speed.md) | Where did the time go? |
 | [scale](scale.md) | What broke on the way to a thousand servers? |
 | [storms](storms.md) | What do reads wait for when every cell aims at one? |

@@ -302,3 +302,15 @@ gateways: `a_leader_that_routers_cannot_reach_hands_over`. A write that waited f
 
 Found by the largest run of 0.2. Shown by `a_slow_transfer_keeps_no_old_view_of_the_table`. See
 [transfers](transfers.md).
+
+## Clients that never read took a gateway far past its limits
+
+Found from outside, and shown by `many_clients_that_never_read_large_values_stay_within_the_budget`. Each
+round could keep 4 MiB of values without asking the budget, so 800 clients took 3 GiB. Every value is now
+charged as it comes. [The journal](gateway-pipelines.md#memory) has the three other causes behind that one.
+
+## A command after `MSET` in a transaction got the wrong reply
+
+Found by the comparison with Redis (`.ci/stock/differential.py`) in its first run, before the code was
+merged. `MSET`'s reply needs none of its keys' results, so it left them for the commands after it.
+`a_transaction_replies_as_in_redis` now has the case.

@@ -32,6 +32,8 @@ a router shared between threads.
 
 ## Pipelines
 
+This is 0.2's design. [Its successor](gateway-pipelines.md) makes a pipeline's reads one query.
+
 Run one at a time, each pipelined write would wait for its own sync. Instead a connection takes all
 the commands that have come, up to the first read and write of the same key or 16 writes of one, as
 one *round*. Its writes go as one batch, and its reads beside them. With `redis-benchmark -c 1 -d

@@ -88,7 +88,7 @@ class Commands:
 
     def one(self):
         key, field, pick = self.key(), self.field(), self.pick
-        pairs = lambda first: [word for _ in range(pick(1, 2, 4)) for word in (first(), self.value())]  # noqa: E731
+        pairs = lambda first: [word for _ in range(pick(1, 2, 4)) for word in (first(), self.value())]
         command = pick(
             lambda: ["GET", key],
             lambda: ["SET", key, self.value(), *self.options(self.lifetime, lambda: [pick("NX", "XX", "GET")])],

@@ -22,11 +22,11 @@ settings.configure(
 django.setup()
 
 # These need the settings.
-from django.core.cache import cache  # noqa: E402
-from django.http import HttpResponse  # noqa: E402
-from django.test import Client  # noqa: E402
-from django.urls import path  # noqa: E402
-from django.views.decorators.cache import cache_page  # noqa: E402
+from django.core.cache import cache
+from django.http import HttpResponse
+from django.test import Client
+from django.urls import path
+from django.views.decorators.cache import cache_page
 
 
 def visit(request):
