@@ -9,7 +9,7 @@ its own disk. The planted bug `VoteFromOldDisk` shows the loss within a few doze
 
 ## What a replica does
 
-After *every* start it is in no quorum until it has done this (`crates/replica/src/coming_back.rs`):
+After *every* start it is in no quorum until it has done this (`crates/replica/src/catch_up/rejoin.rs`):
 
 1. It sends a fresh nonce to both peers. Each *fences* its former lives: the peer draws a new token
    that later messages must carry, and a leader forgets what that seat had acknowledged.
@@ -59,7 +59,7 @@ writes are lost. The missing server must then return with an empty disk.
 ## Holes in the first sketch
 
 - A late hello from a dead life makes a peer draw a token that nobody holds. A message with the
-  wrong token is now answered with `Stranger`, and the link mends itself.
+  wrong token is now answered with `StaleToken`, and the link mends itself.
 - A server that misses a generation of seats may have lost its seat and got it back. It now comes
   back afresh, without restarting.
 - A replaced server may still run, with a read lease. Its successor's acknowledgements must not

@@ -48,7 +48,7 @@ We saw that happen. While we loaded 120 MB a second into a cell, one follower fe
 its snapshot nearly twenty times. It finished only after the load.
 
 Keeping more log would only put that off, since the log is in memory. So the leader now slows its
-proposals (`replica/src/pacing.rs`). A quarter of the log that it may keep is free. Half is earned as
+proposals (`replica/src/catch_up/throttle.rs`). A quarter of the log that it may keep is free. Half is earned as
 the peer takes the snapshot, and after that the peer must gain ground. A trickle of 1 MiB a second
 always passes, so that a slow or dead peer can't stop its cell. We built no other rule.
 

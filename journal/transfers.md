@@ -17,7 +17,7 @@ answers reads, whose p99 rose to 1.2 s.
 - **Pre-copy,** as virtual machines are migrated, which avoids the problem. The scan moves to a new view
   every second, or after 4 MiB of changes. Keys that it has passed, and that changed meanwhile, are sent
   again. When the scan is complete the view is kept until the last of those has gone, and the peer then
-  holds exactly that view (`crates/replica/src/transfer.rs`).
+  holds exactly that view (`crates/replica/src/catch_up/transfer.rs`).
 
 So the table holds back about one checkpoint's worth of space, however long the rebuild takes. A peer that
 asks for nothing for 1 s holds back none, and no log. Writes are slowed only while more than 32 MiB waits to

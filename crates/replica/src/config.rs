@@ -4,7 +4,11 @@ use std::time::Duration;
 
 use huddle_wire::{Seats, ServerId};
 
+/// Derived in `journal/scale.md`: the log then outlasts the check of the table at a restart.
 const TABLE_BYTES_PER_LOG_BYTE: u64 = 64;
+/// How many times its usual size the log may reach for a peer that is behind. Guessed: 512 MiB of
+/// memory on a server.
+const LOG_GROWTH_MAX: usize = 32;
 
 /// How one replica starts.
 #[derive(Clone, Debug)]
@@ -15,7 +19,7 @@ pub struct Config {
     pub seats: Seats,
     /// Whether the group has never held anything, so that three empty disks may start it.
     pub may_bootstrap: bool,
-    /// The operator's override: come back with one peer's answer, or beside two empty disks.
+    /// The operator's override: rejoin with one peer's answer, or beside two empty disks.
     /// Acknowledged writes are lost if this disk is in fact old. Empty the missing server's disk
     /// before it returns, and take the override off again.
     pub trust_own_disk: bool,
@@ -24,7 +28,7 @@ pub struct Config {
     /// The log is trimmed to about this size, in memory and on disk. For a peer that is away or
     /// being rebuilt, it may grow to 32 times as much.
     pub log_bytes_max: usize,
-    /// Draws nonces, tokens and jitter. **It must differ at every start.**
+    /// Draws incarnations, tokens and jitter. **It must differ at every start.**
     pub seed: u64,
 }
 
@@ -43,7 +47,8 @@ impl Config {
     }
 }
 
-/// The other bounds follow from the log's, so that a small log exercises all of them.
+/// The other bounds follow from the log's, so that a test with a small log reaches all of them.
+/// The ratios are guessed.
 impl Config {
     /// The size of one message of entries or pairs, unless a single one is larger.
     pub(crate) fn page_bytes(&self) -> usize {
@@ -74,12 +79,12 @@ impl Config {
     /// restart, and far longer to copy, so it is worth more log.
     pub(crate) fn absent_log_bytes_max(&self, table_bytes: u64) -> usize {
         let share = usize::try_from(table_bytes / TABLE_BYTES_PER_LOG_BYTE).unwrap_or(usize::MAX);
-        share.clamp(self.log_bytes_max, self.log_bytes_max.saturating_mul(32))
+        share.clamp(self.log_bytes_max, self.log_bytes_max.saturating_mul(LOG_GROWTH_MAX))
     }
 
     /// How far the log may grow for a peer that is taking in a copy of the table.
     pub(crate) fn pinned_log_bytes_max(&self) -> usize {
-        self.log_bytes_max.saturating_mul(32)
+        self.log_bytes_max.saturating_mul(LOG_GROWTH_MAX)
     }
 
     /// Proposals are slowed while a transfer has this much to send again.
@@ -91,17 +96,21 @@ impl Config {
 /// A group's timers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timing {
-    /// How often a leader renews its lease. Lost messages are sent again as often.
+    /// How often a leader renews its lease. Lost messages are sent again as often. Guessed.
     pub renew: Duration,
-    /// How long a lease lasts, from when it was asked for.
+    /// How long a lease lasts, from when it was asked for. Derived: two in a row, and an election,
+    /// fit in the 2 s for which a fault may stop a cell.
     pub lease: Duration,
-    /// The most that a follower waits beyond its promise before it campaigns.
+    /// The most that a follower waits beyond its promise before it campaigns. Guessed;
+    /// `journal/leases.md` measures the elections that result.
     pub election_jitter: Duration,
-    /// How long a log write may take before its replica stops leading.
+    /// How long a log write may take before its replica stops leading. Derived: with a lease
+    /// for the handover, it is within those 2 s.
     pub disk_stall: Duration,
-    /// How long a replica may be silent before the other two exclude it from their quorums.
+    /// How long a replica may be silent before the other two exclude it from their quorums. Derived: with an
+    /// election, it is within the 10 s of `docs/promises.md`.
     pub exclude_after: Duration,
-    /// How long the last applied entry may wait for a checkpoint of the table.
+    /// How long the last applied entry may wait for a checkpoint of the table. Guessed.
     pub checkpoint: Duration,
 }
 

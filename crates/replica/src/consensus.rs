@@ -1,225 +1,271 @@
-//! The seam with TiKV's `raft`: our messages in, its messages and entries out.
+//! The only file that uses TiKV's `raft` library. It elects leaders and replicates the log.
 //!
-//! Raft asserts on impossible input, so every message is checked first. After each step its new
-//! entries move into the retained log and its term into the saved state. Only a leader's appends
-//! leave at once; everything else that Raft says waits for the disk.
+//! # Why it drives `Raft` directly, and not the library's `RawNode`
 //!
-//! Raft's clock, heartbeats, reads, snapshots and configuration changes are not used.
+//! `RawNode` expects to own the timers, and a disk that never forgets. We need to do five things
+//! that it has no interface for:
+//!
+//! - **Forget what a follower has acknowledged,** when it restarts or is excluded. Otherwise an
+//!   acknowledgement from a disk that has since been wiped would count toward a commit.
+//! - **Set the term and the vote** from the peers' answers after a restart, not from the disk.
+//! - **Step down on our own clock.** The library counts ticks, so a paused leader would wake up with
+//!   its lease intact. We never tick it: our pings stand in for its heartbeats.
+//! - **Apply an entry before the leader's own disk has it,** when both followers' disks do.
+//! - **Transfer snapshots ourselves,** in pages, to a replica that may have no leader.
+//!
+//! So this file sets public fields of `Raft`, `RaftLog` and `Progress`. Review it, and run the seeded
+//! tests, with every upgrade of the library. Its reads and configuration changes are not used.
+//!
+//! The library asserts on impossible input, so check [`Consensus::is_safe_to_step`] first. After
+//! any call that takes `&mut self`, take its new entries and then its messages.
 
 use bytes::Bytes;
 use huddle_store::LogEntry;
-use huddle_wire::probe;
-use huddle_wire::replica::{Body, Position, RaftMessage, Run};
-use raft::eraftpb::{Entry, Message, MessageType};
-use raft::{Raft, StateRole};
+use huddle_wire::replica::{EntryRange, Position, RaftMessage};
+use raft::eraftpb::{ConfState, Entry, HardState, Message, MessageType, Snapshot};
+use raft::{GetEntriesContext, Raft, RaftState, StateRole, StorageError};
 
-use crate::leadership::Leadership;
-use crate::retained::{RetainedLog, is_possible, is_possible_run};
-use crate::{Config, Event, Replica, Seat};
+use crate::log::memory::{MemoryLog, is_possible, is_possible_range};
+use crate::{Config, Seat};
 
-/// The most appends that a leader has under way to one follower.
+/// The most appends under way to one follower. Derived: 32 pages are half of `log_bytes_max`.
 const APPENDS_IN_FLIGHT_MAX: usize = 32;
 
-pub(crate) fn raft_id(seat: Seat) -> u64 {
+/// A vote in one term: zero for none, or else the library's id for a seat.
+pub(crate) type Vote = u64;
+
+/// A vote for this seat.
+pub(crate) fn vote_for(seat: Seat) -> Vote {
+    raft_id(seat)
+}
+
+fn raft_id(seat: Seat) -> u64 {
     seat as u64 + 1
 }
 
-pub(crate) fn seat_of(raft_id: u64) -> Option<Seat> {
-    (raft_id as usize).checked_sub(1)
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Role {
+    Follower,
+    PreCandidate,
+    Candidate,
+    Leader,
 }
 
-pub(crate) fn new_raft(config: &Config, seat: Seat, log: RetainedLog) -> Raft<RetainedLog> {
-    let settings = raft::Config {
-        id: raft_id(seat),
-        pre_vote: true,
-        // Followers wait for the leader's apply index, so its commit index is no news to them.
-        skip_bcast_commit: true,
-        max_size_per_msg: config.page_bytes() as u64,
-        max_inflight_msgs: APPENDS_IN_FLIGHT_MAX,
-        ..raft::Config::default()
-    };
-    let silent = slog::Logger::root(slog::Discard, slog::o!());
-    Raft::new(&settings, log, &silent).expect("the settings are fixed and valid")
+/// Raft's state, and the log in memory. It must be stepped only while the replica has joined.
+pub(crate) struct Consensus {
+    raft: Raft<MemoryLog>,
 }
 
-impl Replica {
-    /// Starts Raft afresh as a follower, on a log that is wholly durable.
-    pub(crate) fn restart_raft(&mut self) {
-        let log = std::mem::take(self.raft.mut_store());
-        self.raft = new_raft(&self.config, self.seat, log);
-        self.raft.term = self.state.term;
-        self.raft.vote = self.state.vote;
-        self.raft.raft_log.commit_to(self.applied.index);
-        self.raft.commit_apply(self.applied.index);
+impl Consensus {
+    pub fn new(config: &Config, seat: Seat, log: MemoryLog) -> Self {
+        let settings = raft::Config {
+            id: raft_id(seat),
+            pre_vote: true,
+            // Followers wait for the leader's apply index, so they don't need its commit index.
+            skip_bcast_commit: true,
+            max_size_per_msg: config.page_bytes() as u64,
+            max_inflight_msgs: APPENDS_IN_FLIGHT_MAX,
+            ..raft::Config::default()
+        };
+        let silent = slog::Logger::root(slog::Discard, slog::o!());
+        Self { raft: Raft::new(&settings, log, &silent).expect("the settings are fixed and valid") }
     }
 
-    /// Raft doesn't expect an entry to be applied before this replica's own disk has it.
-    pub(crate) fn report_applied(&mut self) {
-        self.raft.commit_apply(self.applied.index.min(self.raft.raft_log.persisted));
+    /// Starts afresh as a follower. The whole log must be durable.
+    pub fn restart(&mut self, config: &Config, seat: Seat, term: u64, vote: Vote, applied: u64) {
+        *self = Self::new(config, seat, std::mem::take(self.log_mut()));
+        (self.raft.term, self.raft.vote) = (term, vote);
+        self.commit_to(applied);
+        self.raft.commit_apply(applied);
     }
 
-    pub(crate) fn handle_raft(&mut self, peer: Seat, term: u64, message: RaftMessage) {
-        if term == 0 || !self.is_safe_to_step(term, &message) {
-            return probe::hit("replica: an impossible message is dropped");
-        }
-        match message {
-            RaftMessage::AskVote { .. } if !self.may_vote() => {
-                return probe::hit("replica: a promise withholds a vote");
-            }
-            RaftMessage::Append { .. } if !self.has_room_for_entries() => {
-                return probe::hit("replica: entries are dropped for lack of room");
-            }
-            _ => {}
-        }
-        let is_append = matches!(message, RaftMessage::Append { .. });
-        let former_ballot = (self.state.term, self.state.vote);
-        self.step(Message { from: raft_id(peer), term, ..to_raft(message) });
+    pub fn log(&self) -> &MemoryLog {
+        self.raft.store()
+    }
 
-        let has_voted = self.state.vote != 0 && (self.state.term, self.state.vote) != former_ballot;
+    pub fn log_mut(&mut self) -> &mut MemoryLog {
+        self.raft.mut_store()
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raft.term
+    }
+
+    pub fn vote(&self) -> Vote {
+        self.raft.vote
+    }
+
+    pub fn leader(&self) -> Option<Seat> {
+        (self.raft.leader_id as usize).checked_sub(1)
+    }
+
+    pub fn role(&self) -> Role {
         match self.raft.state {
-            StateRole::Follower if term == self.state.term && (is_append || has_voted) => {
-                self.postpone_campaign();
-            }
-            StateRole::Candidate if has_voted => self.await_votes(),
-            _ => {}
+            StateRole::Follower => Role::Follower,
+            StateRole::PreCandidate => Role::PreCandidate,
+            StateRole::Candidate => Role::Candidate,
+            StateRole::Leader => Role::Leader,
         }
     }
 
-    pub(crate) fn step(&mut self, message: Message) {
-        // Raft refuses only proposals and reads, and it is sent neither.
-        let _ = self.raft.step(message);
-        self.absorb_raft();
+    pub fn committed_index(&self) -> u64 {
+        self.raft.raft_log.committed
     }
 
-    /// Steps a message that consists of its kind and a commit index.
-    pub(crate) fn step_bare(&mut self, msg_type: MessageType, peer: Seat, term: u64, commit: u64) {
-        self.step(Message { msg_type, from: raft_id(peer), term, commit, ..Message::default() });
-    }
-
-    pub(crate) fn append_own(&mut self, command: Bytes) {
-        let appended = self.raft.append_entry(&mut [Entry { data: command, ..Entry::default() }]);
-        assert!(appended, "Raft has no limit of its own");
-        self.absorb_raft();
-    }
-
-    /// Becomes a follower that knows no leader, in `term` or its own if that is higher.
-    pub(crate) fn step_down(&mut self, term: u64) {
-        self.raft.become_follower(term.max(self.state.term), raft::INVALID_ID);
-        self.absorb_raft();
+    /// The last entry that this replica's own disk has synced.
+    pub fn synced_index(&self) -> u64 {
+        self.raft.raft_log.persisted
     }
 
     /// How far a peer's disk is known to match this leader's log.
-    pub(crate) fn matched(&self, peer: Seat) -> u64 {
+    pub fn matched_index(&self, peer: Seat) -> u64 {
         self.raft.prs().get(raft_id(peer)).map_or(0, |progress| progress.matched)
     }
 
-    /// Takes over whatever the last call into Raft produced.
-    pub(crate) fn absorb_raft(&mut self) {
-        self.absorb_entries();
-        if self.state.term != self.raft.term {
-            self.following.lease = None;
-        }
-        self.state.term = self.raft.term;
-        self.state.vote = self.raft.vote;
-        self.absorb_role();
-        for message in std::mem::take(&mut self.raft.msgs) {
-            let (peer, term) = (message.to as usize - 1, message.term);
-            let Some(message) = from_raft(message) else { continue };
-            let is_append = matches!(message, RaftMessage::Append { .. });
-            match self.linked(peer, term, Body::Raft(message)) {
-                Some(event) if is_append => self.events.push_back(event),
-                Some(event) => self.saver.hold(event),
-                None => {}
-            }
-        }
-    }
-
-    fn absorb_entries(&mut self) {
-        let entries = self.raft.raft_log.unstable_entries().to_vec();
-        let Some(last) = entries.last() else { return };
-        self.raft.raft_log.stable_entries(last.index, last.term);
-        for Entry { index, term, data, .. } in entries {
-            self.put_entry(LogEntry { index, term, command: data });
-        }
-    }
-
-    pub(crate) fn put_entry(&mut self, entry: LogEntry) {
-        assert!(entry.index > self.applied.index, "an applied entry was replaced");
-        if entry.index <= self.last_index() {
-            probe::hit("replica: the log is truncated");
-            self.events.push_back(Event::Truncated);
-        }
-        self.raft.mut_store().put(entry);
-    }
-
-    fn absorb_role(&mut self) {
-        let is_leader = self.raft.state == StateRole::Leader;
-        if is_leader {
-            if self.leadership.is_none() {
-                self.leadership = Some(Leadership::new(self.now, self.config.timing));
-                self.following.lease = None;
-                self.following.failed_campaigns = 0;
-                self.stop_pulling();
-            }
-            for peer in self.peers() {
-                let matched = self.matched(peer);
-                self.leadership.iter_mut().for_each(|leading| leading.note_held(peer, matched));
-            }
-        } else if let Some(leadership) = self.leadership.take() {
-            // It was half of its own lease's quorum, and followers may still read under that lease.
-            self.following.promise(leadership.lease_until());
-            self.postpone_campaign();
-        }
-    }
-
-    fn is_safe_to_step(&self, term: u64, message: &RaftMessage) -> bool {
-        let is_current = term == self.state.term;
+    /// Whether a peer could have sent this message, so that the library won't panic on it.
+    pub fn is_safe_to_step(&self, term: u64, message: &RaftMessage) -> bool {
+        let (is_current, last_index) = (term == self.term(), self.log().last().index);
         match message {
-            RaftMessage::Append { run, .. } => {
-                let is_committed = |index| index <= self.raft.raft_log.committed;
-                is_possible_run(run, term)
-                    && (term < self.state.term
-                        || !self.log().first_conflict(run).is_some_and(is_committed))
+            _ if term == 0 => false,
+            RaftMessage::Append { range, .. } => {
+                let is_committed = |index| index <= self.committed_index();
+                is_possible_range(range, term)
+                    && (term < self.term()
+                        || !self.log().first_conflict(range).is_some_and(is_committed))
             }
-            RaftMessage::Accepted { index } => !is_current || *index <= self.last_index(),
+            RaftMessage::Accepted { index } => !is_current || *index <= last_index,
             RaftMessage::Rejected { index, hint } => {
-                hint.index <= *index && (!is_current || *index <= self.last_index())
+                hint.index <= *index && (!is_current || *index <= last_index)
             }
-            RaftMessage::AskVote { last, .. } => is_possible(*last, term),
-            // A real vote answers a request, which left only once the log was synced.
-            RaftMessage::Vote { trial, granted } => {
-                let is_synced = self.raft.raft_log.persisted == self.last_index();
-                *trial || !granted || is_synced || self.raft.state != StateRole::Candidate
+            RaftMessage::RequestVote { last, .. } => is_possible(*last, term),
+            // A real vote answers a request, which was sent only once the log was synced.
+            RaftMessage::Vote { pre_vote, granted } => {
+                let is_synced = self.synced_index() == last_index;
+                *pre_vote || !granted || is_synced || self.role() != Role::Candidate
             }
         }
     }
 
-    /// Whether the disk and the caller keep up well enough to take more entries.
-    fn has_room_for_entries(&self) -> bool {
-        let applicable = self.following.leader_applied.min(self.raft.raft_log.committed);
-        let backlog_bytes = self.log().bytes_after(self.applied.index);
-        let is_backed_up = applicable > self.applied.index
-            && backlog_bytes > 4 * self.config.unapplied_bytes_max();
-        !is_backed_up && !self.saver.is_full() && !self.is_swapping_table()
+    pub fn step(&mut self, peer: Seat, term: u64, message: RaftMessage) {
+        self.step_raw(Message { from: raft_id(peer), term, ..to_library(message) });
+    }
+
+    /// A ping has come from the leader of `term`.
+    pub fn step_ping(&mut self, peer: Seat, term: u64, commit: u64) {
+        let from = raft_id(peer);
+        self.step_raw(Message { from, term, commit, ..bare(MessageType::MsgHeartbeat) });
+    }
+
+    /// A follower whose log ends at `last` has answered a ping.
+    pub fn step_pong(&mut self, peer: Seat, term: u64, last: Position) {
+        let (from, trimmed_index) = (raft_id(peer), self.log().trimmed().index);
+        // The library doesn't know of our transfers, and would wait for ever to send a snapshot.
+        if let Some(progress) = self.raft.mut_prs().get_mut(from)
+            && progress.next_idx <= trimmed_index
+            && last.index >= trimmed_index
+        {
+            progress.become_probe();
+            progress.next_idx = trimmed_index + 1;
+        }
+        self.step_raw(Message { from, term, ..bare(MessageType::MsgHeartbeatResponse) });
+    }
+
+    /// Begins an election, with a pre-vote.
+    pub fn campaign(&mut self) {
+        self.step_raw(Message { from: self.raft.id, ..bare(MessageType::MsgHup) });
+    }
+
+    pub fn abandon_campaign(&mut self) {
+        let (term, leader_id) = (self.raft.term, self.raft.leader_id);
+        self.raft.become_follower(term, leader_id);
+    }
+
+    /// Becomes a follower that knows no leader.
+    pub fn step_down(&mut self, term: u64) {
+        self.raft.become_follower(term, raft::INVALID_ID);
+    }
+
+    /// Adds a command to a leader's log.
+    pub fn append(&mut self, command: Bytes) {
+        let appended = self.raft.append_entry(&mut [Entry { data: command, ..Entry::default() }]);
+        assert!(appended, "Raft has no limit of its own");
+    }
+
+    /// Makes appends of all the entries that a follower lacks, as far as its window allows.
+    pub fn send_entries(&mut self, peer: Seat) {
+        let (id, last_index) = (raft_id(peer), self.log().last().index);
+        // Each turn takes a place in the window, or sends nothing and ends the loop.
+        while self.raft.prs().get(id).is_some_and(|progress| progress.next_idx <= last_index) {
+            let queued = self.raft.msgs.len();
+            self.raft.send_append(id);
+            if self.raft.msgs.len() == queued {
+                break;
+            }
+        }
+    }
+
+    /// Stops counting anything that a follower has acknowledged.
+    pub fn forget_progress(&mut self, peer: Seat) {
+        let next_index = self.log().last().index + 1;
+        if let Some(progress) = self.raft.mut_prs().get_mut(raft_id(peer)) {
+            progress.become_probe();
+            progress.matched = 0;
+            progress.next_idx = next_index;
+        }
+    }
+
+    pub fn commit_to(&mut self, index: u64) {
+        self.raft.raft_log.commit_to(index);
+    }
+
+    pub fn note_synced(&mut self, last: Position) {
+        self.raft.on_persist_entries(last.index, last.term);
+    }
+
+    /// The library refuses an index that this disk hasn't synced, so call this again after a sync.
+    pub fn note_applied(&mut self, index: u64) {
+        self.raft.commit_apply(index.min(self.synced_index()));
+    }
+
+    /// The entries that the library has added. The caller must put them into the log at once.
+    pub fn take_entries(&mut self) -> impl Iterator<Item = LogEntry> + use<> {
+        let entries = self.raft.raft_log.unstable_entries().to_vec();
+        if let Some(last) = entries.last() {
+            self.raft.raft_log.stable_entries(last.index, last.term);
+        }
+        entries.into_iter().map(|it| LogEntry { index: it.index, term: it.term, command: it.data })
+    }
+
+    /// What the library wants to send: to whom, and in which term.
+    pub fn take_messages(&mut self) -> impl Iterator<Item = (Seat, u64, RaftMessage)> + use<> {
+        let messages = std::mem::take(&mut self.raft.msgs).into_iter();
+        messages.filter_map(|it| Some((it.to as usize - 1, it.term, from_library(it)?)))
+    }
+
+    fn step_raw(&mut self, message: Message) {
+        // The library refuses only proposals and reads, and it is sent neither.
+        let _ = self.raft.step(message);
     }
 }
 
-fn to_raft(message: RaftMessage) -> Message {
-    let bare = |msg_type| Message { msg_type, ..Message::default() };
+fn bare(msg_type: MessageType) -> Message {
+    Message { msg_type, ..Message::default() }
+}
+
+fn to_library(message: RaftMessage) -> Message {
+    let vote_request = |pre_vote| match pre_vote {
+        true => MessageType::MsgRequestPreVote,
+        false => MessageType::MsgRequestVote,
+    };
     match message {
-        RaftMessage::Append { run, committed } => {
-            let entries = (run.after.index + 1..).zip(run.entries);
-            let entries = entries.map(|(index, (term, data))| Entry {
-                index,
-                term,
-                data,
-                ..Entry::default()
-            });
+        RaftMessage::Append { range, committed } => {
+            let entries = (range.after.index + 1..).zip(range.entries);
+            let entry = |(index, (term, data))| Entry { index, term, data, ..Entry::default() };
             Message {
-                index: run.after.index,
-                log_term: run.after.term,
+                index: range.after.index,
+                log_term: range.after.term,
                 commit: committed,
-                entries: entries.collect(),
+                entries: entries.map(entry).collect(),
                 ..bare(MessageType::MsgAppend)
             }
         }
@@ -233,38 +279,78 @@ fn to_raft(message: RaftMessage) -> Message {
             log_term: hint.term,
             ..bare(MessageType::MsgAppendResponse)
         },
-        RaftMessage::AskVote { trial, last } => {
-            Message { index: last.index, log_term: last.term, ..bare(vote_request(trial)) }
+        RaftMessage::RequestVote { pre_vote, last } => {
+            Message { index: last.index, log_term: last.term, ..bare(vote_request(pre_vote)) }
         }
-        RaftMessage::Vote { trial, granted } => {
-            Message { reject: !granted, ..bare(raft::vote_resp_msg_type(vote_request(trial))) }
+        RaftMessage::Vote { pre_vote, granted } => {
+            Message { reject: !granted, ..bare(raft::vote_resp_msg_type(vote_request(pre_vote))) }
         }
     }
 }
 
-fn vote_request(trial: bool) -> MessageType {
-    if trial { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote }
-}
-
-/// None for Raft's answers to heartbeats, which pongs replace.
-fn from_raft(message: Message) -> Option<RaftMessage> {
-    let position = Position { term: message.log_term, index: message.index };
+/// None for the library's answers to heartbeats, which our pongs replace.
+fn from_library(message: Message) -> Option<RaftMessage> {
+    let last = Position { term: message.log_term, index: message.index };
     let granted = !message.reject;
     Some(match message.msg_type {
         MessageType::MsgAppend => {
             let entries = message.entries.into_iter().map(|entry| (entry.term, entry.data));
-            let run = Run { after: position, entries: entries.collect() };
-            RaftMessage::Append { run, committed: message.commit }
+            let range = EntryRange { after: last, entries: entries.collect() };
+            RaftMessage::Append { range, committed: message.commit }
         }
         MessageType::MsgAppendResponse if message.reject => {
             let hint = Position { term: message.log_term, index: message.reject_hint };
             RaftMessage::Rejected { index: message.index, hint }
         }
         MessageType::MsgAppendResponse => RaftMessage::Accepted { index: message.index },
-        MessageType::MsgRequestPreVote => RaftMessage::AskVote { trial: true, last: position },
-        MessageType::MsgRequestVote => RaftMessage::AskVote { trial: false, last: position },
-        MessageType::MsgRequestPreVoteResponse => RaftMessage::Vote { trial: true, granted },
-        MessageType::MsgRequestVoteResponse => RaftMessage::Vote { trial: false, granted },
+        MessageType::MsgRequestPreVote => RaftMessage::RequestVote { pre_vote: true, last },
+        MessageType::MsgRequestVote => RaftMessage::RequestVote { pre_vote: false, last },
+        MessageType::MsgRequestPreVoteResponse => RaftMessage::Vote { pre_vote: true, granted },
+        MessageType::MsgRequestVoteResponse => RaftMessage::Vote { pre_vote: false, granted },
         _ => return None,
     })
+}
+
+impl raft::Storage for MemoryLog {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let voters = ConfState { voters: vec![1, 2, 3], ..ConfState::default() };
+        Ok(RaftState::new(HardState::default(), voters))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        bytes_max: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        if low <= self.trimmed().index {
+            return Err(StorageError::Compacted.into());
+        }
+        let page = self.page_after(low - 1, bytes_max.into().unwrap_or(u64::MAX));
+        let entries = page.take_while(|entry| entry.index < high).map(|entry| Entry {
+            index: entry.index,
+            term: entry.term,
+            data: entry.command.clone(),
+            ..Entry::default()
+        });
+        Ok(entries.collect())
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        self.term_at(index).ok_or(StorageError::Unavailable.into())
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.trimmed().index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last().index)
+    }
+
+    /// Never: a peer that needs a snapshot asks for it.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
 }

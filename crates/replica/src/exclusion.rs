@@ -23,41 +23,57 @@
 //! `journal/exclusion.md`.
 
 use huddle_wire::planted::{self, Bug};
-use huddle_wire::replica::{Body, Exclusion, ExclusionReport, ExclusionStage as Stage};
+use huddle_wire::replica::{Exclusion, ExclusionStage as Stage};
 use huddle_wire::{Time, probe};
 
-use crate::{Phase, Replica, Seat, Timing};
+use crate::{Seat, Timing, third_seat};
 
-/// When a replica last heard from each peer, and what each has saved. None of it outlasts a restart.
-pub(crate) struct Contacts {
+/// One for each seat.
+pub(crate) type Records = [Exclusion; 3];
+
+/// This replica's records, and what it knows of its peers'. Only its own are saved.
+pub(crate) struct Exclusions {
     timing: Timing,
-    peers: [Contact; 3],
+    records: Records,
+    peers: [Peer; 3],
 }
 
 #[derive(Clone, Copy, Default)]
-struct Contact {
+struct Peer {
     heard_at: Option<Time>,
     /// Silence is counted from here.
     expected_since: Time,
     /// The records on its disk, and its term when it last reported them.
-    saved: [Exclusion; 3],
+    saved: Records,
     term: u64,
     report_at: Time,
 }
 
-impl Contacts {
-    pub fn new(now: Time, timing: Timing) -> Self {
-        Self { timing, peers: [Contact { expected_since: now, ..Contact::default() }; 3] }
+/// What the rest of the replica knows about the two partners' disks.
+pub(crate) struct Disks {
+    /// The records on this replica's own.
+    pub synced_records: Option<Records>,
+    /// This replica's term, if it leads, has applied an entry of that term, and knows every
+    /// committed entry to be on both.
+    pub term_fully_on_both: Option<u64>,
+}
+
+impl Exclusions {
+    pub fn new(now: Time, timing: Timing, records: Records) -> Self {
+        Self { timing, records, peers: [Peer { expected_since: now, ..Peer::default() }; 3] }
     }
 
-    pub fn note_heard(&mut self, now: Time, peer: Seat) {
-        self.peers[peer].heard_at = Some(now);
-        self.peers[peer].expected_since = now;
+    pub fn records(&self) -> Records {
+        self.records
     }
 
-    /// The peer has restarted or been replaced, so its disk may no longer hold what it reported.
-    pub fn forget(&mut self, now: Time, peer: Seat) {
-        self.peers[peer] = Contact { expected_since: now, ..Contact::default() };
+    /// Whether the seat's votes, acknowledgements and pings may be acted on.
+    pub fn counts(&self, seat: Seat) -> bool {
+        self.stage(seat) == Stage::Included || planted::is_on(Bug::CountExcludedReplica)
+    }
+
+    pub fn stage(&self, seat: Seat) -> Stage {
+        self.records[seat].stage
     }
 
     /// Whether the peer has been silent for long enough to be excluded.
@@ -65,119 +81,57 @@ impl Contacts {
         now - self.peers[peer].expected_since >= self.timing.exclude_after
     }
 
-    fn is_heard(&self, now: Time, peer: Seat) -> bool {
-        let recently = self.timing.lease.min(self.timing.exclude_after);
-        self.peers[peer].heard_at.is_some_and(|heard_at| now - heard_at < recently)
+    pub fn note_heard(&mut self, now: Time, peer: Seat) {
+        self.peers[peer].heard_at = Some(now);
+        self.peers[peer].expected_since = now;
     }
 
-    /// When to send `records` to the peer: until it has them, and while a change is under way.
-    fn report_due(&self, peer: Seat, records: &[Exclusion; 3]) -> Time {
-        let is_changing =
-            |it: &Exclusion| matches!(it.stage, Stage::Excluding | Stage::Readmitting);
-        let contact = &self.peers[peer];
-        let is_wanted = contact.saved != *records || records.iter().any(is_changing);
-        if is_wanted { contact.report_at } else { Time::NEVER }
-    }
-}
-
-/// The seat that is neither of these two.
-pub(crate) fn third_seat(one: Seat, other: Seat) -> Seat {
-    3 - one - other
-}
-
-impl Replica {
-    /// Whether the seat's votes, acknowledgements and heartbeats may be acted on.
-    pub(crate) fn is_included(&self, seat: Seat) -> bool {
-        self.stage(seat) == Stage::Included || planted::is_on(Bug::CountExcludedReplica)
+    pub fn note_report(&mut self, peer: Seat, term: u64, saved: Records) {
+        (self.peers[peer].saved, self.peers[peer].term) = (saved, term);
     }
 
-    pub(crate) fn is_excluded(&self, seat: Seat) -> bool {
-        self.stage(seat) == Stage::Excluded
+    /// The peer has restarted or been replaced, so its disk may no longer hold what it reported.
+    pub fn forget(&mut self, now: Time, peer: Seat) {
+        self.peers[peer] = Peer { expected_since: now, ..Peer::default() };
     }
 
-    /// The leader says that it misses the third replica. If this follower does too, they begin.
-    pub(crate) fn consider_excluding_third(&mut self, leader: Seat) {
-        let third = third_seat(self.seat, leader);
-        if self.stage(third) == Stage::Included && self.contacts.is_missing(self.now, third) {
-            self.set_stage(third, Stage::Excluding);
+    /// Keeps the later of two records for a seat. Says whether that was the new one.
+    pub fn adopt(&mut self, now: Time, seat: Seat, record: Exclusion) -> bool {
+        let is_later = record > self.records[seat];
+        if is_later {
+            self.records[seat] = record;
+            self.peers.iter_mut().for_each(|peer| peer.report_at = now);
         }
+        is_later
     }
 
-    /// For the operator's override, which does without the missing partner's consent.
-    pub(crate) fn include_unconditionally(&mut self, seat: Seat) {
-        if self.stage(seat) != Stage::Included {
-            self.set_stage(seat, Stage::Included);
-        }
+    /// The seat's record as it will be at this stage. Being included begins a new round.
+    pub fn record_at(&self, seat: Seat, stage: Stage) -> Exclusion {
+        let round = self.records[seat].round.saturating_add(u64::from(stage == Stage::Included));
+        Exclusion { round, stage }
     }
 
-    pub(crate) fn handle_exclusions(&mut self, peer: Seat, term: u64, report: ExclusionReport) {
-        // A replaced server must learn that it was replaced before it learns of a readmission, or
-        // it could form a quorum with the readmitted server.
-        if report.seats != self.state.seats {
-            return self.set_seats(report.seats);
-        }
-        self.adopt_exclusions(report.records);
-        let contact = &mut self.contacts.peers[peer];
-        (contact.saved, contact.term) = (report.records, term);
-        if !report.is_reply {
-            self.report_exclusions(peer, true);
-        }
-    }
-
-    /// Keeps the later of each record.
-    pub(crate) fn adopt_exclusions(&mut self, records: [Exclusion; 3]) {
-        for (seat, record) in records.into_iter().enumerate() {
-            if record <= self.state.exclusions[seat] {
-                continue;
-            }
-            self.state.exclusions[seat] = record;
-            self.contacts.peers.iter_mut().for_each(|contact| contact.report_at = self.now);
-            if seat != self.seat && !self.is_included(seat) {
-                self.forget_progress(seat);
-            }
-        }
-    }
-
-    pub(crate) fn advance_exclusions(&mut self) {
-        if matches!(self.phase, Phase::Unseated) {
-            return;
-        }
-        for seat in self.peers() {
-            if let Some(stage) = self.next_stage(seat) {
-                self.set_stage(seat, stage);
-            }
-        }
-        for peer in self.peers() {
-            if self.now >= self.contacts.report_due(peer, &self.state.exclusions) {
-                self.contacts.peers[peer].report_at = self.now + self.config.timing.renew;
-                self.report_exclusions(peer, false);
-            }
-        }
-    }
-
-    pub(crate) fn exclusions_timeout(&self) -> Time {
-        if matches!(self.phase, Phase::Unseated) {
-            return Time::NEVER;
-        }
-        let [first, second] =
-            self.peers().map(|peer| self.contacts.report_due(peer, &self.state.exclusions));
-        first.min(second)
-    }
-
-    fn next_stage(&self, seat: Seat) -> Option<Stage> {
-        let partner = third_seat(self.seat, seat);
-        let hears = |peer| self.contacts.is_heard(self.now, peer);
+    /// The stage to which this replica, in the seat `me`, may now move a peer's record.
+    pub fn next_stage(&self, now: Time, me: Seat, seat: Seat, disks: &Disks) -> Option<Stage> {
+        let partner = third_seat(me, seat);
+        let hears_both = self.is_heard(now, seat) && self.is_heard(now, partner);
+        let both_saved =
+            self.peers[partner].saved == self.records && disks.synced_records == Some(self.records);
+        // The partner was in this leader's term after it had stopped counting the seat, so no later
+        // term has had a quorum. Entries of earlier terms precede this leader's first committed one.
+        let both_hold_commits = disks.term_fully_on_both == Some(self.peers[partner].term)
+            && [me, partner].into_iter().all(|seat| self.stage(seat) == Stage::Included);
         match self.stage(seat) {
             Stage::Excluding | Stage::Excluded
-                if hears(seat) && hears(partner) && !planted::is_on(Bug::CountExcludedReplica) =>
+                if hears_both && !planted::is_on(Bug::CountExcludedReplica) =>
             {
                 Some(Stage::Readmitting)
             }
-            Stage::Excluding if self.both_saved(partner) && self.both_hold_commits(partner) => {
+            Stage::Excluding if both_saved && both_hold_commits => {
                 probe::hit("replica: a silent peer is excluded");
                 Some(Stage::Excluded)
             }
-            Stage::Readmitting if self.both_saved(partner) => {
+            Stage::Readmitting if both_saved => {
                 probe::hit("replica: an excluded peer is readmitted");
                 Some(Stage::Included)
             }
@@ -185,42 +139,21 @@ impl Replica {
         }
     }
 
-    /// Whether this replica's records are on its own disk and on its partner's.
-    fn both_saved(&self, partner: Seat) -> bool {
-        let records = self.state.exclusions;
-        self.contacts.peers[partner].saved == records
-            && self.saver.synced_state().is_some_and(|state| state.exclusions == records)
+    /// When to send the records to a peer: until it has them, and while a change is under way.
+    pub fn report_due(&self, peer: Seat) -> Time {
+        let is_changing =
+            |it: &Exclusion| matches!(it.stage, Stage::Excluding | Stage::Readmitting);
+        let is_wanted =
+            self.peers[peer].saved != self.records || self.records.iter().any(is_changing);
+        if is_wanted { self.peers[peer].report_at } else { Time::NEVER }
     }
 
-    /// Whether both disks hold every entry that the third replica can have helped to commit.
-    ///
-    /// The partner was in this leader's term after it had stopped counting the third, so no later
-    /// term has had a quorum. Entries of earlier terms precede this leader's first committed one.
-    fn both_hold_commits(&self, partner: Seat) -> bool {
-        let log = &self.raft.raft_log;
-        self.leads()
-            && self.contacts.peers[partner].term == self.state.term
-            && [self.seat, partner].into_iter().all(|seat| self.stage(seat) == Stage::Included)
-            && log.persisted.min(self.matched(partner)) >= log.committed
+    pub fn note_report_sent(&mut self, now: Time, peer: Seat) {
+        self.peers[peer].report_at = now + self.timing.renew;
     }
 
-    fn stage(&self, seat: Seat) -> Stage {
-        self.state.exclusions[seat].stage
-    }
-
-    fn set_stage(&mut self, seat: Seat, stage: Stage) {
-        let mut records = self.state.exclusions;
-        let round = records[seat].round.saturating_add(u64::from(stage == Stage::Included));
-        records[seat] = Exclusion { round, stage };
-        self.adopt_exclusions(records);
-    }
-
-    /// The report leaves only once the records are synced.
-    fn report_exclusions(&mut self, peer: Seat, is_reply: bool) {
-        let (seats, records) = (self.state.seats, self.state.exclusions);
-        let body = Body::Exclusions(ExclusionReport { seats, records, is_reply });
-        if let Some(message) = self.linked(peer, self.state.term, body) {
-            self.saver.hold(message);
-        }
+    fn is_heard(&self, now: Time, peer: Seat) -> bool {
+        let recently = self.timing.lease.min(self.timing.exclude_after);
+        self.peers[peer].heard_at.is_some_and(|heard_at| now - heard_at < recently)
     }
 }

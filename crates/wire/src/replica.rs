@@ -19,11 +19,11 @@ pub struct Position {
     pub index: u64,
 }
 
-/// Names one life of one replica. It is drawn at random.
+/// Names one run of one replica, from a start to a stop. It is drawn at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Nonce(pub u64);
+pub struct Incarnation(pub u64);
 
-/// What a replica requires on messages from one peer. It changes with each life of either.
+/// A fencing token, which a replica requires on one peer's messages. It changes when either restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Token(pub u64);
 
@@ -31,27 +31,27 @@ pub struct Token(pub u64);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum ReplicaMessage {
-    /// Asks the receiver to fence the sender's former lives, and to send `token` from now on.
-    Hello { nonce: Nonce, token: Token, seats: Seats },
-    /// Answers the hello that carried `nonce`. The former lives are fenced.
+    /// Asks the receiver to fence the sender's former incarnations, and to send `token` from now on.
+    Hello { incarnation: Incarnation, token: Token, seats: Seats },
+    /// Answers the hello that carried `incarnation`. The former incarnations are fenced.
     Welcome {
-        nonce: Nonce,
+        incarnation: Incarnation,
         token: Token,
         seats: Seats,
-        standing: Standing,
+        status: ReplicaStatus,
         exclusions: [Exclusion; 3],
     },
     /// A message with this token was dropped: say hello.
-    Stranger(Token),
+    StaleToken(Token),
     /// The receiver has no seat in these, the newest that the sender knows.
     Unseated(Seats),
     /// Everything else, with the receiver's token and the sender's term.
     Linked { token: Token, term: u64, body: Body },
 }
 
-/// What a replica tells a peer that is coming back.
+/// What a replica tells a peer that is rejoining.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct ReplicaStatus {
     /// The highest term that it has seen.
     pub term: u64,
     /// The end of its log.
@@ -123,25 +123,25 @@ pub enum Body {
     Pulled(Pulled),
 }
 
-/// Raft's messages. A `trial` is a pre-vote.
+/// Raft's messages.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are those of the Raft paper")]
 pub enum RaftMessage {
     /// Entries for a follower.
-    Append { run: Run, committed: u64 },
+    Append { range: EntryRange, committed: u64 },
     /// The follower's disk matches the leader's log through `index`.
     Accepted { index: u64 },
     /// The follower's log doesn't match at `index`, and can't match above `hint`.
     Rejected { index: u64, hint: Position },
     /// From a candidate whose log ends at `last`.
-    AskVote { trial: bool, last: Position },
+    RequestVote { pre_vote: bool, last: Position },
     /// To a candidate.
-    Vote { trial: bool, granted: bool },
+    Vote { pre_vote: bool, granted: bool },
 }
 
 /// Consecutive entries of a log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Run {
+pub struct EntryRange {
     /// The entry before the first.
     pub after: Position,
     /// Each entry's term and command.
@@ -191,8 +191,8 @@ pub enum Pull {
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Pulled {
     /// Some entries of a log that ends at `last`.
-    Entries { run: Run, last: Position },
-    /// Some pairs of a snapshot.
+    Entries { range: EntryRange, last: Position },
+    /// Part of a transfer of the table.
     Page(Page),
     /// The sender doesn't hold that entry, or has dropped that transfer.
     Refused(Pull),

@@ -1,10 +1,10 @@
 //! One Raft group on simulated disks, clocks and links.
 
 mod checker;
-mod coming_back;
 mod exclusion;
 mod group;
 mod leases;
 mod random;
+mod rejoining;
 mod replication;
 mod server;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use huddle_replica::ProposeError;
 use huddle_wire::Time;
 use huddle_wire::replica::{
-    Body, Page, Ping, Position, Pull, Pulled, RaftMessage, ReplicaMessage, Run,
+    Body, EntryRange, Page, Ping, Position, Pull, Pulled, RaftMessage, ReplicaMessage,
 };
 use rand::Rng;
 
@@ -295,27 +295,30 @@ fn nonsense(group: &mut Group) -> Body {
     let [first, second, third, fourth] = [0; 4].map(|_| number(group));
     let (position, other) =
         (Position { term: first, index: second }, Position { term: third, index: fourth });
-    let run = Run { after: position, entries: vec![(third, Bytes::new()), (fourth, Bytes::new())] };
-    let (trial, granted, sent) = (first % 2 == 0, second % 2 == 0, Time { micros: third });
+    let range = EntryRange {
+        after: position,
+        entries: vec![(third, Bytes::new()), (fourth, Bytes::new())],
+    };
+    let (pre_vote, granted, sent) = (first % 2 == 0, second % 2 == 0, Time { micros: third });
     let key = Bytes::from(vec![third as u8; fourth as usize % 600]);
     let changes = vec![(key, granted.then(Bytes::new))];
     match group.random.random_range(0..12) {
-        0 => Body::Raft(RaftMessage::Append { run, committed: number(group) }),
+        0 => Body::Raft(RaftMessage::Append { range, committed: number(group) }),
         1 => Body::Raft(RaftMessage::Accepted { index: first }),
         2 => Body::Raft(RaftMessage::Rejected { index: third, hint: position }),
-        3 => Body::Raft(RaftMessage::AskVote { trial, last: other }),
-        4 => Body::Raft(RaftMessage::Vote { trial, granted }),
+        3 => Body::Raft(RaftMessage::RequestVote { pre_vote, last: other }),
+        4 => Body::Raft(RaftMessage::Vote { pre_vote, granted }),
         5 => Body::Ping(Ping {
             sent,
             committed: third,
             applied: position,
             trimmed: other,
             grant: None,
-            misses_third: trial,
+            misses_third: pre_vote,
         }),
         6 => Body::Pong { sent, last: position, asked: Some(sent) },
         7 => Body::Applied(position),
-        8 => Body::Resigned { successor: trial },
+        8 => Body::Resigned { successor: pre_vote },
         9 => Body::Pull(Pull::Entries(position)),
         10 => Body::Pull(Pull::Page { transfer: first, number: second }),
         _ => Body::Pulled(Pulled::Page(Page {

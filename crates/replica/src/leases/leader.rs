@@ -12,7 +12,10 @@ use huddle_wire::{Time, probe, shrunk};
 
 use crate::{Seat, Timing};
 
-pub(crate) struct Leadership {
+/// Derived: one lease for its grants to run out, and one for its last proposals to be applied.
+const HANDOVER_LEASES_MAX: u32 = 2;
+
+pub(crate) struct LeaderLeases {
     timing: Timing,
     lease_until: Time,
     /// When the last thing granted to anybody runs out.
@@ -23,15 +26,15 @@ pub(crate) struct Leadership {
     /// What was committed one ping ago. A follower that still lacks it is lagging.
     committed_at_ping: u64,
     followers: [Follower; 3],
-    /// Stands for fenced lives, which may still read but will never acknowledge again.
+    /// Stands for fenced incarnations, which may still read but will never acknowledge again.
     fenced: Follower,
     /// When it decided to hand over.
-    yielding_since: Option<Time>,
-    pub preferred_successor: Option<Seat>,
+    handover_since: Option<Time>,
+    preferred_successor: Option<Seat>,
     /// Since when its table has had no room to apply entries.
     table_full_since: Option<Time>,
     /// The last applied entry that the followers were told of.
-    pub announced_index: u64,
+    announced_index: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -47,7 +50,7 @@ struct Follower {
     answered: Time,
 }
 
-impl Leadership {
+impl LeaderLeases {
     pub fn new(now: Time, timing: Timing) -> Self {
         Self {
             timing,
@@ -58,7 +61,7 @@ impl Leadership {
             committed_at_ping: 0,
             followers: [Follower::default(); 3],
             fenced: Follower::default(),
-            yielding_since: None,
+            handover_since: None,
             preferred_successor: None,
             table_full_since: None,
             announced_index: 0,
@@ -91,12 +94,13 @@ impl Leadership {
         self.followers[peer].held_index = self.followers[peer].held_index.max(index);
     }
 
-    /// Whether it should stop pinging: followers that hear it but can't answer would wait for ever.
+    /// Whether it should step down. Followers that get its pings but can't answer would otherwise
+    /// never elect another.
     pub fn is_unheard(&self, now: Time) -> bool {
         self.unanswered_since.is_some_and(|since| now >= since + self.timing.lease)
     }
 
-    /// Forgets a seat's life, but goes on honouring its lease.
+    /// Forgets a seat's incarnation, but goes on honouring its lease.
     pub fn fence(&mut self, now: Time, peer: Seat) {
         let former = std::mem::take(&mut self.followers[peer]);
         if now < former.lease_until {
@@ -108,7 +112,7 @@ impl Leadership {
     }
 
     pub fn grant_span(&mut self, now: Time) -> Option<Duration> {
-        if now >= self.lease_until || self.yielding_since.is_some() {
+        if now >= self.lease_until || self.handover_since.is_some() {
             return None;
         }
         self.granted_until = self.lease_until;
@@ -140,18 +144,19 @@ impl Leadership {
     }
 
     /// Stops granting, so that it can hand over once the grants have run out.
-    pub fn start_yielding(&mut self, now: Time) {
-        self.yielding_since.get_or_insert(now);
+    pub fn begin_handover(&mut self, now: Time) {
+        self.handover_since.get_or_insert(now);
     }
 
-    /// Whether it takes proposals: until it is yielding and all its grants have run out.
-    pub fn accepts(&self, now: Time) -> bool {
-        self.yielding_since.is_none() || now < self.granted_until
+    /// Whether it takes proposals: until it is handing over and all its grants have run out.
+    pub fn accepts_proposals(&self, now: Time) -> bool {
+        self.handover_since.is_none() || now < self.granted_until
     }
 
     /// Whether it has waited long enough for its last proposals.
     pub fn must_hand_over(&self, now: Time) -> bool {
-        self.yielding_since.is_some_and(|since| now >= since + self.timing.lease * 2)
+        self.handover_since
+            .is_some_and(|since| now >= since + self.timing.lease * HANDOVER_LEASES_MAX)
     }
 
     /// Whether a follower holds `index`, and has answered a ping that was sent within one lease.
@@ -160,10 +165,21 @@ impl Leadership {
         follower.held_index >= index && now < follower.answered + self.timing.lease
     }
 
-    /// Ranks followers as successors: the longest log, then the preferred, then the last to answer.
-    pub fn fitness(&self, peer: Seat) -> (u64, bool, Time) {
-        let follower = &self.followers[peer];
-        (follower.held_index, self.preferred_successor == Some(peer), follower.answered)
+    pub fn prefer_successor(&mut self, seat: Option<Seat>) {
+        self.preferred_successor = seat;
+    }
+
+    /// The follower with the longest log; of two alike the preferred, or else the last to answer.
+    pub fn best_successor(&self, peers: [Seat; 2]) -> Option<Seat> {
+        peers.into_iter().max_by_key(|&peer| {
+            let follower = &self.followers[peer];
+            (follower.held_index, self.preferred_successor == Some(peer), follower.answered)
+        })
+    }
+
+    /// The followers are about to be told what has been applied. Says whether that is news.
+    pub fn note_announced(&mut self, applied_index: u64) -> bool {
+        std::mem::replace(&mut self.announced_index, applied_index) < applied_index
     }
 
     pub fn note_table(&mut self, now: Time, is_full: bool) {
@@ -178,7 +194,7 @@ impl Leadership {
 
     pub fn timeout(&self, now: Time, committed: u64) -> Time {
         let blocking = self.holders(now).filter(|holder| holder.held_index < committed);
-        let grants_end = self.yielding_since.map(|_| self.granted_until).filter(|end| now < *end);
+        let grants_end = self.handover_since.map(|_| self.granted_until).filter(|end| now < *end);
         blocking.map(|holder| holder.lease_until).chain(grants_end).fold(self.ping_due, Time::min)
     }
 

@@ -1,33 +1,43 @@
 //! What a replica saves beside its entries and in its table, and how a start reads it back.
 //!
-//! The log and the table are synced apart, and either may be old or missing. The table wins: it
-//! holds only committed entries. Nothing read here is believed to be recent; see `coming_back`.
+//! The log and the table are synced separately, and either may be old or missing. Where they
+//! disagree the table is used, since it holds only committed entries. Nothing read here is believed
+//! to be recent: see `catch_up::rejoin`.
 
 use bytes::Bytes;
 use huddle_store::{Applied, Disk, LogEntry, Table};
-use huddle_wire::replica::{Exclusion, Position};
+use huddle_wire::replica::Position;
 use huddle_wire::{Seats, probe};
 use serde::{Deserialize, Serialize};
 
+use super::memory::{MemoryLog, NUMBER_MAX, is_possible, position_of};
 use crate::Config;
-use crate::retained::{NUMBER_MAX, RetainedLog, is_possible, position_of};
+use crate::consensus::Vote;
+use crate::exclusion::Records;
 
 /// The table's key for the last entry applied to it.
 pub(crate) const APPLIED_KEY: &[u8] = &[0];
+/// Keys below this are the replica's own, and each replica writes them itself.
+pub(crate) const FIRST_CALLER_KEY: &[u8] = &[1];
 
 /// The record beside the log's entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct State {
+pub(crate) struct SavedState {
+    pub hard: HardState,
+    pub exclusions: Records,
+}
+
+/// Raft's term and vote, and whom they concern.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct HardState {
     pub term: u64,
-    /// Raft's id for the seat voted for in `term`, or zero.
-    pub vote: u64,
+    pub vote: Vote,
     /// False from when the disk was empty until it first caught up.
     pub trusted: bool,
     pub seats: Seats,
-    pub exclusions: [Exclusion; 3],
 }
 
-impl State {
+impl SavedState {
     pub fn encode(&self) -> Bytes {
         postcard::to_stdvec(self).expect("numbers always encode").into()
     }
@@ -49,23 +59,24 @@ pub fn last_applied(table: &dyn Table) -> Applied {
 }
 
 pub(crate) struct Recovered {
-    pub saved_state: Option<State>,
-    pub state: State,
-    pub log: RetainedLog,
+    pub state_on_disk: Option<SavedState>,
+    pub state: SavedState,
+    pub log: MemoryLog,
     pub applied: Position,
 }
 
 pub(crate) fn recover(disk: &mut Disk, config: &Config) -> Recovered {
     let contents = disk.log.recover();
-    let saved_state = contents.state.and_then(|bytes| postcard::from_bytes::<State>(&bytes).ok());
-    let saved_state = saved_state.filter(|state| state.term < NUMBER_MAX);
+    let saved_state =
+        contents.state.and_then(|bytes| postcard::from_bytes::<SavedState>(&bytes).ok());
+    let saved_state = saved_state.filter(|state| state.hard.term < NUMBER_MAX);
     let applied = applied_position(&*disk.table);
 
     // A table that was salvaged without its log is old, but whole.
     let trusted = config.trust_own_disk && applied.index > 0;
-    let exclusions = Default::default();
-    let empty = State { term: 0, vote: 0, trusted, seats: config.seats, exclusions };
-    let mut state = saved_state.unwrap_or(empty);
+    let empty = HardState { term: 0, vote: 0, trusted, seats: config.seats };
+    let mut state = saved_state.map_or(empty, |state| state.hard);
+    let exclusions = saved_state.map(|state| state.exclusions).unwrap_or_default();
     if config.seats.generation > state.seats.generation {
         let seat_in = |seats: Seats| seats.servers.iter().position(|server| *server == config.me);
         state.trusted &= seat_in(state.seats) == seat_in(config.seats);
@@ -77,20 +88,25 @@ pub(crate) fn recover(disk: &mut Disk, config: &Config) -> Recovered {
     }
     let log = continue_from(applied, contents.entries);
     state.term = state.term.max(log.last().term);
-    Recovered { saved_state, state, log, applied }
+    Recovered {
+        state_on_disk: saved_state,
+        state: SavedState { hard: state, exclusions },
+        log,
+        applied,
+    }
 }
 
 /// The log, if it continues the table; otherwise an empty one that does.
-fn continue_from(applied: Position, entries: Vec<LogEntry>) -> RetainedLog {
+fn continue_from(applied: Position, entries: Vec<LogEntry>) -> MemoryLog {
     let Some(first) = entries.first().map(position_of) else {
-        let mut log = RetainedLog::default();
+        let mut log = MemoryLog::default();
         log.restart_after(applied);
         return log;
     };
     let mut log = match first.index {
-        index if index == applied.index + 1 => RetainedLog::recovered(applied, entries),
-        1 => RetainedLog::recovered(Position::default(), entries),
-        _ => RetainedLog::recovered(first, entries.into_iter().skip(1)),
+        index if index == applied.index + 1 => MemoryLog::recovered(applied, entries),
+        1 => MemoryLog::recovered(Position::default(), entries),
+        _ => MemoryLog::recovered(first, entries.into_iter().skip(1)),
     };
     if !log.contains(applied) {
         probe::hit("replica: the log doesn't continue the table");

@@ -20,13 +20,13 @@ use huddle_store::{Snapshot, Table};
 use huddle_wire::replica::{Page, Position};
 use huddle_wire::{Time, probe};
 
+use crate::log::recovery::FIRST_CALLER_KEY;
+
 /// How long one view is used, or kept for a peer that asks for nothing. Guessed: a view costs only
 /// a thread, and this is less than the time between two checkpoints.
 pub(crate) const VIEW_AGE_MAX: Duration = Duration::from_secs(1);
 /// What a pair costs in a page beside its key and value. Derived: two lengths, rounded up.
 const PAIR_OVERHEAD_BYTES: usize = 16;
-/// Keys below this are the replica's own, and each replica writes them itself.
-const FIRST_CALLER_KEY: &[u8] = &[1];
 
 /// The sender's side of one transfer.
 pub(crate) struct Transfer {

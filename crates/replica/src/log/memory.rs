@@ -1,22 +1,20 @@
 //! The log as it is kept in memory. Raft reads it here, and the disk is read only at start.
 //!
 //! Entries are consecutive and follow `trimmed`. Changes show at once, synced or not, and are
-//! collected into one [`LogWrite`]. It never offers Raft a snapshot: peers pull those.
+//! collected into one [`LogWrite`].
 
 use std::collections::VecDeque;
 
 use huddle_store::{LogEntry, LogWrite};
-use huddle_wire::replica::{Position, Run};
-use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
-use raft::{GetEntriesContext, RaftState, StorageError};
+use huddle_wire::replica::{EntryRange, Position};
 
-/// What an entry costs beside its command.
+/// What an entry costs beside its command. Derived: its size in the queue, rounded up.
 const ENTRY_OVERHEAD_BYTES: u64 = 64;
-/// Far above any real term or index, and far enough from overflow.
+/// The bound on a term or an index. Derived: far above any real one, and far from overflow.
 pub(crate) const NUMBER_MAX: u64 = 1 << 62;
 
 #[derive(Default)]
-pub(crate) struct RetainedLog {
+pub(crate) struct MemoryLog {
     /// The entry before the first one held.
     trimmed: Position,
     /// Each entry, with the running total of bytes before it.
@@ -29,7 +27,7 @@ pub(crate) struct RetainedLog {
     written_trimmed_index: u64,
 }
 
-impl RetainedLog {
+impl MemoryLog {
     /// A log whose entries are all on disk already.
     pub fn recovered(trimmed: Position, entries: impl IntoIterator<Item = LogEntry>) -> Self {
         let mut log = Self { trimmed, ..Self::default() };
@@ -70,9 +68,9 @@ impl RetainedLog {
         })
     }
 
-    /// The lowest index at which `run` and this log both have an entry, and differ.
-    pub fn first_conflict(&self, run: &Run) -> Option<u64> {
-        let mut indexed = (run.after.index + 1..).zip(&run.entries);
+    /// The lowest index at which `range` and this log both have an entry, and differ.
+    pub fn first_conflict(&self, range: &EntryRange) -> Option<u64> {
+        let mut indexed = (range.after.index + 1..).zip(&range.entries);
         let (index, _) = indexed.find(|(index, (term, _))| {
             self.term_at(*index).is_some_and(|held_term| held_term != *term)
         })?;
@@ -106,7 +104,8 @@ impl RetainedLog {
         }
     }
 
-    /// Trimming rides along with the next entries, unless the log has gone quiet and is empty.
+    /// Whether there is something to write. A trim alone waits for the next entries, unless it
+    /// has emptied the log.
     pub fn is_dirty(&self) -> bool {
         let is_emptied = self.entries.is_empty() && self.written_trimmed_index < self.trimmed.index;
         self.cleared || self.unwritten_from.is_some() || is_emptied
@@ -130,7 +129,7 @@ impl RetainedLog {
         index.saturating_sub(self.trimmed.index).min(self.entries.len() as u64) as usize
     }
 
-    fn term_at(&self, index: u64) -> Option<u64> {
+    pub fn term_at(&self, index: u64) -> Option<u64> {
         if index <= self.trimmed.index {
             return (index == self.trimmed.index).then_some(self.trimmed.term);
         }
@@ -149,56 +148,13 @@ pub(crate) fn is_possible(position: Position, term: u64) -> bool {
         && position.term <= term
 }
 
-/// Whether a log could hold `run` while its owner is in `term`.
-pub(crate) fn is_possible_run(run: &Run, term: u64) -> bool {
-    let terms = run.entries.iter().map(|(term, _)| *term);
-    is_possible(run.after, term)
-        && [run.after.term.max(1)].into_iter().chain(terms).chain([term]).is_sorted()
+/// Whether a log could hold `range` while its owner is in `term`.
+pub(crate) fn is_possible_range(range: &EntryRange, term: u64) -> bool {
+    let terms = range.entries.iter().map(|(term, _)| *term);
+    is_possible(range.after, term)
+        && [range.after.term.max(1)].into_iter().chain(terms).chain([term]).is_sorted()
 }
 
 fn bytes_of(entry: &LogEntry) -> u64 {
     entry.command.len() as u64 + ENTRY_OVERHEAD_BYTES
-}
-
-impl raft::Storage for RetainedLog {
-    fn initial_state(&self) -> raft::Result<RaftState> {
-        let voters = ConfState { voters: vec![1, 2, 3], ..ConfState::default() };
-        Ok(RaftState::new(HardState::default(), voters))
-    }
-
-    fn entries(
-        &self,
-        low: u64,
-        high: u64,
-        bytes_max: impl Into<Option<u64>>,
-        _: GetEntriesContext,
-    ) -> raft::Result<Vec<Entry>> {
-        if low <= self.trimmed.index {
-            return Err(StorageError::Compacted.into());
-        }
-        let page = self.page_after(low - 1, bytes_max.into().unwrap_or(u64::MAX));
-        let entries = page.take_while(|entry| entry.index < high).map(|entry| Entry {
-            index: entry.index,
-            term: entry.term,
-            data: entry.command.clone(),
-            ..Entry::default()
-        });
-        Ok(entries.collect())
-    }
-
-    fn term(&self, index: u64) -> raft::Result<u64> {
-        self.term_at(index).ok_or(StorageError::Unavailable.into())
-    }
-
-    fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.trimmed.index + 1)
-    }
-
-    fn last_index(&self) -> raft::Result<u64> {
-        Ok(self.last().index)
-    }
-
-    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
-        Err(StorageError::SnapshotTemporarilyUnavailable.into())
-    }
 }

@@ -1,6 +1,6 @@
-//! Writes the log behind the replica's back, and holds messages until what they claim is on disk.
+//! Writes the log asynchronously, and holds messages until what they claim is on disk.
 //!
-//! A held message leaves only when everything written before it was held has been synced. At most
+//! A held message is sent only when everything written before it was held has been synced. At most
 //! [`WAITING_MAX`] messages and writes wait: later messages are dropped, and later changes stay in
 //! the log until they can share one write.
 
@@ -12,16 +12,17 @@ use huddle_wire::planted::{self, Bug};
 use huddle_wire::replica::Position;
 use huddle_wire::{Time, probe};
 
+use super::memory::MemoryLog;
+use super::recovery::SavedState;
 use crate::Event;
-use crate::recovery::State;
-use crate::retained::RetainedLog;
 
+/// Guessed: a second of syncs of a millisecond each, after which a leader hands over anyway.
 const WAITING_MAX: usize = 1024;
 
-pub(crate) struct Saver {
+pub(crate) struct LogWriter {
     disk: Box<dyn Log>,
-    written_state: Option<State>,
-    synced_state: Option<State>,
+    written_state: Option<SavedState>,
+    synced_state: Option<SavedState>,
     /// Messages that wait for the next write.
     held: Vec<Event>,
     held_count: usize,
@@ -29,17 +30,17 @@ pub(crate) struct Saver {
 }
 
 /// One write, and what waits for it.
-pub(crate) struct Write {
+struct Write {
     ticket: Ticket,
     began: Time,
-    state: State,
+    state: SavedState,
     /// The end of the log that it leaves on disk.
-    pub last: Position,
-    pub held: Vec<Event>,
+    last: Position,
+    held: Vec<Event>,
 }
 
-impl Saver {
-    pub fn new(disk: Box<dyn Log>, written_state: Option<State>) -> Self {
+impl LogWriter {
+    pub fn new(disk: Box<dyn Log>, written_state: Option<SavedState>) -> Self {
         Self {
             disk,
             written_state,
@@ -60,7 +61,7 @@ impl Saver {
     }
 
     /// Hands all changes to the disk as one write.
-    pub fn write(&mut self, now: Time, log: &mut RetainedLog, state: &State) {
+    pub fn write(&mut self, now: Time, log: &mut MemoryLog, state: &SavedState) {
         if self.is_full() {
             return;
         }
@@ -87,8 +88,8 @@ impl Saver {
         });
     }
 
-    /// The oldest write, once it is durable.
-    pub fn pop_synced(&mut self) -> Option<Write> {
+    /// Once the oldest write is durable: the end of its log, and the messages that waited for it.
+    pub fn pop_synced(&mut self) -> Option<(Position, Vec<Event>)> {
         let ticket = self.unsynced.front()?.ticket;
         if ticket > self.disk.synced() && !planted::is_on(Bug::AcknowledgeBeforeSync) {
             return None;
@@ -96,11 +97,11 @@ impl Saver {
         let write = self.unsynced.pop_front()?;
         self.held_count -= write.held.len();
         self.synced_state = Some(write.state);
-        Some(write)
+        Some((write.last, write.held))
     }
 
-    /// The state that a crash now would leave, or an earlier one.
-    pub fn synced_state(&self) -> Option<&State> {
+    /// The state that a crash now would leave, unless a later write has reached the disk too.
+    pub fn synced_state(&self) -> Option<&SavedState> {
         self.synced_state.as_ref()
     }
 
@@ -109,8 +110,8 @@ impl Saver {
         self.unsynced.len() >= WAITING_MAX
     }
 
-    /// Whether [`Saver::write`] has something to do.
-    pub fn is_behind(&self, log: &RetainedLog, state: &State) -> bool {
+    /// Whether [`LogWriter::write`] has something to do.
+    pub fn is_behind(&self, log: &MemoryLog, state: &SavedState) -> bool {
         let changed = log.is_dirty() || self.written_state.as_ref() != Some(state);
         !self.is_full() && (changed || !self.held.is_empty())
     }

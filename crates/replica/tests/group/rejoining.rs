@@ -59,7 +59,7 @@ fn a_crash_at_any_moment_of_catching_up_is_harmless() {
 }
 
 #[test]
-fn a_former_lifes_acknowledgement_does_not_count() {
+fn a_former_incarnations_acknowledgement_does_not_count() {
     let mut group = Group::started();
     group.isolate(2);
     group.run(1000);
@@ -68,7 +68,7 @@ fn a_former_lifes_acknowledgement_does_not_count() {
     group.run(10);
     let acknowledgements = std::mem::take(&mut group.swallowed);
 
-    // The leader hears of the new life, which gets no further, and then from the former one.
+    // The leader hears of the new incarnation, which gets no further, and then from the former one.
     group.wipe(1);
     group.cuts.remove(&(1, 0));
     group.start(1);
@@ -84,7 +84,7 @@ fn a_forgotten_promise_is_kept() {
     group.cut(0, 2);
     group.run(1000);
 
-    // Server 2 is asking for votes, and the leader's lease rests on server 1's former life.
+    // Server 2 is asking for votes, and the leader's lease rests on server 1's former incarnation.
     group.start(1);
     group.wait_until("it joins", |group| group.joined(1));
     group.isolate(0);
@@ -120,7 +120,7 @@ fn former_holders_do_not_revive_their_old_group() {
 }
 
 #[test]
-fn a_late_hello_from_a_former_life_breaks_nothing_for_long() {
+fn a_late_hello_from_a_former_incarnation_breaks_nothing_for_long() {
     let mut group = Group::started();
     group.cuts.insert((1, 0));
     group.start(1);

@@ -1,0 +1,11 @@
+//! Bringing a replica up to date without Raft's help: after a start, or when it lacks entries that
+//! the leader has trimmed.
+//!
+//! The replica that is behind asks, one request at a time (`receiver`), and any peer answers
+//! (`sender`). `rejoin` decides how far a replica that has just started must get.
+
+pub(crate) mod receiver;
+pub(crate) mod rejoin;
+pub(crate) mod sender;
+pub(crate) mod throttle;
+mod transfer;

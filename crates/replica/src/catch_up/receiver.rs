@@ -1,0 +1,160 @@
+//! The requests of a replica that is catching up: for entries, or for pages of a peer's table.
+//!
+//! One request is under way at a time, and the next waits for room in the table, so the receiver
+//! sets the pace. Pages go into a replacement for the table, which is swapped in atomically.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_store::{KEY_BYTES_MAX, Table, Ticket};
+use huddle_wire::replica::{Page, Position, Pull, Pulled};
+use huddle_wire::{Time, probe};
+
+use crate::Seat;
+use crate::log::memory::is_possible;
+use crate::log::recovery::{APPLIED_KEY, encode_applied};
+
+/// A request is sent this often before it is given up. Guessed: about 5 s in all.
+const ATTEMPTS_MAX: u32 = 8;
+/// The wait for an answer doubles this often, so that repeats don't flood a slow link. Guessed.
+const DOUBLINGS_MAX: u32 = 3;
+
+#[derive(Default)]
+pub(crate) struct Receiver {
+    activity: Activity,
+    transfers_begun: u64,
+}
+
+#[derive(Default)]
+enum Activity {
+    #[default]
+    Idle,
+    Requesting(Request),
+    /// The replacement is complete, and becomes the table when the disk reaches the ticket.
+    Swapping {
+        ticket: Ticket,
+        applied: Position,
+    },
+}
+
+struct Request {
+    source: Seat,
+    pull: Pull,
+    attempts: u32,
+    due: Time,
+}
+
+/// What the replica must do for its receiver.
+pub(crate) enum Action {
+    Send(Seat, Pull),
+    /// The source doesn't answer.
+    GiveUp,
+    /// The table is now a peer's, as of this entry.
+    TableReplaced(Position),
+}
+
+impl Receiver {
+    pub fn is_idle(&self) -> bool {
+        matches!(self.activity, Activity::Idle)
+    }
+
+    /// While it is, the table must not be changed.
+    pub fn is_swapping_table(&self) -> bool {
+        matches!(self.activity, Activity::Swapping { .. })
+    }
+
+    pub fn timeout(&self) -> Time {
+        match &self.activity {
+            Activity::Requesting(request) => request.due,
+            Activity::Idle | Activity::Swapping { .. } => Time::NEVER,
+        }
+    }
+
+    pub fn request_entries(&mut self, now: Time, source: Seat, after: Position) {
+        self.request(now, source, Pull::Entries(after));
+    }
+
+    pub fn request_table(&mut self, now: Time, source: Seat) {
+        probe::hit("replica: it pulls a snapshot");
+        self.transfers_begun += 1;
+        self.request(now, source, Pull::Page { transfer: self.transfers_begun, number: 0 });
+    }
+
+    /// Drops the request, and the pages so far. A swap can't be cancelled, and is left to finish.
+    pub fn stop(&mut self, table: &mut dyn Table) {
+        if let Activity::Requesting(request) = &self.activity {
+            if matches!(request.pull, Pull::Page { number: 1.., .. }) {
+                table.begin_replacement();
+            }
+            self.activity = Activity::Idle;
+        }
+    }
+
+    /// `synced` is how far the table's disk has got.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        synced: Ticket,
+        table_is_full: bool,
+        retry_wait: Duration,
+    ) -> Option<Action> {
+        match &mut self.activity {
+            Activity::Swapping { ticket, applied } if synced >= *ticket => {
+                let action = Action::TableReplaced(*applied);
+                self.activity = Activity::Idle;
+                Some(action)
+            }
+            Activity::Requesting(request) if request.attempts == 0 && table_is_full => {
+                probe::hit("replica: pulling waits for the table");
+                request.due = now + retry_wait;
+                None
+            }
+            Activity::Requesting(request) if request.attempts == 0 || now >= request.due => {
+                if request.attempts == ATTEMPTS_MAX {
+                    return Some(Action::GiveUp);
+                }
+                request.due = now + retry_wait * (1 << request.attempts.min(DOUBLINGS_MAX));
+                request.attempts += 1;
+                Some(Action::Send(request.source, request.pull))
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether this answers the request that is under way.
+    pub fn awaits(&self, peer: Seat, pulled: &Pulled) -> bool {
+        let answered = match pulled {
+            Pulled::Entries { range, .. } => Pull::Entries(range.after),
+            Pulled::Page(page) => Pull::Page { transfer: page.transfer, number: page.number },
+            Pulled::Refused(pull) => *pull,
+        };
+        matches!(&self.activity, Activity::Requesting(it) if (it.source, it.pull) == (peer, answered))
+    }
+
+    /// Stores a page, and asks for the next or begins the swap.
+    pub fn take_page(&mut self, now: Time, source: Seat, page: Page, table: &mut dyn Table) {
+        let Page { transfer, number, applied, mut changes, is_last } = page;
+        if number == 0 {
+            table.begin_replacement();
+        }
+        if !is_last {
+            table.extend_replacement(changes);
+            return self.request(now, source, Pull::Page { transfer, number: number + 1 });
+        }
+        changes.push((Bytes::from_static(APPLIED_KEY), Some(encode_applied(applied).into())));
+        table.extend_replacement(changes);
+        self.activity = Activity::Swapping { ticket: table.finish_replacement(), applied };
+    }
+
+    fn request(&mut self, now: Time, source: Seat, pull: Pull) {
+        self.activity = Activity::Requesting(Request { source, pull, attempts: 0, due: now });
+    }
+}
+
+/// Whether a replica in `term` could have sent this page.
+pub(crate) fn is_possible_page(page: &Page, term: u64) -> bool {
+    let is_callers = |key: &Bytes| key.len() <= KEY_BYTES_MAX && key.first() > Some(&0);
+    is_possible(page.applied, term)
+        && (page.is_last || !page.changes.is_empty())
+        && page.changes.iter().all(|(key, _)| is_callers(key))
+}

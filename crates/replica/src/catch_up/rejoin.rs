@@ -1,0 +1,109 @@
+//! Decides when a replica that has just started knows enough to count toward a quorum again.
+//!
+//! It can't tell whether its disk is old. But if an acknowledgement or a vote of its seat ever had
+//! an effect, one of the two peers was in the same quorum. So it asks both, and must then reach the
+//! later of their logs, and the higher of their terms. One answer is enough while the other peer is
+//! excluded from all quorums.
+//!
+//! Peers answer while they are rejoining themselves, so a group that lost power needs no leader.
+//! Two disks that are old at once go unnoticed; two that are empty make the group wait. A replaced
+//! server's disk counts as an old one, until that server has heard that it was replaced.
+
+use huddle_wire::replica::{Position, ReplicaStatus};
+use huddle_wire::{Time, probe};
+
+use crate::{Seat, Timing};
+
+/// How many leases the operator's override waits for the second answer. Guessed: a peer that runs
+/// answers within one.
+const OVERRIDE_WAIT_LEASES: u32 = 2;
+
+/// Whether a replica counts toward quorums, and if not, what it is waiting for.
+pub(crate) enum Phase {
+    /// Another server has its seat.
+    Unseated,
+    Asking(Answers),
+    /// Its synced log must reach `target`.
+    CatchingUp {
+        source: Seat,
+        target: Position,
+    },
+    Joined,
+}
+
+/// What the peers have said to this incarnation.
+#[derive(Clone, Copy)]
+pub(crate) struct Answers {
+    asked_at: Time,
+    by_seat: [Option<ReplicaStatus>; 3],
+}
+
+/// What follows from the answers.
+pub(crate) struct Plan {
+    pub term: u64,
+    pub target: Position,
+    /// The peer to fetch from.
+    pub source: Option<Seat>,
+}
+
+impl Answers {
+    pub fn none(now: Time) -> Self {
+        Self { asked_at: now, by_seat: [None; 3] }
+    }
+
+    pub fn note(&mut self, peer: Seat, status: ReplicaStatus) {
+        self.by_seat[peer] = Some(status);
+    }
+
+    pub fn has_answered(&self, seat: Seat) -> bool {
+        self.by_seat[seat].is_some()
+    }
+
+    /// Whether they cover every quorum that this seat can have been in. `excluded_peers` must come
+    /// from this disk's records merged with the answers', since either disk may be the old one.
+    pub fn suffice(
+        &self,
+        own: ReplicaStatus,
+        may_bootstrap: bool,
+        mut excluded_peers: impl Iterator<Item = Seat>,
+    ) -> bool {
+        let (known, trusted) = self.count(own);
+        if known == 3 {
+            if trusted >= 2 || (may_bootstrap && self.with(own).all(|status| status.is_blank)) {
+                return true;
+            }
+            probe::hit("replica: it waits, as two disks are empty");
+        }
+        let suffice = known == 2 && trusted >= 1 && excluded_peers.any(|it| !self.has_answered(it));
+        if suffice {
+            probe::hit("replica: it rejoins without an excluded peer's answer");
+        }
+        suffice
+    }
+
+    /// Whether the operator has said to go on with one trusted disk, and one other replica.
+    pub fn are_overridden(&self, now: Time, own: ReplicaStatus, timing: Timing) -> bool {
+        let (known, trusted) = self.count(own);
+        let has_waited = now >= self.asked_at + timing.lease * OVERRIDE_WAIT_LEASES;
+        self.with(own).any(|status| status.overrides) && has_waited && known >= 2 && trusted >= 1
+    }
+
+    pub fn plan(&self, own_term: u64) -> Plan {
+        let answers = || (0..3).filter_map(|seat| Some((seat, self.by_seat[seat]?)));
+        let term = answers().map(|(_, answer)| answer.term).fold(own_term, u64::max);
+        let target = answers().map(|(_, answer)| answer.last).max().unwrap_or_default();
+        // A leader is the best source, because it is the one that must keep the log afterwards.
+        let source =
+            answers().max_by_key(|(_, answer)| (answer.leads && answer.term == term, answer.last));
+        Plan { term, target, source: source.map(|(seat, _)| seat) }
+    }
+
+    fn with(&self, own: ReplicaStatus) -> impl Iterator<Item = ReplicaStatus> {
+        self.by_seat.into_iter().flatten().chain([own])
+    }
+
+    /// How many replicas are known of, and how many of those have a disk that isn't empty.
+    fn count(&self, own: ReplicaStatus) -> (usize, usize) {
+        (self.with(own).count(), self.with(own).filter(|status| status.trusted).count())
+    }
+}

@@ -1,0 +1,170 @@
+//! Answers the requests of peers that are catching up. Any replica does, joined or not.
+//!
+//! Each peer has at most one [`Transfer`] here. The entries after its last view stay in the log
+//! until that peer has caught up, has gone quiet, or would make the log too large.
+
+use std::time::Duration;
+
+use huddle_store::Table;
+use huddle_wire::replica::{EntryRange, Page, Position, Pull, Pulled};
+use huddle_wire::{Time, probe};
+
+use super::transfer::{Transfer, VIEW_AGE_MAX};
+use crate::log::memory::MemoryLog;
+use crate::{Config, Seat};
+
+/// How long a transfer is kept without progress. Guessed: the peer may be syncing a large table.
+const QUIET_MAX: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(crate) struct Sender {
+    rebuilds: [Option<Rebuild>; 3],
+}
+
+/// A peer that is being rebuilt from this replica.
+struct Rebuild {
+    transfer: Transfer,
+    /// The last entry that it has acknowledged, once it has the table.
+    acknowledged_index: u64,
+    /// How much log may wait for it before writes are throttled. It falls by one byte for every two
+    /// that the peer acknowledges, so that the peer gains on the leader.
+    allowed_log_bytes: usize,
+    /// When it last asked for a page, or acknowledged an entry.
+    active_at: Time,
+}
+
+/// What this replica has to give.
+pub(crate) struct Source<'a> {
+    pub now: Time,
+    pub config: &'a Config,
+    pub log: &'a MemoryLog,
+    pub table: &'a mut dyn Table,
+    /// The last entry applied to the table.
+    pub applied: Position,
+    pub is_swapping_table: bool,
+}
+
+impl Rebuild {
+    /// The peer will need the entries after this one.
+    fn needed_after(&self) -> u64 {
+        self.transfer.applied().map_or(u64::MAX, |it| it.index.max(self.acknowledged_index))
+    }
+
+    /// Says whether it is still needed.
+    fn advance(&mut self, matched_index: u64, source: &Source<'_>) -> bool {
+        let &Source { now, config, log, .. } = source;
+        if now - self.active_at >= VIEW_AGE_MAX {
+            self.transfer.release_view();
+        }
+        if self.transfer.is_complete() && matched_index > self.needed_after() {
+            let taken_bytes = log.bytes_after(self.needed_after()) - log.bytes_after(matched_index);
+            self.allowed_log_bytes = self.allowed_log_bytes.saturating_sub(taken_bytes / 2);
+            (self.acknowledged_index, self.active_at) = (matched_index, now);
+        }
+        let pinned_bytes = log.bytes_after(self.needed_after());
+        let owed_bytes = pinned_bytes.max(self.transfer.backlog_bytes());
+        if owed_bytes > config.pinned_log_bytes_max() || now - self.active_at >= QUIET_MAX {
+            probe::hit("replica: a transfer is dropped");
+            return false;
+        }
+        matched_index < self.needed_after().max(1) || pinned_bytes > config.log_bytes_max / 2
+    }
+}
+
+impl Sender {
+    /// The answer, unless it is a page that must first be read.
+    pub fn handle_pull(&mut self, peer: Seat, pull: Pull, source: Source<'_>) -> Option<Pulled> {
+        match pull {
+            Pull::Entries(after) if source.log.contains(after) => {
+                Some(entries_after(after, &source))
+            }
+            Pull::Entries(_) => Some(Pulled::Refused(pull)),
+            Pull::Page { transfer, number } => {
+                self.handle_page_pull(peer, transfer, number, source)
+            }
+        }
+    }
+
+    /// Call it after the table may have changed, and before [`Sender::advance`].
+    pub fn note_changed_keys(&mut self, table: &mut dyn Table) {
+        let is_wanted = self.rebuilds.iter().flatten().any(|it| !it.transfer.is_complete());
+        for (key, value_bytes) in table.take_changed_keys(is_wanted) {
+            for rebuild in self.rebuilds.iter_mut().flatten() {
+                rebuild.transfer.note_changed(&key, value_bytes);
+            }
+        }
+    }
+
+    pub fn is_rebuilding(&self, peer: Seat) -> bool {
+        self.rebuilds[peer].is_some()
+    }
+
+    /// Ends a rebuild that is over, and returns a page that has just been read for it.
+    pub fn advance(&mut self, peer: Seat, matched_index: u64, source: Source<'_>) -> Option<Page> {
+        let page = self.rebuilds[peer].as_mut()?.transfer.poll_page().cloned();
+        self.rebuilds[peer].take_if(|rebuild| !rebuild.advance(matched_index, &source));
+        page
+    }
+
+    pub fn forget(&mut self, peer: Seat) {
+        self.rebuilds[peer] = None;
+    }
+
+    pub fn timeout(&self) -> Time {
+        let ends = self.rebuilds.iter().flatten().map(|rebuild| rebuild.active_at + QUIET_MAX);
+        ends.fold(Time::NEVER, Time::min)
+    }
+
+    /// Whether writes come faster than a peer can take them. One that makes no progress at all
+    /// doesn't count: it may be dead, or its disk may hang.
+    pub fn needs_throttle(&self, now: Time, config: &Config, log: &MemoryLog) -> bool {
+        let is_active = |rebuild: &&Rebuild| now - rebuild.active_at < config.timing.disk_stall;
+        self.rebuilds.iter().flatten().filter(is_active).any(|rebuild| {
+            let allowed_bytes = rebuild.allowed_log_bytes.max(config.log_bytes_max / 2);
+            log.bytes_after(rebuild.needed_after()) > allowed_bytes
+                || rebuild.transfer.backlog_bytes() > config.resent_bytes_max()
+        })
+    }
+
+    /// Entries after this index must stay in the log.
+    pub fn pinned_after(&self) -> u64 {
+        self.rebuilds.iter().flatten().map(Rebuild::needed_after).fold(u64::MAX, u64::min)
+    }
+
+    fn handle_page_pull(
+        &mut self,
+        peer: Seat,
+        transfer: u64,
+        number: u64,
+        source: Source<'_>,
+    ) -> Option<Pulled> {
+        let Source { now, config, table, applied, .. } = source;
+        let is_new = self.rebuilds[peer].as_ref().is_none_or(|it| it.transfer.number() < transfer);
+        if is_new && number == 0 && !source.is_swapping_table {
+            self.rebuilds[peer] = Some(Rebuild {
+                transfer: Transfer::new(transfer),
+                acknowledged_index: 0,
+                // The other half is for the writes that pass the throttle.
+                allowed_log_bytes: config.pinned_log_bytes_max() / 2,
+                active_at: now,
+            });
+        }
+        self.note_changed_keys(table);
+        let rebuild = self.rebuilds[peer].as_mut().filter(|it| it.transfer.number() == transfer);
+        let Some(Rebuild { transfer, active_at, .. }) = rebuild else {
+            return Some(Pulled::Refused(Pull::Page { transfer, number }));
+        };
+        *active_at = now;
+        if transfer.next_page() == Some(number) {
+            transfer.renew_view(now, table, applied, config.checkpoint_bytes());
+            transfer.start_reading(config.page_bytes());
+        }
+        transfer.page(number).cloned().map(Pulled::Page)
+    }
+}
+
+fn entries_after(after: Position, source: &Source<'_>) -> Pulled {
+    let entries = source.log.page_after(after.index, source.config.page_bytes() as u64);
+    let entries = entries.map(|entry| (entry.term, entry.command.clone())).collect();
+    Pulled::Entries { range: EntryRange { after, entries }, last: source.log.last() }
+}

@@ -1,0 +1,69 @@
+//! When a follower next campaigns. It replaces the Raft library's election timeout, which counts ticks.
+
+use std::time::Duration;
+
+use huddle_wire::{Time, stretched};
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use crate::Timing;
+
+/// The wait for votes doubles after each election without a result, up to this many times.
+/// Guessed: 3.2 s lets voters whose syncs take over a second still elect somebody.
+const DOUBLINGS_MAX: u32 = 4;
+/// How many times in one ping interval a new group's first seat campaigns. Guessed.
+const FIRST_CAMPAIGNS_PER_PING: u32 = 4;
+
+pub(crate) struct ElectionTimer {
+    timing: Timing,
+    campaign_at: Time,
+    failed_campaigns: u32,
+}
+
+impl ElectionTimer {
+    pub fn new(timing: Timing) -> Self {
+        Self { timing, campaign_at: Time::ZERO, failed_campaigns: 0 }
+    }
+
+    pub fn campaign_at(&self) -> Time {
+        self.campaign_at
+    }
+
+    pub fn campaign_now(&mut self, now: Time) {
+        self.campaign_at = now;
+    }
+
+    /// Waits until a promise made now has run out.
+    pub fn wait_one_lease(&mut self, now: Time, random: &mut SmallRng) {
+        self.wait(now, stretched(self.timing.lease), random);
+    }
+
+    pub fn wait_one_ping(&mut self, now: Time, random: &mut SmallRng) {
+        self.wait(now, self.timing.renew, random);
+    }
+
+    /// For a new group's first seat, which has no rival, and only waits for its peers to join.
+    pub fn wait_briefly(&mut self, now: Time) {
+        self.campaign_at = now + self.timing.renew / FIRST_CAMPAIGNS_PER_PING;
+    }
+
+    /// The voters' disks may be slow, and a candidate that always gave up too soon would never win.
+    pub fn wait_for_votes(&mut self, now: Time, random: &mut SmallRng) {
+        let doublings = self.failed_campaigns.min(DOUBLINGS_MAX);
+        self.wait(now, self.timing.renew * (2 << doublings), random);
+    }
+
+    pub fn note_failed_campaign(&mut self) {
+        self.failed_campaigns += 1;
+    }
+
+    pub fn note_leader_elected(&mut self) {
+        self.failed_campaigns = 0;
+    }
+
+    /// The random part makes it unlikely that two replicas campaign at once.
+    fn wait(&mut self, now: Time, span: Duration, random: &mut SmallRng) {
+        let jitter = random.random_range(Duration::ZERO..=self.timing.election_jitter);
+        self.campaign_at = now + span + jitter;
+    }
+}

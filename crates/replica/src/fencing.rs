@@ -1,0 +1,92 @@
+//! Fencing tokens, which keep a peer's former processes from being heard.
+//!
+//! An *incarnation* is one run of a replica, from a start to a stop, and has a random number. When a
+//! peer greets this replica with a new one, this replica draws a new token, and drops all messages
+//! without it. So no acknowledgement or vote counts that an earlier incarnation, or an earlier holder
+//! of the seat, sent before it perhaps lost its disk, however late it arrives.
+//!
+//! A late hello from a former incarnation makes this replica draw a token that nobody has. The peer's
+//! next message is then answered with `StaleToken`, and it says hello again.
+
+use huddle_wire::Time;
+use huddle_wire::replica::{Incarnation, Token};
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use crate::Seat;
+
+/// This incarnation, and the tokens that it has exchanged with each peer.
+pub(crate) struct Fencing {
+    incarnation: Incarnation,
+    links: [Link; 3],
+}
+
+struct Link {
+    /// The peer's incarnation that `incoming` was drawn for.
+    welcomed: Option<Incarnation>,
+    /// What the peer's messages must carry.
+    incoming: Token,
+    /// What ours must carry. Without it nothing is sent but hellos.
+    outgoing: Option<Token>,
+    hello_at: Time,
+}
+
+impl Link {
+    fn new(random: &mut SmallRng) -> Self {
+        let incoming = Token(random.random());
+        Self { welcomed: None, incoming, outgoing: None, hello_at: Time::ZERO }
+    }
+}
+
+impl Fencing {
+    /// Begins a new incarnation.
+    pub fn new(random: &mut SmallRng) -> Self {
+        let incarnation = Incarnation(random.random());
+        Self { incarnation, links: std::array::from_fn(|_| Link::new(random)) }
+    }
+
+    pub fn incarnation(&self) -> Incarnation {
+        self.incarnation
+    }
+
+    pub fn incoming_token(&self, peer: Seat) -> Token {
+        self.links[peer].incoming
+    }
+
+    pub fn outgoing_token(&self, peer: Seat) -> Option<Token> {
+        self.links[peer].outgoing
+    }
+
+    /// Refuses all messages that the seat has sent so far.
+    pub fn fence(&mut self, peer: Seat, random: &mut SmallRng) {
+        self.links[peer] = Link::new(random);
+    }
+
+    pub fn has_welcomed(&self, peer: Seat, incarnation: Incarnation) -> bool {
+        self.links[peer].welcomed == Some(incarnation)
+    }
+
+    pub fn note_hello(&mut self, peer: Seat, incarnation: Incarnation, token: Token) {
+        self.links[peer].welcomed = Some(incarnation);
+        self.links[peer].outgoing = Some(token);
+    }
+
+    pub fn note_welcome(&mut self, peer: Seat, token: Token) {
+        self.links[peer].outgoing = Some(token);
+    }
+
+    /// The peer has dropped a message with this token.
+    pub fn note_stale_token(&mut self, peer: Seat, token: Token) {
+        self.links[peer].outgoing.take_if(|outgoing| *outgoing == token);
+    }
+
+    /// When to say hello: while there is no token for the peer, or its answer is wanted anyway.
+    pub fn hello_due(&self, peer: Seat, wants_answer: bool) -> Time {
+        let link = &self.links[peer];
+        if wants_answer || link.outgoing.is_none() { link.hello_at } else { Time::NEVER }
+    }
+
+    pub fn postpone_hello(&mut self, peer: Seat, until: Time) {
+        self.links[peer].hello_at = until;
+    }
+}

@@ -1,0 +1,188 @@
+//! What a leader does: takes proposals, sends entries and pings, tells followers what it has
+//! applied, and hands over.
+//!
+//! It hands over when it resigns, when it is asked to, and when its disk falls behind both
+//! followers'. It frees them from their promises only after all its leases are over. When nobody
+//! answers it, it simply steps down.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_wire::replica::{Body, Ping, Position};
+use huddle_wire::{ServerId, Time, probe};
+
+use super::Replica;
+use crate::leases::LeaderLeases;
+use crate::{ProposeError, Seat, third_seat};
+
+/// A checkpoint may take this many times as long as a log write before the disk counts as stalled.
+/// Guessed: it writes megabytes all over a file, where a log write appends.
+const CHECKPOINT_STALL_FACTOR: u32 = 10;
+
+impl Replica {
+    /// Adds a command to the log. It took effect if and only if the entry that is applied at that
+    /// index has that term.
+    pub fn propose(&mut self, command: Bytes) -> Result<Position, ProposeError> {
+        let (now, config, log) = (self.now, &self.config, self.consensus.log());
+        if !self.leader_leases.as_ref().is_some_and(|leases| leases.accepts_proposals(now)) {
+            return Err(ProposeError::NotLeader);
+        }
+        if log.bytes_after(self.applied.index) >= config.unapplied_bytes_max() {
+            probe::hit("replica: a proposal is refused as too much is unapplied");
+            return Err(ProposeError::Busy);
+        }
+        if log.bytes_after(self.consensus.synced_index()) >= config.unsynced_log_bytes_max() {
+            probe::hit("replica: a proposal is refused as the leader's disk is far behind");
+            return Err(ProposeError::Busy);
+        }
+        if self.sender.needs_throttle(now, config, log)
+            && !self.throttle.admit(now, command.len(), config.log_bytes_max)
+        {
+            probe::hit("replica: a proposal is refused for a rebuilding peer's sake");
+            return Err(ProposeError::Busy);
+        }
+        self.consensus.append(command);
+        self.take_raft_output();
+        Ok(self.log().last())
+    }
+
+    /// How long this leader may promise something to a third party, who counts from when it asked.
+    /// No other leader is elected, nor does this one hand over, before that has run out.
+    pub fn grant_span(&mut self, now: Time) -> Option<Duration> {
+        if !self.leads() {
+            return None;
+        }
+        self.leader_leases.as_mut()?.grant_span(now)
+    }
+
+    /// If this replica leads, it hands over once its leases have run out: to `preferred`, unless the
+    /// other follower has more of the log. Unlike after [`Replica::resign`], it may lead again.
+    pub fn transfer_leadership(&mut self, now: Time, preferred: ServerId) {
+        let seat = self.state.seats.servers.iter().position(|server| *server == preferred);
+        if let Some(leases) = &mut self.leader_leases {
+            leases.begin_handover(now);
+            leases.prefer_successor(seat);
+        }
+    }
+
+    /// Raft says that this replica leads.
+    pub(super) fn note_leading(&mut self) {
+        if !self.is_leader() {
+            self.follower_leases.drop_read_lease();
+            self.election_timer.note_leader_elected();
+            self.receiver.stop(&mut *self.table);
+        }
+        let (now, timing, peers) = (self.now, self.config.timing, self.peers());
+        let leases = self.leader_leases.get_or_insert_with(|| LeaderLeases::new(now, timing));
+        peers.into_iter().for_each(|it| leases.note_held(it, self.consensus.matched_index(it)));
+    }
+
+    /// Raft says that it doesn't.
+    pub(super) fn note_not_leading(&mut self) {
+        if let Some(leases) = self.leader_leases.take() {
+            // It was one of the two that made its lease, and followers may still read under that.
+            self.follower_leases.promise_not_to_vote(leases.lease_until());
+            self.election_timer.wait_one_lease(self.now, &mut self.random);
+        }
+    }
+
+    pub(super) fn advance_leader(&mut self) {
+        let (now, table_is_full) = (self.now, self.table_is_full());
+        let disk_is_behind = self.disk_is_behind_followers();
+        let has_no_more_to_apply = table_is_full || self.applied.index == self.last_index();
+        let Some(leases) = &mut self.leader_leases else { return };
+        leases.note_table(now, table_is_full);
+        if leases.is_unheard(now) {
+            probe::hit("replica: an unheard leader steps down");
+            return self.step_down(0);
+        }
+        let is_stalled = disk_is_behind || leases.is_blocked_by_own_table(now);
+        if is_stalled {
+            probe::hit("replica: a leader's disk has stalled");
+        }
+        if is_stalled || self.resignation.has_begun() {
+            leases.begin_handover(now);
+        }
+        let hands_over =
+            !leases.accepts_proposals(now) && (has_no_more_to_apply || leases.must_hand_over(now));
+        let pings = leases.is_ping_due(now) && !hands_over;
+        let has_applied_more = leases.note_announced(self.applied.index);
+
+        self.peers().into_iter().for_each(|peer| self.consensus.send_entries(peer));
+        self.take_raft_output();
+        if pings {
+            self.send_pings();
+        } else if has_applied_more {
+            self.peers().into_iter().for_each(|peer| self.send(peer, Body::Applied(self.applied)));
+        }
+        if hands_over {
+            self.hand_over();
+        }
+    }
+
+    pub(super) fn handle_pong(
+        &mut self,
+        peer: Seat,
+        term: u64,
+        sent: Time,
+        last: Position,
+        asked: Option<Time>,
+    ) {
+        let Some(leases) = &mut self.leader_leases else { return };
+        if term != self.state.term || sent > self.now {
+            return;
+        }
+        leases.note_pong(peer, sent, asked);
+        if self.consensus.log().contains(last) {
+            leases.note_held(peer, last.index);
+        }
+        self.consensus.step_pong(peer, term, last);
+        self.take_raft_output();
+    }
+
+    /// Stops counting on anything that a seat has acknowledged.
+    pub(super) fn forget_progress(&mut self, peer: Seat) {
+        if let Some(leases) = &mut self.leader_leases {
+            leases.fence(self.now, peer);
+            self.consensus.forget_progress(peer);
+        }
+    }
+
+    /// A slow log counts only if both followers have synced what it hasn't. When every disk is slow,
+    /// an election would only add to the wait.
+    fn disk_is_behind_followers(&self) -> bool {
+        let stall = self.config.timing.disk_stall;
+        let log_is_behind = self.writer.delay(self.now) >= stall
+            && self.consensus.committed_index() > self.consensus.synced_index();
+        let checkpoint_has_stalled =
+            self.checkpoints.delay(self.now) >= stall * CHECKPOINT_STALL_FACTOR;
+        log_is_behind || (checkpoint_has_stalled && self.table_is_full())
+    }
+
+    fn send_pings(&mut self) {
+        let (now, leads, committed) = (self.now, self.leads(), self.consensus.committed_index());
+        for peer in self.peers() {
+            let granting = self.leader_leases.as_mut().filter(|_| leads);
+            let ping = Ping {
+                grant: granting.and_then(|leases| leases.grant(now, peer, self.applied.index)),
+                sent: now,
+                committed: committed.min(self.consensus.matched_index(peer)),
+                applied: self.applied,
+                trimmed: self.log().trimmed(),
+                misses_third: self.exclusions.is_missing(now, third_seat(self.seat, peer)),
+            };
+            self.send(peer, Body::Ping(ping));
+        }
+        self.leader_leases.iter_mut().for_each(|leases| leases.note_pinged(now, committed));
+    }
+
+    fn hand_over(&mut self) {
+        probe::hit("replica: a leader hands over");
+        let successor = self.leader_leases.as_ref().and_then(|it| it.best_successor(self.peers()));
+        self.step_down(0);
+        self.follower_leases.release();
+        for peer in self.peers() {
+            self.send(peer, Body::Resigned { successor: Some(peer) == successor });
+        }
+    }
+}

@@ -1,0 +1,330 @@
+//! [`Replica`], which passes inputs to its parts, and one part's results to the next.
+//!
+//! This file has its inputs, its timers, and the path of an entry from Raft to the disk and the
+//! table. `peers` admits messages, `leader` and `follower` act on them, `catching_up` connects the
+//! parts in `catch_up`, and `queries` has the methods that only look.
+
+mod catching_up;
+mod follower;
+mod leader;
+mod peers;
+mod queries;
+
+use std::collections::VecDeque;
+
+use huddle_store::{Disk, LogEntry, Table};
+use huddle_wire::replica::{Body, Exclusion, Position, RaftMessage, ReplicaMessage};
+use huddle_wire::{ServerId, Time, probe};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use crate::catch_up::receiver::Receiver;
+use crate::catch_up::rejoin::Phase;
+use crate::catch_up::sender::Sender;
+use crate::catch_up::throttle::Throttle;
+use crate::consensus::{Consensus, Role};
+use crate::election_timer::ElectionTimer;
+use crate::exclusion::Exclusions;
+use crate::fencing::Fencing;
+use crate::leases::{FollowerLeases, LeaderLeases};
+use crate::log::checkpoints::Checkpoints;
+use crate::log::memory::MemoryLog;
+use crate::log::recovery::{self, HardState, SavedState};
+use crate::log::writer::LogWriter;
+use crate::resignation::Resignation;
+use crate::{Config, Event, Seat, peers_of};
+use follower::LeaderProgress;
+
+/// One replica.
+pub struct Replica {
+    config: Config,
+    /// The time of the latest input.
+    now: Time,
+    random: SmallRng,
+    events: VecDeque<Event>,
+
+    seat: Seat,
+    phase: Phase,
+    /// While the replica has joined, the term and the vote here are copies of Raft's.
+    state: HardState,
+    fencing: Fencing,
+    exclusions: Exclusions,
+
+    consensus: Consensus,
+    writer: LogWriter,
+    /// The highest index that this process has synced, or named in a pong. It never falls.
+    vouched_index: u64,
+    table: Box<dyn Table>,
+    /// About how much the table holds, as the caller says.
+    table_bytes: u64,
+    applied: Position,
+    checkpoints: Checkpoints,
+
+    /// Present exactly while Raft says that this replica leads.
+    leader_leases: Option<LeaderLeases>,
+    follower_leases: FollowerLeases,
+    leader_progress: LeaderProgress,
+    election_timer: ElectionTimer,
+    resignation: Resignation,
+
+    receiver: Receiver,
+    sender: Sender,
+    throttle: Throttle,
+}
+
+impl Replica {
+    /// Starts from what is on `disk`. It is in no quorum until it has rejoined.
+    pub fn new(config: Config, mut disk: Disk, now: Time) -> Self {
+        let recovered = recovery::recover(&mut disk, &config);
+        let mut random = SmallRng::seed_from_u64(config.seed);
+        let mut replica = Self {
+            now,
+            events: VecDeque::new(),
+            seat: 0,
+            phase: Phase::Unseated,
+            state: recovered.state.hard,
+            fencing: Fencing::new(&mut random),
+            exclusions: Exclusions::new(now, config.timing, recovered.state.exclusions),
+            vouched_index: recovered.log.last().index,
+            consensus: Consensus::new(&config, 0, recovered.log),
+            writer: LogWriter::new(disk.log, recovered.state_on_disk),
+            table: disk.table,
+            table_bytes: 0,
+            applied: recovered.applied,
+            checkpoints: Checkpoints::new(recovered.applied.index),
+            leader_leases: None,
+            follower_leases: FollowerLeases::default(),
+            leader_progress: LeaderProgress::default(),
+            election_timer: ElectionTimer::new(config.timing),
+            resignation: Resignation::default(),
+            receiver: Receiver::default(),
+            sender: Sender::default(),
+            throttle: Throttle::default(),
+            random,
+            config,
+        };
+        replica.begin_incarnation();
+        replica
+    }
+
+    /// Starts a group anew from what the caller has put into an empty disk's table, as if that were
+    /// a snapshot at `position`. Every replica that is started so must get the same table. If the
+    /// position is above all that the group ever reached, its former disks merely count as old.
+    pub fn from_snapshot(config: Config, mut disk: Disk, position: Position, now: Time) -> Self {
+        disk.table.put(recovery::APPLIED_KEY, recovery::encode_applied(position));
+        let mut replica = Self::new(config, disk, now);
+        replica.state.trusted = true;
+        // An exclusion on a former disk says nothing about the quorums of this group.
+        let records = [Exclusion { round: position.term, ..Exclusion::default() }; 3];
+        replica.exclusions = Exclusions::new(now, replica.config.timing, records);
+        replica.checkpoints.start(now, &mut *replica.table, replica.applied);
+        replica
+    }
+
+    /// Changes [`Config::may_bootstrap`].
+    pub fn allow_bootstrap(&mut self, allowed: bool) {
+        self.config.may_bootstrap = allowed;
+    }
+
+    /// Says about how much the table holds, which decides how much log is worth keeping.
+    pub fn set_table_bytes(&mut self, bytes: u64) {
+        self.table_bytes = bytes;
+    }
+
+    /// Takes in a message from another replica of the group.
+    pub fn handle_message(&mut self, now: Time, from: ServerId, message: ReplicaMessage) {
+        self.now = now;
+        let Some((peer, term, body)) = self.admit(from, message) else { return };
+        self.exclusions.note_heard(now, peer);
+        match body {
+            Body::Exclusions(report) => self.handle_exclusions(peer, term, report),
+            Body::Pull(pull) => self.handle_pull(peer, pull),
+            Body::Pulled(pulled) => self.handle_pulled(peer, term, pulled),
+            _ if !self.joined() || !self.exclusions.counts(peer) => {}
+            Body::Raft(message) => self.handle_raft(peer, term, message),
+            Body::Ping(ping) => self.handle_ping(peer, term, ping),
+            Body::Pong { sent, last, asked } => self.handle_pong(peer, term, sent, last, asked),
+            Body::Applied(position) => self.handle_applied(term, position),
+            Body::Resigned { successor } => self.handle_resigned(term, successor),
+        }
+    }
+
+    /// Acts on the inputs so far, on timers and on the disk's progress. Everything added to the
+    /// log since the last call shares one write.
+    pub fn advance(&mut self, now: Time) {
+        self.now = now;
+        self.write_log();
+        self.advance_receiver();
+        self.advance_rejoin();
+        self.send_hellos();
+        if self.is_leader() {
+            self.advance_leader();
+        } else if self.joined() {
+            self.advance_follower();
+        }
+        self.advance_exclusions();
+        let (is_leader, knows_leader) = (self.is_leader(), self.leader().is_some());
+        self.resignation.advance(now, self.config.timing, is_leader, knows_leader);
+        self.advance_sender();
+        if !self.receiver.is_swapping_table() {
+            let (log, table) = (self.consensus.log(), &mut *self.table);
+            self.checkpoints.advance(now, &self.config, log, table, self.applied, &mut self.random);
+            self.trim_log();
+        }
+        self.write_log();
+    }
+
+    /// The next thing that the caller must act on.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// When to call [`Replica::advance`] next, unless an input comes or the disk progresses first.
+    pub fn poll_timeout(&self) -> Time {
+        let role_timeout = match &self.leader_leases {
+            Some(leases) => leases.timeout(self.now, self.consensus.committed_index()),
+            None if self.joined() => self.election_timer.campaign_at(),
+            None => Time::NEVER,
+        };
+        let timeouts = [
+            if self.has_unwritten() { self.now } else { Time::NEVER },
+            role_timeout,
+            self.peers_timeout(),
+            self.resignation.timeout(),
+            self.receiver.timeout(),
+            self.sender.timeout(),
+            if self.receiver.is_swapping_table() {
+                Time::NEVER
+            } else {
+                self.checkpoints.timeout()
+            },
+        ];
+        timeouts.into_iter().fold(Time::NEVER, Time::min).max(self.now)
+    }
+
+    /// The next entry, if it may be applied and isn't above `limit_index`. It counts as applied,
+    /// so the caller must apply it before any other call. Its command may be empty.
+    pub fn next_to_apply(&mut self, now: Time, limit_index: u64) -> Option<LogEntry> {
+        self.now = now;
+        // A leader needn't wait for its own disk: a committed entry is on two.
+        let role_limit = match &self.leader_leases {
+            Some(leases) => leases.apply_limit(now),
+            None => self.leader_progress.applied_index().min(self.consensus.synced_index()),
+        };
+        let index = self.applied.index + 1;
+        if !self.joined()
+            || index > limit_index.min(role_limit).min(self.consensus.committed_index())
+        {
+            return None;
+        }
+        if self.receiver.is_swapping_table() || self.table_is_full() {
+            probe::hit("replica: applying waits for the table");
+            return None;
+        }
+        let entry = self.log().after(self.applied.index).next()?.clone();
+        self.applied = Position { term: entry.term, index };
+        self.consensus.note_applied(index);
+        Some(entry)
+    }
+
+    /// Only for applying the entry that [`Replica::next_to_apply`] has just returned.
+    pub fn table_mut(&mut self) -> &mut dyn Table {
+        &mut *self.table
+    }
+
+    /// Acts on whatever the last call into Raft produced. Only a leader's appends are sent at once:
+    /// every other message claims something about this disk, and waits until that is synced.
+    fn take_raft_output(&mut self) {
+        self.consensus.take_entries().for_each(|entry| self.put_entry(entry));
+        if self.state.term != self.consensus.term() {
+            self.follower_leases.drop_read_lease();
+        }
+        (self.state.term, self.state.vote) = (self.consensus.term(), self.consensus.vote());
+        if self.consensus.role() == Role::Leader {
+            self.note_leading();
+        } else {
+            self.note_not_leading();
+        }
+        for (peer, term, message) in self.consensus.take_messages() {
+            let is_append = matches!(message, RaftMessage::Append { .. });
+            match self.address(peer, term, Body::Raft(message)) {
+                Some(event) if is_append => self.events.push_back(event),
+                Some(event) => self.writer.hold(event),
+                None => {}
+            }
+        }
+    }
+
+    /// Becomes a follower that knows no leader, in `term` or its own if that is higher.
+    fn step_down(&mut self, term: u64) {
+        self.consensus.step_down(term.max(self.state.term));
+        self.take_raft_output();
+    }
+
+    fn put_entry(&mut self, entry: LogEntry) {
+        assert!(entry.index > self.applied.index, "an applied entry was replaced");
+        if entry.index <= self.last_index() {
+            probe::hit("replica: the log is truncated");
+            self.events.push_back(Event::Truncated);
+        }
+        self.consensus.log_mut().put(entry);
+    }
+
+    /// Hands the log's changes to the disk, and sends whatever was waiting for a sync.
+    fn write_log(&mut self) {
+        let state = self.state_to_save();
+        self.writer.write(self.now, self.consensus.log_mut(), &state);
+        while let Some((last, held)) = self.writer.pop_synced() {
+            self.vouched_index = self.vouched_index.max(last.index);
+            // Raft must hear of the sync before any peer does: it may win an election next.
+            if self.joined() {
+                self.consensus.note_synced(last);
+                self.consensus.note_applied(self.applied.index);
+                self.take_raft_output();
+            }
+            self.events.extend(held);
+        }
+    }
+
+    /// Entries that all three replicas hold go as soon as a checkpoint covers them. The others stay
+    /// while they fit, or while a peer that is being rebuilt needs them.
+    fn trim_log(&mut self) {
+        let held_by_all = if self.is_leader() {
+            let [first, second] = self.peers().map(|peer| self.consensus.matched_index(peer));
+            first.min(second)
+        } else {
+            self.leader_progress.trimmed_index()
+        };
+        let durable_index = self.checkpoints.durable_index().min(self.consensus.synced_index());
+        let limit = durable_index.min(self.sender.pinned_after());
+        let log = self.consensus.log_mut();
+        log.trim(limit.min(held_by_all), 0);
+        log.trim(limit, self.config.absent_log_bytes_max(self.table_bytes));
+    }
+
+    fn state_to_save(&self) -> SavedState {
+        SavedState { hard: self.state, exclusions: self.exclusions.records() }
+    }
+
+    fn has_unwritten(&self) -> bool {
+        self.writer.is_behind(self.log(), &self.state_to_save())
+    }
+
+    /// Whether too much of the table is only in memory to add more.
+    fn table_is_full(&self) -> bool {
+        self.table.unsynced_bytes() >= self.config.unsynced_table_bytes_max()
+    }
+
+    /// Whether it has won an election. It may not [serve](Replica::leads) yet.
+    fn is_leader(&self) -> bool {
+        self.leader_leases.is_some()
+    }
+
+    fn log(&self) -> &MemoryLog {
+        self.consensus.log()
+    }
+
+    fn peers(&self) -> [Seat; 2] {
+        peers_of(self.seat)
+    }
+}

@@ -1,0 +1,108 @@
+//! What a caller may ask a replica. Nothing here changes it.
+
+use huddle_store::{LogEntry, Table};
+use huddle_wire::planted::{self, Bug};
+use huddle_wire::{Seats, ServerId, Time};
+
+use super::Replica;
+use crate::catch_up::rejoin::Phase;
+
+/// Where the seats' generation lies in a quorum stamp. Guessed: above any term that elections reach.
+const STAMP_GENERATION_SHIFT: u32 = 44;
+
+impl Replica {
+    /// Whether a lease covers a read at `now`. A follower must still not answer for a key that
+    /// an unapplied entry touches, if it has [vouched](Replica::vouched_index) for that entry.
+    pub fn may_read(&self, now: Time) -> bool {
+        self.may_read_until().is_some_and(|until| now < until)
+    }
+
+    /// When the lease that [`Replica::may_read`] relies on runs out, if there is one.
+    pub fn may_read_until(&self) -> Option<Time> {
+        let until = match &self.leader_leases {
+            Some(leases) => self.leads().then(|| leases.lease_until())?,
+            None => self.follower_leases.may_read_until(self.applied.index)?,
+        };
+        Some(if planted::is_on(Bug::ReadOnExpiredLease) { Time::NEVER } else { until })
+    }
+
+    /// For reads that use no clock: if a leader and one other replica give the same stamp after a
+    /// read began, no later leader had been elected by then. The term alone wouldn't do, because a
+    /// server that has lost its seat may not know it.
+    pub fn quorum_stamp(&self) -> Option<u64> {
+        let generation = self.state.seats.generation << STAMP_GENERATION_SHIFT;
+        self.joined().then_some(generation ^ self.state.term)
+    }
+
+    /// The entries above both `after_index` and [`Replica::applied`]. They may yet be dropped.
+    pub fn unapplied(&self, after_index: u64) -> impl Iterator<Item = &LogEntry> {
+        self.log().after(after_index.max(self.applied.index))
+    }
+
+    /// No leader has been told that this replica holds any entry above this one. So while a
+    /// follower [may read](Replica::may_read), no such entry has been applied anywhere.
+    pub fn vouched_index(&self) -> u64 {
+        if self.is_leader() { self.last_index() } else { self.vouched_index }
+    }
+
+    /// The state that entries have been applied to. Keys that start with byte 0 are the replica's.
+    pub fn table(&self) -> &dyn Table {
+        &*self.table
+    }
+
+    /// Which server has which seat. It may be newer than what the caller has set.
+    pub fn seats(&self) -> Seats {
+        self.state.seats
+    }
+
+    /// The highest term that this replica has seen.
+    pub fn term(&self) -> u64 {
+        self.state.term
+    }
+
+    /// The index of the last entry applied.
+    pub fn applied(&self) -> u64 {
+        self.applied.index
+    }
+
+    /// The index of the last entry in the log.
+    pub fn last_index(&self) -> u64 {
+        self.log().last().index
+    }
+
+    /// The bytes of log held in memory. The disk holds about as many.
+    pub fn log_bytes(&self) -> usize {
+        self.log().bytes_after(0)
+    }
+
+    /// Whether this replica has rejoined since it started, and so votes and acknowledges.
+    pub fn joined(&self) -> bool {
+        matches!(self.phase, Phase::Joined)
+    }
+
+    /// Who leads, as far as this replica knows.
+    pub fn leader(&self) -> Option<ServerId> {
+        let seat = self.consensus.leader().filter(|_| self.joined())?;
+        Some(self.state.seats.servers[seat])
+    }
+
+    /// Whether this replica leads and has applied everything from earlier terms.
+    pub fn leads(&self) -> bool {
+        self.is_leader() && self.applied.term == self.state.term
+    }
+
+    /// For each seat, its holder if this replica leads, and knows that holder to be running with
+    /// every entry of the log.
+    pub fn holders_in_step(&self, now: Time) -> [Option<ServerId>; 3] {
+        [0, 1, 2].map(|seat| {
+            let leases = self.leader_leases.as_ref()?;
+            let in_step = seat == self.seat || leases.is_in_step(now, seat, self.last_index());
+            in_step.then_some(self.state.seats.servers[seat])
+        })
+    }
+
+    /// Whether a replica that was told to [resign](Replica::resign) may stop now.
+    pub fn has_resigned(&self) -> bool {
+        self.resignation.is_done()
+    }
+}
