@@ -96,6 +96,8 @@ def empty_caches(cluster):
 def measure(cluster, items, is_slow):
     with multiprocessing.Pool(4) as pool:
         pool.starmap(load, [(cluster.addresses, range(first, items, 4)) for first in range(4)])
+        if is_slow:  # so that the table already has the holes that overwrites leave in any case
+            pool.starmap(load, [(cluster.addresses, random.sample(range(items), items // 4)) for _ in range(4)])
     time.sleep(8)
     empty_caches(cluster)
     giver, taker = cluster.servers[cluster.busiest(True)], cluster.busiest(False)
@@ -117,14 +119,14 @@ def measure(cluster, items, is_slow):
     cluster.restart(taker)
     time.sleep(1)
     peak = before
-    while not cluster.is_whole():
+    while (is_slow and time.monotonic() < began + SLOW_SECONDS) or not cluster.is_whole():
         assert time.monotonic() < began + 600, "the rebuild never ends"
         peak = max(peak, disk_bytes(giver))
         if is_slow and time.monotonic() < began + SLOW_SECONDS:
             cluster.signal(taker, signal.SIGSTOP)
-        time.sleep(0.45)
+        time.sleep(0.5)
         cluster.signal(taker, signal.SIGCONT)
-        time.sleep(0.05)
+        time.sleep(0.005)
     seconds = time.monotonic() - began
     ends.set()
     latencies = {True: [], False: []}
@@ -139,7 +141,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--program", default=lab.PROGRAM)
     parser.add_argument("--items", type=int, default=500_000)
-    parser.add_argument("--slow", action="store_true", help="for a minute, let the new replica run a tenth of the time")
+    parser.add_argument("--slow", action="store_true", help="for a minute, let the new replica run 1% of the time")
     options = parser.parse_args()
     lab.prepare()
     capacity = 2 * options.items * VALUE_BYTES

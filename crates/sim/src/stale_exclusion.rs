@@ -31,6 +31,10 @@ enum Step {
 
 impl World {
     pub fn begin_stale_exclusion(&mut self, server: usize) {
+        // A folder from another cluster may name servers that don't exist here.
+        if self.is_foreign(server) {
+            return;
+        }
         let replica = self.servers[server].node.as_ref().and_then(|it| Some(it.cell()?.replica()));
         let Some(mut seats) = replica.map(|replica| replica.seats().servers) else { return };
         seats.shuffle(&mut self.random);
