@@ -21,8 +21,6 @@ use tokio::time::{Instant, sleep_until};
 use crate::observer::Observer;
 
 const LENGTH_BYTES: usize = 4;
-/// A greeting's length, magic word and version come before its [`Hello`].
-const GREETING_HEAD_BYTES: usize = LENGTH_BYTES + 8;
 /// Beyond this many reads held back, a connection's sender is made to wait.
 const HELD_READS_MAX: usize = 1 << 16;
 
@@ -157,8 +155,8 @@ impl Proxy {
         while first_frame(&greeting).is_none() {
             from_caller.read_buf(&mut greeting).await.ok().filter(|&bytes| bytes > 0)?;
         }
-        let (hello, _) =
-            postcard::take_from_bytes::<Hello>(greeting.get(GREETING_HEAD_BYTES..)?).ok()?;
+        let frame = first_frame(&greeting)?[LENGTH_BYTES..].to_vec();
+        let hello = Hello::from_frame(frame.into()).ok()?;
         let near = match hello.caller {
             Caller::Server(id) => End::Server(id.0),
             Caller::Router => End::Router { from_port, to: self.port },
