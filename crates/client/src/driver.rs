@@ -29,6 +29,8 @@ pub(crate) enum Call {
     /// With a limit on its values.
     Limited(Asked, usize, Caller<Answered>),
     Write(Vec<Change>, Caller<Vec<Written>>),
+    /// Whole items, up to so many bytes, in a query that is no evidence for placement.
+    Items(Vec<Bytes>, usize, Caller<Answered>),
     List(List, Caller<Option<Page>>),
 }
 
@@ -122,6 +124,12 @@ impl Driver {
                         Asked::Projections(asked) => self.router.project(now, asked, Want::Values),
                         Asked::Cells(keys) => self.router.read(now, keys, Want::Presence),
                     };
+                    let limited = begun.inspect(|&it| self.router.limit_values(it, bytes_max));
+                    enrol(limited, caller, &mut self.readers);
+                }
+                Call::Items(keys, bytes_max, caller) => {
+                    let asked = keys.into_iter().map(|key| (key, Projection::Item)).collect();
+                    let begun = self.router.project(now, asked, Want::Presence);
                     let limited = begun.inspect(|&it| self.router.limit_values(it, bytes_max));
                     enrol(limited, caller, &mut self.readers);
                 }

@@ -124,7 +124,7 @@ impl Client {
         }
     }
 
-    async fn list(
+    pub(crate) async fn list(
         &self,
         from: Cursor,
         database: Option<Database>,

@@ -48,6 +48,7 @@
 mod console;
 mod dialer;
 mod driver;
+mod dump;
 mod each;
 mod glob;
 mod keyspace;
@@ -68,6 +69,7 @@ use huddle_wire::keyspace::unqualified;
 use tokio::sync::{mpsc, oneshot};
 
 pub use bytes::Bytes;
+pub use dump::DumpPage;
 pub use each::{Asked, Each};
 pub use glob::glob_matches;
 pub use huddle_net::Security;

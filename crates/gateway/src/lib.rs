@@ -15,6 +15,7 @@ mod args;
 mod command;
 mod config;
 mod connection;
+mod dump;
 mod failure;
 #[cfg(test)]
 mod fuzz;

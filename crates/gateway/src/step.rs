@@ -6,6 +6,8 @@
 
 use bytes::Bytes;
 use huddle_client::{CellId, Database, Operation, Order, Projection, ScanOptions};
+use huddle_wire::dump::IfExists;
+use huddle_wire::keyspace::Cursor;
 use rustc_hash::FxHashMap;
 
 use crate::resp::{Reply, Words};
@@ -67,6 +69,10 @@ pub enum Task {
     Explain(Bytes),
     Move(CellId, Vec<Bytes>),
     Order(Order),
+    /// A page of whole items, from a range of cursors, among about so many keys.
+    Dump(std::ops::Range<Cursor>, usize),
+    /// Entries in the format of [`huddle_wire::dump`], to be stored.
+    Load(Bytes, IfExists),
 }
 
 impl Step {

@@ -8,12 +8,12 @@ use serde_json::{Value, json};
 use crate::command::empty_page;
 use crate::failure::{Failure, name_all, name_keys};
 use crate::gateway::{Gateway, Worker};
-use crate::info;
 use crate::memory::Holding;
 use crate::observe::Status;
 use crate::resp::Reply;
 use crate::round::Round;
 use crate::step::Task;
+use crate::{dump, info};
 
 /// `HUDDLE.CLUSTER` lists every server's peer address only up to this many.
 const SEEDS_MAX: usize = 32;
@@ -54,6 +54,8 @@ async fn attempt(round: &Round<'_>, database: Database, task: &Task) -> Result<R
             Err(Error::Unknown(reason)) => Reply::Error(name_all(Failure::Unknown, keys, &reason)),
             moved => Reply::Integer(moved? as i64),
         },
+        Task::Dump(range, count) => dump::page(round, client, range.clone(), *count).await?,
+        Task::Load(entries, if_exists) => dump::load(client, entries.clone(), *if_exists).await?,
         Task::Order(order) => {
             let result = client.order(order.clone()).await;
             tracing::info!(?order, ?result, "passed on an operator's order");

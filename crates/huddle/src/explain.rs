@@ -3,9 +3,8 @@
 use std::ffi::OsString;
 use std::io::{self, Write};
 
+use huddle_launch::Target;
 use serde::Deserialize;
-
-use crate::operate::Target;
 
 /// The options of `huddle explain`.
 #[derive(clap::Args)]

@@ -46,6 +46,12 @@ enum Command {
     Explain(explain::Args),
     /// Change a running cluster's settings, cells or servers.
     Admin(operate::Args),
+    /// Save every item of a running cluster to a file.
+    Backup(huddle_backup::backup::Args),
+    /// Write the items of a backup to a cluster.
+    Restore(huddle_backup::restore::Args),
+    /// Copy the strings and hashes of a running Redis to a cluster.
+    Import(huddle_backup::import::Args),
     /// Make the certificates for TLS.
     Certs(certs::Args),
     /// Replay a query log on a modelled cluster, to see what Huddle would save.
@@ -77,6 +83,9 @@ fn run() -> anyhow::Result<()> {
         Command::Status(args) => status::run(args),
         Command::Explain(args) => explain::run(args),
         Command::Admin(args) => operate::run(args),
+        Command::Backup(args) => huddle_backup::backup::run(args),
+        Command::Restore(args) => huddle_backup::restore::run(args),
+        Command::Import(args) => huddle_backup::import::run(args),
         Command::Certs(args) => certs::run(args),
         Command::Simulate(args) => huddle_replay::run(args),
         Command::Bench(args) => huddle_bench::run(args),

@@ -1,8 +1,6 @@
 //! An operator's commands. Each is one `HUDDLE.ADMIN` command to a gateway.
 
-use std::path::PathBuf;
-
-use huddle_launch::Gateway;
+use huddle_launch::Target;
 use huddle_server::parse_bytes;
 
 const EXAMPLES: &str = "\
@@ -10,29 +8,6 @@ Examples:
   huddle admin move-budget 120000
   huddle admin capacity 30GiB --gateway shop.example:6379 --password-file operator.txt
   huddle admin drain 4";
-
-/// How to reach a gateway.
-#[derive(clap::Args)]
-#[command(about = None, long_about = None)]
-pub struct Target {
-    /// Any gateway of the cluster
-    #[arg(long, global = true, env = "HUDDLE_GATEWAY", default_value = "127.0.0.1:6379")]
-    #[arg(value_name = "HOST:PORT")]
-    gateway: String,
-    /// A file with the password, if the gateway asks for one
-    #[arg(long, global = true, env = "HUDDLE_PASSWORD_FILE", value_name = "FILE")]
-    password_file: Option<PathBuf>,
-    /// Use TLS, and trust the authority in this file
-    #[arg(long, global = true, env = "HUDDLE_CA", value_name = "FILE")]
-    ca: Option<PathBuf>,
-}
-
-impl Target {
-    /// Connects and logs in.
-    pub fn connect(&self) -> anyhow::Result<Gateway> {
-        Gateway::connect(&self.gateway, self.password_file.as_deref(), self.ca.as_deref())
-    }
-}
 
 /// The options of `huddle admin`.
 #[derive(clap::Args)]

@@ -2,9 +2,8 @@
 
 use std::io::{self, Write};
 
+use huddle_launch::Target;
 use serde::Deserialize;
-
-use crate::operate::Target;
 
 /// The options of `huddle status`.
 #[derive(clap::Args)]

@@ -2,7 +2,7 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
@@ -13,8 +13,32 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 const REPLY_BYTES_MAX: u64 = 64 << 20;
 
-trait Stream: Read + Write + Send {}
+/// A connection, with or without TLS.
+pub trait Stream: Read + Write + Send {}
 impl<T: Read + Write + Send> Stream for T {}
+
+/// How to reach a gateway.
+#[derive(clap::Args)]
+#[command(about = None, long_about = None)]
+pub struct Target {
+    /// Any gateway of the cluster
+    #[arg(long, global = true, env = "HUDDLE_GATEWAY", default_value = "127.0.0.1:6379")]
+    #[arg(value_name = "HOST:PORT")]
+    gateway: String,
+    /// A file with the password, if the gateway asks for one
+    #[arg(long, global = true, env = "HUDDLE_PASSWORD_FILE", value_name = "FILE")]
+    password_file: Option<PathBuf>,
+    /// Use TLS, and trust the authority in this file
+    #[arg(long, global = true, env = "HUDDLE_CA", value_name = "FILE")]
+    ca: Option<PathBuf>,
+}
+
+impl Target {
+    /// Connects and logs in.
+    pub fn connect(&self) -> anyhow::Result<Gateway> {
+        Gateway::connect(&self.gateway, self.password_file.as_deref(), self.ca.as_deref())
+    }
+}
 
 /// A blocking connection to a gateway, for commands whose reply is one string or number.
 pub struct Gateway {
@@ -29,17 +53,8 @@ impl Gateway {
         authority: Option<&Path>,
     ) -> anyhow::Result<Self> {
         let password = password_file.map(huddle_net::read_password).transpose()?;
-        let socket =
-            call(address).with_context(|| format!("can't reach a gateway at {address}"))?;
-        let stream: Box<dyn Stream> = match authority {
-            None => Box::new(socket),
-            Some(authority) => {
-                let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
-                let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned())?;
-                let session = ClientConnection::new(huddle_net::public_client(authority)?, name)?;
-                Box::new(StreamOwned::new(session, socket))
-            }
-        };
+        let stream = open_stream(address, authority)
+            .with_context(|| format!("can't reach a gateway at {address}"))?;
         let mut gateway = Self { stream: BufReader::new(stream) };
         if let Some(password) = password {
             gateway.call(&[b"AUTH".as_slice(), &password])?;
@@ -77,10 +92,25 @@ impl Gateway {
         }
     }
 
+    /// The connection, for a caller that reads replies of other kinds.
+    pub fn into_stream(self) -> Box<dyn Stream> {
+        self.stream.into_inner()
+    }
+
     /// Sends a command whose reply is JSON.
     pub fn json(&mut self, words: &[impl AsRef<[u8]>]) -> anyhow::Result<serde_json::Value> {
         serde_json::from_str(&self.call(words)?).context("the gateway's reply isn't JSON")
     }
+}
+
+/// Connects to `HOST:PORT`, over TLS if given the authority to trust. Reads and writes time out.
+pub fn open_stream(address: &str, authority: Option<&Path>) -> anyhow::Result<Box<dyn Stream>> {
+    let socket = call(address)?;
+    let Some(authority) = authority else { return Ok(Box::new(socket)) };
+    let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+    let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned())?;
+    let session = ClientConnection::new(huddle_net::public_client(authority)?, name)?;
+    Ok(Box::new(StreamOwned::new(session, socket)))
 }
 
 /// Fetches a path over plain HTTP, and returns the status code and the body.
@@ -104,6 +134,8 @@ fn call(address: &str) -> anyhow::Result<TcpStream> {
         match TcpStream::connect_timeout(&candidate, CONNECT_TIMEOUT) {
             Ok(socket) => {
                 socket.set_read_timeout(Some(REPLY_TIMEOUT))?;
+                socket.set_write_timeout(Some(REPLY_TIMEOUT))?;
+                socket.set_nodelay(true)?;
                 return Ok(socket);
             }
             Err(error) => failure = error.into(),

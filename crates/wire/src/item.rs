@@ -111,6 +111,8 @@ pub enum Operation {
     IncrementFieldFloat { field: Bytes, by: Bytes },
     /// Replaces the item with this one, and yields 1. If its expiry has passed, the key is deleted.
     Put(Box<Item>),
+    /// The same if the key doesn't exist. If it does, this yields 0.
+    PutIfAbsent(Box<Item>),
 }
 
 /// When an item expires. An operation whose deadline has come already deletes the item.
@@ -215,7 +217,7 @@ impl Operation {
                 Self::DeleteFields(fields) => fields.iter().map(sized).sum(),
                 Self::AddField { field, value }
                 | Self::IncrementFieldFloat { field, by: value } => sized(field) + sized(value),
-                Self::Put(item) => item.size_bytes(),
+                Self::Put(item) | Self::PutIfAbsent(item) => item.size_bytes(),
             }
     }
 }

@@ -10,6 +10,7 @@ pub mod codec;
 pub mod control;
 pub mod coordination;
 pub mod data;
+pub mod dump;
 pub mod founding;
 mod ids;
 pub mod item;

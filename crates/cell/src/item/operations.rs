@@ -68,7 +68,8 @@ impl<'a> Draft<'a> {
             Operation::DeleteFields(names) => self.delete_fields(names),
             Operation::IncrementField { field, by } => self.increment_field(field, *by),
             Operation::IncrementFieldFloat { field, by } => self.increment_field_float(field, by),
-            Operation::Put(item) => self.put(item),
+            Operation::PutIfAbsent(_) if self.exists() => Ok(flag(false)),
+            Operation::Put(item) | Operation::PutIfAbsent(item) => self.put(item),
         }
     }
 

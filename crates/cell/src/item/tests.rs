@@ -175,6 +175,8 @@ fn a_whole_item_is_written_as_it_was_read() {
     let contents = Contents::Hash(vec![("b".into(), "1".into()), ("".into(), "".into())]);
     let item = Box::new(Item { contents, expires_at: Some(UnixMillis(2000)) });
     let mut key = Key::holding("old");
+    assert_eq!(key.run(Operation::PutIfAbsent(item.clone())), Value::Integer(0));
+    assert_eq!(key.read(Projection::String), Value::Bytes("old".into()));
     key.run(Operation::Put(item.clone()));
     assert_eq!(key.read(Projection::Item), Value::Item(item.clone()));
     key.run(Operation::Put(Box::new(Item { expires_at: Some(UnixMillis(999)), ..*item })));

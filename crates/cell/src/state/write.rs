@@ -107,7 +107,9 @@ fn reads_value(edit: &Edit) -> bool {
             Operation::Set { condition, expiry, get, .. } => {
                 is_blind(condition) && *expiry != Expiry::Keep && !get
             }
-            other => matches!(other, Operation::Delete | Operation::Put(_)),
+            other => {
+                matches!(other, Operation::Delete | Operation::Put(_) | Operation::PutIfAbsent(_))
+            }
         }),
     }
 }

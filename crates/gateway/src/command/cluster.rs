@@ -1,8 +1,10 @@
 //! Huddle's own commands for operators.
 
 use huddle_client::{CellId, Order, ServerId};
+use huddle_wire::dump::IfExists;
+use huddle_wire::keyspace::Cursor;
 
-use super::words::{is, number};
+use super::words::{is, number, syntax_error};
 use super::{Refusal, check_keys};
 use crate::resp::Words;
 use crate::step::Task;
@@ -18,6 +20,22 @@ pub fn move_keys(mut arguments: Words) -> Result<Task, Refusal> {
     let target = CellId(number(&arguments.remove(0))?);
     check_keys(arguments.iter())?;
     Ok(Task::Move(target, arguments.into_vec()))
+}
+
+/// `HUDDLE.DUMP from to count`
+pub fn dump(arguments: Words) -> Result<Task, Refusal> {
+    let (from, to) = (Cursor(number(&arguments[0])?), Cursor(number(&arguments[1])?));
+    if from >= to || to > Cursor::END {
+        return Err("ERR HUDDLE.DUMP takes two rising cursors, of at most 2^48".into());
+    }
+    Ok(Task::Dump(from..to, number(&arguments[2])?))
+}
+
+/// `HUDDLE.LOAD REPLACE|KEEP entries`
+pub fn load(mut arguments: Words) -> Result<Task, Refusal> {
+    let modes = [IfExists::Replace, IfExists::Keep];
+    let if_exists = modes.into_iter().find(|mode| is(&arguments[0], mode.word()));
+    Ok(Task::Load(arguments.remove(1), if_exists.ok_or_else(syntax_error)?))
 }
 
 /// `HUDDLE.ADMIN verb...`

@@ -1,0 +1,50 @@
+//! A blocking connection that speaks the Redis protocol, to a gateway or to Redis. It never retries.
+
+use std::io::{Read, Write};
+
+use anyhow::{Context, bail};
+use huddle_launch::Stream;
+use redis::{Cmd, FromRedisValue, Parser, Value};
+
+/// The most that the replies to one request may take. Guessed: many times what is ever asked for.
+const REPLIES_BYTES_MAX: u64 = 256 << 20;
+
+pub struct Connection {
+    stream: Box<dyn Stream>,
+    parser: Parser,
+}
+
+impl Connection {
+    pub fn new(stream: Box<dyn Stream>) -> Self {
+        Self { stream, parser: Parser::new() }
+    }
+
+    /// Sends commands together. An error reply is one of the values. After `Err` the connection is
+    /// of no more use.
+    pub fn pipeline(&mut self, commands: &[Cmd]) -> anyhow::Result<Vec<Value>> {
+        let mut request = Vec::new();
+        commands.iter().for_each(|command| command.write_packed_command(&mut request));
+        self.stream.write_all(&request).and_then(|()| self.stream.flush()).context("can't send")?;
+        let mut replies = (&mut self.stream).take(REPLIES_BYTES_MAX);
+        commands.iter().map(|_| self.parser.parse_value(&mut replies).context("no reply")).collect()
+    }
+
+    /// Sends one command. An error reply is an error.
+    pub fn call<T: FromRedisValue>(&mut self, command: &Cmd) -> anyhow::Result<T> {
+        convert(self.pipeline(std::slice::from_ref(command))?.remove(0))
+    }
+}
+
+/// A reply as the type expected. An error reply is an error.
+pub fn convert<T: FromRedisValue>(reply: Value) -> anyhow::Result<T> {
+    if let Value::ServerError(error) = &reply {
+        bail!("{} {}", error.code(), error.details().unwrap_or_default());
+    }
+    // The library's own error would quote the whole reply, which may be somebody's data.
+    T::from_redis_value(reply).ok().context("a reply is not of the kind expected")
+}
+
+/// The first word of an error reply.
+pub fn error_code(reply: &Value) -> Option<&str> {
+    if let Value::ServerError(error) = reply { Some(error.code()) } else { None }
+}

@@ -1,0 +1,135 @@
+use std::fs;
+use std::path::Path;
+
+use huddle_wire::UnixMillis;
+use huddle_wire::dump::{Entry, entries};
+use huddle_wire::item::{Contents, Item};
+use huddle_wire::keyspace::Database;
+
+use super::*;
+
+fn origin(cluster_id: &str, lost_cells: &[u16], started_unix_millis: i64) -> Origin {
+    Origin { cluster_id: cluster_id.into(), lost_cells: lost_cells.into(), started_unix_millis }
+}
+
+fn sample() -> Vec<Entry> {
+    let entry = |database, key: &'static [u8], contents, expiry: Option<i64>| Entry {
+        database: Database::new(database).unwrap(),
+        key: key.into(),
+        item: Item { contents, expires_at: expiry.map(UnixMillis) },
+    };
+    let pairs = vec![("b".into(), "1".into()), ("".into(), "".into())];
+    vec![
+        entry(0, b"", Contents::String("".into()), None),
+        entry(15, b"\xff\x00\r\n", Contents::String("tea".into()), Some(i64::MAX)),
+        entry(3, b"cart", Contents::Hash(pairs), Some(1)),
+    ]
+}
+
+fn encoded(entry: &Entry) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    entry.encode(&mut bytes);
+    bytes
+}
+
+/// A backup of the sample, with one frame for each entry.
+fn backup(origin: &Origin) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    let mut writer = Writer::new(&mut bytes, origin).unwrap();
+    sample().iter().for_each(|entry| writer.add(&encoded(entry), 1).unwrap());
+    writer.finish().unwrap();
+    bytes
+}
+
+fn read(bytes: &[u8]) -> anyhow::Result<Vec<Entry>> {
+    let mut all = Vec::new();
+    Reader::new(bytes)?.0.for_each(|entry| {
+        all.push(entry);
+        Ok(())
+    })?;
+    Ok(all)
+}
+
+/// The preamble, and then each frame.
+fn parts(bytes: &[u8]) -> Vec<&[u8]> {
+    let (preamble, mut rest) = bytes.split_at(MAGIC.len() + 4);
+    let mut parts = vec![preamble];
+    while !rest.is_empty() {
+        let length = u32::from_le_bytes(rest[1..5].try_into().unwrap()) as usize;
+        parts.push(rest.split_off(..5 + length + 8).unwrap());
+    }
+    parts
+}
+
+#[test]
+fn every_cut_flipped_bit_and_added_or_lost_byte_is_refused() {
+    let good = backup(&origin("a", &[], 1));
+    assert_eq!(read(&good).unwrap(), sample());
+    for at in 0..good.len() {
+        assert!(read(&good[..at]).is_err(), "cut at {at}");
+        assert!(read(&[&good[..at], &good[at + 1..]].concat()).is_err(), "lost {at}");
+        assert!(read(&[&good[..=at], &[0], &good[at + 1..]].concat()).is_err(), "added {at}");
+        for bit in 0..8 {
+            let mut bad = good.clone();
+            bad[at] ^= 1 << bit;
+            assert!(read(&bad).is_err(), "bit {bit} of byte {at}");
+        }
+    }
+}
+
+#[test]
+fn whole_frames_that_are_lost_repeated_swapped_or_foreign_are_refused() {
+    let (good, other) = (backup(&origin("a", &[], 1)), backup(&origin("a", &[], 2)));
+    let (good, other) = (parts(&good), parts(&other));
+    for at in 1..good.len() {
+        let mut bad = [good.clone(), good.clone(), good.clone(), good.clone()];
+        bad[0].remove(at);
+        bad[1].insert(at, good[at]);
+        bad[2].swap(at - 1, at);
+        bad[3][at] = other[at];
+        assert!(bad.iter().all(|parts| read(&parts.concat()).is_err()), "frame {at}");
+    }
+}
+
+#[test]
+fn fuzz_entries() {
+    let examples: Vec<_> = sample().iter().map(encoded).collect();
+    huddle_fuzz::fuzz("backup entries", &examples, |bytes| {
+        let decoded: Result<Vec<_>, _> = entries(Bytes::copy_from_slice(bytes)).collect();
+        let again = decoded.map(|all| all.iter().flat_map(encoded).collect::<Vec<_>>());
+        again.inspect(|again| assert_eq!(again, bytes)).is_ok()
+    });
+}
+
+fn save(path: &Path, origin: &Origin) -> Option<std::path::PathBuf> {
+    let mut draft = Draft::create(path).unwrap();
+    draft.file.write_all(&backup(origin)).unwrap();
+    draft.commit(origin).unwrap()
+}
+
+#[test]
+fn an_unfinished_backup_leaves_the_earlier_one_and_keeps_a_second_run_out() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, first) = (folder.path().join("shop"), origin("a", &[], 1));
+    fs::write(folder.path().join("shop.partial"), [1; 1000]).unwrap();
+    save(&path, &first);
+    let mut draft = Draft::create(&path).unwrap();
+    draft.file.write_all(b"half").unwrap();
+    assert!(Draft::create(&path).is_err());
+    drop(draft);
+    assert_eq!(fs::read(&path).unwrap(), backup(&first));
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+    assert!(Draft::create(folder.path()).is_err() && Draft::create("/dev/null".as_ref()).is_err());
+}
+
+#[test]
+fn a_backup_that_may_be_the_last_copy_of_something_is_kept() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("shop");
+    assert_eq!(save(&path, &origin("a", &[], 1)), None);
+    assert_eq!(save(&path, &origin("a", &[], 2)), None);
+    let before_the_loss = save(&path, &origin("a", &[4], 3)).unwrap();
+    assert_eq!(fs::read(before_the_loss).unwrap(), backup(&origin("a", &[], 2)));
+    let of_the_old_cluster = save(&path, &origin("b", &[4], 4)).unwrap();
+    assert_eq!(fs::read(of_the_old_cluster).unwrap(), backup(&origin("a", &[4], 3)));
+}

@@ -1,0 +1,124 @@
+//! `huddle import`: the strings and hashes of a running Redis, with their expiries.
+//!
+//! It only reads from Redis, by `SCAN` and pipelines of bounded size, over one connection. If that
+//! breaks it fails, since a cursor means nothing to a Redis that has restarted or been failed over.
+//!
+//! Invariant: each key that exists throughout is written with a value and an expiry that it had at one
+//! instant, or is counted as skipped. Later changes in Redis are not followed.
+
+mod address;
+mod source;
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display};
+use std::path::PathBuf;
+use std::time::Instant;
+
+use anyhow::Context;
+
+use crate::link::{Cluster, Options};
+use crate::loader::{self, Mode, Sink, Totals};
+use crate::progress;
+use address::Address;
+use source::{Found, Skip, Source};
+
+const EXAMPLES: &str = "\
+Examples:
+  huddle import --gateway 127.0.0.1:6400 --from redis://127.0.0.1:6379
+  huddle import --from rediss://reader@cache.example/2 --from-password-file pw.txt --from-ca ca.pem";
+
+/// The options of `huddle import`.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// redis://[USER:PASSWORD@]HOST[:PORT][/DATABASE]; without a database, all are copied
+    #[arg(long, value_name = "URL")]
+    from: String,
+    /// A file with Redis's password, which keeps it off the command line
+    #[arg(long, value_name = "FILE")]
+    from_password_file: Option<PathBuf>,
+    /// Use TLS to Redis, and trust the authority in this file
+    #[arg(long, value_name = "FILE")]
+    from_ca: Option<PathBuf>,
+    #[command(flatten)]
+    mode: Mode,
+    #[command(flatten)]
+    options: Options,
+}
+
+/// The keys that Huddle can't hold, by reason.
+#[derive(Default, serde::Serialize)]
+struct Skipped {
+    skipped: u64,
+    skipped_by_reason: BTreeMap<String, u64>,
+    /// The start of one key for each reason.
+    skipped_examples: BTreeMap<String, String>,
+}
+
+#[derive(serde::Serialize)]
+struct Report {
+    #[serde(flatten)]
+    totals: Totals,
+    #[serde(flatten)]
+    skipped: Skipped,
+    seconds: f64,
+}
+
+/// Copies the keys, and returns once they are saved. Skipped keys are reported, and are no failure.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let (started, mut address) = (Instant::now(), Address::parse(&args.from)?);
+    if let Some(path) = &args.from_password_file {
+        address.password = Some(huddle_net::read_password(path)?.to_vec());
+    }
+    let cluster = Cluster::find(&args.options)?;
+    let mut source = Source::connect(&address, args.from_ca.as_deref())
+        .with_context(|| format!("can't use the Redis at {}", address.host_and_port))?;
+    if source.is_cluster_node() {
+        eprintln!("this is one node of a Redis Cluster: import from each of its primaries");
+    }
+    let copy = |sink: &mut Sink| copy(&mut source, address.database, sink);
+    let (skipped, totals) = loader::load(&cluster, &args.mode, copy)
+        .context("the import is incomplete, and can be run again")?;
+    let report = Report { totals, skipped, seconds: started.elapsed().as_secs_f64() };
+    progress::print(&report, args.options.json)
+}
+
+fn copy(source: &mut Source, only: Option<usize>, sink: &mut Sink) -> anyhow::Result<Skipped> {
+    let databases = source.databases(only).context("Redis")?;
+    let bar = progress::bar("importing", databases.iter().map(|&(_, keys)| keys).sum());
+    let mut skipped = Skipped::default();
+    for (database, _) in databases {
+        let copied = source.scan(database, &mut |found| {
+            bar.inc(1);
+            match found {
+                Found::Entry(entry) => sink.push(&entry)?,
+                Found::Skipped(key, reason) => skipped.count(&key, &reason),
+            }
+            Ok(())
+        });
+        copied.with_context(|| format!("Redis, database {database}"))?;
+    }
+    Ok(skipped)
+}
+
+impl Skipped {
+    const EXAMPLE_BYTES_MAX: usize = 60;
+
+    fn count(&mut self, key: &[u8], reason: &Skip) {
+        let example = || key[..key.len().min(Self::EXAMPLE_BYTES_MAX)].escape_ascii().to_string();
+        self.skipped += 1;
+        *self.skipped_by_reason.entry(reason.to_string()).or_default() += 1;
+        self.skipped_examples.entry(reason.to_string()).or_insert_with(example);
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Skipped { skipped, skipped_by_reason, skipped_examples } = &self.skipped;
+        write!(output, "{}, in {:.1} s\nskipped {skipped} keys", self.totals, self.seconds)?;
+        for ((reason, count), example) in skipped_by_reason.iter().zip(skipped_examples.values()) {
+            write!(output, "\n  {count:>9}  {}, such as \"{example}\"", reason.replace('_', " "))?;
+        }
+        Ok(())
+    }
+}

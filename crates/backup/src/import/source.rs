@@ -1,0 +1,276 @@
+//! Reads the keys of a Redis, from version 4 on.
+//!
+//! Each page of a scan takes three steps: the keys' types, their sizes, and then the values of those
+//! that may fit. So a huge value is never asked for, and Redis never has to buffer many large ones.
+//! A key whose type changes between two steps goes through them again.
+
+use std::fmt::{self, Display};
+use std::path::Path;
+
+use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
+use huddle_net::clock;
+use huddle_wire::UnixMillis;
+use huddle_wire::dump::Entry;
+use huddle_wire::item::{Contents, Item, Kind};
+use huddle_wire::keyspace::{DATABASES, Database};
+use huddle_wire::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
+use redis::{Cmd, Value, cmd};
+
+use super::address::Address;
+use crate::connection::{Connection, convert, error_code};
+
+/// The keys asked of each `SCAN`. Guessed: about a millisecond of Redis's time.
+const SCAN_KEYS: usize = 1000;
+/// The values asked for in one pipeline weigh about this much. Guessed.
+const PIPELINE_BYTES: usize = 4 << 20;
+/// A hash with more fields can't fit. Derived: nearly all of them take four bytes or more.
+const HASH_FIELDS_MAX: usize = VALUE_BYTES_MAX / 4;
+/// A hash that takes more of Redis's memory can't fit. Derived: over 200 bytes for each such field.
+const HASH_MEMORY_BYTES_MAX: usize = 64 << 20;
+/// What a field is taken to weigh, if Redis refuses `MEMORY USAGE`. Guessed.
+const FIELD_BYTES_ASSUMED: usize = 1024;
+/// How often one key's type may change under us before the import fails. Guessed.
+const TYPE_CHANGES_MAX: usize = 100;
+
+/// What a scan makes of one key.
+pub enum Found {
+    Entry(Entry),
+    Skipped(Bytes, Skip),
+}
+
+/// Why Huddle can't hold a key.
+pub enum Skip {
+    Type(String),
+    KeyTooLong,
+    ValueTooLong,
+    DatabaseAbove15,
+}
+
+type Visit<'a> = &'a mut dyn FnMut(Found) -> anyhow::Result<()>;
+
+/// A string or a hash whose value is still to be read.
+struct Wanted {
+    key: Bytes,
+    kind: Kind,
+    /// Its bytes, or at first a hash's fields.
+    size: usize,
+}
+
+pub struct Source {
+    connection: Connection,
+    /// The reply to `INFO`, if that is allowed.
+    info: String,
+    /// `PEXPIRETIME` is exact, but came with Redis 7.
+    has_expiry_times: bool,
+}
+
+impl Source {
+    pub fn connect(address: &Address, authority: Option<&Path>) -> anyhow::Result<Self> {
+        ensure!(authority.is_some() || !address.wants_tls, "rediss:// needs --from-ca");
+        let stream = huddle_launch::open_stream(&address.host_and_port, authority)?;
+        let mut connection = Connection::new(stream);
+        let credentials: Vec<_> = address.user.iter().chain(&address.password).collect();
+        if !credentials.is_empty() {
+            connection.call::<()>(cmd("AUTH").arg(credentials))?;
+        }
+        connection.call::<u64>(&cmd("DBSIZE"))?;
+        let mut replies = connection.pipeline(&[cmd("INFO"), on_key("PEXPIRETIME", b"")])?;
+        let has_expiry_times = error_code(&replies[1]).is_none();
+        let info = convert(replies.remove(0)).unwrap_or_default();
+        Ok(Self { connection, info, has_expiry_times })
+    }
+
+    pub fn is_cluster_node(&self) -> bool {
+        self.info.contains("cluster_enabled:1")
+    }
+
+    /// The databases to copy, each with its number of keys.
+    pub fn databases(&mut self, only: Option<usize>) -> anyhow::Result<Vec<(usize, u64)>> {
+        let number = |line: &str| line.strip_prefix("db")?.split_once(":keys=")?.0.parse().ok();
+        let mut numbers: Vec<usize> = match only {
+            Some(number) => vec![number],
+            None if self.info.contains("# Keyspace") => {
+                self.info.lines().filter_map(number).collect()
+            }
+            None => (0..DATABASES).collect(),
+        };
+        if only.is_none() && !numbers.contains(&0) {
+            numbers.insert(0, 0);
+        }
+        let count = |number| {
+            self.select(number)?;
+            Ok((number, self.connection.call(&cmd("DBSIZE"))?))
+        };
+        numbers.into_iter().map(count).collect()
+    }
+
+    /// Visits every key that exists throughout. Like `SCAN`, it may give one twice.
+    pub fn scan(&mut self, number: usize, visit: Visit) -> anyhow::Result<()> {
+        self.select(number)?;
+        let mut cursor = 0u64;
+        loop {
+            let keys: Vec<Vec<u8>>;
+            (cursor, keys) =
+                self.connection.call(cmd("SCAN").arg(cursor).arg("COUNT").arg(SCAN_KEYS))?;
+            let mut keys = keys.into_iter().map(Bytes::from);
+            match Database::new(number) {
+                Some(database) => self.read_page(database, keys.collect(), visit)?,
+                None => keys.try_for_each(|it| visit(Found::Skipped(it, Skip::DatabaseAbove15)))?,
+            }
+            if cursor == 0 {
+                return Ok(());
+            }
+        }
+    }
+
+    fn select(&mut self, number: usize) -> anyhow::Result<()> {
+        let selected = self.connection.call::<()>(cmd("SELECT").arg(number));
+        selected.with_context(|| format!("can't select database {number}"))
+    }
+
+    fn read_page(
+        &mut self,
+        database: Database,
+        mut keys: Vec<Bytes>,
+        visit: Visit,
+    ) -> anyhow::Result<()> {
+        for _ in 0..TYPE_CHANGES_MAX {
+            let typed = self.learn_types(std::mem::take(&mut keys), visit)?;
+            let mut wanted = self.learn_sizes(typed, visit)?;
+            while !wanted.is_empty() {
+                let mut bytes = 0;
+                let is_full = |it: &Wanted| {
+                    bytes += it.size;
+                    bytes > PIPELINE_BYTES
+                };
+                let count = wanted.iter().position(is_full).unwrap_or(wanted.len()).max(1);
+                keys.extend(self.read_values(database, wanted.drain(..count).collect(), visit)?);
+            }
+            if keys.is_empty() {
+                return Ok(());
+            }
+        }
+        bail!("the type of \"{}\" keeps changing", keys[0].escape_ascii())
+    }
+
+    fn learn_types(&mut self, keys: Vec<Bytes>, visit: Visit) -> anyhow::Result<Vec<Wanted>> {
+        let commands: Vec<_> = keys.iter().map(|key| on_key("TYPE", key)).collect();
+        let mut wanted = Vec::new();
+        for (key, reply) in keys.into_iter().zip(self.connection.pipeline(&commands)?) {
+            match convert::<String>(reply)?.as_str() {
+                "none" => {}
+                _ if key.len() > KEY_BYTES_MAX => visit(Found::Skipped(key, Skip::KeyTooLong))?,
+                "string" => wanted.push(Wanted { key, kind: Kind::String, size: 0 }),
+                "hash" => wanted.push(Wanted { key, kind: Kind::Hash, size: 0 }),
+                other => visit(Found::Skipped(key, Skip::Type(other.to_owned())))?,
+            }
+        }
+        Ok(wanted)
+    }
+
+    /// Leaves out those that certainly don't fit. A reply that is an error tells nothing.
+    fn learn_sizes(&mut self, mut all: Vec<Wanted>, visit: Visit) -> anyhow::Result<Vec<Wanted>> {
+        let length = |it: &Wanted| on_key(for_kind(it.kind, "STRLEN", "HLEN"), &it.key);
+        let lengths = self.connection.pipeline(&all.iter().map(length).collect::<Vec<_>>())?;
+        all.iter_mut().zip(lengths).for_each(|(it, reply)| it.size = convert(reply).unwrap_or(0));
+
+        // Redis walks a whole hash to weigh it, so only those of few enough fields are weighed.
+        let is_weighed = |it: &Wanted| it.kind == Kind::Hash && it.size <= HASH_FIELDS_MAX;
+        let weigh = |it: &Wanted| {
+            cmd("MEMORY").arg("USAGE").arg(&it.key[..]).arg("SAMPLES").arg(0).to_owned()
+        };
+        let commands: Vec<_> = all.iter().filter(|it| is_weighed(it)).map(weigh).collect();
+        let mut weights = self.connection.pipeline(&commands)?.into_iter();
+        let mut wanted = Vec::new();
+        for mut one in all {
+            let mut fits = one.kind == Kind::String && one.size <= VALUE_BYTES_MAX;
+            if is_weighed(&one) {
+                let weight = weights.next().and_then(|reply| convert::<usize>(reply).ok());
+                fits = weight.is_none_or(|bytes| bytes <= HASH_MEMORY_BYTES_MAX);
+                one.size = weight.unwrap_or(one.size * FIELD_BYTES_ASSUMED);
+            }
+            match fits {
+                true => wanted.push(one),
+                false => visit(Found::Skipped(one.key, Skip::ValueTooLong))?,
+            }
+        }
+        Ok(wanted)
+    }
+
+    /// Reads each value together with its expiry, and returns the keys whose type has changed.
+    fn read_values(
+        &mut self,
+        database: Database,
+        wanted: Vec<Wanted>,
+        visit: Visit,
+    ) -> anyhow::Result<Vec<Bytes>> {
+        let expiry = if self.has_expiry_times { "PEXPIRETIME" } else { "PTTL" };
+        let transaction = |Wanted { key, kind, .. }: &Wanted| {
+            let value = on_key(for_kind(*kind, "GET", "HGETALL"), key);
+            [cmd("MULTI"), value, on_key(expiry, key), cmd("EXEC")]
+        };
+        let now = clock::wall_clock().at(clock::now());
+        let expiries_from = if self.has_expiry_times { UnixMillis(0) } else { now };
+        let commands: Vec<_> = wanted.iter().flat_map(transaction).collect();
+        let mut replies = self.connection.pipeline(&commands)?.into_iter();
+        let mut changed = Vec::new();
+        for Wanted { key, kind, .. } in wanted {
+            replies.by_ref().take(3).try_for_each(convert::<()>)?;
+            let (value, expiry) = results_of(replies.next().context("no reply")?)?;
+            if error_code(&value) == Some("WRONGTYPE") {
+                changed.push(key);
+            } else if let Some(contents) = contents(kind, value)? {
+                let expires_at = (expiry >= 0).then(|| expiries_from.plus(expiry));
+                let entry = Entry { database, key, item: Item { contents, expires_at } };
+                visit(match entry.is_within_limits() {
+                    true if expiry < -1 => continue, // It expired between the two commands.
+                    true => Found::Entry(entry),
+                    false => Found::Skipped(entry.key, Skip::ValueTooLong),
+                })?;
+            }
+        }
+        Ok(changed)
+    }
+}
+
+fn on_key(name: &str, key: &[u8]) -> Cmd {
+    let mut command = cmd(name);
+    command.arg(key);
+    command
+}
+
+fn for_kind(kind: Kind, on_string: &'static str, on_hash: &'static str) -> &'static str {
+    if kind == Kind::String { on_string } else { on_hash }
+}
+
+/// The value and the expiry in a reply to `EXEC`. The value may be an error reply.
+fn results_of(reply: Value) -> anyhow::Result<(Value, i64)> {
+    let Value::Array(results) = reply else {
+        convert::<()>(reply)?;
+        bail!("a transaction wasn't run");
+    };
+    let [value, expiry] = <[Value; 2]>::try_from(results).ok().context("a bad reply to EXEC")?;
+    Ok((value, convert(expiry)?))
+}
+
+/// None if the key has gone.
+fn contents(kind: Kind, reply: Value) -> anyhow::Result<Option<Contents>> {
+    if kind == Kind::String {
+        return Ok(convert::<Option<Vec<u8>>>(reply)?.map(|it| Contents::String(it.into())));
+    }
+    let mut parts = convert::<Vec<Vec<u8>>>(reply)?.into_iter().map(Bytes::from);
+    let pairs: Vec<_> = std::iter::from_fn(|| parts.next().zip(parts.next())).collect();
+    Ok((!pairs.is_empty()).then_some(Contents::Hash(pairs)))
+}
+
+impl Display for Skip {
+    fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Type(name) => write!(output, "type_{name}"),
+            Self::KeyTooLong => output.write_str("key_too_long"),
+            Self::ValueTooLong => output.write_str("value_too_long"),
+            Self::DatabaseAbove15 => output.write_str("database_above_15"),
+        }
+    }
+}

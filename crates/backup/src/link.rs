@@ -1,0 +1,149 @@
+//! A connection to a gateway that outlasts failures of servers, and restarts of the gateway.
+//!
+//! Invariants: it never talks to another cluster than the first; and it gives up once it has got
+//! nowhere for `--retry-for` seconds.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use huddle_launch::Target;
+use redis::{Cmd, FromRedisValue, cmd};
+use serde::de::DeserializeOwned;
+
+use crate::connection::{Connection, convert, error_code};
+
+/// The wait before another try. Guessed: well under an election.
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// An error is cut to this many characters, since it may name a thousand keys.
+const ERROR_CHARACTERS_MAX: usize = 200;
+
+/// The options that all three commands share.
+#[derive(clap::Args)]
+#[command(about = None, long_about = None)]
+pub struct Options {
+    #[command(flatten)]
+    target: Target,
+    /// Connections to use at once; fewer leave more of the cluster to its users
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..=64))]
+    connections: u8,
+    /// Give up on keys that can't be reached for this long
+    #[arg(long, default_value_t = 60, value_name = "SECONDS")]
+    retry_for: u32,
+    /// Print one JSON object
+    #[arg(long)]
+    pub json: bool,
+}
+
+/// A cluster that has answered, and what all of one command's links to it share.
+pub struct Cluster<'a> {
+    options: &'a Options,
+    pub id: String,
+    is_abandoned: AtomicBool,
+}
+
+#[derive(serde::Deserialize)]
+struct Identity {
+    cluster_id: String,
+}
+
+impl<'a> Cluster<'a> {
+    /// It fails at once if the address, the password or the certificate is wrong.
+    pub fn find(options: &'a Options) -> anyhow::Result<Self> {
+        let (_, id) = connect(options)?;
+        Ok(Self { options, id, is_abandoned: AtomicBool::new(false) })
+    }
+
+    pub fn link(&self) -> Link<'_> {
+        Link { cluster: self, connection: None }
+    }
+
+    /// Runs `work` on each of `--connections` threads. The first to fail stops the others' links,
+    /// and its error is the result.
+    pub fn in_parallel<T: Send>(
+        &self,
+        work: impl Fn(&mut Link) -> anyhow::Result<T> + Sync,
+    ) -> anyhow::Result<Vec<T>> {
+        let work = || match work(&mut self.link()) {
+            Err(_) if self.is_abandoned.swap(true, Relaxed) => None,
+            result => Some(result),
+        };
+        std::thread::scope(|scope| {
+            let threads: Vec<_> =
+                (0..self.options.connections).map(|_| scope.spawn(work)).collect();
+            threads.into_iter().filter_map(|it| it.join().expect("no thread panics")).collect()
+        })
+    }
+}
+
+fn connect(options: &Options) -> anyhow::Result<(Connection, String)> {
+    let mut gateway = options.target.connect()?;
+    let identity: Identity = serde_json::from_value(gateway.json(&["HUDDLE.CLUSTER"])?)?;
+    Ok((Connection::new(gateway.into_stream()), identity.cluster_id))
+}
+
+pub struct Link<'a> {
+    cluster: &'a Cluster<'a>,
+    connection: Option<Connection>,
+}
+
+/// How one try ended, unless there is no point in another.
+pub enum Tried<T> {
+    Done(T),
+    /// The command had no effect.
+    Unavailable(anyhow::Error),
+    /// The command may have an effect, now or later.
+    Unknown(anyhow::Error),
+}
+
+impl Link<'_> {
+    /// Sends a command that changes nothing, until it is answered.
+    pub fn read<T: FromRedisValue>(&mut self, command: &Cmd) -> anyhow::Result<T> {
+        let started = Instant::now();
+        loop {
+            match self.try_once(command)? {
+                Tried::Done(value) => return Ok(value),
+                Tried::Unavailable(error) | Tried::Unknown(error) => self.pause(started, error)?,
+            }
+        }
+    }
+
+    /// The parts of the cluster's status that `T` names.
+    pub fn status<T: DeserializeOwned>(&mut self) -> anyhow::Result<T> {
+        serde_json::from_str(&self.read::<String>(&cmd("HUDDLE.STATUS"))?).context("a bad status")
+    }
+
+    pub fn try_once<T: FromRedisValue>(&mut self, command: &Cmd) -> anyhow::Result<Tried<T>> {
+        ensure!(!self.cluster.is_abandoned.load(Relaxed), "another connection has failed");
+        let mut connection = match self.connection.take() {
+            Some(connection) => connection,
+            None => match connect(self.cluster.options) {
+                Ok((connection, id)) if id == self.cluster.id => connection,
+                Ok((_, id)) => bail!("the gateway now serves another cluster, {id}"),
+                Err(error) => return Ok(Tried::Unavailable(error)),
+            },
+        };
+        let reply = match connection.pipeline(std::slice::from_ref(command)) {
+            Ok(mut replies) => replies.remove(0),
+            Err(error) => return Ok(Tried::Unknown(error.context("lost the gateway"))),
+        };
+        self.connection = Some(connection);
+        let code = error_code(&reply).map(str::to_owned);
+        match (convert(reply), code.as_deref()) {
+            (Err(error), Some("UNAVAILABLE")) => Ok(Tried::Unavailable(error)),
+            (Err(error), Some("UNKNOWN")) => Ok(Tried::Unknown(error)),
+            (result, _) => result.map(Tried::Done),
+        }
+    }
+
+    /// Waits before another try, or fails with `error` if the last progress is too long ago.
+    pub fn pause(&self, last_progress: Instant, error: anyhow::Error) -> anyhow::Result<()> {
+        let seconds = self.cluster.options.retry_for;
+        if last_progress.elapsed() >= Duration::from_secs(seconds.into()) {
+            let reason: String = format!("{error:#}").chars().take(ERROR_CHARACTERS_MAX).collect();
+            return Err(anyhow!("gave up after {seconds} s (--retry-for): {reason}"));
+        }
+        std::thread::sleep(RETRY_PAUSE);
+        Ok(())
+    }
+}

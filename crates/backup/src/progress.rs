@@ -1,0 +1,29 @@
+//! What the commands show: a bar on standard error if that is a terminal, and a report at the end.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::time::Duration;
+
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+
+/// How often the bar is drawn while nothing advances it. Guessed.
+const REDRAW_PERIOD: Duration = Duration::from_millis(250);
+
+/// A bar of `length` steps, which goes away when it is dropped.
+pub fn bar(activity: &'static str, length: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{prefix} {wide_bar} {percent:>3}%, {eta} left");
+    let bar = ProgressBar::new(length)
+        .with_style(style.expect("the template is well formed"))
+        .with_prefix(activity)
+        .with_finish(ProgressFinish::AndClear);
+    if !bar.is_hidden() {
+        bar.enable_steady_tick(REDRAW_PERIOD);
+    }
+    bar
+}
+
+/// Prints a report, for people or for programs.
+pub fn print(report: &(impl Display + serde::Serialize), as_json: bool) -> anyhow::Result<()> {
+    let text = if as_json { serde_json::to_string(report)? } else { report.to_string() };
+    Ok(writeln!(io::stdout(), "{text}")?)
+}

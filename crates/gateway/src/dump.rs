@@ -1,0 +1,45 @@
+//! `HUDDLE.DUMP` and `HUDDLE.LOAD`, by which `huddle backup`, `restore` and `import` carry whole
+//! items of every database. Each is bounded work, and the gateway keeps nothing between two calls.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use huddle_client::{Client, Error};
+use huddle_wire::dump::{IfExists, LOAD_BYTES_MAX, LOAD_ENTRIES_MAX, entries};
+use huddle_wire::keyspace::Cursor;
+
+use crate::resp::Reply;
+use crate::round::Round;
+
+/// A page is cut once its values pass this. Derived: one reply of a server.
+const PAGE_BYTES_MAX: usize = huddle_wire::limits::REPLY_BYTES_MAX;
+
+/// Replies with the next cursor, and the entries before it.
+pub async fn page(
+    round: &Round<'_>,
+    client: &Client,
+    range: Range<Cursor>,
+    count: usize,
+) -> Result<Reply, Error> {
+    // Short of memory, it goes on with one item at a time.
+    let has_room = round.holding.try_raise_to(round.other_bytes + PAGE_BYTES_MAX);
+    let page = client.dump(range, if has_room { count } else { 1 }, PAGE_BYTES_MAX).await?;
+    let mut encoded = Vec::new();
+    page.entries.iter().for_each(|entry| entry.encode(&mut encoded));
+    Ok(Reply::Array(vec![Reply::Integer(page.next.0 as i64), Reply::Bulk(encoded.into())]))
+}
+
+/// Replies with one byte for each entry.
+pub async fn load(client: &Client, encoded: Bytes, if_exists: IfExists) -> Result<Reply, Error> {
+    let too_many = || Error::Refused("too many entries at once".into());
+    if encoded.len() > LOAD_BYTES_MAX {
+        return Err(too_many());
+    }
+    let entries = entries(encoded).take(LOAD_ENTRIES_MAX + 1).collect::<Result<Vec<_>, _>>();
+    let entries = entries.map_err(|error| Error::Refused(error.to_string()))?;
+    if entries.len() > LOAD_ENTRIES_MAX {
+        return Err(too_many());
+    }
+    let outcomes = client.load(entries, if_exists).await?;
+    Ok(Reply::Bulk(outcomes.into_iter().map(|outcome| outcome as u8).collect()))
+}

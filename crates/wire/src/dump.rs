@@ -1,0 +1,166 @@
+//! Whole items with their keys, as `HUDDLE.DUMP` gives them, `HUDDLE.LOAD` takes them, and a backup
+//! holds them. `docs/backup.md` describes the format.
+//!
+//! Backups outlive releases, so the encoding is written out here, and depends on the layout of no
+//! type. It may gain flags, but what it has must never change.
+
+use bytes::{Buf, BufMut, Bytes};
+
+use crate::UnixMillis;
+use crate::item::{Contents, Item};
+use crate::keyspace::Database;
+use crate::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
+
+/// The most entries in one `HUDDLE.LOAD`. Guessed: enough to share each sync among many.
+pub const LOAD_ENTRIES_MAX: usize = 2048;
+/// The most bytes of entries in one `HUDDLE.LOAD`. Derived: the largest hash takes under 3 MiB.
+pub const LOAD_BYTES_MAX: usize = 4 << 20;
+
+const IS_HASH: u8 = 1;
+const HAS_EXPIRY: u8 = 2;
+
+/// One item, and where it belongs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// The key's database.
+    pub database: Database,
+    /// The key, as its user wrote it.
+    pub key: Bytes,
+    /// The item.
+    pub item: Item,
+}
+
+/// Bytes that aren't entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("an entry is malformed")]
+pub struct Malformed;
+
+/// What loading an entry does to a key that exists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IfExists {
+    /// Its value, type and expiry become the entry's.
+    Replace,
+    /// Nothing.
+    Keep,
+}
+
+/// What became of one entry. The reply to `HUDDLE.LOAD` has one of these bytes for each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Loaded {
+    /// It is saved.
+    Written = b'w',
+    /// The key exists, and was kept.
+    Kept = b'k',
+    /// Its expiry has passed, so the key was left alone.
+    Expired = b'e',
+    /// Its key or its value breaks a limit.
+    TooLarge = b'l',
+    /// There is no room, and nothing changed.
+    Full = b'f',
+    /// It was certainly not written.
+    Unavailable = b'n',
+    /// It may or may not be written, now or later.
+    Unknown = b'u',
+}
+
+impl IfExists {
+    /// Its name in `HUDDLE.LOAD`.
+    pub fn word(self) -> &'static str {
+        match self {
+            Self::Replace => "replace",
+            Self::Keep => "keep",
+        }
+    }
+}
+
+impl Loaded {
+    /// The outcome that a byte stands for.
+    pub fn from_byte(byte: u8) -> Option<Self> {
+        use Loaded::*;
+        let all = [Written, Kept, Expired, TooLarge, Full, Unavailable, Unknown];
+        all.into_iter().find(|&outcome| outcome as u8 == byte)
+    }
+}
+
+impl Entry {
+    /// Appends its encoding.
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        let Item { contents, expires_at } = &self.item;
+        let kind = if matches!(contents, Contents::Hash(_)) { IS_HASH } else { 0 };
+        output.put_u8(self.database.number() as u8);
+        output.put_u8(kind | expires_at.map_or(0, |_| HAS_EXPIRY));
+        put_bytes(output, &self.key);
+        if let Some(time) = expires_at {
+            output.put_i64_le(time.0);
+        }
+        match contents {
+            Contents::String(value) => put_bytes(output, value),
+            Contents::Hash(pairs) => {
+                output.put_u32_le(pairs.len() as u32);
+                for (field, value) in pairs {
+                    put_bytes(output, field);
+                    put_bytes(output, value);
+                }
+            }
+        }
+    }
+
+    /// Takes one entry from the front of `input`, whose memory it shares.
+    pub fn decode(input: &mut Bytes) -> Result<Self, Malformed> {
+        let database = Database::new(input.try_get_u8()?.into()).ok_or(Malformed)?;
+        let flags = input.try_get_u8()?;
+        if flags & !(IS_HASH | HAS_EXPIRY) != 0 {
+            return Err(Malformed);
+        }
+        let key = take_bytes(input)?;
+        let expires_at = (flags & HAS_EXPIRY != 0).then(|| input.try_get_i64_le().map(UnixMillis));
+        let expires_at = expires_at.transpose()?;
+        let contents = match flags & IS_HASH {
+            0 => Contents::String(take_bytes(input)?),
+            _ => Contents::Hash(take_pairs(input)?),
+        };
+        Ok(Self { database, key, item: Item { contents, expires_at } })
+    }
+
+    /// Whether a cluster can hold its key and its value.
+    pub fn is_within_limits(&self) -> bool {
+        // A cell stores each field and each value after its length, in seven bits a byte.
+        let stored = |bytes: &Bytes| bytes.len() + (bytes.len().max(1).ilog2() / 7 + 1) as usize;
+        let value_bytes = match &self.item.contents {
+            Contents::String(value) => value.len(),
+            Contents::Hash(pairs) => pairs.iter().map(|it| stored(&it.0) + stored(&it.1)).sum(),
+        };
+        self.key.len() <= KEY_BYTES_MAX && value_bytes <= VALUE_BYTES_MAX
+    }
+}
+
+/// The entries that lie end to end in `input`. Nothing follows an error.
+pub fn entries(mut input: Bytes) -> impl Iterator<Item = Result<Entry, Malformed>> {
+    std::iter::from_fn(move || {
+        (!input.is_empty()).then(|| Entry::decode(&mut input).inspect_err(|_| input.clear()))
+    })
+}
+
+impl From<bytes::TryGetError> for Malformed {
+    fn from(_: bytes::TryGetError) -> Self {
+        Self
+    }
+}
+
+fn put_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
+    output.put_u32_le(bytes.len() as u32);
+    output.put_slice(bytes);
+}
+
+fn take_bytes(input: &mut Bytes) -> Result<Bytes, Malformed> {
+    let length = input.try_get_u32_le()? as usize;
+    if length <= input.len() { Ok(input.split_to(length)) } else { Err(Malformed) }
+}
+
+fn take_pairs(input: &mut Bytes) -> Result<Vec<(Bytes, Bytes)>, Malformed> {
+    match input.try_get_u32_le()? {
+        0 => Err(Malformed),
+        count => (0..count).map(|_| Ok((take_bytes(input)?, take_bytes(input)?))).collect(),
+    }
+}
