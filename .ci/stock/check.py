@@ -13,6 +13,7 @@ import unittest
 
 import redis
 import redis_suite
+from data_in_and_out import DataInAndOut  # noqa: F401 (unittest finds it here)
 from lab import wait_until
 from support import HERE, PASSWORD, PROGRAM, ClusterTest, run
 

@@ -1,0 +1,171 @@
+"""`huddle import` from a real Redis, and all three commands under passwords and TLS. See `run`."""
+
+import json
+import os
+import pty
+import subprocess
+import threading
+
+import redis
+from lab import free_ports, wait_until
+from support import PROGRAM, ClusterTest, run
+
+MIB = 1 << 20
+
+
+def everything(connect):
+    """Every string and hash, with its expiry."""
+    found = {}
+    for database in range(16):
+        client = connect(db=database)
+        for kind, read in ("string", "GET"), ("hash", "HGETALL"):
+            keys, pipeline = list(client.scan_iter(count=1000, _type=kind)), client.pipeline(transaction=False)
+            for key in keys:
+                pipeline.execute_command(read, key).pexpiretime(key)
+            replies = iter(pipeline.execute())
+            found.update({(database, key): (next(replies), next(replies)) for key in keys})
+    return found
+
+
+class DataInAndOut(ClusterTest):
+    servers = 6
+
+    @classmethod
+    def options(cls):
+        cls.certs = cls.scratch / "certs"
+        run(PROGRAM, "certs", "--dir", cls.certs)
+        return ["--certs", cls.certs, "--client-tls"]
+
+    def setUp(self):
+        self.huddle().flushall()
+
+    def huddle(self, **options):
+        return self.connect(ssl=True, ssl_ca_certs=self.certs / "ca.pem", **options)
+
+    def start_redis(self, *options):
+        """Returns its address, and a way to connect."""
+        port, = free_ports(1)
+        process = self.enterContext(subprocess.Popen(
+            ["redis-server", "--port", str(port), "--bind", "127.0.0.1", "--save", "", *map(str, options)],
+            stdout=subprocess.DEVNULL, cwd=self.scratch))
+        self.addCleanup(process.kill)
+
+        def connect(**options):
+            return self.enterContext(redis.Redis("127.0.0.1", port, **options))
+
+        def answers():
+            try:
+                return connect().ping()
+            except redis.ConnectionError:
+                return False
+
+        wait_until(answers, "Redis to listen")
+        return f"127.0.0.1:{port}", connect
+
+    def command(self, *words):
+        access = ["--gateway", f"127.0.0.1:{self.port}", "--password-file", self.password_file]
+        return list(map(str, [PROGRAM, *words, *access, "--ca", self.certs / "ca.pem", "--json"]))
+
+    def report(self, *words):
+        return json.loads(run(*self.command(*words)))
+
+    def test_all_that_fits_is_imported_backed_up_and_restored_and_the_rest_is_counted(self):
+        address, source = self.start_redis("--databases", 20)
+        for database in range(16):
+            client = source(db=database)
+            client.mset({b"": b"", b"\xff\x01\0\r\n": os.urandom(100), b"k" * 480: database})
+            client.hset("cart", mapping={b"tea": database, b"": b"", b"\xff": b"\0"})
+            client.set("session", "ann", ex=5000)
+            client.pexpire("cart", 7_000_000)
+        client = source()
+        client.mset({f"item:{number}": number for number in range(20_000)})
+        client.mset({f"large:{number}": os.urandom(MIB) for number in range(12)})
+        client.hset("largest hash", "f", b"v" * (MIB - 5))
+        client.hset("wide", mapping=dict.fromkeys(range(100_000), 1))
+        expected = everything(source)
+        client.rpush("list", 1), client.sadd("set", 1), client.zadd("zset", {"a": 1}), client.xadd("stream", {"a": 1})
+        client.mset({b"k" * 481: 1, "too long": b"v" * (MIB + 1)})
+        client.hset("just too large", "f", b"v" * (MIB - 4))
+        client.hset("far too large", "f", b"v" * 80 * MIB)
+        client.hset("too wide", mapping=dict.fromkeys(range(270_000), 1))
+        source(db=17).set("beyond", 1)
+        client.config_resetstat()
+
+        report = self.report("import", "--from", f"redis://{address}")
+        reasons = {f"type_{name}": 1 for name in ["list", "set", "zset", "stream"]}
+        reasons |= {"key_too_long": 1, "value_too_long": 4, "database_above_15": 1}
+        self.assertEqual((report["written"], report["skipped"], report["skipped_by_reason"]),
+                         (len(expected), 10, reasons))
+        self.assertLess(client.info()["total_net_output_bytes"], 40 * MIB, "the huge hash was never read")
+        self.assertTrue(everything(self.huddle) == expected)
+
+        self.assertEqual(self.report("backup", "--to", self.scratch / "shop")["items"], len(expected))
+        self.huddle().flushall()
+        self.report("restore", "--from", self.scratch / "shop")
+        self.assertTrue(everything(self.huddle) == expected)
+
+    def test_one_database_of_an_old_redis_as_a_user_who_may_only_read(self):
+        tls_port, = free_ports(1)
+        tls = ["--tls-port", tls_port, "--tls-cert-file", self.certs / "gateway.pem", "--tls-auth-clients", "no",
+               "--tls-key-file", self.certs / "gateway.key"]
+        address, source = self.start_redis("--rename-command", "PEXPIRETIME", "", *tls)
+        source(db=1).set("other", 1)
+        source(db=2).set("session", "ann", ex=5000)
+        source(db=2).hset("cart", "tea", 1)
+        source().execute_command(*"ACL SETUSER reader on >p@ss ~* +@read +select +multi +exec".split())
+
+        wrong = subprocess.run(self.command("import", "--from", f"redis://reader:guess@{address}"),
+                               capture_output=True, text=True, check=False)
+        self.assertTrue(wrong.returncode == 1 and "WRONGPASS" in wrong.stderr and "guess" not in wrong.stderr)
+        self.assertEqual(self.report("import", "--from", f"redis://reader:p%40ss@{address}/2")["written"], 2)
+        self.assertAlmostEqual(self.huddle(db=2).ttl("session"), 5000, delta=200)
+        self.assertEqual((self.huddle(db=2).ttl("cart"), self.huddle(db=1).dbsize()), (-1, 0))
+
+        (self.scratch / "reader").write_text("p@ss\n")
+        report = self.report("import", "--from", f"rediss://reader@127.0.0.1:{tls_port}", "--only-missing",
+                             "--from-password-file", self.scratch / "reader", "--from-ca", self.certs / "ca.pem")
+        self.assertEqual((report["written"], report["kept"]), (1, 2))
+
+    def test_an_interrupted_import_is_run_again_while_keys_change_type(self):
+        address, source = self.start_redis("--enable-debug-command", "yes")
+        source().execute_command("DEBUG POPULATE 100000")
+        command = self.command("import", "--from", f"redis://{address}")
+        for interrupt in lambda process: process.kill(), lambda _: source().client_kill_filter(_type="normal"):
+            source().config_resetstat()
+            with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
+                watcher = source()
+                while "cmdstat_scan" not in watcher.info("commandstats"):
+                    self.assertIsNone(process.poll())
+                interrupt(process)
+            self.assertNotEqual(process.returncode, 0)
+
+        keys, done = [f"changing:{number}" for number in range(50)], threading.Event()
+        source().mset(dict.fromkeys(keys, "string"))
+
+        def change(client):
+            while not done.wait(0.001):
+                for key in keys:
+                    client.pipeline().delete(key).hset(key, "is", "hash").expire(key, 5000).execute()
+                client.mset(dict.fromkeys(keys, "string"))
+
+        thread = threading.Thread(target=change, args=[source()])
+        thread.start()
+        try:
+            run(*command)
+        finally:
+            done.set()
+            thread.join()
+        found = everything(self.huddle)
+        self.assertEqual(len(found), 100_050)
+        for value, expiry in (found[0, key.encode()] for key in keys):
+            self.assertIn((value, expiry > 0), [(b"string", False), ({b"is": b"hash"}, True)])
+
+    def test_a_terminal_gets_a_progress_bar(self):
+        ours, theirs = pty.openpty()
+        environment = {**os.environ, "TERM": "xterm"}
+        with subprocess.Popen(self.command("backup", "--to", self.scratch / "empty"), stderr=theirs,
+                              stdout=subprocess.PIPE, env=environment) as process:
+            os.close(theirs)
+            self.assertEqual(json.load(process.stdout)["items"], 0)
+        self.assertIn(b"backing up", os.read(ours, 1 << 16))
+        os.close(ours)
