@@ -40,6 +40,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [choosing-a-replica](choosing-a-replica.md) | Which replica is asked, and when is another? |
 | [growth](growth.md) | How are cells added, drained and healed? |
 | [drains](drains.md) | Why did drains stall, and how is one cancelled? |
+| [backups](backups.md) | How does data get out of a cluster whose items move, and into one? |
 | [recovery](recovery.md) | What is the way back from losing a whole cell, or the coordinator? |
 
 ## The machinery

@@ -314,3 +314,9 @@ charged as it comes. [The journal](gateway-pipelines.md#memory) has the three ot
 Found by the comparison with Redis (`.ci/stock/differential.py`) in its first run, before the code was
 merged. `MSET`'s reply needs none of its keys' results, so it left them for the commands after it.
 `a_transaction_replies_as_in_redis` now has the case.
+## The status lagged behind an order that had been confirmed
+
+Found by the test of refilling a lost cell, in 2 of 7 runs. The status came from the gateway's own map, so
+a backup begun just after a write-off learned of it only at its end, and failed. The same lag at a backup's
+end could have hidden a write-off. Shown by `the_status_shows_an_order_as_soon_as_it_is_confirmed`. The
+status now uses the newest map of any server that answers.

@@ -1,15 +1,16 @@
 //! The calls for operators: status, orders, explanations and moves.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_router::{Found, Want};
-use huddle_wire::control::{Control, Notice};
+use huddle_wire::control::{Control, Notice, ServerStatus};
 use huddle_wire::coordination::{Effect, Order, Overview};
 use huddle_wire::keyspace::unqualified;
 use huddle_wire::limits::REQUEST_KEYS_MAX;
-use huddle_wire::{CellId, CellStage, KeyHash, ServerEntry};
+use huddle_wire::{CellId, CellStage, KeyHash, Map, ServerEntry, ServerId};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
@@ -20,6 +21,9 @@ use crate::{Client, ClusterStatus, Error, Explanation, ServerState, lock};
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(15);
 /// How often items are looked for again when they have moved on by themselves meanwhile.
 const MOVE_ROUNDS_MAX: usize = 3;
+
+/// What each server said of itself; none if it was silent.
+type Answers = BTreeMap<ServerId, Option<ServerStatus>>;
 
 /// The highest counts of moved items that have been heard. A replica that lags, or a cell that is
 /// down, can then never make the total fall.
@@ -47,25 +51,51 @@ impl MoveTally {
 
 impl Client {
     /// Asks every server and the coordinator. It takes a second or two if any is silent.
+    /// Its map is the newest that any of them has, so it shows an order that has just been confirmed.
     pub async fn status(&self) -> ClusterStatus {
-        let map = self.map();
-        let mut asking = JoinSet::new();
-        for server in &map.servers {
-            asking.spawn(self.clone().server_state(server.clone(), map.cell_of(server.id)));
+        let mut map = self.map();
+        let (overview, mut answers) =
+            tokio::join!(self.overview(), self.ask_servers(map.servers.clone()));
+        if let Some(newer) = self.newer_map(&map, &answers).await {
+            let added = newer.servers.iter().filter(|it| !answers.contains_key(&it.id));
+            answers.extend(self.ask_servers(added.cloned().collect()).await);
+            map = newer;
         }
-        let (overview, mut servers) = tokio::join!(self.overview(), asking.join_all());
+        let state = |&ServerEntry { id, .. }: &ServerEntry| {
+            let answer = answers.remove(&id).flatten();
+            let (cell, up) = (map.cell_of(id), answer.is_some());
+            ServerState { id, cell, up, replica: answer.and_then(|status| status.cell) }
+        };
+        let mut servers: Vec<_> = map.servers.iter().map(state).collect();
         servers.sort_unstable_by_key(|server| server.id);
         let moves = lock(&self.inner.moves).update(&servers, overview.as_ref());
         ClusterStatus { map, moves, servers, overview }
     }
 
-    async fn server_state(self, server: ServerEntry, cell: Option<CellId>) -> ServerState {
-        let question = Control::GetStatus { id: ID };
-        let (up, replica) = match self.inner.console.ask(&server, &question, ANSWER_TIMEOUT).await {
-            Ok(Notice::Status { status, .. }) => (true, status.cell),
-            _ => (false, None),
-        };
-        ServerState { id: server.id, cell, up, replica }
+    async fn ask_servers(&self, servers: Vec<ServerEntry>) -> Answers {
+        let mut asking = JoinSet::new();
+        for server in servers {
+            let (client, question) = (self.clone(), Control::GetStatus { id: ID });
+            asking.spawn(async move {
+                match client.inner.console.ask(&server, &question, ANSWER_TIMEOUT).await {
+                    Ok(Notice::Status { status, .. }) => (server.id, Some(status)),
+                    _ => (server.id, None),
+                }
+            });
+        }
+        asking.join_all().await.into_iter().collect()
+    }
+
+    /// The newest map of the servers that answered, if it is newer than `known`.
+    async fn newer_map(&self, known: &Map, answers: &Answers) -> Option<Arc<Map>> {
+        let newest = answers.values().flatten().max_by_key(|status| status.map_version);
+        let newest = newest.filter(|status| status.map_version > known.version)?;
+        let server = known.servers.iter().find(|server| server.id == newest.id)?;
+        let question = Control::GetMap { known_version: known.version };
+        match self.inner.console.ask(server, &question, ANSWER_TIMEOUT).await {
+            Ok(Notice::Map(map)) => Some(map),
+            _ => None,
+        }
     }
 
     /// What the coordinator knows of the cluster; none if it has no leader that answers.

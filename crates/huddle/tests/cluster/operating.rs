@@ -187,3 +187,13 @@ fn a_server_cut_off_from_its_cell_is_healthy_but_not_ready() {
     wait_until("it isn't ready", || http_get(&http, "/ready", None).unwrap().0 == 503);
     assert_eq!(http_get(&http, "/health", None).unwrap().0, 200);
 }
+
+#[test]
+fn the_status_shows_an_order_as_soon_as_it_is_confirmed() {
+    let cluster = TestCluster::start(3);
+    let mut gateway = cluster.gateway(0).unwrap();
+    for budget in 100_001..100_100 {
+        gateway.call(&["HUDDLE.ADMIN", "BUDGET", &budget.to_string()]).unwrap();
+        assert_eq!(gateway.json(&["HUDDLE.STATUS"]).unwrap()["move_budget"], budget);
+    }
+}

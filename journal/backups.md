@@ -1,0 +1,70 @@
+# Backups: through a gateway, key by key
+
+## The problem
+
+0.2 had no way to get data out, or in from Redis. And copies of the servers' folders are not a backup:
+they are taken at different times, so an item that moved between two of them is in both or in neither.
+
+## The options
+
+Only the last was built. The others lost by argument.
+
+| option | why not |
+|---|---|
+| Each cell's snapshot, with moves paused | The fastest, and each cell is of one instant. But moves stop for as long as it takes, open moves must be settled, and the file depends on the table's format. |
+| The client library, straight to the servers | It saves a hop, but needs the cluster's own certificate, which can do anything that a server can, and a route to every server. |
+| `SCAN`, `TYPE`, `GET`, `HGETALL` and `PEXPIRETIME` | A pipeline is a query, so placement would learn sets that nobody reads. It takes 16 scans of one shared order. And no Redis command writes a hash only if its key is absent. |
+| **Two commands for whole items, `HUDDLE.DUMP` and `HUDDLE.LOAD`** | Chosen. |
+
+A page is [a scan's page](scanning.md), of all databases at once, whose items are then read from their owners
+in a query that teaches nothing. Its cursor means the same at every gateway and through every move. So a
+retry is just the same question again, and ranges of cursors can be read side by side.
+
+Sizes aren't known beforehand, and 1,024 keys may weigh 1 GiB. The tool sizes each page by the last one,
+aiming at 1 MiB. If that is wrong, the gateway drops the query at 4 MiB and lists an eighth as many.
+
+An interrupted run starts again, and resumes nothing. A resumed backup would hold values from before it
+began, and a resumed restore would have to trust that nothing had changed meanwhile.
+
+## What is dangerous is a backup that succeeds
+
+A nightly job goes on running after a disaster. While a cell is down it fails, which is harmless. But a
+write-off makes the cell's keys absent, and so does a new, empty cluster at the same address. The next run
+would then replace the only copy of those keys with a sound file that lacks them.
+
+- A backup that spans a write-off fails.
+- A file records its cluster and its lost cells. If either differs, the earlier file is kept under a second
+  name. Refusing to run would have protected it too, but would leave the surviving data without backups.
+
+We assumed that `HUDDLE.STATUS` knew of a write-off once it was confirmed. [It didn't](bugs.md).
+
+## Writing twice
+
+A gateway never resends a write whose outcome is unknown. A restore does, or any election would end it.
+Both tries store the same item, so the only risk is that the first is applied late, over an application's
+newer write. The report counts them.
+
+An expired item is left out, not written. Writing it would delete the key, and with it a newer value.
+
+## Import
+
+`DUMP` would need a parser for each of Redis's encodings, and replication a right that hosted services
+withhold. So it scans, and reads each value together with its expiry in a `MULTI`. It asks for types and
+sizes first: one `HGETALL` of a hash of gigabytes would stop that Redis, for a key that we then skip.
+
+## Checked by
+
+    cargo test -p huddle-backup                       # every cut and flipped bit of a file
+    cargo test -p huddle --test cluster backups::     # real processes
+    .ci/stock/run target/debug/huddle DataInAndOut    # a real Redis; passwords and TLS
+
+One test makes backup after backup while keys are written, deleted and moved, each leader and the gateway
+are killed, a leader is paused, and a cell is drained. Each file is checked key by key against what had been
+confirmed before it began, and sent before it ended.
+
+## Known limits
+
+- Everything passes through one gateway, and an import reads Redis over one connection.
+- There is no incremental backup, and no compression.
+- A backup can't leave out a cell that is down: write it off first.
+- The order of a backup's syncs and rename has not been tested with power cuts.
