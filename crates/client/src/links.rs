@@ -4,6 +4,7 @@
 //! connections as with five hundred. A request is written at once or reported as unsent: only the
 //! rest of one that has been begun is ever left waiting for the socket.
 
+use std::collections::VecDeque;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Wake, Waker};
@@ -20,8 +21,11 @@ use crate::lock;
 
 /// The most messages taken from one connection before the others have a turn.
 const MESSAGES_PER_TURN_MAX: usize = 64;
-/// Once a turn has brought this many bytes of values, each connection gives only one more message.
-/// Limits on memory are applied between turns. Guessed.
+/// Once a turn has brought this many bytes of values, no other connection is read in it, so that
+/// callers use the values while they are still in the core's cache. Measured.
+const VALUE_BYTES_PER_TURN: usize = 128 << 10;
+/// At this many, even the connection that is being read stops, since limits on memory are applied
+/// between turns. Guessed.
 const VALUE_BYTES_PER_TURN_MAX: usize = 4 << 20;
 /// A peer connection with this much unwritten is as good as dead.
 const CONTROL_BYTES_MAX: usize = 1 << 20;
@@ -128,16 +132,16 @@ pub(crate) struct Links {
     dialer: Dialer,
     links: FxHashMap<Name, Link>,
     woken: Arc<Mutex<Woken>>,
-    /// Swapped with the woken names, so that neither list is allocated again.
-    turn: Vec<Name>,
+    /// The woken connections that haven't been served yet, oldest first.
+    waiting: VecDeque<Name>,
     unflushed: Vec<Name>,
     unsent: Vec<RequestId>,
 }
 
 impl Links {
     pub fn new(dialer: Dialer) -> Self {
-        let (links, woken, turn, unflushed, unsent) = Default::default();
-        Self { dialer, links, woken, turn, unflushed, unsent }
+        let (links, woken, waiting, unflushed, unsent) = Default::default();
+        Self { dialer, links, woken, waiting, unflushed, unsent }
     }
 
     pub fn open(&mut self, name: Name, router: &Router) {
@@ -194,20 +198,30 @@ impl Links {
         failed
     }
 
-    /// Gives a turn to each connection that has been woken. `task` is woken for the next.
+    /// Serves woken connections, for one turn. `task` is woken for the next.
     pub fn poll(&mut self, now: Time, task: &Waker, router: &mut Router) {
         let mut woken = lock(&self.woken);
-        std::mem::swap(&mut woken.names, &mut self.turn);
+        // Newly woken connections wait for the next pass, so the list can't grow without end.
+        if self.waiting.is_empty() {
+            self.waiting.extend(woken.names.drain(..));
+        }
         woken.task.get_or_insert_with(|| task.clone());
+        let has_more = !woken.names.is_empty();
         drop(woken);
+        let value_bytes_usual = router.value_bytes() + VALUE_BYTES_PER_TURN;
         let value_bytes_max = router.value_bytes() + VALUE_BYTES_PER_TURN_MAX;
-        for name @ (server, port) in self.turn.drain(..) {
+        while router.value_bytes() < value_bytes_usual
+            && let Some(name @ (server, port)) = self.waiting.pop_front()
+        {
             let Some(link) = self.links.get_mut(&name) else { continue };
             if let Err(error) = link.poll(now, name, router, value_bytes_max) {
                 tracing::debug!(%server, ?port, %error, "lost a connection");
                 self.links.remove(&name);
                 router.handle_closed(now, server, port);
             }
+        }
+        if has_more || !self.waiting.is_empty() {
+            task.wake_by_ref();
         }
     }
 }
