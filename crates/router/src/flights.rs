@@ -10,7 +10,7 @@ use huddle_wire::{CellId, RequestId, ServerId, Time};
 
 use crate::Ticket;
 
-const HEDGE_AFTER_MIN: Duration = Duration::from_millis(1);
+const HEDGE_AFTER_MIN: Duration = Duration::from_millis(25);
 const HEDGE_AFTER_MAX: Duration = Duration::from_millis(250);
 /// The slowest recent reply fades by one part in this many with each newer reply.
 const SLOWEST_FADES_OVER_REPLIES: u32 = 2048;
@@ -108,8 +108,8 @@ impl Flights {
 
     /// The flights that have just become late: far slower than any recent read. A hedge counts in
     /// fan-out, so the bar rises when the whole machine is slow.
-    pub fn newly_late(&mut self, now: Time, median: Duration) -> Vec<RequestId> {
-        let read_patience = (median * 3 + HEDGE_AFTER_MIN).min(HEDGE_AFTER_MAX);
+    pub fn newly_late(&mut self, now: Time) -> Vec<RequestId> {
+        let read_patience = (self.slowest * 2).clamp(HEDGE_AFTER_MIN, HEDGE_AFTER_MAX);
         let patience = |flight: &Flight| match flight.purpose {
             Purpose::Write | Purpose::List => HEDGE_AFTER_MAX,
             Purpose::Read { .. } | Purpose::Witness(_) => read_patience,

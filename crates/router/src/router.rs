@@ -28,8 +28,7 @@ use crate::{
     Want,
 };
 
-const AVOIDS_SLOW_SERVERS: bool = false;
-const SWEEP_INTERVAL: Duration = Duration::from_millis(1);
+const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a write waits for a server that no longer leads. Derived: an election takes about 0.7 s,
 /// and a former leader that is well learns the outcome a few milliseconds after it.
 const DEPOSED_LEADER_PATIENCE: Duration = Duration::from_secs(1);
@@ -225,7 +224,7 @@ impl Router {
             self.shared.flights.measure(latency);
             let was_slow = cluster.usual_latency.observe(latency, flight.positions.len());
             let server = cluster.server(server);
-            server.slowness.judge(now, flight.sent_at, was_slow && AVOIDS_SLOW_SERVERS);
+            server.slowness.judge(now, flight.sent_at, was_slow);
             server.served_read();
         }
         if let Some(operation) = self.operations.get_mut(&flight.ticket) {
@@ -260,7 +259,7 @@ impl Router {
         let sweeping = self.sweep_at <= now;
         if sweeping {
             // A router that was kept from running may not have read replies that came long ago.
-            self.overslept = !self.overslept && now - self.sweep_at > SWEEP_INTERVAL * 2;
+            self.overslept = !self.overslept && now - self.sweep_at > SWEEP_INTERVAL / 2;
             if !self.overslept {
                 self.hedge_late_flights(now);
                 self.notice_silent_leaders(now);
@@ -288,7 +287,7 @@ impl Router {
     }
 
     fn hedge_late_flights(&mut self, now: Time) {
-        for id in self.shared.flights.newly_late(now, self.shared.cluster.usual_latency.median()) {
+        for id in self.shared.flights.newly_late(now) {
             let Shared { cluster, flights, .. } = &mut self.shared;
             let Some(flight) = flights.get(id) else { continue };
             probe::hit("router: a request was late");

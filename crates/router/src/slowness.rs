@@ -30,10 +30,6 @@ const SLOW_REPLIES_FOR_TRIALS: u32 = 2;
 pub(crate) struct UsualLatency(Option<Duration>);
 
 impl UsualLatency {
-    pub fn median(&self) -> Duration {
-        self.0.unwrap_or(Duration::from_millis(10))
-    }
-
     /// Takes in a read of `keys` keys, and says whether it was slow.
     pub fn observe(&mut self, latency: Duration, keys: usize) -> bool {
         let median = self.0.get_or_insert(latency);
