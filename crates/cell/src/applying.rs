@@ -77,6 +77,7 @@ impl Cell {
             let Base { state, replica, .. } = &mut self.base;
             let applied = self.pending.take_command(&entry).map_or(Applied::Done, |command| {
                 items += command.items_moved();
+                self.meter.count_entry(&command);
                 state.apply(replica.table_mut(), entry.index, command, &mut arrived)
             });
             self.pending.applied(entry.index);
@@ -91,6 +92,7 @@ impl Cell {
                     released.for_each(|(key, _)| self.recent.forget(KeyHash::of(key)));
                 }
             }
+            self.meter.work.items_arrived += arrived.len() as u64;
             for (hash, mark) in arrived.drain(..) {
                 self.feed.record(entry.index, hash);
                 if let Some(leader) = &mut self.leader {

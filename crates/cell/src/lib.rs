@@ -22,6 +22,7 @@ mod item;
 mod leader;
 mod listing;
 mod mail;
+mod meter;
 mod pending;
 mod proposal;
 mod reachability;
@@ -49,6 +50,7 @@ use fetching::Fetching;
 use hints::Recent;
 pub use inspect::Inspection;
 use leader::Leader;
+use meter::Meter;
 use pending::Pending;
 use proposal::Asker;
 use reachability::Reachability;
@@ -79,6 +81,7 @@ pub struct Cell {
     advised: Advised,
     fetching: Fetching,
     evidence: Evidence,
+    meter: Meter,
     expiry: Expiry,
     wall_clock: WallClock,
     reachability: Reachability,
@@ -102,6 +105,7 @@ impl Cell {
             last_writes: writing::LastWrites::default(),
             copies: Copies::default(),
             evidence: Evidence::new(now),
+            meter: Meter::default(),
             expiry: Expiry::default(),
             wall_clock: WallClock::default(),
             reachability: Reachability::default(),
@@ -145,6 +149,7 @@ impl Cell {
             }
             (CellMessage::Evidence { queries, items_served }, Some(leader)) => {
                 leader.ledger.served(items_served);
+                self.meter.work.items_observed += items_served.min(u32::MAX.into());
                 for (summary, items) in &queries {
                     leader.ledger.observe(now, summary, items);
                 }

@@ -19,8 +19,18 @@ const WAIT_MAX: Duration = Duration::from_secs(3600);
 /// Reads the clock.
 #[inline]
 pub fn now() -> Time {
-    let reading = clock_gettime(CLOCK);
-    Time { micros: reading.tv_sec as u64 * 1_000_000 + reading.tv_nsec as u64 / 1_000 }
+    Time { micros: micros_of(CLOCK) }
+}
+
+/// The CPU time that this process has used, and that this thread has. It takes two system calls.
+pub fn cpu_micros() -> (u64, u64) {
+    (micros_of(ClockId::ProcessCPUTime), micros_of(ClockId::ThreadCPUTime))
+}
+
+#[inline]
+fn micros_of(clock: ClockId) -> u64 {
+    let reading = clock_gettime(clock);
+    reading.tv_sec as u64 * 1_000_000 + reading.tv_nsec as u64 / 1_000
 }
 
 /// How the time of day stands against [`now`]. A stall during this call can make it seem earlier

@@ -11,6 +11,7 @@ use huddle_wire::coordination::{Echo, Effect};
 use huddle_wire::data::{Refusal, Reply, ReplyBody, Request, RequestBody};
 use huddle_wire::founding::{Affiliation, ClusterId, FoundingStatus, Sender};
 use huddle_wire::peer::{Output, PeerMessage};
+use huddle_wire::usage::CpuTime;
 use huddle_wire::version::FormatVersion;
 use huddle_wire::{ConnectionId, Map, RequestId, ServerId, Time, WallClock};
 use rand::rngs::SmallRng;
@@ -62,6 +63,14 @@ impl Node {
     /// Says what the time of day is, from the next [`Node::advance`] on. Only expiries depend on it.
     pub fn set_wall_clock(&mut self, wall_clock: WallClock) {
         self.wall_clock = wall_clock;
+    }
+
+    /// Takes a reading of the process's CPU clocks. Give one several times a second. A cluster that
+    /// is given none buys moves at the default price, and takes every server for idle.
+    pub fn handle_cpu_time(&mut self, now: Time, cpu: CpuTime) {
+        if let Some(cell) = self.cell_mut() {
+            cell.handle_cpu_time(now, cpu);
+        }
     }
 
     /// Takes a message from another server.

@@ -236,6 +236,7 @@ impl Replicas {
             disks: self.disks.iter().copied().collect(),
             vacated: standing.vacated,
             wants_echo: membership.awaits_echo(),
+            usage: self.seat.as_ref().and_then(|seat| seat.cell.usage()),
         }
     }
 }

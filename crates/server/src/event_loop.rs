@@ -31,6 +31,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::sleep_until;
 
 use crate::callers::{Callers, Totals};
+use crate::cpu::CpuMeter;
 use crate::data_port::Answerer;
 use crate::diary::Diary;
 use crate::links::Links;
@@ -243,7 +244,7 @@ pub async fn serve_readers(server: Shared, mut from_threads: UnboundedReceiver<T
 
 /// Advances the node after every batch of inputs, when a disk has made progress, and when its
 /// timeout is due. It never returns.
-pub async fn drive(server: Shared) {
+pub async fn drive(server: Shared, mut cpu_meter: CpuMeter) {
     let wake = server.borrow().wake.clone();
     let mut sweep_at = clock::now() + LINK_IDLE;
     let (mut diary, mut diary_at) = (Diary::default(), Time::ZERO);
@@ -253,6 +254,9 @@ pub async fn drive(server: Shared) {
         let now = clock::now();
         let due = {
             let mut server = server.borrow_mut();
+            if let Some(cpu) = cpu_meter.read(now) {
+                server.node.handle_cpu_time(now, cpu);
+            }
             server.advance(now);
             if now >= diary_at {
                 diary.update(&server.node, now);

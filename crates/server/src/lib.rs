@@ -6,6 +6,7 @@
 
 mod args;
 mod callers;
+mod cpu;
 mod data_port;
 mod diary;
 mod disks;
@@ -35,6 +36,7 @@ use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
+use crate::cpu::CpuMeter;
 use crate::disks::Disks;
 use crate::event_loop::{Server, Shared};
 use crate::folder::{Folder, Locked};
@@ -106,7 +108,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     if let Some(http_port) = http_port {
         spawn_local(metrics::serve(server.clone(), http_port, password));
     }
-    spawn_local(event_loop::drive(server.clone()));
+    spawn_local(event_loop::drive(server.clone(), CpuMeter::new(threads)));
 
     let stop_gently = async {
         terminate.recv().await;

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use huddle_net::http::{self, Request, Response};
 use huddle_net::{Password, clock};
+use huddle_wire::usage::Usage;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
@@ -89,6 +90,26 @@ fn measure(server: &Server) -> Registry {
         counters.extend([
             ("items_served", "Items that it has served", cell.items_served),
             ("items_moved", "Items that have left its cell", cell.moved),
+        ]);
+    }
+    if let Some(Usage { at, cpu, work, .. }) = node.cell().and_then(|cell| cell.usage()) {
+        gauges.push((
+            "usage_read_at_micros",
+            "Its clock when it last read its CPU time",
+            at.micros,
+        ));
+        counters.extend([
+            ("cpu_micros", "CPU time of all its threads", cpu.process_micros),
+            ("busy_micros", "Time for which it was fully busy", cpu.busy_micros),
+            ("visits", "Reads that it has answered", work.visits),
+            ("visit_items", "Items in those answers", work.items_served),
+            ("visit_bytes", "Bytes of values in those answers", work.bytes_served),
+            ("items_observed", "Items that its cell served while it led", work.items_observed),
+            ("write_entries", "Log entries of writes that it has applied", work.write_entries),
+            ("writes", "Writes in those entries", work.writes),
+            ("move_entries", "Log entries of moves that it has applied", work.move_entries),
+            ("move_steps", "Steps in those entries, one for each item", work.move_steps),
+            ("items_arrived", "Items that have moved to its cell", work.items_arrived),
         ]);
     }
     let mut registry = Registry::with_prefix("huddle_server");

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::policy::{Demand, Outlook};
 use crate::recovery::Progress;
+use crate::usage::Usage;
 use crate::version::FormatVersion;
 use crate::{CellId, Group, ServerEntry, ServerId, SlotRange};
 
@@ -30,6 +31,8 @@ pub struct Heartbeat {
     pub vacated: bool,
     /// Whether it wants an echo even if the coordinator has nothing to say.
     pub wants_echo: bool,
+    /// Its latest reading of its CPU time, if it has a seat in a cell.
+    pub usage: Option<Usage>,
 }
 
 /// The answer to a heartbeat. Only a leader that holds its lease sends one.

@@ -26,6 +26,7 @@ mod read_limit;
 pub mod recovery;
 pub mod replica;
 mod time;
+pub mod usage;
 pub mod version;
 
 pub use ids::*;

@@ -23,6 +23,7 @@ use crate::base::Base;
 use crate::copies::Copies;
 use crate::item::Stored;
 use crate::leader::Leader;
+use crate::meter::value_bytes;
 use crate::proposal::Asker;
 use crate::state::{ItemKey, Whereabouts};
 
@@ -106,6 +107,12 @@ impl Cell {
                 }
             }
         }
+        self.meter.count_reads(
+            1,
+            served.len() as u64,
+            value_bytes(&answers),
+            self.leader.is_some(),
+        );
         self.base.reply(asker, ReplyBody::Read { answers, grant });
         self.note_recent(now, &served);
         self.evidence.record(now, &mut self.leader, read.summary.as_ref(), served);

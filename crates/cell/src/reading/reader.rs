@@ -26,6 +26,7 @@ use rustc_hash::FxHashSet;
 use super::answers::{self, Findings, Holdings, Standing, is_served};
 use crate::Cell;
 use crate::leader::Leader;
+use crate::meter::value_bytes;
 use crate::pending::PendingItems;
 use crate::state::Slots;
 
@@ -59,6 +60,9 @@ pub struct Served {
     items: Vec<KeyHash>,
     /// Items of other reads, which count as load but teach placement nothing.
     more_items: u64,
+    /// These two include those other reads.
+    visits: u64,
+    value_bytes: u64,
 }
 
 /// The items that a leader's readers advise routers to copy. They can't ask the ledger.
@@ -95,7 +99,9 @@ impl Cell {
 
     /// Takes note of a read that a reader has answered.
     pub fn handle_served(&mut self, now: Time, served: Served) {
-        let Served { summary, items, more_items } = served;
+        let Served { summary, items, more_items, visits, value_bytes } = served;
+        let items_served = items.len() as u64 + more_items;
+        self.meter.count_reads(visits, items_served, value_bytes, self.leader.is_some());
         self.reachability.note_request(now);
         if let Some(leader) = &self.leader {
             self.advised.review(leader, &items);
@@ -144,10 +150,9 @@ impl Reader {
         }
         self.advise(&mut answers, &served);
         probe::hit("cell: a reader answered");
-        Some((
-            reply(answers),
-            Served { summary: read.summary.clone(), items: served, more_items: 0 },
-        ))
+        let (summary, value_bytes) = (read.summary.clone(), value_bytes(&answers));
+        let served = Served { summary, items: served, more_items: 0, visits: 1, value_bytes };
+        Some((reply(answers), served))
     }
 
     /// Says that nothing was done.
@@ -178,6 +183,8 @@ impl Served {
     /// Adds another read's items to this one's count, for when there is no room to keep it.
     pub fn count_also(&mut self, other: &Self) {
         self.more_items += other.items.len() as u64 + other.more_items;
+        self.visits += other.visits;
+        self.value_bytes += other.value_bytes;
     }
 }
 

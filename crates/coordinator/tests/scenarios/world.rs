@@ -218,6 +218,7 @@ impl World {
         ready.retain(|_| !self.lagging.contains(&server));
         let (address, peer_address) = (format!("host{server}:1"), format!("host{server}:2"));
         let heartbeat = Heartbeat {
+            usage: None,
             newest_version: huddle_wire::version::WIRE_VERSION,
             server: ServerEntry { id, address, peer_address, domain: String::new() },
             life: 1,
