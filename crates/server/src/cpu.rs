@@ -35,8 +35,6 @@ impl CpuMeter {
             return None;
         }
         self.next_reading = now + READING_INTERVAL;
-        let order = std::sync::atomic::Ordering::Relaxed;
-        READING_MICROS_READ.store(READING_MICROS.load(order), order);
         let (process_micros, thread_micros) = clock::cpu_micros();
         let process_used = process_micros.saturating_sub(self.total.process_micros);
         let thread_used = thread_micros.saturating_sub(self.node_thread_micros);
@@ -45,20 +43,4 @@ impl CpuMeter {
         self.total = CpuTime { process_micros, busy_micros };
         Some(self.total)
     }
-}
-
-/// An experiment: the CPU time of the data port, timed directly.
-pub static READING_MICROS: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
-/// The same, at the latest reading of the other clocks.
-pub static READING_MICROS_READ: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
-
-/// Charges this thread's CPU time since the last call, its wake-up included, to what it just did.
-pub fn charge(is_reading: bool) {
-    thread_local!(static MARK: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
-    let mut reading = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: the pointer is valid.
-    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut reading) };
-    let micros = reading.tv_sec as u64 * 1_000_000 + reading.tv_nsec as u64 / 1000;
-    let used = micros - MARK.replace(micros);
-    READING_MICROS.fetch_add(used * u64::from(is_reading), std::sync::atomic::Ordering::Relaxed);
 }

@@ -126,7 +126,6 @@ impl<A: Answerer> DataPort<A> {
         let result = self.take_requests(context, answerer, source);
         answerer.callers().set_receiving(source.id, source.reader.held_bytes());
         answerer.callers().flush_all();
-        crate::cpu::charge(true);
         result
     }
 

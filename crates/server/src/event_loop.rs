@@ -216,7 +216,6 @@ pub async fn serve_peer(server: Shared, connection: Connection, hello: Hello) {
         let result = server.poll_peer(context, (id, &hello), &mut reader);
         server.callers.set_receiving(id, reader.held_bytes());
         server.callers.flush_all();
-        crate::cpu::charge(false);
         result
     });
     if let Err(error @ (Error::Malformed(_) | Error::TooLong(_))) = ended.await {
@@ -267,7 +266,6 @@ pub async fn drive(server: Shared, mut cpu_meter: CpuMeter) {
                 server.links.close_idle();
                 sweep_at = now + LINK_IDLE;
             }
-            crate::cpu::charge(false);
             server.node.poll_timeout().min(sweep_at)
         };
         if due <= now {

@@ -100,11 +100,6 @@ fn measure(server: &Server) -> Registry {
         ));
         counters.extend([
             ("cpu_micros", "CPU time of all its threads", cpu.process_micros),
-            (
-                "reading_micros",
-                "CPU time of the data port",
-                count(&crate::cpu::READING_MICROS_READ),
-            ),
             ("busy_micros", "Time for which it was fully busy", cpu.busy_micros),
             ("visits", "Reads that it has answered", work.visits),
             ("visit_items", "Items in those answers", work.items_served),
