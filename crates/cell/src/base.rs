@@ -30,7 +30,7 @@ pub(crate) struct Base {
     pub proposals: VecDeque<(Position, Purpose)>,
     /// Whether the replica has been handed an entry since it last advanced.
     pub has_proposed: bool,
-    /// Items a second that this server has lately served.
+    /// How busy this server has lately been, in thousandths.
     pub load: u32,
 }
 

@@ -4,8 +4,6 @@
 //! its queries on. They ride with its next word to the leader, at the latest its answer to a ping,
 //! so they wake neither server. Evidence can be recomputed: what doesn't fit or arrive is dropped.
 
-use std::time::Duration;
-
 use huddle_wire::peer::CellMessage;
 use huddle_wire::policy::Summary;
 use huddle_wire::{KeyHash, Placement, Time};
@@ -14,7 +12,6 @@ use crate::base::Base;
 use crate::leader::Leader;
 
 const BATCH_ITEMS_MAX: usize = 65_536;
-const LOAD_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Default)]
 pub(crate) struct Evidence {
@@ -22,15 +19,9 @@ pub(crate) struct Evidence {
     items_unsent: u64,
     /// Items that this process has served.
     pub items_served: u64,
-    /// That count, when the load was last worked out.
-    measured: (Time, u64),
 }
 
 impl Evidence {
-    pub fn new(now: Time) -> Self {
-        Self { measured: (now, 0), ..Self::default() }
-    }
-
     pub fn record(
         &mut self,
         now: Time,
@@ -65,15 +56,6 @@ impl Evidence {
         let items_served = std::mem::take(&mut self.items_unsent);
         if items_served > 0 && base.map.settings.placement == Placement::Adaptive {
             base.send_to_leader(CellMessage::Evidence { queries, items_served });
-        }
-    }
-
-    pub fn measure_load(&mut self, now: Time, base: &mut Base) {
-        let (since, served_then) = self.measured;
-        if now - since >= LOAD_INTERVAL {
-            let rate = (self.items_served - served_then) as f64 / (now - since).as_secs_f64();
-            base.load = base.load / 2 + rate as u32 / 2;
-            self.measured = (now, self.items_served);
         }
     }
 }

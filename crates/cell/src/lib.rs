@@ -104,7 +104,7 @@ impl Cell {
             pending: Pending::default(),
             last_writes: writing::LastWrites::default(),
             copies: Copies::default(),
-            evidence: Evidence::new(now),
+            evidence: Evidence::default(),
             meter: Meter::default(),
             expiry: Expiry::default(),
             wall_clock: WallClock::default(),
@@ -245,7 +245,6 @@ impl Cell {
         let replica = &self.base.replica;
         self.reachability.note_progress(now, replica.applied(), replica.last_index());
         self.feed.advance(now, &mut self.base);
-        self.evidence.measure_load(now, &mut self.base);
     }
 
     /// The next thing to send.

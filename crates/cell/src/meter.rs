@@ -1,4 +1,7 @@
 //! Counts this replica's work, and pairs the counts with readings of the server's CPU time.
+//!
+//! Replies tell routers how busy the server is, and they prefer the least busy replica. So a leader
+//! serves fewer reads than its followers, to make up for its ledger, its writes and its moves.
 
 use huddle_wire::Time;
 use huddle_wire::data::Answer;
@@ -7,10 +10,15 @@ use huddle_wire::usage::{CpuTime, Usage, Work};
 use crate::Cell;
 use crate::state::Command;
 
+/// The load in replies is averaged over about this long. Guessed.
+const LOAD_SECONDS: f32 = 0.5;
+
 #[derive(Debug, Default)]
 pub(crate) struct Meter {
     pub work: Work,
     latest: Option<Usage>,
+    /// From 0 to 1.
+    utilization: f32,
 }
 
 impl Meter {
@@ -45,7 +53,14 @@ impl Cell {
     /// Takes a reading of the server's CPU clocks.
     pub fn handle_cpu_time(&mut self, now: Time, cpu: CpuTime) {
         let (work, leads) = (self.meter.work, self.leader.is_some());
-        self.meter.latest = Some(Usage { at: now, cpu, work, leads });
+        let meter = &mut self.meter;
+        if let Some(earlier) = meter.latest.replace(Usage { at: now, cpu, work, leads }) {
+            let seconds = (now - earlier.at).as_secs_f32().max(1e-6);
+            let busy_seconds = cpu.busy_micros.saturating_sub(earlier.cpu.busy_micros) as f32 / 1e6;
+            let weight = 1.0 - (-seconds / LOAD_SECONDS).exp();
+            meter.utilization += (busy_seconds / seconds - meter.utilization) * weight;
+            self.base.load = (meter.utilization * 1000.0) as u32;
+        }
     }
 
     /// The latest such reading, with the work done until then.

@@ -134,8 +134,8 @@ impl Client {
         self.database.qualify(&mut key);
         let home = self.map().home(KeyHash::of(&key));
         match self.ask_cell(cell, &Control::Explain { id: ID, key }, ANSWER_TIMEOUT).await {
-            Ok(Notice::Explained { rents, price, .. }) => {
-                Ok(Explanation { exists, cell, home, rents, price })
+            Ok(Notice::Explained { rents, expected_gain, price, move_price, .. }) => {
+                Ok(Explanation { exists, cell, home, rents, expected_gain, price, move_price })
             }
             _ => Err(Error::Unavailable(format!("cell {cell} has no leader that answers"))),
         }

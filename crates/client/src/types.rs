@@ -111,8 +111,13 @@ pub struct Explanation {
     pub home: CellId,
     /// The rent that it has paid toward other cells, in visits.
     pub rents: Vec<(CellId, f32)>,
-    /// The rent at which it moves.
+    /// What a move to the cell with the most rent is expected to save, in visits.
+    pub expected_gain: f32,
+    /// What that must be for it to move. It is above `move_price` if the item has moved lately, or
+    /// while the budget is short.
     pub price: f32,
+    /// What moving one item costs the cluster, in visits.
+    pub move_price: f32,
 }
 
 /// The whole cluster, as far as it answered.

@@ -6,13 +6,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use huddle_placement::{Bid, MOVE_PRICE_DEFAULT_VISITS, Market, Supply};
+use huddle_placement::{Bid, Market, Supply};
 use huddle_wire::coordination::{Directive, Drain, Report};
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::policy::Outlook;
+use huddle_wire::usage::Accounts;
 use huddle_wire::{CellId, CellStage, Map, ServerId, Time};
 
 use crate::SILENCE;
+use crate::accounting::Accounting;
 use crate::permits::{Account, Permits, Posting};
 use crate::state::State;
 use crate::{draining, homes};
@@ -33,6 +35,7 @@ struct Latest {
 pub(crate) struct Bids {
     latest: BTreeMap<CellId, Latest>,
     market: Market,
+    pub accounting: Accounting,
     outlook: Arc<Outlook>,
 }
 
@@ -46,6 +49,7 @@ impl Bids {
             return;
         }
         self.market.record(&report.demand);
+        self.accounting.record_traffic(report.demand.traffic);
         // A report that crossed a grant asks for the same permits again.
         let granting = self.latest.get(&report.cell).is_some_and(|last| last.granting);
         let waiting = granting || wants_permits(&report);
@@ -63,11 +67,16 @@ impl Bids {
         self.latest.values().map(|latest| &latest.report)
     }
 
+    pub fn accounts(&self, map: &Map) -> Accounts {
+        self.accounting.accounts(&map.settings, &self.outlook)
+    }
+
     /// Books what the cells have reported, then grants what is free at `clock`.
     pub fn hold_round(&mut self, now: Time, clock: Time, map: &Map, permits: &Permits) -> Posting {
         let mut posting = Posting { clock, accounts: self.changed_accounts(map, permits) };
         let mut permits = permits.clone();
         permits.post(&posting);
+        self.accounting.advance(now, permits.moved_total());
         let settings = &map.settings;
         let mut free = if settings.moves_paused { 0 } else { permits.free(settings.move_budget) };
 
@@ -75,7 +84,7 @@ impl Bids {
         let supply = Supply {
             free_permits: free,
             returned_permits: permits.returned_total(),
-            move_price: MOVE_PRICE_DEFAULT_VISITS,
+            move_price: self.accounting.move_price(settings),
             settings,
         };
         let round = self.market.round(now, supply, &bids);

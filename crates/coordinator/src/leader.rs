@@ -107,6 +107,7 @@ impl Leader {
             moved_total: state.permits.moved_total(),
             moved_last_minute: state.permits.cooling(self.clock(now)),
             permits_outstanding: state.permits.outstanding(),
+            accounts: state.map().map(|map| self.bids.accounts(map)).unwrap_or_default(),
             reports: self.bids.reports().cloned().collect(),
             silent: silent.unwrap_or_default(),
             upgrade_awaits: state
@@ -117,13 +118,19 @@ impl Leader {
 
     pub fn handle_heartbeat(&mut self, context: &mut Context<'_>, heartbeat: Heartbeat) {
         self.echo(context, &heartbeat);
+        if let Some(usage) = heartbeat.usage
+            && let Some(server) =
+                context.state.map().and_then(|map| map.server(heartbeat.server.id))
+        {
+            self.bids.accounting.record_usage(context.now, server.id, heartbeat.life, usage);
+        }
         self.roster.record(context.now, heartbeat, context.state.map().map(Arc::as_ref));
         if self.roster.has_unlisted() {
             self.hurry();
         }
     }
 
-    pub fn handle_report(&mut self, context: &mut Context<'_>, from: ServerId, report: Report) {
+    pub fn handle_report(&mut self, context: &mut Context<'_>, from: ServerId, mut report: Report) {
         let (cell, state) = (report.cell, context.state);
         let Some(entry) = state.map().and_then(|map| map.cell(cell)) else { return };
         if entry.stage == CellStage::Removed || !entry.seats.servers.contains(&from) {
@@ -138,6 +145,7 @@ impl Leader {
         {
             self.hurry();
         }
+        report.demand.load.utilization = self.bids.accounting.utilization(context.now, entry.seats);
         self.bids.record(context.now, from, report);
         context.outputs.extend(self.bids.answer(context.now, cell, state));
     }

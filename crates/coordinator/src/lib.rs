@@ -14,6 +14,7 @@
 //! It never sees an item or a query, and no answer depends on it: while it is down, only moves and
 //! changes to the cluster stop. Which cell gets the free permits is `huddle_placement`'s choice.
 
+mod accounting;
 mod bids;
 mod docket;
 mod draining;

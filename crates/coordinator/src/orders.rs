@@ -54,6 +54,7 @@ impl<'a> Survey<'a> {
                 return Err(Never("a read limit can't be zero".into()));
             }
             Order::SetReadLimit(limit) => draft.to_mut().map_mut().settings.read_limit = limit,
+            Order::SetMovePrice(price) => draft.to_mut().map_mut().settings.move_price = price,
             Order::PauseMoves(paused) => draft.to_mut().map_mut().settings.moves_paused = paused,
             Order::AddCell => self.add_cell(draft)?,
             Order::DrainCell(cell) => self.drain_cell(draft, cell)?,

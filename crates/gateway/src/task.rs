@@ -102,7 +102,7 @@ fn cluster(gateway: &Gateway, client: &Client) -> Value {
 }
 
 fn explanation(key: &Bytes, explanation: &Explanation) -> Value {
-    let Explanation { exists, cell, home, rents, price } = explanation;
+    let Explanation { exists, cell, home, rents, expected_gain, price, move_price } = explanation;
     let rents = rents.iter().map(|(cell, rent)| json!({ "cell": cell, "rent": rent }));
     json!({
         "key": key.escape_ascii().to_string(),
@@ -110,7 +110,9 @@ fn explanation(key: &Bytes, explanation: &Explanation) -> Value {
         "cell": cell,
         "home": home,
         "rents": rents.collect::<Vec<_>>(),
+        "expected_gain": expected_gain,
         "price": price,
+        "move_price": move_price,
     })
 }
 

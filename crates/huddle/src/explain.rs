@@ -26,7 +26,9 @@ struct Explanation {
     cell: u16,
     home: u16,
     rents: Vec<Rent>,
-    price: Option<f32>,
+    expected_gain: f32,
+    price: f32,
+    move_price: f32,
 }
 
 #[derive(Deserialize)]
@@ -42,16 +44,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if args.json {
         return Ok(writeln!(output, "{report}")?);
     }
-    let Explanation { key, exists, cell, home, rents, price } = serde_json::from_str(&report)?;
+    let Explanation { key, exists, cell, home, rents, expected_gain, price, move_price } =
+        serde_json::from_str(&report)?;
     if !exists {
         return Ok(writeln!(output, "\"{key}\" doesn't exist; its home is cell {home}")?);
     }
     let place =
         if cell == home { "its home".into() } else { format!("away from cell {home}, its home") };
     writeln!(output, "\"{key}\" is in cell {cell}, {place}")?;
-    if let Some(price) = price {
-        writeln!(output, "price of a move: {price:.2} visits")?;
-    }
+    writeln!(output, "price of a move: {move_price:.2} visits")?;
+    writeln!(output, "moving it is expected to save {expected_gain:.2}, and must save {price:.2}")?;
     for Rent { cell, rent } in &rents {
         writeln!(output, "rent toward cell {cell}: {rent:.2} visits")?;
     }

@@ -34,6 +34,11 @@ enum Order {
         #[arg(value_name = "auto|off|N|Nx")]
         limit: String,
     },
+    /// Set what moving one item costs, in visits, or let the cluster measure it
+    MovePrice {
+        #[arg(value_name = "auto|VISITS")]
+        price: String,
+    },
     /// Begin no more moves
     Pause,
     /// Let moves begin again
@@ -66,6 +71,7 @@ pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
         Order::MoveBudget { items } => ("BUDGET", Some(items.to_string()), "done"),
         Order::Capacity { bytes } => ("CAPACITY", Some(bytes.to_string()), "done"),
         Order::ReadLimit { limit } => ("READ-LIMIT", Some(limit), "done"),
+        Order::MovePrice { price } => ("MOVE-PRICE", Some(price), "done"),
         Order::Pause => ("PAUSE", None, "done"),
         Order::Resume => ("RESUME", None, "done"),
         Order::AddCell => ("ADD-CELL", None, UNDER_WAY),

@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 
 use huddle_launch::Target;
+use huddle_wire::usage::{MeasuredCosts, Visits};
 use serde::Deserialize;
 
 /// The options of `huddle status`.
@@ -23,6 +24,11 @@ struct Status {
     move_budget: u64,
     move_budget_pending: Option<u64>,
     moves_paused: bool,
+    move_price: Option<f32>,
+    move_price_setting: String,
+    scarcity_price: Option<f32>,
+    measured_costs: Option<MeasuredCosts>,
+    visits_per_second: Option<Visits>,
     placement: String,
     read_limit: Option<u64>,
     format_version: u16,
@@ -50,6 +56,7 @@ struct Cell {
     bytes: u64,
     capacity: u64,
     items: u64,
+    utilization: Option<f32>,
 }
 
 #[derive(Deserialize)]
@@ -71,6 +78,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     } else {
         let status = serde_json::from_str(&report)?;
         write_summary(&mut output, &status)?;
+        write_price(&mut output, &status)?;
+        write_savings(&mut output, &status)?;
         write_cells(&mut output, &status)?;
         write_exceptions(&mut output, &status)?;
     }
@@ -114,10 +123,38 @@ fn write_summary(output: &mut impl Write, status: &Status) -> io::Result<()> {
     writeln!(output, "{paused}")
 }
 
+fn write_price(output: &mut impl Write, status: &Status) -> io::Result<()> {
+    let Some(price) = status.move_price else { return Ok(()) };
+    let fixed = if status.move_price_setting == "auto" { "" } else { ", fixed" };
+    write!(output, "move price   {price:.1} visits{fixed}; ")?;
+    match status.measured_costs {
+        Some(MeasuredCosts { visit_micros, move_micros, .. }) => write!(
+            output,
+            "measured CPU: a visit {visit_micros:.0} us, a move {move_micros:.0} us"
+        )?,
+        None => write!(output, "too few reads so far to measure it")?,
+    }
+    if let Some(scarcity_price) = status.scarcity_price.filter(|&scarce| scarce > price) {
+        write!(output, "; the budget is short, so a move must save {scarcity_price:.0}")?;
+    }
+    writeln!(output)
+}
+
+fn write_savings(output: &mut impl Write, status: &Status) -> io::Result<()> {
+    let Some(visits) = status.visits_per_second.filter(|visits| visits.if_hashed >= 1.0) else {
+        return Ok(());
+    };
+    let (Visits { if_hashed, spent_on_moves, .. }, net) = (visits, visits.net_saved());
+    writeln!(
+        output,
+        "saved        {net:.0} of hashing's {if_hashed:.0} visits a second, after {spent_on_moves:.0} spent on moves"
+    )
+}
+
 fn write_cells(output: &mut impl Write, status: &Status) -> io::Result<()> {
     writeln!(
         output,
-        "\ncell  state                    items      holds   full  servers (* leads)"
+        "\ncell  state                    items      holds   full  busy  servers (* leads)"
     )?;
     for cell in &status.cells {
         let Cell { id, stage, health, items, .. } = cell;
@@ -128,7 +165,11 @@ fn write_cells(output: &mut impl Write, status: &Status) -> io::Result<()> {
             format!("{id}{}", if server.is_some_and(|server| server.leads) { "*" } else { "" })
         });
         let seats = seats.join(" ");
-        writeln!(output, "{id:>4}  {state:<18} {items:>11} {holds:>10} {full:>5.1}%  {seats}")?;
+        let busy = cell.utilization.map_or("?".into(), |part| format!("{:.0}%", part * 100.0));
+        writeln!(
+            output,
+            "{id:>4}  {state:<18} {items:>11} {holds:>10} {full:>5.1}% {busy:>5}  {seats}"
+        )?;
     }
     Ok(())
 }

@@ -200,6 +200,10 @@ impl Cluster {
             self.gateway(0)?.call(&["HUDDLE.ADMIN", "READ-LIMIT", &limit.to_string()])?;
             kept.read_limit = Some(limit);
         }
+        if let Some(price) = asked.move_price.filter(|_| asked.move_price != kept.move_price) {
+            self.gateway(0)?.call(&["HUDDLE.ADMIN", "MOVE-PRICE", &price.to_string()])?;
+            kept.move_price = Some(price);
+        }
         self.layout.settings = kept;
         self.layout.save(&self.options.dir)
     }

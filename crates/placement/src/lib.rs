@@ -4,7 +4,8 @@
 //!
 //! - A router's [`Planner`] sums each query up, and its [`CopyChooser`] picks items to copy.
 //! - A cell leader's [`Ledger`] turns those summaries into rent, and rent into [`Plan`]s.
-//! - The coordinator's [`Market`] shares the move budget out, and publishes prices and loads.
+//! - The coordinator's [`Market`] shares the move budget out, and publishes prices and loads. Its
+//!   [`Costs`] measure the price of a move.
 //!
 //! Costs are counted in *visits*: a query pays one for each cell that it touches, shared equally by
 //! the items that it reads there. An item's *rent* toward another cell is what it would have saved
@@ -18,6 +19,7 @@
 mod knob;
 
 mod copies;
+mod costs;
 mod forecast;
 mod holdings;
 mod ledger;
@@ -27,6 +29,7 @@ mod planner;
 mod price;
 
 pub use copies::CopyChooser;
+pub use costs::{Costs, MEASURED_PRICE_RANGE_VISITS, Sample};
 pub use forecast::BINS as FORECAST_BINS;
 pub use holdings::{Held, Holdings, Kind, room_bytes};
 pub use ledger::{Explanation, Ledger, Plan};

@@ -98,6 +98,10 @@ pub struct SettingsArgs {
     /// Items that the whole cluster may move in any 60 seconds [default: 60000]
     #[arg(long, value_name = "N")]
     pub move_budget: Option<u64>,
+    /// What moving one item costs, in visits to a server: auto (the cluster measures it) or a
+    /// number [default: auto]
+    #[arg(long, value_name = "auto|VISITS")]
+    pub move_price: Option<huddle_wire::MovePrice>,
     /// The load that placement may steer onto one server: auto (busy servers shed load to quiet
     /// ones), off, N items a second, or a multiple of the mean such as 1.5x [default: auto]
     #[arg(long, value_name = "auto|off|N|Nx")]
@@ -118,6 +122,7 @@ impl SettingsArgs {
             placement: self.placement.unwrap_or(usual.placement),
             capacity_bytes: self.capacity.unwrap_or(usual.capacity_bytes),
             move_budget: self.move_budget.unwrap_or(usual.move_budget),
+            move_price: self.move_price.unwrap_or(usual.move_price),
             read_limit: self.read_limit.unwrap_or(usual.read_limit),
             evidence_bytes: self.evidence_bytes.unwrap_or(usual.evidence_bytes),
             inbound_bytes_per_second: self.inbound_rate.unwrap_or(usual.inbound_bytes_per_second),
@@ -136,6 +141,7 @@ impl SettingsArgs {
             ("--placement", placement),
             ("--capacity", text(self.capacity)),
             ("--move-budget", text(self.move_budget)),
+            ("--move-price", self.move_price.map(String::from)),
             ("--read-limit", self.read_limit.map(String::from)),
             ("--evidence-bytes", text(self.evidence_bytes)),
             ("--inbound-rate", text(self.inbound_rate)),

@@ -92,8 +92,15 @@ pub enum Notice {
     Revoke { cell: CellId, stamp: CopyStamp, items: Vec<KeyHash> },
     /// How many items a [`Control::Move`] moved, and which keys this cell didn't own.
     Moved { id: RequestId, count: u32, not_owned: Vec<Bytes> },
-    /// The rent that an item has paid toward other cells, and the price of moving it, in visits.
-    Explained { id: RequestId, rents: Vec<(CellId, f32)>, price: f32 },
+    /// In visits: the rent that an item has paid toward other cells, what moving it is expected to
+    /// save, what that must be for it to move, and the cluster's price of a move.
+    Explained {
+        id: RequestId,
+        rents: Vec<(CellId, f32)>,
+        expected_gain: f32,
+        price: f32,
+        move_price: f32,
+    },
     /// How many keys of each database the cell owns.
     KeyCounts { id: RequestId, counts: Box<[KeyCount; DATABASES]> },
     /// The server's own state.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::policy::{Demand, Outlook};
 use crate::recovery::Progress;
-use crate::usage::Usage;
+use crate::usage::{Accounts, Usage};
 use crate::version::FormatVersion;
 use crate::{CellId, Group, ServerEntry, ServerId, SlotRange};
 
@@ -118,6 +118,8 @@ pub enum Order {
     SetCapacity(u64),
     /// Sets or lifts the read limit.
     SetReadLimit(crate::ReadLimit),
+    /// Fixes the price of a move, or leaves it to be measured.
+    SetMovePrice(crate::MovePrice),
     /// Stops or resumes moves.
     PauseMoves(bool),
     /// Forms a cell from three spares, and gives it a fair share.
@@ -155,6 +157,8 @@ pub struct Overview {
     pub moved_last_minute: u64,
     /// Permits granted, and neither spent nor given back.
     pub permits_outstanding: u64,
+    /// Prices, and what placement has saved.
+    pub accounts: Accounts,
     /// Each cell's latest report.
     pub reports: Vec<Report>,
     /// The servers that haven't been heard from lately.

@@ -148,7 +148,7 @@ pub struct Reply {
     pub quorum_stamp: Option<u64>,
     /// Whom the server takes to lead its cell.
     pub leader: Option<ServerId>,
-    /// Items a second that this server has lately served.
+    /// How busy this server has lately been, in thousandths.
     pub load: u32,
     /// The result.
     pub body: ReplyBody,

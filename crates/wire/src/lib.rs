@@ -17,6 +17,7 @@ pub mod item;
 pub mod keyspace;
 pub mod limits;
 mod map;
+mod move_price;
 pub mod moves;
 pub mod peer;
 pub mod planted;
@@ -31,5 +32,6 @@ pub mod version;
 
 pub use ids::*;
 pub use map::*;
+pub use move_price::MovePrice;
 pub use read_limit::ReadLimit;
 pub use time::*;

@@ -5,10 +5,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ReadLimit;
 use crate::recovery::Losses;
 use crate::version::FormatVersion;
 use crate::{CellId, KeyHash, ServerId, Slot, SlotRange};
+use crate::{MovePrice, ReadLimit};
 
 /// The whole map. A higher version replaces a lower one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -197,6 +197,8 @@ pub struct Settings {
     pub capacity_bytes: u64,
     /// Items that the whole cluster may move in any 60 seconds.
     pub move_budget: u64,
+    /// What moving one item is taken to cost.
+    pub move_price: MovePrice,
     /// How much load placement may steer onto one server.
     pub read_limit: ReadLimit,
     /// Memory for co-access evidence in one cell.
@@ -213,6 +215,7 @@ impl Default for Settings {
             placement: Placement::Adaptive,
             capacity_bytes: 4 << 30,
             move_budget: 60_000,
+            move_price: MovePrice::Auto,
             read_limit: ReadLimit::Auto,
             evidence_bytes: 1 << 20,
             inbound_bytes_per_second: 16 << 20,

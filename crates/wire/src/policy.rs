@@ -67,6 +67,7 @@ pub struct LoadReport {
     /// What it was over the last few seconds.
     pub recent: f32,
     /// The part of their CPU that the cell's servers used over the same seconds, from 0 to 1.
+    /// The coordinator fills it in, from their heartbeats.
     pub utilization: f32,
     /// Whether its limit is on average load, and it has been far enough below it to exceed it now.
     pub invites_bursts: bool,

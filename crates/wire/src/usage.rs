@@ -52,3 +52,64 @@ pub struct Usage {
     /// Whether the server then led its cell.
     pub leads: bool,
 }
+
+impl Work {
+    /// What was done after `earlier`; none if a count fell, as when a replica was started again.
+    pub fn since(&self, earlier: &Self) -> Option<Self> {
+        Some(Self {
+            visits: self.visits.checked_sub(earlier.visits)?,
+            items_served: self.items_served.checked_sub(earlier.items_served)?,
+            bytes_served: self.bytes_served.checked_sub(earlier.bytes_served)?,
+            items_observed: self.items_observed.checked_sub(earlier.items_observed)?,
+            write_entries: self.write_entries.checked_sub(earlier.write_entries)?,
+            writes: self.writes.checked_sub(earlier.writes)?,
+            move_entries: self.move_entries.checked_sub(earlier.move_entries)?,
+            move_steps: self.move_steps.checked_sub(earlier.move_steps)?,
+            items_arrived: self.items_arrived.checked_sub(earlier.items_arrived)?,
+        })
+    }
+}
+
+/// What the cluster has lately measured of its own costs.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MeasuredCosts {
+    /// A server's CPU time for one visit, beyond its items and bytes.
+    pub visit_micros: f32,
+    /// All servers' CPU time for one moved item.
+    pub move_micros: f32,
+    /// The price of a move that follows from those, smoothed and bounded.
+    pub price_visits: f32,
+}
+
+/// What placement gained and spent, in visits: as totals, or as amounts a second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Visits {
+    /// The visits that queries of several items made.
+    pub made: f64,
+    /// Those that they would have made with hashing.
+    pub if_hashed: f64,
+    /// The items moved, times the measured price of a move.
+    pub spent_on_moves: f64,
+}
+
+impl Visits {
+    /// The visits saved, less the cost of moves. It is negative if placement made a loss.
+    pub fn net_saved(&self) -> f64 {
+        self.if_hashed - self.made - self.spent_on_moves
+    }
+}
+
+/// Prices and savings, as the coordinator's present leader has seen them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Accounts {
+    /// The price at which ledgers buy a move, in visits.
+    pub move_price: f32,
+    /// What a move has lately had to save to win a permit; zero while there are enough.
+    pub scarcity_price: f32,
+    /// None until the cluster has been busy enough to measure them.
+    pub measured: Option<MeasuredCosts>,
+    /// Since that leader was elected.
+    pub total: Visits,
+    /// Over the last few seconds.
+    pub per_second: Visits,
+}

@@ -17,7 +17,7 @@ mod upkeep;
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_placement::Ledger;
+use huddle_placement::{Explanation, Ledger};
 use huddle_wire::control::Notice;
 use huddle_wire::coordination::{Directive, Report};
 use huddle_wire::moves::MoveMessage;
@@ -110,8 +110,9 @@ impl Leader {
     }
 
     pub fn explain(&self, id: RequestId, key: &[u8]) -> Notice {
-        let explanation = self.ledger.explain(KeyHash::of(key));
-        Notice::Explained { id, rents: explanation.rents, price: explanation.price }
+        let Explanation { rents, expected_gain, price, move_price } =
+            self.ledger.explain(KeyHash::of(key));
+        Notice::Explained { id, rents, expected_gain, price, move_price }
     }
 
     pub fn handle_move(&mut self, now: Time, base: &mut Base, from: CellId, message: MoveMessage) {

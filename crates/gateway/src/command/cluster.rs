@@ -47,6 +47,10 @@ pub fn order(arguments: Words) -> Result<Task, Refusal> {
             let limit = String::from_utf8_lossy(limit).parse();
             Order::SetReadLimit(limit.map_err(|problem| format!("ERR {problem}"))?)
         }
+        [verb, price] if is(verb, "move-price") => {
+            let price = String::from_utf8_lossy(price).parse();
+            Order::SetMovePrice(price.map_err(|problem| format!("ERR {problem}"))?)
+        }
         [verb] if is(verb, "pause") => Order::PauseMoves(true),
         [verb] if is(verb, "resume") => Order::PauseMoves(false),
         [verb] if is(verb, "add-cell") => Order::AddCell,
@@ -58,10 +62,12 @@ pub fn order(arguments: Words) -> Result<Task, Refusal> {
         [verb] if is(verb, "rebuild-coordinator") => Order::RebuildCoordinator,
         [verb, server] if is(verb, "replace") => Order::Replace(ServerId(number(server)?)),
         _ => {
-            return Err("ERR HUDDLE.ADMIN takes BUDGET items, CAPACITY bytes, \
+            return Err(
+                "ERR HUDDLE.ADMIN takes BUDGET items, CAPACITY bytes, MOVE-PRICE AUTO|visits, \
                 READ-LIMIT AUTO|OFF|items, PAUSE, RESUME, ADD-CELL, DRAIN cell, CANCEL-DRAIN cell, \
                 REPLACE server, WRITE-OFF cell ACCEPT-DATA-LOSS or REBUILD-COORDINATOR"
-                .into());
+                    .into(),
+            );
         }
     }))
 }

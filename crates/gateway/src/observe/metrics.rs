@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use huddle_client::Counters;
+use huddle_wire::usage::Accounts;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -90,8 +91,8 @@ impl Routers {
     }
 }
 
-/// Everything, as it is now. `moves` is the cluster's total, if that is known.
-pub fn registry(gateway: &Gateway, moves: Option<u64>) -> Registry {
+/// Everything, as it is now. `cluster` is its moves and its accounts, if those are known.
+pub fn registry(gateway: &Gateway, cluster: Option<(u64, Accounts)>) -> Registry {
     let mut registry = Registry::with_prefix("huddle");
     let Gateway { metrics, memory, .. } = gateway;
     for (name, help, histogram) in [
@@ -110,7 +111,8 @@ pub fn registry(gateway: &Gateway, moves: Option<u64>) -> Registry {
         ("protocol_errors", "Clients closed for a malformed frame", metrics.protocol_errors.get()),
         ("connections_refused", "Clients closed for overload", metrics.connections_refused.get()),
     ];
-    let moves = moves.map(|moves| ("cluster_moves", "Items moved in the whole cluster", moves));
+    let moves =
+        cluster.map(|(moves, _)| ("cluster_moves", "Items moved in the whole cluster", moves));
     for (name, help, count) in
         ROUTER_COUNTERS.map(summed).into_iter().chain(own_counters).chain(moves)
     {
@@ -132,5 +134,35 @@ pub fn registry(gateway: &Gateway, moves: Option<u64>) -> Registry {
     for (name, help, level) in ROUTER_GAUGES.map(summed).into_iter().chain(own_gauges) {
         registry.register(name, help, ConstGauge::new(level as i64));
     }
+    if let Some((_, accounts)) = cluster {
+        register_accounts(registry.sub_registry_with_prefix("cluster"), accounts);
+    }
     registry
+}
+
+/// The counters start again when the coordinator changes its leader.
+fn register_accounts(registry: &mut Registry, accounts: Accounts) {
+    let Accounts { move_price, scarcity_price, measured, total, per_second } = accounts;
+    for (name, help, count) in [
+        ("visits", "Visits that queries of several items made", total.made),
+        ("visits_if_hashed", "Visits that they would have made with hashing", total.if_hashed),
+        ("visits_spent_on_moves", "Items moved, times their measured price", total.spent_on_moves),
+    ] {
+        registry.register(name, help, ConstCounter::new(count));
+    }
+    let mut gauges = vec![
+        ("move_price_visits", "The price at which moves are bought", move_price.into()),
+        ("scarcity_price_visits", "What a move must save to get a permit", scarcity_price.into()),
+        ("net_visits_saved_per_second", "Visits saved, less moves' cost", per_second.net_saved()),
+    ];
+    if let Some(costs) = measured {
+        let seconds = |micros: f32| f64::from(micros) / 1e6;
+        gauges.extend([
+            ("visit_cpu_seconds", "Servers' CPU time for a visit", seconds(costs.visit_micros)),
+            ("move_cpu_seconds", "Servers' CPU time to move an item", seconds(costs.move_micros)),
+        ]);
+    }
+    for (name, help, level) in gauges {
+        registry.register(name, help, ConstGauge::<f64>::new(level));
+    }
 }

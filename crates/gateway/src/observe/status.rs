@@ -3,6 +3,7 @@
 use huddle_client::{CellId, ClusterStatus, ServerId, ServerState};
 use huddle_wire::control::CellStatus;
 use huddle_wire::recovery::RecoveryStep;
+use huddle_wire::usage::{MeasuredCosts, Visits};
 use huddle_wire::{CellEntry, CellStage, Placement};
 use serde::Serialize;
 
@@ -17,6 +18,15 @@ pub struct Status {
     /// A lower budget that grants already obey, and that will soon be promised.
     move_budget_pending: Option<u64>,
     moves_paused: bool,
+    /// The price in force, in visits. None if it is measured and the coordinator is out of reach.
+    move_price: Option<f32>,
+    move_price_setting: String,
+    /// What a move must save while the budget is short; otherwise zero.
+    scarcity_price: Option<f32>,
+    measured_costs: Option<MeasuredCosts>,
+    /// Since the coordinator's leader was elected.
+    visits: Option<Savings>,
+    visits_per_second: Option<Savings>,
     placement: Placement,
     capacity: u64,
     read_limit: Option<u64>,
@@ -32,6 +42,19 @@ pub struct Status {
     recovery: Option<RecoveryStep>,
     cells: Vec<Cell>,
     servers: Vec<Server>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+struct Savings {
+    #[serde(flatten)]
+    visits: Visits,
+    net_saved: f64,
+}
+
+impl From<Visits> for Savings {
+    fn from(visits: Visits) -> Self {
+        Self { visits, net_saved: visits.net_saved() }
+    }
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -53,6 +76,8 @@ struct Cell {
     items: u64,
     /// Items, over its three servers. None if the coordinator doesn't know.
     reads_per_second: Option<f32>,
+    /// How busy its servers are on average, from 0 to 1. None likewise.
+    utilization: Option<f32>,
 }
 
 /// A server that is down, or a spare, shows zeros.
@@ -80,6 +105,7 @@ impl Status {
     pub fn new(cluster: ClusterStatus) -> Self {
         let ClusterStatus { map, moves, servers, overview } = &cluster;
         let settings = &map.settings;
+        let accounts = overview.as_ref().map(|overview| overview.accounts);
         Self {
             moves: *moves,
             moves_last_minute: overview.as_ref().map(|overview| overview.moved_last_minute),
@@ -87,6 +113,12 @@ impl Status {
             move_budget_pending: Some(settings.move_budget)
                 .filter(|&asked| asked < map.promised.move_budget),
             moves_paused: settings.moves_paused,
+            move_price: settings.move_price.visits().or(accounts.map(|it| it.move_price)),
+            move_price_setting: settings.move_price.to_string(),
+            scarcity_price: accounts.map(|accounts| accounts.scarcity_price),
+            measured_costs: accounts.and_then(|accounts| accounts.measured),
+            visits: accounts.map(|accounts| accounts.total.into()),
+            visits_per_second: accounts.map(|accounts| accounts.per_second.into()),
             placement: settings.placement,
             capacity: cluster.capacity_bytes(),
             read_limit: settings.read_limit.items_per_second(),
@@ -133,6 +165,7 @@ impl Cell {
             capacity: capacity(newest, cluster),
             items: newest.map_or(0, |replica| replica.items),
             reads_per_second: report.map(|report| report.demand.reads_per_second),
+            utilization: report.map(|report| report.demand.load.utilization),
         }
     }
 }

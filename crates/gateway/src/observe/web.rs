@@ -95,8 +95,8 @@ impl Site {
             },
             _ if right == Right::Stranger => Response::unauthorized(),
             "/metrics" => {
-                let moves = self.seen().overview.as_ref().map(|overview| overview.moved_total);
-                Response::metrics(&metrics::registry(&self.gateway, moves))
+                let cluster = self.seen().overview.as_ref().map(|it| (it.moved_total, it.accounts));
+                Response::metrics(&metrics::registry(&self.gateway, cluster))
             }
             "/dashboard.json" => self.dashboard().await,
             _ => Response::text(404, "there is /, /metrics, /health and /ready"),

@@ -95,8 +95,6 @@ pub(super) struct Load {
     /// None if only item reads count.
     pub weights: Option<Weights>,
     pub uncounted: Work,
-    /// The latest measurement of the servers' CPU, from 0 to 1.
-    pub utilization: f32,
     /// The load, averaged, and lowered at once when items are shed.
     measured: f32,
     /// What items that have just been admitted will add, and the average doesn't show yet.
@@ -104,7 +102,6 @@ pub(super) struct Load {
     /// Plain averages over [`RECENT_SECONDS`].
     recent_items: f32,
     recent_load: f32,
-    recent_utilization: f32,
     /// The size of the visit in which the average item is read.
     visit_items: f32,
     counted_at: Time,
@@ -117,12 +114,10 @@ impl Load {
             burst_credit: None,
             weights: None,
             uncounted: Work::default(),
-            utilization: 0.0,
             measured: 0.0,
             admitted: 0.0,
             recent_items: 0.0,
             recent_load: 0.0,
-            recent_utilization: 0.0,
             visit_items: 1.0,
             counted_at: now,
         }
@@ -154,7 +149,6 @@ impl Load {
         let weight = 1.0 - (-seconds / RECENT_SECONDS).exp();
         self.recent_items += (work.items as f32 / seconds - self.recent_items) * weight;
         self.recent_load += (latest - self.recent_load) * weight;
-        self.recent_utilization += (self.utilization - self.recent_utilization) * weight;
 
         if let Some(credit) = &mut self.burst_credit {
             let mut change = (1.0 - latest / self.limit) / knob!("K_CREDIT", BURST_CREDIT_SECONDS);
@@ -194,7 +188,7 @@ impl Load {
             expected: self.with_admitted(),
             average: self.measured,
             recent: self.recent_load,
-            utilization: self.recent_utilization,
+            utilization: 0.0,
             invites_bursts: self.invites_bursts(),
         }
     }

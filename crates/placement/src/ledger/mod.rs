@@ -86,6 +86,8 @@ pub struct Explanation {
     /// What a move must be expected to save: the price of a move, doubled for each recent move of
     /// this item, or the scarcity price if that is higher.
     pub price: f32,
+    /// The price of a move.
+    pub move_price: f32,
 }
 
 /// One cell's evidence and decisions. A new leader starts with a new ledger.
@@ -198,13 +200,6 @@ impl Ledger {
             item_bytes: self.room.mean_item_bytes,
             move_price_visits: self.threshold.price,
         });
-    }
-
-    /// Tells how busy the cell's servers are: the mean, over the three, of the CPU time that each
-    /// has lately used as a part of what it could use (0 to 1). Call it about once a second. The
-    /// automatic read limit takes a cell that was never told for idle.
-    pub fn set_utilization(&mut self, utilization: f32) {
-        self.load.utilization = if utilization > 0.0 { utilization.min(1.0) } else { 0.0 };
     }
 
     /// Counts items served by any of the cell's three servers, whether or not they were observed.
@@ -352,6 +347,7 @@ impl Ledger {
             expected_gain: leading
                 .map_or(0.0, |it| entry.expected_gain(it, &self.outlook.forecast)),
             price: (self.threshold.price * entry.price_factor()).max(self.outlook.scarcity_price),
+            move_price: self.threshold.price,
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod bounds;
 mod copies;
+mod costs;
 mod crowding;
 mod gathering;
 mod market;

@@ -123,8 +123,8 @@ impl Toy {
         let mut demands = Vec::new();
         for (cell, ledger) in (0..).map(CellId).zip(&mut self.ledgers) {
             ledger.set_settings(&self.settings);
-            let demand = ledger.demand(self.now, &View(&self.items, cell, &self.settings));
-            ledger.set_utilization(demand.reads_per_second / self.cell_capacity);
+            let mut demand = ledger.demand(self.now, &View(&self.items, cell, &self.settings));
+            demand.load.utilization = (demand.reads_per_second / self.cell_capacity).min(1.0);
             self.market.record(&demand);
             demands.push(demand);
         }
