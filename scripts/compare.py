@@ -9,8 +9,13 @@ Rows:
            and if asked for: no-copies, gateways, redis, redis-placed.
   moving   70% of Huddle's peak, still against moving at the full budget.
   faults   70% of Huddle's peak, with a follower or a leader killed or paused.
+  defaults Huddle with default options and an ample budget, against hash and redis, in a closed
+           loop on queries that are never repeated. Only if asked for; see defaults.py.
+             compare.py --rows defaults --workloads bazaar --servers 399
+             compare.py --rows defaults --workloads all --servers 12,48 --systems huddle,hash
+             compare.py --rows defaults --workloads tallow,bazaar,flash --servers 12 --pin
 
-Each system is loaded once, with just the items that the trace reads, and is frozen while the
+In the other rows, each system is loaded once, with just the items that the trace reads, and is frozen while the
 others run. Runs alternate. Each is appended to --out as a line of JSON, from which
 report.py makes the tables and plots. Needs `cargo build --release` and redis-server.
 VERBOSE=1 shows every run's progress, and TMPDIR says where the clusters keep their files.
@@ -27,6 +32,7 @@ import threading
 import time
 import urllib.request
 
+import defaults
 import lab
 import report
 
@@ -227,8 +233,12 @@ def parse_options():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
     add("--servers", type=lambda text: [int(size) for size in text.split(",")], default=[12, 48, 120, 399])
-    add("--rows", type=names(rows), default=rows)
-    add("--systems", type=names([*SYSTEMS["steady"], "baseline", "no-copies", "tls", "watched"]), help="default: each row's own")
+    add("--rows", type=names([*rows, "defaults"]), default=rows)
+    add("--workloads", default="bazaar", help="of the row defaults: names with commas between, or all (bazaar)")
+    add("--fresh-warmup", type=float, default=15, help="seconds before each run of that row (15)")
+    add("--pin", action="store_true", help="in that row, give each server a core of its own")
+    systems = {*SYSTEMS["steady"], "baseline", "tls", "watched", *defaults.UP_OPTIONS}
+    add("--systems", type=names(sorted(systems)), help="default: each row's own")
     add("--rounds", type=int, default=3, help="runs of each system (3)")
     add("--seconds", type=float, default=5, help="of each measurement, and of each rate that is tried (5)")
     add("--warmup", type=float, default=3, help="seconds before each run (3)")
@@ -262,6 +272,10 @@ def main():
         for servers in options.servers:
             for workload in SYSTEMS:
                 measure(options, servers, workload)
+            if "defaults" in options.rows:
+                is_all = options.workloads == "all"
+                for workload in defaults.all_workloads(options.program) if is_all else options.workloads.split(","):
+                    defaults.measure(options, servers, workload)
     finally:
         print(report.brief(options.records))
     if any(record["result"]["wrong_answers"] for record in options.records):

@@ -10,6 +10,19 @@ reach your machines. Words after -- go to `huddle server` or `huddle bench`.
     machines.py client --at UNIX_SECONDS --part 3/40 -- builtin:tallow --rate 150 > client-3.json
     machines.py merge client-*.json
 
+To compare with hashing in a closed loop, on 48 servers and 16 machines of clients:
+
+    machines.py server --hosts 'db{}' --id I --servers 48 --dir DIR -- --move-budget 2000000
+    machines.py init --hosts 'db{}'                                  # once; then a gateway on each client
+    machines.py client --part J/16 -- builtin:bazaar --load read --load-only
+    machines.py client --part J/16 --at T -- builtin:bazaar --direct --load none \\
+        --clients 8 --warmup 20 --seconds 20 > client-J.json
+    machines.py cpu --at T+30 --seconds 10 > cpu-I.json              # on each server meanwhile
+    machines.py merge client-*.json cpu-*.json
+
+For hashing, add --placement hash to the servers. For Redis, start `machines.py redis` on each
+server's machine, and give the clients --redis --hosts 'db{}' --servers 48, without --direct.
+
 A second cluster can share the machines under another --port. Its gateway listens on that port.
 """
 
@@ -17,6 +30,7 @@ import argparse
 import contextlib
 import json
 import os
+import re
 import statistics
 import sys
 import time
@@ -61,7 +75,30 @@ def gateway(options, more):
 
 def client(options, more):
     time.sleep(max(options.at - time.time(), 0))
-    become(options, "bench", "--gateway", f"127.0.0.1:{options.port}", "--part", options.part, "--json", *more)
+    target = ["--gateway", f"127.0.0.1:{options.port}"]
+    if options.redis:
+        target = ["--redis", ",".join(f"{host_of(options, id)}:{options.port + 4}" for id in range(options.servers))]
+    become(options, "bench", *target, "--part", options.part, "--json", *more)
+
+
+def redis(options, more):
+    words = ["--port", str(options.port + 4), "--protected-mode", "no", "--save", "", "--appendonly", "no"]
+    os.execvp("redis-server", ["redis-server", *words, *more])
+
+
+def cpu(options, _):
+    """How many cores this machine's server uses, as it says itself."""
+
+    def read():
+        with urllib.request.urlopen(f"http://127.0.0.1:{options.port + 3}/metrics") as page:
+            metrics = dict(re.findall(r"^huddle_server_(\w+) (\d+)", page.read().decode(), re.MULTILINE))
+        return int(metrics["cpu_micros_total"]), int(metrics["usage_read_at_micros"])
+
+    time.sleep(max(options.at - time.time(), 0))
+    used, began = read()
+    time.sleep(options.seconds)
+    used_later, ended = read()
+    print(json.dumps({"server_cores": (used_later - used) / (ended - began)}))
 
 
 def ready(options, _):
@@ -84,6 +121,11 @@ def become(options, *words):
 def merge(options, files):
     """Percentiles don't add up, so it gives the median client's p99 and the worst client's."""
     runs = [json.load(open(file)) for file in files]
+    if cores := [run["server_cores"] for run in runs if "server_cores" in run]:
+        mean = statistics.mean(cores)
+        print(f"{len(cores)} servers used {mean:.2f} cores each; the busiest {max(cores) / mean:.2f} times that")
+    runs = [run for run in runs if "server_cores" not in run]
+    print(f"the clients played {sum(run['next_query'] for run in runs)} queries; a trace with fewer was repeated")
     total = {name: round(sum(run[name] for run in runs)) for name in ("queries_per_second", "wrong_answers")}
     moves = [run["moves_per_query"] * run["queries"] / run["seconds"] for run in runs if run["moves_per_query"]]
     total["read_back_errors"] = sum(run["read_back_errors"] or 0 for run in runs)
@@ -110,7 +152,7 @@ def describe(spans):
 
 
 def main():
-    parts = {part.__name__: part for part in (server, init, ready, gateway, client, merge)}
+    parts = {part.__name__: part for part in (server, init, ready, gateway, redis, client, cpu, merge)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("role", choices=parts)
     parser.add_argument("--hosts", help="a host's name, with {} for its number")
@@ -120,7 +162,9 @@ def main():
     parser.add_argument("--dir")
     parser.add_argument("--port", type=int, default=7000)
     parser.add_argument("--part", default="0/1")
-    parser.add_argument("--at", type=float, default=0, help="when a client starts")
+    parser.add_argument("--at", type=float, default=0, help="when a client, or a reading of CPU, starts")
+    parser.add_argument("--seconds", type=float, default=10, help="how long that reading takes")
+    parser.add_argument("--redis", action="store_true", help="a client measures Redis on the servers' machines")
     parser.add_argument("--step", type=int, default=10, help="seconds in each merged line")
     parser.add_argument("--program", default=lab.PROGRAM)
     words = sys.argv[1:]

@@ -9,7 +9,8 @@ One cluster plays the trace at one rate three times:
 
 The first and last differ only in fan-out, which gives the cost of a visit. What the second costs
 beyond its visits is charged to its moves. Log entries, messages between servers and log syncs are
-counted in the same way. Set TMPDIR to say where the data goes. It prints one JSON object.
+counted in the same way. `own_estimate` is what the cluster itself had measured while moving.
+Set TMPDIR to say where the data goes. It prints one JSON object.
 """
 
 import argparse
@@ -89,6 +90,7 @@ def main():
         cluster.call("HUDDLE.ADMIN", "RESUME")
         lab.note("moving")
         moving = play(options, cluster, measured_from + (2 + options.seconds) * options.rate, options.warmup)
+        own_estimate = cluster.status().get("measured_costs")
         cluster.call("HUDDLE.ADMIN", "PAUSE")
         gathered = play(options, cluster, 2 * measured_from + options.seconds * options.rate, 2)
 
@@ -101,6 +103,7 @@ def main():
     report = {phase: {name: round(cost, 3) for name, cost in costs.items()} for phase, costs in phases.items()}
     report["visit_cpu_us"] = round(each("cpu_us")[0], 1)
     report["item"] = {name: round(each(name)[1], 2) for name in ("entries", "messages", "syncs", "cpu_us")}
+    report["own_estimate"] = own_estimate
     print(json.dumps(report))
 
 

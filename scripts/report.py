@@ -10,6 +10,8 @@ import json
 from pathlib import Path
 from statistics import median
 
+import defaults
+
 LABELS = {
     "huddle": "Huddle, client library",
     "gateways": "Huddle, through gateways",
@@ -113,7 +115,9 @@ def faults_table(sizes):
 def tables(records):
     """Yields titles and tables, each a list of lines with the heading first."""
     special = {"moving": [moving_table], "faults": [faults_table]}
-    for row, sizes in grouped(records).items():
+    if fresh := [record for record in records if record["row"] == "defaults"]:
+        yield "defaults", [[str(cell) for cell in line] for line in defaults.table(fresh)]
+    for row, sizes in grouped(record for record in records if record["row"] != "defaults").items():
         for make in special.get(row, [throughput_table, ratio_table]):
             table = [[str(cell) for cell in line] for line in make(sizes)]
             if len(table) > 1:

@@ -11,11 +11,15 @@ use huddle_wire::usage::CpuTime;
 
 /// The least time between readings. Guessed: routers choose among a cell's replicas by them.
 const READING_INTERVAL: Duration = Duration::from_millis(100);
+/// A process may be given other cores while it runs. Guessed.
+const COUNT_OF_CORES_INTERVAL: Duration = Duration::from_secs(5);
 
 /// It must be used on the node's thread.
 pub struct CpuMeter {
+    threads: usize,
     /// How many cores the server can keep busy.
     cores: u64,
+    next_count_of_cores: Time,
     next_reading: Time,
     node_thread_micros: u64,
     total: CpuTime,
@@ -24,9 +28,14 @@ pub struct CpuMeter {
 impl CpuMeter {
     /// For a server that answers reads on so many threads.
     pub fn new(threads: usize) -> Self {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from).min(threads + 1);
-        let (next_reading, total) = (Time::ZERO, CpuTime::default());
-        Self { cores: cores as u64, next_reading, node_thread_micros: 0, total }
+        Self {
+            threads,
+            cores: 1,
+            next_count_of_cores: Time::ZERO,
+            next_reading: Time::ZERO,
+            node_thread_micros: 0,
+            total: CpuTime::default(),
+        }
     }
 
     /// A new reading, if one is due.
@@ -35,6 +44,11 @@ impl CpuMeter {
             return None;
         }
         self.next_reading = now + READING_INTERVAL;
+        if now >= self.next_count_of_cores {
+            self.next_count_of_cores = now + COUNT_OF_CORES_INTERVAL;
+            let cores = std::thread::available_parallelism().map_or(1, usize::from);
+            self.cores = cores.min(self.threads + 1) as u64;
+        }
         let (process_micros, thread_micros) = clock::cpu_micros();
         let process_used = process_micros.saturating_sub(self.total.process_micros);
         let thread_used = thread_micros.saturating_sub(self.node_thread_micros);

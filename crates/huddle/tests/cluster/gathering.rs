@@ -5,7 +5,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
-use crate::support::{TestCluster, fetch, fill, keys, wait_until};
+use crate::support::{TestCluster, fetch, fill, keys, succeeds, wait_until};
 
 /// Reads random parts of each set, and returns the mean fan-out.
 fn read_sets(redis: &mut redis::Connection, sets: &[Vec<String>], random: &mut SmallRng) -> f64 {
@@ -52,4 +52,36 @@ fn under_hash_placement_items_move_only_when_told() {
         cells == [1; 100]
     });
     wait_until("one server answers for it", || fetch(&mut redis, &sets[0]) == 1);
+}
+
+#[test]
+fn the_cluster_measures_its_price_and_says_what_it_saved() {
+    let cluster = TestCluster::start_without_copies(12);
+    let (mut redis, mut random) = (cluster.redis(), SmallRng::seed_from_u64(1));
+    let sets = filled_sets(&mut redis);
+    wait_until("the price is measured, and moves have paid for themselves", || {
+        (0..10).for_each(|_| _ = read_sets(&mut redis, &sets, &mut random));
+        let status = cluster.status();
+        status["measured_costs"].is_object()
+            && status["visits"]["spent_on_moves"].as_f64() > Some(0.0)
+            && status["visits"]["net_saved"].as_f64() > Some(0.0)
+    });
+    let status = cluster.status();
+    assert_eq!(status["move_price"], status["measured_costs"]["price_visits"]);
+    assert!(status["cells"][0]["utilization"].as_f64() > Some(0.0));
+}
+
+#[test]
+fn an_operator_can_fix_the_price_and_free_it_again() {
+    let cluster = TestCluster::start_with(6, |options, _| {
+        options.settings.move_price = "7.5".parse().ok();
+    });
+    fill(&mut cluster.redis(), &["key".to_owned()]);
+    assert_eq!(cluster.status()["move_price"], 7.5);
+    let explained = || succeeds(cluster.command("explain key"));
+    wait_until("the cell buys at it", || explained().contains("price of a move: 7.50 visits"));
+
+    assert!(!cluster.command("admin move-price 0").status.success());
+    succeeds(cluster.command("admin move-price auto"));
+    wait_until("status shows it", || cluster.status()["move_price_setting"] == "auto");
 }
