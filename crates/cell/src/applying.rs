@@ -41,7 +41,8 @@ impl Cell {
             }
         }
         let table = self.base.replica.table();
-        let prepare = |index, command: &Command| self.fetching.prepare(table, index, command);
+        let prepare =
+            |index, command: &Command| self.base.fetching.prepare_entry(table, index, command);
         for (index, touched) in self.pending.track(&self.base.replica, prepare) {
             if let Touched::Items(items) = touched {
                 self.copies.revoke(now, &mut self.base, index, &items);
@@ -65,7 +66,7 @@ impl Cell {
 
     pub(crate) fn apply_entries(&mut self, now: Time) -> bool {
         let limit_index = self.pending.tracked_through().min(self.copies.apply_limit(now));
-        let limit_index = limit_index.min(self.fetching.apply_limit());
+        let limit_index = limit_index.min(self.base.fetching.apply_limit());
         let requests = std::mem::take(&mut self.requests);
         let items_max = MOVED_ITEMS_PER_TURN + requests * MOVED_ITEMS_PER_REQUEST;
         let (mut applied_any, mut bytes, mut items, mut arrived) = (false, 0, 0, Vec::new());

@@ -10,6 +10,7 @@ use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::{CellId, CellStage, ConnectionId, KeyHash, Map, RequestId, ServerId, Time};
 
 use crate::CellConfig;
+use crate::fetching::Fetching;
 use crate::mail::Mail;
 use crate::proposal::{Asker, Purpose};
 use crate::round::{Pace, Round};
@@ -26,6 +27,7 @@ pub(crate) struct Base {
     pub mail: Mail,
     pub round: Round,
     pub outputs: VecDeque<Output>,
+    pub fetching: Fetching,
     /// This replica's entries that aren't applied yet, in order. The replica bounds them.
     pub proposals: VecDeque<(Position, Purpose)>,
     /// Whether the replica has been handed an entry since it last advanced.
@@ -41,6 +43,7 @@ impl Base {
             mail: Mail::default(),
             round: Round::default(),
             outputs: VecDeque::new(),
+            fetching: Fetching::default(),
             proposals: VecDeque::new(),
             has_proposed: false,
             load: 0,

@@ -1,8 +1,8 @@
-//! Keeps the thread that applies the log from waiting for the disk.
+//! Keeps the cell's thread from waiting for the disk when it applies an entry or makes an offer.
 //!
-//! When an entry reaches the log, the table says whether the records that it changes are in memory.
-//! If not, the shell fetches them on another thread, mostly while the entry is still being synced,
-//! and the entry isn't applied before that has ended. This changes no result, only who waits.
+//! The table says whether the records that will be read are in memory. If not, the shell fetches
+//! them on another thread, and the work is put off until that has ended. For an entry this begins
+//! when it reaches the log, and so mostly passes while it is being synced. It changes no result.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
@@ -11,31 +11,49 @@ use huddle_store::{Fetch, Table};
 
 use crate::state::{Command, missing_records};
 
-/// Guessed. Entries beyond these are applied without a fetch.
+/// Guessed. Work beyond this is done without a fetch.
 const FETCHES_MAX: usize = 256;
-/// Derived: applying one entry reads about this much at most.
-const ENTRY_BYTES_MAX: usize = huddle_wire::limits::REPLY_BYTES_MAX;
+/// Derived: applying one entry reads about this much at most, and an offer less.
+const FETCHED_BYTES_MAX: usize = huddle_wire::limits::REPLY_BYTES_MAX;
 
 #[derive(Default)]
 pub(crate) struct Fetching {
-    /// Each entry that waits, and a token that lives until its fetch has ended.
-    waiting: VecDeque<(u64, Weak<()>)>,
+    /// The entries that wait, by index.
+    entries: Vec<(u64, Awaited)>,
     unstarted: VecDeque<Fetch>,
 }
 
+/// A fetch that has been asked for.
+#[derive(Debug)]
+pub(crate) struct Awaited(Weak<()>);
+
+impl Awaited {
+    pub fn has_ended(&self) -> bool {
+        self.0.strong_count() == 0
+    }
+}
+
 impl Fetching {
-    pub fn prepare(&mut self, table: &dyn Table, index: u64, command: &Command) {
-        if self.waiting.len() >= FETCHES_MAX {
-            return;
-        }
-        if let Some(fetch) = missing_records(table, command.keys().into_iter(), ENTRY_BYTES_MAX) {
-            let token = Arc::new(());
-            self.waiting.push_back((index, Arc::downgrade(&token)));
-            self.unstarted.push_back(Fetch::new(move || {
-                fetch.run();
-                drop(token);
-            }));
-        }
+    /// Has the records of these keys fetched, unless they are in memory.
+    pub fn fetch<'k>(
+        &mut self,
+        table: &dyn Table,
+        keys: impl ExactSizeIterator<Item = &'k [u8]>,
+    ) -> Option<Awaited> {
+        let has_room = self.entries.len().max(self.unstarted.len()) < FETCHES_MAX;
+        let fetch = has_room.then(|| missing_records(table, keys, FETCHED_BYTES_MAX))??;
+        let token = Arc::new(());
+        let awaited = Awaited(Arc::downgrade(&token));
+        self.unstarted.push_back(Fetch::new(move || {
+            fetch.run();
+            drop(token);
+        }));
+        Some(awaited)
+    }
+
+    pub fn prepare_entry(&mut self, table: &dyn Table, index: u64, command: &Command) {
+        let awaited = self.fetch(table, command.keys().into_iter());
+        self.entries.extend(awaited.map(|awaited| (index, awaited)));
     }
 
     pub fn poll_fetch(&mut self) -> Option<Fetch> {
@@ -44,7 +62,7 @@ impl Fetching {
 
     /// The last entry that may be applied as far as the disk goes.
     pub fn apply_limit(&mut self) -> u64 {
-        self.waiting.retain(|(_, token)| token.strong_count() > 0);
-        self.waiting.iter().map(|(index, _)| index - 1).min().unwrap_or(u64::MAX)
+        self.entries.retain(|(_, awaited)| !awaited.has_ended());
+        self.entries.iter().map(|(index, _)| index - 1).min().unwrap_or(u64::MAX)
     }
 }

@@ -46,7 +46,6 @@ use copies::Copies;
 use evidence::Evidence;
 use expiry::Expiry;
 use feed::Feed;
-use fetching::Fetching;
 use hints::Recent;
 pub use inspect::Inspection;
 use leader::Leader;
@@ -79,7 +78,6 @@ pub struct Cell {
     feed: Feed,
     recent: Recent,
     advised: Advised,
-    fetching: Fetching,
     evidence: Evidence,
     meter: Meter,
     expiry: Expiry,
@@ -100,7 +98,6 @@ impl Cell {
             base: Base::new(config, replica, map.clone()),
             recent: Recent::new(now),
             advised: Advised::default(),
-            fetching: Fetching::default(),
             pending: Pending::default(),
             last_writes: writing::LastWrites::default(),
             copies: Copies::default(),
@@ -252,10 +249,10 @@ impl Cell {
         self.base.outputs.pop_front()
     }
 
-    /// What to read from the disk, on another thread, before some entry can be applied. Advance
-    /// the cell when that has been done. A table in memory never asks for any.
+    /// What to read from the disk, on another thread, before the cell can get on with some
+    /// work. Advance it when that has been done. A table in memory never asks for any.
     pub fn poll_fetch(&mut self) -> Option<Fetch> {
-        self.fetching.poll_fetch()
+        self.base.fetching.poll_fetch()
     }
 
     /// The next report for the coordinator.

@@ -182,3 +182,39 @@ fn the_override_uses_a_disk_that_was_given_up() {
     wait_until("the items can be read", || try_fetch(&mut redis, &keys).is_ok());
     assert!(disks.iter().all(|disk| disk.join("replaced").exists() && !disk.join("kept").exists()));
 }
+
+/// Reads, log entries and offers each wait for the disk in their own way.
+#[test]
+#[cfg(target_os = "linux")]
+fn reads_writes_and_moves_go_on_while_the_tables_keep_leaving_the_cache() {
+    let mut cluster = TestCluster::start_without_copies(6);
+    let (mut redis, keys) = (cluster.redis(), keys("item", 600));
+    let value = |key: &String, round: u8| [key.as_bytes(), &[round; 20_000]].concat();
+    // This is enough to force a checkpoint, after which the values are only in the file.
+    for round in 0..2 {
+        keys.iter().for_each(|key| redis.set(key, value(key, round)).unwrap());
+    }
+    for (round, part) in (2..).zip(keys.chunks(200)) {
+        // The kernel evicts no page that a process has mapped, so the servers start afresh.
+        (0..6).for_each(|id| cluster.kill(Process::Server(id)));
+        (0..6).for_each(|id| cluster.restart(Process::Server(id)).unwrap());
+        cluster.wait_ready().unwrap();
+        for path in cluster.manifest.servers.iter().flat_map(|server| files(&server.dir)) {
+            let Ok(file) = File::open(path) else { continue };
+            rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+        }
+
+        let (moved, written) = (&part[..60], &part[60..120]);
+        let is_in_cell_1 = |redis: &mut redis::Connection| {
+            _ = redis::cmd("HUDDLE.MOVE").arg(1).arg(moved).query::<u64>(redis);
+            redis::cmd("HUDDLE.LOCATE").arg(moved).query(redis) == Ok(vec![1; moved.len()])
+        };
+        wait_until("the items have moved", || is_in_cell_1(&mut redis));
+        for key in written {
+            wait_until("a write", || redis.set::<_, _, ()>(key, value(key, round)).is_ok());
+        }
+        let values: Vec<Vec<u8>> = eventually("a read", || redis.mget(part).ok());
+        let round_of = |key| if written.contains(key) { round } else { 1 };
+        assert!(part.iter().map(|key| value(key, round_of(key))).eq(values));
+    }
+}

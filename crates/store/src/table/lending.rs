@@ -182,6 +182,10 @@ fn check_all(
     wanted: &[Wanted],
     values: &mut [Option<Bytes>],
 ) -> Result<(), DiskError> {
+    // One line of each is enough to have its page's address translated, which takes longest.
+    for Wanted { frame, .. } in wanted {
+        view.pages.read(*frame)?.first().inspect(|byte| prefetch(byte));
+    }
     let mut later = wanted.iter().skip(FETCH_AHEAD_VALUES);
     for run in wanted.chunk_by(|left, right| has_no_page_between(left.frame, right.frame)) {
         let span = Span { start: run[0].frame.start, end: run[run.len() - 1].frame.end };

@@ -16,6 +16,7 @@ use huddle_wire::{CellId, CellStage, Time, probe};
 
 use super::Route;
 use crate::base::Base;
+use crate::fetching::Awaited;
 use crate::leader::incoming::share_bytes;
 use crate::leader::retry::{Alarm, Retry};
 use crate::state::{ItemKey, State};
@@ -32,6 +33,8 @@ pub(in crate::leader) struct Offers {
     open: BTreeMap<OfferId, (Offer, Progress)>,
     /// Offers that are made once the entry with this index is applied.
     held: VecDeque<(u64, Offer)>,
+    /// Offers that are made once their values have been read from the disk.
+    cold: Vec<(Awaited, Offer)>,
     last_id: OfferId,
     alarm: Alarm,
     /// What has been offered to each target in the period that ends at `period_ends_at`.
@@ -92,6 +95,7 @@ impl Offers {
         Self {
             open: BTreeMap::new(),
             held: VecDeque::new(),
+            cold: Vec::new(),
             last_id: OfferId(term << 32),
             alarm: Alarm::OFF,
             period_bytes: BTreeMap::new(),
@@ -100,7 +104,7 @@ impl Offers {
     }
 
     pub fn len(&self) -> usize {
-        self.open.len() + self.held.len()
+        self.open.len() + self.held.len() + self.cold.len()
     }
 
     /// Makes an offer once the writes that are in the log now have been applied.
@@ -109,6 +113,14 @@ impl Offers {
     }
 
     pub(super) fn make(&mut self, now: Time, base: &mut Base, offer: Offer) {
+        let keys = offer.items().iter().map(|(key, _)| &key[..]);
+        match base.fetching.fetch(base.replica.table(), keys) {
+            Some(awaited) => self.cold.push((awaited, offer)),
+            None => self.make_from_memory(now, base, offer),
+        }
+    }
+
+    fn make_from_memory(&mut self, now: Time, base: &mut Base, offer: Offer) {
         self.last_id.0 = self.last_id.0.wrapping_add(1);
         let awaits_invitation = !self.goes_uninvited(now, base, offer.route.target, offer.size);
         let mut progress = Progress { retry: Retry::default(), awaits_invitation };
@@ -149,6 +161,10 @@ impl Offers {
     pub(super) fn advance(&mut self, now: Time, base: &mut Base) -> Vec<Offer> {
         while let Some((_, offer)) = self.held.pop_front_if(|it| it.0 <= base.replica.applied()) {
             self.make(now, base, offer);
+        }
+        while let Some(at) = self.cold.iter().position(|(awaited, _)| awaited.has_ended()) {
+            let (_, offer) = self.cold.remove(at);
+            self.make_from_memory(now, base, offer);
         }
         if now < self.alarm.at() {
             return Vec::new();
