@@ -51,6 +51,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [packs](packs.md) | Where do values lie on the disk, and what is packed with what? |
 | [cold-caches](cold-caches.md) | Why did a cold cell stop answering? |
 | [server-shell](server-shell.md) | How does a server use threads and sockets? |
+| [reading-threads](reading-threads.md) | How do reads use every core, and never wait for the disk? |
 | [handshakes](handshakes.md) | Why did TLS swamp a large cluster? |
 | [gateway-protocol](gateway-protocol.md) | How are Redis commands parsed, pipelined and bounded? |
 | [gateway-pipelines](gateway-pipelines.md) | When is a pipeline one query, and what bounds its memory? |

@@ -71,7 +71,8 @@ second in which a leader was lost was 360 ms when killed and 176 ms when paused.
 - Redis gets the same pacing and checks. Its client writes from the caller's stack, and checks
   values in the read buffer without copying them.
 - Redis "placed by hand" gets the sets with hindsight, spread over the servers by their reads.
-- The bare socket sends the same number of bytes from one hot buffer, and checks nothing.
+- The bare socket sends the same number of bytes, from a random place in 512 MB, and checks nothing. Until
+  0.3 it sent from one hot buffer, which no store could match.
 - `compare.py` loads only the items that the trace reads, for every system. Tables are therefore
   smaller than with the whole catalogue: 85,000 items for `steady`, not 2 million.
 - Systems that aren't being measured are frozen with SIGSTOP, so their background work costs their

@@ -4,6 +4,8 @@
 is 100 ms behind has its reads refused, and the router then holds the rest back. A read that stalls
 asks the kernel for all its values at once.
 
+Since 0.3 such a read is [set aside](reading-threads.md#not-waiting-for-the-disk) before it stalls.
+
 ## The problem
 
 Offered Tallow's rate with nothing in the kernel's cache, [large cells](../docs/sizing.md#large-cells)

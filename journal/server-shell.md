@@ -8,6 +8,8 @@ Counts and sizes are solid; treat times as rough.
 
 ## One thread, no channels
 
+This is `--threads 1`. Since 0.3, [other threads](reading-threads.md) can answer reads.
+
 Each connection's task calls the node directly, and one more task advances it once for each batch.
 We didn't build the usual alternative, a task for each socket with channels to the logic, so we
 have no figure for it. What we checked is that there is little left to save. Under

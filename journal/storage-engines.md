@@ -3,6 +3,8 @@
 **Chosen:** the table is LMDB (`heed`) under a layer of recent changes in memory. The log is
 `raft-engine`. We add the checksums and the checks at open that the two lack.
 
+Since 0.3, large values lie in [packs](packs.md), so what this entry says of their space is history.
+
 ## The problem
 
 A query reads about 110 values of 2 KB from one table of up to 15 million. Every write waits for a
