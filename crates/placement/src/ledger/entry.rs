@@ -17,8 +17,6 @@ use crate::price::{FORECAST_TRUST, MoveThreshold};
 const COUNTERS: usize = 3;
 /// A new entry's anchor, which no query names.
 const NO_CELL: CellId = CellId(u16::MAX);
-/// A cell must save at least this part of what the item pays, or the rent toward it falls. Guessed.
-const SAVING_MIN: f32 = 0.02;
 /// How many standard errors rent must be above zero, how many more for each recent move, and the
 /// least that the noise factor may multiply that by. Measured on the real traces.
 const SIGMAS: f32 = 2.5;
@@ -29,11 +27,11 @@ const SIGMAS_FACTOR_MIN: f32 = 0.6;
 const TRUSTED_READS: u16 = 16;
 /// How many queries in a row must share an anchor. An item that many sets share often sees two
 /// agree by chance, so it needs more. Measured: `journal/rent-or-buy.md`.
-const STREAK: u8 = 2;
-const STREAK_IF_SHARED: u8 = 5;
+const STREAK: i8 = 2;
+const STREAK_IF_SHARED: i8 = 5;
 /// Each time that this many more queries in a row have had one anchor, rent toward other cells is
 /// halved: the set that paid it has probably ended. Guessed.
-const STREAK_THAT_HALVES_OTHERS: u8 = 8;
+const STREAK_THAT_HALVES_OTHERS: i8 = 8;
 /// A counter of at most this many reads belongs to a set that is new to the item. Guessed.
 const NEW_SET_READS: u16 = 4;
 /// Without an anchor, this many gaps must have been seen since the item's last long silence. Else
@@ -68,9 +66,9 @@ pub(super) enum Stage {
 pub(super) struct Entry {
     pub counters: [RentCounter; COUNTERS],
     pub rate: ReadRate,
-    /// The latest query's anchor, and how many in a row had it.
+    /// The latest query's anchor, and how many in a row had it, less the visit's extra streak.
     anchor: CellId,
-    streak: u8,
+    streak: i8,
     /// The latest query's kind.
     kind: QueryKind,
     /// By how much its best cell has fallen short of saving half of what it paid, in visits.
@@ -91,16 +89,17 @@ impl Entry {
     #[inline]
     pub fn read(&mut self, visit: &Visit<'_>) {
         let gap_millis = self.rate.read(visit.millis);
-        let gain = |cell| visit.gain(cell, gap_millis as f32 / 1000.0) - visit.cost * SAVING_MIN;
+        let gain = |cell| visit.gain(cell, gap_millis as f32 / 1000.0) - visit.cost * visit.saving_min;
         self.kind = visit.kind;
         self.pay_rent(visit, gain);
         if let Some(anchor) = visit.anchor {
-            let first = u8::from(!visit.needs_longer_streak);
+            let first = 1 - visit.extra_streak as i8;
             self.streak = if anchor == self.anchor { self.streak.saturating_add(1) } else { first };
             self.anchor = anchor;
             self.nominate(anchor, gain, f32::from(self.streak.max(1)).powi(2), visit.random);
             self.forget_earlier_sets(gap_millis);
         } else {
+            self.anchor = NO_CELL;
             self.streak = 0;
         }
         if let Some(nominee) = visit.nominee {

@@ -14,6 +14,9 @@ use crate::forecast::QueryKind;
 const NOMINATE_CHEAPEST_ODDS: f32 = 0.25;
 /// An item that was read lately is this many times as likely to be given an entry. Guessed.
 const RECENT_ITEM_ADMISSION_FACTOR: f32 = 4.0;
+/// Rent grows only toward a cell that saves more than this part of what the item pays (guessed), and
+/// more than a cell would that is the anchor only by chance.
+const SAVING_MIN: f32 = 0.02;
 
 impl Ledger {
     /// Records one query's visit, with those of its items that this cell owned and served.
@@ -31,7 +34,8 @@ impl Ledger {
             anchor: summary.anchor.filter(|_| !is_at_anchor),
             is_at_anchor,
             kind: QueryKind::of(summary),
-            needs_longer_streak: visit::needs_longer_streak(summary, &self.outlook),
+            extra_streak: visit::extra_streak(&self.outlook),
+            saving_min: SAVING_MIN.max(knob!("K_LEAK", 1.0) / self.outlook.cells.len().max(2) as f32),
             nominee: cheapest.or_else(|| visit::draw_cell(summary, self.me, nominee_draw)),
             random,
             space_price: visit::space_price(&self.outlook, self.me),

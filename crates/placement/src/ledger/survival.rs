@@ -30,7 +30,7 @@ const SILENCE_MILLIS: (f32, f32) = (1_000.0, 1_200_000.0);
 /// A set has also ended once the item is read in other company this many times in a row, divided by
 /// the part of its reads that were expected to be with the set. It catches anchors that agreed by
 /// chance. Guessed.
-const OTHER_READS_MAX: f32 = 3.0;
+const OTHER_READS_MAX: f32 = 6.0;
 /// The odds that a watch gives its place up to a newcomer, over the reads that multiply its count
 /// by `e`. Guessed: without it, sets that never end would fill the sample.
 const GIVE_WAY_ODDS: f32 = 0.4;

@@ -10,8 +10,9 @@ use huddle_wire::policy::{Outlook, Summary};
 use crate::forecast::QueryKind;
 use crate::planner::chance_limit;
 
-/// Derived: among fewer cells than this, over 2% of unrelated queries have the same anchor.
-const FEW_CELLS: usize = 48;
+/// Derived: among fewer cells than these, over 2% of runs of two, three and four unrelated queries
+/// have one anchor.
+const FEW_CELLS: [usize; 3] = [48, 7, 4];
 
 /// What is the same for all items of one visit.
 pub(super) struct Visit<'a> {
@@ -22,8 +23,10 @@ pub(super) struct Visit<'a> {
     pub anchor: Option<CellId>,
     pub is_at_anchor: bool,
     pub kind: QueryKind,
-    /// See [`needs_longer_streak`].
-    pub needs_longer_streak: bool,
+    /// See [`extra_streak`].
+    pub extra_streak: u8,
+    /// The part of what an item pays that another cell must save, for its rent toward it to grow.
+    pub saving_min: f32,
     /// Another cell to count rent toward, if an item has a counter to spare.
     pub nominee: Option<CellId>,
     /// A random number below one.
@@ -69,13 +72,10 @@ pub(super) fn space_price(outlook: &Outlook, cell: CellId) -> f32 {
     outlook.cells.get(usize::from(cell.0)).map_or(0.0, |cell| cell.space_price)
 }
 
-/// Whether one more query than usual must agree on the anchor. Once three quarters of a query have
-/// gathered, an item elsewhere may well be unrelated, and among few cells it would soon see the same
-/// anchor again by chance.
+/// How many more queries than usual must agree on the anchor, so that chance agreement stays rare.
 #[inline]
-pub(super) fn needs_longer_streak(summary: &Summary, outlook: &Outlook) -> bool {
-    outlook.cells.len() < FEW_CELLS
-        && u32::from(summary.items_at_anchor()) * 4 > u32::from(summary.items) * 3
+pub(super) fn extra_streak(outlook: &Outlook) -> u8 {
+    FEW_CELLS.iter().filter(|&&few| outlook.cells.len() < few && knob!("K_FEW", 1.0) > 0.0).count() as u8
 }
 
 /// One of the query's other cells: the fuller of two, drawn by a `random` number below one.
