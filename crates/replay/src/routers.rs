@@ -38,6 +38,11 @@ pub struct Routers {
     feed: VecDeque<(Time, Place)>,
     /// Items served by each server, ever. A cell's first server leads it.
     served: Vec<[u64; 3]>,
+    /// Each cell's work in item reads, in the current stretch of queries and in all.
+    pub work: Vec<f64>,
+    pub work_total: Vec<f64>,
+    /// The busiest cell's work, summed over the stretches.
+    pub bottleneck: f64,
     /// The current query, and its visit to each cell.
     places: Vec<Place>,
     items: Vec<Item>,
@@ -61,6 +66,9 @@ impl Routers {
             feed: VecDeque::new(),
             places: Vec::new(),
             served: vec![[0; 3]; config.cells()],
+            work: vec![0.0; config.cells()],
+            work_total: vec![0.0; config.cells()],
+            bottleneck: 0.0,
             items: Vec::new(),
             asked: Vec::new(),
             touched: Vec::new(),
@@ -104,6 +112,7 @@ impl Routers {
         let fanout = routed.unwrap_or(self.touched.len());
         for cell in self.touched.drain(..) {
             let visit = &mut self.visits[usize::from(cell.0)];
+            self.work[usize::from(cell.0)] += 7.5 + visit.served as f64;
             let servers = &mut self.served[usize::from(cell.0)];
             let choices = if visit.wants_leader { 1 } else { servers.len() };
             if let Some(server) = servers[..choices].iter_mut().min()
@@ -176,6 +185,9 @@ impl Routers {
     }
 
     pub fn released(&mut self, now: Time, released: &Move, cluster: &Cluster) {
+        for cell in [released.source, released.target] {
+            self.work[usize::from(cell.0)] += released.items.len() as f64 * 7.5 * f64::from(cluster.move_price) / 2.0;
+        }
         for &(item, _) in &released.items {
             let place = cluster.place(item);
             self.revoke(place.hash);
