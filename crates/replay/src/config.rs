@@ -69,7 +69,9 @@ impl Config {
     /// The read limit, with `auto` replaced by what it means here.
     pub(crate) fn modelled_read_limit(&self) -> ReadLimit {
         match self.read_limit {
-            ReadLimit::Auto if std::env::var("K_BUSY").is_err() => ReadLimit::PercentOfMean(AUTO_PERCENT_OF_MEAN),
+            ReadLimit::Auto if std::env::var("K_BUSY").is_err() => {
+                ReadLimit::PercentOfMean(AUTO_PERCENT_OF_MEAN)
+            }
             given => given,
         }
     }

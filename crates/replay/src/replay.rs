@@ -43,7 +43,7 @@ pub fn replay(
                 Operation::Query(items) => {
                     if tally.is_at_half() {
                         routers.blame.as_mut().map(Blame::take);
-                        routers.bottleneck = 0.0;
+                        (routers.bottleneck, routers.revocations) = (0.0, 0);
                         routers.work_total.fill(0.0);
                     }
                     if index % 2000 == 0 {
@@ -70,9 +70,16 @@ pub fn replay(
         }
     }
     let total = &world.routers.work_total;
-    let (most, mean) = (total.iter().copied().fold(0.0, f64::max), total.iter().sum::<f64>() / total.len() as f64);
+    let (most, mean) =
+        (total.iter().copied().fold(0.0, f64::max), total.iter().sum::<f64>() / total.len() as f64);
     let queries = trace.query_count() as f64 / 2.0;
-    eprintln!("WORK a query: bottleneck {:.2}, mean {:.2}, busiest/mean {:.2}", world.routers.bottleneck / queries, mean / queries, most / mean);
+    eprintln!(
+        "WORK a query: bottleneck {:.2}, mean {:.2}, busiest/mean {:.2}, revocations {:.2}",
+        world.routers.bottleneck / queries,
+        mean / queries,
+        most / mean,
+        world.routers.revocations as f64 / queries
+    );
     let causes = world.routers.blame.as_mut().map(Blame::take);
     Ok(tally.finish(config, &world.cluster, causes))
 }

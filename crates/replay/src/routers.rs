@@ -43,6 +43,8 @@ pub struct Routers {
     pub work_total: Vec<f64>,
     /// The busiest cell's work, summed over the stretches.
     pub bottleneck: f64,
+    /// Copies revoked, ever.
+    pub revocations: u64,
     /// The current query, and its visit to each cell.
     places: Vec<Place>,
     items: Vec<Item>,
@@ -69,6 +71,7 @@ impl Routers {
             work: vec![0.0; config.cells()],
             work_total: vec![0.0; config.cells()],
             bottleneck: 0.0,
+            revocations: 0,
             items: Vec::new(),
             asked: Vec::new(),
             touched: Vec::new(),
@@ -180,13 +183,15 @@ impl Routers {
         for router in &mut self.routers {
             if router.copies.remove(&hash) {
                 router.chooser.revoked(hash);
+                self.revocations += 1;
             }
         }
     }
 
     pub fn released(&mut self, now: Time, released: &Move, cluster: &Cluster) {
         for cell in [released.source, released.target] {
-            self.work[usize::from(cell.0)] += released.items.len() as f64 * 7.5 * f64::from(cluster.move_price) / 2.0;
+            self.work[usize::from(cell.0)] +=
+                released.items.len() as f64 * 7.5 * f64::from(cluster.move_price) / 2.0;
         }
         for &(item, _) in &released.items {
             let place = cluster.place(item);

@@ -71,8 +71,10 @@ pub(super) struct Entry {
     streak: i8,
     /// The latest query's kind.
     kind: QueryKind,
+    /// Whether its latest query, at this item's rate, would be a heavy load for any one cell.
+    is_hot: bool,
     /// By how much its best cell has fallen short of saving half of what it paid, in visits.
-    unclaimed: f32,
+    unclaimed: SmallVisits,
     /// None until the item's mark has been looked up, which is never done while serving a read.
     pub past: Option<Past>,
     pub stage: Stage,
@@ -80,6 +82,24 @@ pub(super) struct Entry {
 
 // With its hash, an entry is the size of a cache line.
 const _: () = assert!(size_of::<Entry>() == 56);
+
+/// From 0 to [`UNCLAIMED_MAX_VISITS`], in two bytes.
+#[derive(Clone, Copy, Debug, Default)]
+struct SmallVisits(u16);
+
+impl SmallVisits {
+    const UNIT: f32 = UNCLAIMED_MAX_VISITS / 32_768.0;
+
+    #[inline]
+    fn get(self) -> f32 {
+        f32::from(self.0) * Self::UNIT
+    }
+
+    #[inline]
+    fn add(&mut self, visits: f32) {
+        self.0 = ((self.get() + visits).min(UNCLAIMED_MAX_VISITS) / Self::UNIT + 0.5) as u16;
+    }
+}
 
 impl Entry {
     pub fn new(millis: u32) -> Self {
@@ -89,8 +109,12 @@ impl Entry {
     #[inline]
     pub fn read(&mut self, visit: &Visit<'_>) {
         let gap_millis = self.rate.read(visit.millis);
-        let gain = |cell| visit.gain(cell, gap_millis as f32 / 1000.0) - visit.cost * visit.saving_min;
+        let gain =
+            |cell| visit.gain(cell, gap_millis as f32 / 1000.0) - visit.cost * visit.saving_min;
         self.kind = visit.kind;
+        self.is_hot = !visit.is_at_anchor
+            && self.rate.gaps() >= knob!("K_HOTGAPS", 8.0)
+            && self.rate.gap_millis() < visit.hot_gap_millis;
         self.pay_rent(visit, gain);
         if let Some(anchor) = visit.anchor {
             let first = 1 - visit.extra_streak as i8;
@@ -125,8 +149,7 @@ impl Entry {
         let rent_lost = (-leading_gain).clamp(0.0, leading_rent);
         let claimed =
             if visit.is_at_anchor { visit.cost - rent_lost } else { leading_gain.max(0.0) };
-        self.unclaimed =
-            (self.unclaimed + visit.cost / 2.0 - claimed).clamp(0.0, UNCLAIMED_MAX_VISITS);
+        self.unclaimed.add(visit.cost / 2.0 - claimed);
     }
 
     /// Gives `cell` the lowest counter, at odds of its weighted gain to that counter's rent.
@@ -248,7 +271,7 @@ impl Entry {
         const FIRST_READ_WEIGHT: f32 = 0.1;
         /// A rate is half believed after this many gaps.
         const HALF_BELIEVED_GAPS: f32 = 4.0;
-        let rent = self.counters.iter().fold(self.unclaimed, |most, it| most.max(it.rent));
+        let rent = self.counters.iter().fold(self.unclaimed.get(), |most, it| most.max(it.rent));
         let (gaps, age_millis) = (self.rate.gaps(), self.rate.age_millis(millis) as f32);
         if gaps == 0.0 {
             return FIRST_READ_WEIGHT * rent.min(1.0) / (age_millis + usual_gap_millis);
@@ -262,16 +285,17 @@ impl Entry {
     /// Whether no one cell would save the item even half of what it pays.
     #[inline]
     fn is_shared(&self) -> bool {
-        self.unclaimed >= SHARED_VISITS
+        self.unclaimed.get() >= SHARED_VISITS
     }
 
     /// A copy would hide the item's reads, so one whose queries have begun to agree gets none.
     pub fn deserves_copies(&self) -> bool {
-        self.is_shared() && self.streak < STREAK
+        self.is_hot || (self.is_shared() && self.streak < STREAK)
     }
 
     /// A write would have revoked a copy, so it counts against advising one.
     pub fn written(&mut self) {
-        self.unclaimed = (self.unclaimed - SHARED_VISITS).max(0.0);
+        self.unclaimed.add(-SHARED_VISITS);
+        self.is_hot = false;
     }
 }

@@ -35,10 +35,13 @@ impl Ledger {
             is_at_anchor,
             kind: QueryKind::of(summary),
             extra_streak: visit::extra_streak(&self.outlook),
-            saving_min: SAVING_MIN.max(knob!("K_LEAK", 1.0) / self.outlook.cells.len().max(2) as f32),
+            saving_min: SAVING_MIN
+                .max(knob!("K_LEAK", 1.0) / self.outlook.cells.len().max(2) as f32),
             nominee: cheapest.or_else(|| visit::draw_cell(summary, self.me, nominee_draw)),
             random,
             space_price: visit::space_price(&self.outlook, self.me),
+            hot_gap_millis: 1000.0 * f32::from(summary.items)
+                / (knob!("K_HOT", 0.25) * self.load.limit),
             rent_max: self.threshold.rent_max,
             summary,
             outlook: &self.outlook,

@@ -151,8 +151,10 @@ impl SurvivalSample {
             return;
         }
         watch.rate.read(visit.millis);
-        watch.reads =
-            watch.reads.saturating_add(1 + u16::from(std::mem::take(&mut watch.other_reads)));
+        watch.reads = watch.reads.saturating_add(
+            1 + if knob!("K_ALLREADS", 0.0) > 0.0 { watch.other_reads.into() } else { 0 },
+        );
+        watch.other_reads = 0;
         let gives_way = visit.random * f32::from(watch.reads) < GIVE_WAY_ODDS;
         watch.status = match watch.status {
             ended @ Status::Ended(_) => ended,

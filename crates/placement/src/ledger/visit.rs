@@ -31,6 +31,8 @@ pub(super) struct Visit<'a> {
     pub nominee: Option<CellId>,
     /// A random number below one.
     pub random: f32,
+    /// If the query comes more often than this, it is too heavy a load for one cell.
+    pub hot_gap_millis: f32,
     /// This cell's price of space.
     pub space_price: f32,
     /// The rent at which an item's counters are halved.
@@ -75,7 +77,8 @@ pub(super) fn space_price(outlook: &Outlook, cell: CellId) -> f32 {
 /// How many more queries than usual must agree on the anchor, so that chance agreement stays rare.
 #[inline]
 pub(super) fn extra_streak(outlook: &Outlook) -> u8 {
-    FEW_CELLS.iter().filter(|&&few| outlook.cells.len() < few && knob!("K_FEW", 1.0) > 0.0).count() as u8
+    FEW_CELLS.iter().filter(|&&few| outlook.cells.len() < few && knob!("K_FEW", 1.0) > 0.0).count()
+        as u8
 }
 
 /// One of the query's other cells: the fuller of two, drawn by a `random` number below one.
