@@ -31,7 +31,7 @@ impl QueryKind {
     pub fn of(summary: &Summary) -> Self {
         let is_gathered = 2 * u32::from(summary.items_at_anchor()) > u32::from(summary.items);
         let size_class = u8::from(summary.items > 12) + u8::from(summary.items > 48);
-        let size_class = if knob!("K_SIZES", 0.0) > 0.0 { size_class } else { 0 };
+        let size_class = if knob!("K_SIZES", 1.0) > 0.0 { size_class } else { 0 };
         Self(2 * size_class + u8::from(is_gathered && knob!("K_JOIN", 1.0) > 0.0))
     }
 }

@@ -36,7 +36,7 @@ impl Ledger {
             kind: QueryKind::of(summary),
             extra_streak: visit::extra_streak(&self.outlook),
             saving_min: SAVING_MIN
-                .max(knob!("K_LEAK", 1.0) / self.outlook.cells.len().max(2) as f32),
+                .max(knob!("K_LEAK", 0.0) / self.outlook.cells.len().max(2) as f32),
             nominee: cheapest.or_else(|| visit::draw_cell(summary, self.me, nominee_draw)),
             random,
             space_price: visit::space_price(&self.outlook, self.me),

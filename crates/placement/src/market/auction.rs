@@ -14,8 +14,8 @@ use crate::price::GAIN_OF_EVICTION;
 const PACE_SECONDS: f32 = 62.0;
 /// The bucket holds this many seconds of the budget. Guessed.
 const BURST_SECONDS: f32 = 3.0;
-/// A small budget may be spent in bursts of an eighth, up to a large set. Guessed.
-const SMALL_BURST: (f32, f32) = (0.125, 256.0);
+/// A small budget may be spent in bursts of a quarter, up to a large set. Guessed.
+const SMALL_BURST: (f32, f32) = (0.25, 256.0);
 /// While permits are plentiful, a cell gets up to this many more than it asked for, out of one part
 /// in this many of the spare ones. Measured: `journal/short-budget.md`.
 const ADVANCE_MAX: u64 = 256;
