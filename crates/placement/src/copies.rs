@@ -1,17 +1,20 @@
 //! A router's choice of items to keep leased copies of.
 //!
-//! A cell advises copying an item that no one cell claims. From there it is rent or buy again: the
-//! router asks for a copy after some reads, and a copy that is revoked before it has paid for the
-//! revocation doubles that number. When there are too many, the least read give way.
+//! A cell advises copying an item that no one cell claims, or whose set is too hot for one cell.
+//! From there it is rent or buy again: the router asks for a copy after some reads, and a copy that is revoked before it has paid for the
+//! revocation doubles that number. When there are too many, the least read are dropped.
 
 use huddle_wire::{CellId, KeyHash};
 use rustc_hash::FxHashMap;
 
-/// What a revocation costs, in visits: a round trip, and a write that waits for it.
+/// What a revocation costs, in visits: a round trip, and a write that waits for it. Guessed.
 const REVOCATION_VISITS: u32 = 2;
-const PATIENCE_READS_MAX: u32 = 256;
-/// How many are compared when one must give way.
+/// The most reads that a router waits before it asks again for a copy that didn't pay. Guessed.
+const BACKOFF_READS_MAX: u32 = 256;
+/// How many are compared when one must be dropped. Guessed.
 const SAMPLE: usize = 8;
+/// Counts of reads are halved after this many reads for each copy that may be kept. Guessed.
+const HALVING_READS_PER_COPY: usize = 32;
 
 #[derive(Clone, Copy, Debug)]
 struct Candidate {
@@ -20,11 +23,11 @@ struct Candidate {
     cell: CellId,
     is_kept: bool,
     /// Reads, halved now and then.
-    heat: u32,
+    frequency: u32,
     /// Reads since it was last granted or revoked.
     reads: u32,
     /// Reads to wait for before asking for a copy.
-    patience: u32,
+    backoff_reads: u32,
 }
 
 /// Decides which copies a router asks for and which it drops. The router holds the copies.
@@ -49,18 +52,19 @@ impl CopyChooser {
     /// Whether to ask for a copy of an item that is about to be read at `cell`.
     #[inline]
     pub fn wants(&mut self, cell: CellId, hash: KeyHash) -> bool {
-        let Some(&Candidate { cell: adviser, heat, reads, patience, .. }) = self.count_read(hash)
+        let Some(&Candidate { cell: adviser, frequency, reads, backoff_reads, .. }) =
+            self.count_read(hash)
         else {
             return false;
         };
-        if cell != adviser || reads <= patience {
+        if cell != adviser || reads <= backoff_reads {
             return false;
         }
         // It must be clearly hotter than what it would replace, or copies would only churn.
         self.kept < self.copies_max
             || self
                 .coldest(true)
-                .is_some_and(|coldest| heat > 2 * self.candidates[coldest].heat + 2)
+                .is_some_and(|coldest| frequency > 2 * self.candidates[coldest].frequency + 2)
     }
 
     /// A cell answered a read of this item with the advice to copy it.
@@ -69,7 +73,8 @@ impl CopyChooser {
             self.candidates[position].cell = cell;
             return;
         }
-        let candidate = Candidate { hash, cell, is_kept: false, heat: 1, reads: 0, patience: 0 };
+        let candidate =
+            Candidate { hash, cell, is_kept: false, frequency: 1, reads: 0, backoff_reads: 0 };
         if self.candidates.len() < self.copies_max.saturating_mul(2) {
             self.positions.insert(hash, self.candidates.len());
             self.candidates.push(candidate);
@@ -107,11 +112,11 @@ impl CopyChooser {
     /// A write or a move revoked this copy.
     pub fn revoked(&mut self, hash: KeyHash) {
         let Some(&position) = self.positions.get(&hash) else { return };
-        let Candidate { reads, patience, .. } = &mut self.candidates[position];
-        *patience = if std::mem::take(reads) >= REVOCATION_VISITS {
-            *patience / 2
+        let Candidate { reads, backoff_reads, .. } = &mut self.candidates[position];
+        *backoff_reads = if std::mem::take(reads) >= REVOCATION_VISITS {
+            *backoff_reads / 2
         } else {
-            (*patience * 2).clamp(REVOCATION_VISITS, PATIENCE_READS_MAX)
+            (*backoff_reads * 2).clamp(REVOCATION_VISITS, BACKOFF_READS_MAX)
         };
         self.dropped(hash);
     }
@@ -128,12 +133,12 @@ impl CopyChooser {
     fn count_read(&mut self, hash: KeyHash) -> Option<&Candidate> {
         let &position = self.positions.get(&hash)?;
         self.reads_since_halving += 1;
-        if self.reads_since_halving >= self.copies_max.saturating_mul(32) {
+        if self.reads_since_halving >= self.copies_max.saturating_mul(HALVING_READS_PER_COPY) {
             self.reads_since_halving = 0;
-            self.candidates.iter_mut().for_each(|candidate| candidate.heat /= 2);
+            self.candidates.iter_mut().for_each(|candidate| candidate.frequency /= 2);
         }
         let candidate = &mut self.candidates[position];
-        candidate.heat = candidate.heat.saturating_add(1).min(1 << 30);
+        candidate.frequency = candidate.frequency.saturating_add(1).min(1 << 30);
         candidate.reads = candidate.reads.saturating_add(1);
         Some(candidate)
     }
@@ -144,6 +149,6 @@ impl CopyChooser {
         self.hand = (self.hand + SAMPLE + 1) % count.max(1);
         let next = (self.hand..count).chain(0..self.hand);
         let alike = next.filter(|&position| self.candidates[position].is_kept == is_kept);
-        alike.take(SAMPLE).min_by_key(|&position| self.candidates[position].heat)
+        alike.take(SAMPLE).min_by_key(|&position| self.candidates[position].frequency)
     }
 }

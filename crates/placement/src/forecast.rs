@@ -18,6 +18,9 @@ pub const BINS: usize = QueryKind::COUNT * GAP_CLASSES * READ_STEPS;
 /// Guessed: at the default price it buys at a rent of 4, so a first trial gathers soon.
 pub(crate) const PRIOR_READS_PER_READ: f32 = 2.5;
 
+/// The most items in a small query, and in a medium one. Guessed.
+const SIZE_CLASS_ITEMS: [u16; 2] = [12, 48];
+
 /// The sort of query that an item is read in. Each has its own forecasts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct QueryKind(pub u8);
@@ -30,9 +33,8 @@ impl QueryKind {
     #[inline]
     pub fn of(summary: &Summary) -> Self {
         let is_gathered = 2 * u32::from(summary.items_at_anchor()) > u32::from(summary.items);
-        let size_class = u8::from(summary.items > 12) + u8::from(summary.items > 48);
-        let size_class = if knob!("K_SIZES", 1.0) > 0.0 { size_class } else { 0 };
-        Self(2 * size_class + u8::from(is_gathered && knob!("K_JOIN", 1.0) > 0.0))
+        let size_class = SIZE_CLASS_ITEMS.iter().filter(|&&most| summary.items > most).count();
+        Self(2 * size_class as u8 + u8::from(is_gathered))
     }
 }
 

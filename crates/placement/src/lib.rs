@@ -1,22 +1,91 @@
 //! The policy that decides which items move, where to, and which are copied.
 //!
-//! It has three parts, one for each kind of process:
+//! # The problem
 //!
-//! - A router's [`Planner`] sums each query up, and its [`CopyChooser`] picks items to copy.
-//! - A cell leader's [`Ledger`] turns those summaries into rent, and rent into [`Plan`]s.
-//! - The coordinator's [`Market`] shares the move budget out, and publishes prices and loads. Its
-//!   [`Costs`] measure the price of a move.
+//! A query reads many items, and pays one *visit* for each cell that it touches. Moving items that
+//! are read together onto one cell saves visits, but moving one item has a *price*, also counted in
+//! visits, and there is a budget of moves a minute. Nobody says which items form a set, or for how
+//! long a set will go on being read. The aim is the least `visits + price x moves`, with no cell
+//! overloaded or overfull.
 //!
-//! Costs are counted in *visits*: a query pays one for each cell that it touches, shared equally by
-//! the items that it reads there. An item's *rent* toward another cell is what it would have saved
-//! had it been there. It moves once that reaches a threshold near [`PRICE_VISITS`].
+//! For one item this is the *ski rental* problem: pay rent for each read, or buy once. The known
+//! techniques used here are ski rental with predictions (Purohit, Svitkina and Kumar, 2018), survival
+//! analysis to make the predictions, holdout validation, MinHash, an auction, and a token bucket.
+//!
+//! # The three parts
+//!
+//! - A router's [`Planner`] sends a summary of each query with its requests. The summary names the
+//!   *anchor*: the cell where the query should gather. Its [`CopyChooser`] picks items to copy.
+//! - A cell leader's [`Ledger`] turns summaries into rent, rent into bids, and permits into [`Plan`]s.
+//! - The coordinator's [`Market`] sells permits to the highest bids. It publishes the *outlook*: the
+//!   price, a forecast of how long sets last, and each cell's load and room. Its [`Costs`] measure
+//!   the price from the CPU that servers use.
+//!
+//! # When an item moves
+//!
+//! **Rent.** The `m` items that a query reads at one cell pay `1/m` of that visit each. At another
+//! cell, where it reads `n` items, an item would pay `1/(n+1)`; at the anchor, nothing. The difference
+//! is added to the item's *rent* toward that cell. It can be negative, and rent stops at zero.
+//!
+//! **The forecast.** Ledgers watch a sample of items, and count how often a set is read again and how
+//! often it ends. They count separately by the kind of query, the time between reads, and the reads
+//! so far. From that the market works out how many more reads a move may count on in each class:
+//! roughly, the reads seen for each end (`market/survival.rs`).
+//!
+//! **The decision.** With `r` the item's rent toward a cell, gathered over `k` reads:
+//!
+//! ```text
+//! expected gain = max(r / k x forecast reads, r / 8)
+//! it may move if  expected gain >= price  and  r >= price / 8
+//! ```
+//!
+//! So it moves at a rent between an eighth of the price and eight times the price, however wrong the
+//! forecast is, and one such bet costs at most nine times what hindsight would have paid
+//! ([`FORECAST_TRUST`]). Three rules guard against rent that means nothing:
+//!
+//! - The latest queries must agree on that cell as their anchor. Otherwise the rent must itself reach
+//!   the price and be statistically significant, by a margin that holdout tests calibrate.
+//! - Each recent move of the item doubles its price, so it doesn't go back and forth.
+//! - Moves are paid for out of what earlier moves have saved (`market/savings.rs`). So on any traffic
+//!   the total cost is at most that of hashing, plus [`EXPLORATION_SHARE`] and [`ALLOWANCE_VISITS`].
+//!
+//! **The budget.** The item bids its expected gain. Permits are sold at an even pace to the highest
+//! bids of all cells. While they are short, the lowest winning bid is in effect the price.
+//!
+//! # An example
+//!
+//! The price is 10 visits, and there are 133 cells. A new set of 90 items lies on 65 of them, and is
+//! read once a second. Follow an item that is alone on cell 7.
+//!
+//! 1. The first query finds no cell with more of the set than chance would give. So its anchor is the
+//!    cell of its first key in MinHash order: cell 42. Every router would choose the same. Cell 7
+//!    gives the item an entry, with a rent of 1 toward cell 42.
+//! 2. The second query has the same anchor. The rent is 2, which is over `10 / 8`. But most sets like
+//!    this one have ended soon, and the forecast is 6 more reads. The expected gain is 6, so it stays.
+//! 3. After 6 reads the forecast is 25. The expected gain of 25 is over the price, so the ledger
+//!    bids. If permits are plentiful it gets one within a round. If the lowest winning bid is 60, the
+//!    item waits until its set has lasted long enough to be forecast that much.
+//! 4. The ledger plans the move, and cell 42 admits it if it has the room and the spare load. The
+//!    set's other lone items move at the same read. Two items that share a cell pay half a visit
+//!    each, so they wait for a forecast twice as high.
+//! 5. Cell 42 now clearly holds most of the set, so it stays the anchor, and new members join it.
+//!
+//! # Load and room
+//!
+//! New sets are steered to quiet cells. A cell above its load limit sends whole sets to quieter cells,
+//! and splits a set only if no cell can serve it (`ledger/shed.rs`, `market/balance.rs`). A full cell
+//! evicts items that nobody reads. If it has none, the price of its space rises until the item that
+//! gains least by staying leaves (`ledger/room.rs`, `market/space.rs`).
+//!
+//! An item that many sets share gains nothing by moving, and a very hot set overloads any one cell.
+//! For both, the ledger advises routers to keep leased copies.
+//!
+//! # What it leaves out
 //!
 //! Nothing here can affect an answer, the capacity or the budget: cells and the coordinator enforce
 //! those. All state may be lost at any time, at the cost of learning it again. There is no I/O, and
-//! time is an argument.
-
-#[macro_use]
-mod knob;
+//! time is an argument. Each tuning constant is marked as derived, measured or guessed; the journal's
+//! entries on placement have the measurements.
 
 mod copies;
 mod costs;

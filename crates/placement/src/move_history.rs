@@ -76,7 +76,7 @@ impl MoveHistory {
 
     /// Whether the item followed its anchor, and had not moved lately.
     pub fn is_first_move(self) -> bool {
-        self.recent_moves <= 1 && (self.motive != Motive::Unanchored || knob!("K_FREEB", 0.0) > 0.0)
+        self.recent_moves <= 1 && self.motive != Motive::Unanchored
     }
 
     /// Whether the item was being read at all. No reads are packed as the lowest rate.

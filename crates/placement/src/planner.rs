@@ -124,7 +124,7 @@ impl Planner {
         let size = items.len();
         let saturated = self.clear_cells(size).filter(|&(cell, _)| self.is_saturated(cell));
         let rest = size - saturated.map(|(_, count)| count).sum::<usize>();
-        if rest < size && rest > knob!("K_STRAG", STRAGGLERS_MAX as f32) as usize {
+        if rest < size && rest > STRAGGLERS_MAX {
             let open = self.clear_cells(size).filter(|&(cell, count)| {
                 !self.is_saturated(cell) && self.outlook_of(cell).has_room_for(rest - count)
             });
@@ -143,14 +143,10 @@ impl Planner {
         cells.map(|&(cell, count)| (cell, usize::from(count)))
     }
 
-    /// A congested cell must hold a quarter of the query already, and a very congested one half.
+    /// The cell with room for the query that clearly holds most of it.
     fn fullest_cell(&self, size: usize) -> Option<CellId> {
-        fullest(self.clear_cells(size).filter(|&(cell, count)| {
-            let outlook = self.outlook_of(cell);
-            outlook.has_room_for(size - count)
-                && count * 4
-                    > size * usize::from(outlook.congestion.min(knob!("K_CONG", 0.0) as u8))
-        }))
+        let clear = self.clear_cells(size);
+        fullest(clear.filter(|&(cell, count)| self.outlook_of(cell).has_room_for(size - count)))
     }
 
     /// A set that lies mostly in a few full cells can only be whole somewhere else.
@@ -192,8 +188,7 @@ impl Planner {
 
     fn is_saturated(&self, cell: CellId) -> bool {
         let outlook = self.outlook_of(cell);
-        outlook.load_percent >= knob!("K_SAT", SATURATED_PERCENT.into()) as u8
-            && !outlook.invites_bursts
+        outlook.load_percent >= SATURATED_PERCENT && !outlook.invites_bursts
     }
 
     /// Until it hears otherwise, a router takes a cell to be quiet and to have room.

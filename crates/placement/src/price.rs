@@ -26,6 +26,8 @@ const BID_MIN_OF_SCARCITY_PRICE: f32 = 0.25;
 /// Rent above this many times the price in force is halved, so that the latest reads count most.
 /// Derived: half of it must still buy a move, whatever the forecast.
 const RENT_MAX_PRICES: f32 = 2.0 * FORECAST_TRUST;
+/// A lower price counts as this there, or rent would be halved before it is significant. Guessed.
+const RENT_MAX_PRICE_FLOOR_VISITS: f32 = 4.0;
 
 /// Evictions get permits first: they make room for other moves, or keep the read limit.
 pub(crate) const GAIN_OF_EVICTION: Gain = Gain(u8::MAX);
@@ -59,9 +61,9 @@ impl MoveThreshold {
         let noise_factor = if outlook.noise_factor > 0.0 { outlook.noise_factor } else { 1.0 };
         Self {
             price,
-            rent_min: (price / knob!("K_TRUST", FORECAST_TRUST)).max(RENT_MIN_VISITS),
-            rent_max: knob!("K_RMAX", RENT_MAX_PRICES) * price.max(scarcity_price).max(4.0),
-            bid_min: knob!("K_GATE", BID_MIN_OF_SCARCITY_PRICE) * scarcity_price,
+            rent_min: (price / FORECAST_TRUST).max(RENT_MIN_VISITS),
+            rent_max: RENT_MAX_PRICES * price.max(scarcity_price).max(RENT_MAX_PRICE_FLOOR_VISITS),
+            bid_min: BID_MIN_OF_SCARCITY_PRICE * scarcity_price,
             noise_factor: noise_factor.clamp(NOISE_FACTOR_MIN, NOISE_FACTOR_MAX),
         }
     }

@@ -77,6 +77,8 @@ struct Cell {
 pub struct Cluster {
     pub settings: Settings,
     pub budget: Budget,
+    /// How far capacity is above the mean holding.
+    pub slack: f64,
     /// In visits.
     pub move_price: f32,
     /// The items a second that rivals may steer onto a cell. They are told the trace's mean load.
@@ -122,6 +124,7 @@ impl Cluster {
             ..Settings::default()
         };
         Self {
+            slack: settings.capacity_bytes as f64 / mean - 1.0,
             settings,
             budget: Budget::new(config.move_budget),
             move_price: config.move_price,

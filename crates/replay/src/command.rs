@@ -19,7 +19,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
   huddle simulate queries.trace --servers 120 --html report.html
   huddle simulate queries.trace --servers 120 --policy hash --json
   timeout 60 redis-cli MONITOR | huddle simulate - --servers 39
-  huddle simulate builtin:tallow --servers 399 --read-limit 200 --copies 2000")]
+  huddle simulate builtin:tallow --servers 399 --move-price 2")]
 pub struct Args {
     /// A file with one query a line, a Redis MONITOR capture or CSV, each plain, gzip or xz; `-` for
     /// standard input; or a workload such as builtin:tallow,scale=0.1.
@@ -66,7 +66,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let pace = outcome.queries as f64 / started.elapsed().as_secs_f64();
     eprintln!("replayed {} queries, {pace:.0} a second", outcome.queries);
     let verdict = verdict(&args.config, &outcome);
-    let details = format!("{understood}\n\n{}", describe(&outcome));
+    let details = format!("{understood}\n\n{}", describe(&args.config, &outcome));
     if let Some(mut file) = html {
         let page = report::page(&args.trace, &args.config, &outcome, &verdict, &details)?;
         file.write_all(page.as_bytes()).context("cannot write the report")?;
@@ -87,23 +87,29 @@ fn show_progress(done: f64, sample: Sample) {
     );
 }
 
-fn describe(outcome: &Outcome) -> String {
+fn describe(config: &Config, outcome: &Outcome) -> String {
     let Outcome { fanout, fanout_hashed, fanout_p99, moves_per_query, fanout_whole, moves, .. } =
         outcome;
     let Outcome { busiest_server_reads, mean_server_reads, peak_moves_per_minute, .. } = outcome;
     let (peak_percent, most_moves) = (outcome.peak_fill * 100.0, outcome.most_moves_of_one_item);
-    let saved = outcome.visits_saved;
+    let (saved, price) = (outcome.visits_saved, config.move_price);
+    let (revocations, delayed) = (outcome.revocations_per_query, outcome.writes_delayed * 100.0);
+    let unseen = outcome
+        .fanout_unseen
+        .map(|fanout| format!("\n  unseen queries  {fanout:.2} servers a query, at the end"));
+    let unseen = unseen.unwrap_or_default();
     let causes = outcome.causes.map(describe_causes).unwrap_or_default();
     format!(
         "Second half of the queries
   fan-out         {fanout:.2} servers a query (p99 {fanout_p99}); hashing would touch {fanout_hashed:.2}{causes}
   moves           {moves_per_query:.4} items a query
-  saved           {saved:.2} visits a query, after the cost of those moves
+  copies          {revocations:.4} revoked a query; {delayed:.1}% of writes wait for that
+  saved           {saved:.2} visits a query, less {price} for each move and 1 for each revocation
   busiest server  {busiest_server_reads:.0} items a second (mean {mean_server_reads:.0})
 Whole run
   fan-out         {fanout_whole:.2} servers a query
   moves           {moves} items, at most {peak_moves_per_minute} in a minute and {most_moves} of one item
-  fullest cell    {peak_percent:.1}% of capacity"
+  fullest cell    {peak_percent:.1}% of capacity{unseen}"
     )
 }
 

@@ -44,6 +44,9 @@ pub struct Config {
     /// Replay the trace this often, shuffled [default: once, in order].
     #[arg(long)]
     pub passes: Option<u32>,
+    /// Leave every Nth line out of the replay, and report what those queries would touch at its end.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(2..))]
+    pub unseen_every: Option<u32>,
     /// Routers, each with its own hints and copies. Each operation goes to one at random.
     #[arg(long, default_value_t = 8)]
     pub routers: usize,
@@ -69,9 +72,7 @@ impl Config {
     /// The read limit, with `auto` replaced by what it means here.
     pub(crate) fn modelled_read_limit(&self) -> ReadLimit {
         match self.read_limit {
-            ReadLimit::Auto if std::env::var("K_BUSY").is_err() => {
-                ReadLimit::PercentOfMean(AUTO_PERCENT_OF_MEAN)
-            }
+            ReadLimit::Auto => ReadLimit::PercentOfMean(AUTO_PERCENT_OF_MEAN),
             given => given,
         }
     }

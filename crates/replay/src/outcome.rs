@@ -6,6 +6,7 @@ use huddle_wire::Time;
 use serde::Serialize;
 
 use crate::cluster::Cluster;
+use crate::routers::Routers;
 use crate::{Causes, Config, PolicyName};
 
 /// The timeline has about this many samples.
@@ -24,12 +25,20 @@ pub struct Outcome {
     pub fanout_p99: u64,
     /// What the mean would have been with every item at home and no copies.
     pub fanout_hashed: f64,
-    /// Visits that a query saves against hashing, less the price of its moves, over the second half.
+    /// What the queries that were left out would touch at the end, without copies.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fanout_unseen: Option<f64>,
+    /// Visits that a query saves against hashing, over the second half, less the price of its moves
+    /// and one visit for each copy revoked.
     pub visits_saved: f64,
     /// Items moved for each query, over the second half.
     pub moves_per_query: f64,
     /// Moves for each query, over the second half. A move is a batch of items, with a fixed cost.
     pub batches_per_query: f64,
+    /// Copies revoked for each query, over the second half.
+    pub revocations_per_query: f64,
+    /// The share of the second half's writes that waited for copies to be revoked.
+    pub writes_delayed: f64,
     /// Why queries touched more than one cell in the second half, if that was asked for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub causes: Option<Causes>,
@@ -45,6 +54,8 @@ pub struct Outcome {
     pub peak_moves_per_minute: u64,
     /// The most that any cell held; 1.0 is its capacity.
     pub peak_fill: f64,
+    /// How far capacity was above the mean holding: more than was asked for if hashing needed that.
+    pub slack: f64,
     /// How often the most moved item moved.
     pub most_moves_of_one_item: u32,
     /// The run in equal stretches, in order.
@@ -79,6 +90,9 @@ struct Totals {
     visits_hashed: u64,
     moves: u64,
     batches: u64,
+    revocations: u64,
+    writes: u64,
+    writes_delayed: u64,
     moves_last_minute: u64,
     served: Vec<u64>,
 }
@@ -137,13 +151,19 @@ impl Tally {
         self.current.queries == self.queries_in_all / 2
     }
 
+    /// Counts one write, which may have had to wait for copies to be revoked.
+    pub fn count_write(&mut self, was_delayed: bool) {
+        self.current.writes += 1;
+        self.current.writes_delayed += u64::from(was_delayed);
+    }
+
     /// Counts one query. At the end of a stretch, it returns the part of the run that is done.
     pub fn count(
         &mut self,
         items: &[Item],
         fanout: usize,
         cluster: &Cluster,
-        served: &[u64],
+        routers: &Routers,
     ) -> Option<(f64, Sample)> {
         let half = self.queries_in_all / 2;
         if self.current.queries >= half {
@@ -160,7 +180,9 @@ impl Tally {
         let stretch_ends = queries == self.queries_in_all
             || queries - self.at_sample.queries >= self.queries_in_all.div_ceil(SAMPLES);
         if queries == half || stretch_ends {
-            (self.current.moves, self.current.served) = (cluster.moves(), served.to_vec());
+            (self.current.moves, self.current.served) =
+                (cluster.moves(), routers.served().to_vec());
+            self.current.revocations = routers.revocations;
             self.current.batches = cluster.batches();
             self.current.moves_last_minute = cluster.budget.last_minute(self.now());
         }
@@ -177,6 +199,11 @@ impl Tally {
 
     pub fn finish(self, config: &Config, cluster: &Cluster, causes: Option<Causes>) -> Outcome {
         let batches = self.current.batches - self.at_half.batches;
+        let (end, half) = (&self.current, &self.at_half);
+        let revocations_per_query =
+            (end.revocations - half.revocations) as f64 / (end.queries - half.queries) as f64;
+        let writes_delayed = (end.writes_delayed - half.writes_delayed) as f64
+            / (end.writes - half.writes).max(1) as f64;
         let second_half = self.current.since(&self.at_half, self.rate);
         Outcome {
             policy: config.policy,
@@ -186,7 +213,12 @@ impl Tally {
             fanout_hashed: second_half.fanout_hashed,
             visits_saved: second_half.fanout_hashed
                 - second_half.fanout
-                - f64::from(config.move_price) * second_half.moves_per_query,
+                - f64::from(config.move_price) * second_half.moves_per_query
+                - revocations_per_query,
+            revocations_per_query,
+            fanout_unseen: None,
+            slack: cluster.slack,
+            writes_delayed,
             moves_per_query: second_half.moves_per_query,
             batches_per_query: batches as f64
                 / (self.current.queries - self.at_half.queries) as f64,

@@ -1,9 +1,10 @@
 //! The loop: operations in order, and between them the ticks in which policies act.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::ensure;
-use huddle_trace::{Operation, Trace};
+use huddle_trace::{Item, Operation, Trace};
 use huddle_wire::Time;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -25,12 +26,15 @@ pub fn replay(
     mut progress: impl FnMut(f64, Sample),
 ) -> anyhow::Result<Outcome> {
     config.check()?;
-    ensure!(trace.query_count() > 0, "the trace has no queries");
+    let is_seen =
+        |&index: &usize| config.unseen_every.is_none_or(|every| (index + 1) % every as usize > 0);
+    let (mut order, unseen): (Vec<usize>, Vec<usize>) = (0..trace.len()).partition(is_seen);
+    let query_count = queries(trace, &order).count() as u64;
+    ensure!(query_count > 0, "the trace has no queries");
     let passes = config.passes.unwrap_or(1);
-    let mut tally = Tally::new(config, trace.query_count() as u64 * u64::from(passes));
+    let mut tally = Tally::new(config, query_count * u64::from(passes));
     let mut world = World::new(trace, config);
     let mut random = Xoshiro256PlusPlus::seed_from_u64(config.seed);
-    let mut order: Vec<usize> = (0..trace.len()).collect();
     for _ in 0..passes {
         if config.passes.is_some() {
             order.shuffle(&mut random);
@@ -43,45 +47,43 @@ pub fn replay(
                 Operation::Query(items) => {
                     if tally.is_at_half() {
                         routers.blame.as_mut().map(Blame::take);
-                        (routers.bottleneck, routers.revocations) = (0.0, 0);
-                        routers.work_total.fill(0.0);
-                    }
-                    if index % 2000 == 0 {
-                        routers.bottleneck += routers.work.iter().copied().fold(0.0, f64::max);
-                        for (total, work) in routers.work_total.iter_mut().zip(&mut routers.work) {
-                            *total += std::mem::take(work);
-                        }
                     }
                     let router = random.random_range(0..config.routers);
                     let fanout = routers.query(now, router, items, cluster, policy.as_mut());
-                    if let Some((done, sample)) =
-                        tally.count(items, fanout, cluster, routers.served())
-                    {
+                    if let Some((done, sample)) = tally.count(items, fanout, cluster, routers) {
                         progress(done, sample);
                     }
                 }
                 Operation::Write(item) => {
                     let place = cluster.place(item);
                     cluster.write(item);
+                    let revoked = routers.revocations;
                     routers.revoke(place.hash);
+                    tally.count_write(routers.revocations > revoked);
                     policy.written(now, place.owner, place.hash);
                 }
             }
         }
     }
-    let total = &world.routers.work_total;
-    let (most, mean) =
-        (total.iter().copied().fold(0.0, f64::max), total.iter().sum::<f64>() / total.len() as f64);
-    let queries = trace.query_count() as f64 / 2.0;
-    eprintln!(
-        "WORK a query: bottleneck {:.2}, mean {:.2}, busiest/mean {:.2}, revocations {:.2}",
-        world.routers.bottleneck / queries,
-        mean / queries,
-        most / mean,
-        world.routers.revocations as f64 / queries
-    );
     let causes = world.routers.blame.as_mut().map(Blame::take);
-    Ok(tally.finish(config, &world.cluster, causes))
+    let fanout_unseen = mean_fanout(queries(trace, &unseen), &world.cluster);
+    Ok(Outcome { fanout_unseen, ..tally.finish(config, &world.cluster, causes) })
+}
+
+/// The queries among these operations.
+fn queries<'a>(trace: &'a Trace, indexes: &'a [usize]) -> impl Iterator<Item = &'a [Item]> {
+    indexes.iter().filter_map(|&index| match trace.operation(index) {
+        Operation::Query(items) => Some(items),
+        Operation::Write(_) => None,
+    })
+}
+
+/// The cells that own a query's items, on average; none if there are no queries.
+fn mean_fanout<'a>(queries: impl Iterator<Item = &'a [Item]>, cluster: &Cluster) -> Option<f64> {
+    let owners =
+        |items: &[Item]| BTreeSet::from_iter(items.iter().map(|&item| cluster.place(item).owner));
+    let fanouts: Vec<usize> = queries.map(|items| owners(items).len()).collect();
+    (!fanouts.is_empty()).then(|| fanouts.iter().sum::<usize>() as f64 / fanouts.len() as f64)
 }
 
 struct World {

@@ -31,6 +31,8 @@ struct Router {
 pub struct Routers {
     /// Only kept if asked for, since it slows a replay.
     pub blame: Option<Blame>,
+    /// Copies revoked by writes and moves, ever.
+    pub revocations: u64,
     routers: Vec<Router>,
     keeps_copies: bool,
     /// All routers hear the same feeds, so one table stands for all of theirs.
@@ -38,13 +40,6 @@ pub struct Routers {
     feed: VecDeque<(Time, Place)>,
     /// Items served by each server, ever. A cell's first server leads it.
     served: Vec<[u64; 3]>,
-    /// Each cell's work in item reads, in the current stretch of queries and in all.
-    pub work: Vec<f64>,
-    pub work_total: Vec<f64>,
-    /// The busiest cell's work, summed over the stretches.
-    pub bottleneck: f64,
-    /// Copies revoked, ever.
-    pub revocations: u64,
     /// The current query, and its visit to each cell.
     places: Vec<Place>,
     items: Vec<Item>,
@@ -63,15 +58,12 @@ impl Routers {
         Self {
             blame: config.causes.then(|| Blame::new(cluster)),
             routers: (0..config.routers).map(router).collect(),
+            revocations: 0,
             keeps_copies: config.copies > 0,
             hints: Hints::new(Options::default().hint_bytes_max),
             feed: VecDeque::new(),
             places: Vec::new(),
             served: vec![[0; 3]; config.cells()],
-            work: vec![0.0; config.cells()],
-            work_total: vec![0.0; config.cells()],
-            bottleneck: 0.0,
-            revocations: 0,
             items: Vec::new(),
             asked: Vec::new(),
             touched: Vec::new(),
@@ -115,7 +107,6 @@ impl Routers {
         let fanout = routed.unwrap_or(self.touched.len());
         for cell in self.touched.drain(..) {
             let visit = &mut self.visits[usize::from(cell.0)];
-            self.work[usize::from(cell.0)] += 7.5 + visit.served as f64;
             let servers = &mut self.served[usize::from(cell.0)];
             let choices = if visit.wants_leader { 1 } else { servers.len() };
             if let Some(server) = servers[..choices].iter_mut().min()
@@ -189,10 +180,6 @@ impl Routers {
     }
 
     pub fn released(&mut self, now: Time, released: &Move, cluster: &Cluster) {
-        for cell in [released.source, released.target] {
-            self.work[usize::from(cell.0)] +=
-                released.items.len() as f64 * 7.5 * f64::from(cluster.move_price) / 2.0;
-        }
         for &(item, _) in &released.items {
             let place = cluster.place(item);
             self.revoke(place.hash);

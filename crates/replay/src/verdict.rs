@@ -16,10 +16,11 @@ pub fn verdict(config: &Config, outcome: &Outcome) -> String {
             "Verdict: with hashing, {touches}. Omit --policy to see what Huddle saves."
         );
     }
-    let gain = fanout_hashed / (fanout_hashed - visits_saved);
+    // Queries that touch one server can't be gathered, whatever copies might save.
+    let gain = fanout_hashed / (fanout_hashed - visits_saved).max(1.0);
     let figures = format!(
         "Once it has learned, {touches}, where hashing touches {fanout_hashed:.1}. With the cost \
-         of moves counted, that saves {:.0}% of the visits to servers.",
+         of moves and copies counted, that saves {:.0}% of the visits to servers.",
         100.0 * visits_saved / fanout_hashed
     );
     let answer = if gain >= GAIN_CLEAR {

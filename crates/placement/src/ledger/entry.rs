@@ -17,6 +17,8 @@ use crate::price::{FORECAST_TRUST, MoveThreshold};
 const COUNTERS: usize = 3;
 /// A new entry's anchor, which no query names.
 const NO_CELL: CellId = CellId(u16::MAX);
+/// A cell must save at least this part of what the item pays, or the rent toward it falls. Guessed.
+const SAVING_MIN: f32 = 0.02;
 /// How many standard errors rent must be above zero, how many more for each recent move, and the
 /// least that the noise factor may multiply that by. Measured on the real traces.
 const SIGMAS: f32 = 2.5;
@@ -37,6 +39,8 @@ const NEW_SET_READS: u16 = 4;
 /// Without an anchor, this many gaps must have been seen since the item's last long silence. Else
 /// one stray read could spend the rent of a set that has ended. Guessed.
 const UNANCHORED_GAPS_MIN: f32 = 6.0;
+/// A rate must rest on this many gaps before it makes an item count as hot. Guessed.
+const HOT_GAPS_MIN: f32 = 8.0;
 /// An item is shared once this much that it paid is unclaimed. A write takes as much away.
 /// Derived: it is the cost of revoking a copy.
 const SHARED_VISITS: f32 = 2.0;
@@ -109,11 +113,10 @@ impl Entry {
     #[inline]
     pub fn read(&mut self, visit: &Visit<'_>) {
         let gap_millis = self.rate.read(visit.millis);
-        let gain =
-            |cell| visit.gain(cell, gap_millis as f32 / 1000.0) - visit.cost * visit.saving_min;
+        let gain = |cell| visit.gain(cell, gap_millis as f32 / 1000.0) - visit.cost * SAVING_MIN;
         self.kind = visit.kind;
         self.is_hot = !visit.is_at_anchor
-            && self.rate.gaps() >= knob!("K_HOTGAPS", 8.0)
+            && self.rate.gaps() >= HOT_GAPS_MIN
             && self.rate.gap_millis() < visit.hot_gap_millis;
         self.pay_rent(visit, gain);
         if let Some(anchor) = visit.anchor {
@@ -174,15 +177,13 @@ impl Entry {
     #[inline]
     fn forget_earlier_sets(&mut self, latest_gap_millis: u32) {
         let anchor = self.anchor;
-        if self.streak == STREAK && knob!("K_RESTART", 1.0) > 0.0 {
+        if self.streak == STREAK {
             let is_new =
                 |it: &RentCounter| it.cell == anchor && it.rent > 0.0 && it.reads <= NEW_SET_READS;
             if !self.is_shared() && self.counters.iter().any(is_new) {
                 self.rate.restart_if_faster(latest_gap_millis);
             }
-        } else if self.streak % STREAK_THAT_HALVES_OTHERS == STREAK_THAT_HALVES_OTHERS - 1
-            && knob!("K_STALE", 1.0) > 0.0
-        {
+        } else if self.streak % STREAK_THAT_HALVES_OTHERS == STREAK_THAT_HALVES_OTHERS - 1 {
             let others = self.counters.iter_mut().filter(|counter| counter.cell != anchor);
             others.for_each(RentCounter::halve);
         }
@@ -194,8 +195,7 @@ impl Entry {
         let is_shared = self.is_shared() || self.past.is_some_and(|past| past.was_unanchored);
         let streak_min = if is_shared { STREAK_IF_SHARED } else { STREAK };
         // A query that lacks its set's first key names another anchor, and two may do so in a row.
-        let is_leading =
-            || self.counters.iter().all(|other| other.rent * knob!("K_LEAD", 1.0) <= counter.rent);
+        let is_leading = || self.counters.iter().all(|other| other.rent <= counter.rent);
         counter.cell == self.anchor
             && self.streak >= streak_min
             && (self.streak >= STREAK_IF_SHARED || is_leading())
@@ -217,10 +217,7 @@ impl Entry {
         }
         let sigmas = SIGMAS + SIGMAS_PER_RECENT_MOVE * f32::from(self.recent_moves());
         let factor_min = if counter.reads < TRUSTED_READS { 1.0 } else { SIGMAS_FACTOR_MIN };
-        counter.rent
-            >= threshold.price.min(knob!("K_UNANCH", 1e9))
-                * threshold.noise_factor
-                * self.price_factor()
+        counter.rent >= threshold.price * threshold.noise_factor * self.price_factor()
             && counter.is_significant(sigmas * threshold.noise_factor.max(factor_min))
             && self.rate.gaps() >= UNANCHORED_GAPS_MIN
     }
@@ -230,13 +227,7 @@ impl Entry {
     pub fn expected_gain(&self, counter: &RentCounter, forecast: &[Gain]) -> f32 {
         let gap_millis = self.rate.gap_millis();
         let reads = forecast::reads_to_come(forecast, self.kind, gap_millis, counter.reads);
-        let reads = if self.is_anchored(counter) { reads } else { reads * knob!("K_KEPT", 1.0) };
-        let per_read = if self.is_anchored(counter) && self.kind.0 & 1 == 0 {
-            counter.gain_per_agreeing_read()
-        } else {
-            counter.gain_per_read()
-        };
-        (per_read * reads).max(counter.rent / FORECAST_TRUST)
+        (counter.gain_per_read() * reads).max(counter.rent / FORECAST_TRUST)
     }
 
     /// The expected gain of a move to this counter's cell, if the move is worth its price.
@@ -288,7 +279,8 @@ impl Entry {
         self.unclaimed.get() >= SHARED_VISITS
     }
 
-    /// A copy would hide the item's reads, so one whose queries have begun to agree gets none.
+    /// A copy hides the item's reads from the ledger. So one whose queries have begun to agree on an
+    /// anchor gets none, unless its set is too hot to be worth gathering.
     pub fn deserves_copies(&self) -> bool {
         self.is_hot || (self.is_shared() && self.streak < STREAK)
     }

@@ -10,8 +10,9 @@ use super::Plan;
 use crate::Holdings;
 use crate::move_history::{Motive, MoveHistory};
 
-/// An item that is shed gets this many recent_moves, lest it be gathered straight back.
-const SHED_STRIKES: u8 = 2;
+/// Being shed counts as this many recent moves, so that the item isn't gathered straight back.
+/// Measured: `journal/read-limit.md`.
+const SHED_MOVES: u8 = 2;
 
 #[derive(Debug, Default)]
 pub(super) struct Evictions {
@@ -42,8 +43,8 @@ impl Evictions {
             let Some(held) = holdings.item(hash) else { continue };
             self.leaving.insert(hash, reads_per_second);
             let before = MoveHistory::of(held.mark);
-            let new_strikes = if reads_per_second > 0.0 { SHED_STRIKES } else { 0 };
-            let recent_moves = before.recent_moves_at(seconds) + new_strikes;
+            let added = if reads_per_second > 0.0 { SHED_MOVES } else { 0 };
+            let recent_moves = before.recent_moves_at(seconds) + added;
             let history = MoveHistory {
                 moved_at_seconds: seconds,
                 recent_moves,

@@ -55,7 +55,7 @@ pub(super) fn may_move(entry: &Entry, threshold: &MoveThreshold, forecast: &[Gai
 
 #[inline]
 fn bid_visits(entry: &Entry, gain: f32) -> f32 {
-    gain * entry.rate.caution(knob!("K_SIGMAS", BID_SIGMAS))
+    gain * entry.rate.caution(BID_SIGMAS)
 }
 
 impl Ledger {

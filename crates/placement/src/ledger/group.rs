@@ -75,7 +75,7 @@ impl Group {
         }
     }
 
-    /// Its items, each with its part of the cell's `load`. Those read only once are strays.
+    /// Its items, each with its part of the cell's `load`. Those read only once are left out.
     pub fn items(&self, load: f32) -> Vec<(KeyHash, f32)> {
         let load_per_read = load / self.items_seen.max(1) as f32;
         let regulars = self.reads.iter().filter(|&(_, &reads)| reads > 1);
@@ -87,7 +87,7 @@ impl Group {
         self.cells.get(&cell).map_or(0, |count| count / self.joins.max(1))
     }
 
-    /// Whether most of what its queries read is at `cell`, so that moving it parts no company.
+    /// Whether most of what its queries read is at `cell`, so that moving it separates nothing.
     pub fn is_whole_at(&self, cell: CellId) -> bool {
         self.cells.get(&cell).is_some_and(|here| here * 4 >= self.cells.values().sum::<u32>() * 3)
     }

@@ -151,9 +151,9 @@ impl Load {
         self.recent_load += (latest - self.recent_load) * weight;
 
         if let Some(credit) = &mut self.burst_credit {
-            let mut change = (1.0 - latest / self.limit) / knob!("K_CREDIT", BURST_CREDIT_SECONDS);
+            let mut change = (1.0 - latest / self.limit) / BURST_CREDIT_SECONDS;
             if self.recent_load > self.limit {
-                change = change.min(-1.0 / knob!("K_BMAX", BURST_SECONDS_MAX));
+                change = change.min(-1.0 / BURST_SECONDS_MAX);
             }
             *credit = (*credit + change * seconds).clamp(0.0, 1.0);
         }

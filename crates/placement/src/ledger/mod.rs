@@ -194,8 +194,7 @@ impl Ledger {
             ReadLimit::Auto | ReadLimit::PercentOfMean(_) if published > 0.0 => published,
             _ => f32::INFINITY,
         };
-        let allows_bursts = matches!(self.read_limit, ReadLimit::PercentOfMean(_))
-            || knob!("K_AUTOBURST", 0.0) > 0.0;
+        let allows_bursts = matches!(self.read_limit, ReadLimit::PercentOfMean(_));
         self.load.burst_credit = allows_bursts.then(|| self.load.burst_credit.unwrap_or(0.0));
         self.load.weights = (self.read_limit == ReadLimit::Auto).then_some(Weights {
             item_bytes: self.room.mean_item_bytes,

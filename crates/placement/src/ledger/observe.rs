@@ -14,9 +14,9 @@ use crate::forecast::QueryKind;
 const NOMINATE_CHEAPEST_ODDS: f32 = 0.25;
 /// An item that was read lately is this many times as likely to be given an entry. Guessed.
 const RECENT_ITEM_ADMISSION_FACTOR: f32 = 4.0;
-/// Rent grows only toward a cell that saves more than this part of what the item pays (guessed), and
-/// more than a cell would that is the anchor only by chance.
-const SAVING_MIN: f32 = 0.02;
+/// A set that would take this part of a cell's load limit is better served from routers' copies.
+/// Measured: `journal/balance.md`.
+const HOT_PART_OF_LIMIT: f32 = 0.25;
 
 impl Ledger {
     /// Records one query's visit, with those of its items that this cell owned and served.
@@ -35,13 +35,11 @@ impl Ledger {
             is_at_anchor,
             kind: QueryKind::of(summary),
             extra_streak: visit::extra_streak(&self.outlook),
-            saving_min: SAVING_MIN
-                .max(knob!("K_LEAK", 0.0) / self.outlook.cells.len().max(2) as f32),
             nominee: cheapest.or_else(|| visit::draw_cell(summary, self.me, nominee_draw)),
             random,
             space_price: visit::space_price(&self.outlook, self.me),
             hot_gap_millis: 1000.0 * f32::from(summary.items)
-                / (knob!("K_HOT", 0.25) * self.load.limit),
+                / (HOT_PART_OF_LIMIT * self.load.limit),
             rent_max: self.threshold.rent_max,
             summary,
             outlook: &self.outlook,
@@ -50,7 +48,7 @@ impl Ledger {
         let is_settled = is_at_anchor && visit.space_price == 0.0;
         let admission_odds = if is_settled { 0.0 } else { self.table.admission_odds() };
         let items_away = summary.items.saturating_sub(summary.items_at_anchor());
-        let watch_odds = knob!("K_PERSET", survival::ITEMS_PER_SET) / f32::from(items_away.max(1));
+        let watch_odds = survival::ITEMS_PER_SET / f32::from(items_away.max(1));
 
         for &hash in items {
             let factor = if self.recency.touch(hash) { RECENT_ITEM_ADMISSION_FACTOR } else { 1.0 };

@@ -98,7 +98,7 @@ impl ReadRate {
     /// From 1 down to 0: each read missed beyond the usual makes it `e` times less likely that the
     /// item is still being read.
     pub fn liveness(self, millis: u32) -> f32 {
-        (knob!("K_SILENCE", USUAL_SILENCE_GAPS) - self.missed_reads(millis)).min(0.0).exp()
+        (USUAL_SILENCE_GAPS - self.missed_reads(millis)).min(0.0).exp()
     }
 
     /// What to multiply an estimate by so that it is low by `sigmas` standard errors.

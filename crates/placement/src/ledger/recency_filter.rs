@@ -8,6 +8,7 @@ use huddle_wire::{KeyHash, Time};
 
 /// A generation ends between these ages, as soon as a quarter of its bits are set. If it could end
 /// sooner, a busy cell would take items that are read every few seconds for cold.
+/// Measured: `journal/space-prices.md`.
 const GENERATION_MIN: Duration = Duration::from_secs(60);
 const GENERATION_MAX: Duration = Duration::from_secs(300);
 

@@ -23,14 +23,6 @@ impl RentCounter {
         self.rent / f32::from(self.reads.max(1))
     }
 
-    /// The gain of a read that gains anything. While a set is scattered, only some of its queries name
-    /// the same anchor, but all will once a few items have moved there.
-    #[inline]
-    pub fn gain_per_agreeing_read(&self) -> f32 {
-        (self.squares / self.rent)
-            .clamp(self.gain_per_read(), knob!("K_AGREE", 1.0) * self.gain_per_read())
-    }
-
     #[inline]
     pub fn add(&mut self, gain: f32) {
         if self.reads == u16::MAX {

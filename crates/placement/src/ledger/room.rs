@@ -14,14 +14,22 @@ use crate::move_history::MoveHistory;
 use crate::{Held, Holdings, Kind, room_bytes};
 
 /// How often a cell looks whether it has cold items, and at how many of each kind.
+/// Guessed, as are the other constants here.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(5);
 const SURVEY_ITEMS: usize = 32;
-/// While it has room for this many more, the answer hardly matters.
+/// While it has room for this many more, it looks less often.
 const ROOMY_ITEMS: i64 = 1024;
 const ROOMY_SURVEY_INTERVAL: Duration = Duration::from_secs(60);
-/// A cell keeps room for this many items to come, or for a hundredth of its capacity if less.
+/// A cell keeps room for this many items to come, or for one part in so many of its capacity if less.
 const HEADROOM_ITEMS: u64 = 256;
+const HEADROOM_PART: u64 = 100;
 const BATCH_ITEMS_MAX: u64 = 256;
+/// A cell holds cold items if more than one in this many of a sample are cold.
+const COLD_ONE_IN: usize = 8;
+/// To find cold items it samples this many for each that it wants, and this many more.
+const SAMPLE_ITEMS: (usize, usize) = (4, 16);
+/// A gathered item is not cold until it has missed this many of its usual reads.
+const MISSED_READS_MIN: f32 = 4.0;
 
 #[derive(Debug, Default)]
 pub(super) struct Room {
@@ -46,7 +54,7 @@ impl Room {
 
 impl Ledger {
     /// Now and then, finds how big the items are and whether many are cold. A few cold ones are
-    /// more likely unlucky than unread, so they don't count.
+    /// probably read, only not lately, so they don't count.
     pub(super) fn survey(&mut self, now: Time, holdings: &impl Holdings) {
         let is_roomy = self.room.mean_item_bytes > 0 && self.room.items(holdings) > ROOMY_ITEMS;
         let interval = if is_roomy { ROOMY_SURVEY_INTERVAL } else { SURVEY_INTERVAL };
@@ -57,13 +65,13 @@ impl Ledger {
         let cold = sample.iter().filter(|held| self.is_cold(now, held)).count();
         let bytes: u64 = sample.iter().map(|held| held.bytes).sum();
         self.room.mean_item_bytes = bytes / sample.len().max(1) as u64;
-        self.room.holds_cold_items = cold * 8 > sample.len();
+        self.room.holds_cold_items = cold * COLD_ONE_IN > sample.len();
         self.room.surveyed_at = Some(now);
     }
 
     pub(super) fn make_room(&mut self, now: Time, holdings: &impl Holdings) {
         let capacity_items = holdings.capacity_bytes() / self.room.mean_item_bytes.max(1);
-        let headroom = (capacity_items / 100).clamp(1, HEADROOM_ITEMS);
+        let headroom = (capacity_items / HEADROOM_PART).clamp(1, HEADROOM_ITEMS);
         let queued = u64::from(self.outlook_of(self.me).queued_items);
         let owed = std::mem::take(&mut self.room.owed_items).max(queued);
         let wanted = match self.room.items(holdings) {
@@ -82,10 +90,10 @@ impl Ledger {
             if takes_items { u64::from(cell.room_items).saturating_sub(headroom) } else { 0 }
         };
         let mut spare: Vec<u64> = (0..=u16::MAX).zip(&self.outlook.cells).map(spare_at).collect();
-        // Cells that evict at once would all pick the emptiest, so each blurs its view.
-        let blurred = spare.iter().map(|&items| (items as f32 * (1.0 + self.rng.draw())) as u64);
-        let Some((1.., emptiest)) = blurred.zip(0..).max() else { return };
-        let mut cold = self.sample(holdings, wanted * 4 + 16);
+        // Cells that evict at once would all pick the emptiest, so each adds its own noise.
+        let noisy = spare.iter().map(|&items| (items as f32 * (1.0 + self.rng.draw())) as u64);
+        let Some((1.., emptiest)) = noisy.zip(0..).max() else { return };
+        let mut cold = self.sample(holdings, wanted * SAMPLE_ITEMS.0 + SAMPLE_ITEMS.1);
         cold.retain(|held| self.is_cold(now, held));
         for held in cold.iter().take(wanted) {
             let home = usize::from(held.home.0);
@@ -98,12 +106,13 @@ impl Ledger {
         }
     }
 
-    /// An item that was gathered here gets the benefit of the doubt, until it has served its
-    /// probation and missed several reads.
+    /// An item that was gathered here is not cold until its move has stopped counting as recent,
+    /// and it has missed several reads.
     fn is_cold(&self, now: Time, held: &Held) -> bool {
         let history = MoveHistory::of(held.mark);
         let missed_reads = history.reads_per_second * self.recency.memory(now).as_secs_f32();
-        let is_awaited = history.recent_moves_at(self.outlook.seconds) > 0 || missed_reads < 4.0;
+        let is_awaited =
+            history.recent_moves_at(self.outlook.seconds) > 0 || missed_reads < MISSED_READS_MIN;
         self.recency.is_cold(held.hash) && !(history.recent_moves > 0 && is_awaited)
     }
 

@@ -1,8 +1,8 @@
-//! Relief for a cell that is over the read limit.
+//! Sheds load from a cell that is over its limit.
 //!
 //! It looks for a group of items that are read together, and sends all of it to a quieter cell,
 //! which costs no fan-out. It splits a group only if that is too hot for any cell, or if several
-//! groups have been tried in vain.
+//! groups have been tried without success.
 
 use std::time::Duration;
 
@@ -13,10 +13,14 @@ use super::Ledger;
 use super::group::Group;
 use super::load::{SHED_ABOVE, SHED_DOWN_TO};
 
-/// This many groups are tried before a poor one is accepted.
+/// This many groups are tried before a poor one is accepted. Guessed, as are those below.
 const TRIES: u8 = 4;
 /// How long a cell that found no relief waits before it looks again.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
+/// A group is worth moving whole if it carries this part of the load that must go.
+const GOOD_PART_OF_EXCESS: f32 = 1.0 / 3.0;
+/// If no cell can take all of the excess, one is sought that can take these parts of the limit.
+const SMALLER_PARTS_OF_LIMIT: [f32; 2] = [0.5, 0.1];
 
 #[derive(Debug, Default)]
 pub(super) struct Shedding {
@@ -71,7 +75,8 @@ impl Ledger {
         let mut items = group.items(load);
         let group_load: f32 = items.iter().map(|&(_, reads)| reads).sum();
         let excess = load - limit * SHED_DOWN_TO;
-        let is_good = group_load >= excess.min(limit) / 3.0 && group.is_whole_at(self.me);
+        let is_good =
+            group_load >= excess.min(limit) * GOOD_PART_OF_EXCESS && group.is_whole_at(self.me);
         if items.is_empty() || !(is_good || is_last_try || group_load > limit * SHED_ABOVE) {
             return None;
         }
@@ -82,7 +87,7 @@ impl Ledger {
             return None;
         }
         let count = (items.len() as f32 * (excess / group_load).min(1.0)) as usize;
-        let mut needs = [excess, limit / 2.0, limit / 10.0].into_iter();
+        let mut needs = [excess].into_iter().chain(SMALLER_PARTS_OF_LIMIT.map(|part| part * limit));
         let (target, headroom) = needs.find_map(|load| self.quiet_target(group, load, count))?;
         let mut left = excess.min(headroom);
         items.retain(|&(_, reads)| {

@@ -116,8 +116,7 @@ impl SurvivalSample {
             None | Some(Watch { status: Status::Ended(_), .. }) => {
                 let reads = reads.min(forecast::start_of(READ_STEPS - 1));
                 let status = Status::Watching;
-                let other_reads_max =
-                    (knob!("K_OTHER", OTHER_READS_MAX) / share_of_reads.min(1.0)) as u8;
+                let other_reads_max = (OTHER_READS_MAX / share_of_reads.min(1.0)) as u8;
                 self.hashes[place] = hash;
                 self.watches[place] = Some(Watch {
                     anchor,
@@ -151,9 +150,7 @@ impl SurvivalSample {
             return;
         }
         watch.rate.read(visit.millis);
-        watch.reads = watch.reads.saturating_add(
-            1 + if knob!("K_ALLREADS", 0.0) > 0.0 { watch.other_reads.into() } else { 0 },
-        );
+        watch.reads = watch.reads.saturating_add(1);
         watch.other_reads = 0;
         let gives_way = visit.random * f32::from(watch.reads) < GIVE_WAY_ODDS;
         watch.status = match watch.status {

@@ -4,9 +4,21 @@ use huddle_wire::KeyHash;
 
 use super::entry::Entry;
 
+/// Derived: the hashes of a bucket fill one cache line.
 const WAYS: usize = 8;
 /// Stands for no item. A key with this hash is never placed, which costs only time.
 const VACANT: KeyHash = KeyHash(0);
+/// An entry was useful if it saw this many gaps, and its rate is believed after this many.
+/// Measured, as are the constants below: `journal/rent-or-buy.md`, "A small ledger".
+const USEFUL_GAPS: f32 = 2.0;
+const BELIEVED_GAPS: f32 = 4.0;
+/// The share of useful entries is averaged over about this many that were replaced.
+const USEFUL_WINDOW_ENTRIES: f32 = 256.0;
+/// Every new item gets an entry while this share is useful, and never fewer than the next share do.
+const USEFUL_SHARE_ENOUGH: f32 = 1.0 / 16.0;
+const ADMISSION_ODDS_MIN: f32 = 1.0 / 128.0;
+/// The part by which each sample moves the estimate of the median gap.
+const MEDIAN_STEP: f32 = 0.02;
 
 #[derive(Debug)]
 pub(super) struct Table {
@@ -82,21 +94,21 @@ impl Table {
     }
 
     /// The share of unknown items that should be given entries. When hardly any is read twice, few
-    /// are: then entries last long enough to be read again, and a flood of strays costs little
+    /// are: then entries last long enough to be read again, and a flood of one-off reads costs little
     /// time.
     pub fn admission_odds(&self) -> f32 {
-        (self.useful * 16.0).clamp(1.0 / 128.0, 1.0)
+        (self.useful / USEFUL_SHARE_ENOUGH).clamp(ADMISSION_ODDS_MIN, 1.0)
     }
 
     fn retire(&mut self, index: usize) {
         let rate = self.entries[index].rate;
-        let was_useful = f32::from(u8::from(rate.gaps() >= 2.0));
-        self.useful += (was_useful - self.useful) / 256.0;
-        // In a crowded table only the lucky are read twice, so their gaps would be far too short.
-        if rate.gaps() >= 4.0 {
-            // Nudging it up or down finds the median, which a few long gaps can't drag away.
-            let nudge = if rate.gap_millis() > self.usual_gap_millis { 1.02 } else { 0.98 };
-            self.usual_gap_millis = (self.usual_gap_millis * nudge).max(1.0);
+        let was_useful = f32::from(u8::from(rate.gaps() >= USEFUL_GAPS));
+        self.useful += (was_useful - self.useful) / USEFUL_WINDOW_ENTRIES;
+        // In a crowded table an entry is read twice only if its first gap happens to be short.
+        if rate.gaps() >= BELIEVED_GAPS {
+            // Small steps up and down converge on the median, which a few long gaps don't distort.
+            let step = MEDIAN_STEP.copysign(rate.gap_millis() - self.usual_gap_millis);
+            self.usual_gap_millis = (self.usual_gap_millis * (1.0 + step)).max(1.0);
         }
         self.set_due(index, false);
     }

@@ -25,8 +25,6 @@ pub(super) struct Visit<'a> {
     pub kind: QueryKind,
     /// See [`extra_streak`].
     pub extra_streak: u8,
-    /// The part of what an item pays that another cell must save, for its rent toward it to grow.
-    pub saving_min: f32,
     /// Another cell to count rent toward, if an item has a counter to spare.
     pub nominee: Option<CellId>,
     /// A random number below one.
@@ -77,8 +75,7 @@ pub(super) fn space_price(outlook: &Outlook, cell: CellId) -> f32 {
 /// How many more queries than usual must agree on the anchor, so that chance agreement stays rare.
 #[inline]
 pub(super) fn extra_streak(outlook: &Outlook) -> u8 {
-    FEW_CELLS.iter().filter(|&&few| outlook.cells.len() < few && knob!("K_FEW", 1.0) > 0.0).count()
-        as u8
+    FEW_CELLS.iter().filter(|&&few| outlook.cells.len() < few).count() as u8
 }
 
 /// One of the query's other cells: the fuller of two, drawn by a `random` number below one.

@@ -47,9 +47,8 @@ impl Auction {
     /// Adds tokens for the time that has passed, and for permits that came back unused.
     pub fn refill(&mut self, seconds: f32, returned_permits: u64, move_budget: u64) {
         let budget = move_budget as f32;
-        let pace = budget / knob!("K_PACE", PACE_SECONDS);
-        let burst = (pace * knob!("K_BURST", BURST_SECONDS))
-            .max((budget * SMALL_BURST.0).clamp(1.0, SMALL_BURST.1));
+        let pace = budget / PACE_SECONDS;
+        let burst = (pace * BURST_SECONDS).max((budget * SMALL_BURST.0).clamp(1.0, SMALL_BURST.1));
         self.tokens = (self.tokens + pace * seconds + returned_permits as f32).min(burst);
     }
 

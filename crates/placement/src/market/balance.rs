@@ -65,8 +65,8 @@ impl Balance {
         let latest = mean(|load| load.recent);
         self.mean_load =
             latest.max(self.mean_load + (latest - self.mean_load) * seconds / MEAN_SECONDS);
-        let utilization_limit = (knob!("K_TIMES", BUSY_TIMES_MEAN) * mean(|load| load.utilization))
-            .max(COMFORTABLE_UTILIZATION);
+        let utilization_limit =
+            (BUSY_TIMES_MEAN * mean(|load| load.utilization)).max(COMFORTABLE_UTILIZATION);
         // The load at full utilization, by least squares, so that the busiest cells count most.
         let usual_capacity =
             mean(|load| load.recent * load.utilization) / mean(|load| load.utilization.powi(2));
@@ -93,9 +93,7 @@ impl Balance {
                 (load.average / quiet - 1.0) / CONGESTION_STEP,
                 &mut self.congestion[usize::from(bid.cell.0)],
             );
-            if (steps + 0.5 - f32::from(*before)).abs()
-                > 0.5 + knob!("K_HYST", CONGESTION_HYSTERESIS_STEPS)
-            {
+            if (steps + 0.5 - f32::from(*before)).abs() > 0.5 + CONGESTION_HYSTERESIS_STEPS {
                 *before = steps.ceil() as u8;
             }
             cell.congestion = *before;

@@ -32,8 +32,7 @@ impl Default for Savings {
 
 impl Savings {
     pub fn credit(&mut self, traffic: Traffic) {
-        let earned = (1.0 + knob!("K_EPS", EXPLORATION_SHARE)) * traffic.visits_if_hashed
-            - traffic.visits as f32;
+        let earned = (1.0 + EXPLORATION_SHARE) * traffic.visits_if_hashed - traffic.visits as f32;
         if earned.is_finite() {
             self.balance_visits += f64::from(earned);
         }

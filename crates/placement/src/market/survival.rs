@@ -68,10 +68,9 @@ impl Survival {
     pub fn advance(&mut self, seconds: f32) {
         self.seconds_since_refresh += seconds;
         if self.has_news && self.seconds_since_refresh >= REFRESH_SECONDS {
-            let faded =
-                0.5f32.powf(self.seconds_since_refresh / knob!("K_HALF", HALF_LIFE_SECONDS));
+            let faded = 0.5f32.powf(self.seconds_since_refresh / HALF_LIFE_SECONDS);
             for count in &mut self.counts {
-                let kept = faded.min(knob!("K_ENDS", ENDS_MAX) / count.ends);
+                let kept = faded.min(ENDS_MAX / count.ends);
                 *count = Count { reads: count.reads * kept, ends: count.ends * kept };
             }
             let kinds = self.counts.chunks(GAP_CLASSES * READ_STEPS);
@@ -92,11 +91,10 @@ fn forecast_of_kind(counts: &[Count]) -> impl Iterator<Item = Gain> {
         let gap_seconds = forecast::gap_seconds_of(gap_class);
         let hazards = from_fn(|step| {
             let Count { reads, ends } = counts[forecast::bin(QueryKind(0), gap_class, step)];
-            let weight = knob!("K_MODEL", MODEL_ENDS);
-            let hazard = (ends + weight) / (reads + weight / model.hazard(gap_class, step));
-            f64::from(hazard) + gap_seconds / f64::from(knob!("K_HORIZON", HORIZON_SECONDS))
+            let hazard = (ends + MODEL_ENDS) / (reads + MODEL_ENDS / model.hazard(gap_class, step));
+            f64::from(hazard) + gap_seconds / f64::from(HORIZON_SECONDS)
         });
-        Curve::new(hazards).forecast(f64::from(knob!("K_DELAY", MOVE_DELAY_SECONDS)) / gap_seconds)
+        Curve::new(hazards).forecast(f64::from(MOVE_DELAY_SECONDS) / gap_seconds)
     })
 }
 
@@ -130,7 +128,7 @@ impl Model {
         counts: &[Count],
         group_of: impl Fn(usize, usize) -> usize,
     ) -> [f32; GROUPS] {
-        let mut totals = [(knob!("K_PRIOR", PRIOR_ENDS), knob!("K_PRIOR", PRIOR_ENDS)); GROUPS];
+        let mut totals = [(PRIOR_ENDS, PRIOR_ENDS); GROUPS];
         for (bin, count) in counts.iter().enumerate() {
             let (gap_class, step) = (bin / READ_STEPS, bin % READ_STEPS);
             let (seen, expected) = &mut totals[group_of(gap_class, step)];
@@ -190,7 +188,7 @@ impl Curve {
             from_fn(|step| (self.log_survival[step + 1] - self.log_survival[step]).exp());
         from_fn(|now| {
             let (mut least, mut lasting) = (saved[now], 1.0);
-            for later in (now + 1..READ_STEPS).filter(|_| knob!("K_STOPPING", 1.0) > 0.0) {
+            for later in now + 1..READ_STEPS {
                 lasting *= passing[later - 1];
                 least = least.min((saved[now] - lasting * saved[later]) / (1.0 - lasting));
             }

@@ -146,8 +146,8 @@ fn an_item_that_keeps_moving_must_rest_however_fast_it_pays() {
 }
 
 #[test]
-fn a_stray_must_be_read_with_a_set_three_times_among_few_cells_and_twice_among_many() {
-    for (cells, reads) in [(4, 3), (100, 2)] {
+fn the_fewer_the_cells_the_more_queries_must_agree_on_an_anchor() {
+    for (cells, reads) in [(4, 4), (20, 3), (100, 2)] {
         let mut toy = Toy::new(cells, [[0; 10].as_slice(), &[1]].concat());
         (toy.forecast, toy.avoids_congestion) = (Some(1e6), false);
         toy.wait(2);

@@ -115,12 +115,6 @@ impl Adaptive {
     }
 
     fn hold_round(&mut self, now: Time, cluster: &mut Cluster) {
-        // Models a closed loop: the servers are the bottleneck, and the mean one is 75% busy.
-        let mean = self.leaders.iter().map(|it| it.demand.load.recent).sum::<f32>()
-            / self.leaders.len() as f32;
-        for leader in &mut self.leaders {
-            leader.demand.load.utilization = 0.75 * leader.demand.load.recent / mean.max(1.0);
-        }
         let bids = cluster.cell_ids().zip(&self.leaders).map(|(cell, leader)| Bid {
             cell,
             open: true,

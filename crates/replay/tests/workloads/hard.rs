@@ -1,6 +1,13 @@
 //! The workloads that were written to hurt. Hashing touches 12 to 13 servers on most.
 
-use crate::{LIMITED, run};
+use huddle_placement::{ALLOWANCE_VISITS, EXPLORATION_SHARE};
+use huddle_replay::Outcome;
+use huddle_trace::{Catalogue, Operation, Trace};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::index::sample;
+
+use crate::{LIMITED, run, run_trace};
 
 #[test]
 fn a_storm_at_one_cell_is_spread_under_a_read_limit() {
@@ -116,4 +123,36 @@ fn popularity_alone_makes_no_hot_spot() {
 #[test]
 fn a_long_tail_is_gathered_from_its_head() {
     run("long-tail", LIMITED).touches_at_most(9.5).keeps_the_read_limit();
+}
+
+#[test]
+fn at_any_price_the_cost_stays_within_its_bound_against_hashing() {
+    for (workload, price) in [("bazaar", 64), ("fleeting,hours=1", 1), ("tallow,hours=1", 64)] {
+        let run = run(workload, &format!("--servers 12 --move-price {price}"));
+        let Outcome { queries, fanout_whole, fanout_hashed, moves, .. } = run.outcome;
+        let cost = fanout_whole * queries as f64 + (price * moves) as f64;
+        let bound = f64::from(1.0 + EXPLORATION_SHARE) * fanout_hashed * queries as f64;
+        run.check(cost <= bound + f64::from(ALLOWANCE_VISITS), "moves cost too much");
+    }
+}
+
+#[test]
+fn small_queries_of_unrelated_keys_waste_no_moves_among_few_cells() {
+    let (mut trace, mut rng) =
+        (Trace::new(Catalogue::numbered(20_000)), SmallRng::seed_from_u64(1));
+    for _ in 0..20_000 {
+        let keys: Vec<_> = sample(&mut rng, 20_000, 8).iter().map(|key| key as u32).collect();
+        trace.push(Operation::Query(&keys));
+    }
+    run_trace(&trace, "--servers 18 --rate 1000 --move-budget 60000 --evidence-bytes 1000000")
+        .moves_at_most(0.005);
+}
+
+#[test]
+fn by_default_no_server_carries_much_over_three_times_the_mean() {
+    for workload in ["hot", "skewed,hours=1", "giant"] {
+        let run = run(workload, "--servers 60");
+        let holds = run.outcome.busiest_server_reads <= 3.3 * run.outcome.mean_server_reads;
+        run.check(holds, "a server is too busy");
+    }
 }

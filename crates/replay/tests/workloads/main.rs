@@ -23,11 +23,14 @@ struct Run {
 /// Replays a workload, and checks what must hold in every run. `options` override the defaults.
 fn run(workload: &str, options: &str) -> Run {
     let (name, rest) = workload.split_once(',').unwrap_or((workload, "seed=1"));
-    let trace = Trace::open(format!("builtin:{name},scale=0.1,{rest}")).unwrap();
+    run_trace(&Trace::open(format!("builtin:{name},scale=0.1,{rest}")).unwrap(), options)
+}
+
+fn run_trace(trace: &Trace, options: &str) -> Run {
     let command = Config::command().args_override_self(true);
     let matches = command.get_matches_from(format!("{TENTH} {options}").split_whitespace());
     let config = Config::from_arg_matches(&matches).unwrap();
-    let mut outcome = replay(&trace, &config, |_, _| {}).unwrap();
+    let mut outcome = replay(trace, &config, |_, _| {}).unwrap();
     outcome.timeline.clear();
     assert!(outcome.peak_fill <= 1.0, "capacity was passed: {outcome:?}");
     assert!(outcome.peak_moves_per_minute <= config.move_budget, "over budget: {outcome:?}");

@@ -1,4 +1,4 @@
-//! The five kind workloads. Hashing touches 12.9 servers on each.
+//! The reference workloads. Hashing touches 12.9 servers on each.
 
 use crate::{LIMITED, run};
 
@@ -48,4 +48,9 @@ fn random_queries_move_next_to_nothing() {
         .does_as_well_as_hashing()
         .moves_at_most(0.002)
         .keeps_the_read_limit();
+}
+
+#[test]
+fn a_short_budget_goes_to_the_sets_that_will_last() {
+    run("bazaar", "--evidence-bytes 1000000").touches_at_most(6.5);
 }
