@@ -1,5 +1,6 @@
 //! A blocking connection that speaks the Redis protocol, to a gateway or to Redis. It never retries.
 
+use std::borrow::Borrow;
 use std::io::{Read, Write};
 
 use anyhow::{Context, bail};
@@ -21,17 +22,24 @@ impl Connection {
 
     /// Sends commands together. An error reply is one of the values. After `Err` the connection is
     /// of no more use.
-    pub fn pipeline(&mut self, commands: &[Cmd]) -> anyhow::Result<Vec<Value>> {
-        let mut request = Vec::new();
-        commands.iter().for_each(|command| command.write_packed_command(&mut request));
+    pub fn pipeline(
+        &mut self,
+        commands: impl IntoIterator<Item = impl Borrow<Cmd>>,
+    ) -> anyhow::Result<Vec<Value>> {
+        // Each is encoded and dropped at once: thousands alive together keep the allocator busy.
+        let (mut request, mut count) = (Vec::new(), 0);
+        for command in commands {
+            command.borrow().write_packed_command(&mut request);
+            count += 1;
+        }
         self.stream.write_all(&request).and_then(|()| self.stream.flush()).context("can't send")?;
         let mut replies = (&mut self.stream).take(REPLIES_BYTES_MAX);
-        commands.iter().map(|_| self.parser.parse_value(&mut replies).context("no reply")).collect()
+        (0..count).map(|_| self.parser.parse_value(&mut replies).context("no reply")).collect()
     }
 
     /// Sends one command. An error reply is an error.
     pub fn call<T: FromRedisValue>(&mut self, command: &Cmd) -> anyhow::Result<T> {
-        convert(self.pipeline(std::slice::from_ref(command))?.remove(0))
+        convert(self.pipeline([command])?.remove(0))
     }
 }
 

@@ -123,7 +123,7 @@ impl Link<'_> {
                 Err(error) => return Ok(Tried::Unavailable(error)),
             },
         };
-        let reply = match connection.pipeline(std::slice::from_ref(command)) {
+        let reply = match connection.pipeline([command]) {
             Ok(mut replies) => replies.remove(0),
             Err(error) => return Ok(Tried::Unknown(error.context("lost the gateway"))),
         };

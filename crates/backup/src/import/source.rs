@@ -75,7 +75,7 @@ impl Source {
             connection.call::<()>(cmd("AUTH").arg(credentials))?;
         }
         connection.call::<u64>(&cmd("DBSIZE"))?;
-        let mut replies = connection.pipeline(&[cmd("INFO"), on_key("PEXPIRETIME", b"")])?;
+        let mut replies = connection.pipeline([cmd("INFO"), on_key("PEXPIRETIME", b"")])?;
         let has_expiry_times = error_code(&replies[1]).is_none();
         let info = convert(replies.remove(0)).unwrap_or_default();
         Ok(Self { connection, info, has_expiry_times })
@@ -155,9 +155,9 @@ impl Source {
     }
 
     fn learn_types(&mut self, keys: Vec<Bytes>, visit: Visit) -> anyhow::Result<Vec<Wanted>> {
-        let commands: Vec<_> = keys.iter().map(|key| on_key("TYPE", key)).collect();
+        let types = self.connection.pipeline(keys.iter().map(|key| on_key("TYPE", key)))?;
         let mut wanted = Vec::new();
-        for (key, reply) in keys.into_iter().zip(self.connection.pipeline(&commands)?) {
+        for (key, reply) in keys.into_iter().zip(types) {
             match convert::<String>(reply)?.as_str() {
                 "none" => {}
                 _ if key.len() > KEY_BYTES_MAX => visit(Found::Skipped(key, Skip::KeyTooLong))?,
@@ -172,7 +172,7 @@ impl Source {
     /// Leaves out those that certainly don't fit. A reply that is an error tells nothing.
     fn learn_sizes(&mut self, mut all: Vec<Wanted>, visit: Visit) -> anyhow::Result<Vec<Wanted>> {
         let length = |it: &Wanted| on_key(for_kind(it.kind, "STRLEN", "HLEN"), &it.key);
-        let lengths = self.connection.pipeline(&all.iter().map(length).collect::<Vec<_>>())?;
+        let lengths = self.connection.pipeline(all.iter().map(length))?;
         all.iter_mut().zip(lengths).for_each(|(it, reply)| it.size = convert(reply).unwrap_or(0));
 
         // Redis walks a whole hash to weigh it, so only those of few enough fields are weighed.
@@ -180,8 +180,8 @@ impl Source {
         let weigh = |it: &Wanted| {
             cmd("MEMORY").arg("USAGE").arg(&it.key[..]).arg("SAMPLES").arg(0).to_owned()
         };
-        let commands: Vec<_> = all.iter().filter(|it| is_weighed(it)).map(weigh).collect();
-        let mut weights = self.connection.pipeline(&commands)?.into_iter();
+        let commands = all.iter().filter(|it| is_weighed(it)).map(weigh);
+        let mut weights = self.connection.pipeline(commands)?.into_iter();
         let mut wanted = Vec::new();
         for mut one in all {
             let mut fits = one.kind == Kind::String && one.size <= VALUE_BYTES_MAX;
@@ -212,8 +212,8 @@ impl Source {
         };
         let now = clock::wall_clock().at(clock::now());
         let expiries_from = if self.has_expiry_times { UnixMillis(0) } else { now };
-        let commands: Vec<_> = wanted.iter().flat_map(transaction).collect();
-        let mut replies = self.connection.pipeline(&commands)?.into_iter();
+        let mut replies =
+            self.connection.pipeline(wanted.iter().flat_map(transaction))?.into_iter();
         let mut changed = Vec::new();
         for Wanted { key, kind, .. } in wanted {
             replies.by_ref().take(3).try_for_each(convert::<()>)?;
