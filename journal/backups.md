@@ -20,6 +20,9 @@ A page is [a scan's page](scanning.md), of all databases at once, whose items ar
 in a query that teaches nothing. Its cursor means the same at every gateway and through every move. So a
 retry is just the same question again, and ranges of cursors can be read side by side.
 
+At first the pages still taught the *table*, which [packs](packs.md) values that are read together: a few
+nightly backups would have packed them by hash. Such reads now take a way that it doesn't learn from.
+
 Sizes aren't known beforehand, and 1,024 keys may weigh 1 GiB. The tool sizes each page by the last one,
 aiming at 1 MiB. If that is wrong, the gateway drops the query at 4 MiB and lists an eighth as many.
 
@@ -60,7 +63,7 @@ sizes first: one `HGETALL` of a hash of gigabytes would stop that Redis, for a k
 
 One test makes backup after backup while keys are written, deleted and moved, each leader and the gateway
 are killed, a leader is paused, and a cell is drained. Each file is checked key by key against what had been
-confirmed before it began, and sent before it ended.
+confirmed before it began, and sent before it ended. It catches the planted bug `ScanSkipsPointers`.
 
 ## Known limits
 

@@ -135,17 +135,28 @@ impl<'a> Head<'a> {
 pub type LazyKeys<'a> = &'a mut dyn ExactSizeIterator<Item = Vec<u8>>;
 
 /// Reads from the disk into the kernel's cache, for a thread that may wait. It changes no answer.
-pub struct Fetch(Box<dyn FnOnce() + Send>);
+pub struct Fetch {
+    work: Box<dyn FnOnce() + Send>,
+    /// Tells the table afterwards that these values were wanted together.
+    learning: Option<Box<dyn FnOnce() + Send>>,
+}
 
 impl Fetch {
     /// Wraps the work.
     pub fn new(work: impl FnOnce() + Send + 'static) -> Self {
-        Self(Box::new(work))
+        Self { work: Box::new(work), learning: None }
+    }
+
+    /// The same fetch, from which the table learns nothing: see [`Lookup::copy_out`].
+    #[must_use]
+    pub fn without_learning(self) -> Self {
+        Self { learning: None, ..self }
     }
 
     /// Returns once the disk has answered.
     pub fn run(self) {
-        (self.0)();
+        (self.work)();
+        self.learning.into_iter().for_each(|learn| learn());
     }
 }
 
@@ -164,6 +175,11 @@ pub trait Lookup {
     /// keep the disk's space from being reused: copy any that must wait for long. The table learns
     /// from this which values to store together.
     fn lend(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
+        self.copy_out(keys, bytes_max)
+    }
+    /// The same values, copied, and the table learns nothing. It is for a backup, whose pages would
+    /// otherwise be packed together, at the expense of the sets that applications read.
+    fn copy_out(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
         let values = keys.iter().map(|key| self.get(key).map(Bytes::copy_from_slice));
         take_bytes(values, bytes_max)
     }

@@ -55,7 +55,8 @@ pub(super) fn missing(table: &dyn store::Lookup, read: &Read) -> Option<Fetch> {
         return None;
     }
     let keys = read.lookups.iter().map(|lookup| &lookup.key[..]);
-    missing_records(table, keys, lent_bytes_max(read))
+    let fetch = missing_records(table, keys, lent_bytes_max(read))?;
+    Some(if read.wants_values { fetch } else { fetch.without_learning() })
 }
 
 /// A cell's state, as far as reads need it.
@@ -75,7 +76,8 @@ pub(super) fn look_up(
     wall_time: UnixMillis,
 ) -> Findings {
     let keys: Vec<_> = read.lookups.iter().map(|lookup| ItemKey::new(&lookup.key)).collect();
-    let mut records = lend_all(table, Section::Records, &keys, lent_bytes_max(read)).into_iter();
+    let records = lend_all(table, Section::Records, &keys, lent_bytes_max(read), read.wants_values);
+    let mut records = records.into_iter();
     let (mut served, mut due) = (Vec::with_capacity(keys.len()), Vec::new());
     let (wants_strings, mut reply_bytes) = (read.wants_values && read.projections.is_empty(), 0);
     let answers = keys.iter().zip(&read.lookups).enumerate().map(|(position, (&key, lookup))| {

@@ -232,6 +232,7 @@ pub(crate) fn lend_all(
     section: Section,
     keys: &[ItemKey<'_>],
     bytes_max: usize,
+    is_evidence: bool,
 ) -> Vec<Option<Bytes>> {
     if bytes_max == HEADS_ONLY {
         let head = |key: &ItemKey<'_>| key.within(section, |name| table.head(name));
@@ -242,7 +243,8 @@ pub(crate) fn lend_all(
     keys.iter().for_each(|key| key.within(section, |name| all.extend_from_slice(name)));
     let mut rest = &all[..];
     let names = keys.iter().map(|key| rest.split_off(..name_bytes(key)).expect("joined above"));
-    table.lend(&names.collect::<Vec<_>>(), bytes_max)
+    let names: Vec<_> = names.collect();
+    if is_evidence { table.lend(&names, bytes_max) } else { table.copy_out(&names, bytes_max) }
 }
 
 /// What to fetch first, if reading the records of these keys would wait for the disk.

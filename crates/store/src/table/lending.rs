@@ -104,14 +104,21 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
             return None;
         }
         keys.extend(stored);
-        let (shared, view) = (self.shared.clone(), self.view.clone());
-        Some(Fetch::new(move || {
+        let fetched = Arc::new((self.shared.clone(), self.view.clone(), keys));
+        let learned = Arc::clone(&fetched);
+        let work = Box::new(move || {
+            let (shared, view, keys) = &*fetched;
             let keys: Vec<&[u8]> = keys.iter().map(|key| &**key).collect();
-            let lender = Lender { shared: &shared, view: &view, changes: |_: &[u8], _| None };
-            let located = residency::fetch(&view, &keys, bytes_max)
-                .and_then(|()| lender.locate(&keys, bytes_max));
-            lender.note_strays(&keys, &shared.context.or_stop(located), Source::Disk);
-        }))
+            shared.context.or_stop(residency::fetch(view, &keys, bytes_max));
+        });
+        let learning = Box::new(move || {
+            let (shared, view, keys) = &*learned;
+            let keys: Vec<&[u8]> = keys.iter().map(|key| &**key).collect();
+            let lender = Lender { shared, view, changes: |_: &[u8], _| None };
+            let located = shared.context.or_stop(lender.locate(&keys, bytes_max));
+            lender.note_strays(&keys, &located, Source::Disk);
+        });
+        Some(Fetch { work, learning: Some(learning) })
     }
 
     /// Stops after the value with which `bytes_max` is reached.

@@ -98,6 +98,23 @@ fn a_set_that_is_read_again_and_again_comes_to_lie_together_without_any_write() 
     }
 }
 
+#[test]
+fn values_that_are_copied_out_together_stay_where_they_are() {
+    let folder = scratch();
+    let mut disk = open(folder.path()).unwrap();
+    (0..ITEMS).for_each(|item| disk.table.put(&item.to_be_bytes(), value(item, 0)));
+    checkpoint(&mut disk);
+    let set: Vec<_> = (0..ITEMS).step_by(200).collect();
+    let keys: Vec<_> = set.iter().map(|item| item.to_be_bytes()).collect();
+    let keys: Vec<_> = keys.iter().map(|key| &key[..]).collect();
+    for _ in 0..100 {
+        let expected = set.iter().map(|&item| Some(value(item, 0).into()));
+        assert!(disk.table.copy_out(&keys, usize::MAX).into_iter().eq(expected));
+    }
+    checkpoint(&mut disk);
+    assert_eq!(pieces(&lend(&*disk.table, &set)), set.len());
+}
+
 /// The index, groups, cleaning and frozen tables all at once, against a plain map.
 #[test]
 fn batches_and_frozen_tables_stay_right_while_sets_are_changed_and_packed() {
