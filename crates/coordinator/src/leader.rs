@@ -70,6 +70,9 @@ pub(crate) struct Leader {
     round_gap: Duration,
     next_homes: Time,
     next_greeting: Time,
+    /// The version of a map that a server has and this leader lacks, and until when that counts.
+    later_map_version: u64,
+    outdated_until: Time,
 }
 
 impl Leader {
@@ -90,6 +93,8 @@ impl Leader {
             round_gap: ROUND_GAP_MIN,
             next_homes: now,
             next_greeting: now + SILENCE,
+            later_map_version: 0,
+            outdated_until: now,
         }
     }
 
@@ -99,6 +104,13 @@ impl Leader {
 
     pub fn poll_timeout(&self) -> Time {
         if self.in_flight.is_some() { Time::NEVER } else { self.next_round }
+    }
+
+    /// Whether a server has a later map than the one committed here. A leader that holds its lease
+    /// has every map that left its group, unless the operator's override trusted an old disk. Its
+    /// next maps would then undo what it has forgotten, so it decides nothing and counts as down.
+    pub fn is_outdated(&self, now: Time, state: &State) -> bool {
+        now < self.outdated_until && self.later_map_version > state.map_version()
     }
 
     pub fn overview(&self, now: Time, state: &State) -> Overview {
@@ -117,6 +129,11 @@ impl Leader {
     }
 
     pub fn handle_heartbeat(&mut self, context: &mut Context<'_>, heartbeat: Heartbeat) {
+        if heartbeat.map_version > context.state.map_version() {
+            probe::hit("coordinator: a server has a later map");
+            self.later_map_version = heartbeat.map_version;
+            self.outdated_until = context.now + SILENCE;
+        }
         self.echo(context, &heartbeat);
         if let Some(usage) = heartbeat.usage
             && let Some(server) =
@@ -132,6 +149,9 @@ impl Leader {
 
     pub fn handle_report(&mut self, context: &mut Context<'_>, from: ServerId, mut report: Report) {
         let (cell, state) = (report.cell, context.state);
+        if self.is_outdated(context.now, state) {
+            return;
+        }
         let Some(entry) = state.map().and_then(|map| map.cell(cell)) else { return };
         if entry.stage == CellStage::Removed || !entry.seats.servers.contains(&from) {
             return;
@@ -162,6 +182,11 @@ impl Leader {
                 Notice::Ordered { id, result: Err("the cluster isn't founded yet".into()) };
             return context.outputs.push_back(Output::Notice(connection, notice));
         }
+        if self.is_outdated(context.now, context.state) {
+            let reason = "the coordinator is older than the servers' map: run rebuild-coordinator";
+            let notice = Notice::Ordered { id, result: Err(reason.into()) };
+            return context.outputs.push_back(Output::Notice(connection, notice));
+        }
         context.outputs.extend(self.docket.add(context.now, connection, id, order));
         self.hurry();
     }
@@ -176,6 +201,9 @@ impl Leader {
         // A leader that was paused finds everyone silent, and must first learn whether it leads.
         if !context.leased {
             self.hurry();
+            return None;
+        }
+        if self.is_outdated(now, state) {
             return None;
         }
         let Some(committed) = &state.layout else {
@@ -236,7 +264,7 @@ impl Leader {
 
     /// An echo lets a new cell bootstrap, so it must describe the present: hence the lease.
     fn echo(&self, context: &mut Context<'_>, heartbeat: &Heartbeat) {
-        if !context.leased {
+        if !context.leased || self.is_outdated(context.now, context.state) {
             return;
         }
         let map = context.state.map();

@@ -157,7 +157,7 @@ impl Coordinator {
     /// What it knows of the cluster, if it leads and holds its lease.
     pub fn overview(&self, now: Time) -> Option<Overview> {
         let leader = self.leader.as_ref().filter(|_| self.replica.may_read(now))?;
-        Some(leader.overview(now, &self.state))
+        (!leader.is_outdated(now, &self.state)).then(|| leader.overview(now, &self.state))
     }
 
     /// Whether this replica leads.

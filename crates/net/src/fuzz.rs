@@ -72,6 +72,7 @@ fn fuzz_hello_and_frames() {
             port,
             server,
             versions: me.versions,
+            address_hash: 7,
         }))
     };
     let controls = framed(&Control::GetMap { known_version: 7 }).repeat(3);

@@ -48,6 +48,8 @@ pub struct Hello {
     pub server: Option<ServerId>,
     /// The caller's formats.
     pub versions: Versions,
+    /// A hash of a calling server's peer address. A router gives zero.
+    pub address_hash: u64,
 }
 
 impl Hello {
@@ -65,6 +67,7 @@ impl Hello {
             port,
             server: None,
             versions: Versions::of_this_build(),
+            address_hash: 0,
         }
     }
 }

@@ -18,6 +18,7 @@
 //! - A disk is discarded only when the coordinator says that its group no longer needs it.
 
 mod config;
+mod duplicates;
 mod identity;
 pub mod init;
 mod membership;

@@ -13,10 +13,11 @@ use huddle_wire::founding::{Affiliation, ClusterId, FoundingStatus, Sender};
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::usage::CpuTime;
 use huddle_wire::version::FormatVersion;
-use huddle_wire::{ConnectionId, Map, RequestId, ServerId, Time, WallClock};
+use huddle_wire::{ConnectionId, KeyHash, Map, RequestId, ServerId, Time, WallClock};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use crate::duplicates::Duplicates;
 use crate::identity::{Identity, Relation};
 use crate::membership::Membership;
 use crate::replicas::{Replicas, Standing};
@@ -29,6 +30,7 @@ const PASSES_MAX: usize = 8;
 /// One server. Hand it a batch of inputs, call [`Node::advance`], and drain [`Node::poll_output`].
 pub struct Node {
     membership: Membership,
+    duplicates: Duplicates,
     replicas: Replicas,
     /// What the last heartbeat said.
     standing: Standing,
@@ -50,6 +52,7 @@ impl Node {
         replicas.follow_map(now, &membership);
         Self {
             membership,
+            duplicates: Duplicates::default(),
             replicas,
             standing: Standing::default(),
             stopping: None,
@@ -77,11 +80,17 @@ impl Node {
     pub fn handle_peer(&mut self, now: Time, sender: Sender, message: PeerMessage) {
         let from = sender.server;
         match self.membership.identity.hear(now, sender, &mut *self.replicas.storage) {
+            Relation::Stranger => {}
+            _ if !self.duplicates.admit(now, sender) => {}
             Relation::SameCluster => self.handle_member(now, from, message),
             Relation::SenderIsEmpty => self.handle_empty_server(now, from, message),
             Relation::ReceiverIsEmpty(id) => self.consider_joining(now, from, id, message),
-            Relation::Stranger => {}
         }
+    }
+
+    /// An id under which two machines are speaking. The shell should warn of it.
+    pub fn poll_duplicate_id(&mut self) -> Option<ServerId> {
+        self.duplicates.take_warning()
     }
 
     /// An empty server is invited. Before the founding there is nothing to invite it to, and its
@@ -317,12 +326,14 @@ impl Node {
             server: self.id(),
             cluster_id: self.affiliation().cluster_id(),
             versions: self.membership.identity.versions(),
+            address_hash: KeyHash::of(self.membership.me().peer_address.as_bytes()).0,
         }
     }
 
-    /// Whether it has a map, isn't stopping, and has caught up in every group where it has a seat.
+    /// Whether it has a map of the cluster around it, isn't stopping, and has caught up in every
+    /// group where it has a seat.
     pub fn is_ready(&self, now: Time) -> bool {
-        self.map().is_some()
+        self.map_for_routers().is_some()
             && self.stopping.is_none()
             && self.unsupported_version().is_none()
             && self.cell().is_none_or(|cell| cell.status(now).ready)

@@ -46,12 +46,16 @@ pub(crate) struct Replicas {
     pub unsupported_version: Option<FormatVersion>,
     config: Config,
     disks: BTreeSet<Group>,
+    /// The disks that the override is for and that haven't been opened yet. It isn't for a seat
+    /// that the server gains later.
+    overridden: BTreeSet<Group>,
     random: SmallRng,
 }
 
 impl Replicas {
     pub fn new(config: Config, storage: Box<dyn Storage>) -> Self {
-        let disks = storage.groups().into_iter().collect();
+        let disks: BTreeSet<_> = storage.groups().into_iter().collect();
+        let overridden = if config.trust_own_disk { disks.clone() } else { BTreeSet::new() };
         let random = SmallRng::seed_from_u64(config.seed);
         Self {
             seat: None,
@@ -60,6 +64,7 @@ impl Replicas {
             unsupported_version: None,
             config,
             disks,
+            overridden,
             random,
         }
     }
@@ -141,7 +146,6 @@ impl Replicas {
 
     fn replica_config(&mut self, seats: Seats) -> huddle_replica::Config {
         huddle_replica::Config {
-            trust_own_disk: self.config.trust_own_disk,
             timing: self.config.timing,
             log_bytes_max: self.config.log_bytes_max,
             ..huddle_replica::Config::new(self.config.server.id, seats, self.random.random())
@@ -149,7 +153,8 @@ impl Replicas {
     }
 
     fn open(&mut self, now: Time, group: Group, seats: Seats) -> Replica {
-        let config = self.replica_config(seats);
+        let trust_own_disk = self.overridden.remove(&group);
+        let config = huddle_replica::Config { trust_own_disk, ..self.replica_config(seats) };
         self.disks.insert(group);
         Replica::new(config, self.storage.open(group), now)
     }

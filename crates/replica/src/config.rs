@@ -20,8 +20,7 @@ pub struct Config {
     /// Whether the group has never held anything, so that three empty disks may start it.
     pub may_bootstrap: bool,
     /// The operator's override: rejoin with one peer's answer, or beside two empty disks.
-    /// Acknowledged writes are lost if this disk is in fact old. Empty the missing server's disk
-    /// before it returns, and take the override off again.
+    /// Acknowledged writes are lost if this disk is in fact old. It lapses once the group serves.
     pub trust_own_disk: bool,
     /// The same on all three replicas.
     pub timing: Timing,

@@ -93,9 +93,12 @@ impl Server {
                     self.node.handle_control(now, id, Message::decode(frame)?);
                 }
                 Caller::Server(server) => {
-                    let sender =
-                        Sender { server, cluster_id: hello.cluster_id, versions: hello.versions };
+                    let Hello { cluster_id, versions, address_hash, .. } = *hello;
+                    let sender = Sender { server, cluster_id, versions, address_hash };
                     self.node.handle_peer(now, sender, Message::decode(frame)?);
+                    if let Some(id) = self.node.poll_duplicate_id() {
+                        tracing::warn!(%id, "two machines have one --id: ignoring the later one");
+                    }
                 }
             }
             self.after_input();

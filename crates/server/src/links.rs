@@ -123,6 +123,7 @@ impl Links {
             port: Port::Peer,
             server: Some(to),
             versions: self.me.versions,
+            address_hash: self.me.address_hash,
         };
         let queue = Rc::<RefCell<Queue>>::default();
         let task =

@@ -47,7 +47,7 @@ impl Door {
     }
 
     fn welcome(&self, server: &Shared) -> Welcome {
-        let Sender { server, cluster_id, versions } = server.borrow().node.as_sender();
+        let Sender { server, cluster_id, versions, .. } = server.borrow().node.as_sender();
         Welcome { cluster: self.cluster.clone(), cluster_id, server, versions }
     }
 }

@@ -60,6 +60,8 @@ pub struct Sender {
     pub cluster_id: Option<ClusterId>,
     /// The formats that it supports and uses.
     pub versions: Versions,
+    /// A hash of its peer address, which tells apart two machines that were given one id.
+    pub address_hash: u64,
 }
 
 /// A server that hosts the coordinator.

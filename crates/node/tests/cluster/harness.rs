@@ -16,7 +16,7 @@ use huddle_wire::data::{Reply, Request};
 use huddle_wire::founding::{Affiliation, ClusterId, Sender};
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::version::{FormatVersion, Versions};
-use huddle_wire::{ConnectionId, Map, RouterId, ServerEntry, ServerId, Settings, Time};
+use huddle_wire::{ConnectionId, KeyHash, Map, RouterId, ServerEntry, ServerId, Settings, Time};
 
 const STEP: Duration = Duration::from_millis(1);
 /// An operator's connections are numbered from here, by server.
@@ -78,6 +78,14 @@ impl Storage for Shared {
 pub struct Server {
     pub node: Option<Node>,
     pub folder: Rc<RefCell<Folder>>,
+    /// Starts it with the operator's override.
+    pub trusts_own_disk: bool,
+    /// Starts it with another server's id, at its own address.
+    pub borrowed_id: Option<ServerId>,
+}
+
+fn host_at(peer_address: &str) -> Option<ServerId> {
+    peer_address.strip_prefix("host")?.strip_suffix(":2")?.parse().ok().map(ServerId)
 }
 
 #[derive(Clone, Debug)]
@@ -180,11 +188,13 @@ impl Cluster {
         let host = |id| Host { id: ServerId(id), peer_address: format!("host{id}:2") };
         let Host { id, peer_address } = host(server);
         let address = format!("host{id}:1");
+        let id = self.servers[server as usize].borrowed_id.unwrap_or(id);
         let entry = ServerEntry { id, address, peer_address, domain: String::new() };
         let mut config = Config::new(entry, [0, 1, 2].map(host), self.founders, self.counter);
         config.settings = self.settings.clone();
         config.replace_after = Some(REPLACE_AFTER);
         let server = &mut self.servers[server as usize];
+        config.trust_own_disk = server.trusts_own_disk;
         assert!(server.node.is_none(), "server {id} is running");
         server.node = Some(Node::new(config, Box::new(Shared(server.folder.clone())), self.now));
     }
@@ -272,8 +282,12 @@ impl Cluster {
             node.advance(self.now);
             while let Some(output) = node.poll_output() {
                 self.network.push_back(match output {
-                    Output::Peer(to, _) if node.peer_address(to).is_none() => continue,
-                    Output::Peer(to, message) => Packet::Peer { from, to, message },
+                    Output::Peer(to, message) => match node.peer_address(to) {
+                        Some(address) => {
+                            Packet::Peer { from, to: host_at(address).unwrap_or(to), message }
+                        }
+                        None => continue,
+                    },
                     Output::Reply(connection, reply) => Packet::Reply(connection, reply),
                     Output::Notice(connection, notice) => Packet::Notice(connection, notice),
                 });
@@ -294,15 +308,17 @@ impl Cluster {
             Packet::Peer { from, to, message } => {
                 // A forged sender that doesn't exist claims the receiver's cluster.
                 let [sender, receiver] = [from, to].map(|it| self.servers.get(it.0 as usize));
+                let server = sender.and_then(|it| it.borrowed_id).unwrap_or(from);
                 let sender = sender.or(receiver)?;
                 let cluster_id = sender.folder.borrow().affiliation.cluster_id();
+                let address_hash = KeyHash::of(format!("host{from}:2").as_bytes()).0;
                 let versions = sender
                     .node
                     .as_ref()
                     .map_or(Versions::of_this_build(), |it| it.as_sender().versions);
                 self.running(to)?.handle_peer(
                     now,
-                    Sender { server: from, cluster_id, versions },
+                    Sender { server, cluster_id, versions, address_hash },
                     message,
                 );
             }

@@ -16,6 +16,7 @@ mod moves;
 mod overload;
 mod recovery;
 mod shop;
+mod slips;
 mod stalls;
 mod storms;
 mod upgrading;

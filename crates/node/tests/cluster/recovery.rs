@@ -20,7 +20,7 @@ use crate::shop::{ITEMS, Shop, hashed, key};
 const ID: RequestId = RequestId(1);
 
 /// Gives an order without trading meanwhile, since some keys can't be reached.
-fn order(shop: &mut Shop, order: Order) -> Result<Effect, String> {
+pub fn order(shop: &mut Shop, order: Order) -> Result<Effect, String> {
     shop.wait_until("the coordinator leads", |cluster| {
         cluster.nodes().any(|(_, node)| node.coordinator().is_some_and(|it| it.leads()))
     });
@@ -38,7 +38,7 @@ fn ask(shop: &mut Shop, server: u32, control: Control) -> Result<Effect, String>
     }
 }
 
-fn rebuild_coordinator(shop: &mut Shop, hosts: [u32; 3]) -> Result<(), String> {
+pub fn rebuild_coordinator(shop: &mut Shop, hosts: [u32; 3]) -> Result<(), String> {
     let map = Arc::new(shop.map().with_new_coordinator(hosts.map(ServerId), 7));
     let order = Control::RebuildCoordinator { id: ID, map };
     hosts.into_iter().try_for_each(|host| ask(shop, host, order.clone()).map(drop))

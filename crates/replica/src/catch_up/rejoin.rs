@@ -17,6 +17,10 @@ use crate::{Seat, Timing};
 /// How many leases the operator's override waits for the second answer. Guessed: a peer that runs
 /// answers within one.
 const OVERRIDE_WAIT_LEASES: u32 = 2;
+/// An override raises the term by this much. The missing peer may hold entries of terms that the
+/// other two never saw, and these must not outrank or pass for later ones if it returns. Derived: a
+/// group that held an election every second would need twelve days for so many.
+pub(crate) const OVERRIDE_TERM_GAP: u64 = 1 << 20;
 
 /// Whether a replica counts toward quorums, and if not, what it is waiting for.
 pub(crate) enum Phase {

@@ -12,7 +12,7 @@ use huddle_wire::replica::{
 
 use super::Replica;
 use crate::catch_up::receiver::{Action, is_possible_page};
-use crate::catch_up::rejoin::{Answers, Phase, Plan};
+use crate::catch_up::rejoin::{Answers, OVERRIDE_TERM_GAP, Phase, Plan};
 use crate::catch_up::sender::{Sender, Source};
 use crate::exclusion::Exclusions;
 use crate::fencing::Fencing;
@@ -41,6 +41,11 @@ impl Replica {
     }
 
     pub(super) fn advance_rejoin(&mut self) {
+        // The override lapses once the group serves. Left on, it would let a peer that later loses
+        // its disk rejoin with this replica's answer alone.
+        if self.config.trust_own_disk && self.may_read(self.now) {
+            self.config.trust_own_disk = false;
+        }
         if let Phase::Asking(answers) = self.phase {
             self.judge_answers(answers);
         }
@@ -100,7 +105,8 @@ impl Replica {
                     self.set_exclusion_stage(seat, Stage::Included);
                 }
             }
-            self.follow_plan(answers.plan(own.term));
+            let plan = answers.plan(own.term);
+            self.follow_plan(Plan { term: plan.term + OVERRIDE_TERM_GAP, ..plan });
         }
     }
 

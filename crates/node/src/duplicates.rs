@@ -1,0 +1,55 @@
+//! Keeps two machines that were given one server id from both acting as that server.
+//!
+//! Both would hold its seat, and a group of three would have four voters. So a server listens to one
+//! address for each id, and takes another only once that one has been silent for a while. A restart
+//! at the same address isn't delayed.
+//!
+//! It leaves out a machine that falls silent without stopping, and is heard again once its successor
+//! has fallen silent too. `docs/promises.md` lists that among the assumptions.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use huddle_coordinator::SILENCE;
+use huddle_wire::founding::Sender;
+use huddle_wire::{ServerId, Time, probe};
+
+/// Derived: the most servers that a map lists.
+const SERVERS_MAX: usize = 16_384;
+/// Guessed: often enough to be seen in a log, and too seldom to fill it.
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+struct Heard {
+    address_hash: u64,
+    at: Time,
+}
+
+#[derive(Default)]
+pub(crate) struct Duplicates {
+    heard: BTreeMap<ServerId, Heard>,
+    warning: Option<ServerId>,
+    next_warning: Time,
+}
+
+impl Duplicates {
+    /// Notes that a message has come, and says whether it may be acted on.
+    pub fn admit(&mut self, now: Time, sender: Sender) -> bool {
+        let Sender { server, address_hash, .. } = sender;
+        let known = self.heard.get(&server);
+        if known.is_some_and(|it| it.address_hash != address_hash && now - it.at < SILENCE) {
+            probe::hit("node: ignored a second server with one id");
+            if now >= self.next_warning {
+                (self.warning, self.next_warning) = (Some(server), now + WARNING_INTERVAL);
+            }
+            return false;
+        }
+        if known.is_some() || self.heard.len() < SERVERS_MAX {
+            self.heard.insert(server, Heard { address_hash, at: now });
+        }
+        true
+    }
+
+    pub fn take_warning(&mut self) -> Option<ServerId> {
+        self.warning.take()
+    }
+}

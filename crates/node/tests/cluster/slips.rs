@@ -1,0 +1,174 @@
+//! An operator's likely slips: an override that is left on, a server that returns when it shouldn't,
+//! one id on two machines, and a folder from elsewhere.
+
+use std::rc::Rc;
+
+use huddle_node::Group;
+use huddle_router::{Found, Options, Want};
+use huddle_wire::coordination::Order;
+use huddle_wire::{CellId, CellStage, ServerId};
+
+use crate::harness::{Cluster, Packet};
+use crate::recovery::{order, rebuild_coordinator};
+use crate::seconds;
+use crate::shop::{ITEMS, Shop};
+
+/// Loses every message between these servers and the others.
+fn separate(shop: &mut Shop, side: &[u32]) {
+    let side = side.to_vec();
+    shop.loses = Box::new(move |packet| match packet {
+        Packet::Peer { from, to, .. } => side.contains(&from.0) != side.contains(&to.0),
+        _ => false,
+    });
+}
+
+fn heal(shop: &mut Shop) {
+    shop.loses = Box::new(|_| false);
+}
+
+fn restart(shop: &mut Shop, server: u32) {
+    shop.kill(server);
+    shop.start(server);
+}
+
+fn has_joined_cell(shop: &mut Shop, server: u32) -> bool {
+    shop.node(server).cell().is_some_and(|cell| cell.replica().joined())
+}
+
+#[test]
+fn an_override_that_is_left_on_does_not_let_another_server_lose_writes() {
+    let mut shop = Shop::open(3, 3);
+    shop.servers[0].trusts_own_disk = true;
+    restart(&mut shop, 0);
+    shop.wait_until_ready();
+
+    // Only servers 1 and 2 get these writes. Then one loses its disk while the other is down.
+    separate(&mut shop, &[0]);
+    shop.run(seconds(2));
+    shop.write(ITEMS);
+    shop.kill(2);
+    shop.wipe(1);
+    shop.start(1);
+    heal(&mut shop);
+    shop.run(seconds(5));
+    assert!(shop.query(0..1, Want::Values).found == [Found::Unreachable], "an old value was read");
+
+    shop.start(2);
+    shop.wait_until_ready();
+    shop.read(ITEMS);
+}
+
+#[test]
+fn a_server_that_missed_the_override_returns_with_its_folder_and_undoes_no_later_write() {
+    for elections in 0..4 {
+        let mut shop = Shop::open(3, 3);
+        shop.kill(0);
+        shop.run(seconds(10));
+        for _ in 0..elections {
+            restart(&mut shop, 1);
+            shop.wait_until_ready();
+        }
+        (0..5).for_each(|_| shop.write(ITEMS));
+        shop.kill(2);
+        shop.wipe(1);
+
+        shop.servers[0].trusts_own_disk = true;
+        (0..2).for_each(|server| shop.start(server));
+        shop.wait_until("the cell serves", |it| it.nodes().all(|(_, node)| node.is_ready(it.now)));
+        shop.restart_router(Options::default());
+        shop.write(ITEMS);
+
+        shop.start(2);
+        // It can take the cell's table only once the cell's log is longer than its own was.
+        shop.trade_until("it has caught up", |shop| has_joined_cell(shop, 2));
+        shop.trade_for(seconds(2));
+        for server in 0..3 {
+            restart(&mut shop, server);
+            shop.run(seconds(3));
+            shop.read(ITEMS);
+        }
+    }
+}
+
+#[test]
+fn a_coordinator_that_an_override_took_back_in_time_decides_nothing_until_it_is_rebuilt() {
+    let mut shop = Shop::open(12, 6);
+    shop.kill(0);
+    shop.run(seconds(2));
+    shop.order(Order::AddCell).unwrap();
+    shop.trade_until("the new cell is a home", |shop| {
+        shop.map().homes.runs().any(|(_, home)| home == CellId(2))
+    });
+    let added = shop.map().cells[2].clone();
+    assert_eq!(added.stage, CellStage::Active);
+
+    // The hosts' cell is sound, but the override of its server covers the coordinator too.
+    for server in 1..3 {
+        shop.kill(server);
+        shop.servers[server as usize].folder.borrow_mut().disks.remove(&Group::Coordinator);
+    }
+    shop.servers[0].trusts_own_disk = true;
+    (0..3).for_each(|server| shop.start(server));
+    shop.run(seconds(5));
+    for budget in 0..20 {
+        _ = order(&mut shop, Order::SetMoveBudget(70_000 + budget));
+        shop.run(seconds(1));
+        assert_eq!(shop.map().cells.get(2), Some(&added), "the map has forgotten a cell");
+    }
+    assert!(shop.overview().is_none());
+
+    rebuild_coordinator(&mut shop, [3, 4, 5]).unwrap();
+    shop.run(seconds(3));
+    shop.order(Order::SetMoveBudget(80_000)).unwrap();
+    shop.trade_for(seconds(2));
+}
+
+#[test]
+fn a_second_machine_with_the_id_of_a_running_server_is_ignored() {
+    for twin_of in 0..3 {
+        let mut shop = Shop::open(4, 3);
+        let map = shop.map();
+        shop.wipe(3);
+        shop.servers[3].borrowed_id = Some(ServerId(twin_of));
+        shop.start(3);
+        for _ in 0..20 {
+            shop.trade_for(seconds(1));
+            assert!(!has_joined_cell(&mut shop, 3), "one seat has two voters");
+            assert_eq!(shop.map(), map);
+        }
+        let now = shop.now;
+        assert!(!shop.node(3).is_ready(now));
+    }
+}
+
+#[test]
+fn a_machine_that_returns_after_another_took_over_its_id_is_ignored() {
+    let mut shop = Shop::open(4, 3);
+    shop.kill(2);
+    shop.wipe(3);
+    shop.servers[3].borrowed_id = Some(ServerId(2));
+    shop.start(3);
+    shop.wait_until_ready();
+    shop.run(seconds(2));
+    let map = shop.map();
+
+    shop.start(2);
+    for _ in 0..20 {
+        shop.trade_for(seconds(1));
+        assert!(!has_joined_cell(&mut shop, 2), "one seat has two voters");
+        assert_eq!(shop.map(), map);
+    }
+}
+
+#[test]
+fn a_server_on_the_folder_of_another_clusters_spare_is_not_ready() {
+    let (mut shop, mut earlier) = (Shop::open(6, 6), Cluster::unfounded(6, 3, Default::default()));
+    earlier.run(seconds(1));
+    earlier.found();
+    shop.kill(5);
+    shop.servers[5].folder = Rc::clone(&earlier.servers[5].folder);
+    shop.start(5);
+    shop.run(seconds(5));
+    let now = shop.now;
+    assert!(!shop.node(5).is_ready(now), "a rolling restart would go on to the cell's next server");
+}
