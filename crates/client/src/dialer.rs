@@ -24,6 +24,7 @@ pub(crate) struct Dialer {
     security: Security,
     pub cluster: Arc<str>,
     pub cluster_id: ClusterId,
+    seeds: Arc<[String]>,
     next_warning: Arc<Mutex<Instant>>,
 }
 
@@ -39,7 +40,7 @@ impl Dialer {
             loop {
                 tokio::select! {
                     Some(Ok(attempt)) = attempts.join_next() => match attempt {
-                        Ok(found) => return Ok(found),
+                        Ok((dialer, map)) => return Ok((Self { seeds: seeds.into(), ..dialer }, map)),
                         Err(reason) => problem = reason,
                     },
                     () = &mut pause => break,
@@ -50,6 +51,20 @@ impl Dialer {
             }
         }
         Err(Error::Unavailable(format!("couldn't get the cluster map: {problem}")))
+    }
+
+    /// Asks every seed once more, and returns the newest map that any has of this same cluster.
+    pub async fn rediscover(self) -> Option<Arc<Map>> {
+        let options = Options {
+            security: self.security,
+            cluster: Some(self.cluster.to_string()),
+            cluster_id: Some(self.cluster_id),
+            ..Options::default()
+        };
+        let attempts: JoinSet<_> =
+            self.seeds.iter().map(|seed| ask_seed(seed.clone(), options.clone())).collect();
+        let maps = attempts.join_all().await.into_iter().flatten().map(|(_, map)| map);
+        maps.max_by_key(|map| map.version)
     }
 
     pub async fn dial(
@@ -84,7 +99,8 @@ async fn ask_seed(seed: String, options: Options) -> Result<(Dialer, Arc<Map>), 
             )
         })?;
         let next_warning = Arc::new(Mutex::new(Instant::now()));
-        let dialer = Dialer { security, cluster: welcome.cluster.into(), cluster_id, next_warning };
+        let (cluster, seeds) = (welcome.cluster.into(), Arc::default());
+        let dialer = Dialer { security, cluster, cluster_id, seeds, next_warning };
         connection.writer.send(&Control::GetMap { known_version: 0 }).await?;
         loop {
             if let Notice::Map(map) = connection.reader.receive().await? {

@@ -15,7 +15,9 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Sleep, sleep_until};
 
+use crate::dialer::Dialer;
 use crate::links::Links;
+use crate::reseeding::Reseeding;
 use crate::{Asked, lock};
 
 /// The most calls taken before the connections have a turn.
@@ -43,6 +45,7 @@ pub(crate) struct Published {
 pub(crate) struct Driver {
     router: Router,
     links: Links,
+    reseeding: Reseeding,
     calls: mpsc::Receiver<Call>,
     taken: Vec<Call>,
     readers: FxHashMap<Ticket, Caller<Answered>>,
@@ -58,14 +61,15 @@ pub(crate) struct Driver {
 impl Driver {
     pub fn spawn(
         router: Router,
-        links: Links,
+        dialer: Dialer,
         calls: mpsc::Receiver<Call>,
         published: Arc<Mutex<Published>>,
         settling: oneshot::Sender<()>,
     ) {
         let mut driver = Self {
             router,
-            links,
+            links: Links::new(dialer.clone()),
+            reseeding: Reseeding::new(dialer),
             calls,
             taken: Vec::new(),
             readers: FxHashMap::default(),
@@ -96,6 +100,7 @@ impl Driver {
         // Read after the calls were taken, so that no copy is used past its lease.
         let now = clock::now();
         self.links.poll(now, context.waker(), &mut self.router);
+        self.reseeding.poll(now, context, &mut self.router);
         self.begin_calls(now);
         loop {
             self.router.advance(now);

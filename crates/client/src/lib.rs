@@ -55,6 +55,7 @@ mod keyspace;
 mod links;
 mod operating;
 mod rebuilding;
+mod reseeding;
 mod types;
 
 use std::collections::HashSet;
@@ -88,7 +89,6 @@ pub use types::*;
 use console::Console;
 use dialer::Dialer;
 use driver::{Call, Caller, Driver, Published};
-use links::Links;
 use operating::MoveTally;
 
 /// Calls that the client's task hasn't taken yet. Further callers wait their turn.
@@ -123,7 +123,7 @@ impl Client {
         let published = Arc::new(Mutex::new(Published { map, counters: Counters::default() }));
         let (calls, queue) = mpsc::channel(CALLS_QUEUED_MAX);
         let (settling, settled) = oneshot::channel();
-        Driver::spawn(router, Links::new(dialer.clone()), queue, Arc::clone(&published), settling);
+        Driver::spawn(router, dialer.clone(), queue, Arc::clone(&published), settling);
         drop(tokio::time::timeout(SETTLE_TIMEOUT, settled).await);
 
         let (console, moves) = (Console::new(dialer), Mutex::default());

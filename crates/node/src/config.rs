@@ -65,6 +65,10 @@ pub trait Storage {
     fn groups(&self) -> Vec<Group>;
     /// Opens a group's disk, or makes an empty one. Any earlier [`Disk`] of it has been dropped.
     fn open(&mut self, group: Group) -> Disk;
+    /// Whether the group's open disk stands in for one that was given up, and has not caught up.
+    fn has_kept_disk(&self, _group: Group) -> bool {
+        false
+    }
     /// Notes that a group's replica has caught up. Called at every advance from then on.
     fn note_caught_up(&mut self, _group: Group) {}
     /// Deletes a group's disk, whose [`Disk`] has been dropped.

@@ -111,14 +111,25 @@ impl Replicas {
             Coordinator::new(self.coordinator_config(), self.open(now, Group::Coordinator, hosts))
         });
         coordinator.replica_mut().set_seats(hosts);
-        coordinator.replica_mut().allow_bootstrap(membership.identity.may_found());
+        let may_found = membership.identity.may_found() && !self.has_history(Group::Coordinator);
+        coordinator.replica_mut().allow_bootstrap(may_found);
         self.coordinator = Some(coordinator);
     }
 
     pub fn review_bootstrap(&mut self, membership: &Membership) {
+        let is_new = |seat: &Seat| {
+            membership.may_bootstrap(seat.id) && !self.has_history(Group::Cell(seat.id))
+        };
+        let is_new = self.seat.as_ref().is_some_and(is_new);
         if let Some(seat) = &mut self.seat {
-            seat.cell.replica_mut().allow_bootstrap(membership.may_bootstrap(seat.id));
+            seat.cell.replica_mut().allow_bootstrap(is_new);
         }
+    }
+
+    /// A group doesn't start from nothing beside a disk that may hold its data. Such a server still
+    /// joins the other two, if they have none.
+    fn has_history(&self, group: Group) -> bool {
+        self.storage.has_kept_disk(group)
     }
 
     /// Replaces this server's disk of the coordinator with one that starts from `map`.

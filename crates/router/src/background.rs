@@ -88,7 +88,6 @@ impl Background {
         shared: &mut Shared,
     ) {
         let Some(watched) = self.watches.cell_at(from) else { return };
-        shared.cluster.server(from).spoke();
         match notice {
             Notice::Map(map) => self.handle_map(now, map, shared),
             Notice::Outlook(outlook) => shared.planner.set_outlook(outlook),
@@ -163,7 +162,7 @@ impl Background {
         }
     }
 
-    fn handle_map(&mut self, now: Time, map: Arc<Map>, shared: &mut Shared) {
+    pub fn handle_map(&mut self, now: Time, map: Arc<Map>, shared: &mut Shared) {
         let old = Arc::clone(shared.cluster.map());
         if map.version <= old.version {
             return;

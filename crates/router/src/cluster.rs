@@ -211,6 +211,14 @@ impl Cluster {
 
     /// Like [`Self::pick`], but a write waits rather than join others that a leader hasn't answered.
     pub fn pick_for_write(&mut self, now: Time, cell: CellId) -> Option<ServerId> {
+        if let Some(leader) = self.leader(cell)
+            && let Some(since) = self.server(leader).check(now)
+        {
+            self.connect(now, leader);
+            self.silences.miss(now, cell, leader, since);
+            self.doubt(cell);
+            return None;
+        }
         let id = self.pick(now, cell, Need::Leader, None)?;
         let replied_at = self.server(id).replied_at;
         (!self.silences.is_silent(now, cell, id, replied_at)).then_some(id)

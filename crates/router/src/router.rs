@@ -235,7 +235,21 @@ impl Router {
 
     /// A notice has come.
     pub fn handle_notice(&mut self, now: Time, server: ServerId, notice: Notice) {
+        if self.shared.cluster.server(server).spoke(now) {
+            self.sweep_at = now;
+        }
         self.background.handle_notice(now, server, notice, &mut self.shared);
+    }
+
+    /// Whether it has lost touch with every server that it watches. Its map may then name only
+    /// addresses that are gone, so the caller should ask the seeds for a newer one.
+    pub fn is_cut_off(&self) -> bool {
+        self.background.watches.are_all_lost()
+    }
+
+    /// Takes a map that didn't come through one of its own connections.
+    pub fn handle_map(&mut self, now: Time, map: Arc<Map>) {
+        self.background.handle_map(now, map, &mut self.shared);
     }
 
     fn land(&mut self, id: RequestId) -> Option<Flight> {

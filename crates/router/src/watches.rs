@@ -168,6 +168,12 @@ impl Watches {
         self.watches.iter().all(|watch| looked(watch) || watch.due == Time::NEVER)
     }
 
+    /// Whether the search for every cell's leader has gone on for longer than an election takes.
+    pub fn are_all_lost(&self) -> bool {
+        let is_lost = |watch: &Watch| watch.misses > MISSES_PER_SEAT || watch.due == Time::NEVER;
+        self.watches.iter().all(is_lost)
+    }
+
     /// Sends to `cell`, if there is a connection.
     pub fn send(&self, cell: CellId, control: Control, cluster: &mut Cluster) -> bool {
         let watch = self.watches.get(usize::from(cell.0)).filter(|watch| watch.is_open());

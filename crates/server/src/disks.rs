@@ -125,6 +125,10 @@ impl Storage for Disks {
         opened.unwrap_or_else(|error| stop(format!("{}: {error}", options.folder.display())))
     }
 
+    fn has_kept_disk(&self, group: Group) -> bool {
+        self.catching_up.contains(&group)
+    }
+
     fn note_caught_up(&mut self, group: Group) {
         if self.catching_up.remove(&group) {
             let path = self.folder.disk_path(group);

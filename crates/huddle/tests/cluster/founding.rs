@@ -130,3 +130,37 @@ fn init_founds_nothing_over_disks_that_only_lost_their_identity() {
     cluster.wait_ready().unwrap();
     wait_until("the items can be read", || try_fetch(&mut cluster.redis(), &keys).is_ok());
 }
+
+#[test]
+fn an_override_for_one_cell_does_not_start_another_empty_over_its_kept_disks() {
+    let mut cluster = TestCluster::start_with(6, |options, _| {
+        options.server_args.push("--placement=hash".into());
+    });
+    let keys = keys("item", 200);
+    fill(&mut cluster.redis(), &keys);
+    let survivors = [0, 1].map(|cell| cluster.leader(cell));
+    cluster.all().for_each(|process| cluster.kill(process));
+    for server in &cluster.manifest.servers {
+        fs::remove_file(server.dir.join("identity")).unwrap();
+        _ = fs::remove_dir_all(server.dir.join("coordinator"));
+    }
+    let trust = |cluster: &mut TestCluster, survivor| {
+        let Process::Server(id) = survivor else { unreachable!() };
+        cluster.manifest.servers[id as usize].command.push("--trust-own-disk".into());
+        cluster.restart(survivor).unwrap();
+    };
+    cluster.launch().unwrap();
+    trust(&mut cluster, survivors[0]);
+    let mut command = init_command(&cluster);
+    cluster.manifest.servers.iter().for_each(|it| _ = command.args(["--seeds", &it.peer_address]));
+    founded(command.output().unwrap());
+
+    wait_until("the first cell serves", || cluster.is_ready(survivors[0]));
+    let mut redis = eventually("the gateway listens", || {
+        std::net::TcpStream::connect(cluster.address()).ok().map(|_| cluster.redis())
+    });
+    assert_eq!(try_fetch(&mut redis, &keys).unwrap_err().code(), Some("UNAVAILABLE"));
+
+    trust(&mut cluster, survivors[1]);
+    wait_until("the items can be read", || try_fetch(&mut redis, &keys).is_ok());
+}

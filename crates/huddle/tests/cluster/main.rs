@@ -2,6 +2,8 @@
 //! ordinary Redis client. They are one test program so that they share one build and `support`.
 
 mod backups;
+#[cfg(target_os = "linux")]
+mod addresses;
 mod bad_input;
 mod commands;
 mod disks;

@@ -68,6 +68,35 @@ fn a_write_to_a_paused_or_partitioned_leader_does_not_hold_its_client_until_the_
 }
 
 #[test]
+fn the_first_write_of_an_idle_router_is_not_lost_to_a_leader_that_was_cut_off_long_before() {
+    for idle_seconds in 2..12 {
+        // With many cells, a router's routine questions seldom go to this one.
+        let mut shop = Shop::open(30, 30);
+        let leader = shop.leader_of(CELL).unwrap();
+        cut_from_router(&mut shop, leader, &BOTH_PORTS);
+        shop.loses = Box::new(
+            move |packet| matches!(packet, Packet::Peer { from, to, .. } if [from.0, to.0].contains(&leader)),
+        );
+        shop.run(seconds(idle_seconds));
+        let began = shop.now;
+        shop.write(ITEMS);
+        assert!(shop.now - began < seconds(1), "after {idle_seconds} s: {:?}", shop.now - began);
+    }
+}
+
+#[test]
+fn an_idle_router_still_writes_to_a_leader_of_which_it_reaches_only_the_data_port() {
+    let mut shop = Shop::open(6, 6);
+    let leader = shop.leader_of(CELL).unwrap();
+    cut_from_router(&mut shop, leader, &[Port::Peer]);
+    for _ in 0..8 {
+        shop.run(seconds(3));
+        let stall = stall(&mut shop);
+        assert!(stall < seconds(2), "{stall:?}");
+    }
+}
+
+#[test]
 fn endless_complaints_change_a_busy_cells_leader_only_a_few_times_a_minute() {
     let mut shop = Shop::open(6, 6);
     let (term, item) = (shop.status_of(CELL).term, shop.native_of(CELL));

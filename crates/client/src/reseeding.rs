@@ -1,0 +1,46 @@
+//! Asks the seeds for a map again, while the router can reach no cell.
+//!
+//! A router normally gets new maps from the servers in its old one. If all of those have moved or been
+//! replaced, only the seeds, which may be names, still lead to the cluster.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use huddle_router::Router;
+use huddle_wire::{Map, Time};
+
+use crate::dialer::Dialer;
+
+/// Guessed: no more often than a router tries a cell that is down.
+const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
+
+type Attempt = Pin<Box<dyn Future<Output = Option<Arc<Map>>> + Send>>;
+
+pub(crate) struct Reseeding {
+    dialer: Dialer,
+    attempt: Option<Attempt>,
+    next_attempt: Time,
+}
+
+impl Reseeding {
+    pub fn new(dialer: Dialer) -> Self {
+        Self { dialer, attempt: None, next_attempt: Time::ZERO }
+    }
+
+    /// It needs no timer of its own, since a router that is cut off keeps retrying.
+    pub fn poll(&mut self, now: Time, context: &mut Context, router: &mut Router) {
+        if self.attempt.is_none() && now >= self.next_attempt {
+            self.next_attempt = now + ATTEMPT_INTERVAL;
+            if router.is_cut_off() {
+                self.attempt = Some(Box::pin(self.dialer.clone().rediscover()));
+            }
+        }
+        let Some(attempt) = &mut self.attempt else { return };
+        if let Poll::Ready(map) = attempt.as_mut().poll(context) {
+            self.attempt = None;
+            map.into_iter().for_each(|map| router.handle_map(now, map));
+        }
+    }
+}
