@@ -64,6 +64,7 @@ Where an option lost by argument and was never built, its entry says so.
 | entry | the question |
 |---|---|
 | [bugs](bugs.md) | What did the checks find? |
+| [reviews](reviews.md) | What did reading the source find that the checks had missed? |
 | [simulation](simulation.md) | Do the promises hold under 200,000 seeds of faults? |
 | [audit](audit.md) | Do they hold on real processes? |
 | [independent-audit](independent-audit.md) | Do they hold for someone who hasn't read the code, and through real power cuts? |

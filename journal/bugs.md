@@ -320,3 +320,54 @@ Found by the test of refilling a lost cell, in 2 of 7 runs. The status came from
 a backup begun just after a write-off learned of it only at its end, and failed. The same lag at a backup's
 end could have hidden a write-off. Shown by `the_status_shows_an_order_as_soon_as_it_is_confirmed`. The
 status now uses the newest map of any server that answers.
+
+## Two machines with one id gave old values
+
+Found by [a review](reviews.md), and shown by `a_second_machine_with_the_id_of_a_running_server_is_ignored` and
+`a_machine_that_returns_after_another_took_over_its_id_is_ignored`. Each fenced the other in turn, and neither
+rejoined, so one seat had two voters and a read returned an overwritten value. A server now listens to one
+address for each id, until that one has been silent for 3 s.
+
+## An override that was left on lost writes through another server
+
+Found by a review, and shown by `an_override_that_is_left_on_does_not_let_another_server_lose_writes`. For as
+long as `--trust-own-disk` ran on one server, a peer with an empty disk rejoined on that server's answer alone,
+even while the only copy of a write was down. It now lapses once the group serves, and covers only the disks that
+the server started with.
+
+## A server that had missed an override undid later writes
+
+Found by a review, and shown by `a_server_that_missed_the_override_returns_with_its_folder_and_undoes_no_later_write`.
+The guide said to empty its folder, but a repaired machine starts by itself. Its log had terms that the overridden
+cell used again, and reads returned values from before the override. An override now raises the term by 2^20.
+
+## An override took the coordinator back in time
+
+Found by a review, and shown by `a_coordinator_that_an_override_took_back_in_time_decides_nothing_until_it_is_rebuilt`.
+An old coordinator confirmed orders that had no effect, until its map's version passed the real one. Every server
+then took a map that lacked a cell. A leader that hears of a later map than its own now decides nothing.
+
+## `init` started a cell empty beside its kept disks
+
+Found by a review, and shown by `an_override_for_one_cell_does_not_start_another_empty_over_its_kept_disks`. With
+every identity file and the coordinator lost, the override on one server let `init` go on. The other cells started
+empty, their keys read as absent, and their kept disks were marked as safe to delete. No server now starts a group
+from nothing while it keeps a disk of it.
+
+## A server on a foreign folder could be ready
+
+Found by a review, and shown by `a_server_on_the_folder_of_another_clusters_spare_is_not_ready`. If the folder was a
+spare's, `/ready` passed, and a rolling restart would have gone on to the cell's next server. It now takes a message
+from another member.
+
+## An idle gateway's first write was lost to a leader that had long been cut off
+
+Found by `scripts/check_guide.sh`, and shown by
+`the_first_write_of_an_idle_router_is_not_lost_to_a_leader_that_was_cut_off_long_before`. For up to 10 s the write
+went to the dead connection, and ended as `UNKNOWN`. A router now asks a leader that has been quiet for a second
+whether it leads, before it sends a write. That costs such a write one more round trip.
+
+## A gateway never asked its seeds again
+
+Found by reading the code, and shown by `a_gateway_asks_its_seeds_again_once_no_address_in_its_map_works`. If every
+server's address changed, it failed until it was restarted. It now asks every second while it can reach no cell.

@@ -125,19 +125,19 @@ fn a_coordinator_that_an_override_took_back_in_time_decides_nothing_until_it_is_
 
 #[test]
 fn a_second_machine_with_the_id_of_a_running_server_is_ignored() {
-    for twin_of in 0..3 {
-        let mut shop = Shop::open(4, 3);
+    for twin_of in 0..6 {
+        let mut shop = Shop::open(7, 6);
         let map = shop.map();
-        shop.wipe(3);
-        shop.servers[3].borrowed_id = Some(ServerId(twin_of));
-        shop.start(3);
-        for _ in 0..20 {
+        shop.wipe(6);
+        shop.servers[6].borrowed_id = Some(ServerId(twin_of));
+        shop.start(6);
+        for _ in 0..10 {
             shop.trade_for(seconds(1));
-            assert!(!has_joined_cell(&mut shop, 3), "one seat has two voters");
+            assert!(!has_joined_cell(&mut shop, 6), "one seat has two voters");
             assert_eq!(shop.map(), map);
         }
         let now = shop.now;
-        assert!(!shop.node(3).is_ready(now));
+        assert!(!shop.node(6).is_ready(now));
     }
 }
 
