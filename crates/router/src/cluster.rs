@@ -142,7 +142,7 @@ impl Cluster {
             return false;
         }
         match (leader, self.leader(cell)) {
-            (_, Some(leader)) => self.server(leader).forgive(),
+            (_, Some(leader)) => self.server(leader).named_as_leader(),
             (Some(_), None) => self.map_is_old = true,
             (None, None) => {}
         }

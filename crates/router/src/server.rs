@@ -79,6 +79,8 @@ pub(crate) struct Server {
     /// When it last said anything, on either port, and since when a write has waited for that.
     spoke_at: Time,
     checked_since: Option<Time>,
+    /// Whether it has been named as the new leader since then, which is a sign of life too.
+    is_newly_named: bool,
     /// Failures since it last served a read, and when the latest was.
     failures: u32,
     failed_at: Time,
@@ -142,13 +144,14 @@ impl Server {
     /// Says whether a write was waiting for this.
     pub fn spoke(&mut self, now: Time) -> bool {
         (self.stalled_until, self.spoke_at) = (Time::ZERO, now);
+        self.is_newly_named = false;
         self.checked_since.take().is_some()
     }
 
     /// Since when writes have waited for a sign of life, if they should still wait. One that is sent
     /// to a machine which vanished while this router was idle can only end as unknown.
     pub fn check(&mut self, now: Time) -> Option<Time> {
-        let is_quiet = now - self.spoke_at >= QUIET_MAX;
+        let is_quiet = now - self.spoke_at >= QUIET_MAX && !self.is_newly_named;
         let since = is_quiet.then(|| *self.checked_since.get_or_insert(now));
         since.filter(|&since| now - since < CHECK_PATIENCE)
     }
@@ -160,6 +163,11 @@ impl Server {
 
     pub fn turned_read_away(&mut self) {
         self.reads_allowed = Some(READS_ALLOWED_MIN);
+    }
+
+    pub fn named_as_leader(&mut self) {
+        self.is_newly_named = true;
+        self.forgive();
     }
 
     pub fn forgive(&mut self) {
