@@ -364,7 +364,7 @@ from another member.
 
 Found by `scripts/check_guide.sh`, and shown by
 `the_first_write_of_an_idle_router_is_not_lost_to_a_leader_that_was_cut_off_long_before`. For up to 10 s the write
-went to the dead connection, and ended as `UNKNOWN`. A router now asks a leader that has been quiet for a second
+went to the dead connection, and ended as `UNKNOWN`. A router now asks a leader that has answered nothing for a second
 whether it leads, before it sends a write. That costs such a write one more round trip.
 
 ## A gateway never asked its seeds again

@@ -88,6 +88,7 @@ impl Background {
         shared: &mut Shared,
     ) {
         let Some(watched) = self.watches.cell_at(from) else { return };
+        shared.cluster.server(from).spoke();
         match notice {
             Notice::Map(map) => self.handle_map(now, map, shared),
             Notice::Outlook(outlook) => shared.planner.set_outlook(outlook),

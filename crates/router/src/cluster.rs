@@ -119,6 +119,7 @@ impl Cluster {
     /// `speaker` is in `term`, and takes `leader` to lead. Says whether that was news.
     pub fn learn_leader(
         &mut self,
+        now: Time,
         cell: CellId,
         speaker: ServerId,
         term: u64,
@@ -132,17 +133,17 @@ impl Cluster {
             return false;
         }
         known.term = known.term.max(term);
-        self.set_leader(cell, leader)
+        self.set_leader(now, cell, leader)
     }
 
     /// Says whether that was news.
-    pub fn set_leader(&mut self, cell: CellId, leader: Option<ServerId>) -> bool {
+    pub fn set_leader(&mut self, now: Time, cell: CellId, leader: Option<ServerId>) -> bool {
         let Some(known) = self.leaderships.get_mut(usize::from(cell.0)) else { return false };
         if std::mem::replace(&mut known.leader, leader) == leader {
             return false;
         }
         match (leader, self.leader(cell)) {
-            (_, Some(leader)) => self.server(leader).named_as_leader(),
+            (_, Some(leader)) => self.server(leader).named_as_leader(now),
             (Some(_), None) => self.map_is_old = true,
             (None, None) => {}
         }

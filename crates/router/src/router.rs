@@ -204,7 +204,7 @@ impl Router {
         // A server that has lost its seat speaks of another cell's terms and leaders.
         let seated = !matches!(reply.body, ReplyBody::Refused(Refusal::WrongCell));
         let (term, leader) = if seated { (reply.term, reply.leader) } else { (0, None) };
-        if cluster.learn_leader(flight.cell, server, term, leader) {
+        if cluster.learn_leader(now, flight.cell, server, term, leader) {
             cluster.doubt(flight.cell);
         }
         cluster.map_is_old |= !seated;
@@ -235,7 +235,8 @@ impl Router {
 
     /// A notice has come.
     pub fn handle_notice(&mut self, now: Time, server: ServerId, notice: Notice) {
-        if self.shared.cluster.server(server).spoke(now) {
+        let is_answer = matches!(notice, Notice::Status { .. });
+        if is_answer && self.shared.cluster.server(server).note_alive(now) {
             self.sweep_at = now;
         }
         self.background.handle_notice(now, server, notice, &mut self.shared);

@@ -14,7 +14,7 @@ const REOPEN_WAIT_MIN: Duration = Duration::from_millis(20);
 const REOPEN_WAIT_MAX: Duration = Duration::from_millis(500);
 /// A silent server is sent nothing for this long, or until it speaks. An election takes less.
 const STALL: Duration = Duration::from_secs(1);
-/// A leader that has said nothing for this long is asked whether it leads before it gets a write.
+/// A leader that has answered nothing for this long is asked whether it leads before it gets a write.
 /// Derived: a write to a leader that is gone takes another second to end as unknown.
 const QUIET_MAX: Duration = Duration::from_secs(1);
 /// How long a write waits for that. Derived: the silence is reported twice over by then.
@@ -76,11 +76,9 @@ pub(crate) struct Server {
     pub replied_at: Time,
     load: u32,
     stalled_until: Time,
-    /// When it last said anything, on either port, and since when a write has waited for that.
-    spoke_at: Time,
+    /// When it last showed that it hears others, and since when a write has waited for that.
+    alive_at: Time,
     checked_since: Option<Time>,
-    /// Whether it has been named as the new leader since then, which is a sign of life too.
-    is_newly_named: bool,
     /// Failures since it last served a read, and when the latest was.
     failures: u32,
     failed_at: Time,
@@ -138,20 +136,25 @@ impl Server {
         self.replied_at = now;
         self.load = load;
         self.closings = 0;
-        self.spoke(now);
+        self.spoke();
+        self.note_alive(now);
     }
 
-    /// Says whether a write was waiting for this.
-    pub fn spoke(&mut self, now: Time) -> bool {
-        (self.stalled_until, self.spoke_at) = (Time::ZERO, now);
-        self.is_newly_named = false;
+    pub fn spoke(&mut self) {
+        self.stalled_until = Time::ZERO;
+    }
+
+    /// It has answered, or been elected. Its feed wouldn't do: a server that hears nothing still sends
+    /// that. Says whether a write was waiting for this.
+    pub fn note_alive(&mut self, now: Time) -> bool {
+        self.alive_at = now;
         self.checked_since.take().is_some()
     }
 
     /// Since when writes have waited for a sign of life, if they should still wait. One that is sent
     /// to a machine which vanished while this router was idle can only end as unknown.
     pub fn check(&mut self, now: Time) -> Option<Time> {
-        let is_quiet = now - self.spoke_at >= QUIET_MAX && !self.is_newly_named;
+        let is_quiet = now - self.alive_at >= QUIET_MAX;
         let since = is_quiet.then(|| *self.checked_since.get_or_insert(now));
         since.filter(|&since| now - since < CHECK_PATIENCE)
     }
@@ -165,8 +168,8 @@ impl Server {
         self.reads_allowed = Some(READS_ALLOWED_MIN);
     }
 
-    pub fn named_as_leader(&mut self) {
-        self.is_newly_named = true;
+    pub fn named_as_leader(&mut self, now: Time) {
+        self.note_alive(now);
         self.forgive();
     }
 

@@ -219,7 +219,7 @@ impl Watches {
     ) {
         self.change(cell, |watch| {
             if live_leader(now, cell, cluster).is_none_or(|believed| believed == watch.server) {
-                cluster.set_leader(cell, leader);
+                cluster.set_leader(now, cell, leader);
             }
             if watch.phase == Phase::Leading {
                 cluster.doubt(cell);
@@ -238,7 +238,7 @@ impl Watches {
         self.change(cell, |watch| {
             watch.timeouts = 0;
             if let Some(status) = status.filter(|status| status.leads) {
-                cluster.learn_leader(cell, watch.server, status.term, Some(watch.server));
+                cluster.learn_leader(now, cell, watch.server, status.term, Some(watch.server));
                 if cluster.leader(cell).is_none_or(|leader| leader == watch.server) {
                     (watch.phase, watch.due, watch.misses) = (Phase::Leading, now + SILENCE_MAX, 0);
                     if !std::mem::replace(&mut watch.subscribed, true) {

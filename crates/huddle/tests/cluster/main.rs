@@ -1,9 +1,9 @@
 //! Tests of the `huddle` program as users run it: real processes, sockets and disks, driven by an
 //! ordinary Redis client. They are one test program so that they share one build and `support`.
 
-mod backups;
 #[cfg(target_os = "linux")]
 mod addresses;
+mod backups;
 mod bad_input;
 mod commands;
 mod disks;

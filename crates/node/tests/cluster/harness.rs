@@ -115,6 +115,8 @@ pub struct Cluster {
     pub loses: Box<dyn Fn(&Packet) -> bool>,
     /// Ports between which and the router everything is lost.
     pub cut_from_router: Vec<(ServerId, Port)>,
+    /// Servers that get nothing from the router, though it still hears them.
+    pub deaf_to_router: Vec<ServerId>,
     /// Makes every request count as one that has waited long.
     pub servers_are_behind: bool,
     connections: BTreeMap<ConnectionId, (ServerId, Port)>,
@@ -166,6 +168,7 @@ impl Cluster {
             network: VecDeque::new(),
             loses: Box::new(|_| false),
             cut_from_router: Vec::new(),
+            deaf_to_router: Vec::new(),
             servers_are_behind: false,
             connections: BTreeMap::new(),
             counter: 0,
@@ -359,6 +362,8 @@ impl Cluster {
         self.router.iter_mut().for_each(|router| router.advance(now));
         while let Some(output) = self.router.as_mut().and_then(Router::poll_output) {
             match output {
+                Connect(server, _) | Request(server, _) | Control(server, _)
+                    if self.deaf_to_router.contains(&server) => {}
                 Connect(server, port) if self.cut_from_router.contains(&(server, port)) => {}
                 Connect(server, port) if self.admits_router(server) => {
                     self.counter += 1;

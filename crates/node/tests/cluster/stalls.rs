@@ -85,6 +85,19 @@ fn the_first_write_of_an_idle_router_is_not_lost_to_a_leader_that_was_cut_off_lo
 }
 
 #[test]
+fn an_idle_router_does_not_take_a_deaf_leaders_feed_for_a_sign_of_life() {
+    for idle_ms in (2000..8000).step_by(500) {
+        let mut shop = Shop::open(30, 30);
+        let leader = ServerId(shop.leader_of(CELL).unwrap());
+        shop.deaf_to_router.push(leader);
+        shop.loses =
+            Box::new(move |packet| matches!(packet, Packet::Peer { to, .. } if *to == leader));
+        shop.run(Duration::from_millis(idle_ms));
+        shop.write(ITEMS);
+    }
+}
+
+#[test]
 fn an_idle_router_still_writes_to_a_leader_of_which_it_reaches_only_the_data_port() {
     let mut shop = Shop::open(6, 6);
     let leader = shop.leader_of(CELL).unwrap();
