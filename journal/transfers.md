@@ -16,12 +16,12 @@ answers reads, whose p99 rose to 1.2 s.
   so replaying one twice is wrong. Not built.
 - **Pre-copy,** as virtual machines are migrated, which avoids the problem. The scan moves to a new view
   every second, or after 4 MiB of changes. Keys that it has passed, and that changed meanwhile, are sent
-  again. When the scan is complete the view is kept until the last of those has gone, and the peer then
-  holds exactly that view (`crates/replica/src/catch_up/transfer.rs`).
+  again. Once the scan is complete and at most 32 MiB of those are left, the view is kept until they
+  have gone. The peer then holds exactly that view (`crates/replica/src/catch_up/transfer.rs`).
 
 So the table holds back about one checkpoint's worth of space, however long the rebuild takes. A peer that
-asks for nothing for 1 s holds back none, and no log. Writes are slowed only while more than 32 MiB waits to
-be sent again, or while the peer is far behind on the log after it has the table.
+asks for nothing for 1 s holds back none, and no log. Writes are throttled only while more than 256 MiB waits to
+be sent again, or as much log. Towards the end both limits fall, so that the peer gains on the writes.
 
 Pages are read on a thread of their own, which rests for as long as each read took.
 
@@ -40,7 +40,19 @@ One cell with a cold cache, 400 reads a second at the leader, and 4 MB/s of over
 do badly here, but 800 MB on a quick disk is too little to hurt it: the 1.2 s came from 5 million items at
 full load, with more data than memory. We have not repeated that run.
 
-The growth includes the log, and the holes that overwrites leave in the table with or without a rebuild.
+The growth above is mostly the log, and the holes that overwrites leave in any case. What a rebuild adds
+depends on how long it takes, so here the new replica runs 1% of the time for a minute. One run each, in
+memory, on a busy machine, so only the sizes count:
+
+    scripts/rebuild.py --items 200000 --slow
+
+| | the giver's folder | grew by |
+|---|---|---|
+| 0.2 | 831 MiB | 999 MiB |
+| now | 651 MiB | 72 MiB |
+
+That run also showed a wrong guess. We first throttled at 32 MiB to send again, and writes of 4 MB/s fell
+11 s behind. The backlog costs only its keys in memory, so it may now be eight times that, and they don't.
 
 ## How it is checked
 

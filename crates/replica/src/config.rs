@@ -86,8 +86,8 @@ impl Config {
         self.log_bytes_max.saturating_mul(LOG_GROWTH_MAX)
     }
 
-    /// Proposals are slowed while a transfer has this much to send again.
-    pub(crate) fn resent_bytes_max(&self) -> usize {
+    /// A transfer keeps its last view once it has no more than this to send again.
+    pub(crate) fn last_view_bytes_max(&self) -> usize {
         self.log_bytes_max.saturating_mul(2)
     }
 }

@@ -122,7 +122,7 @@ impl Sender {
         self.rebuilds.iter().flatten().filter(is_active).any(|rebuild| {
             let allowed_bytes = rebuild.allowed_log_bytes.max(config.log_bytes_max / 2);
             log.bytes_after(rebuild.needed_after()) > allowed_bytes
-                || rebuild.transfer.backlog_bytes() > config.resent_bytes_max()
+                || rebuild.transfer.is_falling_behind(config)
         })
     }
 
@@ -141,11 +141,12 @@ impl Sender {
         let Source { now, config, table, applied, .. } = source;
         let is_new = self.rebuilds[peer].as_ref().is_none_or(|it| it.transfer.number() < transfer);
         if is_new && number == 0 && !source.is_swapping_table {
+            // The other half is for the writes that pass the throttle.
+            let allowed_bytes = config.pinned_log_bytes_max() / 2;
             self.rebuilds[peer] = Some(Rebuild {
-                transfer: Transfer::new(transfer),
+                transfer: Transfer::new(transfer, allowed_bytes),
                 acknowledged_index: 0,
-                // The other half is for the writes that pass the throttle.
-                allowed_log_bytes: config.pinned_log_bytes_max() / 2,
+                allowed_log_bytes: allowed_bytes,
                 active_at: now,
             });
         }
@@ -156,7 +157,7 @@ impl Sender {
         };
         *active_at = now;
         if transfer.next_page() == Some(number) {
-            transfer.renew_view(now, table, applied, config.checkpoint_bytes());
+            transfer.renew_view(now, table, applied, config);
             transfer.start_reading(config.page_bytes());
         }
         transfer.page(number).cloned().map(Pulled::Page)

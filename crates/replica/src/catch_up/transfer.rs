@@ -20,6 +20,7 @@ use huddle_store::{Snapshot, Table};
 use huddle_wire::replica::{Page, Position};
 use huddle_wire::{Time, probe};
 
+use crate::Config;
 use crate::log::recovery::FIRST_CALLER_KEY;
 
 /// How long one view is used, or kept for a peer that asks for nothing. Guessed: a view costs only
@@ -37,6 +38,9 @@ pub(crate) struct Transfer {
     stale: Keys,
     /// Keys that have changed since the view was taken.
     changed: Keys,
+    /// The backlog above which writes are throttled. Once the scan is complete it falls by one byte
+    /// for every two that are sent, so that the peer gains on the writes.
+    allowed_bytes: usize,
     latest: Latest,
 }
 
@@ -88,10 +92,10 @@ impl Keys {
 }
 
 impl Transfer {
-    pub fn new(number: u64) -> Self {
+    pub fn new(number: u64, allowed_bytes: usize) -> Self {
         let (stale, changed) = Default::default();
         let scan = Scan::After(Bytes::new());
-        Self { number, view: None, scan, stale, changed, latest: Latest::None }
+        Self { number, view: None, scan, stale, changed, allowed_bytes, latest: Latest::None }
     }
 
     pub fn number(&self) -> u64 {
@@ -114,6 +118,16 @@ impl Transfer {
     /// About how much must be sent again.
     pub fn backlog_bytes(&self) -> usize {
         self.stale.bytes + self.changed.bytes
+    }
+
+    /// Whether writes must be throttled for the transfer to end.
+    pub fn is_falling_behind(&self, config: &Config) -> bool {
+        let allowed_bytes = if self.is_on_last_view(config) { 0 } else { self.allowed_bytes };
+        self.backlog_bytes() > allowed_bytes.max(config.last_view_bytes_max())
+    }
+
+    fn is_on_last_view(&self, config: &Config) -> bool {
+        matches!(self.scan, Scan::Complete) && self.stale.bytes <= config.last_view_bytes_max()
     }
 
     /// Must be told of every change to the table before it is given that table again.
@@ -145,13 +159,12 @@ impl Transfer {
         now: Time,
         table: &mut dyn Table,
         applied: Position,
-        changed_bytes_max: usize,
+        config: &Config,
     ) {
         let is_old = |view: &View| {
-            now - view.taken_at >= VIEW_AGE_MAX || self.changed.bytes >= changed_bytes_max
+            now - view.taken_at >= VIEW_AGE_MAX || self.changed.bytes >= config.checkpoint_bytes()
         };
-        let is_scanning = matches!(self.scan, Scan::After(_));
-        if self.view.as_ref().is_some_and(|view| !(is_scanning && is_old(view))) {
+        if self.view.as_ref().is_some_and(|view| self.is_on_last_view(config) || !is_old(view)) {
             return;
         }
         for (key, cost_bytes) in std::mem::take(&mut self.changed).costs {
@@ -173,8 +186,12 @@ impl Transfer {
     /// Starts to read the next page. Stale keys fill at most half of it while the scan goes on.
     pub fn start_reading(&mut self, page_bytes: usize) {
         let (Some(number), Some(view)) = (self.next_page(), &mut self.view) else { return };
-        let stale_share = if matches!(self.scan, Scan::Complete) { 1 } else { 2 };
-        let stale_keys = self.stale.take(page_bytes / stale_share);
+        let (is_scanned, stale_bytes) = (matches!(self.scan, Scan::Complete), self.stale.bytes);
+        let stale_keys = self.stale.take(if is_scanned { page_bytes } else { page_bytes / 2 });
+        if is_scanned {
+            let sent_bytes = stale_bytes - self.stale.bytes;
+            self.allowed_bytes = self.allowed_bytes.saturating_sub(sent_bytes / 2);
+        }
         let (transfer, applied, is_last) = (self.number, view.applied, self.stale.bytes == 0);
         let page = Page { transfer, number, applied, changes: Vec::new(), is_last };
         let (scan, (sender, receiver)) = (self.scan.clone(), mpsc::channel());

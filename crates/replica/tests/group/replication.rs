@@ -155,6 +155,31 @@ fn a_follower_that_dies_while_it_is_rebuilt_never_stops_the_writes() {
 }
 
 #[test]
+fn a_slow_transfer_throttles_no_write_until_very_much_must_be_sent_again() {
+    let mut group = Group::started();
+    let write_for = |group: &mut Group, millis| {
+        for _ in 0..millis / 20 {
+            assert!(group.replica_mut(0).propose(vec![7; 900].into()).is_ok(), "it was throttled");
+            group.run(20);
+        }
+    };
+    write_for(&mut group, 20_000);
+    group.wipe(2);
+    group.delay_millis = 40..=40;
+    group.start(2);
+    write_for(&mut group, 10_000);
+    assert!(!group.joined(2));
+
+    // The writes never let up, so in the end they must be throttled.
+    for _ in 0..10_000 {
+        let _ = group.replica_mut(0).propose(vec![7; 900].into());
+        group.run(20);
+    }
+    assert!(group.joined(2));
+    group.settle();
+}
+
+#[test]
 fn a_follower_whose_disk_hangs_does_not_slow_a_flood_of_writes() {
     let mut group = Group::started();
     let usual = flood(&mut group, 1000);
@@ -181,7 +206,7 @@ fn large_writes_that_are_slowed_for_a_rebuild_do_not_crowd_out_small_ones() {
     // Until the lease of its former process ends, no write of any size is applied.
     group.run(600);
     let mut refusals = 0;
-    for _ in 0..100 {
+    for _ in 0..400 {
         refusals += usize::from(group.replica_mut(0).propose(vec![7; 4000].into()).is_err());
         assert!(group.replica_mut(0).propose(Bytes::from("tiny")).is_ok());
         group.run(20);
