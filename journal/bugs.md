@@ -371,3 +371,9 @@ whether it leads, before it sends a write. That costs such a write one more roun
 
 Found by reading the code, and shown by `a_gateway_asks_its_seeds_again_once_no_address_in_its_map_works`. If every
 server's address changed, it failed until it was restarted. It now asks every second while it can reach no cell.
+## A cell that was paused as a whole excluded both its followers
+
+Found by reading, in 0.3's own new code. A leader that woke after 6 s missed both followers, and had each
+exclude the other. They were readmitted, but the cell had no quorum for several syncs. Shown by
+`a_group_that_was_paused_as_a_whole_excludes_nobody`. A leader now says that it misses one follower only
+while it hears the other.

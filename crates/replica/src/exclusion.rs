@@ -81,6 +81,12 @@ impl Exclusions {
         now - self.peers[peer].expected_since >= self.timing.exclude_after
     }
 
+    /// Whether this replica hears `partner`, and misses the third. One that hears neither may itself
+    /// have been paused, and would otherwise have each of its followers exclude the other.
+    pub fn misses_only_third(&self, now: Time, me: Seat, partner: Seat) -> bool {
+        self.is_heard(now, partner) && self.is_missing(now, third_seat(me, partner))
+    }
+
     pub fn note_heard(&mut self, now: Time, peer: Seat) {
         self.peers[peer].heard_at = Some(now);
         self.peers[peer].expected_since = now;

@@ -13,7 +13,7 @@ use huddle_wire::{ServerId, Time, probe};
 
 use super::Replica;
 use crate::leases::LeaderLeases;
-use crate::{ProposeError, Seat, third_seat};
+use crate::{ProposeError, Seat};
 
 /// A checkpoint may take this many times as long as a log write before the disk counts as stalled.
 /// Guessed: it writes megabytes all over a file, where a log write appends.
@@ -169,7 +169,7 @@ impl Replica {
                 committed: committed.min(self.consensus.matched_index(peer)),
                 applied: self.applied,
                 trimmed: self.log().trimmed(),
-                misses_third: self.exclusions.is_missing(now, third_seat(self.seat, peer)),
+                misses_third: self.exclusions.misses_only_third(now, self.seat, peer),
             };
             self.send(peer, Body::Ping(ping));
         }

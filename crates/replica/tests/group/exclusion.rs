@@ -191,3 +191,17 @@ fn a_group_with_an_excluded_server_writes_nothing_while_it_is_idle() {
     group.run(30_000);
     assert!(group.servers.iter().all(|server| server.syncs == 0));
 }
+
+#[test]
+fn a_group_that_was_paused_as_a_whole_excludes_nobody() {
+    for phase_millis in (0..100).step_by(10) {
+        let mut group = Group::started();
+        group.run(DEAD_MILLIS + phase_millis);
+        group.servers.iter_mut().for_each(|server| (server.paused, server.syncs) = (true, 0));
+        group.run(DEAD_MILLIS);
+        group.servers.iter_mut().for_each(|server| server.paused = false);
+        group.run(1000);
+        assert!(group.servers.iter().all(|server| server.syncs == 0));
+        assert_eq!((group.leader(), group.replica(0).term()), (Some(0), 1));
+    }
+}
