@@ -1,4 +1,4 @@
-//! Servers whose addresses change, as they do when containers are rescheduled.
+//! Servers whose addresses change, as they do when containers are rescheduled, or that have two.
 
 use huddle_launch::Process;
 
@@ -31,4 +31,24 @@ fn a_gateway_asks_its_seeds_again_once_no_address_in_its_map_works() {
 
     move_servers(&mut cluster, "127.0.0.1", "127.0.0.2");
     wait_until("the items can be read", || try_fetch(&mut redis, &keys).is_ok());
+}
+
+#[test]
+fn a_second_machine_with_a_running_servers_id_is_ignored_and_named_in_a_log() {
+    let (mut cluster, keys) = (TestCluster::start(3), keys("item", 50));
+    let twin = cluster.add_server().unwrap();
+    cluster.kill(Process::Server(twin));
+    let entry = &mut cluster.manifest.servers[twin as usize];
+    _ = std::fs::remove_dir_all(&entry.dir);
+    let option = entry.command.iter().position(|word| word == "--id").unwrap();
+    entry.command[option + 1] = "1".into();
+    cluster.restart(Process::Server(twin)).unwrap();
+
+    let log = cluster.log_path(Process::Server(0));
+    wait_until("it is noticed", || {
+        std::fs::read_to_string(&log).unwrap().contains("two machines have one --id")
+    });
+    fill(&mut cluster.redis(), &keys);
+    fetch(&mut cluster.redis(), &keys);
+    assert!(!cluster.is_ready(Process::Server(twin)));
 }

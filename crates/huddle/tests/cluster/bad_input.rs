@@ -88,11 +88,11 @@ fn junk_on_a_servers_ports_only_closes_the_connection() {
     let mut cluster = TestCluster::start(3);
     let keys = keys("item", 50);
     fill(&mut cluster.redis(), &keys);
-    let future_hello = b"\x09\0\0\0huddle\xff\xff\0";
+    let future_hello = b"\x0b\0\0\0huddle\xff\xff\xff\xff\0";
     let junk: [(&[u8], &str); 3] = [
         (b"GET / HTTP/1.1\r\n\r\n", "isn't a Huddle"),
         (b"\xff\xff\xff\xff", "isn't a Huddle"),
-        (future_hello, "wire version 65535"),
+        (future_hello, "format version 65535"),
     ];
     for server in &cluster.manifest.servers {
         for address in [&server.address, &server.peer_address] {
