@@ -9,6 +9,7 @@ is the longest time between two of a client's successes. It needs root, `nft` an
 """
 
 import argparse
+import itertools
 import json
 import multiprocessing
 import os
@@ -156,7 +157,7 @@ class Client(threading.Thread):
         self.ends = True
         self.join()
         times = [*self.successes, time.monotonic()]
-        return max(later - earlier for earlier, later in zip(times, times[1:]))
+        return max(later - earlier for earlier, later in itertools.pairwise(times))
 
 
 def write_in_bulk(address, keys, written):

@@ -46,15 +46,16 @@
 //! | time | event |
 //! |---|---|
 //! | 0 | A pings. B and C answer, and ask for read leases. A's lease now lasts until 600. |
-//! | 100 | A's next ping grants both a lease. A honours them until 600; C counts from when it asked, and stops at about 491. |
+//! | 100 | A's next ping grants both a lease until 600. C counts it from when it asked, so for C it ends at about 491. Their answers extend A's own lease to 700. |
 //! | 150 | The network cuts C off. C still answers `x = 1`. |
-//! | 200 | A client writes `x = 2`. It becomes entry 8, and A's and B's disks sync it: it is committed. |
-//! | 203 | A doesn't apply entry 8, because C has a lease and lacks it. The client waits. A and C answer `x = 1`, which is right, as the write isn't acknowledged. B holds entry 8, so it sends readers of `x` to A. |
+//! | 200 | A grants leases until 700. It can't know that C never gets this one. |
+//! | 210 | A client writes `x = 2`. It becomes entry 8, and A's and B's disks sync it: it is committed. |
+//! | 213 | A doesn't apply entry 8, because C has a lease and lacks it. The client waits. A and C answer `x = 1`, which is right, as the write isn't acknowledged. B holds entry 8, so it sends readers of `x` to A. |
 //! | 491 | C's lease ends, and it refuses reads. |
-//! | 600 | A is sure of that. It applies entry 8, acknowledges the write, and tells B to apply it. |
+//! | 700 | A is sure of that. It applies entry 8, acknowledges the write, and tells B to apply it. |
 //! | 900 | C is back. Its new lease has the floor 8, so it reads only after it has applied entry 8. |
 //!
-//! Without the cut, C would have reported entry 8 a few milliseconds after 200, and nobody would
+//! Without the cut, C would have reported entry 8 a few milliseconds after 210, and nobody would
 //! have waited. The price of follower reads is thus one wait of half a second when a follower dies.
 //!
 //! # Why an old disk is safe: rejoining

@@ -165,7 +165,7 @@ impl Replica {
     }
 }
 
-/// Excluding a silent peer, and readmitting it. The rules are in [`crate::exclusion`].
+/// Excluding a silent peer, and readmitting it. The rules are in `exclusion`.
 impl Replica {
     /// The leader says that it misses the third replica. If this follower does too, they begin.
     pub(super) fn consider_excluding_third(&mut self, leader: Seat) {
