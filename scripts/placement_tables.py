@@ -17,7 +17,7 @@ def names(policies):
 
 
 def option(case, name, default=None):
-    found = re.search(rf"--{name} (\S+)", case)
+    found = re.search(rf"--{name} ([\d.]+)", case)
     return float(found[1]) if found else default
 
 
@@ -83,6 +83,39 @@ def real(runs):
     return table(["trace", "goal", *names(policies)], rows)
 
 
+def real_unseen(runs):
+    rows = []
+    for name in REAL:
+        for variant in cases.REAL_VARIANTS:
+            whole, part = (runs.get(case) for case in cases.real_variant(name, variant))
+            if whole and part:
+                busiest = whole["busiest_server_reads"]
+                load = f"{busiest:.0f} ({busiest / whole['mean_server_reads']:.1f}x the mean)"
+                unseen = "-" if "defaults" in variant else f"{part['fanout_unseen']:.2f}"
+                rows.append([f"`{name}`", variant, f"{whole['fanout']:.2f}", unseen, load])
+    return table(["trace", "placement", "fan-out", "on unseen queries", "busiest server"], rows)
+
+
+def bazaar(runs):
+    rows = []
+    for seed, budget, extra in cases.BAZAAR:
+        if run := runs.get(cases.bazaar(seed, budget, extra)):
+            figures = [f"{run[key]:.1f}" for key in ("fanout_hashed", "fanout", "visits_saved")]
+            load = f"{run['busiest_server_reads'] / run['mean_server_reads']:.1f}x"
+            rows.append([f"{budget:,}", seed, f"`{extra.strip()}`" if extra else "", *figures, load, f"{run['writes_delayed']:.0%}"])
+    head = ["budget", "seed", "options", "hash", "Huddle", "visits saved", "busiest server", "writes that wait"]
+    return table(head, rows)
+
+
+def prices(runs):
+    def entry(run):
+        return f"{run['fanout']:.1f} ({1 - run['visits_saved'] / run['fanout_hashed']:.2f})"
+
+    lines = {workload: [runs.get(cases.priced(workload, price)) for price in cases.PRICES] for workload in cases.PRICED}
+    rows = [[f"`{name}`", f"{line[0]['fanout_hashed']:.1f}", *map(entry, line)] for name, line in lines.items() if all(line)]
+    return table(["workload", "hash", *(f"price {price}" for price in cases.PRICES)], rows)
+
+
 def sweep(runs):
     policies, rows = ["adaptive", *MOVING], []
     for budget in BUDGETS:
@@ -146,7 +179,7 @@ def plot(runs):
 def write(runs):
     """Replaces what is between `<!-- name -->` and `<!-- end -->` with that table."""
     path = DOCS / "placement.md"
-    makers = {maker.__name__: maker for maker in (goals, rivals, real, sweep, hard, hard_at_full_size, pace)}
+    makers = {maker.__name__: maker for maker in (goals, bazaar, prices, rivals, real, real_unseen, sweep, hard, hard_at_full_size, pace)}
     fill = lambda found: f"<!-- {found[1]} -->\n{makers[found[1]](runs)}\n<!-- end -->"
     path.write_text(re.sub(r"<!-- (\w+) -->\n.*?<!-- end -->", fill, path.read_text(), flags=re.S))
     plot(runs)
