@@ -10,10 +10,12 @@ Where an option lost by argument and was never built, its entry says so.
 | entry | the question |
 |---|---|
 | [rent-or-buy](rent-or-buy.md) | When does an item move, and how bad can that be? |
+| [remaining-gain](remaining-gain.md) | How much will a move still save, and how is the cost kept below hashing's? |
 | [move-price](move-price.md) | What does a move really cost? |
 | [short-budget](short-budget.md) | Who gets permits when there are too few? |
 | [space-prices](space-prices.md) | Who gets room in a full cell? |
 | [read-limit](read-limit.md) | How is gathering kept from making a hot spot? |
+| [balance](balance.md) | What should the read limit be when nobody sets one? |
 | [copy-choice](copy-choice.md) | Which items does a router copy? |
 | [rivals](rivals.md) | Would another design do better, and what traffic hurts? |
 | [held-out](held-out.md) | Does it hold on traffic that it wasn't tuned on, and what is left to win? |

@@ -1,5 +1,7 @@
 # Keeping the read limit
 
+[Balance](balance.md) has what 0.3 added: a limit by default, and copies for sets that are too hot.
+
 **The problem.** Gathering makes hot spots. With a limit of 200, our first rules, which only
 refused to gather on a busy cell, left the busiest server at 251 to 281 items a second: a set's
 load is not known until it has arrived, and the hottest sets fit on no cell.

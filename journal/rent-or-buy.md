@@ -1,5 +1,9 @@
 # When an item moves
 
+Since 0.3 a forecast has replaced the learned threshold, and the bound has changed: see
+[remaining-gain](remaining-gain.md). In the code, *doubt* is now the noise factor, a *trial* a holdout test,
+and a *strike* a recent move.
+
 **The problem.** An item should move when the visits that it wastes will outweigh the price, and
 nobody knows how long its queries will last. Buying at a fixed rent of 4 is safe, but it is late
 for sets that last and wasteful for sets that don't. And among millions of items, some rent reaches

@@ -1,5 +1,8 @@
 # Spending a short budget
 
+Since 0.3 an item bids the visits that it will still save, not its visits a second: see
+[remaining-gain](remaining-gain.md).
+
 **The problem.** With a budget of 750, `tallow` asks for about twice the moves that it may make.
 What matters then is not who has paid most, but who will save most.
 

@@ -11,7 +11,7 @@ pub const MOVE_PRICE_RANGE_VISITS: (f32, f32) = (0.25, 1024.0);
 
 /// Whatever the forecast says, an item moves no earlier than at the price divided by this, and no
 /// later than at the price times this. So a bet costs at most one more than this many times what
-/// hindsight would have paid. Measured: `journal/remaining-gain.md` has other values.
+/// hindsight would have paid. Measured: `journal/remaining-gain.md`.
 pub const FORECAST_TRUST: f32 = 8.0;
 /// Derived: one read pays at most one visit, and one read must never move an item.
 const RENT_MIN_VISITS: f32 = 1.1;
