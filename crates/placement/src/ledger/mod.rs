@@ -2,12 +2,14 @@
 //!
 //! `observe` takes evidence in: each `visit` adds rent to the `entry` of each of its items, in a
 //! `table` of fixed size. `gather` turns rent into bids and plans. `room` and `shed` choose items to
-//! `evict`. `survival` and `holdout` measure how well rent predicts what a move saves.
+//! `evict`, and `admission` accepts other cells' moves. `survival` and `holdout` measure how well
+//! rent predicts what a move saves.
 //!
 //! Invariants: serving a read never asks the store. It allocates nothing, and memory stays within
 //! `evidence_bytes`, but for the one `group` that an overloaded cell is about to shed, and the items
 //! that have just arrived and are in their `cooldown`.
 
+mod admission;
 mod cooldown;
 mod entry;
 mod evict;
@@ -37,7 +39,7 @@ use self::cooldown::Cooldowns;
 use self::entry::Stage;
 use self::evict::Evictions;
 use self::holdout::Holdout;
-use self::load::{Load, Weights};
+use self::load::Load;
 use self::read_rate::ReadRate;
 use self::recency_filter::RecencyFilter;
 use self::rng::Rng;
@@ -187,21 +189,6 @@ impl Ledger {
         self.update_load_limit();
     }
 
-    fn update_load_limit(&mut self) {
-        let published = self.outlook_of(self.me).load_limit;
-        self.load.limit = match self.read_limit {
-            ReadLimit::ItemsPerSecond(limit) => crate::SERVERS_PER_CELL * limit as f32,
-            ReadLimit::Auto | ReadLimit::PercentOfMean(_) if published > 0.0 => published,
-            _ => f32::INFINITY,
-        };
-        let allows_bursts = matches!(self.read_limit, ReadLimit::PercentOfMean(_));
-        self.load.burst_credit = allows_bursts.then(|| self.load.burst_credit.unwrap_or(0.0));
-        self.load.weights = (self.read_limit == ReadLimit::Auto).then_some(Weights {
-            item_bytes: self.room.mean_item_bytes,
-            move_price_visits: self.threshold.price,
-        });
-    }
-
     /// Counts items served by any of the cell's three servers, whether or not they were observed.
     pub fn served(&mut self, items: u64) {
         self.load.uncounted.items = self.load.uncounted.items.saturating_add(items);
@@ -310,31 +297,6 @@ impl Ledger {
         let left = permits as usize - plans.iter().map(|plan| plan.items.len()).sum::<usize>();
         plans.extend(self.plan_gathering(now, left, holdings));
         plans
-    }
-
-    /// Whether the cell has enough spare load to stage the items of a move, given their marks. The
-    /// cell checks [`crate::room_bytes`] and its inbound rate by itself.
-    pub fn admits(&mut self, now: Time, reason: Reason, marks: &[Mark]) -> bool {
-        let histories = marks.iter().map(|&mark| MoveHistory::of(mark));
-        let reads_per_second: f32 = histories.clone().map(|it| it.reads_per_second).sum();
-        let ceiling = match reason {
-            Reason::Gather
-                if self.load.invites_bursts()
-                    && histories.clone().any(MoveHistory::is_first_move) =>
-            {
-                f32::INFINITY
-            }
-            Reason::Gather => histories.map(load::ceiling).fold(0.0, f32::max),
-            Reason::Evict if histories.clone().any(MoveHistory::is_read) => load::RELIEF_CEILING,
-            Reason::Evict | Reason::Order | Reason::Homing => return true,
-        };
-        self.load.advance(now);
-        let fits = self.load.with_admitted() + reads_per_second <= ceiling * self.load.limit;
-        if fits {
-            self.load.admit(reads_per_second);
-            self.room.owed_items += marks.len() as u64;
-        }
-        fits
     }
 
     /// What the ledger holds for an item.

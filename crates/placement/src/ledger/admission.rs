@@ -1,0 +1,50 @@
+//! The load limit in force at this cell, and whether an incoming move fits under it.
+
+use huddle_wire::policy::{Mark, Reason};
+use huddle_wire::{ReadLimit, Time};
+
+use super::Ledger;
+use super::load::{self, Weights};
+use crate::move_history::MoveHistory;
+
+impl Ledger {
+    /// Whether the cell has enough spare load to stage the items of a move, given their marks. The
+    /// cell checks [`crate::room_bytes`] and its inbound rate by itself.
+    pub fn admits(&mut self, now: Time, reason: Reason, marks: &[Mark]) -> bool {
+        let histories = marks.iter().map(|&mark| MoveHistory::of(mark));
+        let reads_per_second: f32 = histories.clone().map(|it| it.reads_per_second).sum();
+        let ceiling = match reason {
+            Reason::Gather
+                if self.load.invites_bursts()
+                    && histories.clone().any(MoveHistory::is_first_move) =>
+            {
+                f32::INFINITY
+            }
+            Reason::Gather => histories.map(load::ceiling).fold(0.0, f32::max),
+            Reason::Evict if histories.clone().any(MoveHistory::is_read) => load::RELIEF_CEILING,
+            Reason::Evict | Reason::Order | Reason::Homing => return true,
+        };
+        self.load.advance(now);
+        let fits = self.load.with_admitted() + reads_per_second <= ceiling * self.load.limit;
+        if fits {
+            self.load.admit(reads_per_second);
+            self.room.owed_items += marks.len() as u64;
+        }
+        fits
+    }
+
+    pub(super) fn update_load_limit(&mut self) {
+        let published = self.outlook_of(self.me).load_limit;
+        self.load.limit = match self.read_limit {
+            ReadLimit::ItemsPerSecond(limit) => crate::SERVERS_PER_CELL * limit as f32,
+            ReadLimit::Auto | ReadLimit::PercentOfMean(_) if published > 0.0 => published,
+            _ => f32::INFINITY,
+        };
+        let allows_bursts = matches!(self.read_limit, ReadLimit::PercentOfMean(_));
+        self.load.burst_credit = allows_bursts.then(|| self.load.burst_credit.unwrap_or(0.0));
+        self.load.weights = (self.read_limit == ReadLimit::Auto).then_some(Weights {
+            item_bytes: self.room.mean_item_bytes,
+            move_price_visits: self.threshold.price,
+        });
+    }
+}
