@@ -98,24 +98,36 @@ impl<'f> Commit<'f> {
         if let Some(stored) = self.tree.get(&self.transaction, &name)? {
             let old = Entry::check(key_hash, stored)?;
             self.contents.digest = self.contents.digest.wrapping_sub(old.value_checksum());
-            if let Entry::Locator(old) = old {
-                let frame_bytes = Frame::bytes(key.len(), old.head.value_bytes);
-                self.contents.packs.note_frame_dropped(old.pack, frame_bytes)?;
-                self.hole_bytes += frame_bytes;
-                self.outdated.push((key_hash, key.into()));
+            if let Entry::Locator(Locator { pack, head: Head { value_bytes, .. }, .. }) = old {
+                self.drop_frame(key, key_hash, pack, value_bytes)?;
             }
         }
         let checksum = match value {
             None => return Ok(self.tree.delete(&mut self.transaction, &name).map(drop)?),
-            Some(value) if packs => self.add_to_pack(key, key_hash, value)?,
+            Some(value) if packs => {
+                let checksum = checksum(Kind::Plain, key_hash, value);
+                self.add_to_pack(key, value, checksum).map(|()| checksum)?
+            }
             Some(value) => self.store(Space::Pairs, key, Kind::Plain, value)?,
         };
         self.contents.digest = self.contents.digest.wrapping_add(checksum);
         Ok(())
     }
 
-    /// Returns the value's checksum.
-    fn add_to_pack(&mut self, key: &[u8], key_hash: u64, value: &[u8]) -> Result<u64, DiskError> {
+    fn drop_frame(
+        &mut self,
+        key: &[u8],
+        key_hash: u64,
+        pack: u64,
+        value_bytes: usize,
+    ) -> Result<(), DiskError> {
+        let frame_bytes = Frame::bytes(key.len(), value_bytes);
+        self.hole_bytes += frame_bytes;
+        self.outdated.push((key_hash, key.into()));
+        self.contents.packs.note_frame_dropped(pack, frame_bytes)
+    }
+
+    fn add_to_pack(&mut self, key: &[u8], value: &[u8], checksum: u64) -> Result<(), DiskError> {
         let frame_bytes = Frame::bytes(key.len(), value.len());
         let is_shared = frame_bytes <= SHARED_FRAME_BYTES_MAX && super::PACKS_VALUES;
         let filled_bytes = self.filling.as_ref().map_or(0, |(_, frames)| frames.len());
@@ -124,7 +136,7 @@ impl<'f> Commit<'f> {
         }
         let (pack, mut frames) = (self.filling.take_if(|_| is_shared))
             .unwrap_or_else(|| (self.contents.packs.next_number(), Vec::new()));
-        let checksum = checksum(Kind::Plain, key_hash, value);
+        frames.reserve(if is_shared { PACK_BYTES_MAX - frames.len() } else { frame_bytes });
         let locator =
             Locator { pack, offset: frames.len() as u16, checksum, head: Head::of(value) };
         Frame::append(&mut frames, key, value, checksum);
@@ -134,8 +146,7 @@ impl<'f> Commit<'f> {
         } else {
             self.store_pack(pack, &frames)?;
         }
-        self.store(Space::Pairs, key, Kind::Locator, &locator.encode())?;
-        Ok(checksum)
+        self.store(Space::Pairs, key, Kind::Locator, &locator.encode()).map(drop)
     }
 
     fn store_filling(&mut self) -> Result<(), DiskError> {
@@ -193,7 +204,8 @@ impl<'f> Commit<'f> {
     fn empty_pack(&mut self, pack: u64) -> Result<usize, DiskError> {
         let stored = self.stored_pack(pack)?;
         read_ahead(stored.as_ptr(), stored.len());
-        let frames = Entry::check(xxh3_64(&pack.to_be_bytes()), stored)?.plain()?.0.to_vec();
+        // Each value that is kept is checked, so the pack's own checksum needn't be.
+        let frames = stored[..stored.len().saturating_sub(TRAILER_BYTES)].to_vec();
         let mut offset = 0;
         while offset < frames.len() {
             let frame = Frame::parse(&frames[offset..])?;
@@ -201,8 +213,10 @@ impl<'f> Commit<'f> {
             if let Some(Entry::Locator(locator)) = self.entry(key)?
                 && (locator.pack, usize::from(locator.offset)) == (pack, offset)
             {
-                let value = locator.check_frame(key, &frames[offset..])?;
-                self.replace(key, Some(value), true)?;
+                let (value, checksum) =
+                    (locator.check_frame(key, &frames[offset..])?, locator.checksum);
+                self.drop_frame(key, xxh3_64(key), pack, value.len())?;
+                self.add_to_pack(key, value, checksum)?;
             }
             offset += frame.length();
         }
