@@ -377,3 +377,9 @@ Found by reading, in 0.3's own new code. A leader that woke after 6 s missed bot
 exclude the other. They were readmitted, but the cell had no quorum for several syncs. Shown by
 `a_group_that_was_paused_as_a_whole_excludes_nobody`. A leader now says that it misses one follower only
 while it hears the other.
+
+## Hosts at new addresses never found each other
+
+Found by a review, and shown by `hosts_find_each_other_at_new_addresses_though_their_saved_maps_are_lost`. Any later
+map, even the one in a host's own table, replaced the addresses in `--coordinators` with those from before the move.
+They are now kept until the coordinator has answered.

@@ -24,6 +24,7 @@ two machines one id. `crates/node/tests/cluster/slips.rs` now has such scripts.
 | a foreign spare's folder | `/ready` passed | it must hear from a member |
 | an idle gateway, and a leader that was cut off | `UNKNOWN`, up to 10 s later | a quiet leader is asked first |
 | all addresses change | a gateway failed until restarted | it asks its seeds again |
+| all addresses change, and saved maps are lost | the hosts never met | an old map doesn't displace `--coordinators` |
 
 **Choices.**
 
@@ -36,10 +37,8 @@ two machines one id. `crates/node/tests/cluster/slips.rs` now has such scripts.
   count as a silence, and be reported. The second took the leader's feed for a sign of life. It passed the scripted test and
   failed `scripts/check_guide.sh PROGRAM 3`, which drops only what a host *receives*. Only an answer counts now.
 
-**Seen, and left.** None of these was reproduced, and none can give a wrong answer.
+**Seen, and left.** Neither was reproduced.
 
-- A new map makes a server forget the addresses that it has heard. If all addresses change while the hosts' maps differ, two
-  hosts might not find each other until one restarts.
 - After a start, an outdated address in `--coordinators` outranks the map's, until the next map or a call from that server.
 - The map is saved without a sync. `rebuild-coordinator` just after a power cut to every server may start from an older one.
 

@@ -31,7 +31,7 @@ pub(crate) struct Membership {
     life: u64,
     map: Option<Arc<Map>>,
     founding_hosts: Seats,
-    /// Peer addresses that the map lacks or may have wrong, until the next map.
+    /// Peer addresses that the map lacks or may have wrong, until a map comes from a running coordinator.
     addresses: BTreeMap<ServerId, String>,
     /// The coordinator's leader, unless it has left a heartbeat without the echo that it wanted.
     leader: Option<ServerId>,
@@ -92,7 +92,10 @@ impl Membership {
         let is_later = map.version > self.map_version();
         if is_later {
             self.map = Some(Arc::clone(map));
-            self.addresses.clear();
+            // Until the coordinator has answered, the map may be from before every address changed.
+            if self.confirmed_version.is_some() {
+                self.addresses.clear();
+            }
         }
         is_later
     }

@@ -34,6 +34,20 @@ fn a_gateway_asks_its_seeds_again_once_no_address_in_its_map_works() {
 }
 
 #[test]
+fn hosts_find_each_other_at_new_addresses_though_their_saved_maps_are_lost() {
+    let (mut cluster, keys) = (TestCluster::start(3), keys("item", 50));
+    fill(&mut cluster.redis(), &keys);
+    // The coordinator's table has a map, with the old addresses, once it has made a checkpoint.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    cluster.all().for_each(|process| cluster.kill(process));
+    for server in &cluster.manifest.servers {
+        std::fs::remove_file(server.dir.join("map")).unwrap();
+    }
+    move_servers(&mut cluster, "127.0.0.1", "127.0.0.2");
+    wait_until("they are ready", || (0..3).all(|id| cluster.is_ready(Process::Server(id))));
+}
+
+#[test]
 fn a_second_machine_with_a_running_servers_id_is_ignored_and_named_in_a_log() {
     let (mut cluster, keys) = (TestCluster::start(3), keys("item", 50));
     let twin = cluster.add_server().unwrap();
