@@ -8,8 +8,8 @@ One cluster plays the trace at one rate three times:
   gathered    moves are paused again, and it replays the queries that it has just gathered
 
 The first and last differ only in fan-out, which gives the cost of a visit. What the second costs
-beyond its visits is charged to its moves. Log entries, messages between servers and log syncs are
-counted in the same way. `own_estimate` is what the cluster itself had measured while moving.
+beyond its visits is charged to its moves. Log entries, redirected requests, messages between servers
+and log syncs are counted in the same way. `own_estimate` is what the cluster itself had measured while moving.
 Set TMPDIR to say where the data goes. It prints one JSON object.
 """
 
@@ -39,6 +39,7 @@ def totals(server):
     return {
         "seconds": time.monotonic(),
         "cpu_us": lab.cpu_seconds(server) * 1e6,
+        "requests": int(metrics["requests_total"]),
         "syncs": log_syncs(server),
         "messages": int(metrics["peer_messages_sent_total"]),
         # All three replicas count these.
@@ -59,7 +60,7 @@ def play(options, cluster, first_query, warmup_seconds):
     run = bench(options, cluster, "--load", "none", "--from", first_query, *timing, on_line=on_line)
     assert run["wrong_answers"] == 0, run
     costs = {name: run[name] for name in ("fanout", "p50_ms", "p99_ms", "errors")}
-    for name in ("cpu_us", "syncs", "messages", "entries", "moves"):
+    for name in ("cpu_us", "requests", "syncs", "messages", "entries", "moves"):
         rates = ((new[name] - old[name]) / (new["seconds"] - old["seconds"]) for old, new in zip(*samples))
         costs[name] = sum(rates) / options.rate
     return costs
@@ -102,7 +103,7 @@ def main():
     phases = {"scattered": scattered, "moving": moving, "gathered": gathered}
     report = {phase: {name: round(cost, 3) for name, cost in costs.items()} for phase, costs in phases.items()}
     report["visit_cpu_us"] = round(each("cpu_us")[0], 1)
-    report["item"] = {name: round(each(name)[1], 2) for name in ("entries", "messages", "syncs", "cpu_us")}
+    report["item"] = {name: round(each(name)[1], 2) for name in ("entries", "requests", "messages", "syncs", "cpu_us")}
     report["own_estimate"] = own_estimate
     print(json.dumps(report))
 
