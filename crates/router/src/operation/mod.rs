@@ -5,6 +5,7 @@ mod listing;
 mod pilots;
 mod projections;
 mod query;
+mod redirects;
 mod search;
 mod trail;
 
@@ -32,6 +33,7 @@ pub(crate) enum Failure {
     Lost,
 }
 
+#[allow(clippy::large_enum_variant, reason = "most are queries, and a box would cost each one")]
 pub(crate) enum Operation {
     Query(Query),
     Batch(Batch),

@@ -17,6 +17,7 @@ use huddle_wire::{CellId, Placement, RequestId, ServerId, Time, probe};
 use super::Failure;
 use super::pilots::Pilots;
 use super::projections::Projections;
+use super::redirects::Redirects;
 use super::search::{Search, Share};
 use super::trail::{Basis, Stage, Trail};
 use crate::flights::{Claim, Flight, Purpose};
@@ -39,6 +40,7 @@ pub(crate) struct Query {
     pub value_bytes_max: usize,
     too_large: bool,
     pilots: Option<Pilots>,
+    redirects: Redirects,
     /// The cells that have been sent the query's summary.
     told: Vec<CellId>,
     /// Servers that have been slow over this query. A hedge goes elsewhere.
@@ -91,6 +93,7 @@ impl Query {
             value_bytes_max: usize::MAX,
             too_large: false,
             pilots,
+            redirects: Redirects::default(),
             told,
             slow,
             unwitnessed,
@@ -111,6 +114,7 @@ impl Query {
         if let Some(pilots) = &mut self.pilots {
             pilots.advance(now, &mut self.search.trails, &shared.cluster);
         }
+        self.redirects.advance(now, &mut self.search.trails);
         self.ask_witnesses(now, shared);
         let mut summary = None;
         let ready = self.search.ready(now, shared);
@@ -328,7 +332,10 @@ impl Query {
                 (other, _) => {
                     match other {
                         _ if !still_here => {}
-                        Answer::Redirect(redirect) => trail.follow(now, redirect, shared),
+                        Answer::Redirect(redirect) => {
+                            trail.follow(now, redirect, shared);
+                            self.redirects.hold(now, trail);
+                        }
                         Answer::Again => trail.stage = Stage::NOW,
                         Answer::AskLeader => trail.ask_leader(now),
                         _ => trail.retry(now),

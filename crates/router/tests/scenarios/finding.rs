@@ -201,3 +201,16 @@ fn a_query_that_holds_too_many_bytes_is_cut_short_and_gives_them_back() {
     stage.paused.clear();
     assert_whole(&stage.read(&set[..9]));
 }
+
+#[test]
+fn keys_that_many_cells_redirect_to_one_share_a_request() {
+    let (mut stage, set, target) = (Stage::warm(20, plain()), keys("a", 8), CellId(3));
+    stage.put(&set, Some(target));
+    // Some of the homes answer later than the others.
+    for cell in (0..20).step_by(2) {
+        stage.delays.insert(stage.leader(CellId(cell)), millis(1));
+    }
+    assert_whole(&stage.read(&set));
+    let at_home = usize::from(set.iter().any(|key| stage.home(key) == target));
+    assert_eq!(reads(&stage).iter().filter(|(cell, _)| *cell == target).count(), at_home + 1);
+}

@@ -1,0 +1,40 @@
+//! Makes a query's redirected keys wait for its other replies, so that they share requests.
+//!
+//! While a set moves, each of its old cells redirects a key or two to the same new cell. Following
+//! each redirect as it came would send that cell one request for every reply. The query has to wait
+//! for its slowest reply anyway, so holding them back costs it at most one more round trip.
+
+use std::time::Duration;
+
+use huddle_wire::Time;
+
+use super::trail::{Stage, Trail};
+
+/// The longest that a redirect waits, since some reply may never come. The router looks at the time
+/// only once a sweep. Guessed: longer than a healthy server takes to answer.
+const HOLD_MAX: Duration = Duration::from_millis(2);
+
+#[derive(Debug, Default)]
+pub(super) struct Redirects {
+    /// The time at which the keys that are held are ready in any case.
+    held_until: Option<Time>,
+}
+
+impl Redirects {
+    /// Holds a key that has just been redirected, unless it has a pause of its own to keep.
+    pub fn hold(&mut self, now: Time, trail: &mut Trail) {
+        if trail.stage == Stage::NOW {
+            trail.stage = Stage::Ready(*self.held_until.get_or_insert(now + HOLD_MAX));
+        }
+    }
+
+    /// Lets the held keys go once no reply is awaited.
+    pub fn advance(&mut self, now: Time, trails: &mut [Trail]) {
+        let is_awaited = |trail: &Trail| matches!(trail.stage, Stage::Sent(_));
+        let is_over = |until: &mut Time| *until <= now || !trails.iter().any(is_awaited);
+        if let Some(until) = self.held_until.take_if(is_over) {
+            let held = trails.iter_mut().filter(|trail| trail.stage == Stage::Ready(until));
+            held.for_each(|trail| trail.stage = Stage::NOW);
+        }
+    }
+}
