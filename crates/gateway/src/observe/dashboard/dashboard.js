@@ -90,12 +90,30 @@ function describeMoves(status) {
   return `${percent(status.moves_last_minute / (status.move_budget || 1))} of the budget · ${total}`;
 }
 
+function describePrice({ move_price: price, move_price_setting: setting, measured_costs: costs, scarcity_price: scarcity }) {
+  if (price == null) return "the coordinator isn't answering";
+  if (scarcity > price) return `the budget is short: a move must save ${whole(scarcity)}`;
+  if (setting !== "auto") return costs ? `fixed · measured: ${decimal(costs.price_visits)}` : "fixed";
+  if (!costs) return "too few reads so far to measure it";
+  return `CPU: a move ${whole(costs.move_micros)} µs · a visit ${whole(costs.visit_micros)} µs`;
+}
+
+function describeSavings({ visits_per_second: visits, placement }) {
+  if (visits == null) return "the coordinator isn't answering";
+  if (placement === "hash") return "hash placement";
+  if (visits.if_hashed < 1) return "no queries just now";
+  const net = visits.net_saved < 0 ? "a loss" : `${percent(visits.net_saved / visits.if_hashed)} of hashing's`;
+  return `${net} · moves cost ${short(Math.round(visits.spent_on_moves))}`;
+}
+
 function showFigures(status, recent) {
   showFigure("fanout", decimal(recent.fanout), describeFanout(recent));
   showFigure("queries", whole(recent.queries), `${short(Math.round(recent.writes))} writes a second`);
   const [p99, p50] = [recent.p99, recent.p50].map((latency) => `${decimal(latency)} ms`);
   showFigure("latency", ...(recent.p99 == null ? [decimal(null), "no queries just now"] : [p99, `p50: ${p50}`]));
   showFigure("moves", whole(status.moves_last_minute), describeMoves(status));
+  showFigure("price", decimal(status.move_price), describePrice(status));
+  showFigure("saved", whole(status.visits_per_second?.net_saved), describeSavings(status));
   const { servers, cells } = status;
   const up = servers.filter((server) => server.up).length;
   const spares = servers.filter((server) => server.cell == null).length;
@@ -111,13 +129,14 @@ function showFailures(earlier, later) {
   byId("errors-figure").classList.toggle("down", total > 0);
 }
 
-function showUnevenLoad({ cells, placement }) {
+function showUnevenLoad({ cells, placement, read_limit_setting: limit }) {
   const known = cells.filter((cell) => cell.stage === "active" && cell.reads_per_second != null);
   const [busiest, ...others] = known.sort((one, other) => other.reads_per_second - one.reads_per_second);
   const reads = busiest?.reads_per_second ?? 0;
   const mean = sum(others.map((cell) => cell.reads_per_second)) / others.length;
   byId("uneven").hidden = !(reads >= UNEVEN_READS_MIN && reads >= UNEVEN_RATIO * mean);
-  const advice = placement === "hash" ? "" : " If its servers are short of CPU, a lower read limit spreads its sets.";
+  const remedy = limit === "auto" ? "it will shed some sets" : "a lower read limit spreads its sets";
+  const advice = placement === "hash" ? "" : ` If its servers are short of CPU, ${remedy}.`;
   byId("uneven").textContent = `Uneven load: cell ${busiest?.id} serves ${short(Math.round(reads))} items a second, ` +
     `and the others ${short(Math.round(mean))} on average.${advice}`;
 }
@@ -158,13 +177,15 @@ function showCells({ cells, servers, read_limit: readLimit, capacity }) {
     const load = (cell.reads_per_second ?? 0) / (readLimit ? 3 * readLimit : busiest);
     const reads = cell.reads_per_second == null ? short(null) : short(Math.round(cell.reads_per_second));
     const title = `Cell ${cell.id}, ${cell.stage} and ${cell.health}: ${plural(cell.items, "item")}, ` +
-      `${bytes(cell.bytes)} of ${bytes(cell.capacity)}, ${reads} items read a second`;
+      `${bytes(cell.bytes)} of ${bytes(cell.capacity)}, ${reads} items read a second` +
+      (cell.utilization == null ? "" : `, ${percent(cell.utilization)} busy`);
     const stage = cell.stage === "active" ? [] : [html("small", {}, cell.stage)];
     const name = html("b", {}, html("span", { class: "word" }, "Cell "), cell.id, ...stage);
+    const isBusy = cell.utilization >= HIGH_FRACTION || (readLimit && load >= HIGH_FRACTION);
     return html("div", { class: `cell ${cell.health}`, title },
       html("h3", {}, name, ...cell.servers.map((id) => serverDot(serverById.get(id), cell))),
       meter(fill >= HIGH_FRACTION ? "high" : "filled", fill, percent(fill)),
-      meter(readLimit && load >= HIGH_FRACTION ? "high" : "loaded", load, `${reads}/s`));
+      meter(isBusy ? "high" : "loaded", load, `${reads}/s`));
   };
   byId("cells").classList.toggle("dense", cells.length > ROOMY_CELLS_MAX);
   byId("cells").replaceChildren(...cells.map(card));
