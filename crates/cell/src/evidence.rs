@@ -4,6 +4,7 @@
 //! its queries on. They ride with its next word to the leader, at the latest its answer to a ping,
 //! so they wake neither server. Evidence can be recomputed: what doesn't fit or arrive is dropped.
 
+use bytes::Bytes;
 use huddle_wire::peer::CellMessage;
 use huddle_wire::policy::Summary;
 use huddle_wire::{KeyHash, Placement, Time};
@@ -15,7 +16,8 @@ const BATCH_ITEMS_MAX: usize = 65_536;
 
 #[derive(Debug, Default)]
 pub(crate) struct Evidence {
-    queries: Vec<(Summary, Vec<KeyHash>)>,
+    /// Encoded at once: thousands of small allocations, kept and then freed together, cost more.
+    queries: Vec<u8>,
     items_unsent: u64,
     /// Items that this process has served.
     pub items_served: u64,
@@ -36,8 +38,8 @@ impl Evidence {
             summary.inspect(|summary| leader.ledger.observe(now, summary, &served));
         } else if count > 0 {
             self.items_unsent += count;
-            if self.items_unsent <= BATCH_ITEMS_MAX as u64 {
-                self.queries.extend(summary.map(|summary| (summary.clone(), served)));
+            if let Some(summary) = summary.filter(|_| self.items_unsent <= BATCH_ITEMS_MAX as u64) {
+                encode(summary, &served, &mut self.queries);
             }
         }
     }
@@ -52,10 +54,53 @@ impl Evidence {
     }
 
     pub fn send(&mut self, base: &mut Base) {
-        let queries = std::mem::take(&mut self.queries);
         let items_served = std::mem::take(&mut self.items_unsent);
         if items_served > 0 && base.map.settings.placement == Placement::Adaptive {
+            let queries = Bytes::copy_from_slice(&self.queries);
             base.send_to_leader(CellMessage::Evidence { queries, items_served });
+        }
+        self.queries.clear();
+    }
+}
+
+/// Appends a query: its summary, the number of its items, and their hashes.
+fn encode(summary: &Summary, items: &[KeyHash], output: &mut Vec<u8>) {
+    *output = postcard::to_extend(&(summary, items.len()), std::mem::take(output))
+        .expect("encoding to memory can't fail");
+    output.extend(items.iter().flat_map(|hash| hash.0.to_le_bytes()));
+}
+
+/// Hands each query to `observe`, and stops at anything malformed.
+pub(crate) fn decode(mut queries: &[u8], mut observe: impl FnMut(&Summary, &[KeyHash])) {
+    let mut items = Vec::new();
+    while let Ok(((summary, count), rest)) = postcard::take_from_bytes::<(Summary, usize)>(queries)
+    {
+        let Some(hashes) = rest.as_chunks().0.get(..count) else { return };
+        items.clear();
+        items.extend(hashes.iter().map(|&bytes| KeyHash(u64::from_le_bytes(bytes))));
+        observe(&summary, &items);
+        queries = &rest[size_of_val(hashes)..];
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_message_that_is_cut_short_yields_only_its_whole_queries() {
+        let summary = Summary { items: 3, cell_count: 2, ..Summary::default() };
+        let queries = [vec![KeyHash(1), KeyHash(u64::MAX)], vec![KeyHash(7)]];
+        let mut bytes = Vec::new();
+        queries.iter().for_each(|items| encode(&summary, items, &mut bytes));
+        for length in 0..=bytes.len() {
+            let mut decoded = Vec::new();
+            decode(&bytes[..length], |found, items| {
+                assert_eq!(found, &summary);
+                decoded.push(items.to_vec());
+            });
+            assert!(queries.starts_with(&decoded));
+            assert_eq!(decoded.len() == queries.len(), length == bytes.len());
         }
     }
 }

@@ -147,9 +147,9 @@ impl Cell {
             (CellMessage::Evidence { queries, items_served }, Some(leader)) => {
                 leader.ledger.served(items_served);
                 self.meter.work.items_observed += items_served.min(u32::MAX.into());
-                for (summary, items) in &queries {
-                    leader.ledger.observe(now, summary, items);
-                }
+                evidence::decode(&queries, |summary, items| {
+                    leader.ledger.observe(now, summary, items)
+                });
             }
             (CellMessage::Directive(directive), Some(leader)) => leader.direct(now, directive),
             (CellMessage::LeaderUnreachable { silent_for }, Some(_)) => {

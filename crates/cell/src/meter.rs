@@ -10,8 +10,9 @@ use huddle_wire::usage::{CpuTime, Usage, Work};
 use crate::Cell;
 use crate::state::Command;
 
-/// The load in replies is averaged over about this long. Guessed.
-const LOAD_SECONDS: f32 = 0.5;
+/// The load in replies is averaged over about this long. Guessed: much less, and routers would
+/// swing from one replica to another.
+const LOAD_SECONDS: f32 = 1.0;
 
 #[derive(Debug, Default)]
 pub(crate) struct Meter {

@@ -21,6 +21,10 @@ const QUIET_MAX: Duration = Duration::from_secs(1);
 const CHECK_PATIENCE: Duration = Duration::from_secs(1);
 const SHUN_MIN: Duration = Duration::from_millis(100);
 const SHUN_MAX: Duration = Duration::from_secs(3);
+/// Loads are thousandths of a server's CPU. Adding the floor to each makes idle servers alike, so
+/// that a leader, which alone advises copies, still gets reads. Guessed.
+const LOAD_FLOOR: u32 = 150;
+const LOAD_MAX: u32 = 1000;
 /// How many reads a server may owe once it has refused one for overload.
 const READS_ALLOWED_MIN: u32 = 4;
 /// A server in another domain ranks as if it owed this many more reads, so a queue at the near one
@@ -122,13 +126,14 @@ impl Server {
         };
         // Every router hears much the same loads, so without chance all would pick one server. An
         // old load fades, or a server that was busy once would never be asked again.
-        let load = self.load >> (now - self.replied_at).as_secs().min(31);
+        // It is squared, or a leader's other work would leave it a tenth busier than its followers.
+        let load = self.load.min(LOAD_MAX) >> (now - self.replied_at).as_secs().min(31);
         let penalty = u32::from(self.is_remote) * REMOTE_PENALTY_READS
             + u32::from(self.slowness.is_avoided(now)) * SLOW_PENALTY_READS;
         Some(Rank {
             failed_at: shunned.then_some(self.failed_at),
             reads_awaited: self.reads_awaited + if need == Need::Any { penalty } else { 0 },
-            load: (u64::from(load) + 100) * (u64::from(chance) + 128),
+            load: u64::from(load + LOAD_FLOOR).pow(2) * (u64::from(chance) + 128),
         })
     }
 

@@ -5,15 +5,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::control::Notice;
 use crate::coordination::{Directive, Echo, Heartbeat, Report};
 use crate::data::Reply;
 use crate::moves::MoveMessage;
-use crate::policy::Summary;
 use crate::replica::ReplicaMessage;
-use crate::{CellId, ConnectionId, KeyHash, Map, ServerEntry, ServerId};
+use crate::{CellId, ConnectionId, Map, ServerEntry, ServerId};
 
 /// From one server to another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,9 +59,9 @@ pub enum CellMessage {
     Replica(ReplicaMessage),
     /// From `sender`, which leads the cell `from`. A follower passes it to its leader, once.
     Move { from: CellId, sender: ServerId, messages: Vec<MoveMessage> },
-    /// From a follower to its leader: queries that the follower served, and how many items it has
-    /// served in all since the last such message.
-    Evidence { queries: Vec<(Summary, Vec<KeyHash>)>, items_served: u64 },
+    /// From a follower to its leader: queries that the follower served, as the cell encodes them, and
+    /// how many items it has served in all since the last such message.
+    Evidence { queries: Bytes, items_served: u64 },
     /// From a follower to its leader: a router has had no answer from the leader for so long.
     LeaderUnreachable { silent_for: Duration },
     /// From the coordinator.

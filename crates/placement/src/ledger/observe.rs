@@ -1,6 +1,8 @@
 //! Takes in the evidence of one visit. This runs for every read, so it never asks the store and
 //! never allocates.
 
+use std::hint::black_box;
+
 use huddle_wire::policy::Summary;
 use huddle_wire::{KeyHash, Time};
 
@@ -50,6 +52,8 @@ impl Ledger {
         let items_away = summary.items.saturating_sub(summary.items_at_anchor());
         let watch_odds = survival::ITEMS_PER_SET / f32::from(items_away.max(1));
 
+        black_box(items.iter().filter(|&&hash| self.recency.is_cold(hash)).count());
+        self.table.prefetch(items);
         for &hash in items {
             let factor = if self.recency.touch(hash) { RECENT_ITEM_ADMISSION_FACTOR } else { 1.0 };
             self.survival.read(hash, &visit);

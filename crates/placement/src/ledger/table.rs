@@ -1,5 +1,7 @@
 //! The ledger's fixed-size table. When a bucket is full, the entry of least priority gives way.
 
+use std::hint::black_box;
+
 use huddle_wire::KeyHash;
 
 use super::entry::Entry;
@@ -77,6 +79,21 @@ impl Table {
         let bucket = self.bucket(hash);
         let way = self.hashes[bucket].iter().position(|&held| held == hash)?;
         (hash != VACANT).then_some(bucket * WAYS + way)
+    }
+
+    /// Loads the buckets of these items, and then their entries, so that the cache misses overlap.
+    #[inline]
+    pub fn prefetch(&self, items: &[KeyHash]) {
+        let buckets = items.iter().map(|&hash| &self.hashes[self.bucket(hash)]);
+        black_box(buckets.fold(0, |sum, bucket| sum ^ bucket[0].0 ^ bucket[WAYS - 1].0));
+        // With no branch on what is found: an absent item loads the table's first entry.
+        let index_of = |&hash: &KeyHash| {
+            let bucket = self.bucket(hash);
+            let ways = self.hashes[bucket].iter().enumerate();
+            ways.map(|(way, &held)| usize::from(held == hash) * (bucket * WAYS + way)).max()
+        };
+        let entries = items.iter().filter_map(index_of).map(|index| &self.entries[index]);
+        black_box(entries.fold(0, |sum, entry| sum ^ entry.stage as u8));
     }
 
     pub fn get(&self, hash: KeyHash) -> Option<&Entry> {
