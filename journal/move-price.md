@@ -1,37 +1,81 @@
-# What a move costs
+# What a move costs, and how a cluster finds out
 
-**The problem.** Rent is counted in visits, so the price of a move must be too.
+**The problem.** Rent is counted in visits, so the price of a move must be too. 0.2 assumed 4. Measured from
+outside it was 33 on one machine, and `bazaar` ran slower than with hashing. Moves have since become
+[cheaper](cheap-moves.md), but no constant is right: a visit costs 40 us of CPU on one machine and 230 us
+between machines, and an item costs three times as much in a scattered move as in a whole set's.
 
-`scripts/move_cost.py` measures both in CPU time, over every server and the gateway, on 12 servers
-with 2 KB values. A visit is the extra cost of reading four keys from four cells rather than one,
-over three. Two runs, on a machine that was busy with other work:
+We had known that small moves were dear, and argued on paper that the budget would bound the harm. An
+ample budget bounds nothing.
 
-| | first run | second run |
-|---|---|---|
-| a visit | 63 us | 74 us |
-| a move of 1 item, in visits an item | 49.9 | 55.2 |
-| 2 items | 26.6 | 31.6 |
-| 8 items | 10.0 | 7.7 |
-| 32 items | 4.7 | 4.0 |
-| 128 items | 3.2 | 3.0 |
+## What was chosen
 
-So each item costs about 3 visits, and each move about 50 more, for its commits on three replicas
-of the source, the target and the homes. We had not expected the second number.
+Each heartbeat carries the process's CPU time and nine counts of work (`wire/src/usage.rs`). The coordinator
+fits CPU time to the counts by least squares, over all servers and the last half minute
+(`placement/src/costs`). It takes two system calls ten times a second in each server, and no message.
 
-**What was chosen.** The price is 4: the cost of an item in a move of about 32. It does not cover
-the fixed part of a small move, and most moves are small. A new set is scattered, so in replays of
-`tallow` a move carried 3.2 items on 13 cells and 1.6 on 133.
+    price = all servers' CPU for one moved item / (1.5 x a server's CPU for one visit)
 
-Charging that part too would make the price about 30 on a large cluster. We decided against it, on
-paper:
+It starts at 10, follows the fit over 3 s, and stays between 1 and 64. `--move-price` overrides it.
 
-- Where sets last, it would change little. An item of `drift` goes on to save hundreds of visits,
-  so the learned threshold would still be the lowest one allowed.
-- With the same bounds, that lowest threshold would be 8 rather than 1.1. Waiting for a rent of 4
-  already takes `drift` from 1.20 to 1.43 ([rent-or-buy.md](rent-or-buy.md)).
-- The budget is what bounds the CPU that moves take, and an operator sets that.
+## Regression against direct timing
 
-**What it costs.** For sets whose items save between 4 and about 30 visits each in their lives,
-Huddle lowers fan-out and spends more CPU than it saves. The worst-case bound is for a price of 4;
-against a price of 30, a bet that is lost at once costs about 28 times the optimum. Cheaper small
-moves would do more for throughput under drift than any change to the policy.
+Commit `3187987` has both. The direct way reads the thread's CPU clock after every turn, and charges the time
+since the last reading to reads or to the rest. The reference is the method of `scripts/move_cost.py`: the same
+rate is played scattered, moving and gathered, and the totals are subtracted. Each figure is one run at
+`scale=0.25`, on a machine that was busy with other work, so only the ratios mean much.
+
+| CPU in us: a visit, an item (their ratio) | from outside | regression, as chosen | direct timing |
+|---|---|---|---|
+| `bazaar`, 24 servers | 67, 858 (12.8) | 72, 652 (9.1) | 72, 331 (4.6) |
+| `tallow`, 24 servers | 61, 259 (4.2) | 56, 329 (5.9) | 53, 154 (2.9) |
+| `bazaar`, 96 servers | 57, 726 (12.7) | 63, 830 (13.2) | 71, 442 (6.2) |
+| `storefront`, 12 servers | 53, 760 (14.4) | 59, 378 (6.4) | 73, 285 (3.9) |
+
+The regression's column is the last estimate while moving, with a prior strength of 0.001.
+
+We expected direct timing to be the accurate one. It finds only half of a move's cost. Our guess is that the
+rest is paid by *reads*, which are slower for a while after the items around them have changed. It also
+needs a system call in each turn, and still needs a regression to part visits from items, and moves from writes.
+
+## What makes the regression usable
+
+- **A prior on ratios, not on speed.** Counts rise and fall together, so a plain fit can give all of a visit's
+  cost to something else. We tuned on the first two rows, and 0.0001 looked best. On `storefront` with 12
+  servers that let a visit fall to 4 us, which would have set the highest price. 0.001 and 0.01 were both steady on all
+  four, and 0.01 began to hide the difference between `tallow` and `bazaar`. It is now 0.003.
+- **A leader's entries are counted apart.** A round of moves costs its leader five to ten times what it costs a
+  follower. Without that input the cost went to the ledger's items, and moves looked up to 40% cheaper.
+- **No feedback.** Rare moves have a log entry each, so they are dear, so a price from their average would make
+  them rarer. But a cell writes about five such entries a second however many items they carry, so that is not
+  what one more item costs. The entries' cost is therefore spread over at least 20 items a second in each cell.
+- **No moves for long.** The samples fade, and the fit returns to the prior, which gives a price of about 3.
+  That is low on purpose: moves start, and are measured within seconds. The savings account
+  ([remaining-gain](remaining-gain.md)) bounds what they can lose meanwhile.
+- **Few reads.** Below about 300 visits a second in the whole cluster the price stays as it is.
+
+`placement/tests/scenarios/costs.rs` checks the last three on made-up servers.
+
+## Routers and latency
+
+In the runs above, one visit fewer saved the clients 20 to 33 us, a third to a half of what it saved the
+servers. Hence the 1.5. A move costs routers too, for the feed and for redirects: about a third of the servers'
+cost, with 16 routers. That is left out, since it depends on their number. So is the latency that a visit adds,
+which errs the other way. Time on the disk and the network's capacity are not counted at all.
+
+## How busy is a server?
+
+The [automatic read limit](balance.md) needs a share of CPU. It is the process's CPU time over the cores that it can
+use, or that of its one thread of logic if that is more. Time spent *waiting* for a core is left out. With
+399 servers on 32 cores every server waits, but moving load to a neighbour on the same cores gains nothing.
+So there a cell sheds only if its servers each fill most of a core.
+
+Replies used to tell routers the items a second that a server served. That gave a leader a third of the reads
+on top of the ledger, the writes and the moves. They now tell the share of CPU, and routers weigh its square.
+
+## What the ledger itself costs
+
+On `random` with 12 servers nothing can be gained. In a profile of servers and clients together, the ledger
+took 3% of the CPU, and carrying the evidence to it up to 2% more. Followers now encode evidence into one buffer, and the
+ledger prefetches its table. Each gain is within the noise of our profiles. Sampling queries while nothing moves was
+rejected on paper: a new set would take as many times longer to be noticed.
