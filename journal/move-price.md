@@ -44,8 +44,8 @@ needs a system call in each turn, and still needs a regression to part visits fr
   cost to something else. We tuned on the first two rows, and 0.0001 looked best. On `storefront` with 12
   servers that let a visit fall to 4 us, which would have set the highest price. 0.001 and 0.01 were both steady on all
   four, and 0.01 began to hide the difference between `tallow` and `bazaar`. It is now 0.003.
-- **A leader's entries are counted apart.** A round of moves costs its leader five to ten times what it costs a
-  follower. Without that input the cost went to the ledger's items, and moves looked up to 40% cheaper.
+- **A leader's entries are counted apart.** A round of moves costs its leader several times what it costs a
+  follower. Without that input the cost went to the ledger's items, and moves looked about 40% cheaper.
 - **No feedback.** Rare moves have a log entry each, so they are dear, so a price from their average would make
   them rarer. But a cell writes about five such entries a second however many items they carry, so that is not
   what one more item costs. The entries' cost is therefore spread over at least 20 items a second in each cell.
