@@ -73,7 +73,7 @@ recovery took at most 705 ms. With two down, the errors came within 2,950 ms.
 ## Can it fail?
 
 It has found no bug in Huddle so far: nor did eight shorter runs before this one, with 796 faults. So
-its worth rests on the planted bugs. `scripts/audit_planted_bugs.sh` caught all twelve, in one run
+its worth rests on the planted bugs. `checks/audit_planted_bugs.sh` caught all twelve, in one run
 each, at commit `b6c8919`. Two are also tests.
 
 | planted bug | what the audit saw |

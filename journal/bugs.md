@@ -362,7 +362,7 @@ from another member.
 
 ## An idle gateway's first write was lost to a leader that had long been cut off
 
-Found by `scripts/check_guide.sh`, and shown by
+Found by `checks/check_guide.sh`, and shown by
 `the_first_write_of_an_idle_router_is_not_lost_to_a_leader_that_was_cut_off_long_before`. For up to 10 s the write
 went to the dead connection, and ended as `UNKNOWN`. A router now asks a leader that has answered nothing for a second
 whether it leads, before it sends a write. That costs such a write one more round trip.

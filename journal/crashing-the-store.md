@@ -23,7 +23,7 @@ Only the last option was built. The others were ruled out on paper.
 | **seccomp's user notification** | chosen: no privilege, works on a thread of the test itself, and is inherited by real servers |
 
 The kernel holds each call that can change a file. The test performs it, reads what changed, and keeps a
-model of what is durable (`crates/crash`). The model assumes no more than POSIX: unsynced sectors, lengths
+model of what is durable (`checks/crash`). The model assumes no more than POSIX: unsynced sectors, lengths
 and names are each kept or lost on their own.
 
 **Why nothing is missed.** Before each operation of a script, all files are compared with the model.

@@ -64,7 +64,7 @@ be down, or refuse one large directory, and the source sees all three alike.
 The price is that homes may stay uneven after a drain. So a new cell takes its share from the cells
 with the most slots, and the rest are no longer evened out among themselves.
 
-    cargo run --profile checked -p huddle-sim -- --seeds 2000 --probes
+    cargo run --profile checked -p huddle-fault-sim -- --seeds 2000 --probes
 
 ## Cancelling
 

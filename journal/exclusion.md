@@ -57,7 +57,7 @@ its own record and A's, and goes on only if that says `Excluded`.
 
     cargo test -p huddle-replica --test group exclusion::
     HUDDLE_SEEDS=0..12000 cargo test -p huddle-replica --test group the_same_holds
-    cargo run --profile checked -p huddle-sim -- --seeds 1000 --plant CountExcludedReplica
+    cargo run --profile checked -p huddle-fault-sim -- --seeds 1000 --plant CountExcludedReplica
 
 Every row of the table is a script. The seeded group test and the fault simulation shorten the 6 s, since
 their faults are shorter than that. The planted bug counts C again without recording it.

@@ -84,11 +84,11 @@ must also agree to the last digit on any machine. So the sum is done in software
 ## The check
 
 The simulation has a second workload, and the audit has more clients. Both record each key's
-commands, and search for an order that a separate model of Redis explains (`crates/history/src/commands`).
+commands, and search for an order that a separate model of Redis explains (`checks/history/src/commands`).
 In that model an item may vanish once any clock could have passed its expiry, must once all have, and
 never returns. Simulated clocks are set wrong by up to 30 ms, 0.5 s, 3 s or a day, at random moments.
 
-    cargo run --profile checked -p huddle-sim -- --workload commands --seeds 2000
+    cargo run --profile checked -p huddle-fault-sim -- --workload commands --seeds 2000
 
 The exhaustive model also lets a key expire at any step of a move or a handover.
 

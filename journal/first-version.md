@@ -6,6 +6,7 @@ already there, and so is an early form of the learned threshold, with switches f
 
 ## What it showed
 
+    git checkout 0c09b54
     cargo build --release && pip install redis && scripts/check_basics.py
 
 | check | goal | found |

@@ -31,7 +31,7 @@ value for it, because that is the only moment when a stale answer shows. With ea
 bugs, `ReadPastPendingWrite`, `IgnoreLeaseHolders` and `SkipRevocation`, it finds a history that
 isn't linearizable within 150 seeds:
 
-    cargo run --profile checked -p huddle-sim -- --seeds 150 --plant SkipRevocation
+    cargo run --profile checked -p huddle-fault-sim -- --seeds 150 --plant SkipRevocation
 
 A wrong guess: we took it that the simulation exercised copies because routers had them switched
 on. The probes showed 308 grants in 4,000 seeds, and one revocation waited out, since ledgers seldom

@@ -69,8 +69,8 @@ seeds, 136 catch a server that ignores the id, and 16 an `init` that doesn't lis
 the second: `init` also waits for `--founders`, and so hears of the others anyway. Only a cluster that
 has grown from three depends on the listening, so later starts in the simulation now say three.
 
-    cargo run --profile checked -p huddle-sim -- --first 2000 --seeds 20000 --probes
-    cargo run --profile checked -p huddle-sim -- --seeds 500 --plant IgnoreClusterId      # or InitWithoutListening
+    cargo run --profile checked -p huddle-fault-sim -- --first 2000 --seeds 20000 --probes
+    cargo run --profile checked -p huddle-fault-sim -- --seeds 500 --plant IgnoreClusterId      # or InitWithoutListening
 
 ## What is still not safe
 

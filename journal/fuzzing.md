@@ -5,7 +5,7 @@ Every parser that faces a socket or a file has a `fuzz_*` test beside it. `cargo
 
     HUDDLE_FUZZ_INPUTS=10000000 cargo test --workspace fuzz_ -- --nocapture
 
-They share a small seeded mutator (`crates/fuzz`). We chose it over `cargo fuzz` because it runs in
+They share a small seeded mutator (`checks/fuzz`). We chose it over `cargo fuzz` because it runs in
 every `cargo test` on a stable compiler, reaches private code, and can mutate a live cluster's own
 traffic. It has no coverage feedback, so it starts from valid inputs and reports how many mutants a
 parser accepted. Arithmetic overflow counts as a failure.

@@ -4,8 +4,8 @@ This audit was written from the documents and the built program alone, without r
 It shares no code with `huddle audit`. Its clients record what they send and get back while the
 cluster is broken under load, and its own checker judges the record.
 
-    scripts/independent_audit/run.py target/release/huddle    # 31 scenarios, about 80 minutes
-    scripts/independent_audit/test_checks.py                  # the checks, on known-bad histories
+    checks/independent-audit/run.py target/release/huddle    # 31 scenarios, about 80 minutes
+    checks/independent-audit/test_checks.py                  # the checks, on known-bad histories
 
 On other machines, run `load.py --gateways A,B,C --record DIR` against a new cluster, break it by
 any means, and then run `check.py DIR`. `costs.py` shows what each fault cost.

@@ -46,7 +46,7 @@ the capacity. As built, none of 3,000 does.
 The audit's run that had failed now passes the check as it was first written. Of its 36 orders, each for
 1% to 10% above the fullest server, 12 were accepted and 24 refused. The fullest server reached 98.9%.
 
-    scripts/independent_audit/run.py target/release/huddle --only steering --seed 3
-    cargo run --profile checked -p huddle-sim -- --seeds 3000
+    checks/independent-audit/run.py target/release/huddle --only steering --seed 3
+    cargo run --profile checked -p huddle-fault-sim -- --seeds 3000
     cargo test -p huddle-node capacity
     cargo test -p huddle-coordinator lower_budget

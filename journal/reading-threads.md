@@ -26,8 +26,8 @@ published state is that of a replica which was paused just then, and pauses were
 leaves no interleaving for `loom` to explore: the hand-over is one atomic pointer (`arc-swap`). What
 can go wrong is the order of publishing and sending, and that is a matter for the simulation:
 
-    cargo run --profile checked -p huddle-sim -- --reading-threads
-    cargo run --profile checked -p huddle-sim -- --reading-threads --plant PublishAfterSending
+    cargo run --profile checked -p huddle-fault-sim -- --reading-threads
+    cargo run --profile checked -p huddle-fault-sim -- --reading-threads --plant PublishAfterSending
 
 There, reads go on while the node's own thread stands still. The planted bug broke 52 seeds of 60.
 

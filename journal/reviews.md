@@ -35,7 +35,7 @@ two machines one id. `crates/node/tests/cluster/slips.rs` now has such scripts.
   gateways a message to every cell. Asking only before a write costs an idle one a round trip. The first version just
   waited for the answer, and a leader that was cut off from gateways alone then blocked writes for 3.2 s: the wait must
   count as a silence, and be reported. The second took the leader's feed for a sign of life. It passed the scripted test and
-  failed `scripts/check_guide.sh PROGRAM 3`, which drops only what a host *receives*. Only an answer counts now.
+  failed `checks/check_guide.sh PROGRAM 3`, which drops only what a host *receives*. Only an answer counts now.
 
 **Seen, and left.** Neither was reproduced.
 

@@ -39,7 +39,7 @@ back. We close a connection whose bytes have gone unacknowledged for 4 s (`TCP_U
 give a new one 2 s to open. Time from the end of a partition until the server that was cut off is
 ready, one run each:
 
-    scripts/check_guide.sh target/debug/huddle SECONDS
+    checks/check_guide.sh target/debug/huddle SECONDS
 
 | partition | TCP's own timers | with the timeout |
 |---|---|---|

@@ -3,7 +3,7 @@
 ## The problem
 
 The bugs that matter need three or four unlucky things at once, and real processes meet them too
-seldom, and never twice. So `crates/sim` runs the production `Node` and `Router` in one thread, on a
+seldom, and never twice. So `checks/fault-sim` runs the production `Node` and `Router` in one thread, on a
 simulated network, disks and clocks. A seed picks everything, and replays exactly.
 
 ## Choices
@@ -16,7 +16,7 @@ simulated network, disks and clocks. A seed picks everything, and replays exactl
   applies a step of a move. A key is read again within 50 microseconds of anybody seeing a new value.
 - **Runs are short:** 6 to 13 s of faults. One in 25 lasts 100 s, since only that sees a permit reused.
 - **Porcupine checks the histories.** An unknown write would stay open for ever and double its search,
-  so `crates/history` turns those that nobody saw into spares, each of which may explain one answer.
+  so `checks/history` turns those that nobody saw into spares, each of which may explain one answer.
 
 ## What went wrong
 
@@ -36,7 +36,7 @@ and was found by reading.
 
 ## The long run
 
-    cargo run --profile checked -p huddle-sim -- --seeds 200000 --probes
+    cargo run --profile checked -p huddle-fault-sim -- --seeds 200000 --probes
 
 At `c404ad5`, in 3.4 hours of CPU. **No seed broke a promise.**
 

@@ -52,4 +52,4 @@ didn't catch it, probably because rule 3 stops the old server as soon as it is s
 is now that the folder's version isn't saved, which 86 of 500 seeds catch. At `a286493`, 20,000 seeds
 raised the version 3,166 times, and took a server back 2,856 times. One reached rule 3.
 
-    cargo run --profile checked -p huddle-sim -- --first 2000 --seeds 20000 --probes
+    cargo run --profile checked -p huddle-fault-sim -- --first 2000 --seeds 20000 --probes

@@ -4,7 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-archive=$PWD/crates/huddle/tests/fixtures/folders-${1:?give the release, such as 0.3}.tar.gz
+archive=$PWD/huddle/tests/fixtures/folders-${1:?give the release, such as 0.3}.tar.gz
 [[ ! -e $archive ]] || { echo "$archive exists, and a release's folders never change" >&2; exit 1; }
 HUDDLE_FIXTURE=$archive cargo test -p huddle --test cluster -- --ignored --exact fixtures::save_a_fixture
 cargo test -p huddle --test cluster fixtures::

@@ -1,0 +1,72 @@
+//! The command line of the fault simulation.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use huddle_fault_sim::{Options, Workload, run_all};
+use huddle_wire::planted::Bug;
+
+/// Runs whole clusters under seeded faults, and checks every promise.
+///
+/// Build it with `--profile checked` to keep the probes and planted bugs.
+#[derive(Parser)]
+struct Args {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 2000)]
+    seeds: u64,
+    /// What the clients do.
+    #[arg(long, value_enum, default_value_t)]
+    workload: Workload,
+    /// Let servers answer reads on other threads, as with `huddle server --threads 2`.
+    #[arg(long)]
+    reading_threads: bool,
+    /// How many to run at once; by default, one for each core.
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Print every step; use it with `--seeds 1`.
+    #[arg(long)]
+    trace: bool,
+    /// Print how often each rare path ran.
+    #[arg(long)]
+    probes: bool,
+    /// Plant this bug, to see it caught.
+    #[arg(long, value_parser = parse_bug)]
+    plant: Option<Bug>,
+}
+
+fn parse_bug(name: &str) -> Result<Bug, String> {
+    Bug::named(name).ok_or_else(|| format!("the bugs are {:?}", Bug::ALL))
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let options = Options {
+        workload: args.workload,
+        reading_threads: args.reading_threads,
+        bug: args.plant,
+        trace: args.trace,
+        stop_at_first: false,
+    };
+    let tally =
+        run_all(args.first..args.first + args.seeds, args.threads.unwrap_or(cores), options);
+    for (name, hits) in tally.probes.iter().filter(|_| args.probes) {
+        println!("{hits:>12} {name}");
+    }
+    for (seed, violation) in tally.violations.iter().take(40) {
+        println!("seed {seed}: {violation}");
+    }
+    println!(
+        "{} seeds, {} steps, {} faults, {} operations checked, {} items moved: {} broke a promise",
+        tally.seeds,
+        tally.steps,
+        tally.faults,
+        tally.operations,
+        tally.moves,
+        tally.violations.len()
+    );
+    if tally.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

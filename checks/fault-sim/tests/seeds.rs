@@ -1,0 +1,163 @@
+//! The fault simulation as a test: it finds nothing wrong, it reaches the rare paths, it replays,
+//! and it does find each planted bug.
+
+use huddle_fault_sim::{Options, Promise, Tally, Workload, run_all};
+use huddle_wire::planted::Bug;
+
+const SEEDS: u64 = 2000;
+const COMMAND_SEEDS: u64 = 500;
+
+fn run(seeds: u64, options: Options) -> Tally {
+    run_all(0..seeds, std::thread::available_parallelism().map_or(1, usize::from), options)
+}
+
+#[test]
+fn every_promise_holds_and_the_rare_paths_run() {
+    let tally = run(SEEDS, Options::default());
+    assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
+    let steps = ["Offer", "Stage", "Release", "Cancel", "Settle", "Repoint", "Close"];
+    let crashes = steps.map(|step| format!("sim: a crash at {step}"));
+    let others = [
+        "sim: an empty disk",
+        "sim: an old disk",
+        "sim: a server went back to the older build",
+        "coordinator: raised the format version",
+        "node: ignored a server of another format version",
+        "sim: a foreign disk",
+        "sim: a crash on taking init's id",
+        "sim: a crash on becoming a member",
+        "sim: a host was emptied during the founding",
+        "sim: init was run again",
+        "sim: the first hosts were emptied",
+        "init: passed on the id that a host had",
+        "node: an empty server was invited",
+        "node: ignored a server of another cluster",
+        "cell: a changed item stayed",
+        "cell: a request for an offer that has ended was cancelled",
+        "cell: a new leader resumed a staged move",
+        "cell: an offer was given up",
+        "cell: a new leader resumed a move",
+        "cell: a home ignored old news",
+        "cell: adopted on a writer's proof",
+        "cell: served on a reader's proof",
+        "cell: an offer was invited",
+        "cell: an ask found no room",
+        "cell: cargo found no room",
+        "cell: a write found no room",
+        "cell: slots changed hands",
+        "cell: a follower sent a reader to the leader",
+        "cell: a copy was revoked",
+        "cell: a revocation was waited out",
+        "cell: a repeated write was ignored",
+        "cell: an old read was turned away",
+        "coordinator: promised a lower capacity",
+        "coordinator: gave up a lower capacity",
+        "coordinator: a lower budget waited for permits",
+        "node: lost a seat in a cell",
+        "replica: a key that a transfer has passed is sent again",
+        "replica: a silent peer is excluded",
+        "replica: an excluded peer is readmitted",
+        "replica: it rejoins without an excluded peer's answer",
+        "cell: a leader that a router can't reach hands over",
+        "router: gave up a write to a former leader",
+        "router: a request never left",
+        "router: a grant came too late",
+        "router: a full table was renewed",
+        "router: a renewal showed missed revocations",
+    ];
+    for probe in crashes.iter().map(String::as_str).chain(others) {
+        assert!(tally.probes.contains_key(probe) || !cfg!(debug_assertions), "never ran: {probe}");
+    }
+}
+
+#[test]
+fn hashes_counters_expiries_and_scans_keep_every_promise_while_clocks_jump() {
+    let tally = run(COMMAND_SEEDS, Options { workload: Workload::Commands, ..Options::default() });
+    assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
+    let probes = [
+        "sim: a clock was set back",
+        "sim: a scan ended",
+        "cell: an item expired",
+        "cell: a placeholder expired",
+        "cell: a read waited for an item to expire",
+        "cell: a copy was revoked before its expiry",
+        "cell: slots changed hands",
+        "cell: a write found no room",
+        "router: a write's outcome is unknown",
+    ];
+    for probe in probes {
+        assert!(tally.probes.contains_key(probe) || !cfg!(debug_assertions), "never ran: {probe}");
+    }
+}
+
+#[test]
+fn reads_on_other_threads_keep_every_promise() {
+    for (seeds, workload) in [(400, Workload::Strings), (100, Workload::Commands)] {
+        let tally = run(seeds, Options { workload, reading_threads: true, ..Options::default() });
+        assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
+        for probe in [
+            "cell: a reader answered",
+            "cell: a follower sent a reader to the leader",
+            "sim: a reading thread left a read to the node",
+            "sim: a reading thread answered while the node stood still",
+        ] {
+            let ran = tally.probes.contains_key(probe);
+            assert!(ran || !cfg!(debug_assertions), "never ran: {probe}");
+        }
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let commands = Options { workload: Workload::Commands, ..Options::default() };
+    assert_eq!(run(20, commands), run(20, commands));
+    assert_eq!(run(40, Options::default()), run(40, Options::default()));
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn every_planted_bug_is_caught() {
+    for bug in Bug::ALL {
+        let broken: &[Promise] = match bug {
+            Bug::AcknowledgeBeforeSync => &[Promise::Durable],
+            Bug::ReadOnExpiredLease
+            | Bug::ReleaseChangedItem
+            | Bug::OmitKey
+            | Bug::ReadPastPendingWrite
+            | Bug::PublishAfterSending
+            | Bug::IgnoreLeaseHolders
+            | Bug::SkipRevocation => &[Promise::Latest],
+            Bug::DropStagedOnTimeout | Bug::CancelBeforeVerdict => &[Promise::OneOwner],
+            Bug::VoteFromOldDisk | Bug::CountExcludedReplica => &[Promise::ComingBack],
+            Bug::IgnoreClusterId | Bug::InitWithoutListening => &[Promise::OneCluster],
+            Bug::ForgetFormatVersion => &[Promise::Upgrade],
+            Bug::ReusePermitEarly => &[Promise::Budget],
+            Bug::UncountedRedirect => &[Promise::Fanout],
+            Bug::ExpireOnOwnClock | Bug::ScanSkipsPointers | Bug::RepeatUnknownWrite => {
+                &[Promise::Latest]
+            }
+            Bug::NeverSweep => &[Promise::Rest],
+            Bug::StageBeyondCapacity => &[Promise::Capacity],
+            // The simulation has no real files. The store's crash test catches this one.
+            Bug::LeaveLogFileWithoutHeader => continue,
+        };
+        let workload = match bug {
+            Bug::ExpireOnOwnClock
+            | Bug::NeverSweep
+            | Bug::ScanSkipsPointers
+            | Bug::RepeatUnknownWrite => Workload::Commands,
+            _ => Workload::Strings,
+        };
+        let reading_threads = bug == Bug::PublishAfterSending;
+        let options = Options {
+            workload,
+            reading_threads,
+            bug: Some(bug),
+            stop_at_first: true,
+            trace: false,
+        };
+        let tally = run(SEEDS, options);
+        let caught = tally.violations.values().any(|found| broken.contains(&found.promise));
+        assert!(caught, "{bug:?} should break {broken:?}, but: {:?}", tally.violations);
+    }
+}

@@ -1,0 +1,115 @@
+//! The `huddle` program. Each subcommand lives with its own code; this file only lists them.
+
+mod admin;
+mod certs;
+mod config;
+mod demo;
+mod explain;
+mod logs;
+mod status;
+
+use std::io::{self, ErrorKind, Write};
+use std::process::ExitCode;
+
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+
+const EXAMPLES: &str = "\
+Examples:
+  huddle demo
+  huddle up --servers 9 --dir shop
+  huddle simulate queries.txt --servers 120";
+
+/// A replicated key-value store that moves what is read together onto the same servers.
+#[derive(Parser)]
+#[command(name = "huddle", version, after_help = EXAMPLES)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    logs: logs::Args,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Watch a local cluster learn what a shop reads together, for about a minute.
+    Demo(demo::Args),
+    /// Run a whole cluster on this machine.
+    Up(huddle_launch::Options),
+    /// Run one server.
+    Server(huddle_server::Args),
+    /// Found a new cluster, once, from servers that are running.
+    Init(huddle_server::init::Args),
+    /// Run one gateway, which serves a cluster to Redis clients.
+    Gateway(huddle_gateway::Args),
+    /// Show a cluster's cells and servers.
+    Status(status::Args),
+    /// Say where an item is, and how much rent it has paid toward moving.
+    Explain(explain::Args),
+    /// Change a running cluster's settings, cells or servers.
+    Admin(admin::Args),
+    /// Save every item of a running cluster to a file.
+    Backup(huddle_backup::backup::Args),
+    /// Write the items of a backup to a cluster.
+    Restore(huddle_backup::restore::Args),
+    /// Copy the strings and hashes of a running Redis to a cluster.
+    Import(huddle_backup::import::Args),
+    /// Make the certificates for TLS.
+    Certs(certs::Args),
+    /// Replay a query log on a modelled cluster, to see what Huddle would save.
+    Simulate(huddle_placement_sim::Args),
+    /// Replay a trace against a running cluster, or against Redis, and check every answer.
+    Bench(huddle_bench::Args),
+    /// Check each promise on a real cluster, while its processes, network and disks fail.
+    Audit(huddle_audit::Args),
+    /// Write one of the reference workloads as a trace, to standard output.
+    Workload(huddle_workload::command::Args),
+    /// Print completions for a shell.
+    #[command(after_help = "Examples:\n  source <(huddle completions bash)")]
+    Completions { shell: clap_complete::Shell },
+}
+
+fn run() -> anyhow::Result<()> {
+    let mut program = config::add_to(CommandLine::command());
+    let words = config::splice(&program, std::env::args_os().collect())?;
+    let CommandLine { command, logs } =
+        CommandLine::from_arg_matches(&program.clone().get_matches_from(words))?;
+    logs::start(&logs);
+    huddle_net::raise_open_file_limit();
+    match command {
+        Command::Demo(args) => demo::run(args),
+        Command::Up(options) => huddle_launch::run(options),
+        Command::Server(args) => huddle_server::run(args),
+        Command::Init(args) => huddle_server::init::run(args),
+        Command::Gateway(args) => huddle_gateway::run(args),
+        Command::Status(args) => status::run(args),
+        Command::Explain(args) => explain::run(args),
+        Command::Admin(args) => admin::run(args),
+        Command::Backup(args) => huddle_backup::backup::run(args),
+        Command::Restore(args) => huddle_backup::restore::run(args),
+        Command::Import(args) => huddle_backup::import::run(args),
+        Command::Certs(args) => certs::run(args),
+        Command::Simulate(args) => huddle_placement_sim::run(args),
+        Command::Bench(args) => huddle_bench::run(args),
+        Command::Audit(args) => huddle_audit::run(args),
+        Command::Workload(args) => huddle_workload::command::run(args),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut program, "huddle", &mut script);
+            Ok(io::stdout().write_all(&script)?)
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    match run() {
+        Ok(()) => ExitCode::SUCCESS,
+        // As after `huddle status | head`: there is nothing to add.
+        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::BrokenPipe) => {
+            ExitCode::FAILURE
+        }
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! The command line: options in, progress and figures out.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use huddle_workload::{Input, InputOptions};
+
+use crate::verdict::verdict;
+use crate::{Causes, Config, Outcome, Sample, replay, report};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Replays a query log on a modelled cluster, to show what Huddle would save.
+#[derive(Debug, clap::Args)]
+#[command(after_help = "Examples:
+  huddle simulate queries.trace --servers 120 --html report.html
+  huddle simulate queries.trace --servers 120 --policy hash --json
+  timeout 60 redis-cli MONITOR | huddle simulate - --servers 39
+  huddle simulate builtin:tallow --servers 399 --move-price 2")]
+pub struct Args {
+    /// A file with one query a line, a Redis MONITOR capture or CSV, each plain, gzip or xz; `-` for
+    /// standard input; or a workload such as builtin:tallow,scale=0.1.
+    trace: String,
+    #[command(flatten)]
+    config: Config,
+    #[command(flatten)]
+    input: InputOptions,
+    /// Print one JSON object.
+    #[arg(long)]
+    json: bool,
+    /// Also write a report, with plots of fan-out, moves and load over time.
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
+}
+
+#[derive(serde::Serialize)]
+struct Json<'a> {
+    verdict: &'a str,
+    input: &'a str,
+    #[serde(flatten)]
+    outcome: &'a Outcome,
+}
+
+/// Runs `huddle simulate`.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    args.config.check()?;
+    let input = Input::open(&args.trace, &args.input)?;
+    let understood = input.describe();
+    if args.json {
+        eprintln!("{understood}");
+    }
+    // A bad path should be known before a long replay, not after it.
+    let create = |path| File::create(path).with_context(|| format!("cannot write {path:?}"));
+    let html = args.html.as_ref().map(create).transpose()?;
+    let started = Instant::now();
+    let mut shown = started;
+    let outcome = replay(&input.trace, &args.config, |done, sample| {
+        if shown.elapsed() >= PROGRESS_INTERVAL {
+            shown = Instant::now();
+            show_progress(done, sample);
+        }
+    })?;
+    let pace = outcome.queries as f64 / started.elapsed().as_secs_f64();
+    eprintln!("replayed {} queries, {pace:.0} a second", outcome.queries);
+    let verdict = verdict(&args.config, &outcome);
+    let details = format!("{understood}\n\n{}", describe(&args.config, &outcome));
+    if let Some(mut file) = html {
+        let page = report::page(&args.trace, &args.config, &outcome, &verdict, &details)?;
+        file.write_all(page.as_bytes()).context("cannot write the report")?;
+    }
+    let text = if args.json {
+        serde_json::to_string(&Json { verdict: &verdict, input: &understood, outcome: &outcome })?
+    } else {
+        format!("{verdict}\n\n{details}")
+    };
+    Ok(writeln!(std::io::stdout(), "{text}")?)
+}
+
+fn show_progress(done: f64, sample: Sample) {
+    let Sample { seconds, fanout, moves_per_query, .. } = sample;
+    let percent = done * 100.0;
+    eprintln!(
+        "{percent:3.0}%  at {seconds:.0} s: fan-out {fanout:.2}, {moves_per_query:.3} moves a query"
+    );
+}
+
+fn describe(config: &Config, outcome: &Outcome) -> String {
+    let Outcome { fanout, fanout_hashed, fanout_p99, moves_per_query, fanout_whole, moves, .. } =
+        outcome;
+    let Outcome { busiest_server_reads, mean_server_reads, peak_moves_per_minute, .. } = outcome;
+    let (peak_percent, most_moves) = (outcome.peak_fill * 100.0, outcome.most_moves_of_one_item);
+    let (saved, price) = (outcome.visits_saved, config.move_price);
+    let (revocations, delayed) = (outcome.revocations_per_query, outcome.writes_delayed * 100.0);
+    let unseen = outcome
+        .fanout_unseen
+        .map(|fanout| format!("\n  unseen queries  {fanout:.2} servers a query, at the end"));
+    let unseen = unseen.unwrap_or_default();
+    let causes = outcome.causes.map(describe_causes).unwrap_or_default();
+    format!(
+        "Second half of the queries
+  fan-out         {fanout:.2} servers a query (p99 {fanout_p99}); hashing would touch {fanout_hashed:.2}{causes}
+  moves           {moves_per_query:.4} items a query
+  copies          {revocations:.4} revoked a query; {delayed:.1}% of writes wait for that
+  saved           {saved:.2} visits a query, less {price} for each move and 1 for each revocation
+  busiest server  {busiest_server_reads:.0} items a second (mean {mean_server_reads:.0})
+Whole run
+  fan-out         {fanout_whole:.2} servers a query
+  moves           {moves} items, at most {peak_moves_per_minute} in a minute and {most_moves} of one item
+  fullest cell    {peak_percent:.1}% of capacity{unseen}"
+    )
+}
+
+fn describe_causes(Causes { scattered, new, shared, waiting, redirects }: Causes) -> String {
+    format!(
+        "
+    {scattered:6.2}  in queries that have not gathered
+    {new:6.2}  for items never read before
+    {shared:6.2}  for items last read in other company
+    {waiting:6.2}  for items that have yet to join their company
+    {redirects:6.2}  for wrong hints"
+    )
+}

@@ -1,0 +1,236 @@
+//! The figures of one replay, and how they are counted.
+
+use hdrhistogram::Histogram;
+use huddle_wire::Time;
+use huddle_workload::Item;
+use serde::Serialize;
+
+use crate::cluster::Cluster;
+use crate::routers::Routers;
+use crate::{Causes, Config, PolicyName};
+
+/// The timeline has about this many samples.
+const SAMPLES: u64 = 240;
+
+/// What a replay measured.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Outcome {
+    /// The policy replayed.
+    pub policy: PolicyName,
+    /// Queries replayed.
+    pub queries: u64,
+    /// Mean servers touched by a query, over the second half of the queries.
+    pub fanout: f64,
+    /// Its 99th percentile, over the second half.
+    pub fanout_p99: u64,
+    /// What the mean would have been with every item at home and no copies.
+    pub fanout_hashed: f64,
+    /// What the queries that were left out would touch at the end, without copies.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fanout_unseen: Option<f64>,
+    /// Visits that a query saves against hashing, over the second half, less the price of its moves
+    /// and one visit for each copy revoked.
+    pub visits_saved: f64,
+    /// Items moved for each query, over the second half.
+    pub moves_per_query: f64,
+    /// Moves for each query, over the second half. A move is a batch of items, with a fixed cost.
+    pub batches_per_query: f64,
+    /// Copies revoked for each query, over the second half.
+    pub revocations_per_query: f64,
+    /// The share of the second half's writes that waited for copies to be revoked.
+    pub writes_delayed: f64,
+    /// Why queries touched more than one cell in the second half, if that was asked for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub causes: Option<Causes>,
+    /// Items a second served by the busiest server, over the second half.
+    pub busiest_server_reads: f64,
+    /// Items a second served by the mean server, over the second half.
+    pub mean_server_reads: f64,
+    /// Mean servers touched by a query, over all of them.
+    pub fanout_whole: f64,
+    /// Items moved in all.
+    pub moves: u64,
+    /// The most items moved in any 60 seconds.
+    pub peak_moves_per_minute: u64,
+    /// The most that any cell held; 1.0 is its capacity.
+    pub peak_fill: f64,
+    /// How far capacity was above the mean holding: more than was asked for if hashing needed that.
+    pub slack: f64,
+    /// How often the most moved item moved.
+    pub most_moves_of_one_item: u32,
+    /// The run in equal stretches, in order.
+    #[serde(skip)]
+    pub timeline: Vec<Sample>,
+}
+
+/// The figures of one stretch of a replay.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Sample {
+    /// When it ended, in the trace's time.
+    pub seconds: f64,
+    /// Mean servers touched by a query.
+    pub fanout: f64,
+    /// What that would have been with every item at home and no copies.
+    pub fanout_hashed: f64,
+    /// Items moved for each query.
+    pub moves_per_query: f64,
+    /// Items moved in the 60 seconds up to its end.
+    pub moves_last_minute: u64,
+    /// Items a second served by the busiest server.
+    pub busiest_server_reads: f64,
+    /// Items a second served by the mean server.
+    pub mean_server_reads: f64,
+}
+
+/// Running totals at one moment.
+#[derive(Clone, Debug, Default)]
+struct Totals {
+    queries: u64,
+    visits: u64,
+    visits_hashed: u64,
+    moves: u64,
+    batches: u64,
+    revocations: u64,
+    writes: u64,
+    writes_delayed: u64,
+    moves_last_minute: u64,
+    served: Vec<u64>,
+}
+
+impl Totals {
+    fn since(&self, start: &Self, rate: f64) -> Sample {
+        let queries = (self.queries - start.queries).max(1) as f64;
+        let reads_per_second = |items: u64| items as f64 * rate / queries;
+        let earlier = start.served.iter().chain(std::iter::repeat(&0));
+        let served = self.served.iter().zip(earlier).map(|(now, then)| now - then);
+        Sample {
+            seconds: self.queries as f64 / rate,
+            fanout: (self.visits - start.visits) as f64 / queries,
+            fanout_hashed: (self.visits_hashed - start.visits_hashed) as f64 / queries,
+            moves_last_minute: self.moves_last_minute,
+            moves_per_query: (self.moves - start.moves) as f64 / queries,
+            busiest_server_reads: reads_per_second(served.clone().max().unwrap_or(0)),
+            mean_server_reads: reads_per_second(served.sum()) / self.served.len() as f64,
+        }
+    }
+}
+
+/// Counts queries as they are replayed.
+pub(crate) struct Tally {
+    rate: f64,
+    queries_in_all: u64,
+    current: Totals,
+    at_half: Totals,
+    at_sample: Totals,
+    fanouts: Histogram<u64>,
+    timeline: Vec<Sample>,
+    /// For each cell, the last query with an item whose home it is.
+    last_at_home: Vec<u64>,
+}
+
+impl Tally {
+    pub fn new(config: &Config, queries_in_all: u64) -> Self {
+        Self {
+            rate: config.rate,
+            queries_in_all,
+            current: Totals::default(),
+            at_half: Totals::default(),
+            at_sample: Totals::default(),
+            fanouts: Histogram::new_with_max(30_000, 3).expect("the bounds are valid"),
+            timeline: Vec::new(),
+            last_at_home: vec![u64::MAX; config.cells()],
+        }
+    }
+
+    /// The trace's time: queries come evenly.
+    pub fn now(&self) -> Time {
+        Time { micros: (self.current.queries as f64 * 1e6 / self.rate) as u64 }
+    }
+
+    pub fn is_at_half(&self) -> bool {
+        self.current.queries == self.queries_in_all / 2
+    }
+
+    /// Counts one write, which may have had to wait for copies to be revoked.
+    pub fn count_write(&mut self, was_delayed: bool) {
+        self.current.writes += 1;
+        self.current.writes_delayed += u64::from(was_delayed);
+    }
+
+    /// Counts one query. At the end of a stretch, it returns the part of the run that is done.
+    pub fn count(
+        &mut self,
+        items: &[Item],
+        fanout: usize,
+        cluster: &Cluster,
+        routers: &Routers,
+    ) -> Option<(f64, Sample)> {
+        let half = self.queries_in_all / 2;
+        if self.current.queries >= half {
+            self.fanouts.saturating_record(fanout as u64);
+        }
+        for &item in items {
+            let last = &mut self.last_at_home[usize::from(cluster.place(item).home.0)];
+            self.current.visits_hashed += u64::from(*last != self.current.queries);
+            *last = self.current.queries;
+        }
+        self.current.queries += 1;
+        self.current.visits += fanout as u64;
+        let queries = self.current.queries;
+        let stretch_ends = queries == self.queries_in_all
+            || queries - self.at_sample.queries >= self.queries_in_all.div_ceil(SAMPLES);
+        if queries == half || stretch_ends {
+            (self.current.moves, self.current.served) =
+                (cluster.moves(), routers.served().to_vec());
+            self.current.revocations = routers.revocations;
+            self.current.batches = cluster.batches();
+            self.current.moves_last_minute = cluster.budget.last_minute(self.now());
+        }
+        if queries == half {
+            self.at_half = self.current.clone();
+        }
+        stretch_ends.then(|| {
+            let sample = self.current.since(&self.at_sample, self.rate);
+            self.at_sample = self.current.clone();
+            self.timeline.push(sample);
+            (queries as f64 / self.queries_in_all as f64, sample)
+        })
+    }
+
+    pub fn finish(self, config: &Config, cluster: &Cluster, causes: Option<Causes>) -> Outcome {
+        let batches = self.current.batches - self.at_half.batches;
+        let (end, half) = (&self.current, &self.at_half);
+        let revocations_per_query =
+            (end.revocations - half.revocations) as f64 / (end.queries - half.queries) as f64;
+        let writes_delayed = (end.writes_delayed - half.writes_delayed) as f64
+            / (end.writes - half.writes).max(1) as f64;
+        let second_half = self.current.since(&self.at_half, self.rate);
+        Outcome {
+            policy: config.policy,
+            queries: self.current.queries,
+            fanout: second_half.fanout,
+            fanout_p99: self.fanouts.value_at_quantile(0.99),
+            fanout_hashed: second_half.fanout_hashed,
+            visits_saved: second_half.fanout_hashed
+                - second_half.fanout
+                - f64::from(config.move_price) * second_half.moves_per_query
+                - revocations_per_query,
+            revocations_per_query,
+            fanout_unseen: None,
+            slack: cluster.slack,
+            writes_delayed,
+            moves_per_query: second_half.moves_per_query,
+            batches_per_query: batches as f64
+                / (self.current.queries - self.at_half.queries) as f64,
+            causes,
+            busiest_server_reads: second_half.busiest_server_reads,
+            mean_server_reads: second_half.mean_server_reads,
+            fanout_whole: self.current.since(&Totals::default(), self.rate).fanout,
+            moves: cluster.moves(),
+            peak_moves_per_minute: cluster.budget.peak_per_minute(),
+            peak_fill: cluster.peak_fill(),
+            most_moves_of_one_item: cluster.most_moves_of_one_item(),
+            timeline: self.timeline,
+        }
+    }
+}

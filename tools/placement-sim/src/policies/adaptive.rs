@@ -1,0 +1,193 @@
+//! Huddle's own policy: the production planners, ledgers and market, talking at the live pace.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_placement::{Bid, Ledger, Market, Plan, Planner, Supply};
+use huddle_wire::policy::{Demand, Outlook};
+use huddle_wire::{CellId, KeyHash, Time};
+use huddle_workload::Item;
+
+use super::{Policy, Query};
+use crate::Config;
+use crate::cluster::{Cluster, Ended, Move, Place};
+
+/// How often a cell reports unprompted, and a router fetches the outlook.
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+const ROUND_INTERVAL: Duration = Duration::from_millis(200);
+/// A cell gives back permits that it has held for this long.
+const PERMIT_IDLE: Duration = Duration::from_secs(2);
+
+struct Leader {
+    ledger: Ledger,
+    permits: u32,
+    granted_at: Time,
+    demand: Demand,
+
+    reported_at: Time,
+    /// Whether no round has been held since it reported.
+    fresh: bool,
+}
+
+pub struct Adaptive {
+    planners: Vec<Planner>,
+    leaders: Vec<Leader>,
+    market: Market,
+    outlook: Arc<Outlook>,
+    round_at: Time,
+    fetched_at: Time,
+}
+
+impl Adaptive {
+    pub fn new(config: &Config, cluster: &Cluster) -> Self {
+        let leader = |cell: CellId| Leader {
+            ledger: Ledger::new(cell, &cluster.settings, Time::ZERO),
+            permits: 0,
+            granted_at: Time::ZERO,
+            demand: Demand::default(),
+
+            // Live cells don't report in step.
+            reported_at: Time::ZERO + REPORT_INTERVAL * u32::from(cell.0 % 10) / 10,
+            fresh: false,
+        };
+        Self {
+            planners: (0..config.routers).map(|_| Planner::new(config.cells())).collect(),
+            leaders: cluster.cell_ids().map(leader).collect(),
+            market: Market::default(),
+            outlook: Arc::default(),
+            round_at: Time::ZERO,
+            fetched_at: Time::ZERO,
+        }
+    }
+
+    fn leader(&mut self, cell: CellId) -> &mut Leader {
+        &mut self.leaders[usize::from(cell.0)]
+    }
+
+    fn spend_permits(&mut self, now: Time, cell: CellId, cluster: &mut Cluster) {
+        let leader = self.leader(cell);
+        if leader.permits == 0 {
+            return;
+        }
+        if now - leader.granted_at >= PERMIT_IDLE {
+            return cluster.budget.give_back(std::mem::take(&mut leader.permits).into());
+        }
+        for plan in leader.ledger.plan(now, leader.permits, &cluster.holdings(cell)) {
+            let declined = self.offer(now, cell, &plan, cluster);
+            let leader = self.leader(cell);
+            let begun = (plan.items.len() - declined.len()) as u32;
+            leader.permits = leader.permits.checked_sub(begun).expect("plans stay within permits");
+            if !declined.is_empty() {
+                leader.ledger.move_failed(now, plan.target, &declined);
+            }
+        }
+    }
+
+    /// Offers a plan's items to its target, and returns those that it declines.
+    fn offer(
+        &mut self,
+        now: Time,
+        source: CellId,
+        plan: &Plan,
+        cluster: &mut Cluster,
+    ) -> Vec<KeyHash> {
+        let Plan { target, reason, .. } = *plan;
+        let item = |hash| cluster.item_of(hash).expect("a ledger plans only items that it holds");
+        let items: Vec<_> = plan.items.iter().map(|&(hash, mark)| (item(hash), mark)).collect();
+        let marks: Vec<_> = items.iter().map(|&(_, mark)| mark).collect();
+        if !self.leader(target).ledger.admits(now, reason, &marks) {
+            return plan.items.iter().map(|&(hash, _)| hash).collect();
+        }
+        let declined = cluster.begin(now, Move { source, target, reason, items });
+        declined.into_iter().map(|item| cluster.place(item).hash).collect()
+    }
+
+    fn report(&mut self, now: Time, cell: CellId, cluster: &Cluster) {
+        let leader = &mut self.leaders[usize::from(cell.0)];
+        let prompted = !leader.fresh && leader.permits == 0 && leader.ledger.is_urgent();
+        if prompted || now - leader.reported_at >= REPORT_INTERVAL {
+            let holdings = cluster.holdings(cell);
+            leader.demand = leader.ledger.demand(now, &holdings);
+            self.market.record(&leader.demand);
+            (leader.reported_at, leader.fresh) = (now, true);
+            leader.ledger.set_outlook(self.outlook.clone());
+        }
+    }
+
+    fn hold_round(&mut self, now: Time, cluster: &mut Cluster) {
+        let bids = cluster.cell_ids().zip(&self.leaders).map(|(cell, leader)| Bid {
+            cell,
+            open: true,
+            demand: &leader.demand,
+            permits_needed: 0,
+            fresh: leader.fresh,
+        });
+        let bids: Vec<_> = bids.collect();
+        let supply = Supply {
+            free_permits: cluster.budget.free(now),
+            returned_permits: cluster.budget.returned,
+            move_price: cluster.move_price,
+            settings: &cluster.settings,
+        };
+        let round = self.market.round(now, supply, &bids);
+        self.outlook = Arc::new(round.outlook);
+        self.leaders.iter_mut().for_each(|leader| leader.fresh = false);
+        for (cell, permits) in round.grants {
+            cluster.budget.take(permits.into());
+            let leader = &mut self.leaders[usize::from(cell.0)];
+            (leader.permits, leader.granted_at) = (leader.permits + permits, now);
+            leader.ledger.set_outlook(self.outlook.clone());
+        }
+    }
+}
+
+impl Policy for Adaptive {
+    fn query(&mut self, now: Time, query: &Query<'_>) {
+        let summary = self.planners[query.router].summarize(query.asked);
+        for (cell, visit) in query.visits() {
+            let ledger = &mut self.leader(cell).ledger;
+            ledger.served(visit.served);
+            if let Some(summary) = &summary {
+                ledger.observe(now, summary, &visit.observed);
+            }
+        }
+    }
+
+    fn written(&mut self, _now: Time, owner: CellId, hash: KeyHash) {
+        self.leader(owner).ledger.written(hash);
+    }
+
+    fn is_shared(&self, _item: Item, place: Place) -> bool {
+        self.leaders[usize::from(place.owner.0)].ledger.is_shared(place.hash)
+    }
+
+    fn tick(&mut self, now: Time, cluster: &mut Cluster) {
+        for cell in cluster.cell_ids() {
+            self.spend_permits(now, cell, cluster);
+            self.report(now, cell, cluster);
+        }
+        if now - self.round_at >= ROUND_INTERVAL {
+            self.round_at = now;
+            self.hold_round(now, cluster);
+        }
+        if now - self.fetched_at >= REPORT_INTERVAL {
+            self.fetched_at = now;
+            self.planners.iter_mut().for_each(|planner| planner.set_outlook(self.outlook.clone()));
+        }
+    }
+
+    fn ended(&mut self, now: Time, ended: &Ended, cluster: &mut Cluster) {
+        let Move { source, target, ref items, .. } = ended.released;
+        for &(item, mark) in items {
+            let hash = cluster.place(item).hash;
+            self.leader(source).ledger.departed(hash);
+            self.leader(target).ledger.arrived(now, hash, mark);
+        }
+        if !ended.stayed.is_empty() {
+            let stayed: Vec<_> =
+                ended.stayed.iter().map(|&item| cluster.place(item).hash).collect();
+            self.leader(source).permits += stayed.len() as u32;
+            self.leader(source).ledger.move_failed(now, target, &stayed);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! The policies that Huddle's own is measured against. None of them runs in a live cluster.
+//!
+//! They keep the same capacity and budget, and get the same copies. In all else they are favoured:
+//! each decides in one place, knows every item's rate of reads and every cell's load at once, and
+//! gets permits without waiting for a round. All keep the read limit the same way, which is
+//! simpler than Huddle's.
+
+mod at_once;
+mod groups;
+mod mover;
+mod partition;
+mod periodic;
+mod shape;
+mod ski_rental;
+mod triples;
+
+use huddle_wire::{CellId, Time};
+use huddle_workload::Item;
+
+pub use self::at_once::AtOnce;
+pub use self::groups::Groups;
+use self::mover::Mover;
+pub use self::periodic::Periodic;
+use self::shape::Shape;
+pub use self::ski_rental::SkiRental;
+pub use self::triples::Triples;
+use super::{Policy, Query};
+use crate::cluster::{Cluster, Place};
+
+/// Every item stays at home.
+pub struct Hashing;
+
+impl Policy for Hashing {
+    /// Any item is worth copying, so routers keep those that they read most.
+    fn is_shared(&self, _item: Item, _place: Place) -> bool {
+        true
+    }
+}
+
+/// The part in which moving rivals differ: what they ask the [`Mover`] for.
+pub trait Rule {
+    fn query(&mut self, now: Time, shape: &Shape, mover: &mut Mover);
+
+    fn tick(&mut self, _now: Time, _cluster: &mut Cluster, _mover: &mut Mover) {}
+
+    fn moved(&mut self, _item: Item, _target: CellId) {}
+}
+
+/// A rule, with what it takes to be a policy.
+pub struct Rival<R> {
+    rule: R,
+    shape: Shape,
+    mover: Mover,
+}
+
+impl<R: Rule> Rival<R> {
+    pub fn new(rule: R, cluster: &Cluster) -> Self {
+        Self { rule, shape: Shape::new(cluster.cell_ids().len()), mover: Mover::new(cluster) }
+    }
+}
+
+impl<R: Rule> Policy for Rival<R> {
+    fn query(&mut self, now: Time, query: &Query<'_>) {
+        self.shape.fill(query);
+        self.mover.observe(now, &self.shape);
+        self.rule.query(now, &self.shape, &mut self.mover);
+    }
+
+    fn is_shared(&self, item: Item, _place: Place) -> bool {
+        self.mover.is_shared(item)
+    }
+
+    fn tick(&mut self, now: Time, cluster: &mut Cluster) {
+        self.rule.tick(now, cluster, &mut self.mover);
+        self.mover.tick(now, cluster);
+    }
+
+    fn ended(&mut self, _now: Time, ended: &crate::cluster::Ended, cluster: &mut Cluster) {
+        cluster.budget.give_back(ended.stayed.len() as u64);
+        for &(item, _) in &ended.released.items {
+            self.rule.moved(item, ended.released.target);
+        }
+    }
+}

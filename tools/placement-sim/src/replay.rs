@@ -1,0 +1,116 @@
+//! The loop: operations in order, and between them the ticks in which policies act.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::ensure;
+use huddle_wire::Time;
+use huddle_workload::{Item, Operation, Trace};
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use crate::causes::Blame;
+use crate::cluster::Cluster;
+use crate::outcome::Tally;
+use crate::policies::Policy;
+use crate::routers::Routers;
+use crate::{Config, Outcome, Sample};
+
+const TICK: Duration = Duration::from_millis(100);
+
+/// Replays a trace. Now and then it calls `progress` with the part done and the latest figures.
+pub fn replay(
+    trace: &Trace,
+    config: &Config,
+    mut progress: impl FnMut(f64, Sample),
+) -> anyhow::Result<Outcome> {
+    config.check()?;
+    let is_seen =
+        |&index: &usize| config.unseen_every.is_none_or(|every| (index + 1) % every as usize > 0);
+    let (mut order, unseen): (Vec<usize>, Vec<usize>) = (0..trace.len()).partition(is_seen);
+    let query_count = queries(trace, &order).count() as u64;
+    ensure!(query_count > 0, "the trace has no queries");
+    let passes = config.passes.unwrap_or(1);
+    let mut tally = Tally::new(config, query_count * u64::from(passes));
+    let mut world = World::new(trace, config);
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(config.seed);
+    for _ in 0..passes {
+        if config.passes.is_some() {
+            order.shuffle(&mut random);
+        }
+        for &index in &order {
+            let now = tally.now();
+            world.advance(now);
+            let World { cluster, routers, policy, .. } = &mut world;
+            match trace.operation(index) {
+                Operation::Query(items) => {
+                    if tally.is_at_half() {
+                        routers.blame.as_mut().map(Blame::take);
+                    }
+                    let router = random.random_range(0..config.routers);
+                    let fanout = routers.query(now, router, items, cluster, policy.as_mut());
+                    if let Some((done, sample)) = tally.count(items, fanout, cluster, routers) {
+                        progress(done, sample);
+                    }
+                }
+                Operation::Write(item) => {
+                    let place = cluster.place(item);
+                    cluster.write(item);
+                    let revoked = routers.revocations;
+                    routers.revoke(place.hash);
+                    tally.count_write(routers.revocations > revoked);
+                    policy.written(now, place.owner, place.hash);
+                }
+            }
+        }
+    }
+    let causes = world.routers.blame.as_mut().map(Blame::take);
+    let fanout_unseen = mean_fanout(queries(trace, &unseen), &world.cluster);
+    Ok(Outcome { fanout_unseen, ..tally.finish(config, &world.cluster, causes) })
+}
+
+/// The queries among these operations.
+fn queries<'a>(trace: &'a Trace, indexes: &'a [usize]) -> impl Iterator<Item = &'a [Item]> {
+    indexes.iter().filter_map(|&index| match trace.operation(index) {
+        Operation::Query(items) => Some(items),
+        Operation::Write(_) => None,
+    })
+}
+
+/// The cells that own a query's items, on average; none if there are no queries.
+fn mean_fanout<'a>(queries: impl Iterator<Item = &'a [Item]>, cluster: &Cluster) -> Option<f64> {
+    let owners =
+        |items: &[Item]| BTreeSet::from_iter(items.iter().map(|&item| cluster.place(item).owner));
+    let fanouts: Vec<usize> = queries.map(|items| owners(items).len()).collect();
+    (!fanouts.is_empty()).then(|| fanouts.iter().sum::<usize>() as f64 / fanouts.len() as f64)
+}
+
+struct World {
+    cluster: Cluster,
+    routers: Routers,
+    policy: Box<dyn Policy>,
+    next_tick: Time,
+}
+
+impl World {
+    fn new(trace: &Trace, config: &Config) -> Self {
+        let cluster = Cluster::new(config, trace);
+        let policy = config.policy.build(config, &cluster);
+        let routers = Routers::new(config, &cluster);
+        Self { cluster, routers, policy, next_tick: Time::ZERO + TICK }
+    }
+
+    fn advance(&mut self, until: Time) {
+        while self.next_tick <= until {
+            let now = self.next_tick;
+            self.next_tick = now + TICK;
+            self.routers.advance(now);
+            while let Some(ended) = self.cluster.poll_ended(now) {
+                self.routers.released(now, &ended.released, &self.cluster);
+                self.policy.ended(now, &ended, &mut self.cluster);
+            }
+            self.policy.tick(now, &mut self.cluster);
+        }
+    }
+}

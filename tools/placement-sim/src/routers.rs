@@ -1,0 +1,203 @@
+//! The modelled routers: their hints and copies, and the servers that each query reaches.
+//!
+//! A query goes where the hints say. Wrong hints cost redirects, as they do live. It asks one
+//! replica of each cell: the least loaded, or the leader if it wants a copy there.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use huddle_placement::CopyChooser;
+use huddle_router::{Hints, Options};
+use huddle_wire::{CellId, KeyHash, Time};
+use huddle_workload::Item;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::Config;
+use crate::causes::Blame;
+use crate::cluster::{Cluster, Move, Place};
+use crate::policies::{Policy, Query, Visit};
+
+/// From a Release until routers have it from the target's move feed.
+const FEED_DELAY: Duration = Duration::from_millis(100);
+
+struct Router {
+    /// What redirects have taught it, and the feeds haven't yet.
+    learned: FxHashMap<KeyHash, CellId>,
+    chooser: CopyChooser,
+    copies: FxHashSet<KeyHash>,
+}
+
+/// Every router, and the load that they put on servers.
+pub struct Routers {
+    /// Only kept if asked for, since it slows a replay.
+    pub blame: Option<Blame>,
+    /// Copies revoked by writes and moves, ever.
+    pub revocations: u64,
+    routers: Vec<Router>,
+    keeps_copies: bool,
+    /// All routers hear the same feeds, so one table stands for all of theirs.
+    hints: Hints,
+    feed: VecDeque<(Time, Place)>,
+    /// Items served by each server, ever. A cell's first server leads it.
+    served: Vec<[u64; 3]>,
+    /// The current query, and its visit to each cell.
+    places: Vec<Place>,
+    items: Vec<Item>,
+    asked: Vec<(KeyHash, CellId)>,
+    touched: Vec<CellId>,
+    visits: Vec<Visit>,
+}
+
+impl Routers {
+    pub fn new(config: &Config, cluster: &Cluster) -> Self {
+        let router = |_| Router {
+            learned: FxHashMap::default(),
+            chooser: CopyChooser::new(config.copies),
+            copies: FxHashSet::default(),
+        };
+        Self {
+            blame: config.causes.then(|| Blame::new(cluster)),
+            routers: (0..config.routers).map(router).collect(),
+            revocations: 0,
+            keeps_copies: config.copies > 0,
+            hints: Hints::new(Options::default().hint_bytes_max),
+            feed: VecDeque::new(),
+            places: Vec::new(),
+            served: vec![[0; 3]; config.cells()],
+            items: Vec::new(),
+            asked: Vec::new(),
+            touched: Vec::new(),
+            visits: vec![Visit::default(); config.cells()],
+        }
+    }
+
+    /// Items served by each server, ever.
+    pub fn served(&self) -> &[u64] {
+        self.served.as_flattened()
+    }
+
+    /// Runs one query through one router, and returns its fan-out.
+    pub fn query(
+        &mut self,
+        now: Time,
+        router: usize,
+        items: &[Item],
+        cluster: &Cluster,
+        policy: &mut dyn Policy,
+    ) -> usize {
+        // Looking everything up first lets the cache misses overlap.
+        self.places.clear();
+        self.places.extend(items.iter().map(|&item| cluster.place(item)));
+        self.hints.prefetch(self.places.iter().map(|place| place.hash));
+        for (index, &item) in items.iter().enumerate() {
+            let place = self.places[index];
+            if !self.keeps_copies || !self.read_copy(router, item, place, policy) {
+                self.items.push(item);
+                self.read(router, place);
+            }
+        }
+        let (asked, touched, visits) = (&self.asked, &self.touched, &self.visits);
+        let query = Query { router, items: &self.items, asked, touched, visits };
+        policy.query(now, &query);
+        if let Some(blame) = &mut self.blame {
+            blame.count(&self.items, touched, cluster);
+        }
+
+        let routed = policy.route(&query, self.served.as_flattened_mut());
+        let fanout = routed.unwrap_or(self.touched.len());
+        for cell in self.touched.drain(..) {
+            let visit = &mut self.visits[usize::from(cell.0)];
+            let servers = &mut self.served[usize::from(cell.0)];
+            let choices = if visit.wants_leader { 1 } else { servers.len() };
+            if let Some(server) = servers[..choices].iter_mut().min()
+                && routed.is_none()
+            {
+                *server += visit.served;
+            }
+            visit.clear();
+        }
+        self.items.clear();
+        self.asked.clear();
+        fanout
+    }
+
+    /// Serves an item from a copy if there is one. If not, it may get one for next time.
+    fn read_copy(&mut self, router: usize, item: Item, place: Place, policy: &dyn Policy) -> bool {
+        // Only a leader has a ledger to advise from.
+        let [leader, second, third] = self.served[usize::from(place.owner.0)];
+        let leader_is_next = leader <= second.min(third);
+        let Router { chooser, copies, .. } = &mut self.routers[router];
+        if copies.contains(&place.hash) {
+            chooser.hit(place.hash);
+            return true;
+        }
+        if chooser.wants(place.owner, place.hash) {
+            copies.insert(place.hash);
+            if let Some(evicted) = chooser.granted(place.hash) {
+                copies.remove(&evicted);
+            }
+            self.visit(place.owner).wants_leader = true;
+        } else if leader_is_next && policy.is_shared(item, place) {
+            chooser.advised(place.owner, place.hash);
+        }
+        false
+    }
+
+    fn read(&mut self, router: usize, place: Place) {
+        let mut hinted = self.hints.get(place.hash).unwrap_or(place.home);
+        if hinted != place.owner {
+            hinted = self.routers[router].learned.insert(place.hash, place.owner).unwrap_or(hinted);
+        }
+        self.asked.push((place.hash, hinted));
+        let visit = self.visit(place.owner);
+        visit.served += 1;
+        if hinted == place.owner {
+            return visit.observed.push(place.hash);
+        }
+        self.visit(hinted);
+        if hinted != place.former {
+            self.visit(place.home);
+        }
+    }
+
+    #[inline]
+    fn visit(&mut self, cell: CellId) -> &mut Visit {
+        let visit = &mut self.visits[usize::from(cell.0)];
+        if !std::mem::replace(&mut visit.made, true) {
+            self.touched.push(cell);
+        }
+        visit
+    }
+
+    /// A write or a Release revokes every copy of the item.
+    pub fn revoke(&mut self, hash: KeyHash) {
+        for router in &mut self.routers {
+            if router.copies.remove(&hash) {
+                router.chooser.revoked(hash);
+                self.revocations += 1;
+            }
+        }
+    }
+
+    pub fn released(&mut self, now: Time, released: &Move, cluster: &Cluster) {
+        for &(item, _) in &released.items {
+            let place = cluster.place(item);
+            self.revoke(place.hash);
+            self.feed.push_back((now + FEED_DELAY, place));
+        }
+    }
+
+    /// Delivers the move feeds.
+    pub fn advance(&mut self, now: Time) {
+        while let Some((_, place)) = self.feed.pop_front_if(|(heard_at, _)| *heard_at <= now) {
+            if place.owner == place.home {
+                self.hints.remove(place.hash);
+            } else {
+                self.hints.insert(place.hash, place.owner);
+            }
+            for router in &mut self.routers {
+                router.learned.remove(&place.hash);
+            }
+        }
+    }
+}

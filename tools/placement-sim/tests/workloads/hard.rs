@@ -1,0 +1,158 @@
+//! The workloads that were written to hurt. Hashing touches 12 to 13 servers on most.
+
+use huddle_placement::{ALLOWANCE_VISITS, EXPLORATION_SHARE};
+use huddle_placement_sim::Outcome;
+use huddle_workload::{Catalogue, Operation, Trace};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::index::sample;
+
+use crate::{LIMITED, run, run_trace};
+
+#[test]
+fn a_storm_at_one_cell_is_spread_under_a_read_limit() {
+    run("storm", LIMITED).touches_at_most(1.6).keeps_the_read_limit();
+}
+
+#[test]
+fn a_storm_at_a_nearly_full_cell_ends() {
+    run("storm", "--slack 0.05").touches_at_most(1.6).spends_under_a_tenth_of_its_budget();
+}
+
+#[test]
+fn a_cluster_95_percent_full_still_follows_drift() {
+    run("tallow", "--read-limit 200 --slack 0.053").touches_at_most(3.0).keeps_the_read_limit();
+}
+
+#[test]
+fn a_cluster_with_no_slack_comes_to_no_harm() {
+    run("steady,hours=1", "--read-limit 200 --slack 0").does_as_well_as_hashing();
+}
+
+#[test]
+fn sets_that_die_young_are_left_alone() {
+    run("fleeting,hours=1", LIMITED).does_as_well_as_hashing().spends_under_a_tenth_of_its_budget();
+}
+
+#[test]
+fn early_buying_stops_once_it_stops_paying() {
+    run("bait", LIMITED).does_as_well_as_hashing().spends_under_a_tenth_of_its_budget();
+}
+
+#[test]
+fn a_hot_set_is_split_no_more_than_it_must_be() {
+    run("hot", LIMITED)
+        .touches_at_most(2.0)
+        .keeps_the_read_limit()
+        .spends_under_a_tenth_of_its_budget();
+}
+
+#[test]
+fn flash_crowds_are_followed() {
+    run("flash", LIMITED).touches_at_most(2.0).keeps_the_read_limit();
+}
+
+#[test]
+fn sets_that_sleep_stay_gathered() {
+    run("diurnal", LIMITED)
+        .touches_at_most(1.1)
+        .spends_under_a_tenth_of_its_budget()
+        .keeps_the_read_limit();
+}
+
+#[test]
+fn a_set_larger_than_the_slack_makes_room() {
+    run("giant", "--read-limit off").touches_at_most(2.0);
+}
+
+#[test]
+fn sets_are_found_from_a_tenth_of_their_items() {
+    run("sparse", LIMITED).touches_at_most(1.5).keeps_the_read_limit();
+}
+
+#[test]
+fn a_chain_is_cut_into_long_pieces() {
+    run("chain", LIMITED).touches_at_most(2.0).keeps_the_read_limit();
+}
+
+#[test]
+fn sets_that_are_read_three_at_a_time_gather_each_alone() {
+    run("overlap", LIMITED)
+        .touches_at_most(3.5)
+        .spends_under_a_tenth_of_its_budget()
+        .keeps_the_read_limit();
+}
+
+#[test]
+fn flip_flopping_sets_beat_hashing() {
+    run("flip-flop", LIMITED).touches_at_most(6.0).keeps_the_read_limit();
+}
+
+#[test]
+fn pairs_gather() {
+    run("tiny", LIMITED).touches_at_most(1.1).spends_under_a_tenth_of_its_budget();
+}
+
+#[test]
+fn huge_queries_do_not_crowd_the_ledger_out() {
+    run("huge", LIMITED).touches_at_most(2.5).keeps_the_read_limit();
+}
+
+#[test]
+fn written_best_sellers_neither_ping_pong_nor_spend() {
+    run("contended", "--read-limit 200 --copies 2000")
+        .touches_at_most(2.5)
+        .moves_no_item_more_than(15)
+        .spends_under_a_tenth_of_its_budget()
+        .keeps_the_read_limit();
+}
+
+#[test]
+fn strays_are_not_chased() {
+    run("noisy", LIMITED)
+        .touches_at_most(11.5)
+        .spends_under_a_tenth_of_its_budget()
+        .keeps_the_read_limit();
+}
+
+#[test]
+fn popularity_alone_makes_no_hot_spot() {
+    run("skewed,hours=1", LIMITED).does_as_well_as_hashing().keeps_the_read_limit();
+}
+
+#[test]
+fn a_long_tail_is_gathered_from_its_head() {
+    run("long-tail", LIMITED).touches_at_most(9.5).keeps_the_read_limit();
+}
+
+#[test]
+fn at_any_price_the_cost_stays_within_its_bound_against_hashing() {
+    for (workload, price) in [("bazaar", 64), ("fleeting,hours=1", 1), ("tallow,hours=1", 64)] {
+        let run = run(workload, &format!("--servers 12 --move-price {price}"));
+        let Outcome { queries, fanout_whole, fanout_hashed, moves, .. } = run.outcome;
+        let cost = fanout_whole * queries as f64 + (price * moves) as f64;
+        let bound = f64::from(1.0 + EXPLORATION_SHARE) * fanout_hashed * queries as f64;
+        run.check(cost <= bound + f64::from(ALLOWANCE_VISITS), "moves cost too much");
+    }
+}
+
+#[test]
+fn small_queries_of_unrelated_keys_waste_no_moves_among_few_cells() {
+    let (mut trace, mut rng) =
+        (Trace::new(Catalogue::numbered(20_000)), SmallRng::seed_from_u64(1));
+    for _ in 0..20_000 {
+        let keys: Vec<_> = sample(&mut rng, 20_000, 8).iter().map(|key| key as u32).collect();
+        trace.push(Operation::Query(&keys));
+    }
+    run_trace(&trace, "--servers 18 --rate 1000 --move-budget 60000 --evidence-bytes 1000000")
+        .moves_at_most(0.005);
+}
+
+#[test]
+fn by_default_no_server_carries_much_over_three_times_the_mean() {
+    for workload in ["hot", "skewed,hours=1", "giant"] {
+        let run = run(workload, "--servers 60");
+        let holds = run.outcome.busiest_server_reads <= 3.3 * run.outcome.mean_server_reads;
+        run.check(holds, "a server is too busy");
+    }
+}

@@ -1,0 +1,101 @@
+//! Logs as users have them: MONITOR captures, CSV, gzip, and files that are none of these.
+
+use std::io::Write;
+
+use huddle_workload::{Input, InputOptions, Operation};
+
+/// The operations, as `a b | !c`.
+fn read_with(bytes: &[u8], options: &InputOptions) -> Result<String, String> {
+    let Input { trace, .. } = Input::read(bytes, options).map_err(|error| error.to_string())?;
+    let key = |&item: &u32| String::from_utf8_lossy(trace.catalogue().key(item)).into_owned();
+    let operations = trace.operations().map(|operation| match operation {
+        Operation::Query(items) => items.iter().map(key).collect::<Vec<_>>().join(" "),
+        Operation::Write(item) => format!("!{}", key(&item)),
+    });
+    Ok(operations.collect::<Vec<_>>().join(" | "))
+}
+
+fn read(text: &str) -> Result<String, String> {
+    read_with(text.as_bytes(), &InputOptions::default())
+}
+
+const CAPTURE: &str = r#"OK
+1700000000.000100 [0 10.0.0.1:1] "mget" "a" "b\"\x41" "a"
+1700000000.001000 [0 10.0.0.1:1] "GET" "p1"
+1700000000.001002 [0 [::1]:2] "HMGET" "other" "field"
+1700000000.001004 [0 10.0.0.1:1] "GET" "p2"
+1700000000.002000 [0 10.0.0.1:1] "GET" "alone"
+1700000000.003000 [0 10.0.0.1:1] "MULTI"
+1700000000.004000 [0 10.0.0.1:1] "GET" "m1"
+1700000000.005000 [0 10.0.0.1:1] "GET" "m2"
+1700000000.005001 [0 10.0.0.1:1] "EXEC"
+1700000000.006000 [3 unix:/redis.sock] "MSET" "a" "1" "b" "2"
+1700000000.007000 [0 10.0.0.1:1] "LPUSH" "list" "x"
+1700000000.008000 [0 lua] "GET" "scripted"
+1700000000.009000 [0 10.0.0.1:1] "MGET" "cut sh"#;
+
+#[test]
+fn reads_that_a_connection_sent_together_are_one_query() {
+    let expected = "a b\"A | other | p1 p2 | alone | m1 m2 | !db3:a | !db3:b";
+    assert_eq!(read(CAPTURE).unwrap(), expected);
+    let said = Input::read(CAPTURE.as_bytes(), &InputOptions::default()).unwrap().describe();
+    assert!(said.contains("MONITOR") && said.contains("1 LPUSH"), "{said}");
+}
+
+#[test]
+fn csv_is_read_in_each_of_its_layouts() {
+    for text in [
+        "a,b\nb,c,d\n",
+        "a; b\r\nb; c;\"d\"\r\n",
+        "item1,item2,item3\na,b,\nb,c,d\n",
+        "\u{feff}InvoiceNo,StockCode,Description\n1,a,\"x, y\"\n2,b,z\n1,b,z\n2,c,z\n2,d,z\n",
+        "request_id\tkey\n1\ta\n1\tb\n2\tb\n2\tc\n2\td\n",
+        "7,a\n7,b\n8,b\n8,c\n8,d\n",
+        "time,keys\n2024-05-17,\"[\"\"a\"\", \"\"b\"\"]\"\n2024-05-18,b|c|d\n",
+    ] {
+        assert_eq!(read(text).as_deref(), Ok("a b | b c d"), "{text}");
+    }
+}
+
+#[test]
+fn a_table_with_unknown_columns_is_refused_until_they_are_named() {
+    let table = "what,price,who\na,1.5,x\nb,2,x\nb,2,y\n";
+    assert!(read(table).unwrap_err().contains("--columns"));
+    for columns in ["who,what", "3,1"] {
+        let options = InputOptions { columns: Some(columns.into()), ..InputOptions::default() };
+        assert_eq!(read_with(table.as_bytes(), &options).unwrap(), "a b | b");
+    }
+}
+
+#[test]
+fn keys_of_a_trace_may_hold_commas_braces_and_dates() {
+    for line in ["tile:1,2 tile:1,3", "{user}:a {user}:b", "sales:2024-05-17 sales:2024-05-18"] {
+        assert_eq!(read(line).unwrap(), line);
+    }
+}
+
+#[test]
+fn gzip_is_read_and_refused_if_cut_short() {
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    encoder.write_all(CAPTURE.as_bytes()).unwrap();
+    let (bytes, options) = (encoder.finish().unwrap(), InputOptions::default());
+    assert_eq!(read_with(&bytes, &options), read(CAPTURE));
+    assert!(read_with(&bytes[..bytes.len() - 9], &options).is_err());
+}
+
+#[test]
+fn other_files_are_refused() {
+    for (text, reason) in [
+        ("{\"keys\": [1, 2]}\n{\"keys\": [2, 3]}\n", "JSON"),
+        ("\x7fELF\x02\x01\x01\0\0", "binary"),
+        ("PK\x03\x04", "zip"),
+        ("2024-05-17 10:00:00 INFO started\n", "a log of some other kind"),
+        ("1.2.3.4 - - [17/May/2024:10:00:00 +0000] \"GET / HTTP/1.1\" 200\n", "a log of some"),
+        ("MGET a b\nGET c\n", "Redis commands"),
+        ("2024-05-17,a,3\n2024-05-18,b,4\n", "a table"),
+        (&format!("{CAPTURE}\nmore\n"), "line 14"),
+    ] {
+        let error = read(text).unwrap_err();
+        assert!(error.contains(reason), "{error}");
+    }
+}
