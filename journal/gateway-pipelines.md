@@ -46,18 +46,19 @@ A pipeline that did get split, or that is too large for one round, is still repo
 The ledger can't tell a pipeline from an `MGET`, so this is the policy's work. `scripts/pipelines.py
 unrelated --servers 18 --seconds 20` sends 20,000 pipelines; one run each.
 
-| each pipeline | moves under 0.2's policy (`8fe119b`) | under 0.3's (`9ca94eb`) |
-|---|---|---|
-| 100 `GET`s, uniform over 20,000 keys | 0 | 0 |
-| 100 `GET`s, Zipf | 16,942 | 117 |
-| 8 `GET`s, uniform | 845 | **1,723** |
-| 8 `GET`s, Zipf | 6,692 | 322 |
-| one `MGET` of one of 200 sets of 20 | 3,368 | 3,231 |
-| two `MGET`s, of random sets | 3,298 | 3,090 |
-| eight | 3,763 | 2,880 |
+| each pipeline | moves under 0.2's policy (`8fe119b`) | 0.3's, at a price of 10 (`9ca94eb`) | at the measured price (`1383922`) |
+|---|---|---|---|
+| 100 `GET`s, uniform over 20,000 keys | 0 | 0 | 20 |
+| 100 `GET`s, Zipf | 16,942 | 117 | **16,610** |
+| 8 `GET`s, uniform | 845 | 1,723 | 243 |
+| 8 `GET`s, Zipf | 6,692 | 322 | 38 |
+| one `MGET` of one of 200 sets of 20 | 3,368 | 3,231 | |
+| two `MGET`s, of random sets | 3,298 | 3,090 | |
+| eight | 3,763 | 2,880 | |
 
-**The aim was no wasted moves, and short uniform pipelines miss it:** one move for twelve pipelines, which
-saves nothing. We thought of letting a gateway teach only the pipelines that it has seen repeat. But one of
+**The aim was no wasted moves, and it is missed,** most of all by long pipelines of independent Zipf keys.
+The machine was overloaded, and other runs on it measured a price of about 3. We didn't measure what those
+moves saved. We thought of letting a gateway teach only the pipelines that it has seen repeat. But one of
 400 gateways seldom sees a set twice, so that would stop real sets from being gathered.
 
 **A wrong guess:** that joining the `MGET`s of unrelated sets would drag the sets about. It costs no more
@@ -67,7 +68,7 @@ round: an overloaded client's separate requests should keep their own fan-outs.
 ## Speed
 
 `scripts/pipelines.py rate --seconds 4`: gathered sets of 100 keys, 12 servers, 16 clients, and a gateway
-of two threads. Thousands of queries a second; the median and range of six runs, on an idle machine.
+of two threads, with this work applied to `3024ab3`. Thousands of queries a second; the median and range of six runs, on an idle machine.
 
 | values | `MGET`, 0.2 | `MGET`, just before this work (`3024ab3`) | `MGET` | 100 `GET`s | ratio |
 |---|---|---|---|---|---|

@@ -19,6 +19,11 @@ from support import HERE, PASSWORD, PROGRAM, ClusterTest, run
 
 
 class Clients(ClusterTest):
+    @classmethod
+    def options(cls):
+        """A set that is read without pause is copied instead of moved, and these check that it moves."""
+        return ["--copies", 0]
+
     def test_redis_cli(self):
         for protocol in [], ["-3"]:
             cli = ["redis-cli", "-p", self.port, *protocol]
