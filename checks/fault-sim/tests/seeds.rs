@@ -42,7 +42,7 @@ fn every_promise_holds_and_the_rare_paths_run() {
         "cell: served on a reader's proof",
         "cell: an offer was invited",
         "cell: an ask found no room",
-        "cell: cargo found no room",
+        "cell: payload found no room",
         "cell: a write found no room",
         "cell: slots changed hands",
         "cell: a follower sent a reader to the leader",
@@ -127,7 +127,7 @@ fn every_planted_bug_is_caught() {
             | Bug::PublishAfterSending
             | Bug::IgnoreLeaseHolders
             | Bug::SkipRevocation => &[Promise::Latest],
-            Bug::DropStagedOnTimeout | Bug::CancelBeforeVerdict => &[Promise::OneOwner],
+            Bug::DropStagedOnTimeout | Bug::CancelBeforeDecision => &[Promise::OneOwner],
             Bug::VoteFromOldDisk | Bug::CountExcludedReplica => &[Promise::ComingBack],
             Bug::IgnoreClusterId | Bug::InitWithoutListening => &[Promise::OneCluster],
             Bug::ForgetFormatVersion => &[Promise::Upgrade],

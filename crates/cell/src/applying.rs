@@ -9,7 +9,7 @@ use huddle_wire::peer::CellMessage;
 use huddle_wire::{KeyHash, Time};
 
 use crate::Cell;
-use crate::base::Base;
+use crate::context::Context;
 use crate::hints::Recent;
 use crate::pending::Pending;
 use crate::proposal::Purpose;
@@ -29,53 +29,53 @@ impl Cell {
     /// Lets the replica work, and takes note of new entries before anybody can hear of them from
     /// this server: an acknowledgement promises that it will not answer for their keys.
     pub(crate) fn advance_replica(&mut self, now: Time) {
-        self.base.replica.advance(now);
-        while let Some(event) = self.base.replica.poll_event() {
+        self.context.replica.advance(now);
+        while let Some(event) = self.context.replica.poll_event() {
             match event {
                 Event::Send(to, message) => {
-                    self.base.send(to, CellMessage::Replica(message));
-                    self.evidence.send(&mut self.base);
+                    self.context.send(to, CellMessage::Replica(message));
+                    self.evidence.send(&mut self.context);
                 }
                 Event::Truncated => self.pending = Pending::default(),
                 Event::TableReplaced => self.reload(now),
             }
         }
-        let table = self.base.replica.table();
+        let table = self.context.replica.table();
         let prepare =
-            |index, command: &Command| self.base.fetching.prepare_entry(table, index, command);
-        for (index, touched) in self.pending.track(&self.base.replica, prepare) {
+            |index, command: &Command| self.context.fetching.prepare_entry(table, index, command);
+        for (index, touched) in self.pending.track(&self.context.replica, prepare) {
             if let Touched::Items(items) = touched {
-                self.copies.revoke(now, &mut self.base, index, &items);
+                self.copies.revoke(now, &mut self.context, index, &items);
             }
         }
     }
 
     fn reload(&mut self, now: Time) {
-        self.base.state = State::load(self.base.state.id, self.base.replica.table());
+        self.context.state = State::load(self.context.state.id, self.context.replica.table());
         self.pending = Pending::default();
         self.leader = None;
-        self.base.round = Round::default();
+        self.context.round = Round::default();
         self.recent = Recent::new(now);
-        self.feed.restart(self.base.replica.applied());
-        for (_, purpose) in std::mem::take(&mut self.base.proposals) {
-            if let Purpose::Write(asker) = purpose {
-                self.base.reply(asker, ReplyBody::Unknown);
+        self.feed.restart(self.context.replica.applied());
+        for (_, purpose) in std::mem::take(&mut self.context.proposals) {
+            if let Purpose::Write(requester) = purpose {
+                self.context.reply(requester, ReplyBody::Unknown);
             }
         }
     }
 
     pub(crate) fn apply_entries(&mut self, now: Time) -> bool {
         let limit_index = self.pending.tracked_through().min(self.copies.apply_limit(now));
-        let limit_index = limit_index.min(self.base.fetching.apply_limit());
+        let limit_index = limit_index.min(self.context.fetching.apply_limit());
         let requests = std::mem::take(&mut self.requests);
         let items_max = MOVED_ITEMS_PER_TURN + requests * MOVED_ITEMS_PER_REQUEST;
         let (mut applied_any, mut bytes, mut items, mut arrived) = (false, 0, 0, Vec::new());
         let mut writes = 0;
         self.has_backlog = false;
         while !self.has_backlog
-            && let Some(entry) = self.base.replica.next_to_apply(now, limit_index)
+            && let Some(entry) = self.context.replica.next_to_apply(now, limit_index)
         {
-            let Base { state, replica, .. } = &mut self.base;
+            let Context { state, replica, .. } = &mut self.context;
             let applied = self.pending.take_command(&entry).map_or(Applied::Done, |command| {
                 items += command.items_moved();
                 self.meter.count_entry(&command);
@@ -89,7 +89,7 @@ impl Cell {
                 for step in steps {
                     let Applied::Decided(id) = step else { continue };
                     let released =
-                        self.base.state.outgoing.get(id).into_iter().flat_map(|it| &it.released);
+                        self.context.state.outgoing.get(id).into_iter().flat_map(|it| &it.released);
                     released.for_each(|(key, _)| self.recent.forget(KeyHash::of(key)));
                 }
             }
@@ -102,7 +102,7 @@ impl Cell {
             }
             self.conclude(now, entry.term, entry.index, applied);
             applied_any = true;
-            bytes += entry.command.len().max(std::mem::take(&mut self.base.state.work_bytes));
+            bytes += entry.command.len().max(std::mem::take(&mut self.context.state.work_bytes));
             self.has_backlog =
                 bytes >= APPLY_BYTES_PER_TURN || items >= items_max || writes >= WRITES_PER_TURN;
         }
@@ -113,23 +113,26 @@ impl Cell {
     fn conclude(&mut self, now: Time, term: u64, index: u64, applied: Applied) {
         // Terms never fall along a log, so what an earlier term proposed and is still waiting for
         // will never be applied.
-        while let Some((_, purpose)) = self.base.proposals.pop_front_if(|(at, _)| at.term < term) {
-            if let Purpose::Write(asker) = purpose {
-                self.base.refuse(asker, Refusal::NotLeader);
+        while let Some((_, purpose)) = self.context.proposals.pop_front_if(|(at, _)| at.term < term)
+        {
+            if let Purpose::Write(requester) = purpose {
+                self.context.refuse(requester, Refusal::NotLeader);
             }
         }
-        let own = self.base.proposals.pop_front_if(|(at, _)| (at.term, at.index) == (term, index));
-        let (base, leader) = (&mut self.base, self.leader.as_mut().filter(|it| it.term == term));
+        let own =
+            self.context.proposals.pop_front_if(|(at, _)| (at.term, at.index) == (term, index));
+        let (context, leader) =
+            (&mut self.context, self.leader.as_mut().filter(|it| it.term == term));
         match (own.map(|(_, purpose)| purpose), applied, leader) {
-            (Some(Purpose::Write(asker)), Applied::Written(outcomes), _) => {
-                base.reply(asker, ReplyBody::Write(outcomes));
+            (Some(Purpose::Write(requester)), Applied::Written(outcomes), _) => {
+                context.reply(requester, ReplyBody::Write(outcomes));
             }
             (Some(Purpose::Moves), Applied::Steps(steps), Some(leader)) => {
-                steps.into_iter().for_each(|step| leader.follow_up(now, base, step));
+                steps.into_iter().for_each(|step| leader.follow_up(now, context, step));
             }
-            (Some(Purpose::Upkeep), _, Some(leader)) => leader.upkeep_applied(),
-            (Some(Purpose::Recovery(errand)), _, Some(leader)) => {
-                leader.recovery_applied(now, base, errand)
+            (Some(Purpose::Maintenance), _, Some(leader)) => leader.maintenance_applied(),
+            (Some(Purpose::Recovery(follow_up)), _, Some(leader)) => {
+                leader.recovery_applied(now, context, follow_up)
             }
             _ => {}
         }

@@ -18,7 +18,7 @@ use huddle_wire::planted::{self, Bug};
 use huddle_wire::{ConnectionId, KeyHash, RouterId, Time, UnixMillis, probe, stretched};
 use rustc_hash::FxHashMap;
 
-use crate::base::Base;
+use crate::context::Context;
 
 const ROUTERS_MAX: usize = 4096;
 /// A router doesn't say which copies it drops. At this many, its lease is left to run out.
@@ -58,13 +58,13 @@ impl Copies {
     pub fn renew(
         &mut self,
         now: Time,
-        base: &mut Base,
+        context: &mut Context,
         connection: ConnectionId,
         router: RouterId,
         asked_at: Time,
     ) {
-        let Some(span) = base.replica.grant_span(now) else { return };
-        let term = base.replica.term();
+        let Some(span) = context.replica.grant_span(now) else { return };
+        let term = context.replica.term();
         if self.leases.get(&router).is_none_or(|lease| lease.until <= now) {
             self.leases.retain(|_, lease| now < lease.until);
             if self.leases.len() >= ROUTERS_MAX {
@@ -83,8 +83,8 @@ impl Copies {
         lease.connection = connection;
         // The router counts `span` on its own clock, which may be the slower.
         lease.until = lease.until.max(now + stretched(span));
-        let (cell, stamp) = (base.state.id, lease.stamp);
-        base.notify(connection, Notice::CopyLease { cell, stamp, asked_at, span });
+        let (cell, stamp) = (context.state.id, lease.stamp);
+        context.notify(connection, Notice::CopyLease { cell, stamp, asked_at, span });
     }
 
     /// Whether an item has long enough to live for a copy to be granted.
@@ -93,7 +93,12 @@ impl Copies {
     }
 
     /// Revokes a router's copies of items that expire soon. Call it before renewing its lease.
-    pub fn revoke_expiring(&mut self, base: &mut Base, router: RouterId, wall_time: UnixMillis) {
+    pub fn revoke_expiring(
+        &mut self,
+        context: &mut Context,
+        router: RouterId,
+        wall_time: UnixMillis,
+    ) {
         let Some(lease) = self.leases.get_mut(&router) else { return };
         if Self::may_copy(lease.expiry_floor, wall_time) {
             return;
@@ -107,8 +112,8 @@ impl Copies {
         if !items.is_empty() {
             probe::hit("cell: a copy was revoked before its expiry");
             lease.stamp.revocations += 1;
-            let (cell, stamp) = (base.state.id, lease.stamp);
-            base.notify(lease.connection, Notice::Revoke { cell, stamp, items });
+            let (cell, stamp) = (context.state.id, lease.stamp);
+            context.notify(lease.connection, Notice::Revoke { cell, stamp, items });
         }
     }
 
@@ -132,7 +137,7 @@ impl Copies {
     }
 
     /// Revokes every copy of the items that the entry at `index` touches.
-    pub fn revoke(&mut self, now: Time, base: &mut Base, index: u64, touched: &[KeyHash]) {
+    pub fn revoke(&mut self, now: Time, context: &mut Context, index: u64, touched: &[KeyHash]) {
         self.leases.retain(|_, lease| now < lease.until);
         for (&router, lease) in &mut self.leases {
             let items: Vec<_> =
@@ -143,7 +148,8 @@ impl Copies {
             probe::hit("cell: a copy was revoked");
             lease.stamp.revocations += 1;
             let stamp = lease.stamp;
-            base.notify(lease.connection, Notice::Revoke { cell: base.state.id, stamp, items });
+            context
+                .notify(lease.connection, Notice::Revoke { cell: context.state.id, stamp, items });
             if !planted::is_on(Bug::SkipRevocation) {
                 self.holds.push_back(Hold { index, router, stamp, until: lease.until });
             }

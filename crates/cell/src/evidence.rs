@@ -9,7 +9,7 @@ use huddle_wire::peer::CellMessage;
 use huddle_wire::policy::Summary;
 use huddle_wire::{KeyHash, Placement, Time};
 
-use crate::base::Base;
+use crate::context::Context;
 use crate::leader::Leader;
 
 const BATCH_ITEMS_MAX: usize = 65_536;
@@ -53,11 +53,11 @@ impl Evidence {
         }
     }
 
-    pub fn send(&mut self, base: &mut Base) {
+    pub fn send(&mut self, context: &mut Context) {
         let items_served = std::mem::take(&mut self.items_unsent);
-        if items_served > 0 && base.map.settings.placement == Placement::Adaptive {
+        if items_served > 0 && context.map.settings.placement == Placement::Adaptive {
             let queries = Bytes::copy_from_slice(&self.queries);
-            base.send_to_leader(CellMessage::Evidence { queries, items_served });
+            context.send_to_leader(CellMessage::Evidence { queries, items_served });
         }
         self.queries.clear();
     }

@@ -26,8 +26,8 @@ use huddle_wire::planted::{self, Bug};
 use huddle_wire::{Time, UnixMillis, probe};
 
 use crate::Cell;
-use crate::base::Base;
-use crate::proposal::Asker;
+use crate::context::Context;
+use crate::proposal::Requester;
 use crate::state::Command;
 
 /// Guessed: applying so many deletes takes about as long as a large query.
@@ -51,7 +51,7 @@ pub(crate) struct Expiry {
 struct HeldRead {
     /// The entry that deletes its due items.
     entry: Position,
-    asker: Asker,
+    requester: Requester,
     read: Read,
     /// The read is judged by this time again, so that it finds no further items due.
     wall_time: UnixMillis,
@@ -63,7 +63,7 @@ impl Cell {
     pub(crate) fn hold_read(
         &mut self,
         wall_time: UnixMillis,
-        asker: Asker,
+        requester: Requester,
         read: &Read,
         due: &[usize],
     ) -> bool {
@@ -76,20 +76,21 @@ impl Cell {
         if self.leader.is_none() || self.expiry.held.len() >= HELD_READS_MAX {
             return false;
         }
-        let Some(entry) = propose(&mut self.base, writes.collect(), wall_time) else {
+        let Some(entry) = propose(&mut self.context, writes.collect(), wall_time) else {
             return false;
         };
         probe::hit("cell: a read waited for an item to expire");
-        self.expiry.held.push_back(HeldRead { entry, asker, read: read.clone(), wall_time });
+        self.expiry.held.push_back(HeldRead { entry, requester, read: read.clone(), wall_time });
         true
     }
 
     /// Answers the held reads whose turn has come, and sweeps if it is time to.
     pub(crate) fn advance_expiry(&mut self, now: Time) {
-        let (applied, term) = (self.base.replica.applied(), self.leader.as_ref().map(|it| it.term));
+        let (applied, term) =
+            (self.context.replica.applied(), self.leader.as_ref().map(|it| it.term));
         let is_over = |entry: Position| entry.index <= applied || Some(entry.term) != term;
         while let Some(held) = self.expiry.held.pop_front_if(|held| is_over(held.entry)) {
-            self.read_again(now, held.wall_time, held.asker, &held.read);
+            self.read_again(now, held.wall_time, held.requester, &held.read);
         }
         self.expiry.sweeping.take_if(|entry| is_over(*entry));
         if self.sweep_at() <= now {
@@ -105,17 +106,18 @@ impl Cell {
         {
             return Time::NEVER;
         }
-        let soonest = self.base.state.expiry_floor.expires_at;
+        let soonest = self.context.state.expiry_floor.expires_at;
         self.wall_clock.when(soonest.plus(1)).max(self.expiry.next_sweep_at)
     }
 
     fn sweep(&mut self, now: Time) {
-        let (base, wall_time) = (&mut self.base, self.wall_clock.at(now));
-        let keys = base.state.due_keys(base.replica.table(), wall_time, SWEEP_KEYS_MAX);
+        let (context, wall_time) = (&mut self.context, self.wall_clock.at(now));
+        let keys = context.state.due_keys(context.replica.table(), wall_time, SWEEP_KEYS_MAX);
         let is_full = keys.len() == SWEEP_KEYS_MAX;
         if !keys.is_empty() {
             let expire = |key| Write { key, proof: None, edit: Edit::Run(Vec::new()) };
-            self.expiry.sweeping = propose(base, keys.into_iter().map(expire).collect(), wall_time);
+            self.expiry.sweeping =
+                propose(context, keys.into_iter().map(expire).collect(), wall_time);
         }
         let hurries = is_full && self.expiry.sweeping.is_some();
         self.expiry.next_sweep_at = if hurries { now } else { now + SWEEP_INTERVAL };
@@ -124,9 +126,9 @@ impl Cell {
 
 /// Proposes writes that have no operations, and so only delete those of their items that are due.
 /// Returns the entry's place, if the log took it.
-fn propose(base: &mut Base, writes: Vec<Write>, wall_time: UnixMillis) -> Option<Position> {
+fn propose(context: &mut Context, writes: Vec<Write>, wall_time: UnixMillis) -> Option<Position> {
     let command = Command::Write { writes, room_bytes: 0, wall_time };
-    let position = base.replica.propose(command.encode()).ok()?;
-    base.has_proposed = true;
+    let position = context.replica.propose(command.encode()).ok()?;
+    context.has_proposed = true;
     Some(position)
 }

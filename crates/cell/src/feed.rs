@@ -9,7 +9,7 @@ use std::time::Duration;
 use huddle_wire::control::Notice;
 use huddle_wire::{ConnectionId, KeyHash, Time};
 
-use crate::base::Base;
+use crate::context::Context;
 
 /// Arrivals wait at most this long, to share a message.
 const BATCH_INTERVAL: Duration = Duration::from_millis(40);
@@ -39,10 +39,15 @@ impl Feed {
         *self = Self { subscribers: std::mem::take(&mut self.subscribers), ..Self::new(applied) };
     }
 
-    pub fn subscribe(&mut self, base: &mut Base, connection: ConnectionId, after: Option<u64>) {
+    pub fn subscribe(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        after: Option<u64>,
+    ) {
         self.subscribers.insert(connection);
-        let notice = self.notice(base, after.unwrap_or(u64::MAX));
-        base.notify(connection, notice);
+        let notice = self.notice(context, after.unwrap_or(u64::MAX));
+        context.notify(connection, notice);
     }
 
     pub fn unsubscribe(&mut self, connection: ConnectionId) {
@@ -57,16 +62,17 @@ impl Feed {
         }
     }
 
-    pub fn advance(&mut self, now: Time, base: &mut Base) {
-        self.has_news |= self.sent_map_version != base.map.version;
+    pub fn advance(&mut self, now: Time, context: &mut Context) {
+        self.has_news |= self.sent_map_version != context.map.version;
         if now < self.poll_timeout() {
             return;
         }
-        let notice = self.notice(base, self.sent_through);
+        let notice = self.notice(context, self.sent_through);
         for &connection in &self.subscribers {
-            base.notify(connection, notice.clone());
+            context.notify(connection, notice.clone());
         }
-        (self.sent_through, self.sent_map_version) = (base.replica.applied(), base.map.version);
+        (self.sent_through, self.sent_map_version) =
+            (context.replica.applied(), context.map.version);
         (self.sent_at, self.has_news) = (now, false);
     }
 
@@ -78,11 +84,17 @@ impl Feed {
         }
     }
 
-    fn notice(&self, base: &Base, after: u64) -> Notice {
-        let through = base.replica.applied();
+    fn notice(&self, context: &Context, after: u64) -> Notice {
+        let through = context.replica.applied();
         let after = after.max(self.tail_after).min(through);
         let first = self.tail.partition_point(|&(index, _)| index <= after);
         let arrived = self.tail.range(first..).map(|&(_, hash)| hash).collect();
-        Notice::Feed { cell: base.state.id, map_version: base.map.version, after, through, arrived }
+        Notice::Feed {
+            cell: context.state.id,
+            map_version: context.map.version,
+            after,
+            through,
+            arrived,
+        }
     }
 }

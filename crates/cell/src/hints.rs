@@ -13,7 +13,7 @@ use huddle_wire::control::{HintList, Notice};
 use huddle_wire::{KeyHash, Time};
 use rustc_hash::FxHashMap;
 
-use crate::base::Base;
+use crate::context::Context;
 use crate::state::{Section, scan_keys};
 
 /// Each shard holds one range of hashes, and is small enough to grow or cool between two reads.
@@ -125,17 +125,17 @@ fn shard_of(hash: KeyHash) -> usize {
 }
 
 /// A page of either list.
-pub(crate) fn page(base: &Base, recent: &Recent, list: HintList, from: KeyHash) -> Notice {
+pub(crate) fn page(context: &Context, recent: &Recent, list: HintList, from: KeyHash) -> Notice {
     let (owned, next) = match list {
         HintList::Recent { items_max } => recent.page(from, items_max as usize),
-        HintList::All => page_of_all(base, from),
+        HintList::All => page_of_all(context, from),
     };
-    Notice::Hints { cell: base.state.id, list, owned, next }
+    Notice::Hints { cell: context.state.id, list, owned, next }
 }
 
-fn page_of_all(base: &Base, from: KeyHash) -> (Vec<KeyHash>, Option<KeyHash>) {
+fn page_of_all(context: &Context, from: KeyHash) -> (Vec<KeyHash>, Option<KeyHash>) {
     let mut owned = Vec::new();
-    scan_keys(base.replica.table(), Section::Displaced, from, |key, _| {
+    scan_keys(context.replica.table(), Section::Displaced, from, |key, _| {
         // Or a page of keys with one hash would end where it began.
         if owned.last() != Some(&key.hash) {
             owned.push(key.hash);

@@ -6,7 +6,7 @@ use huddle_wire::{CellId, KeyHash, MoveId, Time, UnixMillis};
 use crate::Cell;
 use crate::item::Stored;
 use crate::proposal::Purpose;
-use crate::state::{Header, ItemKey, Life, Record, Section, State, scan_keys};
+use crate::state::{Header, ItemKey, Phase, Record, Section, State, scan_keys};
 
 /// What a replica holds for one key.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -28,12 +28,12 @@ pub struct Inspection {
 impl Cell {
     /// What the server says of its cell.
     pub fn status(&self, now: Time) -> CellStatus {
-        let (replica, totals) = (&self.base.replica, &self.base.state.totals);
-        let offering = self.leader.as_ref().map(|leader| leader.open_moves(&self.base));
-        let open_moves = offering.unwrap_or(self.base.state.outgoing.len());
+        let (replica, totals) = (&self.context.replica, &self.context.state.totals);
+        let offering = self.leader.as_ref().map(|leader| leader.open_moves(&self.context));
+        let open_moves = offering.unwrap_or(self.context.state.outgoing.len());
         CellStatus {
-            id: self.base.state.id,
-            ready: totals.life != Life::Unfounded && replica.may_read(now),
+            id: self.context.state.id,
+            ready: totals.phase != Phase::Unfounded && replica.may_read(now),
             leads: replica.leads(),
             term: replica.term(),
             applied: replica.applied(),
@@ -51,13 +51,13 @@ impl Cell {
     /// Whether a client's write is still waiting for its answer.
     pub fn owes_answers(&self) -> bool {
         let is_write = |(_, purpose): &_| matches!(purpose, Purpose::Write(_));
-        self.base.proposals.iter().any(is_write)
+        self.context.proposals.iter().any(is_write)
     }
 
     /// What this replica holds for `key`.
     pub fn inspect(&self, key: &[u8]) -> Inspection {
         let (state, table, item_key) =
-            (&self.base.state, self.base.replica.table(), ItemKey::new(key));
+            (&self.context.state, self.context.replica.table(), ItemKey::new(key));
         let (owned, pointer) = match State::record(table, item_key) {
             Some(Record::Owned(item)) => (Some(item), None),
             Some(Record::Pointer(pointer)) => (None, Some((pointer.cell, pointer.epoch))),
@@ -79,29 +79,29 @@ impl Cell {
 
     /// The moves that have released something from this cell, and haven't closed.
     pub fn released_moves(&self) -> impl Iterator<Item = MoveId> {
-        self.base.state.outgoing.keys().copied()
+        self.context.state.outgoing.keys().copied()
     }
 
-    /// How many moves from this cell have had a verdict that released nothing.
+    /// How many moves from this cell have had a decision that released nothing.
     pub fn cancelled_moves(&self) -> u64 {
-        self.base.state.totals.moves_cancelled
+        self.context.state.totals.moves_cancelled
     }
 
     /// The moves that are staged in this cell.
     pub fn staged_moves(&self) -> impl Iterator<Item = MoveId> {
-        let state = &self.base.state;
+        let state = &self.context.state;
         state.incoming.keys().map(|&number| MoveId { target: state.id, number })
     }
 
     /// Whether the counts of keys and the index of expiries match the items. It reads every record.
     pub fn census_is_true(&self) -> bool {
-        self.base.state.census_is_true(self.base.replica.table())
+        self.context.state.census_is_true(self.context.replica.table())
     }
 
     /// Adds up what the table really holds, without the running totals. It visits every record,
     /// so only tests and the simulation may call it.
     pub fn count_bytes(&self) -> u64 {
-        let (state, table) = (&self.base.state, self.base.replica.table());
+        let (state, table) = (&self.context.state, self.context.replica.table());
         let mut bytes = 0;
         scan_keys(table, Section::Records, KeyHash(0), |key, head| {
             bytes += Header::decode(head).charge_bytes(key.bytes);

@@ -1,16 +1,87 @@
-//! One replica of a cell, without I/O.
+//! One replica of a cell, as a state machine without I/O.
 //!
-//! Every replica applies the log to the cell's `state`, serves reads while it holds a lease, and
-//! feeds routers the items that arrive. The `leader` also takes writes, drives moves, keeps the
-//! ledger and reports to the coordinator. Only `state` is durable: a new leader works out the rest
-//! from it.
+//! # The problem
+//!
+//! A *cell* is three servers that hold the same items. `huddle-replica` gives them one log, and
+//! leases under which one of them may answer a read alone. This crate gives the log's entries their
+//! meaning. Its hard part is that an item changes cells while it is being read and written, and
+//! while any server may crash. It must have exactly one owner throughout, and always be found.
+//!
+//! # Finding an item: a directory with forwarding pointers
+//!
+//! A key hashes to a slot, and each slot has a *home* cell. An item starts there. A cell that gives
+//! an item away keeps a *pointer* to the new owner, and the home keeps one for as long as the item
+//! is away. So a cell answers for a key in one of four ways (`reading`):
+//!
+//! | it holds | it answers |
+//! |---|---|
+//! | the item | the value |
+//! | a pointer | "ask that cell" |
+//! | nothing, and it is the home | "absent" |
+//! | nothing | "ask the home" |
+//!
+//! A server never forwards a read. Routers avoid the detour by *hints*, which each cell's `feed` of
+//! arrivals keeps fresh. An item's *epoch* rises with each change of owner, so a late message can't
+//! turn a pointer back.
+//!
+//! # Moving an item: two-phase commit, with optimistic concurrency control
+//!
+//! The leader's *ledger* (`huddle-placement`) sees every query that reads the cell's items, and says
+//! which should move, and where. A move is a two-phase commit between two Raft groups. The target
+//! prepares (*Stage*), the source decides (*Release*), and the target learns the decision
+//! (*Settle*). Nothing is locked. The Release instead checks that the item's *version*, the index
+//! of the entry that last wrote it, is still the one that was offered:
+//!
+//! ```text
+//! release the item   if   version now = version offered,  and a permit is free
+//! ```
+//!
+//! ## An example
+//!
+//! Cell A is the home and the owner of `x`, at version 40 and epoch 1. Queries keep reading `x`
+//! together with items of cell B.
+//!
+//! | step | where | what happens |
+//! |---|---|---|
+//! | 1 | A's leader | The ledger expects `x` to save more visits at B than a move costs. The coordinator has granted A a *permit*. A offers B the value, with version 40. |
+//! | 2 | B's log | **Stage.** There is room, so B stores the value as its move 7. It doesn't serve it, and asks A for a decision until it has one. |
+//! | 3 | A's log | **Release.** `x` is still at version 40, so A spends the permit, and replaces `x` by a pointer to B with epoch 2. *B is now the owner,* although it doesn't know yet. |
+//! | 4 | a router | It asks A for `x`, and is sent to B with a *proof*: "move 7". On that proof B serves the staged value. |
+//! | 5 | B's log | **Settle.** `x` becomes an ordinary item, and B's feed tells the routers. |
+//! | 6 | A's log | **Close.** B has confirmed, so A forgets the move. Had A not been the home, it would first have told the home (**Repoint**), and now dropped its pointer. |
+//!
+//! Had a client written `x` between steps 1 and 3, the Release would have released nothing, and B
+//! would have dropped the staged value at step 5. Had A's leader crashed before step 3, the next one would
+//! have cancelled the move. B never drops a staged item on a timeout, since it may be the only one.
+//!
+//! # Making moves cheap: group commit
+//!
+//! A set of items comes from many cells, so most moves carry one item. A leader therefore puts the
+//! steps of all its moves into one entry (`round`), and its messages for another cell into one frame
+//! (`outbox`).
+//!
+//! # Writes
+//!
+//! A write is a log entry (`writing`). Ownership, its condition and the capacity are judged when it
+//! is *applied* (`applying`), because a Release may have landed first. Until then its keys are
+//! `pending`: a follower sends their readers to the leader, and routers' `copies` are revoked.
+//!
+//! # Using it
 //!
 //! One thread owns a [`Cell`], so nothing changes during a call. The caller must read its clock
 //! *after* it received the input that it hands in: a lease that holds at `now` then shows that the
-//! state was current at an instant when the request was already waiting.
+//! state was current at an instant when the request was already waiting. Other threads may answer
+//! reads from a [`Reader`].
+//!
+//! Only `state` is durable, and only it upholds the promises. Everything in `leader` may be lost or
+//! wrong: a new leader works it out again, and each entry is judged when it is applied. The crate
+//! leaves out sockets and disks (`huddle-server`), and what is worth moving (`huddle-placement`).
+//!
+//! The journal has the reasons: `moving.md`, `cheap-moves.md`, `follower-reads-and-copies.md` and
+//! `expiry.md`.
 
 mod applying;
-mod base;
+mod context;
 mod copies;
 mod evidence;
 mod expiry;
@@ -21,8 +92,8 @@ mod inspect;
 mod item;
 mod leader;
 mod listing;
-mod mail;
 mod meter;
+mod outbox;
 mod pending;
 mod proposal;
 mod reachability;
@@ -41,7 +112,7 @@ use huddle_wire::data::{Refusal, Request, RequestBody};
 use huddle_wire::peer::{CellMessage, Output};
 use huddle_wire::{CellId, ConnectionId, Map, RequestId, ServerId, Time, WallClock, probe};
 
-use base::Base;
+use context::Context;
 use copies::Copies;
 use evidence::Evidence;
 use expiry::Expiry;
@@ -51,7 +122,7 @@ pub use inspect::Inspection;
 use leader::Leader;
 use meter::Meter;
 use pending::Pending;
-use proposal::Asker;
+use proposal::Requester;
 use reachability::Reachability;
 use reading::Advised;
 pub use reading::{Reader, Served};
@@ -71,7 +142,7 @@ pub struct CellConfig {
 /// One replica of a cell. Hand it a batch of inputs, call [`Cell::advance`], and drain
 /// [`Cell::poll_output`] and [`Cell::poll_report`].
 pub struct Cell {
-    base: Base,
+    context: Context,
     pending: Pending,
     last_writes: writing::LastWrites,
     copies: Copies,
@@ -95,7 +166,7 @@ impl Cell {
     pub fn new(config: CellConfig, replica: Replica, map: Arc<Map>, now: Time) -> Self {
         let mut cell = Self {
             feed: Feed::new(replica.applied()),
-            base: Base::new(config, replica, map.clone()),
+            context: Context::new(config, replica, map.clone()),
             recent: Recent::new(now),
             advised: Advised::default(),
             pending: Pending::default(),
@@ -116,12 +187,12 @@ impl Cell {
 
     /// Takes a newer map.
     pub fn set_map(&mut self, map: Arc<Map>) {
-        if let Some(entry) = map.cell(self.base.state.id) {
-            self.base.replica.set_seats(entry.seats);
+        if let Some(entry) = map.cell(self.context.state.id) {
+            self.context.replica.set_seats(entry.seats);
         }
-        self.base.map = map;
+        self.context.map = map;
         if let Some(leader) = &mut self.leader {
-            leader.map_changed(&self.base);
+            leader.map_changed(&self.context);
         }
     }
 
@@ -132,17 +203,19 @@ impl Cell {
 
     /// Takes a message from another server.
     pub fn handle_message(&mut self, now: Time, from: ServerId, message: CellMessage) {
-        let base = &mut self.base;
+        let context = &mut self.context;
         match (message, &mut self.leader) {
-            (CellMessage::Replica(message), _) => base.replica.handle_message(now, from, message),
+            (CellMessage::Replica(message), _) => {
+                context.replica.handle_message(now, from, message)
+            }
             (CellMessage::Move { from: cell, sender, messages }, Some(leader))
-                if cell != base.state.id =>
+                if cell != context.state.id =>
             {
-                base.mail.heard(cell, sender);
-                messages.into_iter().for_each(|it| leader.handle_move(now, base, cell, it));
+                context.outbox.heard(cell, sender);
+                messages.into_iter().for_each(|it| leader.handle_move(now, context, cell, it));
             }
             (message @ CellMessage::Move { sender, .. }, None) if sender == from => {
-                base.send_to_leader(message);
+                context.send_to_leader(message);
             }
             (CellMessage::Evidence { queries, items_served }, Some(leader)) => {
                 leader.ledger.served(items_served);
@@ -153,7 +226,7 @@ impl Cell {
             }
             (CellMessage::Directive(directive), Some(leader)) => leader.direct(now, directive),
             (CellMessage::LeaderUnreachable { silent_for }, Some(_)) => {
-                self.handle_complaint(now, from, self.base.config.me, silent_for);
+                self.handle_complaint(now, from, self.context.config.me, silent_for);
             }
             (CellMessage::Move { .. }, _) | (_, None) => {}
         }
@@ -161,57 +234,59 @@ impl Cell {
 
     /// Takes a request from the data port.
     pub fn handle_request(&mut self, now: Time, connection: ConnectionId, request: Request) {
-        let asker = Asker { connection, id: request.id };
+        let requester = Requester { connection, id: request.id };
         self.requests += 1;
         self.reachability.note_request(now);
         match request.body {
-            _ if request.cell != self.base.state.id => self.base.refuse(asker, Refusal::WrongCell),
-            RequestBody::Read(read) => self.read(now, asker, read),
-            RequestBody::Write(writes) => self.write(now, asker, writes),
-            RequestBody::List(list) => self.list(now, asker, list),
+            _ if request.cell != self.context.state.id => {
+                self.context.refuse(requester, Refusal::WrongCell)
+            }
+            RequestBody::Read(read) => self.read(now, requester, read),
+            RequestBody::Write(writes) => self.write(now, requester, writes),
+            RequestBody::List(list) => self.list(now, requester, list),
         }
     }
 
     /// Refuses a request unseen, because the server is too far behind.
     pub fn turn_away(&mut self, connection: ConnectionId, id: RequestId) {
         probe::hit("cell: an old read was turned away");
-        self.base.refuse(Asker { connection, id }, Refusal::Overloaded);
+        self.context.refuse(Requester { connection, id }, Refusal::Overloaded);
     }
 
     /// Takes a router's or an operator's message that concerns the cell.
     pub fn handle_control(&mut self, now: Time, connection: ConnectionId, control: Control) {
-        let base = &mut self.base;
+        let context = &mut self.context;
         match (control, &mut self.leader) {
-            (Control::Subscribe { after }, _) => self.feed.subscribe(base, connection, after),
+            (Control::Subscribe { after }, _) => self.feed.subscribe(context, connection, after),
             (Control::GetHints { list, from }, _) => {
-                base.notify(connection, hints::page(base, &self.recent, list, from));
+                context.notify(connection, hints::page(context, &self.recent, list, from));
             }
             (Control::Revoked { router, stamp }, _) => self.copies.confirm(router, stamp),
             (Control::LeaderUnreachable { leader, silent_for }, _) => {
-                self.handle_complaint(now, self.base.config.me, leader, silent_for);
+                self.handle_complaint(now, self.context.config.me, leader, silent_for);
             }
             (Control::RenewCopies { router, asked_at }, Some(_)) => {
-                self.copies.revoke_expiring(base, router, self.wall_clock.at(now));
-                self.copies.renew(now, base, connection, router, asked_at);
+                self.copies.revoke_expiring(context, router, self.wall_clock.at(now));
+                self.copies.renew(now, context, connection, router, asked_at);
             }
-            (Control::GetOutlook, Some(leader)) => {
-                base.notify(connection, Notice::Outlook(leader.outlook()));
+            (Control::GetClusterPrices, Some(leader)) => {
+                context.notify(connection, Notice::ClusterPrices(leader.prices()));
             }
             (Control::Move { id, target, keys }, Some(leader)) => {
-                leader.order(now, base, Asker { connection, id }, target, keys);
+                leader.order(now, context, Requester { connection, id }, target, keys);
             }
             (Control::Explain { id, key }, Some(leader)) => {
-                base.notify(connection, leader.explain(id, &key));
+                context.notify(connection, leader.explain(id, &key));
             }
-            (Control::CountKeys { id }, Some(_)) if base.replica.may_read(now) => {
-                let counts = Box::new(base.state.totals.key_counts);
-                base.notify(connection, Notice::KeyCounts { id, counts });
+            (Control::CountKeys { id }, Some(_)) if context.replica.may_read(now) => {
+                let counts = Box::new(context.state.totals.key_counts);
+                context.notify(connection, Notice::KeyCounts { id, counts });
             }
             (Control::Move { id, .. } | Control::Explain { id, .. }, None)
             | (Control::CountKeys { id }, _) => {
-                base.notify_not_leader(connection, Some(id));
+                context.notify_not_leader(connection, Some(id));
             }
-            _ => base.notify_not_leader(connection, None),
+            _ => context.notify_not_leader(connection, None),
         }
     }
 
@@ -224,35 +299,35 @@ impl Cell {
     /// Does whatever is due. Call it after each batch of inputs, at [`Cell::poll_timeout`], and
     /// when the disk has made progress.
     pub fn advance(&mut self, now: Time) {
-        self.base.replica.set_table_bytes(self.base.state.totals.bytes);
-        let shares_write = std::mem::take(&mut self.base.has_proposed);
-        self.base.end_round_if_due(now, shares_write);
+        self.context.replica.set_table_bytes(self.context.state.totals.bytes);
+        let shares_write = std::mem::take(&mut self.context.has_proposed);
+        self.context.end_round_if_due(now, shares_write);
         self.advance_replica(now);
         let applied_any = self.apply_entries(now);
         self.follow_role(now);
         self.advance_expiry(now);
         if let Some(leader) = &mut self.leader {
-            leader.advance(now, &mut self.base);
+            leader.advance(now, &mut self.context);
         }
-        self.base.end_round_if_due(now, false);
-        self.base.post_mail(now);
-        if std::mem::take(&mut self.base.has_proposed) || applied_any {
+        self.context.end_round_if_due(now, false);
+        self.context.flush_outbox(now);
+        if std::mem::take(&mut self.context.has_proposed) || applied_any {
             self.advance_replica(now);
         }
-        let replica = &self.base.replica;
+        let replica = &self.context.replica;
         self.reachability.note_progress(now, replica.applied(), replica.last_index());
-        self.feed.advance(now, &mut self.base);
+        self.feed.advance(now, &mut self.context);
     }
 
     /// The next thing to send.
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.base.outputs.pop_front()
+        self.context.outputs.pop_front()
     }
 
     /// What to read from the disk, on another thread, before the cell can get on with some
     /// work. Advance it when that has been done. A table in memory never asks for any.
     pub fn poll_fetch(&mut self) -> Option<Fetch> {
-        self.base.fetching.poll_fetch()
+        self.context.fetching.poll_fetch()
     }
 
     /// The next report for the coordinator.
@@ -265,31 +340,31 @@ impl Cell {
         if self.has_backlog {
             return Time::ZERO;
         }
-        (self.base.replica.poll_timeout())
+        (self.context.replica.poll_timeout())
             .min(self.leader.as_ref().map_or(Time::NEVER, Leader::poll_timeout))
             .min(self.copies.poll_timeout())
             .min(self.feed.poll_timeout())
             .min(self.sweep_at())
-            .min(self.base.round.poll_timeout())
-            .min(self.base.mail.poll_timeout())
+            .min(self.context.round.poll_timeout())
+            .min(self.context.outbox.poll_timeout())
     }
 
     /// The replica that the cell runs on.
     pub fn replica(&self) -> &Replica {
-        &self.base.replica
+        &self.context.replica
     }
 
     /// The same, to let it bootstrap or resign.
     pub fn replica_mut(&mut self) -> &mut Replica {
-        &mut self.base.replica
+        &mut self.context.replica
     }
 
     fn follow_role(&mut self, now: Time) {
-        let replica = &self.base.replica;
+        let replica = &self.context.replica;
         let term = replica.leads().then(|| replica.term());
         if self.leader.as_ref().map(|leader| leader.term) != term {
-            self.base.round = Round::default();
-            self.leader = term.map(|term| Leader::new(now, term, &self.base));
+            self.context.round = Round::default();
+            self.leader = term.map(|term| Leader::new(now, term, &self.context));
         }
     }
 }

@@ -16,8 +16,8 @@ use huddle_wire::planted::{self, Bug};
 use huddle_wire::{KeyHash, SlotRange, Time};
 
 use crate::Cell;
-use crate::proposal::Asker;
-use crate::state::{Header, Section, Tenure, scan_keys};
+use crate::proposal::Requester;
+use crate::state::{Header, Section, SlotRole, scan_keys};
 
 /// A page ends after this many records of any database. Guessed: as long as a few large queries.
 const PAGE_RECORDS_MAX: usize = 1024;
@@ -25,25 +25,25 @@ const PAGE_RECORDS_MAX: usize = 1024;
 const COLLIDING_BYTES_MAX: usize = FRAME_BYTES_MAX / 4 * 3;
 
 impl Cell {
-    pub(crate) fn list(&mut self, now: Time, asker: Asker, list: List) {
+    pub(crate) fn list(&mut self, now: Time, requester: Requester, list: List) {
         let body = self.listing(now, list).unwrap_or_else(ReplyBody::Refused);
-        self.base.reply(asker, body);
+        self.context.reply(requester, body);
     }
 
     fn listing(&self, now: Time, list: List) -> Result<ReplyBody, Refusal> {
         let from = list.from.first_hash().ok_or(Refusal::Invalid)?;
         // A follower may not have applied the entry that created a key.
-        if !self.base.replica.leads() {
+        if !self.context.replica.leads() {
             return Err(Refusal::NotLeader);
         }
-        if !self.base.replica.may_read(now) {
+        if !self.context.replica.may_read(now) {
             return Err(Refusal::NotReady);
         }
-        let slots = &self.base.state.slots;
+        let slots = &self.context.state.slots;
         let run = slots.held().map(|(run, _)| run).find(|run| run.contains(from.slot()));
-        Ok(ReplyBody::List(match (run, slots.tenure(from.slot())) {
+        Ok(ReplyBody::List(match (run, slots.role(from.slot())) {
             (Some(run), _) => Ok(self.page(list, from, run)?),
-            (None, Some(Tenure::GoneTo(cell))) => Err(Redirect::HomeMoved(cell)),
+            (None, Some(SlotRole::GoneTo(cell))) => Err(Redirect::HomeMoved(cell)),
             (None, _) => Err(Redirect::AskHome),
         }))
     }
@@ -52,7 +52,7 @@ impl Cell {
         let last_hash = KeyHash(u64::from(run.last.0) << 48 | u64::MAX >> 16);
         let mut page = Page { keys: Vec::new(), next: Cursor(Cursor::of(last_hash).0 + 1) };
         let (mut records, mut key_bytes, mut previous) = (0, 0, None);
-        scan_keys(self.base.replica.table(), Section::Records, from, |key, head| {
+        scan_keys(self.context.replica.table(), Section::Records, from, |key, head| {
             let cursor = Cursor::of(key.hash);
             let is_full = page.keys.len() >= list.count as usize || records >= PAGE_RECORDS_MAX;
             if cursor >= page.next || (is_full && previous.is_some_and(|it| it < cursor)) {

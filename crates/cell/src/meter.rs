@@ -60,7 +60,7 @@ impl Cell {
             let busy_seconds = cpu.busy_micros.saturating_sub(earlier.cpu.busy_micros) as f32 / 1e6;
             let weight = 1.0 - (-seconds / LOAD_SECONDS).exp();
             meter.utilization += (busy_seconds / seconds - meter.utilization) * weight;
-            self.base.load = (meter.utilization * 1000.0) as u32;
+            self.context.load = (meter.utilization * 1000.0) as u32;
         }
     }
 

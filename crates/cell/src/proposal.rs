@@ -2,11 +2,11 @@
 
 use huddle_wire::{ConnectionId, RequestId};
 
-use crate::leader::RecoveryErrand;
+use crate::leader::RecoveryFollowUp;
 
 /// Somebody who waits for an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Asker {
+pub(crate) struct Requester {
     pub connection: ConnectionId,
     pub id: RequestId,
 }
@@ -15,11 +15,11 @@ pub(crate) struct Asker {
 #[derive(Debug)]
 pub(crate) enum Purpose {
     /// A writer is owed an answer, even if this replica stops leading.
-    Write(Asker),
+    Write(Requester),
     /// Other cells are owed answers, while this replica leads. They ask the next leader again.
     Moves,
     /// The leader keeps the log in step with the map.
-    Upkeep,
+    Maintenance,
     /// The cell is recovering from another cell's loss.
-    Recovery(RecoveryErrand),
+    Recovery(RecoveryFollowUp),
 }

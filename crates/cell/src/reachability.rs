@@ -73,12 +73,12 @@ impl Cell {
         leader: ServerId,
         silent_for: Duration,
     ) {
-        let (me, replica) = (self.base.config.me, &mut self.base.replica);
+        let (me, replica) = (self.context.config.me, &mut self.context.replica);
         if replica.leader() != Some(leader) {
             return;
         }
         if leader != me {
-            return self.base.send(leader, CellMessage::LeaderUnreachable { silent_for });
+            return self.context.send(leader, CellMessage::LeaderUnreachable { silent_for });
         }
         if self.reachability.should_hand_over(now, silent_for) {
             probe::hit("cell: a leader that a router can't reach hands over");

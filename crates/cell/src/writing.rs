@@ -9,18 +9,18 @@ use huddle_wire::{ConnectionId, KeyHash, RequestId, Time, probe};
 use rustc_hash::FxHashMap;
 
 use crate::Cell;
-use crate::proposal::{Asker, Purpose};
-use crate::state::{Command, Life};
+use crate::proposal::{Purpose, Requester};
+use crate::state::{Command, Phase};
 
 /// The last write seen on each open connection. A repeated write could undo a later one.
 #[derive(Debug, Default)]
 pub(crate) struct LastWrites(FxHashMap<ConnectionId, RequestId>);
 
 impl LastWrites {
-    fn is_new(&mut self, asker: Asker) -> bool {
-        let is_new = self.0.get(&asker.connection).is_none_or(|&last| last < asker.id);
+    fn is_new(&mut self, requester: Requester) -> bool {
+        let is_new = self.0.get(&requester.connection).is_none_or(|&last| last < requester.id);
         if is_new {
-            self.0.insert(asker.connection, asker.id);
+            self.0.insert(requester.connection, requester.id);
         }
         is_new
     }
@@ -31,20 +31,20 @@ impl LastWrites {
 }
 
 impl Cell {
-    pub(crate) fn write(&mut self, now: Time, asker: Asker, writes: Vec<Write>) {
-        if !self.last_writes.is_new(asker) {
+    pub(crate) fn write(&mut self, now: Time, requester: Requester, writes: Vec<Write>) {
+        if !self.last_writes.is_new(requester) {
             // Even a refusal would be wrong: the first copy may have been applied.
             return probe::hit("cell: a repeated write was ignored");
         }
-        if let Err(refusal) = self.propose_writes(now, asker, writes) {
-            self.base.refuse(asker, refusal);
+        if let Err(refusal) = self.propose_writes(now, requester, writes) {
+            self.context.refuse(requester, refusal);
         }
     }
 
     fn propose_writes(
         &mut self,
         now: Time,
-        asker: Asker,
+        requester: Requester,
         writes: Vec<Write>,
     ) -> Result<(), Refusal> {
         if !is_within_limits(&writes) {
@@ -53,7 +53,9 @@ impl Cell {
         let leader = self.leader.as_mut().ok_or(Refusal::NotLeader)?;
         // A leader without a lease is probably cut off. Refusing leaves the writer sure of the
         // outcome, where proposing would leave it unknown.
-        if self.base.state.totals.life == Life::Unfounded || !self.base.replica.may_read(now) {
+        if self.context.state.totals.phase == Phase::Unfounded
+            || !self.context.replica.may_read(now)
+        {
             return Err(Refusal::NotReady);
         }
         if writes.iter().any(|write| leader.in_flight.is_frozen(now, KeyHash::of(&write.key))) {
@@ -63,9 +65,9 @@ impl Cell {
         for write in &writes {
             leader.ledger.written(KeyHash::of(&write.key));
         }
-        let room_bytes = room_bytes(self.base.capacity_bytes(), None);
+        let room_bytes = room_bytes(self.context.capacity_bytes(), None);
         let command = Command::Write { writes, room_bytes, wall_time: self.wall_clock.at(now) };
-        self.base.propose(&command, Purpose::Write(asker)).map_err(|error| match error {
+        self.context.propose(&command, Purpose::Write(requester)).map_err(|error| match error {
             ProposeError::NotLeader => Refusal::NotLeader,
             ProposeError::Busy => Refusal::Overloaded,
         })

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_placement::{Costs, Sample};
-use huddle_wire::policy::{Outlook, Traffic};
+use huddle_wire::policy::{ClusterPrices, Traffic};
 use huddle_wire::usage::{Accounts, Usage, Visits};
 use huddle_wire::{Seats, ServerId, Settings, Time};
 
@@ -104,10 +104,10 @@ impl Accounting {
         settings.move_price.visits().unwrap_or(self.costs.price_visits())
     }
 
-    pub fn accounts(&self, settings: &Settings, outlook: &Outlook) -> Accounts {
+    pub fn accounts(&self, settings: &Settings, prices: &ClusterPrices) -> Accounts {
         Accounts {
             move_price: self.move_price(settings),
-            scarcity_price: outlook.scarcity_price,
+            scarcity_price: prices.scarcity_price,
             measured: self.costs.measured(),
             total: self.total,
             per_second: self.per_second,

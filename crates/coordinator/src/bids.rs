@@ -9,7 +9,7 @@ use std::sync::Arc;
 use huddle_placement::{Bid, Market, Supply};
 use huddle_wire::coordination::{Directive, Drain, Report};
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
-use huddle_wire::policy::Outlook;
+use huddle_wire::policy::ClusterPrices;
 use huddle_wire::usage::Accounts;
 use huddle_wire::{CellId, CellStage, Map, ServerId, Time};
 
@@ -36,7 +36,7 @@ pub(crate) struct Bids {
     latest: BTreeMap<CellId, Latest>,
     market: Market,
     pub accounting: Accounting,
-    outlook: Arc<Outlook>,
+    prices: Arc<ClusterPrices>,
 }
 
 pub(crate) fn wants_permits(report: &Report) -> bool {
@@ -68,7 +68,7 @@ impl Bids {
     }
 
     pub fn accounts(&self, map: &Map) -> Accounts {
-        self.accounting.accounts(&map.settings, &self.outlook)
+        self.accounting.accounts(&map.settings, &self.prices)
     }
 
     /// Books what the cells have reported, then grants what is free at `clock`.
@@ -88,7 +88,7 @@ impl Bids {
             settings,
         };
         let round = self.market.round(now, supply, &bids);
-        self.outlook = Arc::new(round.outlook);
+        self.prices = Arc::new(round.prices);
         self.latest.values_mut().for_each(|latest| latest.fresh = false);
         for (cell, count) in round.grants {
             // The budget is a promise, so it doesn't rest on the market's arithmetic.
@@ -153,7 +153,7 @@ impl Bids {
             cell,
             granted_total: state.permits.account(cell).granted,
             handover: handover.filter(|_| !layout.map.settings.moves_paused),
-            outlook: Arc::clone(&self.outlook),
+            prices: Arc::clone(&self.prices),
             drain,
         };
         let message = CellMessage::Directive(directive);

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use huddle_replica::Position;
 use huddle_wire::control::Notice;
-use huddle_wire::coordination::{Echo, Heartbeat, Order, Overview, Report};
+use huddle_wire::coordination::{Heartbeat, HeartbeatReply, Order, Overview, Report};
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::{CellStage, ConnectionId, Map, RequestId, Seats, ServerId, Time, probe};
 
@@ -134,7 +134,7 @@ impl Leader {
             self.later_map_version = heartbeat.map_version;
             self.outdated_until = context.now + SILENCE;
         }
-        self.echo(context, &heartbeat);
+        self.reply(context, &heartbeat);
         if let Some(usage) = heartbeat.usage
             && let Some(server) =
                 context.state.map().and_then(|map| map.server(heartbeat.server.id))
@@ -262,21 +262,21 @@ impl Leader {
         self.next_round = self.next_round.min(self.last_round + self.round_gap);
     }
 
-    /// An echo lets a new cell bootstrap, so it must describe the present: hence the lease.
-    fn echo(&self, context: &mut Context<'_>, heartbeat: &Heartbeat) {
+    /// A reply lets a new cell bootstrap, so it must describe the present: hence the lease.
+    fn reply(&self, context: &mut Context<'_>, heartbeat: &Heartbeat) {
         if !context.leased || self.is_outdated(context.now, context.state) {
             return;
         }
         let map = context.state.map();
         let discard = map.map(|map| self.roster.needless_disks(context.now, heartbeat, map));
-        let echo = Echo {
+        let reply = HeartbeatReply {
             life: heartbeat.life,
             map_version: context.state.map_version(),
             vacate: self.docket.vacating() == Some(heartbeat.server.id),
             discard: discard.unwrap_or_default(),
         };
-        if heartbeat.wants_echo || echo.vacate || !echo.discard.is_empty() {
-            context.send(heartbeat.server.id, PeerMessage::Echo(echo));
+        if heartbeat.wants_echo || reply.vacate || !reply.discard.is_empty() {
+            context.send(heartbeat.server.id, PeerMessage::HeartbeatReply(reply));
         }
     }
 
@@ -350,7 +350,7 @@ impl Leader {
     fn press_waiting_orders(&mut self, context: &mut Context<'_>) {
         let now = context.now;
         if let Some(heartbeat) = self.docket.vacating().and_then(|it| self.roster.alive(now, it)) {
-            self.echo(context, heartbeat);
+            self.reply(context, heartbeat);
         }
         if self.docket.has_waiting() {
             self.hurry();

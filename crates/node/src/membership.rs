@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_coordinator::HEARTBEAT_INTERVAL;
-use huddle_wire::coordination::Echo;
+use huddle_wire::coordination::HeartbeatReply;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, CellStage, Map, Seats, ServerEntry, ServerId, Time};
 
@@ -33,7 +33,7 @@ pub(crate) struct Membership {
     founding_hosts: Seats,
     /// Peer addresses that the map lacks or may have wrong, until a map comes from a running coordinator.
     addresses: BTreeMap<ServerId, String>,
-    /// The coordinator's leader, unless it has left a heartbeat without the echo that it wanted.
+    /// The coordinator's leader, unless it has left a heartbeat without the reply that it wanted.
     leader: Option<ServerId>,
     awaiting_echo: bool,
     echoed_at: Time,
@@ -155,15 +155,20 @@ impl Membership {
         self.hurry();
     }
 
-    /// Returns whether the echo is meant for this life.
-    pub fn handle_echo(&mut self, now: Time, from: ServerId, echo: &Echo) -> bool {
-        if echo.life != self.life || (echo.map_version == 0 && self.map.is_some()) {
+    /// Returns whether the reply is meant for this life.
+    pub fn handle_heartbeat_reply(
+        &mut self,
+        now: Time,
+        from: ServerId,
+        reply: &HeartbeatReply,
+    ) -> bool {
+        if reply.life != self.life || (reply.map_version == 0 && self.map.is_some()) {
             return false;
         }
         (self.leader, self.awaiting_echo, self.echoed_at) = (Some(from), false, now);
         self.answered_at = now;
-        if echo.map_version > 0 {
-            self.confirmed_version.get_or_insert(echo.map_version);
+        if reply.map_version > 0 {
+            self.confirmed_version.get_or_insert(reply.map_version);
         }
         true
     }

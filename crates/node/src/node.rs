@@ -7,7 +7,7 @@ use huddle_cell::{Cell, Reader, Served};
 use huddle_coordinator::Coordinator;
 use huddle_store::Fetch;
 use huddle_wire::control::{Control, Notice, ServerStatus};
-use huddle_wire::coordination::{Echo, Effect};
+use huddle_wire::coordination::{Effect, HeartbeatReply};
 use huddle_wire::data::{Refusal, Reply, ReplyBody, Request, RequestBody};
 use huddle_wire::founding::{Affiliation, ClusterId, FoundingStatus, Sender};
 use huddle_wire::peer::{Output, PeerMessage};
@@ -156,7 +156,7 @@ impl Node {
             PeerMessage::Heartbeat(_)
             | PeerMessage::Greeting { .. }
             | PeerMessage::Invitation { .. } => {}
-            PeerMessage::Echo(echo) => self.handle_echo(now, from, echo),
+            PeerMessage::HeartbeatReply(reply) => self.handle_heartbeat_reply(now, from, reply),
             PeerMessage::CoordinatorLeads => self.membership.handle_new_leader(from),
             PeerMessage::Map(map) => self.adopt(now, &map),
         }
@@ -403,15 +403,15 @@ impl Node {
         Ok(())
     }
 
-    fn handle_echo(&mut self, now: Time, from: ServerId, echo: Echo) {
-        if !self.membership.handle_echo(now, from, &echo) {
+    fn handle_heartbeat_reply(&mut self, now: Time, from: ServerId, reply: HeartbeatReply) {
+        if !self.membership.handle_heartbeat_reply(now, from, &reply) {
             return;
         }
         self.replicas.review_bootstrap(&self.membership);
         // The rest speaks of seats, which may differ under another map.
-        if echo.map_version == self.membership.map_version() {
-            echo.discard.into_iter().for_each(|group| self.replicas.discard(group));
-            if echo.vacate {
+        if reply.map_version == self.membership.map_version() {
+            reply.discard.into_iter().for_each(|group| self.replicas.discard(group));
+            if reply.vacate {
                 self.replicas.vacate(now);
             }
         }

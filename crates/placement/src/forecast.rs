@@ -3,7 +3,7 @@
 //! Items are classed by three things that a ledger knows: the [`QueryKind`], the time between their
 //! reads, and how many reads they have had. Ledgers count what happens to each class
 //! (`ledger::survival`), the market makes the table from those counts (`market::survival`), and the
-//! outlook carries it back.
+//! prices carry it back.
 
 use huddle_wire::policy::{Gain, Summary};
 

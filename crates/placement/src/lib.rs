@@ -17,7 +17,7 @@
 //! - A router's [`Planner`] sends a summary of each query with its requests. The summary names the
 //!   *anchor*: the cell where the query should gather. Its [`CopyChooser`] picks items to copy.
 //! - A cell leader's [`Ledger`] turns summaries into rent, rent into bids, and permits into [`Plan`]s.
-//! - The coordinator's [`Market`] sells permits to the highest bids. It publishes the *outlook*: the
+//! - The coordinator's [`Market`] sells permits to the highest bids. It publishes the *prices*: the
 //!   price, a forecast of how long sets last, and each cell's load and room. Its [`Costs`] measure
 //!   the price from the CPU that servers use.
 //!

@@ -31,7 +31,7 @@ pub(crate) enum Motive {
 /// A mark, unpacked. Its numbers are rounded to within a fifth or so.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct MoveHistory {
-    /// When it moved, on the outlook's clock.
+    /// When it moved, on the coordinator's clock.
     pub moved_at_seconds: u32,
     /// How many moves in a row came soon after the one before, this one included.
     pub recent_moves: u8,

@@ -11,7 +11,7 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use huddle_wire::policy::{CellOutlook, Outlook, Summary};
+use huddle_wire::policy::{CellPrices, ClusterPrices, Summary};
 use huddle_wire::{CellId, KeyHash};
 
 /// A summary names at most this many cells, since it is sent to every cell of the query. Measured:
@@ -35,10 +35,10 @@ pub(crate) fn chance_limit(query_items: usize, cells: usize) -> f32 {
     majority.min(mean + 3.0 * mean.sqrt() + 2.0)
 }
 
-/// Sums queries up. Routers that hold the same outlook and hints choose the same anchor.
+/// Sums queries up. Routers that hold the same prices and hints choose the same anchor.
 #[derive(Debug, Default)]
 pub struct Planner {
-    outlook: Arc<Outlook>,
+    prices: Arc<ClusterPrices>,
     cells: usize,
     /// Items of the current query at each cell. All zero between queries.
     counts: Vec<u16>,
@@ -58,8 +58,8 @@ impl Planner {
     }
 
     /// Tells of new prices and loads. About once a second is often enough.
-    pub fn set_outlook(&mut self, outlook: Arc<Outlook>) {
-        self.outlook = outlook;
+    pub fn set_prices(&mut self, prices: Arc<ClusterPrices>) {
+        self.prices = prices;
     }
 
     /// Sums up a query, given each item and the cell that it will be asked of. Items served from
@@ -126,7 +126,7 @@ impl Planner {
         let rest = size - saturated.map(|(_, count)| count).sum::<usize>();
         if rest < size && rest > STRAGGLERS_MAX {
             let open = self.clear_cells(size).filter(|&(cell, count)| {
-                !self.is_saturated(cell) && self.outlook_of(cell).has_room_for(rest - count)
+                !self.is_saturated(cell) && self.prices_of(cell).has_room_for(rest - count)
             });
             let unsettled = items.iter().filter(|&&(_, cell)| !self.is_saturated(cell));
             return fullest(open).or_else(|| self.cell_of_first_key(unsettled, rest));
@@ -146,7 +146,7 @@ impl Planner {
     /// The cell with room for the query that clearly holds most of it.
     fn fullest_cell(&self, size: usize) -> Option<CellId> {
         let clear = self.clear_cells(size);
-        fullest(clear.filter(|&(cell, count)| self.outlook_of(cell).has_room_for(size - count)))
+        fullest(clear.filter(|&(cell, count)| self.prices_of(cell).has_room_for(size - count)))
     }
 
     /// A set that lies mostly in a few full cells can only be whole somewhere else.
@@ -154,7 +154,7 @@ impl Planner {
         let gathered: usize = self.clear_cells(size).map(|(_, count)| count).sum();
         let (lowest, _) = self.clear_cells(size).min().filter(|_| gathered * 4 > size * 3)?;
         let roomy = (0..=u16::MAX)
-            .zip(&self.outlook.cells)
+            .zip(&self.prices.cells)
             .filter(|(_, cell)| cell.open && cell.congestion == 0 && has_ample_room(cell, size));
         // Each set ranks the cells differently, and every reading of one set ranks them alike.
         let rank = |id: u16| KeyHash::of([id.to_le_bytes(), lowest.0.to_le_bytes()].as_flattened());
@@ -178,23 +178,23 @@ impl Planner {
         }
         let lacking = |cell: CellId| size.saturating_sub(self.counts[usize::from(cell.0)].into());
         let cells = first.into_iter().filter_map(|(_, cell)| cell);
-        let roomy = cells.filter(|&cell| self.outlook_of(cell).has_room_for(lacking(cell)));
+        let roomy = cells.filter(|&cell| self.prices_of(cell).has_room_for(lacking(cell)));
         // A cell that must evict first takes the set in slowly, and at two moves for each item.
         roomy.min_by_key(|&cell| {
-            let outlook = self.outlook_of(cell);
-            (outlook.congestion, !has_ample_room(&outlook, lacking(cell)))
+            let prices = self.prices_of(cell);
+            (prices.congestion, !has_ample_room(&prices, lacking(cell)))
         })
     }
 
     fn is_saturated(&self, cell: CellId) -> bool {
-        let outlook = self.outlook_of(cell);
-        outlook.load_percent >= SATURATED_PERCENT && !outlook.invites_bursts
+        let prices = self.prices_of(cell);
+        prices.load_percent >= SATURATED_PERCENT && !prices.invites_bursts
     }
 
     /// Until it hears otherwise, a router takes a cell to be quiet and to have room.
-    fn outlook_of(&self, cell: CellId) -> CellOutlook {
-        let unheard_of = CellOutlook { open: true, room_items: u16::MAX, ..CellOutlook::default() };
-        self.outlook.cells.get(usize::from(cell.0)).copied().unwrap_or(unheard_of)
+    fn prices_of(&self, cell: CellId) -> CellPrices {
+        let unheard_of = CellPrices { open: true, room_items: u16::MAX, ..CellPrices::default() };
+        self.prices.cells.get(usize::from(cell.0)).copied().unwrap_or(unheard_of)
     }
 }
 
@@ -203,6 +203,6 @@ fn fullest(cells: impl Iterator<Item = (CellId, usize)>) -> Option<CellId> {
 }
 
 /// A query reads only part of its set, so the set needs room for about half as many items again.
-fn has_ample_room(cell: &CellOutlook, query_items: usize) -> bool {
+fn has_ample_room(cell: &CellPrices, query_items: usize) -> bool {
     usize::from(cell.room_items) >= query_items * 3 / 2
 }

@@ -1,6 +1,6 @@
 //! The price of a move, and the bounds on how early and how late it is paid.
 
-use huddle_wire::policy::{Gain, Outlook};
+use huddle_wire::policy::{ClusterPrices, Gain};
 
 /// What moving one item costs, in visits, until a cluster has measured its own price.
 ///
@@ -55,10 +55,10 @@ pub(crate) struct MoveThreshold {
 
 impl MoveThreshold {
     /// The bounds are applied here, by the cell, so they hold whatever it is sent.
-    pub fn of(outlook: &Outlook) -> Self {
-        let price = bounded(outlook.move_price);
-        let scarcity_price = outlook.scarcity_price.max(0.0);
-        let noise_factor = if outlook.noise_factor > 0.0 { outlook.noise_factor } else { 1.0 };
+    pub fn of(prices: &ClusterPrices) -> Self {
+        let price = bounded(prices.move_price);
+        let scarcity_price = prices.scarcity_price.max(0.0);
+        let noise_factor = if prices.noise_factor > 0.0 { prices.noise_factor } else { 1.0 };
         Self {
             price,
             rent_min: (price / FORECAST_TRUST).max(RENT_MIN_VISITS),

@@ -1,4 +1,4 @@
-//! What a router does between queries, all on peer ports: it keeps its map, outlook, hints and
+//! What a router does between queries, all on peer ports: it keeps its map, prices, hints and
 //! leases fresh. None of it counts toward fan-out.
 
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use crate::snapshots::{Cursor, Snapshots};
 use crate::watches::Watches;
 use crate::{Hints, Output};
 
-const OUTLOOK_INTERVAL: Duration = Duration::from_secs(1);
+const PRICES_INTERVAL: Duration = Duration::from_secs(1);
 const MAP_INTERVAL_MIN: Duration = Duration::from_millis(50);
 /// With so few cells, a pilot could save less than it costs.
 const PILOT_CELLS_MIN: usize = 5;
@@ -24,7 +24,7 @@ pub(crate) struct Background {
     snapshots: Snapshots,
     renewals: Renewals,
     live_cells: usize,
-    outlook_at: Time,
+    prices_at: Time,
     map_at: Time,
 }
 
@@ -46,7 +46,7 @@ impl Background {
         let map_at = if shared.cluster.map_is_old { self.map_at } else { Time::NEVER };
         let hints_at = self.snapshots.due().min(self.renewals.due());
         let timers = [self.watches.due(), hints_at, shared.copies.due(), map_at];
-        timers.into_iter().fold(self.outlook_at, Time::min)
+        timers.into_iter().fold(self.prices_at, Time::min)
     }
 
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
@@ -63,10 +63,10 @@ impl Background {
                 watches.send(cell, renewal, cluster);
             }
         }
-        if self.outlook_at <= now {
-            self.outlook_at = now + OUTLOOK_INTERVAL;
+        if self.prices_at <= now {
+            self.prices_at = now + PRICES_INTERVAL;
             if let Some(cell) = watches.any_open(cluster) {
-                watches.send(cell, Control::GetOutlook, cluster);
+                watches.send(cell, Control::GetClusterPrices, cluster);
             }
             // Asking costs nothing if the map is the newest, since there is then no answer.
             cluster.map_is_old = true;
@@ -91,7 +91,7 @@ impl Background {
         shared.cluster.server(from).spoke();
         match notice {
             Notice::Map(map) => self.handle_map(now, map, shared),
-            Notice::Outlook(outlook) => shared.planner.set_outlook(outlook),
+            Notice::ClusterPrices(prices) => shared.planner.set_prices(prices),
             Notice::Status { status, .. } => {
                 self.watches.handle_status(now, watched, status.cell, &mut shared.cluster);
             }

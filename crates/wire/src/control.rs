@@ -12,7 +12,7 @@ use crate::coordination::{Effect, Order, Overview};
 use crate::data::CopyStamp;
 use crate::founding::{ClusterId, FoundingStatus};
 use crate::keyspace::{DATABASES, KeyCount};
-use crate::policy::Outlook;
+use crate::policy::ClusterPrices;
 use crate::{CellId, KeyHash, Map, RequestId, RouterId, ServerId, Time};
 
 /// From a router or an operator to a server.
@@ -26,8 +26,8 @@ pub enum Control {
     /// Tells a host of the coordinator to found a cluster, unless it has restarted since it gave
     /// this `life`. The answer is its [`Notice::FoundingStatus`].
     Found { life: u64, cluster_id: ClusterId },
-    /// Asks a cell's leader for its [`Notice::Outlook`].
-    GetOutlook,
+    /// Asks a cell's leader for its [`Notice::ClusterPrices`].
+    GetClusterPrices,
     /// Asks a replica for its cell's move feed, for as long as the connection lasts. It resumes
     /// after the log index `after`, or starts now. A new subscription replaces the last.
     Subscribe { after: Option<u64> },
@@ -78,7 +78,7 @@ pub enum Notice {
     /// What `init` needs to know of the server.
     FoundingStatus(Box<FoundingStatus>),
     /// What the coordinator last told this cell about prices and loads.
-    Outlook(Arc<Outlook>),
+    ClusterPrices(Arc<ClusterPrices>),
     /// Items that `cell` adopted in the log entries `after + 1 ..= through`. If `after` is beyond
     /// what the router has seen, the rest is lost. A subscription is confirmed by one of these at
     /// once, and an idle feed repeats one every few seconds.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::policy::{Demand, Outlook};
+use crate::policy::{ClusterPrices, Demand};
 use crate::recovery::Progress;
 use crate::usage::{Accounts, Usage};
 use crate::version::FormatVersion;
@@ -27,9 +27,9 @@ pub struct Heartbeat {
     pub ready: Vec<(Group, u64)>,
     /// The groups of which it keeps a disk, whether or not it still has a seat there.
     pub disks: Vec<Group>,
-    /// Whether it has done as [`Echo::vacate`] asked.
+    /// Whether it has done as [`HeartbeatReply::vacate`] asked.
     pub vacated: bool,
-    /// Whether it wants an echo even if the coordinator has nothing to say.
+    /// Whether it wants a reply even if the coordinator has nothing to say.
     pub wants_echo: bool,
     /// Its latest reading of its CPU time, if it has a seat in a cell.
     pub usage: Option<Usage>,
@@ -37,8 +37,8 @@ pub struct Heartbeat {
 
 /// The answer to a heartbeat. Only a leader that holds its lease sends one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Echo {
-    /// The heartbeat's, so that an echo of a former life is ignored.
+pub struct HeartbeatReply {
+    /// The heartbeat's, so that a reply of a former life is ignored.
     pub life: u64,
     /// The version of the latest map; zero before the cluster is founded.
     pub map_version: u64,
@@ -94,7 +94,7 @@ pub struct Directive {
     /// moves to do so.
     pub handover: Option<(SlotRange, CellId)>,
     /// Prices and loads, cluster-wide.
-    pub outlook: Arc<Outlook>,
+    pub prices: Arc<ClusterPrices>,
     /// Empty unless the cell is draining.
     pub drain: Drain,
 }

@@ -37,7 +37,7 @@ pub struct Read {
     /// Who asks, in case copies are granted.
     pub router: RouterId,
     /// What lets the server answer.
-    pub warrant: Warrant,
+    pub mode: ReadMode,
     /// Whether this is an application's read, whose items count toward the server's load. If not, a
     /// key without projections gets only [`Answer::Present`].
     pub wants_values: bool,
@@ -51,7 +51,7 @@ pub struct Read {
 
 /// What lets a server answer a read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Warrant {
+pub enum ReadMode {
     /// Its lease.
     Lease,
     /// That it believes it leads. The answer counts only if a witness reports the same stamp.

@@ -15,16 +15,16 @@ pub enum MoveMessage {
     Ask { offer: OfferId, reason: Reason, size: Size },
     /// Target to source: offer them now.
     Invite { offer: OfferId },
-    /// Source to target: please stage this cargo. Until it has moved, queries pay
+    /// Source to target: please stage this payload. Until it has moved, queries pay
     /// `rent_per_second` visits.
-    Offer { offer: OfferId, reason: Reason, rent_per_second: f32, cargo: Cargo },
+    Offer { offer: OfferId, reason: Reason, rent_per_second: f32, payload: Payload },
     /// Target to source: nothing is staged.
     Declined { offer: OfferId },
-    /// Target to source: `claim` is staged. Please release it, and give the verdict.
+    /// Target to source: `claim` is staged. Please release it, and give the decision.
     Staged { request: Request, claim: Claim },
-    /// Source to target: the committed verdict on the target's move with this number.
-    Settle { number: u64, verdict: Verdict },
-    /// Target to source: the verdict is committed here too.
+    /// Source to target: the committed decision on the target's move with this number.
+    Settle { number: u64, decision: Decision },
+    /// Target to source: the decision is committed here too.
     Settled { number: u64 },
     /// Source to home: these items have new owners.
     Repoint { pointers: Vec<(Bytes, Pointer)> },
@@ -40,11 +40,11 @@ impl MoveMessage {
     /// About how long it is when encoded.
     pub fn rough_bytes(&self) -> usize {
         match self {
-            Self::Offer { cargo, .. } => cargo.rough_bytes(),
+            Self::Offer { payload, .. } => payload.rough_bytes(),
             Self::Staged { claim: Claim::Items(keys), .. } | Self::Repointed { keys } => {
                 keys_bytes(keys)
             }
-            Self::Settle { verdict: Verdict::Slots(directory), .. } => {
+            Self::Settle { decision: Decision::Slots(directory), .. } => {
                 keys_bytes(&directory.pointers)
             }
             Self::Repoint { pointers } => keys_bytes(pointers),
@@ -62,12 +62,12 @@ pub fn keys_bytes<T>(keys: &[(Bytes, T)]) -> usize {
     keys.iter().map(|(key, _)| key.len() + FIELDS_BYTES).sum()
 }
 
-impl Cargo {
+impl Payload {
     /// About how long it is when encoded.
     pub fn rough_bytes(&self) -> usize {
-        let Self::Items(parcels) = self else { return FIELDS_BYTES };
-        let bytes = |it: &Parcel| it.key.len() + it.value.as_ref().map_or(0, Bytes::len);
-        parcels.iter().map(|parcel| bytes(parcel) + FIELDS_BYTES).sum()
+        let Self::Items(offered_items) = self else { return FIELDS_BYTES };
+        let bytes = |it: &OfferedItem| it.key.len() + it.value.as_ref().map_or(0, Bytes::len);
+        offered_items.iter().map(|offered| bytes(offered) + FIELDS_BYTES).sum()
     }
 }
 
@@ -76,7 +76,7 @@ impl Cargo {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct OfferId(pub u64);
 
-/// Names the move whose verdict a target wants.
+/// Names the move whose decision a target wants.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Request {
     /// The move.
@@ -96,7 +96,7 @@ pub enum Claim {
     Slots(Handover),
 }
 
-/// Slots that change homes. Their directory follows with the verdict.
+/// Slots that change homes. Their directory follows with the decision.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Handover {
     /// The slots.
@@ -128,16 +128,16 @@ impl Size {
 
 /// What a move carries.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Cargo {
+pub enum Payload {
     /// Items.
-    Items(Vec<Parcel>),
+    Items(Vec<OfferedItem>),
     /// The role of home for some slots.
     Slots(Handover),
 }
 
 /// One item on its way.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Parcel {
+pub struct OfferedItem {
     /// Its key.
     pub key: Bytes,
     /// Its value; none for a tombstone.
@@ -152,14 +152,14 @@ pub struct Parcel {
 
 /// How a move ended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Verdict {
+pub enum Decision {
     /// The items at these positions of the claim now belong to the target.
     Items(Vec<u32>),
     /// The target is now home to these slots.
     Slots(Directory),
 }
 
-impl Verdict {
+impl Decision {
     /// Nothing was released.
     pub const CANCELLED: Self = Self::Items(Vec::new());
 }

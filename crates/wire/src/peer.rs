@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::control::Notice;
-use crate::coordination::{Directive, Echo, Heartbeat, Report};
+use crate::coordination::{Directive, Heartbeat, HeartbeatReply, Report};
 use crate::data::Reply;
 use crate::moves::MoveMessage;
 use crate::replica::ReplicaMessage;
@@ -26,7 +26,7 @@ pub enum PeerMessage {
     /// To the coordinator.
     Heartbeat(Heartbeat),
     /// From the coordinator.
-    Echo(Echo),
+    HeartbeatReply(HeartbeatReply),
     /// To the coordinator.
     Report(Report),
     /// The sender has just become the coordinator's leader.

@@ -16,7 +16,7 @@ pub enum Bug {
     /// Release ignores that an item was written after it was offered.
     ReleaseChangedItem,
     /// A source tells the target that a move is cancelled while its Release is in the log.
-    CancelBeforeVerdict,
+    CancelBeforeDecision,
     /// A target drops staged items when the outcome is slow to come.
     DropStagedOnTimeout,
     /// A restarted replica trusts its disk, and votes without catching up.
@@ -63,7 +63,7 @@ impl Bug {
         Self::AcknowledgeBeforeSync,
         Self::ReadOnExpiredLease,
         Self::ReleaseChangedItem,
-        Self::CancelBeforeVerdict,
+        Self::CancelBeforeDecision,
         Self::DropStagedOnTimeout,
         Self::VoteFromOldDisk,
         Self::ReusePermitEarly,

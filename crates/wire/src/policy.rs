@@ -76,7 +76,7 @@ pub struct LoadReport {
 /// How often the sets of one class were read again, and how often they ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SurvivalCount {
-    /// The class: an index into [`Outlook::forecast`].
+    /// The class: an index into [`ClusterPrices::forecast`].
     pub bin: u16,
     /// Further reads.
     pub reads: u32,
@@ -138,7 +138,7 @@ pub struct Queue {
 
 /// Prices and loads, cluster-wide.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Outlook {
+pub struct ClusterPrices {
     /// The coordinator's clock. It may jump when its leader changes.
     pub seconds: u32,
     /// What moving one item costs, in visits; zero until the coordinator has said.
@@ -152,12 +152,12 @@ pub struct Outlook {
     /// How many times the price must be paid in rent that may have grown by chance.
     pub noise_factor: f32,
     /// Every cell, indexed by id.
-    pub cells: Vec<CellOutlook>,
+    pub cells: Vec<CellPrices>,
 }
 
 /// What others need to know of one cell.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct CellOutlook {
+pub struct CellPrices {
     /// Whether it takes items in.
     pub open: bool,
     /// How many more items it could gather as it is.
@@ -179,7 +179,7 @@ pub struct CellOutlook {
     pub space_price: f32,
 }
 
-impl CellOutlook {
+impl CellPrices {
     /// Whether the cell would take that many more items, making room if it must.
     pub fn has_room_for(&self, items: usize) -> bool {
         self.open && (self.holds_cold_items || usize::from(self.room_items) >= items)

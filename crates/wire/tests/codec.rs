@@ -18,7 +18,7 @@ fn read_request() -> Request {
     let (router, summary) = (RouterId(u64::MAX), Some(Default::default()));
     let projections = vec![vec![], vec![Projection::Fields(vec!["size".into()]), Projection::Kind]];
     let read =
-        Read { router, warrant: Warrant::Lease, wants_values: true, lookups, projections, summary };
+        Read { router, mode: ReadMode::Lease, wants_values: true, lookups, projections, summary };
     Request { id: RequestId(7), cell: CellId(2), body: RequestBody::Read(read) }
 }
 

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use huddle_launch::{Process, ServerEntry, http_get};
 use huddle_net::{Connection, Hello, Port, Security};
 use huddle_wire::codec::Encoded;
-use huddle_wire::data::{Lookup, Read, Reply, ReplyBody, Request, RequestBody, Warrant};
+use huddle_wire::data::{Lookup, Read, ReadMode, Reply, ReplyBody, Request, RequestBody};
 use huddle_wire::limits::{FRAME_BYTES_MAX, VALUE_BYTES_MAX};
 use huddle_wire::{CellId, RequestId, RouterId};
 use redis::Commands;
@@ -34,10 +34,10 @@ async fn a_caller_that_doesnt_read_is_made_to_wait_and_loses_nothing() {
     let mut caller = call(server).await;
     for id in (1..=READS).map(RequestId) {
         let lookups = vec![Lookup { key: "large".into(), proof: None, wants_copy: false }];
-        let (router, warrant) = (RouterId(1), Warrant::Lease);
+        let (router, mode) = (RouterId(1), ReadMode::Lease);
         let read = Read {
             router,
-            warrant,
+            mode,
             wants_values: true,
             lookups,
             projections: Vec::new(),

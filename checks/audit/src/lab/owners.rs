@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use huddle_launch::Manifest;
 use huddle_net::{Hello, Port, Security};
-use huddle_wire::data::{Answer, Lookup, Read, Reply, ReplyBody, Request, RequestBody, Warrant};
+use huddle_wire::data::{Answer, Lookup, Read, ReadMode, Reply, ReplyBody, Request, RequestBody};
 use huddle_wire::{CellId, RequestId, RouterId};
 
 use crate::Audit;
@@ -50,7 +50,7 @@ async fn claims(audit: &Audit, manifest: &Manifest, status: &Status, keys: &[Key
     let lookups = keys.iter().map(lookup).collect();
     let read = Read {
         router: RouterId(0),
-        warrant: Warrant::Lease,
+        mode: ReadMode::Lease,
         wants_values: false,
         projections: Vec::new(),
         lookups,

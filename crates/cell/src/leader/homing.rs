@@ -20,7 +20,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::Leader;
 use super::outgoing::{Route, may_begin};
-use crate::base::Base;
+use crate::context::Context;
 use crate::state::{Header, NoHandover, Outgoing, Section, State, plan_handover, scan_keys};
 
 /// At most this many items are on their way at once, so that homing never floods a target.
@@ -77,11 +77,11 @@ impl Homing {
     }
 
     /// How many more items should set out now, beside the `moving` ones.
-    pub fn items_waiting(&self, now: Time, base: &Base, moving: usize) -> u64 {
-        let totals = &base.state.totals;
-        let has_slots = base.state.slots.held().next().is_some();
-        let listed = if base.is_draining() && !has_slots { totals.items } else { totals.homing };
-        if now < self.items.until || base.map.settings.moves_paused {
+    pub fn items_waiting(&self, now: Time, context: &Context, moving: usize) -> u64 {
+        let totals = &context.state.totals;
+        let has_slots = context.state.slots.held().next().is_some();
+        let listed = if context.is_draining() && !has_slots { totals.items } else { totals.homing };
+        if now < self.items.until || context.map.settings.moves_paused {
             return 0;
         }
         listed.min(IN_FLIGHT_ITEMS_MAX as u64).saturating_sub(moving as u64)
@@ -102,12 +102,12 @@ impl Homing {
     }
 
     /// Where an item that counts for `bytes` should go.
-    fn target(&mut self, base: &Base, hash: KeyHash, bytes: u64) -> Option<CellId> {
-        let home = Some(base.home(hash)).filter(|&home| is_open(base, home));
-        if !base.is_draining() {
+    fn target(&mut self, context: &Context, hash: KeyHash, bytes: u64) -> Option<CellId> {
+        let home = Some(context.home(hash)).filter(|&home| is_open(context, home));
+        if !context.is_draining() {
             return home;
         }
-        let target = self.drain_target(base, home, bytes, self.items.failures)?;
+        let target = self.drain_target(context, home, bytes, self.items.failures)?;
         if let Some((_, room_bytes)) = self.drain.rooms.iter_mut().find(|(it, _)| *it == target) {
             *room_bytes = room_bytes.saturating_sub(bytes);
         }
@@ -118,13 +118,13 @@ impl Homing {
     /// it draws in any case, since the preferred cell may be down, or fuller than it last reported.
     fn drain_target(
         &mut self,
-        base: &Base,
+        context: &Context,
         preferred: Option<CellId>,
         bytes: u64,
         failures: u32,
     ) -> Option<CellId> {
         let preferred = preferred.filter(|_| failures.is_multiple_of(2));
-        let has_room = |&&(cell, room): &&(CellId, u64)| room >= bytes && is_open(base, cell);
+        let has_room = |&&(cell, room): &&(CellId, u64)| room >= bytes && is_open(context, cell);
         let roomy = self.drain.rooms.iter().filter(has_room);
         if roomy.clone().any(|&(cell, _)| Some(cell) == preferred) {
             return preferred;
@@ -133,8 +133,8 @@ impl Homing {
         let drawn = roomy.choose_weighted(&mut self.random, |(_, room)| *room as f64);
         drawn.ok().map(|(cell, _)| *cell).or(preferred).or_else(|| {
             // Every cell is past the fill that a drain aims at, but some may still take this.
-            let cells = base.map.live_cells().map(|(cell, _)| cell);
-            cells.filter(|&cell| is_open(base, cell)).choose(&mut self.random)
+            let cells = context.map.live_cells().map(|(cell, _)| cell);
+            cells.filter(|&cell| is_open(context, cell)).choose(&mut self.random)
         })
     }
 
@@ -147,20 +147,20 @@ impl Homing {
 }
 
 /// Whether `cell` is another cell, and takes things in.
-fn is_open(base: &Base, cell: CellId) -> bool {
-    cell != base.state.id && base.stage_of(cell) == Some(CellStage::Active)
+fn is_open(context: &Context, cell: CellId) -> bool {
+    cell != context.state.id && context.stage_of(cell) == Some(CellStage::Active)
 }
 
 impl Leader {
-    pub(super) fn spend_on_homing(&mut self, now: Time, base: &mut Base) {
-        let waiting = self.homing.items_waiting(now, base, self.in_flight.count());
-        let mut allowance = self.allowance(base);
+    pub(super) fn spend_on_homing(&mut self, now: Time, context: &mut Context) {
+        let waiting = self.homing.items_waiting(now, context, self.in_flight.count());
+        let mut allowance = self.allowance(context);
         allowance.items = allowance.items.min(waiting as usize);
         if allowance.items == 0 {
             return;
         }
-        let index = if base.is_draining() { Section::Displaced } else { Section::Homing };
-        let table = base.replica.table();
+        let index = if context.is_draining() { Section::Displaced } else { Section::Homing };
+        let table = context.replica.table();
         let mut moves: BTreeMap<CellId, Vec<_>> = BTreeMap::new();
         let mut round_bytes = 0;
         scan_keys(table, index, std::mem::take(&mut self.homing.sweep), |key, _| {
@@ -174,7 +174,7 @@ impl Leader {
                 return false;
             }
             round_bytes += bytes;
-            if let Some(target) = self.homing.target(base, key.hash, bytes) {
+            if let Some(target) = self.homing.target(context, key.hash, bytes) {
                 moves
                     .entry(target)
                     .or_default()
@@ -187,25 +187,25 @@ impl Leader {
             self.homing.items.begin(now);
         }
         for (target, items) in moves {
-            self.begin(now, base, Route::unpriced(target, Reason::Homing, None), items);
+            self.begin(now, context, Route::unpriced(target, Reason::Homing, None), items);
         }
     }
 
     /// Hands over the next of the slots that the coordinator asked for, one move at a time.
-    pub(super) fn hand_over(&mut self, now: Time, base: &mut Base) {
+    pub(super) fn hand_over(&mut self, now: Time, context: &mut Context) {
         let Some((wanted, target)) = self.handover else { return };
         let is_busy = self.homing.is_offering_slots
-            || base.state.outgoing.values().any(Outgoing::is_handover);
+            || context.state.outgoing.values().any(Outgoing::is_handover);
         if is_busy
             || now < self.homing.slots.until
-            || target == base.state.id
-            || !may_begin(self, base)
+            || target == context.state.id
+            || !may_begin(self, context)
         {
             return;
         }
         let (wanted, failures) = (self.homing.skip_crowded(wanted), self.homing.slots.failures);
         let (slots, reserve_bytes) =
-            match plan_handover(&base.state, base.replica.table(), wanted, failures) {
+            match plan_handover(&context.state, context.replica.table(), wanted, failures) {
                 Ok(plan) => plan,
                 Err(NoHandover::NotHeld) => {
                     (self.handover, self.homing.crowded) = (None, None);
@@ -217,10 +217,10 @@ impl Leader {
                 }
             };
         // A draining cell can't wait for one target. Another passes the slots on when it can.
-        let other = (base.is_draining() && !failures.is_multiple_of(2))
-            .then(|| self.homing.drain_target(base, None, reserve_bytes, failures));
+        let other = (context.is_draining() && !failures.is_multiple_of(2))
+            .then(|| self.homing.drain_target(context, None, reserve_bytes, failures));
         let target = other.flatten().unwrap_or(target);
         self.homing.is_offering_slots = true;
-        self.begin_handover(now, base, target, Handover { slots, reserve_bytes });
+        self.begin_handover(now, context, target, Handover { slots, reserve_bytes });
     }
 }

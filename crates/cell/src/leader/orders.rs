@@ -15,8 +15,8 @@ use huddle_wire::{CellId, CellStage, Time};
 use super::Leader;
 use super::incoming::share_bytes;
 use super::outgoing::Route;
-use crate::base::Base;
-use crate::proposal::Asker;
+use crate::context::Context;
+use crate::proposal::Requester;
 use crate::state::{ItemKey, Record, State, charge_bytes};
 
 /// Long enough for a few rounds with the coordinator. What hasn't set out by then stays.
@@ -33,7 +33,7 @@ pub(super) struct Orders {
 
 #[derive(Debug)]
 struct Order {
-    asker: Asker,
+    requester: Requester,
     target: CellId,
     waiting: Vec<Bytes>,
     until: Time,
@@ -47,23 +47,26 @@ impl Leader {
     pub fn order(
         &mut self,
         now: Time,
-        base: &mut Base,
-        asker: Asker,
+        context: &mut Context,
+        requester: Requester,
         target: CellId,
         keys: Vec<Bytes>,
     ) {
         let (mut waiting, not_owned): (Vec<_>, _) =
-            BTreeSet::from_iter(keys).into_iter().partition(|key| is_live(base, key));
-        let is_open = target != base.state.id && base.stage_of(target) == Some(CellStage::Active);
-        if !is_open || base.map.settings.moves_paused || self.orders.queue.len() >= ORDERS_MAX {
+            BTreeSet::from_iter(keys).into_iter().partition(|key| is_live(context, key));
+        let is_open =
+            target != context.state.id && context.stage_of(target) == Some(CellStage::Active);
+        if !is_open || context.map.settings.moves_paused || self.orders.queue.len() >= ORDERS_MAX {
             waiting.clear();
         }
         if waiting.is_empty() {
-            return base
-                .notify(asker.connection, Notice::Moved { id: asker.id, count: 0, not_owned });
+            return context.notify(
+                requester.connection,
+                Notice::Moved { id: requester.id, count: 0, not_owned },
+            );
         }
         self.orders.queue.push_back(Order {
-            asker,
+            requester,
             target,
             waiting,
             until: now + PERMIT_WAIT,
@@ -74,20 +77,20 @@ impl Leader {
         });
     }
 
-    pub(super) fn spend_on_orders(&mut self, now: Time, base: &mut Base) {
-        let share_bytes = share_bytes(base);
+    pub(super) fn spend_on_orders(&mut self, now: Time, context: &mut Context) {
+        let share_bytes = share_bytes(context);
         self.orders.away_until.retain(|_, until| *until > now);
         for position in 0..self.orders.queue.len() {
             let is_away = self.orders.away_until.contains_key(&self.orders.queue[position].target);
             if is_away || self.orders.bytes_ahead_of(position) > share_bytes {
                 continue;
             }
-            let mut allowance = self.allowance(base);
+            let mut allowance = self.allowance(context);
             let order = &mut self.orders.queue[position];
             let mut items = Vec::new();
             for key in std::mem::take(&mut order.waiting) {
                 let item_key = ItemKey::new(&key);
-                match State::record(base.replica.table(), item_key).and_then(Record::owned) {
+                match State::record(context.replica.table(), item_key).and_then(Record::owned) {
                     None => order.not_owned.push(key),
                     Some(item)
                         if !self.in_flight.contains(item_key.hash)
@@ -99,8 +102,8 @@ impl Leader {
                     Some(_) => order.waiting.push(key),
                 }
             }
-            let route = Route::unpriced(order.target, Reason::Order, Some(order.asker));
-            self.orders.queue[position].open_moves += self.begin(now, base, route, items);
+            let route = Route::unpriced(order.target, Reason::Order, Some(order.requester));
+            self.orders.queue[position].open_moves += self.begin(now, context, route, items);
         }
     }
 }
@@ -121,29 +124,29 @@ impl Orders {
         self.queue.iter().map(|order| order.waiting.len() as u64).sum()
     }
 
-    pub fn count_moved(&mut self, asker: Asker, items: u32) {
-        if let Some(order) = self.queue.iter_mut().find(|order| order.asker == asker) {
+    pub fn count_moved(&mut self, requester: Requester, items: u32) {
+        if let Some(order) = self.queue.iter_mut().find(|order| order.requester == requester) {
             order.moved += items;
         }
     }
 
-    pub fn move_ended(&mut self, asker: Asker) {
+    pub fn move_ended(&mut self, requester: Requester) {
         let mut open = self.queue.iter_mut().filter(|order| order.open_moves > 0);
-        if let Some(order) = open.find(|order| order.asker == asker) {
+        if let Some(order) = open.find(|order| order.requester == requester) {
             order.open_moves -= 1;
         }
     }
 
-    pub fn answer(&mut self, now: Time, base: &mut Base) {
+    pub fn answer(&mut self, now: Time, context: &mut Context) {
         self.queue.retain_mut(|order| {
             if now >= order.until {
                 order.waiting.clear();
             }
             let is_open = order.open_moves > 0 || !order.waiting.is_empty();
             if !is_open {
-                let (id, not_owned) = (order.asker.id, std::mem::take(&mut order.not_owned));
-                base.notify(
-                    order.asker.connection,
+                let (id, not_owned) = (order.requester.id, std::mem::take(&mut order.not_owned));
+                context.notify(
+                    order.requester.connection,
                     Notice::Moved { id, count: order.moved, not_owned },
                 );
             }
@@ -157,7 +160,9 @@ impl Orders {
     }
 }
 
-fn is_live(base: &Base, key: &[u8]) -> bool {
+fn is_live(context: &Context, key: &[u8]) -> bool {
     key.len() <= QUALIFIED_KEY_BYTES_MAX
-        && State::record(base.replica.table(), ItemKey::new(key)).and_then(Record::value).is_some()
+        && State::record(context.replica.table(), ItemKey::new(key))
+            .and_then(Record::value)
+            .is_some()
 }

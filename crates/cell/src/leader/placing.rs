@@ -2,46 +2,47 @@
 
 use bytes::Bytes;
 use huddle_placement::{Held, Holdings, Kind};
-use huddle_wire::moves::Parcel;
+use huddle_wire::moves::OfferedItem;
 use huddle_wire::policy::{Demand, Reason};
 use huddle_wire::{KeyHash, Time};
 
 use super::Leader;
 use super::outgoing::{InFlight, Route};
-use crate::base::Base;
+use crate::context::Context;
 use crate::state::{Header, ItemHeader, ItemKey, Section, State, charge_bytes, scan_keys};
 
 /// A sample looks at no more than this many records for each item asked for.
 const SAMPLE_EFFORT: usize = 8;
 
 struct View<'a> {
-    base: &'a Base,
+    context: &'a Context,
     in_flight: &'a InFlight,
 }
 
 impl View<'_> {
     fn held(&self, key: ItemKey<'_>, item: ItemHeader) -> Option<Held> {
         let bytes = charge_bytes(key.bytes, None) + item.value_bytes? as u64;
-        let held = Held { hash: key.hash, bytes, mark: item.mark, home: self.base.home(key.hash) };
+        let held =
+            Held { hash: key.hash, bytes, mark: item.mark, home: self.context.home(key.hash) };
         (!self.in_flight.contains(key.hash)).then_some(held)
     }
 }
 
 impl Holdings for View<'_> {
     fn bytes(&self) -> u64 {
-        self.base.state.totals.bytes
+        self.context.state.totals.bytes
     }
 
     fn capacity_bytes(&self) -> u64 {
-        self.base.capacity_bytes()
+        self.context.capacity_bytes()
     }
 
     fn item(&self, hash: KeyHash) -> Option<Held> {
-        State::with_owned(self.base.replica.table(), hash, |key, item| self.held(key, item))?
+        State::with_owned(self.context.replica.table(), hash, |key, item| self.held(key, item))?
     }
 
     fn sample(&self, kind: Kind, from: KeyHash, count: usize) -> Vec<Held> {
-        let table = self.base.replica.table();
+        let table = self.context.replica.table();
         let section = if kind == Kind::Guest { Section::Displaced } else { Section::Records };
         let (mut sample, mut effort) = (Vec::new(), count * SAMPLE_EFFORT + 64);
         for (start, end) in [(from, None), (KeyHash(0), Some(from))] {
@@ -52,7 +53,7 @@ impl Holdings for View<'_> {
                 effort -= 1;
                 let item = State::header(table, key).and_then(Header::owned);
                 let held = item.and_then(|item| self.held(key, item));
-                let is_native = |held: &Held| held.home == self.base.state.id;
+                let is_native = |held: &Held| held.home == self.context.state.id;
                 sample.extend(held.filter(|held| is_native(held) == (kind == Kind::Native)));
                 true
             });
@@ -62,30 +63,35 @@ impl Holdings for View<'_> {
 }
 
 impl Leader {
-    pub(super) fn spend_on_ledger(&mut self, now: Time, base: &mut Base) {
-        let permits = u32::try_from(self.allowance(base).items).unwrap_or(u32::MAX);
+    pub(super) fn spend_on_ledger(&mut self, now: Time, context: &mut Context) {
+        let permits = u32::try_from(self.allowance(context).items).unwrap_or(u32::MAX);
         if permits == 0 {
             return;
         }
-        for plan in self.ledger.plan(now, permits, &View { base, in_flight: &self.in_flight }) {
+        for plan in self.ledger.plan(now, permits, &View { context, in_flight: &self.in_flight }) {
             let key_of = |hash| {
                 let copy = |key: ItemKey<'_>, _: ItemHeader| Bytes::copy_from_slice(key.bytes);
-                State::with_owned(base.replica.table(), hash, copy)
+                State::with_owned(context.replica.table(), hash, copy)
             };
             let items = plan.items.iter().filter_map(|&(hash, mark)| Some((key_of(hash)?, mark)));
             let items = items.collect();
             let (target, reason, rent_per_second) =
                 (plan.target, plan.reason, plan.gain_visits_per_second);
-            self.begin(now, base, Route { target, reason, rent_per_second, order: None }, items);
+            self.begin(now, context, Route { target, reason, rent_per_second, order: None }, items);
         }
     }
 
-    pub(super) fn demand(&mut self, now: Time, base: &Base) -> Demand {
-        self.ledger.demand(now, &View { base, in_flight: &self.in_flight })
+    pub(super) fn demand(&mut self, now: Time, context: &Context) -> Demand {
+        self.ledger.demand(now, &View { context, in_flight: &self.in_flight })
     }
 
-    pub(super) fn admits(&mut self, now: Time, reason: Reason, parcels: &[Parcel]) -> bool {
-        let marks: Vec<_> = parcels.iter().map(|parcel| parcel.mark).collect();
+    pub(super) fn admits(
+        &mut self,
+        now: Time,
+        reason: Reason,
+        offered_items: &[OfferedItem],
+    ) -> bool {
+        let marks: Vec<_> = offered_items.iter().map(|offered| offered.mark).collect();
         self.ledger.admits(now, reason, &marks)
     }
 }

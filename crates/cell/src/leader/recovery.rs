@@ -12,10 +12,10 @@ use huddle_wire::moves::MoveMessage;
 use huddle_wire::recovery::{Progress, RecoveryMessage, RecoveryStep};
 use huddle_wire::{CellId, KeyHash, Slot, SlotRange, Time};
 
-use crate::base::Base;
+use crate::context::Context;
 use crate::proposal::Purpose;
 use crate::state::{
-    Command, Header, Life, RecoveryCommand, Section, State, plan_rebuild, scan_keys,
+    Command, Header, Phase, RecoveryCommand, Section, State, plan_rebuild, scan_keys,
 };
 
 /// The most keys in one announcement. Guessed, so that noting them takes about a millisecond.
@@ -27,7 +27,7 @@ const BACKLOG_ENTRIES_MAX: usize = 64;
 
 /// Why the leader proposed an entry of a recovery.
 #[derive(Debug)]
-pub(crate) enum RecoveryErrand {
+pub(crate) enum RecoveryFollowUp {
     /// It is this cell's own next step.
     Step { rebuilt_before: Option<Slot>, is_rebuild: bool },
     /// An owner waits for the answer to its announcement.
@@ -52,25 +52,30 @@ struct Announcing {
 }
 
 impl Recovering {
-    pub fn advance(&mut self, now: Time, base: &mut Base) {
+    pub fn advance(&mut self, now: Time, context: &mut Context) {
         self.repeat_at.take_if(|at| *at <= now);
         if self.is_proposing || self.repeat_at.is_some() {
             return;
         }
-        let Some(command) = self.next_command(now, base) else { return };
-        let rebuilt_before = base.state.totals.recovery.rebuilt_through;
+        let Some(command) = self.next_command(now, context) else { return };
+        let rebuilt_before = context.state.totals.recovery.rebuilt_through;
         let is_rebuild = matches!(command, RecoveryCommand::Rebuild { .. });
-        let purpose = Purpose::Recovery(RecoveryErrand::Step { rebuilt_before, is_rebuild });
-        self.is_proposing = base.propose(&Command::Recover(command), purpose).is_ok();
+        let purpose = Purpose::Recovery(RecoveryFollowUp::Step { rebuilt_before, is_rebuild });
+        self.is_proposing = context.propose(&Command::Recover(command), purpose).is_ok();
     }
 
     pub fn poll_timeout(&self) -> Time {
         self.repeat_at.unwrap_or(Time::NEVER)
     }
 
-    pub fn handle_message(&mut self, base: &mut Base, from: CellId, message: RecoveryMessage) {
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        from: CellId,
+        message: RecoveryMessage,
+    ) {
         match message {
-            RecoveryMessage::Announce { serial, keys } => note(base, from, serial, keys),
+            RecoveryMessage::Announce { serial, keys } => note(context, from, serial, keys),
             RecoveryMessage::Noted { serial, last_key } => {
                 let announcing = &mut self.announcing;
                 if serial == announcing.serial
@@ -83,27 +88,27 @@ impl Recovering {
     }
 
     /// Follows up an entry that has just been applied.
-    pub fn conclude(&mut self, now: Time, base: &mut Base, errand: RecoveryErrand) {
-        match errand {
-            RecoveryErrand::Step { rebuilt_before, is_rebuild } => {
+    pub fn conclude(&mut self, now: Time, context: &mut Context, follow_up: RecoveryFollowUp) {
+        match follow_up {
+            RecoveryFollowUp::Step { rebuilt_before, is_rebuild } => {
                 self.is_proposing = false;
-                if is_rebuild && base.state.totals.recovery.rebuilt_through == rebuilt_before {
+                if is_rebuild && context.state.totals.recovery.rebuilt_through == rebuilt_before {
                     self.repeat_at = Some(now + REPEAT_INTERVAL);
                 }
             }
-            RecoveryErrand::Note { owner, serial, last_key } => {
-                if base.state.takes_announcements(serial) {
+            RecoveryFollowUp::Note { owner, serial, last_key } => {
+                if context.state.takes_announcements(serial) {
                     let noted = RecoveryMessage::Noted { serial, last_key };
-                    base.mail.send(owner, MoveMessage::Recovery(noted));
+                    context.outbox.send(owner, MoveMessage::Recovery(noted));
                 }
             }
         }
     }
 
-    fn next_command(&mut self, now: Time, base: &mut Base) -> Option<RecoveryCommand> {
-        let (losses, recovery) = (&base.map.losses, base.state.totals.recovery);
+    fn next_command(&mut self, now: Time, context: &mut Context) -> Option<RecoveryCommand> {
+        let (losses, recovery) = (&context.map.losses, context.state.totals.recovery);
         let serial = losses.serial();
-        if serial < recovery.serial || base.state.totals.life == Life::Unfounded {
+        if serial < recovery.serial || context.state.totals.phase == Phase::Unfounded {
             return None;
         }
         // Also for a cell that was added later: it too must ignore the lost cells' late messages.
@@ -116,15 +121,15 @@ impl Recovering {
         match finished {
             _ if finished >= asked => None,
             RecoveryStep::Stop => {
-                base.state.incoming.is_empty().then(|| finish(RecoveryStep::Settle))
+                context.state.incoming.is_empty().then(|| finish(RecoveryStep::Settle))
             }
             RecoveryStep::Settle => {
-                let has_more = self.announce(now, base, serial);
+                let has_more = self.announce(now, context, serial);
                 (!has_more).then(|| finish(RecoveryStep::Announce))
             }
-            RecoveryStep::Announce | RecoveryStep::Rebuild => Some(match unrebuilt(base) {
+            RecoveryStep::Announce | RecoveryStep::Rebuild => Some(match unrebuilt(context) {
                 Some(slots) => {
-                    let slots = plan_rebuild(base.replica.table(), slots);
+                    let slots = plan_rebuild(context.replica.table(), slots);
                     RecoveryCommand::Rebuild { serial, slots, hands: losses.hands }
                 }
                 None => finish(RecoveryStep::Rebuild),
@@ -133,52 +138,54 @@ impl Recovering {
     }
 
     /// Sends the next announcement, and says whether there was one.
-    fn announce(&mut self, now: Time, base: &mut Base, serial: u32) -> bool {
+    fn announce(&mut self, now: Time, context: &mut Context, serial: u32) -> bool {
         if self.announcing.serial != serial {
             self.announcing = Announcing { serial, noted: None, sent: None };
         }
-        let (home, keys) = next_announcement(base, self.announcing.noted.as_deref());
+        let (home, keys) = next_announcement(context, self.announcing.noted.as_deref());
         let Some((last_key, _)) = keys.last().cloned() else { return false };
-        if home == base.state.id {
+        if home == context.state.id {
             // `Rebuild` finds these by itself. The next turn, which comes at once, goes on.
             (self.announcing.noted, self.repeat_at) = (Some(last_key), Some(now));
             return true;
         }
         let attempt = self.announcing.sent.as_ref().map_or(0, |(_, count)| *count);
         if attempt > 0 {
-            base.mail.doubt(&base.map, home, attempt);
+            context.outbox.doubt(&context.map, home, attempt);
         }
         self.announcing.sent = Some((last_key, attempt.saturating_add(1)));
         self.repeat_at = Some(now + REPEAT_INTERVAL);
-        base.mail.send(home, MoveMessage::Recovery(RecoveryMessage::Announce { serial, keys }));
+        context
+            .outbox
+            .send(home, MoveMessage::Recovery(RecoveryMessage::Announce { serial, keys }));
         true
     }
 }
 
-fn note(base: &mut Base, owner: CellId, serial: u32, keys: Vec<(Bytes, u64)>) {
+fn note(context: &mut Context, owner: CellId, serial: u32, keys: Vec<(Bytes, u64)>) {
     let Some((last_key, _)) = keys.last().cloned() else { return };
     let is_sound =
         keys.len() <= ANNOUNCEMENT_KEYS_MAX && keys.iter().all(|(key, _)| is_within_limit(key));
     if is_sound
-        && base.state.takes_announcements(serial)
-        && base.proposals.len() < BACKLOG_ENTRIES_MAX
+        && context.state.takes_announcements(serial)
+        && context.proposals.len() < BACKLOG_ENTRIES_MAX
     {
-        let purpose = Purpose::Recovery(RecoveryErrand::Note { owner, serial, last_key });
+        let purpose = Purpose::Recovery(RecoveryFollowUp::Note { owner, serial, last_key });
         let command = Command::Recover(RecoveryCommand::Note { serial, owner, keys });
-        _ = base.propose(&command, purpose);
+        _ = context.propose(&command, purpose);
     }
 }
 
 /// The displaced items that come after the key `after` and share a home, with their epochs.
-fn next_announcement(base: &Base, after: Option<&[u8]>) -> (CellId, Vec<(Bytes, u64)>) {
-    let table = base.replica.table();
+fn next_announcement(context: &Context, after: Option<&[u8]>) -> (CellId, Vec<(Bytes, u64)>) {
+    let table = context.replica.table();
     let after = after.map(|key| (KeyHash::of(key), key));
     let (mut home, mut keys) = (None, Vec::new());
     scan_keys(table, Section::Displaced, after.map_or(KeyHash(0), |(hash, _)| hash), |key, _| {
         if Some((key.hash, key.bytes)) <= after {
             return true;
         }
-        let its_home = base.map.home(key.hash);
+        let its_home = context.map.home(key.hash);
         let belongs = *home.get_or_insert(its_home) == its_home;
         if belongs {
             let item = State::header(table, key).and_then(Header::owned).expect("it is listed");
@@ -186,15 +193,15 @@ fn next_announcement(base: &Base, after: Option<&[u8]>) -> (CellId, Vec<(Bytes, 
         }
         belongs && keys.len() < ANNOUNCEMENT_KEYS_MAX
     });
-    (home.unwrap_or(base.state.id), keys)
+    (home.unwrap_or(context.state.id), keys)
 }
 
 /// The first run of slots that the map gives this cell, and that it hasn't rebuilt.
-fn unrebuilt(base: &Base) -> Option<SlotRange> {
-    let first = match base.state.totals.recovery.rebuilt_through {
+fn unrebuilt(context: &Context) -> Option<SlotRange> {
+    let first = match context.state.totals.recovery.rebuilt_through {
         Some(slot) => Slot(slot.0.checked_add(1)?),
         None => Slot(0),
     };
-    let mut runs = base.map.homes.runs_within(SlotRange { first, last: Slot(u16::MAX) });
-    runs.find(|&(_, home)| home == base.state.id).map(|(slots, _)| slots)
+    let mut runs = context.map.homes.runs_within(SlotRange { first, last: Slot(u16::MAX) });
+    runs.find(|&(_, home)| home == context.state.id).map(|(slots, _)| slots)
 }

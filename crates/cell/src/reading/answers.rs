@@ -3,14 +3,14 @@
 use bytes::Bytes;
 use huddle_replica::Replica;
 use huddle_store::{self as store, Fetch, HEADS_ONLY};
-use huddle_wire::data::{Answer, Lookup, Read, Refusal, Warrant};
+use huddle_wire::data::{Answer, Lookup, Read, ReadMode, Refusal};
 use huddle_wire::item::Value;
 use huddle_wire::limits::{REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{CellId, KeyHash, MoveId, Time, UnixMillis, keyspace, probe};
 
 use crate::item::{self, Question};
-use crate::state::{Item, ItemKey, Record, Section, Slots, Whereabouts, lend_all, missing_records};
+use crate::state::{Item, ItemKey, Location, Record, Section, Slots, lend_all, missing_records};
 
 /// What entitles a replica to answer.
 #[derive(Clone, Copy)]
@@ -30,12 +30,12 @@ impl Standing {
         if !is_within_limits(read) {
             return Err(Refusal::Invalid);
         }
-        match read.warrant {
-            Warrant::Lease if self.lease_until.is_some_and(|until| now < until) => Ok(()),
-            Warrant::Quorum if self.leads => Ok(()),
-            Warrant::Witness if self.joined => Ok(()),
-            Warrant::Quorum => Err(Refusal::NotLeader),
-            Warrant::Lease | Warrant::Witness => Err(Refusal::NotReady),
+        match read.mode {
+            ReadMode::Lease if self.lease_until.is_some_and(|until| now < until) => Ok(()),
+            ReadMode::Quorum if self.leads => Ok(()),
+            ReadMode::Witness if self.joined => Ok(()),
+            ReadMode::Quorum => Err(Refusal::NotLeader),
+            ReadMode::Lease | ReadMode::Witness => Err(Refusal::NotReady),
         }
     }
 }
@@ -51,7 +51,7 @@ pub(super) struct Findings {
 
 /// What to fetch first, if [`look_up`] would wait for the disk.
 pub(super) fn missing(table: &dyn store::Lookup, read: &Read) -> Option<Fetch> {
-    if read.warrant == Warrant::Witness || !is_within_limits(read) {
+    if read.mode == ReadMode::Witness || !is_within_limits(read) {
         return None;
     }
     let keys = read.lookups.iter().map(|lookup| &lookup.key[..]);
@@ -89,8 +89,7 @@ pub(super) fn look_up(
             return Answer::AskLeader;
         }
         let staged = |id| staged(id, key.bytes);
-        let unowned =
-            |pointer| Whereabouts::of_unowned(id, slots, key, pointer, lookup.proof, staged);
+        let unowned = |pointer| Location::of_unowned(id, slots, key, pointer, lookup.proof, staged);
         let stored = match record.map(Record::into_value).transpose() {
             // The usual `MGET` takes a shorter way to the same answer.
             Ok(Some(Some(stored))) if wants_strings && item::is_plain_string(&stored) => {
@@ -121,14 +120,14 @@ pub(super) fn is_served(answer: &Answer) -> bool {
 }
 
 /// The bytes of an item that is only staged here, or else the answer that says why there are none.
-fn not_owned(whereabouts: Whereabouts) -> Result<Bytes, Answer> {
-    match whereabouts {
-        Whereabouts::Owned(item) | Whereabouts::Released(_, item) => {
+fn not_owned(location: Location) -> Result<Bytes, Answer> {
+    match location {
+        Location::Owned(item) | Location::Released(_, item) => {
             probe::hit("cell: served on a reader's proof");
             item.value.map(Bytes::copy_from_slice).ok_or(Answer::Absent)
         }
-        Whereabouts::Absent => Err(Answer::Absent),
-        Whereabouts::Elsewhere(redirect) => Err(Answer::Redirect(redirect)),
+        Location::Absent => Err(Answer::Absent),
+        Location::Elsewhere(redirect) => Err(Answer::Redirect(redirect)),
     }
 }
 

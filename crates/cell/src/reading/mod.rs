@@ -12,20 +12,20 @@ mod answers;
 mod reader;
 
 use huddle_store::Fetch;
-use huddle_wire::data::{Answer, CopyOffer, Lookup, Read, ReplyBody, Warrant};
+use huddle_wire::data::{Answer, CopyOffer, Lookup, Read, ReadMode, ReplyBody};
 use huddle_wire::{KeyHash, Time, UnixMillis};
 
 use self::answers::{Findings, Holdings, Standing, is_served};
 pub(crate) use self::reader::Advised;
 pub use self::reader::{Reader, Served};
 use crate::Cell;
-use crate::base::Base;
+use crate::context::Context;
 use crate::copies::Copies;
 use crate::item::Stored;
 use crate::leader::Leader;
 use crate::meter::value_bytes;
-use crate::proposal::Asker;
-use crate::state::{ItemKey, Whereabouts};
+use crate::proposal::Requester;
+use crate::state::{ItemKey, Location};
 
 /// Derived: well below the reads between two advances that a leader takes for a crowd.
 const READS_PER_ADVANCE_MAX: usize = 8;
@@ -33,7 +33,7 @@ const READS_PER_ADVANCE_MAX: usize = 8;
 impl Cell {
     /// What to fetch first, if answering the read would wait for the disk.
     pub fn missing(&self, read: &Read) -> Option<Fetch> {
-        answers::missing(self.base.replica.table(), read)
+        answers::missing(self.context.replica.table(), read)
     }
 
     /// Whether the reads since the last [`Cell::advance`] have left it anything that shouldn't wait
@@ -41,24 +41,26 @@ impl Cell {
     pub fn have_reads_left_work(&self) -> bool {
         let has_bids = |leader: &Leader| leader.ledger.wants_permits() || leader.ledger.is_urgent();
         self.requests >= READS_PER_ADVANCE_MAX
-            || self.base.has_proposed
+            || self.context.has_proposed
             || self.leader.as_ref().is_some_and(has_bids)
     }
 
-    pub(crate) fn read(&mut self, now: Time, asker: Asker, read: Read) {
-        if let Err(refusal) = Standing::of(&self.base.replica).admit(now, &read) {
-            return self.base.refuse(asker, refusal);
+    pub(crate) fn read(&mut self, now: Time, requester: Requester, read: Read) {
+        if let Err(refusal) = Standing::of(&self.context.replica).admit(now, &read) {
+            return self.context.refuse(requester, refusal);
         }
-        if read.warrant == Warrant::Witness {
-            return self.base.reply(asker, ReplyBody::Read { answers: Vec::new(), grant: None });
+        if read.mode == ReadMode::Witness {
+            return self
+                .context
+                .reply(requester, ReplyBody::Read { answers: Vec::new(), grant: None });
         }
         if let Some(leader) = &mut self.leader {
-            leader.crowding.note_read(now);
+            leader.backpressure.note_read(now);
         }
         let wall_time = self.wall_clock.at(now);
         let findings = self.look_up(&read, wall_time);
-        if findings.due.is_empty() || !self.hold_read(wall_time, asker, &read, &findings.due) {
-            self.answer(now, asker, &read, findings);
+        if findings.due.is_empty() || !self.hold_read(wall_time, requester, &read, &findings.due) {
+            self.answer(now, requester, &read, findings);
         }
     }
 
@@ -67,17 +69,17 @@ impl Cell {
         &mut self,
         now: Time,
         wall_time: UnixMillis,
-        asker: Asker,
+        requester: Requester,
         read: &Read,
     ) {
-        match Standing::of(&self.base.replica).admit(now, read) {
-            Ok(()) => self.answer(now, asker, read, self.look_up(read, wall_time)),
-            Err(refusal) => self.base.refuse(asker, refusal),
+        match Standing::of(&self.context.replica).admit(now, read) {
+            Ok(()) => self.answer(now, requester, read, self.look_up(read, wall_time)),
+            Err(refusal) => self.context.refuse(requester, refusal),
         }
     }
 
     fn look_up(&self, read: &Read, wall_time: UnixMillis) -> Findings {
-        let Base { replica, state, .. } = &self.base;
+        let Context { replica, state, .. } = &self.context;
         let is_latest = self.pending.is_empty() || replica.leads();
         let is_pending = |hash| !is_latest && self.pending.index_for(hash).is_some();
         let staged = &|id, key: &[u8]| state.staged(id, key);
@@ -86,17 +88,17 @@ impl Cell {
         answers::look_up(holdings, is_pending, read, wall_time)
     }
 
-    fn answer(&mut self, now: Time, asker: Asker, read: &Read, findings: Findings) {
+    fn answer(&mut self, now: Time, requester: Requester, read: &Read, findings: Findings) {
         let Findings { mut answers, served, .. } = findings;
         let mut grant = None;
         if let Some(leader) = &mut self.leader {
-            let term = self.base.replica.leads().then(|| self.base.replica.term());
+            let term = self.context.replica.leads().then(|| self.context.replica.term());
             let found = read.lookups.iter().zip(&mut answers).filter(|(_, it)| is_served(it));
             for ((lookup, answer), &hash) in found.zip(&served) {
                 let Answer::Value { copy, .. } = answer else { continue };
                 let may_copy = lookup.wants_copy && self.pending.index_for(hash).is_none();
                 let stamp = term.filter(|_| may_copy).and_then(|term| {
-                    let expires_at = expiry_of(&self.base, lookup)
+                    let expires_at = expiry_of(&self.context, lookup)
                         .filter(|&at| Copies::may_copy(at, self.wall_clock.at(now)))?;
                     self.copies.grant(now, term, read.router, hash, expires_at)
                 });
@@ -113,22 +115,22 @@ impl Cell {
             value_bytes(&answers),
             self.leader.is_some(),
         );
-        self.base.reply(asker, ReplyBody::Read { answers, grant });
+        self.context.reply(requester, ReplyBody::Read { answers, grant });
         self.note_recent(now, &served);
         self.evidence.record(now, &mut self.leader, read.summary.as_ref(), served);
     }
 
     fn note_recent(&mut self, now: Time, served: &[KeyHash]) {
-        self.recent.record(now, served, |hash| !self.base.state.slots.is_home(hash.slot()));
+        self.recent.record(now, served, |hash| !self.context.state.slots.is_home(hash.slot()));
     }
 }
 
 /// When an item that the cell owns expires.
-fn expiry_of(base: &Base, lookup: &Lookup) -> Option<UnixMillis> {
-    match base.state.find(base.replica.table(), ItemKey::new(&lookup.key), lookup.proof) {
-        Whereabouts::Owned(item) | Whereabouts::Released(_, item) => {
+fn expiry_of(context: &Context, lookup: &Lookup) -> Option<UnixMillis> {
+    match context.state.find(context.replica.table(), ItemKey::new(&lookup.key), lookup.proof) {
+        Location::Owned(item) | Location::Released(_, item) => {
             Some(Stored::parse(item.value?).expires_at.unwrap_or(UnixMillis::NEVER))
         }
-        Whereabouts::Absent | Whereabouts::Elsewhere(_) => None,
+        Location::Absent | Location::Elsewhere(_) => None,
     }
 }

@@ -18,7 +18,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use huddle_store::{Fetch, FrozenTable};
-use huddle_wire::data::{Answer, CopyOffer, Read, Refusal, Reply, ReplyBody, Warrant};
+use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal, Reply, ReplyBody};
 use huddle_wire::policy::Summary;
 use huddle_wire::{CellId, KeyHash, MoveId, RequestId, ServerId, Time, WallClock, probe};
 use rustc_hash::FxHashSet;
@@ -75,7 +75,7 @@ pub(crate) struct Advised {
 impl Cell {
     /// Freezes what answering a read needs. See [`Reader`] for how to use it safely.
     pub fn reader(&mut self) -> Reader {
-        let (replica, state) = (&mut self.base.replica, &self.base.state);
+        let (replica, state) = (&mut self.context.replica, &self.context.state);
         let staged = state.incoming.first_key_value().zip(state.incoming.last_key_value());
         Reader {
             cell: state.id,
@@ -93,7 +93,7 @@ impl Cell {
             term: replica.term(),
             quorum_stamp: replica.quorum_stamp(),
             leader: replica.leader(),
-            load: self.base.load,
+            load: self.context.load,
         }
     }
 
@@ -129,7 +129,7 @@ impl Reader {
             return Some((self.refusal(id, refusal), Served::default()));
         }
         let reply = |answers| self.reply(id, ReplyBody::Read { answers, grant: None });
-        if read.warrant == Warrant::Witness {
+        if read.mode == ReadMode::Witness {
             return Some((reply(Vec::new()), Served::default()));
         }
         if self.standing.leads && read.lookups.iter().any(|lookup| lookup.wants_copy) {

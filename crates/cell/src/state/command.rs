@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use huddle_wire::data::{Outcome, Write};
-use huddle_wire::moves::{Cargo, Handover, OfferId, Pointer, Request, Verdict, keys_bytes};
+use huddle_wire::moves::{Decision, Handover, OfferId, Payload, Pointer, Request, keys_bytes};
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange, UnixMillis};
 use serde::{Deserialize, Serialize};
 
@@ -33,12 +33,12 @@ pub(crate) enum Command {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Step {
     /// At the target: holds as much of an offer as fits, and numbers the move.
-    Stage { source: CellId, offer: OfferId, cargo: Cargo, room_bytes: u64 },
+    Stage { source: CellId, offer: OfferId, payload: Payload, room_bytes: u64 },
     /// At the source: gives up those of the items that still have these versions. With none, it
     /// cancels any move.
     Release { request: Request, items: Vec<(Bytes, u64)>, granted_total: u64 },
     /// At the target: adopts what the source released, and drops the rest.
-    Settle { number: u64, verdict: Verdict },
+    Settle { number: u64, decision: Decision },
     /// At a home: brings its pointers up to date.
     Repoint { source: CellId, pointers: Vec<(Bytes, Pointer)> },
     /// At the source: forgets moves that the target and the homes have confirmed.
@@ -49,8 +49,8 @@ impl Step {
     /// A Stage names the keys for its Settle, which names none.
     fn keys(&self) -> Vec<&[u8]> {
         match self {
-            Self::Stage { cargo: Cargo::Items(parcels), .. } => {
-                parcels.iter().map(|parcel| &parcel.key[..]).collect()
+            Self::Stage { payload: Payload::Items(offered_items), .. } => {
+                offered_items.iter().map(|offered| &offered.key[..]).collect()
             }
             Self::Release { items, .. } => items.iter().map(|(key, _)| &key[..]).collect(),
             Self::Repoint { pointers, .. } => pointers.iter().map(|(key, _)| &key[..]).collect(),
@@ -61,11 +61,11 @@ impl Step {
     /// How many items it deals with, which says how long applying it takes.
     pub fn items(&self) -> usize {
         match self {
-            Self::Stage { cargo: Cargo::Items(parcels), .. } => parcels.len(),
-            Self::Stage { cargo: Cargo::Slots(_), .. } => 1,
+            Self::Stage { payload: Payload::Items(offered_items), .. } => offered_items.len(),
+            Self::Stage { payload: Payload::Slots(_), .. } => 1,
             Self::Release { items, .. } => items.len().max(1),
-            Self::Settle { verdict: Verdict::Items(positions), .. } => positions.len().max(1),
-            Self::Settle { verdict: Verdict::Slots(directory), .. } => directory.pointers.len(),
+            Self::Settle { decision: Decision::Items(positions), .. } => positions.len().max(1),
+            Self::Settle { decision: Decision::Slots(directory), .. } => directory.pointers.len(),
             Self::Repoint { pointers, .. } => pointers.len(),
             Self::Close(ids) => ids.len(),
         }
@@ -74,10 +74,10 @@ impl Step {
     /// About how many bytes of keys and values it holds.
     pub fn rough_bytes(&self) -> usize {
         match self {
-            Self::Stage { cargo, .. } => cargo.rough_bytes(),
+            Self::Stage { payload, .. } => payload.rough_bytes(),
             Self::Release { items, .. } => keys_bytes(items),
             Self::Repoint { pointers, .. } => keys_bytes(pointers),
-            Self::Settle { verdict: Verdict::Slots(directory), .. } => {
+            Self::Settle { decision: Decision::Slots(directory), .. } => {
                 keys_bytes(&directory.pointers)
             }
             Self::Settle { .. } | Self::Close(_) => 0,
@@ -161,7 +161,7 @@ pub(crate) enum Applied {
         offer: OfferId,
         number: Option<u64>,
     },
-    /// This move has its verdict.
+    /// This move has its decision.
     Decided(MoveId),
     /// The move to this cell with this number has ended.
     Settled(u64),

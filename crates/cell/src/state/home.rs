@@ -11,11 +11,11 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use huddle_store::Table;
 use huddle_wire::limits::FRAME_BYTES_MAX;
-use huddle_wire::moves::{Directory, Handover, Pointer, Request, Verdict};
+use huddle_wire::moves::{Decision, Directory, Handover, Pointer, Request};
 use huddle_wire::{CellId, KeyHash, Slot, SlotRange, probe};
 
 use super::layout::{self, Header, ItemKey, Record, Section, charge_bytes, scan_keys};
-use super::slots::Tenure;
+use super::slots::SlotRole;
 use super::{Applied, Applier, Outgoing, State};
 
 /// A handover ends with the slot in which it reaches this many keys. Guessed, so that applying one
@@ -90,8 +90,8 @@ impl Applier<'_> {
         let (mut keys, mut homes) = (Vec::new(), Vec::new());
         for (name, new) in pointers {
             let key = ItemKey::new(&name);
-            match self.state.slots.tenure(key.hash.slot()) {
-                Some(Tenure::Home { .. }) => {
+            match self.state.slots.role(key.hash.slot()) {
+                Some(SlotRole::Home { .. }) => {
                     match State::header(self.table, key) {
                         old @ Some(Header::Pointer(pointer)) if pointer.epoch < new.epoch => {
                             self.replace_known(key, old, Some(Record::Pointer(new)));
@@ -100,7 +100,7 @@ impl Applier<'_> {
                     }
                     keys.push((name, new.epoch));
                 }
-                Some(Tenure::GoneTo(cell)) => homes.push((key.hash, cell)),
+                Some(SlotRole::GoneTo(cell)) => homes.push((key.hash, cell)),
                 None => {}
             }
         }
@@ -115,13 +115,13 @@ impl Applier<'_> {
                 probe::hit("cell: a handover was cancelled at its Release");
                 return Outgoing::CANCELLED;
             };
-            applier.set_tenure(slots, Tenure::GoneTo(request.id.target));
+            applier.set_role(slots, SlotRole::GoneTo(request.id.target));
             for (key, _) in &pointers {
                 applier.stop_being_home(ItemKey::new(key));
             }
             let epoch_floor = applier.state.totals.epoch_floor;
             let directory = Directory { slots, hands: hands + 1, epoch_floor, pointers };
-            Outgoing { verdict: Verdict::Slots(directory), released: Vec::new() }
+            Outgoing { decision: Decision::Slots(directory), released: Vec::new() }
         })
     }
 
@@ -140,7 +140,7 @@ impl Applier<'_> {
         probe::hit("cell: slots changed hands");
         let totals = &mut self.state.totals;
         totals.epoch_floor = totals.epoch_floor.max(directory.epoch_floor);
-        self.set_tenure(directory.slots, Tenure::Home { hands: directory.hands });
+        self.set_role(directory.slots, SlotRole::Home { hands: directory.hands });
         let known: BTreeSet<_> = directory.pointers.iter().map(|(key, _)| key).collect();
         // Its records are of the directory's keys, or are pointers kept for its own open moves.
         for (key, _) in self.directory(directory.slots, u64::MAX).expect("there is no limit") {
@@ -195,8 +195,8 @@ impl Applier<'_> {
         (bytes <= bytes_max).then_some(pointers)
     }
 
-    pub(super) fn set_tenure(&mut self, slots: SlotRange, tenure: Tenure) {
-        self.state.slots.set(slots, tenure);
+    pub(super) fn set_role(&mut self, slots: SlotRange, role: SlotRole) {
+        self.state.slots.set(slots, role);
         layout::save(self.table, Section::Slots, (), &self.state.slots);
     }
 }

@@ -6,7 +6,7 @@ use huddle_wire::moves::Pointer;
 use huddle_wire::{CellId, KeyHash, MoveId};
 
 use super::layout::{Header, Item, ItemHeader, ItemKey, Record, Section, charge_bytes, scan_keys};
-use super::slots::{Slots, Tenure};
+use super::slots::{SlotRole, Slots};
 use super::{Applier, State};
 
 /// A look-up by hash alone gives up after this many keys with that hash. Guessed: only a client
@@ -15,7 +15,7 @@ const COLLIDING_KEYS_MAX: usize = 8;
 
 /// What a cell can say about a key.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Whereabouts<'a> {
+pub(crate) enum Location<'a> {
     /// It owns the item.
     Owned(Item<'a>),
     /// It owns the item, as the proof shows, but still holds it as staged by this move.
@@ -61,18 +61,18 @@ impl State {
         table: &'t dyn Table,
         key: ItemKey<'_>,
         proof: Option<MoveId>,
-    ) -> Whereabouts<'t> {
+    ) -> Location<'t> {
         let pointer = match Self::record(table, key) {
-            Some(Record::Owned(item)) => return Whereabouts::Owned(item),
+            Some(Record::Owned(item)) => return Location::Owned(item),
             Some(Record::Pointer(pointer)) => Some(pointer),
             None => None,
         };
         let staged = |id| self.staged(id, key.bytes);
-        Whereabouts::of_unowned(self.id, &self.slots, key, pointer, proof, staged)
+        Location::of_unowned(self.id, &self.slots, key, pointer, proof, staged)
     }
 }
 
-impl<'t> Whereabouts<'t> {
+impl<'t> Location<'t> {
     /// For a key under which the cell `id` has this pointer, or else no record. `staged` gives
     /// the item that a move has staged under that key.
     pub fn of_unowned(
@@ -90,10 +90,10 @@ impl<'t> Whereabouts<'t> {
                 return Self::Released(id, item);
             }
         }
-        Self::Elsewhere(match (pointer, slots.tenure(key.hash.slot())) {
+        Self::Elsewhere(match (pointer, slots.role(key.hash.slot())) {
             (Some(pointer), _) => Redirect::Moved { cell: pointer.cell, proof: pointer.proof },
-            (None, Some(Tenure::Home { .. })) => return Self::Absent,
-            (None, Some(Tenure::GoneTo(cell))) => Redirect::HomeMoved(cell),
+            (None, Some(SlotRole::Home { .. })) => return Self::Absent,
+            (None, Some(SlotRole::GoneTo(cell))) => Redirect::HomeMoved(cell),
             (None, None) => Redirect::AskHome,
         })
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bytes::{Buf, Bytes};
 use huddle_store::{Fetch, HEADS_ONLY, Head, Lookup, Table};
 use huddle_wire::limits::{QUALIFIED_KEY_BYTES_MAX, RECORD_OVERHEAD_BYTES};
-use huddle_wire::moves::{Parcel, Pointer};
+use huddle_wire::moves::{OfferedItem, Pointer};
 use huddle_wire::policy::Mark;
 use huddle_wire::{KeyHash, UnixMillis};
 use serde::Serialize;
@@ -86,9 +86,9 @@ pub(crate) struct Item<'a> {
 
 impl Item<'_> {
     /// The item as it is offered to another cell, where it is to have `mark`.
-    pub fn into_parcel(self, key: Bytes, mark: Mark) -> Parcel {
+    pub fn into_offered(self, key: Bytes, mark: Mark) -> OfferedItem {
         let value = self.value.map(Bytes::copy_from_slice);
-        Parcel { key, value, version: self.version, epoch: self.epoch + 1, mark }
+        OfferedItem { key, value, version: self.version, epoch: self.epoch + 1, mark }
     }
 }
 

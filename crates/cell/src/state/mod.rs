@@ -10,10 +10,10 @@
 //! All of it lives in the table. [`State`] only caches the small parts. Nothing here knows about
 //! time, leadership or other servers.
 
-mod census;
 mod command;
 mod home;
 mod items;
+mod key_counts;
 mod layout;
 #[cfg(test)]
 mod model;
@@ -31,20 +31,20 @@ use huddle_wire::policy::Mark;
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
 use serde::{Deserialize, Serialize};
 
-use census::ExpiryPlace;
 pub(crate) use command::{Applied, Capacity, Command, Step, Touched};
 pub(crate) use home::{NoHandover, plan_handover};
-pub(crate) use items::Whereabouts;
+pub(crate) use items::Location;
+use key_counts::ExpiryPlace;
 pub(crate) use layout::{
     Header, Item, ItemHeader, ItemKey, Record, Section, charge_bytes, lend_all, missing_records,
     scan_keys,
 };
 pub(crate) use recovery::{Recovery, RecoveryCommand, plan_rebuild};
-pub(crate) use slots::{Slots, Tenure};
+pub(crate) use slots::{SlotRole, Slots};
 use source::Decided;
 pub(crate) use source::{Outgoing, settled_pointer};
 use target::Incoming;
-pub(crate) use target::parcel_bytes;
+pub(crate) use target::offered_bytes;
 
 /// The parts of the table that are kept in memory as well.
 #[derive(Debug)]
@@ -66,7 +66,7 @@ pub(crate) struct State {
 /// The cell's running totals.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Totals {
-    pub life: Life,
+    pub phase: Phase,
     pub capacity_bytes: u64,
     /// The serial of the last capacity that was taken up, or found too low.
     pub capacity_serial: u64,
@@ -88,13 +88,13 @@ pub(crate) struct Totals {
     pub recovery: Recovery,
     /// The number of the last move that was staged here.
     pub moves_staged: u64,
-    /// Moves from this cell whose verdict released nothing.
+    /// Moves from this cell whose decision released nothing.
     pub moves_cancelled: u64,
 }
 
-/// A cell's life, as its own log records it.
+/// A cell's phase, as its own log records it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Life {
+pub(crate) enum Phase {
     /// It has no slots and no capacity yet.
     #[default]
     Unfounded,
@@ -193,13 +193,13 @@ impl Applier<'_> {
 
     fn step(&mut self, step: Step) -> Applied {
         match step {
-            Step::Stage { source, offer, cargo, room_bytes } => {
-                self.stage(source, offer, cargo, room_bytes)
+            Step::Stage { source, offer, payload, room_bytes } => {
+                self.stage(source, offer, payload, room_bytes)
             }
             Step::Release { request, items, granted_total } => {
                 self.release(request, items, granted_total)
             }
-            Step::Settle { number, verdict } => self.settle(number, verdict),
+            Step::Settle { number, decision } => self.settle(number, decision),
             Step::Repoint { source, pointers } => self.repoint(source, pointers),
             Step::Close(ids) => {
                 ids.into_iter().for_each(|id| self.close(id));
@@ -209,14 +209,14 @@ impl Applier<'_> {
     }
 
     fn found(&mut self, slots: Option<SlotRange>, capacity: Capacity) {
-        if self.state.totals.life != Life::Unfounded {
+        if self.state.totals.phase != Phase::Unfounded {
             return;
         }
         let totals = &mut self.state.totals;
-        totals.life = Life::Founded;
+        totals.phase = Phase::Founded;
         (totals.capacity_serial, totals.capacity_bytes) = (capacity.serial, capacity.bytes);
         if let Some(slots) = slots {
-            self.set_tenure(slots, Tenure::Home { hands: 0 });
+            self.set_role(slots, SlotRole::Home { hands: 0 });
         }
     }
 
@@ -239,7 +239,7 @@ impl Applier<'_> {
 
     fn seal(&mut self) {
         if self.state.is_empty() {
-            self.state.totals.life = Life::Sealed;
+            self.state.totals.phase = Phase::Sealed;
         }
     }
 

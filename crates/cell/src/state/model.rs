@@ -12,13 +12,13 @@ use bytes::Bytes;
 use huddle_store::{Snapshot, Table, Ticket, Visitor};
 use huddle_wire::data::{Condition, Edit, Outcome, Redirect, Write};
 use huddle_wire::item::{Deadline, Expiry, Operation};
-use huddle_wire::moves::{Cargo, Claim, Handover, OfferId, Verdict};
+use huddle_wire::moves::{Claim, Decision, Handover, OfferId, Payload};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::policy::Mark;
 use huddle_wire::{CellId, MoveId, Slot, SlotRange, UnixMillis};
 use stateright::{Checker, Model, Property};
 
-use super::{Applied, Command, ItemKey, Record, State, Step, Whereabouts, settled_pointer};
+use super::{Applied, Command, ItemKey, Location, Record, State, Step, settled_pointer};
 use crate::item::{Stored, is_placeholder};
 
 const KEY: &[u8] = b"k";
@@ -115,15 +115,15 @@ impl Cluster {
 
     /// Sends an offer, which no log hears of until it is staged.
     fn offer(&mut self, source: CellId, target: CellId, is_handover: bool) -> Option<()> {
-        let cargo = if is_handover {
+        let payload = if is_handover {
             self.handovers += 1;
-            Cargo::Slots(Handover { slots: SLOTS, reserve_bytes: 99 })
+            Payload::Slots(Handover { slots: SLOTS, reserve_bytes: 99 })
         } else {
             self.moves += 1;
             let item = State::record(self.state(source).1, ItemKey::new(KEY))?.owned()?;
-            Cargo::Items(vec![item.into_parcel(Bytes::from_static(KEY), Mark::default())])
+            Payload::Items(vec![item.into_offered(Bytes::from_static(KEY), Mark::default())])
         };
-        let stage = Step::Stage { source, offer: OfferId(0), cargo, room_bytes: ROOM_BYTES };
+        let stage = Step::Stage { source, offer: OfferId(0), payload, room_bytes: ROOM_BYTES };
         self.may_propose(target, stage);
         Some(())
     }
@@ -143,11 +143,11 @@ impl Cluster {
     }
 
     fn announce(&mut self, source: CellId, id: MoveId) {
-        let verdict = self.state(source).0.verdict(id).expect("it is decided");
-        if verdict == Verdict::Items(vec![0]) {
+        let decision = self.state(source).0.decision(id).expect("it is decided");
+        if decision == Decision::Items(vec![0]) {
             self.proofs.insert(id);
         }
-        self.may_propose(id.target, Step::Settle { number: id.number, verdict });
+        self.may_propose(id.target, Step::Settle { number: id.number, decision });
     }
 
     fn tell_home(&mut self, id: MoveId) {
@@ -170,12 +170,12 @@ impl Cluster {
     fn ask(&self, cell: CellId, proof: Option<MoveId>) -> Result<Option<u8>, Redirect> {
         let (state, table) = self.state(cell);
         match state.find(table, ItemKey::new(KEY), proof) {
-            Whereabouts::Owned(item) | Whereabouts::Released(_, item) => {
+            Location::Owned(item) | Location::Released(_, item) => {
                 let value = item.value.filter(|value| !is_placeholder(value));
                 Ok(value.map(|value| Stored::parse(value).payload[0]))
             }
-            Whereabouts::Absent => Ok(None),
-            Whereabouts::Elsewhere(redirect) => Err(redirect),
+            Location::Absent => Ok(None),
+            Location::Elsewhere(redirect) => Err(redirect),
         }
     }
 

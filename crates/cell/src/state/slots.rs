@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 /// A cell's tie to a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Tenure {
+pub(crate) enum SlotRole {
     /// It is the home. The slot has changed hands this often.
     Home { hands: u32 },
     /// It was the home, and handed the slot to this cell.
@@ -15,24 +15,24 @@ pub(crate) enum Tenure {
 /// Sorted runs of slots that don't overlap.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Slots {
-    runs: Vec<(SlotRange, Tenure)>,
+    runs: Vec<(SlotRange, SlotRole)>,
 }
 
 impl Slots {
-    pub fn tenure(&self, slot: Slot) -> Option<Tenure> {
+    pub fn role(&self, slot: Slot) -> Option<SlotRole> {
         let position = self.runs.partition_point(|(run, _)| run.last < slot);
-        self.runs.get(position).filter(|(run, _)| run.contains(slot)).map(|&(_, tenure)| tenure)
+        self.runs.get(position).filter(|(run, _)| run.contains(slot)).map(|&(_, role)| role)
     }
 
     pub fn is_home(&self, slot: Slot) -> bool {
-        matches!(self.tenure(slot), Some(Tenure::Home { .. }))
+        matches!(self.role(slot), Some(SlotRole::Home { .. }))
     }
 
     /// The runs that this cell is home to, with how often each has changed hands.
     pub fn held(&self) -> impl Iterator<Item = (SlotRange, u32)> {
-        self.runs.iter().filter_map(|&(run, tenure)| match tenure {
-            Tenure::Home { hands } => Some((run, hands)),
-            Tenure::GoneTo(_) => None,
+        self.runs.iter().filter_map(|&(run, role)| match role {
+            SlotRole::Home { hands } => Some((run, hands)),
+            SlotRole::GoneTo(_) => None,
         })
     }
 
@@ -42,8 +42,8 @@ impl Slots {
         self.held().find(|&(run, _)| within(run)).map(|(_, hands)| hands)
     }
 
-    pub(super) fn set(&mut self, slots: SlotRange, tenure: Tenure) {
-        let mut runs = vec![(slots, tenure)];
+    pub(super) fn set(&mut self, slots: SlotRange, role: SlotRole) {
+        let mut runs = vec![(slots, role)];
         for &(run, old) in &self.runs {
             if run.first < slots.first {
                 runs.push((SlotRange { last: run.last.min(Slot(slots.first.0 - 1)), ..run }, old));
@@ -53,8 +53,8 @@ impl Slots {
             }
         }
         runs.sort_unstable_by_key(|&(run, _)| run);
-        runs.dedup_by(|(next, next_tenure), (run, tenure)| {
-            let joins = tenure == next_tenure && run.last.0 + 1 == next.first.0;
+        runs.dedup_by(|(next, next_role), (run, role)| {
+            let joins = role == next_role && run.last.0 + 1 == next.first.0;
             if joins {
                 run.last = next.last;
             }

@@ -4,13 +4,13 @@
 //! log hears of the move, and is conditional on each item's version: an item that was written since
 //! it was offered stays, so a write never waits for a move.
 //!
-//! Invariant: a move gets one verdict. The target drops what was not released, so a late or
+//! Invariant: a move gets one decision. The target drops what was not released, so a late or
 //! repeated Release must never release more. [`Decided`] remembers which moves have had theirs.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use huddle_wire::moves::{Pointer, Request, Verdict};
+use huddle_wire::moves::{Decision, Pointer, Request};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{CellId, MoveId, probe};
 use serde::{Deserialize, Serialize};
@@ -22,21 +22,21 @@ use super::{Applied, Applier, State};
 /// homes have confirmed it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Outgoing {
-    pub verdict: Verdict,
+    pub decision: Decision,
     /// The released keys, each with the epoch that it has at the target.
     pub released: Vec<(Bytes, u64)>,
 }
 
 impl Outgoing {
     /// What a move that released nothing comes to. It is never stored.
-    pub(super) const CANCELLED: Self = Self { verdict: Verdict::CANCELLED, released: Vec::new() };
+    pub(super) const CANCELLED: Self = Self { decision: Decision::CANCELLED, released: Vec::new() };
 
     pub fn is_handover(&self) -> bool {
-        matches!(self.verdict, Verdict::Slots(_))
+        matches!(self.decision, Decision::Slots(_))
     }
 }
 
-/// The numbers of one target's moves that have their verdict here.
+/// The numbers of one target's moves that have their decision here.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Decided {
     all_below: u64,
@@ -64,11 +64,11 @@ impl State {
     }
 
     /// What to tell the target of a move, if it has been decided. A move that has closed reads as
-    /// cancelled, which is harmless: its target has confirmed the true verdict and forgotten it.
-    pub fn verdict(&self, id: MoveId) -> Option<Verdict> {
+    /// cancelled, which is harmless: its target has confirmed the true decision and forgotten it.
+    pub fn decision(&self, id: MoveId) -> Option<Decision> {
         let is_decided = self.decided.get(&id.target).is_some_and(|it| it.contains(id.number));
-        let released = self.outgoing.get(&id).map(|outgoing| outgoing.verdict.clone());
-        released.or(is_decided.then_some(Verdict::CANCELLED))
+        let released = self.outgoing.get(&id).map(|outgoing| outgoing.decision.clone());
+        released.or(is_decided.then_some(Decision::CANCELLED))
     }
 }
 
@@ -90,7 +90,7 @@ impl Applier<'_> {
                     released.push((key, epoch));
                 }
             }
-            Outgoing { verdict: Verdict::Items(positions), released }
+            Outgoing { decision: Decision::Items(positions), released }
         })
     }
 
@@ -113,7 +113,7 @@ impl Applier<'_> {
         Some(pointer.epoch)
     }
 
-    /// Gives a move the verdict that `judge` reaches, unless it already has one.
+    /// Gives a move the decision that `judge` reaches, unless it already has one.
     pub(super) fn decide(
         &mut self,
         request: Request,
@@ -123,7 +123,7 @@ impl Applier<'_> {
         assert_ne!(id.target, self.state.id, "a move goes to another cell");
         let decided = self.state.decided.entry(id.target).or_default();
         if decided.contains(id.number) {
-            probe::hit("cell: a second verdict was ignored");
+            probe::hit("cell: a second decision was ignored");
             return Applied::Decided(id);
         }
         decided.insert(id.number, oldest_open);
@@ -134,7 +134,7 @@ impl Applier<'_> {
         } else {
             judge(self)
         };
-        if outgoing.verdict == Verdict::CANCELLED {
+        if outgoing.decision == Decision::CANCELLED {
             self.state.totals.moves_cancelled += 1;
         } else {
             layout::save(self.table, Section::Outgoing, id, &outgoing);
@@ -151,7 +151,7 @@ impl Applier<'_> {
         // A staged value may have been overwritten at its source, so it can't be kept.
         let staged = self.state.incoming.iter().filter(|(_, incoming)| incoming.source == lost);
         for number in Vec::from_iter(staged.map(|(&number, _)| number)) {
-            self.settle(number, Verdict::CANCELLED);
+            self.settle(number, Decision::CANCELLED);
         }
     }
 

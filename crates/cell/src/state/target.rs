@@ -2,19 +2,19 @@
 //!
 //! Staging an offer makes it a move, and gives it a number that is never used again. From then on
 //! the target must find out how the move ended. A staged item counts toward capacity, and isn't
-//! served without proof of its Release. It is dropped only on the source's verdict, never on a
+//! served without proof of its Release. It is dropped only on the source's decision, never on a
 //! timeout: the source may have let go of it.
 //!
 //! An offer that arrives twice may be staged twice, as two moves. At most one of them is released,
 //! because the Release changes what the other is conditional on.
 
-use huddle_wire::moves::{Cargo, Claim, Handover, OfferId, Parcel, Request, Verdict};
+use huddle_wire::moves::{Claim, Decision, Handover, OfferId, OfferedItem, Payload, Request};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{CellId, MoveId, probe};
 use serde::{Deserialize, Serialize};
 
 use super::layout::{self, Item, ItemKey, Record, Section, charge_bytes};
-use super::{Applied, Applier, Life, State};
+use super::{Applied, Applier, Phase, State};
 
 /// A move to this cell that is staged and has not settled.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,37 +27,41 @@ pub(crate) struct Incoming {
 /// What a move holds at its target.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Staged {
-    /// A verdict names items by their positions here. One that a writer's proof has adopted early
+    /// A decision names items by their positions here. One that a writer's proof has adopted early
     /// leaves a gap.
-    Items(Vec<Option<Parcel>>),
+    Items(Vec<Option<OfferedItem>>),
     /// Room for the directory of some slots.
     Slots(Handover),
 }
 
 impl Incoming {
-    pub fn parcels(&self) -> impl Iterator<Item = &Parcel> {
-        let parcels = if let Staged::Items(parcels) = &self.staged { &parcels[..] } else { &[] };
-        parcels.iter().flatten()
+    pub fn offered_items(&self) -> impl Iterator<Item = &OfferedItem> {
+        let offered_items =
+            if let Staged::Items(offered_items) = &self.staged { &offered_items[..] } else { &[] };
+        offered_items.iter().flatten()
     }
 
     /// What it counts toward capacity.
     pub fn bytes(&self) -> u64 {
         match self.staged {
-            Staged::Items(_) => self.parcels().map(parcel_bytes).sum(),
+            Staged::Items(_) => self.offered_items().map(offered_bytes).sum(),
             Staged::Slots(handover) => handover.reserve_bytes,
         }
     }
 }
 
-pub(crate) fn parcel_bytes(parcel: &Parcel) -> u64 {
-    charge_bytes(&parcel.key, parcel.value.as_deref())
+pub(crate) fn offered_bytes(offered: &OfferedItem) -> u64 {
+    charge_bytes(&offered.key, offered.value.as_deref())
 }
 
 impl State {
     /// The item that the move `id` has staged here under `key`.
     pub fn staged(&self, id: MoveId, key: &[u8]) -> Option<Item<'_>> {
         let incoming = self.incoming.get(&id.number).filter(|_| id.target == self.id)?;
-        incoming.parcels().find(|parcel| parcel.key == key).map(|parcel| as_item(parcel, 0))
+        incoming
+            .offered_items()
+            .find(|offered| offered.key == key)
+            .map(|offered| as_item(offered, 0))
     }
 
     /// What to ask of the source of a staged move. Gaps shift the claim's positions, but there are
@@ -67,9 +71,9 @@ impl State {
         let mut same_source = self.incoming.iter().filter(|(_, it)| it.source == incoming.source);
         let oldest_open = same_source.next().map_or(number, |(&oldest, _)| oldest);
         let claim = match incoming.staged {
-            Staged::Items(_) => {
-                Claim::Items(incoming.parcels().map(|it| (it.key.clone(), it.version)).collect())
-            }
+            Staged::Items(_) => Claim::Items(
+                incoming.offered_items().map(|it| (it.key.clone(), it.version)).collect(),
+            ),
             Staged::Slots(handover) => Claim::Slots(handover),
         };
         let id = MoveId { target: self.id, number };
@@ -77,8 +81,8 @@ impl State {
     }
 }
 
-fn as_item(parcel: &Parcel, version: u64) -> Item<'_> {
-    Item { epoch: parcel.epoch, version, mark: parcel.mark, value: parcel.value.as_deref() }
+fn as_item(offered: &OfferedItem, version: u64) -> Item<'_> {
+    Item { epoch: offered.epoch, version, mark: offered.mark, value: offered.value.as_deref() }
 }
 
 impl Applier<'_> {
@@ -86,17 +90,17 @@ impl Applier<'_> {
         &mut self,
         source: CellId,
         offer: OfferId,
-        cargo: Cargo,
+        payload: Payload,
         room_bytes: u64,
     ) -> Applied {
-        let staged = match cargo {
-            _ if self.state.totals.life != Life::Founded || self.state.is_lost(source) => None,
-            Cargo::Items(mut parcels) => {
-                parcels.retain(|parcel| self.reserve(parcel_bytes(parcel), room_bytes));
-                let any = !parcels.is_empty();
-                any.then(|| Staged::Items(parcels.into_iter().map(Some).collect()))
+        let staged = match payload {
+            _ if self.state.totals.phase != Phase::Founded || self.state.is_lost(source) => None,
+            Payload::Items(mut offered_items) => {
+                offered_items.retain(|offered| self.reserve(offered_bytes(offered), room_bytes));
+                let any = !offered_items.is_empty();
+                any.then(|| Staged::Items(offered_items.into_iter().map(Some).collect()))
             }
-            Cargo::Slots(handover) => {
+            Payload::Slots(handover) => {
                 self.reserve(handover.reserve_bytes, room_bytes).then_some(Staged::Slots(handover))
             }
         };
@@ -113,7 +117,7 @@ impl Applier<'_> {
 
     fn reserve(&mut self, bytes: u64, room_bytes: u64) -> bool {
         if !self.fits(bytes, room_bytes) && !planted::is_on(Bug::StageBeyondCapacity) {
-            probe::hit("cell: cargo found no room");
+            probe::hit("cell: payload found no room");
             return false;
         }
         self.state.totals.bytes += bytes;
@@ -127,16 +131,16 @@ impl Applier<'_> {
     }
 
     /// Adopts what the source released, and drops the rest of the move.
-    pub(super) fn settle(&mut self, number: u64, verdict: Verdict) -> Applied {
+    pub(super) fn settle(&mut self, number: u64, decision: Decision) -> Applied {
         let Some(incoming) = self.state.incoming.remove(&number) else { return Applied::Done };
         layout::remove(self.table, Section::Incoming, number);
         self.unreserve(incoming.bytes());
-        match (incoming.staged, verdict) {
-            (Staged::Slots(_), Verdict::Slots(directory)) => self.install(directory),
-            (Staged::Items(mut parcels), Verdict::Items(positions)) => {
+        match (incoming.staged, decision) {
+            (Staged::Slots(_), Decision::Slots(directory)) => self.install(directory),
+            (Staged::Items(mut offered_items), Decision::Items(positions)) => {
                 let released =
-                    positions.iter().filter_map(|&at| parcels.get_mut(at as usize)?.take());
-                released.for_each(|parcel| self.own(&parcel));
+                    positions.iter().filter_map(|&at| offered_items.get_mut(at as usize)?.take());
+                released.for_each(|offered| self.own(&offered));
             }
             _ => {}
         }
@@ -146,17 +150,19 @@ impl Applier<'_> {
     /// Adopts one staged item ahead of its move's Settle, because a writer has proof of its Release.
     pub(super) fn adopt(&mut self, id: MoveId, key: ItemKey<'_>) {
         let incoming = self.state.incoming.get_mut(&id.number).expect("the item is staged");
-        let Staged::Items(parcels) = &mut incoming.staged else { unreachable!("it has the item") };
-        let parcel = parcels.iter_mut().find_map(|it| it.take_if(|it| it.key == key.bytes));
-        let parcel = parcel.expect("the item is staged");
+        let Staged::Items(offered_items) = &mut incoming.staged else {
+            unreachable!("it has the item")
+        };
+        let offered = offered_items.iter_mut().find_map(|it| it.take_if(|it| it.key == key.bytes));
+        let offered = offered.expect("the item is staged");
         layout::save(self.table, Section::Incoming, id.number, incoming);
-        self.unreserve(parcel_bytes(&parcel));
-        self.own(&parcel);
+        self.unreserve(offered_bytes(&offered));
+        self.own(&offered);
     }
 
-    fn own(&mut self, parcel: &Parcel) {
-        let key = ItemKey::new(&parcel.key);
-        self.replace(key, Some(Record::Owned(as_item(parcel, self.index))));
-        self.arrived.push((key.hash, parcel.mark));
+    fn own(&mut self, offered: &OfferedItem) {
+        let key = ItemKey::new(&offered.key);
+        self.replace(key, Some(Record::Owned(as_item(offered, self.index))));
+        self.arrived.push((key.hash, offered.mark));
     }
 }

@@ -12,7 +12,7 @@ use huddle_wire::limits::REPLY_BYTES_MAX;
 use huddle_wire::policy::Mark;
 use huddle_wire::{UnixMillis, probe};
 
-use super::items::Whereabouts;
+use super::items::Location;
 use super::layout::{Header, Item, ItemKey, Record, charge_bytes};
 use super::{Applier, State};
 use crate::item::{Draft, Stored, placeholder};
@@ -52,8 +52,8 @@ impl Applier<'_> {
         let key = ItemKey::new(&write.key);
         let old = State::header(self.table, key).and_then(Header::owned);
         match old.is_none().then(|| self.state.find(self.table, key, write.proof)) {
-            Some(Whereabouts::Elsewhere(redirect)) => return Outcome::Redirect(redirect),
-            Some(Whereabouts::Released(id, _)) => {
+            Some(Location::Elsewhere(redirect)) => return Outcome::Redirect(redirect),
+            Some(Location::Released(id, _)) => {
                 probe::hit("cell: adopted on a writer's proof");
                 self.adopt(id, key);
                 return self.write(write, room_bytes, wall_time);

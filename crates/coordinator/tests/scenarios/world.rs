@@ -8,7 +8,7 @@ use huddle_coordinator::{Config, Coordinator};
 use huddle_replica::Replica;
 use huddle_store::memory::MemoryDisk;
 use huddle_wire::control::Notice;
-use huddle_wire::coordination::{Directive, Echo, Effect, Heartbeat, Order, Report};
+use huddle_wire::coordination::{Directive, Effect, Heartbeat, HeartbeatReply, Order, Report};
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::policy::Demand;
 use huddle_wire::{
@@ -58,7 +58,7 @@ pub struct World {
     pub lagging: BTreeSet<u32>,
     /// The disks that each server has had.
     pub disks: BTreeMap<u32, BTreeSet<Group>>,
-    pub echoes: BTreeMap<u32, Echo>,
+    pub replies: BTreeMap<u32, HeartbeatReply>,
     pub cells: BTreeMap<CellId, Puppet>,
     /// When items moved, by the true clock, and how many.
     pub moves: Vec<(Duration, u64)>,
@@ -85,7 +85,7 @@ impl World {
             silent: BTreeSet::new(),
             lagging: BTreeSet::new(),
             disks: BTreeMap::new(),
-            echoes: BTreeMap::new(),
+            replies: BTreeMap::new(),
             cells: BTreeMap::new(),
             moves: Vec::new(),
             map: None,
@@ -226,7 +226,7 @@ impl World {
             map_version: self.map.as_ref().map_or(0, |map| map.version),
             ready,
             disks: disks.iter().copied().collect(),
-            vacated: self.echoes.get(&server).is_some_and(|echo| echo.vacate),
+            vacated: self.replies.get(&server).is_some_and(|reply| reply.vacate),
         };
         Some((id, PeerMessage::Heartbeat(heartbeat)))
     }
@@ -294,9 +294,9 @@ impl World {
             PeerMessage::Cell { cell, message: CellMessage::Directive(directive) } => {
                 self.cell(cell.0).directive = Some(directive);
             }
-            PeerMessage::Echo(echo) => {
-                self.disks.entry(to.0).or_default().retain(|disk| !echo.discard.contains(disk));
-                self.echoes.insert(to.0, echo);
+            PeerMessage::HeartbeatReply(reply) => {
+                self.disks.entry(to.0).or_default().retain(|disk| !reply.discard.contains(disk));
+                self.replies.insert(to.0, reply);
             }
             message => {
                 let Some(host) = self.hosts.get_mut(to.0 as usize) else { return };

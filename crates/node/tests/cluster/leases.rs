@@ -7,7 +7,7 @@ use huddle_router::{Options, Reads};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
 use huddle_wire::data::{
-    Answer, CopyOffer, CopyStamp, Lookup, Read, Reply, ReplyBody, Request, RequestBody, Warrant,
+    Answer, CopyOffer, CopyStamp, Lookup, Read, ReadMode, Reply, ReplyBody, Request, RequestBody,
 };
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::replica::{Body, ReplicaMessage};
@@ -24,11 +24,11 @@ const READER: RouterId = RouterId(u64::MAX);
 const MOMENT: Duration = Duration::from_millis(100);
 
 /// Asks a server for one item. None if it doesn't answer at once.
-fn ask(shop: &mut Shop, server: u32, item: u32, warrant: Warrant) -> Option<Reply> {
+fn ask(shop: &mut Shop, server: u32, item: u32, mode: ReadMode) -> Option<Reply> {
     let lookups = vec![Lookup { key: key(item), proof: None, wants_copy: true }];
     let read = Read {
         router: READER,
-        warrant,
+        mode,
         wants_values: true,
         lookups,
         projections: Vec::new(),
@@ -59,7 +59,7 @@ fn take_copy(shop: &mut Shop) -> (u32, u32) {
     let asked_at = shop.now;
     shop.tell(leader, Control::RenewCopies { router: READER, asked_at });
     shop.wait_until("the lease has come", |cluster| cluster.notices.pop().is_some());
-    let reply = ask(shop, leader, item, Warrant::Lease).unwrap();
+    let reply = ask(shop, leader, item, ReadMode::Lease).unwrap();
     let ReplyBody::Read { answers, .. } = reply.body else { panic!("the read was refused") };
     assert!(matches!(answers[..], [Answer::Value { copy: CopyOffer::Granted, .. }]));
     (leader, item)
@@ -91,7 +91,7 @@ fn a_write_is_unseen_until_the_copy_is_given_up() {
     let stamp = take_revocation(&mut shop);
     shop.run(MOMENT);
     assert!(!shop.finished.contains_key(&write));
-    assert_eq!(value(ask(&mut shop, leader, item, Warrant::Lease)), "write 1");
+    assert_eq!(value(ask(&mut shop, leader, item, ReadMode::Lease)), "write 1");
 
     // Confirming an earlier revocation isn't enough.
     let earlier = CopyStamp { revocations: stamp.revocations - 1, ..stamp };
@@ -102,7 +102,7 @@ fn a_write_is_unseen_until_the_copy_is_given_up() {
     shop.tell(leader, Control::Revoked { router: READER, stamp });
     shop.run(MOMENT);
     assert!(shop.finished.contains_key(&write));
-    assert_eq!(value(ask(&mut shop, leader, item, Warrant::Lease)), "new");
+    assert_eq!(value(ask(&mut shop, leader, item, ReadMode::Lease)), "new");
 }
 
 #[test]
@@ -147,7 +147,7 @@ fn a_follower_never_answers_past_a_write_that_it_has_not_applied() {
         _ => false,
     });
     shop.write(item..item + 1);
-    let reply = ask(&mut shop, follower, item, Warrant::Lease).unwrap();
+    let reply = ask(&mut shop, follower, item, ReadMode::Lease).unwrap();
     assert_eq!(reply.body, ReplyBody::Read { answers: vec![Answer::AskLeader], grant: None });
     (0..10).for_each(|_| assert!(shop.read(item..item + 1) <= 2));
 }
@@ -156,11 +156,11 @@ fn a_follower_never_answers_past_a_write_that_it_has_not_applied() {
 fn nobody_witnesses_for_a_leader_that_has_been_deposed() {
     let mut shop = Shop::open(6, 6);
     let (old, item) = (shop.leader_of(CELL).unwrap(), shop.native_of(CELL));
-    let claim = ask(&mut shop, old, item, Warrant::Quorum).unwrap().quorum_stamp.unwrap();
+    let claim = ask(&mut shop, old, item, ReadMode::Quorum).unwrap().quorum_stamp.unwrap();
     let stamps = |shop: &mut Shop| {
         let witnesses = (3..6).filter(|&server| server != old);
         Vec::from_iter(
-            witnesses.map(|it| ask(shop, it, item, Warrant::Witness).unwrap().quorum_stamp),
+            witnesses.map(|it| ask(shop, it, item, ReadMode::Witness).unwrap().quorum_stamp),
         )
     };
     assert_eq!(stamps(&mut shop), [Some(claim); 2]);
@@ -183,8 +183,8 @@ fn a_server_that_has_lost_its_seat_unawares_is_no_witness() {
     shop.order(Order::Replace(ServerId(unseated))).unwrap();
     shop.run(seconds(2));
 
-    let claim = ask(&mut shop, leader, item, Warrant::Quorum).unwrap();
-    let witness = ask(&mut shop, unseated, item, Warrant::Witness).unwrap();
+    let claim = ask(&mut shop, leader, item, ReadMode::Quorum).unwrap();
+    let witness = ask(&mut shop, unseated, item, ReadMode::Witness).unwrap();
     assert!(matches!(witness.body, ReplyBody::Read { .. }), "it still takes itself to be seated");
     assert_eq!(claim.term, witness.term);
     assert_ne!(claim.quorum_stamp, witness.quorum_stamp);

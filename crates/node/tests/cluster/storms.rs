@@ -7,7 +7,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use huddle_router::{Change, Found, Want};
 use huddle_wire::control::{Control, Notice};
-use huddle_wire::moves::{Cargo, MoveMessage};
+use huddle_wire::moves::{MoveMessage, Payload};
 use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::{CellId, RequestId, Settings};
 
@@ -41,8 +41,8 @@ fn count_sent(shop: &mut Shop) -> Rc<Cell<(usize, usize)>> {
     shop.loses = Box::new(move |packet| {
         for step in steps(packet) {
             shared.update(|(offered, asks)| match step {
-                MoveMessage::Offer { cargo: Cargo::Items(parcels), .. } => {
-                    (offered + parcels.len(), asks)
+                MoveMessage::Offer { payload: Payload::Items(offered_items), .. } => {
+                    (offered + offered_items.len(), asks)
                 }
                 MoveMessage::Ask { .. } => (offered, asks + 1),
                 _ => (offered, asks),

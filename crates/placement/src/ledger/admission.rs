@@ -34,7 +34,7 @@ impl Ledger {
     }
 
     pub(super) fn update_load_limit(&mut self) {
-        let published = self.outlook_of(self.me).load_limit;
+        let published = self.prices_of(self.me).load_limit;
         self.load.limit = match self.read_limit {
             ReadLimit::ItemsPerSecond(limit) => crate::SERVERS_PER_CELL * limit as f32,
             ReadLimit::Auto | ReadLimit::PercentOfMean(_) if published > 0.0 => published,

@@ -35,7 +35,7 @@ impl Evictions {
         self.chosen.is_empty() && self.leaving.is_empty()
     }
 
-    /// `seconds` is the outlook's clock.
+    /// `seconds` is the coordinator's clock.
     pub fn plan(&mut self, seconds: u32, permits: usize, holdings: &impl Holdings) -> Vec<Plan> {
         let mut plans = BTreeMap::new();
         let chosen = std::iter::from_fn(|| self.chosen.pop_first()).take(permits);

@@ -102,7 +102,7 @@ impl Ledger {
         holdings: &impl Holdings,
         queues: &mut Vec<Queue>,
     ) -> Vec<Candidate> {
-        let budget_share = self.move_budget as usize / self.outlook.cells.len().max(1);
+        let budget_share = self.move_budget as usize / self.prices.cells.len().max(1);
         let waiting_max = WAITING_MIN.max(budget_share / WAITING_PART_OF_SHARE);
         self.declined.retain(|_, until| *until > now);
         let (mut candidates, mut kept_out) = (Vec::new(), 0);
@@ -137,12 +137,12 @@ impl Ledger {
         if entry.past.is_none() {
             let history = MoveHistory::of(holdings.item(hash)?.mark);
             entry.past = Some(Past {
-                recent_moves: history.recent_moves_at(self.outlook.seconds),
+                recent_moves: history.recent_moves_at(self.prices.seconds),
                 was_unanchored: history.recent_moves > 0 && history.motive == Motive::Unanchored,
             });
         }
         let is_read = entry.rate.liveness(millis(now)) >= LIVENESS_MIN;
-        (is_read && may_move(entry, &self.threshold, &self.outlook.forecast)).then_some(*entry)
+        (is_read && may_move(entry, &self.threshold, &self.prices.forecast)).then_some(*entry)
     }
 
     fn candidate(
@@ -157,7 +157,7 @@ impl Ledger {
         }
         let liveness = entry.rate.liveness(millis(now));
         let reads_per_second = entry.rate.reads_per_second(1.0);
-        let has_room = |cell: CellId| self.outlook_of(cell).room_items > 0;
+        let has_room = |cell: CellId| self.prices_of(cell).room_items > 0;
         let (mut counter, mut gain) = self.best_target(entry, liveness, |_| true)?;
         if self.holdout.holds(hash) && !entry.is_anchored(&counter) {
             return None;
@@ -165,7 +165,7 @@ impl Ledger {
         if !has_room(counter.cell) {
             join_queue(queues, counter.cell, counter.gain_per_read() * reads_per_second);
             // A cell with cold items will soon have room, so a second choice would be wasted.
-            if self.outlook_of(counter.cell).holds_cold_items {
+            if self.prices_of(counter.cell).holds_cold_items {
                 return None;
             }
             (counter, gain) = self.best_target(entry, liveness, has_room)?;
@@ -193,8 +193,7 @@ impl Ledger {
         usable: impl Fn(CellId) -> bool,
     ) -> Option<(RentCounter, f32)> {
         let worthwhile = entry.counters.iter().filter_map(|counter| {
-            let gain =
-                entry.gain_if_worthwhile(counter, &self.threshold, &self.outlook.forecast)?;
+            let gain = entry.gain_if_worthwhile(counter, &self.threshold, &self.prices.forecast)?;
             let is_possible = usable(counter.cell) && self.would_admit(entry, counter);
             (is_possible && gain * liveness >= self.threshold.price)
                 .then_some((*counter, gain * liveness))
@@ -209,7 +208,7 @@ impl Ledger {
         let is_anchored = entry.is_anchored(counter);
         let straggling = (counter.gain_per_read() / STRAGGLER_GAIN_VISITS).min(1.0);
         MoveHistory {
-            moved_at_seconds: self.outlook.seconds,
+            moved_at_seconds: self.prices.seconds,
             recent_moves: entry.recent_moves() + 1,
             motive: if is_anchored { Motive::Anchored } else { Motive::Unanchored },
             reads_per_second: entry.rate.reads_per_second(1.0),
@@ -221,7 +220,7 @@ impl Ledger {
     /// so the cell must be able to serve as many such items as it takes to save a whole visit.
     fn would_admit(&self, entry: &Entry, counter: &RentCounter) -> bool {
         let (target, history) =
-            (self.outlook_of(counter.cell), self.history_after_move(entry, counter));
+            (self.prices_of(counter.cell), self.history_after_move(entry, counter));
         let group_load = history.reads_per_second / counter.gain_per_read().min(1.0);
         let load = f32::from(target.load_percent) / 100.0 + group_load / self.load.limit;
         let fits =

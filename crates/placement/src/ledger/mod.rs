@@ -32,7 +32,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_wire::policy::{CellOutlook, Demand, Gain, Mark, Outlook, Reason, Traffic};
+use huddle_wire::policy::{CellPrices, ClusterPrices, Demand, Gain, Mark, Reason, Traffic};
 use huddle_wire::{CellId, KeyHash, Placement, ReadLimit, Settings, Time};
 
 use self::cooldown::Cooldowns;
@@ -51,7 +51,7 @@ use crate::move_history::{Motive, MoveHistory};
 use crate::price::{GAIN_OF_EVICTION, MoveThreshold};
 use crate::{Holdings, forecast};
 
-/// A cell that declined a move is not asked again for this long. Derived: by then a new outlook
+/// A cell that declined a move is not asked again for this long. Derived: by then a new list of prices
 /// shows why.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const EVIDENCE_BYTES_MAX: u64 = 1 << 30;
@@ -100,7 +100,7 @@ pub struct Ledger {
     evidence_bytes: u64,
     move_budget: u64,
     read_limit: ReadLimit,
-    outlook: Arc<Outlook>,
+    prices: Arc<ClusterPrices>,
     threshold: MoveThreshold,
     /// The cell with room where space costs least.
     cheapest: Option<CellId>,
@@ -135,8 +135,8 @@ impl Ledger {
             evidence_bytes: 0,
             move_budget: 0,
             read_limit: ReadLimit::Off,
-            outlook: Arc::default(),
-            threshold: MoveThreshold::of(&Outlook::default()),
+            prices: Arc::default(),
+            threshold: MoveThreshold::of(&ClusterPrices::default()),
             cheapest: None,
             table: Table::new(0),
             has_bids: false,
@@ -175,17 +175,17 @@ impl Ledger {
     }
 
     /// Tells of new prices, forecasts and loads.
-    pub fn set_outlook(&mut self, outlook: Arc<Outlook>) {
-        self.threshold = MoveThreshold::of(&outlook);
+    pub fn set_prices(&mut self, prices: Arc<ClusterPrices>) {
+        self.threshold = MoveThreshold::of(&prices);
         self.cheapest = None;
-        if visit::space_price(&outlook, self.me) > 0.0 {
-            let cells = (0..=u16::MAX).map(CellId).zip(&outlook.cells);
+        if visit::space_price(&prices, self.me) > 0.0 {
+            let cells = (0..=u16::MAX).map(CellId).zip(&prices.cells);
             let roomy =
                 cells.filter(|&(id, cell)| id != self.me && cell.open && cell.room_items > 0);
             let cheapest = roomy.min_by(|a, b| a.1.space_price.total_cmp(&b.1.space_price));
             self.cheapest = cheapest.map(|(id, _)| id);
         }
-        self.outlook = outlook;
+        self.prices = prices;
         self.update_load_limit();
     }
 
@@ -293,7 +293,7 @@ impl Ledger {
         if !self.wants_permits() {
             return Vec::new();
         }
-        let mut plans = self.evictions.plan(self.outlook.seconds, permits as usize, holdings);
+        let mut plans = self.evictions.plan(self.prices.seconds, permits as usize, holdings);
         let left = permits as usize - plans.iter().map(|plan| plan.items.len()).sum::<usize>();
         plans.extend(self.plan_gathering(now, left, holdings));
         plans
@@ -306,19 +306,18 @@ impl Ledger {
         let leading = counters.clone().max_by(|a, b| a.rent.total_cmp(&b.rent));
         Explanation {
             rents: counters.map(|counter| (counter.cell, counter.rent)).collect(),
-            expected_gain: leading
-                .map_or(0.0, |it| entry.expected_gain(it, &self.outlook.forecast)),
-            price: (self.threshold.price * entry.price_factor()).max(self.outlook.scarcity_price),
+            expected_gain: leading.map_or(0.0, |it| entry.expected_gain(it, &self.prices.forecast)),
+            price: (self.threshold.price * entry.price_factor()).max(self.prices.scarcity_price),
             move_price: self.threshold.price,
         }
     }
 
     fn permits_are_short(&self) -> bool {
-        self.outlook.cutoff > Gain(0)
+        self.prices.cutoff > Gain(0)
     }
 
-    /// A cell that the outlook doesn't name is closed.
-    fn outlook_of(&self, cell: CellId) -> CellOutlook {
-        self.outlook.cells.get(usize::from(cell.0)).copied().unwrap_or_default()
+    /// A cell that the prices don't name is closed.
+    fn prices_of(&self, cell: CellId) -> CellPrices {
+        self.prices.cells.get(usize::from(cell.0)).copied().unwrap_or_default()
     }
 }

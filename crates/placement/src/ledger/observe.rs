@@ -36,15 +36,15 @@ impl Ledger {
             anchor: summary.anchor.filter(|_| !is_at_anchor),
             is_at_anchor,
             kind: QueryKind::of(summary),
-            extra_streak: visit::extra_streak(&self.outlook),
+            extra_streak: visit::extra_streak(&self.prices),
             nominee: cheapest.or_else(|| visit::draw_cell(summary, self.me, nominee_draw)),
             random,
-            space_price: visit::space_price(&self.outlook, self.me),
+            space_price: visit::space_price(&self.prices, self.me),
             hot_gap_millis: 1000.0 * f32::from(summary.items)
                 / (HOT_PART_OF_LIMIT * self.load.limit),
             rent_max: self.threshold.rent_max,
             summary,
-            outlook: &self.outlook,
+            prices: &self.prices,
         };
         // An item at its anchor needs no entry, unless other items are waiting for its space.
         let is_settled = is_at_anchor && visit.space_price == 0.0;
@@ -86,7 +86,7 @@ impl Ledger {
             }
             if !is_due {
                 self.holdout.consider(hash, entry, self.threshold, visit.millis);
-                if gather::may_move(entry, &self.threshold, &self.outlook.forecast) {
+                if gather::may_move(entry, &self.threshold, &self.prices.forecast) {
                     self.table.set_due(index, true);
                     self.has_bids = true;
                 }

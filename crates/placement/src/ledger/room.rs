@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use huddle_wire::policy::{CellOutlook, Reason};
+use huddle_wire::policy::{CellPrices, Reason};
 use huddle_wire::{CellId, KeyHash, Time};
 
 use super::Ledger;
@@ -72,7 +72,7 @@ impl Ledger {
     pub(super) fn make_room(&mut self, now: Time, holdings: &impl Holdings) {
         let capacity_items = holdings.capacity_bytes() / self.room.mean_item_bytes.max(1);
         let headroom = (capacity_items / HEADROOM_PART).clamp(1, HEADROOM_ITEMS);
-        let queued = u64::from(self.outlook_of(self.me).queued_items);
+        let queued = u64::from(self.prices_of(self.me).queued_items);
         let owed = std::mem::take(&mut self.room.owed_items).max(queued);
         let wanted = match self.room.items(holdings) {
             over @ ..0 => over.unsigned_abs() + owed.min(headroom),
@@ -85,11 +85,11 @@ impl Ledger {
 
     /// Only cells with more than `headroom` take evictions, so that none sets off another.
     fn evict_cold(&mut self, now: Time, wanted: usize, headroom: u64, holdings: &impl Holdings) {
-        let spare_at = |(id, cell): (u16, &CellOutlook)| {
+        let spare_at = |(id, cell): (u16, &CellPrices)| {
             let takes_items = cell.open && CellId(id) != self.me;
             if takes_items { u64::from(cell.room_items).saturating_sub(headroom) } else { 0 }
         };
-        let mut spare: Vec<u64> = (0..=u16::MAX).zip(&self.outlook.cells).map(spare_at).collect();
+        let mut spare: Vec<u64> = (0..=u16::MAX).zip(&self.prices.cells).map(spare_at).collect();
         // Cells that evict at once would all pick the emptiest, so each adds its own noise.
         let noisy = spare.iter().map(|&items| (items as f32 * (1.0 + self.rng.draw())) as u64);
         let Some((1.., emptiest)) = noisy.zip(0..).max() else { return };
@@ -112,7 +112,7 @@ impl Ledger {
         let history = MoveHistory::of(held.mark);
         let missed_reads = history.reads_per_second * self.recency.memory(now).as_secs_f32();
         let is_awaited =
-            history.recent_moves_at(self.outlook.seconds) > 0 || missed_reads < MISSED_READS_MIN;
+            history.recent_moves_at(self.prices.seconds) > 0 || missed_reads < MISSED_READS_MIN;
         self.recency.is_cold(held.hash) && !(history.recent_moves > 0 && is_awaited)
     }
 

@@ -101,7 +101,7 @@ impl Ledger {
     /// Of the cells with room for this load and these items, the one where the group's queries
     /// read most, or else the quietest. Also the load that it has room for.
     fn quiet_target(&self, group: &Group, load: f32, items: usize) -> Option<(CellId, f32)> {
-        let cells = (0..=u16::MAX).map(CellId).zip(&self.outlook.cells);
+        let cells = (0..=u16::MAX).map(CellId).zip(&self.prices.cells);
         let roomy = cells.filter(|&(id, cell)| id != self.me && cell.has_room_for(items));
         let headroom = |percent: u8| self.load.limit * (SHED_DOWN_TO - f32::from(percent) / 100.0);
         let headrooms = roomy.map(|(id, cell)| (id, headroom(cell.load_percent)));

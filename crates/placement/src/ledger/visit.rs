@@ -5,7 +5,7 @@
 //! being sent there too.
 
 use huddle_wire::CellId;
-use huddle_wire::policy::{Outlook, Summary};
+use huddle_wire::policy::{ClusterPrices, Summary};
 
 use crate::forecast::QueryKind;
 use crate::planner::chance_limit;
@@ -36,7 +36,7 @@ pub(super) struct Visit<'a> {
     /// The rent at which an item's counters are halved.
     pub rent_max: f32,
     pub summary: &'a Summary,
-    pub outlook: &'a Outlook,
+    pub prices: &'a ClusterPrices,
 }
 
 impl Visit<'_> {
@@ -44,14 +44,14 @@ impl Visit<'_> {
     /// `seconds` since the last.
     #[inline]
     pub fn gain(&self, cell: CellId, seconds: f32) -> f32 {
-        let space_price = space_price(self.outlook, cell);
+        let space_price = space_price(self.prices, cell);
         self.cost - self.cost_at(cell) + (self.space_price - space_price) * seconds
     }
 
     /// Whether the query is gathering at `cell`, or has more items there than chance would give.
     pub fn is_gathering_at(&self, cell: CellId) -> bool {
         let Summary { anchor, cells, items, .. } = self.summary;
-        let limit = chance_limit((*items).into(), self.outlook.cells.len());
+        let limit = chance_limit((*items).into(), self.prices.cells.len());
         *anchor == Some(cell) || cells.iter().any(|it| it.0 == cell && f32::from(it.1) > limit)
     }
 
@@ -68,14 +68,14 @@ impl Visit<'_> {
 }
 
 #[inline]
-pub(super) fn space_price(outlook: &Outlook, cell: CellId) -> f32 {
-    outlook.cells.get(usize::from(cell.0)).map_or(0.0, |cell| cell.space_price)
+pub(super) fn space_price(prices: &ClusterPrices, cell: CellId) -> f32 {
+    prices.cells.get(usize::from(cell.0)).map_or(0.0, |cell| cell.space_price)
 }
 
 /// How many more queries than usual must agree on the anchor, so that chance agreement stays rare.
 #[inline]
-pub(super) fn extra_streak(outlook: &Outlook) -> u8 {
-    FEW_CELLS.iter().filter(|&&few| outlook.cells.len() < few).count() as u8
+pub(super) fn extra_streak(prices: &ClusterPrices) -> u8 {
+    FEW_CELLS.iter().filter(|&&few| prices.cells.len() < few).count() as u8
 }
 
 /// One of the query's other cells: the fuller of two, drawn by a `random` number below one.

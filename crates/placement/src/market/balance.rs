@@ -4,7 +4,7 @@
 //! all cells, so that no one cell sets the cluster's peak. But it is never below what a server
 //! carries with ease, so that a cluster with time to spare splits no sets.
 
-use huddle_wire::policy::{CellOutlook, LoadReport};
+use huddle_wire::policy::{CellPrices, LoadReport};
 use huddle_wire::{ReadLimit, Settings};
 
 use super::Bid;
@@ -50,13 +50,13 @@ fn load_of(bid: &Bid<'_>) -> LoadReport {
 }
 
 impl Balance {
-    /// Writes each cell's limit, load and congestion into the outlook.
+    /// Writes each cell's limit, load and congestion into the prices.
     pub fn describe(
         &mut self,
         seconds: f32,
         settings: &Settings,
         bids: &[Bid<'_>],
-        cells: &mut [CellOutlook],
+        cells: &mut [CellPrices],
     ) {
         let open = bids.iter().filter(|bid| bid.open).map(load_of);
         let count = open.clone().count().max(1) as f32;

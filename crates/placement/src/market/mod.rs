@@ -8,7 +8,7 @@ mod savings;
 mod space;
 mod survival;
 
-use huddle_wire::policy::{CellOutlook, Demand, Outlook};
+use huddle_wire::policy::{CellPrices, ClusterPrices, Demand};
 use huddle_wire::{CellId, Settings, Time};
 
 use self::auction::Auction;
@@ -56,7 +56,7 @@ pub struct Round {
     /// New permits for cells. They add up to no more than were free.
     pub grants: Vec<(CellId, u32)>,
     /// Prices, forecasts and loads.
-    pub outlook: Outlook,
+    pub prices: ClusterPrices,
 }
 
 /// Shares permits out. A new coordinator leader starts with a new market.
@@ -101,7 +101,7 @@ impl Market {
         self.balance.describe(seconds, supply.settings, bids, &mut cells);
         self.space_prices.resize(cells.len(), 0.0);
         space::adjust(seconds, move_price, bids, &mut self.space_prices, &mut cells);
-        let outlook = Outlook {
+        let prices = ClusterPrices {
             seconds: (now.micros / 1_000_000) as u32,
             move_price,
             scarcity_price: self.auction.scarcity_price,
@@ -110,18 +110,18 @@ impl Market {
             noise_factor: self.noise.factor(move_price),
             cells,
         };
-        Round { grants: outcome.grants, outlook }
+        Round { grants: outcome.grants, prices }
     }
 }
 
 /// Each cell's room, indexed by id. A cell with no bid is closed.
-fn describe_room(bids: &[Bid<'_>]) -> Vec<CellOutlook> {
+fn describe_room(bids: &[Bid<'_>]) -> Vec<CellPrices> {
     let count = bids.iter().map(|bid| usize::from(bid.cell.0) + 1).max().unwrap_or(0);
-    let mut cells = vec![CellOutlook::default(); count];
+    let mut cells = vec![CellPrices::default(); count];
     for &Bid { cell, open, demand, .. } in bids {
         let Demand { room_items, holds_cold_items, .. } = *demand;
         cells[usize::from(cell.0)] =
-            CellOutlook { open, room_items, holds_cold_items, ..CellOutlook::default() };
+            CellPrices { open, room_items, holds_cold_items, ..CellPrices::default() };
     }
     cells
 }

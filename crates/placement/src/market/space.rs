@@ -5,7 +5,7 @@
 //! the difference between two cells' prices as rent, so the one that gains least by staying leaves,
 //! for the place that suits it next best. No cell has to pair items up for swaps.
 
-use huddle_wire::policy::CellOutlook;
+use huddle_wire::policy::CellPrices;
 
 use super::Bid;
 
@@ -21,13 +21,13 @@ const SPEED_MAX: f32 = 0.2;
 const PRICE_MIN: f32 = 1e-6;
 const BID_MAX: f32 = 1e9;
 
-/// Moves each price on by `seconds`, and writes the prices and queues into the outlook.
+/// Moves each price on by `seconds`, and writes the prices and queues into the prices.
 pub(super) fn adjust(
     seconds: f32,
     move_price: f32,
     bids: &[Bid<'_>],
     prices: &mut [f32],
-    cells: &mut [CellOutlook],
+    cells: &mut [CellPrices],
 ) {
     let mut best = vec![0.0_f32; cells.len()];
     for queue in bids.iter().filter(|bid| bid.open).flat_map(|bid| &bid.demand.queues) {

@@ -108,7 +108,7 @@ fn no_report_however_wild_wins_more_than_is_free() {
             &bids,
         );
         assert!(round.grants.iter().map(|grant| u64::from(grant.1)).sum::<u64>() <= free_permits);
-        assert!(round.outlook.cells.iter().all(|cell| cell.space_price.is_finite()));
+        assert!(round.prices.cells.iter().all(|cell| cell.space_price.is_finite()));
     }
 }
 

@@ -7,7 +7,7 @@ use huddle_placement::{
     Bid, FORECAST_BINS, Held, Holdings, Kind, Ledger, MOVE_PRICE_DEFAULT_VISITS, Market, Plan,
     Planner, Supply, room_bytes,
 };
-use huddle_wire::policy::{Gain, Mark, Outlook};
+use huddle_wire::policy::{ClusterPrices, Gain, Mark};
 use huddle_wire::{CellId, KeyHash, Settings, Time};
 
 const ITEM_BYTES: u64 = 100;
@@ -22,7 +22,7 @@ pub struct Toy {
     pub avoids_congestion: bool,
     /// The items a second that keep a cell's CPU fully busy.
     pub cell_capacity: f32,
-    pub outlook: Arc<Outlook>,
+    pub prices: Arc<ClusterPrices>,
     pub moves: usize,
     now: Time,
     returned_permits: u64,
@@ -51,7 +51,7 @@ impl Toy {
             avoids_congestion: true,
             cell_capacity: f32::INFINITY,
             returned_permits: 0,
-            outlook: Arc::default(),
+            prices: Arc::default(),
             moves: 0,
             now: Time::ZERO,
             items: homes.into_iter().enumerate().map(item).collect(),
@@ -138,14 +138,14 @@ impl Toy {
         };
         let mut round = self.market.round(self.now, supply, &bids);
         if !self.avoids_congestion {
-            round.outlook.cells.iter_mut().for_each(|cell| cell.congestion = 0);
+            round.prices.cells.iter_mut().for_each(|cell| cell.congestion = 0);
         }
         if let Some(reads) = self.forecast {
-            round.outlook.forecast = vec![Gain::of(reads); FORECAST_BINS];
+            round.prices.forecast = vec![Gain::of(reads); FORECAST_BINS];
         }
-        self.outlook = Arc::new(round.outlook);
-        self.planner.set_outlook(self.outlook.clone());
-        self.ledgers.iter_mut().for_each(|ledger| ledger.set_outlook(self.outlook.clone()));
+        self.prices = Arc::new(round.prices);
+        self.planner.set_prices(self.prices.clone());
+        self.ledgers.iter_mut().for_each(|ledger| ledger.set_prices(self.prices.clone()));
         for (cell, permits) in round.grants {
             let view = View(&self.items, cell, &self.settings);
             let plans = self.ledgers[usize::from(cell.0)].plan(self.now, permits, &view);

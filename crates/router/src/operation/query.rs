@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use huddle_wire::data::{
-    Answer, CopyOffer, CopyStamp, Lookup, Read, Reply, ReplyBody, RequestBody, Warrant,
+    Answer, CopyOffer, CopyStamp, Lookup, Read, ReadMode, Reply, ReplyBody, RequestBody,
 };
 use huddle_wire::item::{Projection, Value};
 use huddle_wire::limits::REQUEST_KEYS_MAX;
@@ -150,10 +150,10 @@ impl Query {
         let needs_leader = lookups.iter().any(|lookup| lookup.wants_copy)
             || positions.iter().any(|&position| self.search.trails[position as usize].needs_leader)
             || may_copy && shared.cluster.should_seek_advice(cell, keys.len(), self.keys.len());
-        let (need, warrant, except) = match shared.options.reads {
-            Reads::Quorum => (Need::Leader, Warrant::Quorum, None),
-            Reads::AnyReplica if !needs_leader => (Need::Any, Warrant::Lease, slow),
-            Reads::AnyReplica | Reads::Leader => (Need::Leader, Warrant::Lease, slow),
+        let (need, mode, except) = match shared.options.reads {
+            Reads::Quorum => (Need::Leader, ReadMode::Quorum, None),
+            Reads::AnyReplica if !needs_leader => (Need::Any, ReadMode::Lease, slow),
+            Reads::AnyReplica | Reads::Leader => (Need::Leader, ReadMode::Lease, slow),
         };
         let Some(mut server) = shared.cluster.pick(now, cell, need, except) else { return };
         if shared.cluster.server(server).owes_enough_reads() {
@@ -172,7 +172,7 @@ impl Query {
         let projections = self.projections.as_ref().map_or(Vec::new(), |all| {
             positions.iter().map(|&position| all.of(position as usize).to_vec()).collect()
         });
-        let read = Read { router: shared.id, warrant, wants_values, lookups, projections, summary };
+        let read = Read { router: shared.id, mode, wants_values, lookups, projections, summary };
         if need == Need::Any
             && except.is_none()
             && let Some(other) = shared.cluster.begin_trial(now, cell, server)
@@ -247,10 +247,10 @@ impl Query {
             };
             // The witness ignores the keys. They tell a packet capture which query this is for.
             let lookups = self.lookups(&positions, |_, _| false);
-            let (router, warrant) = (shared.id, Warrant::Witness);
+            let (router, mode) = (shared.id, ReadMode::Witness);
             let read = Read {
                 router,
-                warrant,
+                mode,
                 wants_values: false,
                 lookups,
                 projections: Vec::new(),

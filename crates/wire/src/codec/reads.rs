@@ -1,7 +1,7 @@
 //! The data port's frames. The first byte tells a read from anything else, which is postcard.
 //!
 //! ```text
-//! request  1, postcard(id, cell, router, warrant, wants_values, summary, projections), count: u32,
+//! request  1, postcard(id, cell, router, mode, wants_values, summary, projections), count: u32,
 //!          then for each key: flags: u8, [postcard(proof)], length: u32, the key's bytes
 //! reply    1, postcard(id, term, quorum_stamp, leader, load, grant),
 //!          count: u32, bytes of all values: u32,
@@ -42,10 +42,10 @@ impl Message for Request {
             head.put_u8(POSTCARD);
             return put_postcard(head, self);
         };
-        let Read { router, warrant, wants_values, lookups, projections, summary } = read;
+        let Read { router, mode, wants_values, lookups, projections, summary } = read;
         head.reserve(128 + lookups.iter().map(|lookup| 5 + lookup.key.len()).sum::<usize>());
         head.put_u8(READ);
-        put_postcard(head, &(self.id, self.cell, router, warrant, wants_values, summary));
+        put_postcard(head, &(self.id, self.cell, router, mode, wants_values, summary));
         put_postcard(head, projections);
         head.put_u32_le(lookups.len() as u32);
         for Lookup { key, proof, wants_copy } in lookups {
@@ -63,7 +63,7 @@ impl Message for Request {
         if !cursor.is_read()? {
             return from_postcard(cursor.0);
         }
-        let (id, cell, router, warrant, wants_values, summary) = cursor.postcard()?;
+        let (id, cell, router, mode, wants_values, summary) = cursor.postcard()?;
         let projections = cursor.postcard()?;
         let count = cursor.count()?;
         let mut lookups = Vec::with_capacity(count);
@@ -75,7 +75,7 @@ impl Message for Request {
             lookups.push(Lookup { key, proof, wants_copy: flags & WANTS_COPY != 0 });
         }
         cursor.finish()?;
-        let read = Read { router, warrant, wants_values, lookups, projections, summary };
+        let read = Read { router, mode, wants_values, lookups, projections, summary };
         Ok(Self { id, cell, body: RequestBody::Read(read) })
     }
 }

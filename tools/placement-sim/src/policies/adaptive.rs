@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_placement::{Bid, Ledger, Market, Plan, Planner, Supply};
-use huddle_wire::policy::{Demand, Outlook};
+use huddle_wire::policy::{ClusterPrices, Demand};
 use huddle_wire::{CellId, KeyHash, Time};
 use huddle_workload::Item;
 
@@ -12,7 +12,7 @@ use super::{Policy, Query};
 use crate::Config;
 use crate::cluster::{Cluster, Ended, Move, Place};
 
-/// How often a cell reports unprompted, and a router fetches the outlook.
+/// How often a cell reports unprompted, and a router fetches the prices.
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const ROUND_INTERVAL: Duration = Duration::from_millis(200);
 /// A cell gives back permits that it has held for this long.
@@ -33,7 +33,7 @@ pub struct Adaptive {
     planners: Vec<Planner>,
     leaders: Vec<Leader>,
     market: Market,
-    outlook: Arc<Outlook>,
+    prices: Arc<ClusterPrices>,
     round_at: Time,
     fetched_at: Time,
 }
@@ -54,7 +54,7 @@ impl Adaptive {
             planners: (0..config.routers).map(|_| Planner::new(config.cells())).collect(),
             leaders: cluster.cell_ids().map(leader).collect(),
             market: Market::default(),
-            outlook: Arc::default(),
+            prices: Arc::default(),
             round_at: Time::ZERO,
             fetched_at: Time::ZERO,
         }
@@ -110,7 +110,7 @@ impl Adaptive {
             leader.demand = leader.ledger.demand(now, &holdings);
             self.market.record(&leader.demand);
             (leader.reported_at, leader.fresh) = (now, true);
-            leader.ledger.set_outlook(self.outlook.clone());
+            leader.ledger.set_prices(self.prices.clone());
         }
     }
 
@@ -130,13 +130,13 @@ impl Adaptive {
             settings: &cluster.settings,
         };
         let round = self.market.round(now, supply, &bids);
-        self.outlook = Arc::new(round.outlook);
+        self.prices = Arc::new(round.prices);
         self.leaders.iter_mut().for_each(|leader| leader.fresh = false);
         for (cell, permits) in round.grants {
             cluster.budget.take(permits.into());
             let leader = &mut self.leaders[usize::from(cell.0)];
             (leader.permits, leader.granted_at) = (leader.permits + permits, now);
-            leader.ledger.set_outlook(self.outlook.clone());
+            leader.ledger.set_prices(self.prices.clone());
         }
     }
 }
@@ -172,7 +172,7 @@ impl Policy for Adaptive {
         }
         if now - self.fetched_at >= REPORT_INTERVAL {
             self.fetched_at = now;
-            self.planners.iter_mut().for_each(|planner| planner.set_outlook(self.outlook.clone()));
+            self.planners.iter_mut().for_each(|planner| planner.set_prices(self.prices.clone()));
         }
     }
 

@@ -1,7 +1,7 @@
 //! The target's side of moves, and the home's.
 //!
 //! `admission` decides which offers are staged. From its Stage on, a move is this cell's to finish:
-//! it asks the source for a Release until it has the verdict, and then settles. The offers of all
+//! it asks the source for a Release until it has the decision, and then settles. The offers of all
 //! sources share rounds, so a set that comes from 75 cells is staged and adopted in a few entries.
 //!
 //! It speaks from applied state only, so what it says survives its crash, and a new leader resumes
@@ -14,11 +14,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use huddle_wire::limits::QUALIFIED_KEY_BYTES_MAX;
-use huddle_wire::moves::{MoveMessage, OfferId, Pointer, Verdict};
+use huddle_wire::moves::{Decision, MoveMessage, OfferId, Pointer};
 use huddle_wire::{CellId, CellStage, KeyHash, Time, probe};
 
 use super::retry::{Alarm, Retry};
-use crate::base::Base;
+use crate::context::Context;
 use crate::round::Pace;
 use crate::state::{State, Step};
 pub(super) use admission::{Admission, share_bytes};
@@ -43,7 +43,7 @@ struct Arrival {
     source: CellId,
     offer: OfferId,
     pace: Pace,
-    /// When to ask for the verdict again. None once the Settle is on its way through the log.
+    /// When to ask for the decision again. None once the Settle is on its way through the log.
     retry: Option<Retry>,
 }
 
@@ -74,68 +74,70 @@ impl Arrivals {
     pub fn staged(
         &mut self,
         now: Time,
-        base: &mut Base,
+        context: &mut Context,
         (source, offer): (CellId, OfferId),
         number: Option<u64>,
     ) {
         let pace = self.staging.remove(&(source, offer)).unwrap_or(Pace::Ordered);
-        let Some(number) = number else { return admission::decline(base, source, offer) };
+        let Some(number) = number else { return admission::decline(context, source, offer) };
         let mut retry = Retry::default();
-        ask_for_release(now, base, number, &mut retry);
+        ask_for_release(now, context, number, &mut retry);
         self.alarm.ring_by(retry.at);
         self.insert(number, Arrival { source, offer, pace, retry: Some(retry) });
     }
 
-    /// Takes a source's verdict.
+    /// Takes a source's decision.
     pub fn settle(
         &mut self,
         now: Time,
-        base: &mut Base,
+        context: &mut Context,
         source: CellId,
         number: u64,
-        verdict: Verdict,
+        decision: Decision,
     ) {
         let Some(arrival) = self.staged.get_mut(&number) else {
             // A number that this leader has not reached yet is a later leader's to confirm.
-            if number <= base.state.totals.moves_staged
-                && !base.state.incoming.contains_key(&number)
+            if number <= context.state.totals.moves_staged
+                && !context.state.incoming.contains_key(&number)
             {
-                base.mail.send(source, MoveMessage::Settled { number });
+                context.outbox.send(source, MoveMessage::Settled { number });
             }
             return;
         };
-        if arrival.source == source && is_well_formed(&verdict) && arrival.retry.take().is_some() {
-            base.add_step(now, Step::Settle { number, verdict }, arrival.pace);
+        if arrival.source == source && is_well_formed(&decision) && arrival.retry.take().is_some() {
+            context.add_step(now, Step::Settle { number, decision }, arrival.pace);
         }
     }
 
     /// The move's Settle has been applied.
-    pub fn settled(&mut self, now: Time, base: &mut Base, number: u64) {
+    pub fn settled(&mut self, now: Time, context: &mut Context, number: u64) {
         let Some(Arrival { source, offer, pace, .. }) = self.staged.remove(&number) else { return };
         self.staged_offers.remove(&(source, offer));
-        base.mail.confirm(now, source, MoveMessage::Settled { number }, pace);
+        context.outbox.confirm(now, source, MoveMessage::Settled { number }, pace);
     }
 
-    /// Asks again for the verdicts that have not come.
-    pub fn advance(&mut self, now: Time, base: &mut Base) {
+    /// Asks again for the decisions that have not come.
+    pub fn advance(&mut self, now: Time, context: &mut Context) {
         if now < self.alarm.at() {
             return;
         }
         // The recovery from a source's loss drops its moves without a Settle.
-        for (_, gone) in self.staged.extract_if(.., |it, _| !base.state.incoming.contains_key(it)) {
+        for (_, gone) in
+            self.staged.extract_if(.., |it, _| !context.state.incoming.contains_key(it))
+        {
             self.staged_offers.remove(&(gone.source, gone.offer));
         }
         for (&number, arrival) in &mut self.staged {
             let Some(retry) = arrival.retry.as_mut().filter(|it| it.at <= now) else { continue };
             // A cell is removed only once all that it released has been confirmed. This wasn't.
-            if base.stage_of(arrival.source) == Some(CellStage::Removed) {
+            if context.stage_of(arrival.source) == Some(CellStage::Removed) {
                 probe::hit("cell: a removed cell's offer was dropped");
                 arrival.retry = None;
-                let step = Step::Settle { number, verdict: Verdict::CANCELLED };
-                base.add_step(now, step, Pace::Ordered);
+                let step = Step::Settle { number, decision: Decision::CANCELLED };
+                context.add_step(now, step, Pace::Ordered);
             } else {
-                base.mail.doubt(&base.map, arrival.source, retry.sent);
-                ask_for_release(now, base, number, retry);
+                context.outbox.doubt(&context.map, arrival.source, retry.sent);
+                ask_for_release(now, context, number, retry);
             }
         }
         self.alarm.reset(now, self.staged.values().filter_map(|arrival| arrival.retry));
@@ -146,14 +148,16 @@ impl Arrivals {
     }
 }
 
-fn ask_for_release(now: Time, base: &mut Base, number: u64, retry: &mut Retry) {
-    let (request, claim) = base.state.release_request(number);
-    base.mail.send(base.state.incoming[&number].source, MoveMessage::Staged { request, claim });
+fn ask_for_release(now: Time, context: &mut Context, number: u64, retry: &mut Retry) {
+    let (request, claim) = context.state.release_request(number);
+    context
+        .outbox
+        .send(context.state.incoming[&number].source, MoveMessage::Staged { request, claim });
     retry.note_sent(now);
 }
 
-fn is_well_formed(verdict: &Verdict) -> bool {
-    let Verdict::Slots(directory) = verdict else { return true };
+fn is_well_formed(decision: &Decision) -> bool {
+    let Decision::Slots(directory) = decision else { return true };
     let belongs = |key: &[u8]| {
         key.len() <= QUALIFIED_KEY_BYTES_MAX && directory.slots.contains(KeyHash::of(key).slot())
     };
@@ -163,9 +167,15 @@ fn is_well_formed(verdict: &Verdict) -> bool {
 }
 
 /// Takes news of items whose home this cell is.
-pub(super) fn repoint(now: Time, base: &mut Base, source: CellId, pointers: Vec<(Bytes, Pointer)>) {
-    if base.may_add_steps() && pointers.iter().all(|(key, _)| key.len() <= QUALIFIED_KEY_BYTES_MAX)
+pub(super) fn repoint(
+    now: Time,
+    context: &mut Context,
+    source: CellId,
+    pointers: Vec<(Bytes, Pointer)>,
+) {
+    if context.may_add_steps()
+        && pointers.iter().all(|(key, _)| key.len() <= QUALIFIED_KEY_BYTES_MAX)
     {
-        base.add_step(now, Step::Repoint { source, pointers }, base.tidying_pace(source));
+        context.add_step(now, Step::Repoint { source, pointers }, context.tidying_pace(source));
     }
 }

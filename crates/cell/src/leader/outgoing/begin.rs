@@ -9,10 +9,10 @@ use huddle_wire::moves::{Handover, OfferId, Size};
 use huddle_wire::policy::{Mark, Reason};
 use huddle_wire::{CellId, KeyHash, Time, probe};
 
-use super::offers::{Offer, Shipment};
-use crate::base::Base;
+use super::offers::{Contents, Offer};
+use crate::context::Context;
 use crate::leader::Leader;
-use crate::proposal::Asker;
+use crate::proposal::Requester;
 use crate::round::Pace;
 use crate::state::{ItemKey, Outgoing, State};
 
@@ -35,12 +35,12 @@ pub(in crate::leader) struct Route {
     /// The visits a second that queries pay until the items have arrived.
     pub rent_per_second: f32,
     /// The operator who waits for them.
-    pub order: Option<Asker>,
+    pub order: Option<Requester>,
 }
 
 impl Route {
     /// For items that no ledger chose.
-    pub fn unpriced(target: CellId, reason: Reason, order: Option<Asker>) -> Self {
+    pub fn unpriced(target: CellId, reason: Reason, order: Option<Requester>) -> Self {
         Self { target, reason, rent_per_second: 0.0, order }
     }
 
@@ -69,18 +69,18 @@ impl Allowance {
 
 impl Leader {
     /// What may set out now.
-    pub(in crate::leader) fn allowance(&self, base: &Base) -> Allowance {
+    pub(in crate::leader) fn allowance(&self, context: &Context) -> Allowance {
         let bytes = self.in_flight.room_bytes();
         // Permits that are on their way back to the coordinator would be gone by the Release.
-        let may_spend = bytes > 0 && !self.upkeep.is_proposing && may_begin(self, base);
-        let permits = if may_spend { self.free_permits(base) } else { 0 };
-        let places = OPEN_MOVES_MAX.saturating_sub(self.open_moves(base));
+        let may_spend = bytes > 0 && !self.maintenance.is_proposing && may_begin(self, context);
+        let permits = if may_spend { self.free_permits(context) } else { 0 };
+        let places = OPEN_MOVES_MAX.saturating_sub(self.open_moves(context));
         Allowance { items: self.turn_items_max.min(places).min(permits as usize), bytes }
     }
 
     /// The moves from this cell that have been offered and have not closed.
-    pub fn open_moves(&self, base: &Base) -> usize {
-        self.offers.len() + self.deciding.len() + base.state.outgoing.len()
+    pub fn open_moves(&self, context: &Context) -> usize {
+        self.offers.len() + self.deciding.len() + context.state.outgoing.len()
     }
 
     /// Makes as many offers as `items` need, and returns how many. The items are owned, not in
@@ -88,28 +88,28 @@ impl Leader {
     pub(in crate::leader) fn begin(
         &mut self,
         now: Time,
-        base: &mut Base,
+        context: &mut Context,
         route: Route,
         items: Vec<(Bytes, Mark)>,
     ) -> u32 {
         let insists =
-            route.reason == Reason::Homing && base.is_draining() && self.homing.has_failed();
+            route.reason == Reason::Homing && context.is_draining() && self.homing.has_failed();
         let frozen_until = if insists { now + FREEZE_MAX } else { Time::ZERO };
         let rent_per_item = route.rent_per_second / items.len().max(1) as f32;
         let mut begun = 0;
-        for (items, sizes) in split(base, items) {
+        for (items, sizes) in split(context, items) {
             let (hashes, size) = (hashes(&items), Size::of(sizes));
-            if route.target == base.state.id || self.in_flight.room_bytes() == 0 {
+            if route.target == context.state.id || self.in_flight.room_bytes() == 0 {
                 self.stayed(now, route, &hashes);
                 continue;
             }
             self.in_flight.insert(&hashes, size.bytes, frozen_until);
             let route = Route { rent_per_second: rent_per_item * items.len() as f32, ..route };
-            let offer = Offer { route, shipment: Shipment::Items(items), size };
-            if insists && base.replica.applied() < base.replica.last_index() {
-                self.offers.make_after_writes(base, offer);
+            let offer = Offer { route, contents: Contents::Items(items), size };
+            if insists && context.replica.applied() < context.replica.last_index() {
+                self.offers.make_after_writes(context, offer);
             } else {
-                self.offers.make(now, base, offer);
+                self.offers.make(now, context, offer);
             }
             begun += 1;
         }
@@ -119,13 +119,13 @@ impl Leader {
     pub(in crate::leader) fn begin_handover(
         &mut self,
         now: Time,
-        base: &mut Base,
+        context: &mut Context,
         target: CellId,
         handover: Handover,
     ) {
         let route = Route::unpriced(target, Reason::Homing, None);
-        let offer = Offer { route, shipment: Shipment::Slots(handover), size: Size::default() };
-        self.offers.make(now, base, offer);
+        let offer = Offer { route, contents: Contents::Slots(handover), size: Size::default() };
+        self.offers.make(now, context, offer);
     }
 
     pub(in crate::leader) fn declined(&mut self, now: Time, target: CellId, id: OfferId) {
@@ -135,8 +135,8 @@ impl Leader {
         }
     }
 
-    pub(in crate::leader) fn repeat_offers(&mut self, now: Time, base: &mut Base) {
-        for offer in self.offers.advance(now, base) {
+    pub(in crate::leader) fn repeat_offers(&mut self, now: Time, context: &mut Context) {
+        for offer in self.offers.advance(now, context) {
             probe::hit("cell: an offer was given up");
             self.offer_ended(now, &offer, None);
         }
@@ -152,18 +152,18 @@ impl Leader {
             stayed.retain(|&other| other != hash);
         }
         if !released.is_empty() {
-            self.upkeep.permits_idle_since = None;
+            self.maintenance.permits_idle_since = None;
         }
         self.stayed(now, offer.route, &stayed);
-        match (&offer.shipment, offer.route.reason) {
-            (Shipment::Slots(_), _) => self.homing.handover_ended(now, outgoing.is_some()),
+        match (&offer.contents, offer.route.reason) {
+            (Contents::Slots(_), _) => self.homing.handover_ended(now, outgoing.is_some()),
             (_, Reason::Homing) => self.homing.items_ended(now, outgoing.is_some()),
             _ => {}
         }
         match (offer.route.order, outgoing) {
             // The operator is answered once the target has confirmed.
-            (Some(asker), Some(_)) => self.orders.count_moved(asker, released.len() as u32),
-            (Some(asker), None) => self.orders.move_ended(asker),
+            (Some(requester), Some(_)) => self.orders.count_moved(requester, released.len() as u32),
+            (Some(requester), None) => self.orders.move_ended(requester),
             (None, _) => {}
         }
     }
@@ -175,11 +175,11 @@ impl Leader {
     }
 }
 
-pub(in crate::leader) fn may_begin(leader: &Leader, base: &Base) -> bool {
-    !base.map.settings.moves_paused
-        && !base.state.totals.recovery.is_under_way()
-        && leader.open_moves(base) < OPEN_MOVES_MAX
-        && base.may_add_steps()
+pub(in crate::leader) fn may_begin(leader: &Leader, context: &Context) -> bool {
+    !context.map.settings.moves_paused
+        && !context.state.totals.recovery.is_under_way()
+        && leader.open_moves(context) < OPEN_MOVES_MAX
+        && context.may_add_steps()
 }
 
 fn hashes(items: &[(Bytes, Mark)]) -> Vec<KeyHash> {
@@ -190,7 +190,7 @@ fn hashes(items: &[(Bytes, Mark)]) -> Vec<KeyHash> {
 type Slice = (Vec<(Bytes, Mark)>, Vec<u64>);
 
 /// Cuts items into moves of bounded size.
-fn split(base: &Base, items: Vec<(Bytes, Mark)>) -> Vec<Slice> {
+fn split(context: &Context, items: Vec<(Bytes, Mark)>) -> Vec<Slice> {
     let mut moves: Vec<Slice> = Vec::new();
     let mut bytes = 0;
     for (key, mark) in items {
@@ -200,7 +200,7 @@ fn split(base: &Base, items: Vec<(Bytes, Mark)>) -> Vec<Slice> {
             bytes = 0;
         }
         let (items, sizes) = moves.last_mut().expect("pushed just above");
-        let header = State::header(base.replica.table(), ItemKey::new(&key));
+        let header = State::header(context.replica.table(), ItemKey::new(&key));
         let item_bytes = header.map_or(0, |header| header.charge_bytes(&key));
         bytes += item_bytes;
         items.push((key, mark));

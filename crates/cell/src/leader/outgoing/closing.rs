@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use huddle_wire::{CellStage, MoveId, Time, probe};
 
-use super::releases::send_verdict;
+use super::releases::send_decision;
 use super::repoint::Repointing;
-use crate::base::Base;
+use crate::context::Context;
 use crate::leader::retry::Retry;
-use crate::proposal::Asker;
+use crate::proposal::Requester;
 use crate::round::Pace;
 use crate::state::{State, Step};
 
@@ -25,10 +25,10 @@ const DRAINING_TICK: Duration = Duration::from_millis(50);
 #[derive(Debug, Default)]
 pub(in crate::leader) struct Closing {
     /// Moves that the target has not confirmed, each with the operator who waits for it.
-    unsettled: BTreeMap<MoveId, (Retry, Option<Asker>)>,
+    unsettled: BTreeMap<MoveId, (Retry, Option<Requester>)>,
     pub repointing: Repointing,
     tick_at: Time,
-    orders_settled: Vec<Asker>,
+    orders_settled: Vec<Requester>,
 }
 
 impl Closing {
@@ -40,59 +40,65 @@ impl Closing {
         Self { unsettled: unsettled.collect(), ..Self::default() }
     }
 
-    /// The verdict of a move has just been sent for the first time.
-    pub(super) fn add(&mut self, now: Time, base: &Base, id: MoveId, order: Option<Asker>) {
+    /// The decision of a move has just been sent for the first time.
+    pub(super) fn add(
+        &mut self,
+        now: Time,
+        context: &Context,
+        id: MoveId,
+        order: Option<Requester>,
+    ) {
         let mut retry = Retry::default();
         retry.note_sent_lazily(now);
         if self.poll_timeout() == Time::NEVER {
-            self.tick_at = now + tick(base);
+            self.tick_at = now + tick(context);
         }
         self.unsettled.insert(id, (retry, order));
     }
 
-    /// The target has confirmed the verdict.
-    pub fn settled(&mut self, now: Time, base: &mut Base, id: MoveId) {
+    /// The target has confirmed the decision.
+    pub fn settled(&mut self, now: Time, context: &mut Context, id: MoveId) {
         let Some((_, order)) = self.unsettled.remove(&id) else { return };
         self.orders_settled.extend(order);
-        if base.state.outgoing[&id].is_handover() {
+        if context.state.outgoing[&id].is_handover() {
             // The next handover waits for this one to close.
-            base.add_step(now, Step::Close(vec![id]), Pace::Now);
+            context.add_step(now, Step::Close(vec![id]), Pace::Now);
         } else {
-            self.repointing.add(&base.state, id);
+            self.repointing.add(&context.state, id);
         }
     }
 
     /// For each ordered move that has ended since the last call, the operator who waits for it.
-    pub fn take_orders_settled(&mut self) -> Vec<Asker> {
+    pub fn take_orders_settled(&mut self) -> Vec<Requester> {
         std::mem::take(&mut self.orders_settled)
     }
 
-    pub fn advance(&mut self, now: Time, base: &mut Base) {
+    pub fn advance(&mut self, now: Time, context: &mut Context) {
         if now < self.poll_timeout() {
             return;
         }
-        self.tick_at = now + tick(base);
-        self.repeat_verdicts(now, base);
-        self.repointing.send(now, base);
+        self.tick_at = now + tick(context);
+        self.repeat_decisions(now, context);
+        self.repointing.send(now, context);
         let finished = self.repointing.take_finished();
         if !finished.is_empty() {
-            base.add_step(now, Step::Close(finished), base.tidying_pace(base.state.id));
+            context.add_step(now, Step::Close(finished), context.tidying_pace(context.state.id));
         }
     }
 
-    fn repeat_verdicts(&mut self, now: Time, base: &mut Base) {
+    fn repeat_decisions(&mut self, now: Time, context: &mut Context) {
         let mut without_target = Vec::new();
         for (&id, (retry, _)) in self.unsettled.iter_mut().filter(|(_, it)| it.0.at <= now) {
             // A cell is removed only once it has sealed itself with nothing staged.
-            if base.stage_of(id.target) == Some(CellStage::Removed) {
+            if context.stage_of(id.target) == Some(CellStage::Removed) {
                 without_target.push(id);
                 continue;
             }
-            base.mail.doubt(&base.map, id.target, retry.sent);
-            send_verdict(base, id, base.state.outgoing[&id].verdict.clone());
+            context.outbox.doubt(&context.map, id.target, retry.sent);
+            send_decision(context, id, context.state.outgoing[&id].decision.clone());
             retry.note_sent_lazily(now);
         }
-        without_target.into_iter().for_each(|id| self.settled(now, base, id));
+        without_target.into_iter().for_each(|id| self.settled(now, context, id));
     }
 
     pub fn poll_timeout(&self) -> Time {
@@ -101,6 +107,6 @@ impl Closing {
     }
 }
 
-fn tick(base: &Base) -> Duration {
-    if base.is_draining() { DRAINING_TICK } else { TICK }
+fn tick(context: &Context) -> Duration {
+    if context.is_draining() { DRAINING_TICK } else { TICK }
 }

@@ -1,4 +1,4 @@
-//! The items in this leader's offers, from the offer to its verdict. Each holds one permit.
+//! The items in this leader's offers, from the offer to its decision. Each holds one permit.
 
 use huddle_wire::{KeyHash, Time};
 use rustc_hash::FxHashMap;

@@ -3,7 +3,7 @@
 //! - `begin` cuts the items that are to leave into offers, and books how each one ended;
 //! - `offers` sends them until the target asks for a Release, or declines;
 //! - `releases` answers that request through the log;
-//! - `closing` repeats the verdict until the target confirms it, has `repoint` tell the items'
+//! - `closing` repeats the decision until the target confirms it, has `repoint` tell the items'
 //!   homes, and then forgets the move.
 //!
 //! The log knows nothing of a move before its Release. So when a leader is replaced its offers come

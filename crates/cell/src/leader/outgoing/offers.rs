@@ -10,12 +10,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_store::Table;
-use huddle_wire::moves::{Cargo, Handover, MoveMessage, OfferId, Parcel, Size};
+use huddle_wire::moves::{Handover, MoveMessage, OfferId, OfferedItem, Payload, Size};
 use huddle_wire::policy::Mark;
 use huddle_wire::{CellId, CellStage, Time, probe};
 
 use super::Route;
-use crate::base::Base;
+use crate::context::Context;
 use crate::fetching::Awaited;
 use crate::leader::incoming::share_bytes;
 use crate::leader::retry::{Alarm, Retry};
@@ -46,12 +46,12 @@ pub(in crate::leader) struct Offers {
 #[derive(Debug)]
 pub(super) struct Offer {
     pub route: Route,
-    pub shipment: Shipment,
+    pub contents: Contents,
     pub size: Size,
 }
 
 #[derive(Debug)]
-pub(super) enum Shipment {
+pub(super) enum Contents {
     /// Each key with the mark that it is to have at the target.
     Items(Vec<(Bytes, Mark)>),
     Slots(Handover),
@@ -65,28 +65,28 @@ struct Progress {
 
 impl Offer {
     pub fn items(&self) -> &[(Bytes, Mark)] {
-        match &self.shipment {
-            Shipment::Items(items) => items,
-            Shipment::Slots(_) => &[],
+        match &self.contents {
+            Contents::Items(items) => items,
+            Contents::Slots(_) => &[],
         }
     }
 
     fn message(&self, id: OfferId, table: &dyn Table) -> MoveMessage {
-        let cargo = match &self.shipment {
-            Shipment::Slots(handover) => Cargo::Slots(*handover),
-            Shipment::Items(items) => Cargo::Items(parcels(table, items)),
+        let payload = match &self.contents {
+            Contents::Slots(handover) => Payload::Slots(*handover),
+            Contents::Items(items) => Payload::Items(offered_items(table, items)),
         };
         let Route { reason, rent_per_second, .. } = self.route;
-        MoveMessage::Offer { offer: id, reason, rent_per_second, cargo }
+        MoveMessage::Offer { offer: id, reason, rent_per_second, payload }
     }
 }
 
 /// Those of the items that are still owned, as they are now.
-fn parcels(table: &dyn Table, items: &[(Bytes, Mark)]) -> Vec<Parcel> {
-    let parcel = |(key, mark): &(Bytes, Mark)| {
-        Some(State::record(table, ItemKey::new(key))?.owned()?.into_parcel(key.clone(), *mark))
+fn offered_items(table: &dyn Table, items: &[(Bytes, Mark)]) -> Vec<OfferedItem> {
+    let offered = |(key, mark): &(Bytes, Mark)| {
+        Some(State::record(table, ItemKey::new(key))?.owned()?.into_offered(key.clone(), *mark))
     };
-    items.iter().filter_map(parcel).collect()
+    items.iter().filter_map(offered).collect()
 }
 
 impl Offers {
@@ -108,46 +108,46 @@ impl Offers {
     }
 
     /// Makes an offer once the writes that are in the log now have been applied.
-    pub(super) fn make_after_writes(&mut self, base: &Base, offer: Offer) {
-        self.held.push_back((base.replica.last_index(), offer));
+    pub(super) fn make_after_writes(&mut self, context: &Context, offer: Offer) {
+        self.held.push_back((context.replica.last_index(), offer));
     }
 
-    pub(super) fn make(&mut self, now: Time, base: &mut Base, offer: Offer) {
+    pub(super) fn make(&mut self, now: Time, context: &mut Context, offer: Offer) {
         let keys = offer.items().iter().map(|(key, _)| &key[..]);
-        match base.fetching.fetch(base.replica.table(), keys) {
+        match context.fetching.fetch(context.replica.table(), keys) {
             Some(awaited) => self.cold.push((awaited, offer)),
-            None => self.make_from_memory(now, base, offer),
+            None => self.make_from_memory(now, context, offer),
         }
     }
 
-    fn make_from_memory(&mut self, now: Time, base: &mut Base, offer: Offer) {
+    fn make_from_memory(&mut self, now: Time, context: &mut Context, offer: Offer) {
         self.last_id.0 = self.last_id.0.wrapping_add(1);
-        let awaits_invitation = !self.goes_uninvited(now, base, offer.route.target, offer.size);
+        let awaits_invitation = !self.goes_uninvited(now, context, offer.route.target, offer.size);
         let mut progress = Progress { retry: Retry::default(), awaits_invitation };
-        send(now, base, self.last_id, &offer, &mut progress);
+        send(now, context, self.last_id, &offer, &mut progress);
         self.alarm.ring_by(progress.retry.at);
         self.open.insert(self.last_id, (offer, progress));
     }
 
     /// Counts a new offer toward what its target may be sent uninvited, and says whether it fits.
     /// All cells together then send no more than the inbound rate.
-    fn goes_uninvited(&mut self, now: Time, base: &Base, target: CellId, size: Size) -> bool {
+    fn goes_uninvited(&mut self, now: Time, context: &Context, target: CellId, size: Size) -> bool {
         if now >= self.period_ends_at {
             self.period_bytes.clear();
             self.period_ends_at = now + UNINVITED_PERIOD;
         }
         let bytes = self.period_bytes.entry(target).or_default();
         *bytes += size.bytes;
-        size.bytes == 0 || *bytes <= share_bytes(base).min(UNINVITED_BYTES_MAX)
+        size.bytes == 0 || *bytes <= share_bytes(context).min(UNINVITED_BYTES_MAX)
     }
 
-    pub fn invited(&mut self, base: &mut Base, target: CellId, id: OfferId) {
+    pub fn invited(&mut self, context: &mut Context, target: CellId, id: OfferId) {
         if let Some((offer, progress)) = self.open.get_mut(&id)
             && offer.route.target == target
             && std::mem::take(&mut progress.awaits_invitation)
         {
             probe::hit("cell: an offer was invited");
-            base.mail.send(target, offer.message(id, base.replica.table()));
+            context.outbox.send(target, offer.message(id, context.replica.table()));
         }
     }
 
@@ -158,27 +158,28 @@ impl Offers {
     }
 
     /// Repeats the offers that have had no answer, and returns those that it gives up.
-    pub(super) fn advance(&mut self, now: Time, base: &mut Base) -> Vec<Offer> {
-        while let Some((_, offer)) = self.held.pop_front_if(|it| it.0 <= base.replica.applied()) {
-            self.make(now, base, offer);
+    pub(super) fn advance(&mut self, now: Time, context: &mut Context) -> Vec<Offer> {
+        while let Some((_, offer)) = self.held.pop_front_if(|it| it.0 <= context.replica.applied())
+        {
+            self.make(now, context, offer);
         }
         while let Some(at) = self.cold.iter().position(|(awaited, _)| awaited.has_ended()) {
             let (_, offer) = self.cold.remove(at);
-            self.make_from_memory(now, base, offer);
+            self.make_from_memory(now, context, offer);
         }
         if now < self.alarm.at() {
             return Vec::new();
         }
         let is_hopeless = |_: &OfferId, (offer, progress): &mut (Offer, Progress)| {
-            let is_gone = base.stage_of(offer.route.target) == Some(CellStage::Removed);
+            let is_gone = context.stage_of(offer.route.target) == Some(CellStage::Removed);
             progress.retry.at <= now && (is_gone || progress.retry.sent >= TRIES_MAX)
         };
         let given_up: Vec<_> = self.open.extract_if(.., is_hopeless).map(|(_, it)| it.0).collect();
         for (&id, (offer, progress)) in self.open.iter_mut().filter(|(_, it)| it.1.retry.at <= now)
         {
-            base.mail.doubt(&base.map, offer.route.target, progress.retry.sent);
+            context.outbox.doubt(&context.map, offer.route.target, progress.retry.sent);
             progress.awaits_invitation = offer.size.bytes > 0;
-            send(now, base, id, offer, progress);
+            send(now, context, id, offer, progress);
         }
         self.alarm.reset(now, self.open.values().map(|(_, progress)| progress.retry));
         given_up
@@ -189,11 +190,11 @@ impl Offers {
     }
 }
 
-fn send(now: Time, base: &mut Base, id: OfferId, offer: &Offer, progress: &mut Progress) {
+fn send(now: Time, context: &mut Context, id: OfferId, offer: &Offer, progress: &mut Progress) {
     let message = match progress.awaits_invitation {
         true => MoveMessage::Ask { offer: id, reason: offer.route.reason, size: offer.size },
-        false => offer.message(id, base.replica.table()),
+        false => offer.message(id, context.replica.table()),
     };
-    base.mail.send(offer.route.target, message);
+    context.outbox.send(offer.route.target, message);
     progress.retry.note_sent(now);
 }

@@ -1,18 +1,18 @@
 //! Answers a target that has staged an offer and asks for its Release.
 //!
-//! The answer is always a verdict from applied state, so it survives this leader's crash. A request
+//! The answer is always a decision from applied state, so it survives this leader's crash. A request
 //! for an offer that this leader isn't making, because it gave up or another leader made it, is
-//! cancelled through the log like any other verdict.
+//! cancelled through the log like any other decision.
 
 use std::collections::BTreeMap;
 
 use huddle_wire::limits::QUALIFIED_KEY_BYTES_MAX;
-use huddle_wire::moves::{Claim, MoveMessage, Request, Verdict};
+use huddle_wire::moves::{Claim, Decision, MoveMessage, Request};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{MoveId, Time, probe};
 
-use super::offers::{Offer, Shipment};
-use crate::base::Base;
+use super::offers::{Contents, Offer};
+use crate::context::Context;
 use crate::leader::Leader;
 use crate::proposal::Purpose;
 use crate::round::Pace;
@@ -32,36 +32,36 @@ impl Leader {
     pub(in crate::leader) fn decide(
         &mut self,
         now: Time,
-        base: &mut Base,
+        context: &mut Context,
         request: Request,
         claim: Claim,
     ) {
         let id = request.id;
-        if let Some(verdict) = base.state.verdict(id) {
-            return send_verdict(base, id, verdict);
+        if let Some(decision) = context.state.decision(id) {
+            return send_decision(context, id, decision);
         }
         if self.deciding.0.contains_key(&id) {
-            if planted::is_on(Bug::CancelBeforeVerdict) {
-                send_verdict(base, id, Verdict::CANCELLED);
+            if planted::is_on(Bug::CancelBeforeDecision) {
+                send_decision(context, id, Decision::CANCELLED);
             }
             return;
         }
-        if !base.may_add_steps() {
+        if !context.may_add_steps() {
             return;
         }
         let offer = self.offers.take(id.target, request.offer);
         let pace = offer.as_ref().map_or(Pace::Ordered, |offer| offer.route.pace());
-        let items = match (offer.as_ref().map(|offer| &offer.shipment), claim) {
-            (Some(Shipment::Slots(offered)), Claim::Slots(handover))
+        let items = match (offer.as_ref().map(|offer| &offer.contents), claim) {
+            (Some(Contents::Slots(offered)), Claim::Slots(handover))
                 if *offered == handover
-                    && base
+                    && context
                         .propose(&Command::ReleaseSlots { request, handover }, Purpose::Moves)
                         .is_ok() =>
             {
                 self.deciding.0.insert(id, offer);
                 return;
             }
-            (Some(Shipment::Items(offered)), Claim::Items(items))
+            (Some(Contents::Items(offered)), Claim::Items(items))
                 if items.len() <= offered.len()
                     && items.iter().all(|(key, _)| key.len() <= QUALIFIED_KEY_BYTES_MAX) =>
             {
@@ -72,7 +72,7 @@ impl Leader {
                 Vec::new()
             }
         };
-        base.add_step(
+        context.add_step(
             now,
             Step::Release { request, items, granted_total: self.granted_total },
             pace,
@@ -80,20 +80,20 @@ impl Leader {
         self.deciding.0.insert(id, offer);
     }
 
-    /// The move's verdict has just been applied.
-    pub(in crate::leader) fn decided(&mut self, now: Time, base: &mut Base, id: MoveId) {
-        let verdict = base.state.verdict(id).expect("it was just decided");
+    /// The move's decision has just been applied.
+    pub(in crate::leader) fn decided(&mut self, now: Time, context: &mut Context, id: MoveId) {
+        let decision = context.state.decision(id).expect("it was just decided");
         let offer = self.deciding.0.remove(&id).flatten();
-        if verdict != Verdict::CANCELLED {
-            self.closing.add(now, base, id, offer.as_ref().and_then(|offer| offer.route.order));
+        if decision != Decision::CANCELLED {
+            self.closing.add(now, context, id, offer.as_ref().and_then(|offer| offer.route.order));
         }
-        send_verdict(base, id, verdict);
+        send_decision(context, id, decision);
         if let Some(offer) = offer {
-            self.offer_ended(now, &offer, base.state.outgoing.get(&id));
+            self.offer_ended(now, &offer, context.state.outgoing.get(&id));
         }
     }
 }
 
-pub(super) fn send_verdict(base: &mut Base, id: MoveId, verdict: Verdict) {
-    base.mail.send(id.target, MoveMessage::Settle { number: id.number, verdict });
+pub(super) fn send_decision(context: &mut Context, id: MoveId, decision: Decision) {
+    context.outbox.send(id.target, MoveMessage::Settle { number: id.number, decision });
 }

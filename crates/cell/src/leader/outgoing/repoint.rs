@@ -9,7 +9,7 @@ use huddle_wire::moves::MoveMessage;
 use huddle_wire::{CellId, KeyHash, MoveId, Time};
 use rustc_hash::FxHashMap;
 
-use crate::base::Base;
+use crate::context::Context;
 use crate::leader::retry::Retry;
 use crate::state::{State, settled_pointer};
 
@@ -78,19 +78,19 @@ impl Repointing {
         }
     }
 
-    pub(super) fn send(&mut self, now: Time, base: &mut Base) {
+    pub(super) fn send(&mut self, now: Time, context: &mut Context) {
         let mut own = Vec::new();
         let mut batches: BTreeMap<CellId, (u32, Vec<_>)> = BTreeMap::new();
         for ((key, epoch), news) in &mut self.unconfirmed {
             let hash = KeyHash::of(key);
-            if base.state.slots.is_home(hash.slot()) {
+            if context.state.slots.is_home(hash.slot()) {
                 own.push((key.clone(), *epoch));
                 continue;
             }
             if now < news.retry.at {
                 continue;
             }
-            let home = news.new_home.take().unwrap_or_else(|| base.home(hash));
+            let home = news.new_home.take().unwrap_or_else(|| context.home(hash));
             let (attempt, pointers) = batches.entry(home).or_default();
             if pointers.len() < POINTERS_PER_MESSAGE_MAX {
                 pointers.push((key.clone(), settled_pointer(news.id.target, *epoch)));
@@ -100,12 +100,12 @@ impl Repointing {
         }
         self.confirmed(own);
         // The map may name this cell as a home before its log does. Then there is only to wait.
-        batches.remove(&base.state.id);
+        batches.remove(&context.state.id);
         for (home, (attempt, pointers)) in batches {
             if attempt > 0 {
-                base.mail.doubt(&base.map, home, attempt);
+                context.outbox.doubt(&context.map, home, attempt);
             }
-            base.mail.send(home, MoveMessage::Repoint { pointers });
+            context.outbox.send(home, MoveMessage::Repoint { pointers });
         }
     }
 }

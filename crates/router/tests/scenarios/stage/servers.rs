@@ -31,11 +31,11 @@ impl Stage {
         let has_lease = leader
             .is_some_and(|leader| !self.dead.contains(&leader) && !self.paused.contains(&leader));
         let body = match request.body {
-            RequestBody::Read(read) => match read.warrant {
-                Warrant::Witness => ReplyBody::Read { answers: Vec::new(), grant: None },
-                Warrant::Lease if !has_lease => ReplyBody::Refused(Refusal::NotReady),
-                Warrant::Quorum if !leads => ReplyBody::Refused(Refusal::NotLeader),
-                Warrant::Lease | Warrant::Quorum => {
+            RequestBody::Read(read) => match read.mode {
+                ReadMode::Witness => ReplyBody::Read { answers: Vec::new(), grant: None },
+                ReadMode::Lease if !has_lease => ReplyBody::Refused(Refusal::NotReady),
+                ReadMode::Quorum if !leads => ReplyBody::Refused(Refusal::NotLeader),
+                ReadMode::Lease | ReadMode::Quorum => {
                     let answer = |lookup| self.look_up(server, lookup, read.wants_values);
                     let answers = read.lookups.iter().map(answer).collect();
                     ReplyBody::Read { answers, grant: self.stamp }
@@ -111,10 +111,10 @@ impl Stage {
                 Notice::Feed { cell, map_version, after, through: after, arrived: Vec::new() }
             }
             Control::GetHints { list, from } => self.page(cell, list, from),
-            Control::GetOutlook | Control::RenewCopies { .. } if !leads => {
+            Control::GetClusterPrices | Control::RenewCopies { .. } if !leads => {
                 Notice::NotLeader { id: None, leader }
             }
-            Control::GetOutlook => Notice::Outlook(Arc::default()),
+            Control::GetClusterPrices => Notice::ClusterPrices(Arc::default()),
             Control::RenewCopies { asked_at, .. } => {
                 Notice::CopyLease { cell, stamp: self.stamp?, asked_at, span: LEASE }
             }

@@ -24,13 +24,13 @@ const SERVING_DIVISOR: u64 = 4;
 const CROWDED_DIVISOR: u64 = 8;
 
 #[derive(Debug, Default)]
-pub(crate) struct Crowding {
+pub(crate) struct Backpressure {
     reads_in_batch: u32,
     until: Time,
     news_at: Time,
 }
 
-impl Crowding {
+impl Backpressure {
     pub fn note_read(&mut self, now: Time) {
         self.reads_in_batch += 1;
         if self.reads_in_batch == CROWD_READS {

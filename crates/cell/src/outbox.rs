@@ -21,7 +21,7 @@ const TIDYING_WAIT: Duration = Duration::from_millis(700);
 const FRAME_BYTES: usize = 64 << 10;
 
 #[derive(Debug)]
-pub(crate) struct Mail {
+pub(crate) struct Outbox {
     /// The frame that is being filled for each cell.
     open: BTreeMap<CellId, Frame>,
     ready: Vec<(CellId, Vec<MoveMessage>)>,
@@ -37,7 +37,7 @@ struct Frame {
     due: Time,
 }
 
-impl Default for Mail {
+impl Default for Outbox {
     fn default() -> Self {
         Self {
             open: BTreeMap::new(),
@@ -48,7 +48,7 @@ impl Default for Mail {
     }
 }
 
-impl Mail {
+impl Outbox {
     /// Sends at the end of this turn.
     pub fn send(&mut self, to: CellId, message: MoveMessage) {
         self.add(to, message, Time::ZERO);

@@ -11,20 +11,20 @@ use huddle_wire::{CellId, CellStage, ConnectionId, KeyHash, Map, RequestId, Serv
 
 use crate::CellConfig;
 use crate::fetching::Fetching;
-use crate::mail::Mail;
-use crate::proposal::{Asker, Purpose};
+use crate::outbox::Outbox;
+use crate::proposal::{Purpose, Requester};
 use crate::round::{Pace, Round};
-use crate::state::{Command, State, Step, Tenure};
+use crate::state::{Command, SlotRole, State, Step};
 
 /// No move begins or is staged while this many entries wait to be applied. Guessed.
 const BACKLOG_ENTRIES_MAX: usize = 256;
 
-pub(crate) struct Base {
+pub(crate) struct Context {
     pub config: CellConfig,
     pub replica: Replica,
     pub state: State,
     pub map: Arc<Map>,
-    pub mail: Mail,
+    pub outbox: Outbox,
     pub round: Round,
     pub outputs: VecDeque<Output>,
     pub fetching: Fetching,
@@ -36,11 +36,11 @@ pub(crate) struct Base {
     pub load: u32,
 }
 
-impl Base {
+impl Context {
     pub fn new(config: CellConfig, replica: Replica, map: Arc<Map>) -> Self {
         Self {
             state: State::load(config.id, replica.table()),
-            mail: Mail::default(),
+            outbox: Outbox::default(),
             round: Round::default(),
             outputs: VecDeque::new(),
             fetching: Fetching::default(),
@@ -93,15 +93,15 @@ impl Base {
         self.proposals.len() >= BACKLOG_ENTRIES_MAX / 2 || self.round.was_refused()
     }
 
-    pub fn reply(&mut self, asker: Asker, body: ReplyBody) {
+    pub fn reply(&mut self, requester: Requester, body: ReplyBody) {
         let (term, leader) = (self.replica.term(), self.replica.leader());
         let quorum_stamp = self.replica.quorum_stamp();
-        let reply = Reply { id: asker.id, term, quorum_stamp, leader, load: self.load, body };
-        self.outputs.push_back(Output::Reply(asker.connection, reply));
+        let reply = Reply { id: requester.id, term, quorum_stamp, leader, load: self.load, body };
+        self.outputs.push_back(Output::Reply(requester.connection, reply));
     }
 
-    pub fn refuse(&mut self, asker: Asker, refusal: Refusal) {
-        self.reply(asker, ReplyBody::Refused(refusal));
+    pub fn refuse(&mut self, requester: Requester, refusal: Refusal) {
+        self.reply(requester, ReplyBody::Refused(refusal));
     }
 
     pub fn notify(&mut self, connection: ConnectionId, notice: Notice) {
@@ -125,9 +125,9 @@ impl Base {
     }
 
     /// Sends the frames that are due, each to the server that is taken to lead its cell.
-    pub fn post_mail(&mut self, now: Time) {
-        for (cell, messages) in self.mail.take_due(now) {
-            let Some(to) = self.mail.leader_of(&self.map, cell) else { continue };
+    pub fn flush_outbox(&mut self, now: Time) {
+        for (cell, messages) in self.outbox.take_due(now) {
+            let Some(to) = self.outbox.leader_of(&self.map, cell) else { continue };
             let message =
                 CellMessage::Move { from: self.state.id, sender: self.config.me, messages };
             self.outputs.push_back(Output::Peer(to, PeerMessage::Cell { cell, message }));
@@ -150,9 +150,9 @@ impl Base {
     /// An item's home as far as this replica knows. Its own log outranks the map about itself.
     pub fn home(&self, hash: KeyHash) -> CellId {
         let mapped = self.map.home(hash);
-        match self.state.slots.tenure(hash.slot()) {
-            Some(Tenure::Home { .. }) => self.state.id,
-            Some(Tenure::GoneTo(cell)) if mapped == self.state.id => cell,
+        match self.state.slots.role(hash.slot()) {
+            Some(SlotRole::Home { .. }) => self.state.id,
+            Some(SlotRole::GoneTo(cell)) if mapped == self.state.id => cell,
             _ => mapped,
         }
     }

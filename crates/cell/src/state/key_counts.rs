@@ -11,7 +11,7 @@ use huddle_wire::{KeyHash, UnixMillis};
 use super::layout::{Header, ItemKey, Section, scan_keys};
 use super::{Applier, State};
 
-/// What the census knows of a key.
+/// What the counts know of a key.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 struct Counted {
     count: KeyCount,

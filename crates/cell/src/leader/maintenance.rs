@@ -1,0 +1,127 @@
+//! Keeps the cell's log in step with the map, and the coordinator in step with the cell.
+
+use std::time::Duration;
+
+use huddle_wire::coordination::Report;
+use huddle_wire::moves::Decision;
+use huddle_wire::planted::{self, Bug};
+use huddle_wire::{CellStage, Time};
+
+use super::Leader;
+use crate::context::Context;
+use crate::proposal::Purpose;
+use crate::state::{Capacity, Command, Phase, Slots};
+
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// The least time between reports, when the cell lacks permits or has news for the map.
+const URGENT_REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// Permits that lie unused for this long go back, for other cells to use.
+const PERMITS_IDLE_MAX: Duration = Duration::from_millis(1500);
+
+#[derive(Debug)]
+pub(super) struct Maintenance {
+    pub report: Option<Report>,
+    /// Since when the cell has held free permits and spent none. Grants and offers don't reset it,
+    /// or a cell that asked for permits which it can't spend would hoard the whole budget.
+    pub permits_idle_since: Option<Time>,
+    pub is_proposing: bool,
+    report_at: Time,
+    urgent_report_at: Time,
+    /// The phase, capacity serial and slots in the last report: the coordinator waits for each.
+    reported: (Phase, u64, Slots),
+}
+
+impl Maintenance {
+    pub fn new(now: Time) -> Self {
+        Self {
+            report: None,
+            permits_idle_since: None,
+            is_proposing: false,
+            report_at: now,
+            urgent_report_at: now,
+            reported: Default::default(),
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.report_at
+    }
+}
+
+impl Leader {
+    pub(super) fn maintain(&mut self, now: Time, context: &mut Context, has_work: bool) {
+        let idle_since = self.maintenance.permits_idle_since.unwrap_or(now);
+        self.maintenance.permits_idle_since =
+            (self.free_permits(context) > 0).then_some(idle_since);
+        if !self.maintenance.is_proposing
+            && let Some(command) = self.chore(now, context)
+        {
+            self.maintenance.is_proposing = context.propose(&command, Purpose::Maintenance).is_ok();
+        }
+        let (totals, slots, reported) =
+            (&context.state.totals, &context.state.slots, &self.maintenance.reported);
+        let (phase, serial) = (totals.phase, totals.capacity_serial);
+        let has_news = (phase, serial, slots) != (reported.0, reported.1, &reported.2);
+        if has_news || (has_work && self.free_permits(context) == 0) {
+            self.maintenance.report_at =
+                self.maintenance.report_at.min(self.maintenance.urgent_report_at);
+        }
+        if now >= self.maintenance.report_at {
+            self.maintenance.report = Some(self.report(now, context));
+            self.maintenance.reported = (phase, serial, slots.clone());
+            self.maintenance.report_at = now + REPORT_INTERVAL;
+            self.maintenance.urgent_report_at = now + URGENT_REPORT_INTERVAL;
+            if planted::is_on(Bug::DropStagedOnTimeout) {
+                let staged = context.state.incoming.iter().map(|(&number, it)| (it.source, number));
+                for (source, number) in Vec::from_iter(staged) {
+                    self.arrivals.settle(now, context, source, number, Decision::CANCELLED);
+                }
+            }
+        }
+    }
+
+    fn chore(&self, now: Time, context: &Context) -> Option<Command> {
+        let (totals, entry) = (&context.state.totals, context.map.cell(context.state.id)?);
+        let capacity = Capacity {
+            serial: context.map.capacity_serial,
+            bytes: context.map.settings.capacity_bytes,
+        };
+        if totals.phase == Phase::Unfounded {
+            // Until the coordinator knows that the cell has begun, three empty disks could begin it
+            // afresh. So until then it must be home to nothing.
+            let found = Command::Found { slots: entry.founding_slots, capacity };
+            (entry.stage != CellStage::New).then_some(found)
+        } else if totals.capacity_serial < capacity.serial {
+            Some(Command::SetCapacity(capacity))
+        } else if self.maintenance.permits_idle_since.is_some_and(|at| now - at >= PERMITS_IDLE_MAX)
+        {
+            let kept = self.in_flight.count() as u64;
+            Some(Command::ReturnPermits { granted_total: self.granted_total, kept })
+        } else {
+            // A seal is for good, so it waits until the drain can no longer be cancelled.
+            let is_drained = self.homing.drain.may_seal && context.state.is_empty();
+            (is_drained && totals.phase == Phase::Founded).then_some(Command::Seal)
+        }
+    }
+
+    fn report(&mut self, now: Time, context: &Context) -> Report {
+        let totals = &context.state.totals;
+        let lacking = self.permits_needed(now, context).saturating_sub(self.free_permits(context));
+        Report {
+            cell: context.state.id,
+            applied: context.replica.applied(),
+            founded: totals.phase != Phase::Unfounded,
+            bytes: totals.bytes,
+            peak_bytes: totals.peak_bytes,
+            capacity_serial: totals.capacity_serial,
+            items: totals.items,
+            drained: totals.phase == Phase::Sealed,
+            moved_total: totals.permits.moved_total,
+            returned_total: totals.permits.returned_total,
+            permits_needed: u32::try_from(lacking).unwrap_or(u32::MAX),
+            demand: self.demand(now, context),
+            slots: context.state.slots.held().collect(),
+            recovery: totals.recovery.progress,
+        }
+    }
+}
