@@ -13,7 +13,7 @@
 //! | `router` | inputs, timers and bounds |
 //! | `operation` | one query, write or page of a scan: following each key, pilots, and the results |
 //! | `cluster`, `server`, `flights`, `slowness` | choosing a replica, and noticing a slow one |
-//! | `hints`, `copies` | where displaced items are, and leased copies of shared ones |
+//! | `hints`, `proofs`, `copies` | where displaced items are, and leased copies of shared ones |
 //! | `background`, `watches`, `snapshots`, `renewals` | keeping all that fresh, over peer ports |
 
 mod background;
@@ -23,6 +23,7 @@ mod flights;
 mod hints;
 mod operation;
 mod options;
+mod proofs;
 mod renewals;
 mod router;
 mod server;

@@ -21,6 +21,7 @@ use crate::cluster::Cluster;
 use crate::copies::Copies;
 use crate::flights::{Flight, Flights};
 use crate::operation::{Batch, Failure, Listing, Operation, Query};
+use crate::proofs::Proofs;
 use crate::shared::Shared;
 use crate::silence::REPORTED_SILENCE;
 use crate::{
@@ -55,6 +56,7 @@ impl Router {
             cluster: Cluster::new(map, options.domain.clone(), id.0),
             flights: Flights::new(),
             hints: Hints::new(options.hint_bytes_max),
+            proofs: Proofs::default(),
             copies: Copies::new(if options.reads == Reads::Quorum { 0 } else { options.copies }),
             planner: Planner::new(0),
             counters: Counters::default(),

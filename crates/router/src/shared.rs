@@ -6,6 +6,7 @@ use huddle_wire::{CellId, KeyHash, RouterId};
 use crate::cluster::Cluster;
 use crate::copies::Copies;
 use crate::flights::Flights;
+use crate::proofs::Proofs;
 use crate::{Counters, Hints, Options};
 
 pub(crate) struct Shared {
@@ -14,6 +15,7 @@ pub(crate) struct Shared {
     pub cluster: Cluster,
     pub flights: Flights,
     pub hints: Hints,
+    pub proofs: Proofs,
     pub copies: Copies,
     pub planner: Planner,
     pub counters: Counters,

@@ -77,6 +77,7 @@ impl Query {
             }
         }
         search.consult_hints(shared);
+        search.attach_proofs(now, &keys, shared);
         let unanswered = search.trails.iter().filter(|trail| trail.is_under_way()).count();
         let pilots = if hints_are_lacking { Pilots::begin(&mut search.trails) } else { None };
         shared.counters.pilots += u64::from(pilots.is_some());
@@ -343,6 +344,9 @@ impl Query {
                     continue;
                 }
             };
+            if let Some(proof) = trail.proof.filter(|_| trail.basis == Basis::Redirect) {
+                shared.proofs.keep(now, trail.hash, &self.keys[position], proof);
+            }
             trail.arrive(cell, shared);
             trail.stage = Stage::Done;
             self.unanswered -= 1;

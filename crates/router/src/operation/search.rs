@@ -74,6 +74,16 @@ impl Search {
         }
     }
 
+    /// Gives each key the proof, if one is kept, that it was released to the cell it is aimed at.
+    pub fn attach_proofs(&mut self, now: Time, keys: &[Bytes], shared: &mut Shared) {
+        shared.proofs.forget_old(now);
+        if !shared.proofs.is_empty() {
+            for (trail, key) in self.trails.iter_mut().zip(keys) {
+                trail.proof = shared.proofs.get(trail.hash, key, trail.cell);
+            }
+        }
+    }
+
     /// At each third of the deadline, keys that have got nowhere try another way. `may_leave` says
     /// at which stages a key can.
     pub fn detour(&mut self, now: Time, may_leave: impl Fn(&Trail) -> bool, shared: &mut Shared) {

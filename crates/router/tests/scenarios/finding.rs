@@ -214,3 +214,22 @@ fn keys_that_many_cells_redirect_to_one_share_a_request() {
     let at_home = usize::from(set.iter().any(|key| stage.home(key) == target));
     assert_eq!(reads(&stage).iter().filter(|(cell, _)| *cell == target).count(), at_home + 1);
 }
+
+#[test]
+fn a_redirects_proof_is_shown_again_for_that_key_alone_and_only_for_a_while() {
+    let (mut stage, set) = (Stage::warm(2, plain()), keys("a", 20));
+    stage.put(&set, Some(CellId(1)));
+    let mut proven = |pause| {
+        stage.wait(pause);
+        assert_whole(&stage.read(&set));
+        let lookups = stage.requests.iter().flat_map(|(_, request)| match &request.body {
+            huddle_wire::data::RequestBody::Read(read) => &read.lookups[..],
+            _ => &[],
+        });
+        lookups.filter(|it| it.proof.is_some()).map(|it| it.key.clone()).collect::<Vec<_>>()
+    };
+    let redirected = proven(millis(0));
+    assert!((1..set.len()).contains(&redirected.len()));
+    assert_eq!(proven(millis(100)), redirected);
+    assert!(proven(millis(3000)).is_empty());
+}

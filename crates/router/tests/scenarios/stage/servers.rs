@@ -16,7 +16,7 @@ impl Stage {
         let home = self.home(key);
         let owner = self.items.get(key).map_or(home, |item| item.cell);
         let first_home = Homes::even(self.map.cells.len() as u16).of(KeyHash::of(key).slot());
-        let proof = Some(MoveId { target: home, number: 9 });
+        let proof = Some(MoveId { target: owner, number: 9 });
         match cell {
             _ if cell == owner => None,
             _ if cell == home => Some(Redirect::Moved { cell: owner, proof }),
