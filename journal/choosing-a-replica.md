@@ -59,3 +59,58 @@ servers (`huddle bench --direct --copies 2000 --clients 16 --rate 4000 --value-b
 --seconds 8`, with `--reads leader` and `--reads any` in turn), fan-out was 1.71 and 1.62 from leaders,
 and 1.62 and 1.64 from any replica. Without copies it was 2.46 and 2.93. A read goes to the leader
 only when it asks for a copy.
+
+## A server that is slow, and not dead (0.3)
+
+The rule about owed reads needs reads that overlap. At a light load a router has one in flight, so it
+went on sending a third of a cell's reads to a server that answered 20 ms late, below the hedge's 25 ms.
+We built two cures:
+
+- **Hedge early,** at three times the median and 1 ms more (`48466b9`). It needs no memory.
+- **Avoid, and try with duplicates** (`router/src/slowness.rs`). One slow reply makes a router avoid the
+  server for half a second. After two it only sends *trial* reads, copies of reads that another replica
+  gets at the same time, so that finding out whether the server is well delays nobody.
+
+`scripts/slow_server.py --rounds 2 --seconds 6 PROGRAM...`: 48 servers, `steady`, 2,000 queries a second
+from 32 new routers, on a quiet machine. The slow server is in the busiest cell, and had about 6% of the
+reads. The delay starts with the measurement, so finding the server is counted.
+
+| | p99, well | p99, 20 ms added | fan-out then |
+|---|---|---|---|
+| as in 0.2 | 1.45, 1.32 ms | 22.1, 22.1 ms | 1.000 |
+| hedge early | 1.23, 1.33 | 2.8, 2.8 | 1.064, 1.066 |
+| **avoid, with trials** | 1.42, 1.25 | 0.70, 0.83 | 1.005, 1.005 |
+| the same, and the server leads (`--leader`, one run) | 1.41 | 0.69 | 1.005 |
+| the same with `--clients 128` (one run) | 1.32 | **21.7** | 1.007 |
+
+The p99 *falls* because the script's proxy is itself slower than a bare server, so read it as "no worse".
+The hedge pays fan-out for every read that it rescues, for as long as the fault lasts. Avoiding pays once.
+A server that was slow only for the 2 s of warm-up served 74% of its usual items over the whole 8 s.
+
+**The last row is a miss.** Each router learns for itself, at two delayed reads. With 128 routers that is
+up to 256 of the run's 12,000 queries, which is over 1%. The cost doesn't recur, but a short window shows it.
+Routers could tell each other through the cell's feed. We didn't build that: one router with a bad path, or
+one busy moment, would then turn every router away from a healthy replica at once.
+
+We expected false alarms to cost fan-out on a noisy machine. At a load average of 55, hedges and trials
+together came to 4 to 16 in 24,000 queries of `tallow` or `bazaar`. We rejected probes without keys on the
+data port, since an outside observer couldn't tell them from part of a query.
+
+## Zones (0.3)
+
+A replica in another domain ranks as if it owed 16 more reads, and a slow one 32. So one number decides
+"near unless overloaded", with no new state. The reported load doesn't override it: a busy near replica
+that answers promptly is still the cheap one. The constants are guesses, tested for behaviour only.
+
+One trap: only leaders advise copies, so a router whose near replica follows would never get any. One in 16
+of the requests for at most 4 stray keys therefore goes to the leader. Those carry few bytes.
+
+## Redirects while a move is unsettled (0.3)
+
+We expected at most one redirect for each router and move. But between Release and Settle the target
+serves an item only with the source's proof, and routers kept the hint and dropped the proof. So each further
+read went target, home, source, target: worse than having learned nothing. They now keep proofs for 2 s.
+
+Through a gateway with 4 threads, at 48 servers and 3,000 queries a second, `huddle_redirects_total` for 24,000
+queries went from 4,372 to 2,134 on `tallow`, and from 31,035 to 28,057 on `bazaar` (`scale=0.1`; one run each,
+on a crowded machine, with other changes between the two builds). We didn't find what `bazaar`'s rest is.

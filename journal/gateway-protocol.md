@@ -71,3 +71,45 @@ a dashboard refresh each second, histograms, every clock reading and the whole H
 The dashboard's list first sampled one query every 100 ms. The first screenshot gave it away: a set
 read by one query in ten was shown in 84% of them, because a clock picks the first query of each
 burst. Queries are now sampled at random, at odds that are set each second.
+
+## Trying to make the gateway cheaper (0.3)
+
+We wanted 0.8 of Redis placed by hand, through a gateway. **We didn't get it.** In a profile
+(`perf record -p PID`, 48 servers, `steady`, one thread, a shared machine) 65 to 74% was the kernel: waking
+other processes and sleeping 20%, the two copies 15%, and the rest TCP. No function of ours was above 3%.
+The client library's profile was much the same on `steady`, `tallow` and `bazaar`, and feeds were a small part.
+
+| change | what we saw, on the shared machine |
+|---|---|
+| 1,024 pieces in a write instead of 256 | 1.37 writes for each reply became 1.00 |
+| load hints' two levels in separate loops, without branches | hints fell from 3.1% of the profile to 1.6% |
+| end the router's turn after 128 KB of values | see below |
+
+The router used to read every ready socket before any reply was written, so with many connections values
+had left the cache by then, and the copy out took twice as long. CPU µs for a query, with three gateways of
+one thread running at the same time, three runs:
+
+| a turn ends after | 4 connections | 24 connections |
+|---|---|---|
+| all sockets | 208, 205, 206 | 273, 243, 209 |
+| 512 KB | 206, 195, 180 | 171, 129, 191 |
+| **128 KB** | 210, 201, 196 | 161, 117, 172 |
+
+On a quiet machine of 32 cores, with 399 servers and 32 clients in a closed loop, in queries a second:
+
+    scripts/router_cost.py --settle 20 --seconds 2 --trace builtin:steady,scale=0.2,hours=1 \
+        NEW:direct OLD:direct NEW:redis OLD:8 NEW:4 NEW:8 NEW:16
+
+| | before | after | over Redis |
+|---|---|---|---|
+| Redis placed by hand | | 49,692, 48,942, 49,424 | |
+| client library | 47,436, 46,890, 47,782 | 47,576, 47,661, 48,690 | 0.96 |
+| a gateway with 4 threads | | 21,064, 21,377, 21,051 | 0.43 |
+| 8 threads | 26,496, 27,833, 28,148 | 26,034, 26,926, 28,127 | 0.54 |
+| 16 threads | | 29,012, 29,520, 28,796 | 0.59 |
+
+So with four connections to a thread **the three changes made no difference that we could measure**. What
+helped was threads, and the default is now 8 instead of 4. We stopped there because each thread is a router,
+with its own hints, copies and feeds. What is left is the second trip of 220 KB through TCP, and two more
+wake-ups. Splicing from socket to socket would save only the copies, and would need servers to frame
+replies in RESP and in the client's order; we didn't build it.
