@@ -96,6 +96,13 @@ We expected false alarms to cost fan-out on a noisy machine. At a load average o
 together came to 4 to 16 in 24,000 queries of `tallow` or `bazaar`. We rejected probes without keys on the
 data port, since an outside observer couldn't tell them from part of a query.
 
+**One doubt is open.** On `bazaar` in a closed loop (`scripts/router_cost.py --servers 48 --settle 10 --seconds 2
+--trace builtin:bazaar,scale=0.1,hours=1 NEW:direct OLD:direct`) fan-out was still falling from run to run, new and
+old in turn: 7.66, 6.69, 6.64, 5.87, 5.99, 5.04. The new routers lie about 0.4 above that line. One slow reply
+from a leader then also stopped requests for copies, which may be why; now it takes two. We didn't repeat the
+run. At a light load, with four variants running at once, the means were 4.80 with avoiding and proofs, 4.78
+with proofs alone, 5.25 with avoiding alone and 4.97 with neither, with single runs up to 0.5 from their mean.
+
 ## Zones (0.3)
 
 A replica in another domain ranks as if it owed 16 more reads, and a slow one 32. So one number decides

@@ -194,10 +194,11 @@ impl Cluster {
         (!self.server(other).slowness.is_on_trial()).then_some(other)
     }
 
-    /// Whether a read had better do without the cell's leader, if it can.
-    pub fn has_slow_leader(&self, now: Time, cell: CellId) -> bool {
+    /// Whether a read had better do without the cell's leader, if it can. One slow reply isn't
+    /// enough: on a busy machine those are common, and copies would be asked for too seldom.
+    pub fn has_slow_leader(&self, cell: CellId) -> bool {
         let leader = self.leader(cell).and_then(|leader| self.servers.get(&leader));
-        leader.is_some_and(|it| it.slowness.is_avoided(now) || it.slowness.is_on_trial())
+        leader.is_some_and(|it| it.slowness.is_on_trial())
     }
 
     /// Whether to read from a leader in another domain, for its advice on copies. Only a leader gives

@@ -139,8 +139,7 @@ impl Query {
         let may_copy = self.want == Want::Values
             && shared.options.copies > 0
             && slow.is_none()
-            && (shared.options.reads != Reads::AnyReplica
-                || !shared.cluster.has_slow_leader(now, cell));
+            && (shared.options.reads != Reads::AnyReplica || !shared.cluster.has_slow_leader(cell));
         let positions: Vec<u32> = keys.iter().map(|&(_, position)| position).collect();
         let lookups = self.lookups(&positions, |position, trail| {
             may_copy
