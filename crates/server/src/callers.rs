@@ -112,7 +112,7 @@ impl Callers {
         self.open.get(&id).map(|caller| caller.writer.queued_bytes() < BACKLOG_BYTES)
     }
 
-    /// Notes the memory that a connection holds for a frame still arriving.
+    /// Notes the memory that a connection holds for a frame still arriving, and for parked reads.
     pub fn set_receiving(&mut self, id: ConnectionId, bytes: usize) {
         let Some(caller) = self.open.get_mut(&id) else { return };
         let before = std::mem::replace(&mut caller.receiving_bytes, bytes);

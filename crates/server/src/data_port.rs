@@ -86,7 +86,9 @@ struct Source {
     reader: FrameReader,
     /// Since when requests have been waiting on it without a break.
     behind_since: Option<Time>,
-    parked: JoinSet<(Arrival, OwnedSemaphorePermit)>,
+    parked: JoinSet<Arrival>,
+    /// The frames of those reads, which count as memory that the connection holds.
+    parked_bytes: usize,
 }
 
 /// A request that is ready to be tried.
@@ -110,7 +112,8 @@ impl<A: Answerer> DataPort<A> {
     pub async fn serve(self: Rc<Self>, Connection { reader, writer }: Connection) {
         let task = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
         let id = self.answerer.borrow_mut().callers().add(writer, task);
-        let mut source = Source { id, reader, behind_since: None, parked: JoinSet::new() };
+        let mut source =
+            Source { id, reader, behind_since: None, parked: JoinSet::new(), parked_bytes: 0 };
         let mut turn = |context: &mut Context| self.poll_turn(context, &mut source);
         let ended = poll_fn(|context| self.rounds.poll_turn(context, &mut turn));
         if let Err(error @ (Error::Malformed(_) | Error::TooLong(_))) = ended.await {
@@ -124,7 +127,9 @@ impl<A: Answerer> DataPort<A> {
         let answerer = &mut *self.answerer.borrow_mut();
         answerer.callers().flush(source.id);
         let result = self.take_requests(context, answerer, source);
-        answerer.callers().set_receiving(source.id, source.reader.held_bytes());
+        answerer
+            .callers()
+            .set_receiving(source.id, source.reader.held_bytes() + source.parked_bytes);
         answerer.callers().flush_all();
         result
     }
@@ -174,7 +179,9 @@ impl Source {
     /// Reads whose fetch has ended come before new requests.
     fn poll_arrival(&mut self, context: &mut Context) -> Poll<Result<Arrival, Error>> {
         if let Poll::Ready(Some(fetched)) = self.parked.poll_join_next(context) {
-            return Poll::Ready(fetched.map(|(arrival, _)| arrival).map_err(|_| Error::Closed));
+            let arrival = fetched.map_err(|_| Error::Closed)?;
+            self.parked_bytes -= arrival.frame_bytes;
+            return Poll::Ready(Ok(arrival));
         }
         let Poll::Ready(frame) = self.reader.poll_frame(context)? else {
             self.behind_since = None;
@@ -192,13 +199,80 @@ impl Source {
 
     fn park(&mut self, mut arrival: Arrival, fetch: Fetch, place: OwnedSemaphorePermit) {
         let parked_at = clock::now();
+        self.parked_bytes += arrival.frame_bytes;
         self.parked.spawn_blocking(move || {
             arrival.fetches += 1;
             arrival.is_old = clock::now() - parked_at > BEHIND_MAX;
             if !arrival.is_old {
                 fetch.run();
             }
-            (arrival, place)
+            // Not once it is answered: a router that stops reading would keep the place for ever.
+            drop(place);
+            arrival
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use huddle_wire::codec::Encoded;
+    use huddle_wire::data::RequestBody;
+    use huddle_wire::{CellId, RequestId};
+    use tokio::io::{duplex, split};
+
+    use super::*;
+
+    /// Every request needs a fetch, and has an answer that fills its caller's backlog.
+    struct ColdTable {
+        callers: Callers,
+    }
+
+    impl Answerer for ColdTable {
+        fn callers(&mut self) -> &mut Callers {
+            &mut self.callers
+        }
+
+        fn missing(&self, _: &Request) -> Option<Fetch> {
+            Some(Fetch::new(|| std::thread::sleep(Duration::from_millis(10))))
+        }
+
+        fn answer(&mut self, connection: ConnectionId, _: Request, _: usize) {
+            self.callers.push(connection, &Encoded(vec![0; 4 << 20].into()));
+        }
+
+        fn answer_old(&mut self, connection: ConnectionId, request: Request, frame_bytes: usize) {
+            self.answer(connection, request, frame_bytes);
+        }
+
+        fn handle_closed(&mut self, connection: ConnectionId) {
+            self.callers.remove(connection);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_router_that_stops_reading_keeps_no_other_routers_reads_from_being_parked() {
+        let test = async {
+            let table =
+                Rc::new(RefCell::new(ColdTable { callers: Callers::new(0, Arc::default()) }));
+            let port = DataPort::start(table.clone());
+            let (ours, theirs) = duplex(1 << 16);
+            let [mut router, served] = [ours, theirs].map(|stream| {
+                let (reader, writer) = split(stream);
+                Connection::new(reader, writer)
+            });
+            let (id, body) = (RequestId(1), RequestBody::Write(Vec::new()));
+            let request = Request { id, cell: CellId(0), body };
+            (0..Room::PLACES).for_each(|_| router.writer.push(&request));
+            poll_fn(|context| router.writer.poll_flush(context)).await.unwrap();
+            spawn_local(port.clone().serve(served));
+
+            let is_backlogged = || table.borrow().callers.has_room(ConnectionId(1)) == Some(false);
+            while !is_backlogged() || port.parking.0.available_permits() < Room::PLACES {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let test = tokio::time::timeout(Duration::from_secs(20), test);
+        let ended = tokio::task::LocalSet::new().run_until(test).await;
+        assert!(ended.is_ok(), "reads whose fetch has ended still hold places");
     }
 }
