@@ -92,8 +92,8 @@ The first 20,000 seeds found two more things.
 - *A limit.* In four seeds a host's disk was wiped within a second of another's seat moving. That is two
   empty disks, so the coordinator waited for an operator. A seat now moves only if Raft shows that both
   other hosts hold the drain's own entry and have answered within a lease. That narrows the window but
-  can't close it, so the simulation counts a seat that is leaving as its group's one bad disk, as it
-  does for `REPLACE`. To close it, the new holder would have to copy the data before it takes the seat.
+  can't close it, so the simulation lets such a run end with the coordinator waiting, and still
+  checks every answer. To close it, the new holder would have to copy the data before it takes the seat.
 
 ## Cells that are nearly full
 

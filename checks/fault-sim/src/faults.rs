@@ -180,6 +180,17 @@ impl World {
         }
     }
 
+    /// A seat of the coordinator that leaves a draining cell starts on an empty disk. If another
+    /// host's disk is spoilt just then, the coordinator waits for an operator (journal/drains.md).
+    pub fn coordinator_lost_two_disks(&self) -> bool {
+        let Some(map) = self.newest_map() else { return false };
+        let is_sound = |host: &&ServerId| {
+            self.checks.sound_disks.contains(&(host.0 as usize, Group::Coordinator))
+        };
+        self.was_spoilt_during_seat_move
+            && map.coordinator.servers.iter().filter(is_sound).count() < 2
+    }
+
     /// Replaces a server's folder, if its groups' other disks are sound, and returns the old one.
     pub fn spoil_disk(
         &mut self,
@@ -197,15 +208,17 @@ impl World {
                 seats.servers.iter().filter(|&&it| it != me).map(|it| (it.0 as usize, group)),
             );
         }
-        // A seat of the coordinator that is leaving a draining cell is about to have an empty disk.
+        if !mates.iter().all(|mate| self.checks.sound_disks.contains(mate)) {
+            return None;
+        }
         let is_leaving = |&host: &ServerId| {
             let cell = map.cell_of(host).and_then(|cell| map.cell(cell));
             cell.is_some_and(|cell| cell.stage == CellStage::Draining)
         };
         let hosts = map.coordinator.servers;
-        let is_second = hosts.contains(&me) && hosts.iter().any(|it| *it != me && is_leaving(it));
-        if is_second || !mates.iter().all(|mate| self.checks.sound_disks.contains(mate)) {
-            return None;
+        if hosts.contains(&me) && hosts.iter().any(|it| *it != me && is_leaving(it)) {
+            probe::hit("sim: a host's disk was spoilt while another's seat was to move");
+            self.was_spoilt_during_seat_move = true;
         }
         self.checks.sound_disks.retain(|&(at, _)| at != server);
         self.crash_server(server, down_for);

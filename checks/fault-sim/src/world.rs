@@ -9,7 +9,7 @@ use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::founding::Sender;
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::{CLOCK_DRIFT_PERCENT_MAX, CellId, Time};
+use huddle_wire::{CLOCK_DRIFT_PERCENT_MAX, CellId, Time, probe};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxBuildHasher;
@@ -103,6 +103,7 @@ pub(crate) struct World {
     pub is_stormy: bool,
     pub has_reading_threads: bool,
     pub is_founding_troubled: bool,
+    pub was_spoilt_during_seat_move: bool,
     pub foreign_folders: Rc<[Backup]>,
     pub misplaced: Option<Misplaced>,
     queue: BTreeMap<(Micros, u64), Event>,
@@ -134,6 +135,7 @@ impl World {
             is_stormy: true,
             has_reading_threads: false,
             is_founding_troubled: false,
+            was_spoilt_during_seat_move: false,
             foreign_folders: Rc::default(),
             misplaced: None,
             queue: BTreeMap::new(),
@@ -159,9 +161,17 @@ impl World {
     pub fn run(&mut self) -> Checked {
         self.run_storm()?;
         self.end_storm();
-        self.come_to_rest()?;
-        self.await_drains()?;
-        self.come_to_rest()?;
+        match self.come_to_rest() {
+            // The cells must still answer for every key, and rightly.
+            Err(Violation { promise: Promise::Rest, .. }) if self.coordinator_lost_two_disks() => {
+                probe::hit("sim: the coordinator lost two disks, and waits for an operator");
+            }
+            rested => {
+                rested?;
+                self.await_drains()?;
+                self.come_to_rest()?;
+            }
+        }
         if self.commands.is_some() {
             return self.conclude_commands();
         }

@@ -86,7 +86,7 @@ fn no_report_however_wild_wins_more_than_is_free() {
             ..Demand::default()
         }
     };
-    for round in 0..5_000 {
+    for round in 0..20_000 {
         let demands = [(); 4].map(|()| wild(&mut random));
         demands.iter().for_each(|demand| market.record(demand));
         let bids = (0..).map(CellId).zip(&demands).map(|(cell, demand)| Bid {
