@@ -383,3 +383,38 @@ while it hears the other.
 Found by a review, and shown by `hosts_find_each_other_at_new_addresses_though_their_saved_maps_are_lost`. Any later
 map, even the one in a host's own table, replaced the addresses in `--coordinators` with those from before the move.
 They are now kept until the coordinator has answered.
+
+## A router that stopped reading made a server refuse everybody's reads from the disk
+
+Found by an independent review, in 0.3's own new code, as are the next five. A parked read kept its place until it
+was answered, and a connection with unread replies is not served. So one paused gateway could hold all 256 places
+for as long as its connection lasted. Shown by `a_router_that_stops_reading_keeps_no_other_routers_reads_from_being_parked`.
+A place is now free once the fetch has ended, and parked reads count toward their connection's memory.
+
+## An offer had no bound if its items grew
+
+A move was cut to 32 KB when it began, but its values were read again for each try. 128 items that had grown
+meanwhile made a frame of up to 128 MiB, which closes the link that it is sent on. Shown by
+`an_offer_stays_small_though_its_items_grow_before_it_is_repeated`. Each try is now cut by the same rule.
+
+## A transaction could make a gateway hold any amount
+
+Reads are limited by a gateway's memory, but the results of writes weren't, and a transaction's reads of a key
+that it also writes are such results: up to 8 MiB for each of 65,536 keys. Shown by
+`a_batch_whose_results_fill_the_routers_memory_sends_no_more_changes`. The changes that are left are now not sent.
+
+## A pipeline of huge floats stopped all three replicas at once
+
+Adding 1e4900 takes 300 times as long as adding 1.5, and counted as little more. One entry of 1,500 such took
+longer to apply than a lease lasts. Shown by `one_run_adds_few_floats_that_take_long_to_read_or_print`. A float that is very
+long, or beyond a double's range, now counts 128 times as much toward an entry's work.
+
+## A long pattern stopped a gateway's thread
+
+Matching takes the pattern's length times the text's, and a pattern could be 32 MiB long. Shown by
+`a_pattern_that_would_take_hours_to_match_is_refused_before_any_round`. The limit is now 1,024 bytes.
+
+## A server evaluated any number of projections
+
+Only routers checked the limit, so any other caller could have a server build a reply of hundreds of MB.
+Shown by `a_read_with_more_projections_than_a_router_may_send_is_refused`.

@@ -45,3 +45,62 @@ two machines one id. `crates/node/tests/cluster/slips.rs` now has such scripts.
 **What it didn't get to.** The table's check at start (`inspect`, `tree`), giving a snapshot, the arithmetic of leases and
 permits, a real upgrade between two releases, TLS, and backups. It read the recovery from a lost cell, but wrote no new test
 of it. The override and duplicated ids still aren't among the simulation's random faults.
+
+## Moves, the read path, items and the gateway
+
+**What it read.** The move protocol (`cell`: `state`, `leader`, `round`, `mail`), with handovers and recovery; the read
+path (`cell/src/reading`, the data port, the reading threads, and the table's index, packs, tree and `unsafe` blocks);
+expiry, copies, hashes and scans; the router's queries and batches; the gateway's rounds and `MULTI`; and the sender of a rebuild.
+
+**What it found.** No way to lose a saved write, read an old value, have two owners, or pass the capacity or the budget.
+All six findings are missing bounds. The simulation can't meet them: its values are small, its tables are in memory,
+and it has no gateway.
+
+| finding | effect | fix |
+|---|---|---|
+| a paused router kept its parked reads' places | the server refused all reads from the disk | a place is free when the fetch ends |
+| items grew after their move was cut to size | a frame of up to 128 MiB | each try is cut again |
+| a transaction's results had no limit | a gateway held gigabytes | the batch stops sending |
+| floats beyond a double's range | one entry outlasted the lease on every replica | they count as more work |
+| a pattern of megabytes | a gateway's thread stopped | at most 1,024 bytes |
+| a server trusted routers to limit projections | replies of hundreds of MB | it checks too |
+
+**Seen, and left.** None was reproduced.
+
+- `HSCAN` with a hostile pattern over one field name of 1 MiB can still take a gateway's thread a billion steps.
+- A request is decoded before its limits are checked, so a hostile frame of 16 MiB briefly takes about 30 times that.
+- Pipelined writes to one key have one outcome. So in a full cell, a `DEL` that is followed at once by a larger `SET`
+  fails with it, though a delete alone always fits. The replies are true.
+- After the override on an old disk, a cell numbers its moves again from an earlier point. Their sources take them
+  for decided, so they are cancelled until the numbers have caught up. If the earlier move is still open at its source,
+  its verdict is applied to other items, which then have two owners.
+- A target trusts a source's directory to fit the room that was reserved for it.
+
+**What it didn't get to.** The coordinator's permits, placement, hints and the feed, the RESP parser, and the table's
+check at start. It ran no real cluster.
+
+## The fault tests that 0.3 changed
+
+A fault test that fails is never loosened, and one that is wrong is replaced by one as strict. An independent review
+judged each change since 0.2 from its diff.
+
+| change | judgement |
+|---|---|
+| `f7dc5fd`: an order ends with the leader that took it | Sound. The owner is now asserted for each step, and a second order must finish the move. The check of one owner and the model's bounds are as before, and the model also stages offers twice. |
+| `c604410`: a move to a dead cell answers 0 | Sound. `UNKNOWN` is still tested, by killing the source. |
+| `a1dcace`, `1587d0b`: the capacity is raised at the end of a drain | Sound. It follows the old checks, and needs an item that fits nowhere, or cells that are 90% full. |
+| `7918893`: no host's disk is spoilt while a coordinator's seat is to move | **Weaker, and restored.** See below. |
+| `a0743a2`: the crash model sees plain writes | Sound. The model had missed bytes that were really written. |
+| `c9e400a`, `bea5706`, `993f150`: names, formats, and a bug that needs real files | Sound. The crash test catches that bug. |
+| `d56d15c` to `41c5121`, `0bf8fe0`: founding, upgrades and exclusion in the simulation | Sound. No limit changed, but 15 kinds of fault now share the seeds that 12 had. |
+| `b33813f`: another planted bug for format versions | It replaced a new one that no seed caught. So the simulation doesn't show that the check of a sender's version is needed. |
+| `4b3454d`, `91ba0dd`: more workloads | They only add. |
+| `216cf6d`, `b95806b`, `0644482`: stalls and rebuilds | As strict or stricter. The deleted test of a rebuild at Tallow's size was arithmetic on a mechanism that is gone; a small group now tests the same. |
+| `75d8bef`: the market gets 5,000 rounds of wild reports | **Weaker, and restored** to 20,000, which pass. |
+| `75d8bef`: the worst case for one item is 9.3 times the optimum, from 5.25 | No fault test, but a weaker guarantee: [the policy changed](remaining-gain.md). A plentiful budget is tested with half the bids, since it is now spent evenly. |
+| the placement simulation's `--copies 0` and `--read-limit off` | Sound. They were the defaults, and no bound changed. |
+
+`7918893` followed four failed seeds, and took the fault away for as long as a seat was waiting to move. The test was right: one
+wiped disk at that moment stops the coordinator until an operator acts, which is [a limit of the system](drains.md). The
+fault is back, under every check of safety. Only a run in which the coordinator really ends with two bad disks needn't come to
+rest, and its cells must still answer rightly for every key. The limit itself remains.

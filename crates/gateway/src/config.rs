@@ -8,7 +8,7 @@ use huddle_client::glob_matches;
 
 use crate::Args;
 use crate::command::Refusal;
-use crate::command::words::{echoed, is, unknown_subcommand, wrong_arity};
+use crate::command::words::{check_pattern, echoed, is, unknown_subcommand, wrong_arity};
 use crate::resp::Reply;
 
 /// Redis's names for how Huddle behaves.
@@ -37,6 +37,7 @@ pub fn run(arguments: &[Bytes], args: &Args) -> Result<Reply, Refusal> {
     match arguments {
         [verb] if is(verb, "get") => Err(wrong_arity("config|get")),
         [verb, patterns @ ..] if is(verb, "get") => {
+            check_pattern(&patterns.concat())?;
             let patterns: Vec<_> = patterns.iter().map(|it| it.to_ascii_lowercase()).collect();
             let is_wanted =
                 |name: &str| patterns.iter().any(|it| glob_matches(it, name.as_bytes()));

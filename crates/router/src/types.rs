@@ -112,7 +112,8 @@ pub enum Written {
     ConditionFailed,
     /// There is no room, and nothing changed.
     Full,
-    /// Its cell couldn't be reached. It was certainly not applied, and never will be.
+    /// Its cell couldn't be reached, or the results of the batch's other changes had filled the
+    /// router's memory. It was certainly not applied, and never will be.
     NotApplied,
     /// It may have been applied, may be applied later, or may never be.
     Unknown,

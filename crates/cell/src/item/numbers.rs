@@ -8,6 +8,8 @@ use rustc_apfloat::{Float as _, Round, Status};
 
 /// Redis reads no longer text as a float.
 const FLOAT_BYTES_MAX: usize = 5 * 1024 - 1;
+/// Derived: the largest double has 309 digits.
+const USUAL_FLOAT_BYTES_MAX: usize = 350;
 const DECIMALS: usize = 17;
 const DECIMAL_UNIT: u128 = 10_u128.pow(DECIMALS as u32);
 
@@ -21,6 +23,18 @@ pub(super) fn parse_integer(text: &[u8]) -> Option<i64> {
     }
 }
 
+/// Whether this is a float that is very long, or beyond a double's range. Reading or printing one
+/// takes hundreds of times as long as usual.
+pub(super) fn is_slow_float(text: &[u8]) -> bool {
+    let Some(text) = float_text(text) else { return false };
+    let is_extreme = |roughly: f64| !roughly.is_normal() && text.contains(['e', 'E']);
+    text.len() > USUAL_FLOAT_BYTES_MAX || text.parse().is_ok_and(is_extreme)
+}
+
+fn float_text(text: &[u8]) -> Option<&str> {
+    str::from_utf8(Some(text).filter(|text| text.len() <= FLOAT_BYTES_MAX)?).ok()
+}
+
 /// A number that isn't NaN, unless it is a sum.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Float(X87DoubleExtended);
@@ -30,7 +44,7 @@ impl Float {
 
     /// Reads a decimal number or an infinity. Unlike C's `strtold`, it refuses hexadecimal.
     pub fn parse(text: &[u8]) -> Option<Self> {
-        let text = str::from_utf8(text).ok().filter(|text| text.len() <= FLOAT_BYTES_MAX)?;
+        let text = float_text(text)?;
         // Rust's grammar for floats is C's, and stricter than the library's.
         let roughly: f64 = text.parse().ok().filter(|number: &f64| !number.is_nan())?;
         if !text.bytes().any(|byte| byte.is_ascii_digit()) {

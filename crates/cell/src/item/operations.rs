@@ -15,7 +15,7 @@ use huddle_wire::limits::VALUE_BYTES_MAX;
 
 use super::draft::{Body, Draft, count};
 use super::fields::Fields;
-use super::numbers::{Float, parse_integer};
+use super::numbers::{Float, is_slow_float, parse_integer};
 
 type Yield = Result<Value, ItemError>;
 
@@ -175,7 +175,8 @@ impl<'a> Draft<'a> {
     }
 
     fn increment_float(&mut self, by: &[u8]) -> Yield {
-        self.allowance.spend(FLOAT_COST_BYTES)?;
+        let cost_bytes = float_cost_bytes(self.body.string()?, by);
+        self.allowance.spend(cost_bytes)?;
         let old = self.body.string()?.map_or(Some(Float::ZERO), Float::parse);
         let (old, by) = old.zip(Float::parse(by)).ok_or(ItemError::NotAFloat)?;
         let sum = old.add_as_text(by).ok_or(ItemError::SumNotFinite)?;
@@ -185,7 +186,8 @@ impl<'a> Draft<'a> {
     }
 
     fn increment_field_float(&mut self, field: &'a [u8], by: &[u8]) -> Yield {
-        self.allowance.spend(FLOAT_COST_BYTES)?;
+        let cost_bytes = float_cost_bytes(self.field(field).unwrap_or_default(), by);
+        self.allowance.spend(cost_bytes)?;
         let by = Float::parse(by).ok_or(ItemError::NotAFloat)?;
         if !by.is_finite() {
             return Err(ItemError::IncrementNotFinite);
@@ -254,6 +256,14 @@ impl<'a> Draft<'a> {
 /// What adding floats counts toward a draft's allowance. Guessed: software floats take about as
 /// long as copying this much.
 const FLOAT_COST_BYTES: usize = 512;
+/// The same if either is slow. Derived: one entry then adds at most 200 such, which take up to half a
+/// millisecond each, so that applying it costs no replica its lease.
+const SLOW_FLOAT_COST_BYTES: usize = 64 << 10;
+
+fn float_cost_bytes(old: Option<&[u8]>, by: &[u8]) -> usize {
+    let is_slow = old.is_some_and(is_slow_float) || is_slow_float(by);
+    if is_slow { SLOW_FLOAT_COST_BYTES } else { FLOAT_COST_BYTES }
+}
 
 fn flag(is_true: bool) -> Value {
     Value::Integer(i64::from(is_true))

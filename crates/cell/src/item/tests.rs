@@ -200,3 +200,15 @@ fn any_bytes_from_another_cell_have_some_meaning() {
         ]);
     }
 }
+
+#[test]
+fn one_run_adds_few_floats_that_take_long_to_read_or_print() {
+    let long = format!("0.{}", "7".repeat(5000));
+    for (old, by) in [("0", "1e4900"), ("0", "1e-4900"), ("1e4900", "1"), (&long, "malformed")] {
+        let values = Key::holding(old).run_all(&vec![Operation::IncrementFloat(by.into()); 500]);
+        let tried = values.iter().filter(|it| **it != Value::Error(ItemError::ResultsTooLarge));
+        assert!((32..=128).contains(&tried.count()), "{old:.9} + {by}");
+    }
+    let usual = Key::default().run_all(&vec![Operation::IncrementFloat("0.0".into()); 4096]);
+    assert!(usual.iter().all(|value| *value == text("0")));
+}

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use huddle_replica::Replica;
 use huddle_store::{self as store, Fetch, HEADS_ONLY};
 use huddle_wire::data::{Answer, Lookup, Read, ReadMode, Refusal};
-use huddle_wire::item::Value;
-use huddle_wire::limits::{REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
+use huddle_wire::item::{Projection, Value};
+use huddle_wire::limits::{ARGUMENTS_BYTES_MAX, REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{CellId, KeyHash, MoveId, Time, UnixMillis, keyspace, probe};
 
@@ -133,7 +133,11 @@ fn not_owned(location: Location) -> Result<Bytes, Answer> {
 
 fn is_within_limits(read: &Read) -> bool {
     let fits = |lookup: &Lookup| keyspace::is_within_limit(&lookup.key);
-    read.lookups.len() <= REQUEST_KEYS_MAX && read.lookups.iter().all(fits)
+    let projection_bytes: usize =
+        read.projections.iter().flatten().map(Projection::size_bytes).sum();
+    read.lookups.len() <= REQUEST_KEYS_MAX
+        && read.lookups.iter().all(fits)
+        && projection_bytes <= ARGUMENTS_BYTES_MAX
 }
 
 /// A scan reads no value. That spares the disk, and the table doesn't learn to pack its pages together.

@@ -5,7 +5,7 @@ use huddle_client::{Kind, Operation, Projection, ScanOptions};
 use rustc_hash::FxHashSet;
 
 use super::Refusal;
-use super::words::{integer, is, number, syntax_error, unknown_subcommand};
+use super::words::{check_pattern, integer, is, number, syntax_error, unknown_subcommand};
 use crate::resp::{Reply, Words};
 use crate::shape::Shape;
 use crate::step::{Access, Task};
@@ -38,6 +38,12 @@ pub fn memory_usage(arguments: Words) -> Result<Access, Refusal> {
         }
         _ => Err(unknown_subcommand("MEMORY", &arguments[0])),
     }
+}
+
+/// `KEYS pattern`
+pub fn keys(mut arguments: Words) -> Result<Task, Refusal> {
+    check_pattern(&arguments[0])?;
+    Ok(Task::Keys(arguments.remove(0)))
 }
 
 /// `SCAN cursor [MATCH pattern] [COUNT n] [TYPE type]`
@@ -74,7 +80,9 @@ pub fn page_options(words: &[Bytes], own_option: &str) -> Result<PageOptions, Re
     while let Some(word) = words.next() {
         let mut operand = || words.next().cloned().ok_or_else(syntax_error);
         if is(word, "match") {
-            options.pattern = Some(operand()?).filter(|pattern| pattern != "*");
+            let pattern = operand()?;
+            check_pattern(&pattern)?;
+            options.pattern = Some(pattern).filter(|pattern| pattern != "*");
         } else if is(word, "count") {
             let count = usize::try_from(integer(&operand()?)?).ok().filter(|&count| count > 0);
             options.count = count.ok_or_else(syntax_error)?;

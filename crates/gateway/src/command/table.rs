@@ -86,7 +86,7 @@ pub const COMMANDS: &[Spec] = &[
     read("type", 2, First, |words| ask(words, Projection::Kind, Shape::TypeName)),
     read("memory", -2, KeyPlaces::None, keyspace::memory_usage),
     on_database("scan", -2, "readonly", keyspace::scan),
-    on_database("keys", 2, "readonly", |mut words| Ok(Task::Keys(words.remove(0)))),
+    on_database("keys", 2, "readonly", keyspace::keys),
     on_database("dbsize", 1, "readonly", |_| Ok(Task::CountKeys)),
     on_database("flushdb", -1, "write", |words| keyspace::flush(&words, Task::FlushDatabase)),
     on_database("flushall", -1, "write", |words| keyspace::flush(&words, Task::FlushAll)),

@@ -9,6 +9,9 @@ use crate::resp::Words;
 
 /// How much of a client's words an error repeats, as in Redis.
 const ECHOED_BYTES_MAX: usize = 128;
+/// Matching takes the pattern's length times the text's, on a thread that other clients share.
+/// Derived: it fits the longest key with every byte escaped.
+const PATTERN_BYTES_MAX: usize = 1024;
 
 /// Whether a client's word is `name`, in any case.
 #[inline]
@@ -29,6 +32,14 @@ pub fn integer(word: &[u8]) -> Result<i64, Refusal> {
 /// Reads a number of any type, however it is written.
 pub fn number<T: FromStr>(word: &[u8]) -> Result<T, Refusal> {
     str::from_utf8(word).ok().and_then(|text| text.parse().ok()).ok_or_else(not_an_integer)
+}
+
+/// Refuses a pattern that is too long to match.
+pub fn check_pattern(pattern: &[u8]) -> Result<(), Refusal> {
+    if pattern.len() > PATTERN_BYTES_MAX {
+        return Err(format!("ERR a pattern may take at most {PATTERN_BYTES_MAX} bytes"));
+    }
+    Ok(())
 }
 
 /// Keeps only the first argument, which is the key.

@@ -6,8 +6,9 @@ use super::Past;
 use super::plan::{Phase, Plan};
 use crate::gateway::Gateway;
 use crate::queue::Queue;
-use crate::resp::Words;
+use crate::resp::{Reply, Words};
 use crate::session::Session;
+use crate::step::Step;
 
 /// The first round of a pipeline: each query as `?keys`, each run as `key*operations`, with a bar
 /// between phases, and then how many steps are left for later rounds.
@@ -71,4 +72,17 @@ fn a_round_ends_at_a_task_another_database_or_a_limit() {
     check("GET a, SELECT 1, GET b", "?a +1");
     assert!(first_round(&["INCR a, GET a"; 9].join(", "), &Past::default()).ends_with("?a +2"));
     check(&["GETDEL a"; 9].join(", "), "a*4 a*4 a*1 +0");
+}
+
+#[test]
+fn a_pattern_that_would_take_hours_to_match_is_refused_before_any_round() {
+    let gateway = Gateway::without_cluster();
+    let pattern = format!("*[{}]", "a".repeat(1 << 20));
+    for command in ["KEYS", "SCAN 0 MATCH", "CONFIG GET"] {
+        let words = command.split(' ').chain([&pattern[..]]);
+        let mut words: Words = words.map(|word| word.to_owned().into()).collect();
+        Session::new(1, &gateway).interpret(&words.remove(0), words, |step, _| {
+            assert!(matches!(step, Step::Reply(Reply::Error(_))), "{command}");
+        });
+    }
 }

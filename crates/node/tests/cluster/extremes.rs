@@ -168,3 +168,26 @@ fn writes_that_an_overloaded_cell_turns_away_are_applied_once() {
     }
     assert!(shop.router().counters().retries > 0);
 }
+
+#[test]
+fn an_offer_stays_small_though_its_items_grow_before_it_is_repeated() {
+    let mut shop = Shop::open(6, 6);
+    let (value, map) = (Bytes::from(vec![7; VALUE_BYTES_MAX]), shop.map());
+    let keys = ITEMS.map(key).filter(|key| map.home(KeyHash::of(key)) == CellId(1));
+    let keys: Vec<_> = keys.take(20).collect();
+    shop.loses = Box::new(|packet| move_bytes(packet) > 0);
+    let order = Control::Move { id: RequestId(1), target: CellId(0), keys: keys.clone() };
+    let leader = shop.leader_of(CellId(1)).unwrap();
+    shop.tell(leader, order);
+    shop.wait_until("it is offered", |cluster| cluster.network.iter().any(|it| move_bytes(it) > 0));
+    keys.iter().for_each(|key| shop.change(vec![Change::set(key.clone(), value.clone())]));
+
+    shop.loses = Box::new(|packet| {
+        assert!(move_bytes(packet) < 2 * VALUE_BYTES_MAX, "{} bytes", move_bytes(packet));
+        false
+    });
+    shop.wait_until("the order is answered", |cluster| !cluster.notices.is_empty());
+    assert!(matches!(shop.notices[..], [Notice::Moved { count: 1, .. }]));
+    let found = shop.query_keys(keys, Want::Values).found;
+    assert!(found.iter().all(|found| *found == Found::Value(value.clone())));
+}

@@ -251,3 +251,19 @@ fn a_scan_returns_each_key_once_while_items_move_and_a_cell_drains() {
     assert_eq!(distinct.len(), keys.len());
     assert!(lasting.into_iter().all(|item| distinct.contains(&key(item))));
 }
+
+#[test]
+fn a_batch_whose_results_fill_the_routers_memory_sends_no_more_changes() {
+    let mut shop = Shop::open(3, 3);
+    shop.restart_router(huddle_router::Options { value_bytes_max: 1 << 20, ..Default::default() });
+    shop.change(vec![Change::set("long", vec![7; VALUE_BYTES_MAX - 100])]);
+    let mut operations = vec![Operation::Read(Projection::String); 7];
+    operations.push(Operation::Append("x".into()));
+
+    let written = shop.try_change(vec![Change::run("long", operations); 16]);
+    let applied = written.iter().take_while(|it| matches!(it, Written::Ran(_))).count();
+    assert_eq!(applied, 10, "each yields 7 MiB");
+    assert!(written[applied..].iter().all(|it| *it == Written::NotApplied));
+    let length = Change::run("long", vec![Operation::Read(Projection::Length)]);
+    assert_eq!(run_all(&mut shop, vec![length]), [Value::Integer(VALUE_BYTES_MAX as i64 - 90)]);
+}

@@ -7,8 +7,10 @@ use huddle_router::{Options, Reads};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
 use huddle_wire::data::{
-    Answer, CopyOffer, CopyStamp, Lookup, Read, ReadMode, Reply, ReplyBody, Request, RequestBody,
+    Answer, CopyOffer, CopyStamp, Lookup, Read, ReadMode, Refusal, Reply, ReplyBody, Request,
+    RequestBody,
 };
+use huddle_wire::item::Projection;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::replica::{Body, ReplicaMessage};
 use huddle_wire::{CellId, RequestId, RouterId, ServerId};
@@ -188,4 +190,23 @@ fn a_server_that_has_lost_its_seat_unawares_is_no_witness() {
     assert!(matches!(witness.body, ReplyBody::Read { .. }), "it still takes itself to be seated");
     assert_eq!(claim.term, witness.term);
     assert_ne!(claim.quorum_stamp, witness.quorum_stamp);
+}
+
+#[test]
+fn a_read_with_more_projections_than_a_router_may_send_is_refused() {
+    let mut shop = Shop::open(6, 6);
+    let (leader, item) = (shop.leader_of(CELL).unwrap(), shop.native_of(CELL));
+    let read = Read {
+        router: READER,
+        mode: ReadMode::Lease,
+        wants_values: true,
+        lookups: vec![Lookup { key: key(item), proof: None, wants_copy: false }],
+        projections: vec![vec![Projection::Kind; 1 << 20]],
+        summary: None,
+    };
+    let request = Request { id: RequestId(1), cell: CELL, body: RequestBody::Read(read) };
+    let (now, node) = (shop.now, shop.node(leader));
+    node.handle_request(now, Cluster::operator(leader), request);
+    let Some(Output::Reply(_, reply)) = node.poll_output() else { panic!("it didn't reply") };
+    assert!(reply.body == ReplyBody::Refused(Refusal::Invalid));
 }

@@ -4,8 +4,12 @@
 //! that it did nothing with it, or it never left this process. Otherwise it ends as unknown: a
 //! repeat could undo somebody's later write. A change to a key that comes twice waits for the
 //! earlier one, and is dropped if that one ends as unknown, since it could be overtaken by it.
+//!
+//! The results of a change can't be refused, since it has been applied. So once they have filled the
+//! batch's room, the changes that are left are not sent, and end as not applied.
 
 use huddle_wire::data::{Outcome, Reply, ReplyBody, RequestBody, Write};
+use huddle_wire::item::Value;
 use huddle_wire::limits::{REQUEST_KEYS_MAX, WRITE_BYTES_MAX};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{CellId, RequestId, Time, probe};
@@ -17,6 +21,10 @@ use crate::flights::{Flight, Purpose};
 use crate::shared::Shared;
 use crate::{Change, Output, Ticket, Written};
 
+/// A batch's results may take this much, however little the router allows queries. Derived: twice
+/// the strings that one round of a gateway's pipelined writes can yield.
+const RESULT_ROOM_BYTES_MIN: usize = 64 << 20;
+
 pub(crate) struct Batch {
     search: Search,
     changes: Vec<Change>,
@@ -24,6 +32,8 @@ pub(crate) struct Batch {
     /// For each change, the position of the next one to the same key.
     successors: Vec<Option<u32>>,
     unfinished: usize,
+    /// What more results may take.
+    room_bytes: usize,
 }
 
 impl Batch {
@@ -38,7 +48,8 @@ impl Batch {
             }
         }
         let written = vec![Written::NotApplied; count];
-        Self { search, changes, written, successors, unfinished: count }
+        let room_bytes = shared.options.value_bytes_max.max(RESULT_ROOM_BYTES_MIN);
+        Self { search, changes, written, successors, unfinished: count, room_bytes }
     }
 
     pub fn len(&self) -> usize {
@@ -46,11 +57,16 @@ impl Batch {
     }
 
     pub fn has_ended(&self, now: Time) -> bool {
-        self.unfinished == 0 || self.search.deadline <= now
+        let is_sent = |trail: &Trail| matches!(trail.stage, Stage::Sent(_));
+        let is_cut_short = self.room_bytes == 0 && !self.search.trails.iter().any(is_sent);
+        self.unfinished == 0 || is_cut_short || self.search.deadline <= now
     }
 
     /// Sends whatever can be sent.
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
+        if self.room_bytes == 0 {
+            return probe::hit("router: a batch's results filled its room");
+        }
         // A last-moment try would more likely turn "not applied" into "unknown" than succeed.
         if self.search.deadline - now < shared.options.deadline / 20 {
             return;
@@ -98,7 +114,11 @@ impl Batch {
             assert_eq!(trail.stage, Stage::Sent(reply.id), "a change is in one request at a time");
             let written = match outcome {
                 Outcome::Applied { existed } => Written::Applied { existed },
-                Outcome::Ran(values) => Written::Ran(values),
+                Outcome::Ran(values) => {
+                    let bytes = values.iter().map(Value::size_bytes).sum();
+                    self.room_bytes = self.room_bytes.saturating_sub(bytes);
+                    Written::Ran(values)
+                }
                 Outcome::Again => {
                     probe::hit("router: a write waited for the next entry");
                     trail.stage = Stage::NOW;

@@ -15,11 +15,12 @@ use huddle_wire::policy::Mark;
 use huddle_wire::{CellId, CellStage, Time, probe};
 
 use super::Route;
+use super::begin::MOVE_BYTES;
 use crate::context::Context;
 use crate::fetching::Awaited;
 use crate::leader::incoming::share_bytes;
 use crate::leader::retry::{Alarm, Retry};
-use crate::state::{ItemKey, State};
+use crate::state::{ItemKey, Record, State, charge_bytes};
 
 /// After this many unanswered tries an offer is given up, which frees its permits. Guessed.
 const TRIES_MAX: u32 = 5;
@@ -81,12 +82,21 @@ impl Offer {
     }
 }
 
-/// Those of the items that are still owned, as they are now.
+/// Those of the items that are still owned, as they are now. They may have grown since the move was
+/// cut to size, so it is cut again by the same rule, and the rest stay.
 fn offered_items(table: &dyn Table, items: &[(Bytes, Mark)]) -> Vec<OfferedItem> {
-    let offered = |(key, mark): &(Bytes, Mark)| {
-        Some(State::record(table, ItemKey::new(key))?.owned()?.into_offered(key.clone(), *mark))
-    };
-    items.iter().filter_map(offered).collect()
+    let (mut offered, mut bytes) = (Vec::with_capacity(items.len()), 0);
+    for (key, mark) in items {
+        if bytes >= MOVE_BYTES {
+            probe::hit("cell: an offer had outgrown its move");
+            break;
+        }
+        if let Some(item) = State::record(table, ItemKey::new(key)).and_then(Record::owned) {
+            bytes += charge_bytes(key, item.value);
+            offered.push(item.into_offered(key.clone(), *mark));
+        }
+    }
+    offered
 }
 
 impl Offers {
