@@ -13,6 +13,10 @@ only Rust and a C compiler, which rules out RocksDB. Damage must be found, and n
 
 ## Measurements
 
+The program that made these, and its dependencies on the engines that lost, have been deleted.
+It is in 0.2:
+
+    git checkout 2435b44
     cargo build --release -p huddle-store --features rivals --example engines
     target/release/examples/engines table ENGINE 200000
     target/release/examples/engines log ENGINE 64

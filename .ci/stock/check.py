@@ -214,4 +214,6 @@ class Dashboard(ClusterTest):
 
 
 if __name__ == "__main__":
-    unittest.main()
+    result = unittest.main(exit=False).result
+    # 77 tells `cargo xtask ci` that a part could not run.
+    sys.exit(1 if not result.wasSuccessful() or not result.testsRun else 77 if result.skipped else 0)

@@ -9,6 +9,7 @@ mod logs;
 mod status;
 
 use std::io::{self, ErrorKind, Write};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
@@ -66,6 +67,9 @@ enum Command {
     /// Print completions for a shell.
     #[command(after_help = "Examples:\n  source <(huddle completions bash)")]
     Completions { shell: clap_complete::Shell },
+    /// Write the manual pages into a folder, for packaging.
+    #[command(hide = true)]
+    Manual { folder: PathBuf },
 }
 
 fn run() -> anyhow::Result<()> {
@@ -96,6 +100,10 @@ fn run() -> anyhow::Result<()> {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut program, "huddle", &mut script);
             Ok(io::stdout().write_all(&script)?)
+        }
+        Command::Manual { folder } => {
+            std::fs::create_dir_all(&folder)?;
+            Ok(clap_mangen::generate_to(program, folder)?)
         }
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! The filter is set on one new thread, and inherited by every thread and process that it starts.
 
+#![allow(unsafe_code, reason = "seccomp has no safe interface")]
+
 use std::ffi::{CStr, OsStr};
 use std::fs::{self, File};
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};

@@ -3,6 +3,8 @@
 //! The recorder performs each held call itself, in the same process, and then reads what changed. So
 //! operations never overlap, and between any two the model is exactly what a crash would find.
 
+#![allow(unsafe_code, reason = "it makes raw system calls on behalf of another thread")]
+
 use std::collections::HashMap;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;

@@ -1,5 +1,7 @@
 //! Shows whether a declared length made a parser reserve memory.
 
+#![allow(unsafe_code, reason = "an allocator is an unsafe trait")]
+
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 

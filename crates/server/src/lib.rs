@@ -53,7 +53,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub fn run(args: Args) -> anyhow::Result<()> {
     // A limit on the size of files then fails a write, as a full disk does, instead of killing us.
     // SAFETY: no handler is installed.
-    unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
+    #[allow(unsafe_code, reason = "signals have no safe interface")]
+    unsafe {
+        libc::signal(libc::SIGXFSZ, libc::SIG_IGN)
+    };
     let runtime = runtime().build_local(Default::default())?;
     let result = runtime.block_on(serve(args));
     // Whatever was acknowledged is synced already, so a slow disk needn't hold up the exit.

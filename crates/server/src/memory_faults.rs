@@ -6,6 +6,8 @@
 //!
 //! It can't tell such a fault from a bug, so a bug restarts the server too, as a supervisor would.
 
+#![allow(unsafe_code, reason = "it installs a signal handler")]
+
 use std::ffi::{CString, c_int};
 use std::os::unix::ffi::OsStringExt;
 use std::sync::OnceLock;

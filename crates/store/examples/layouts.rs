@@ -4,6 +4,8 @@
 //!
 //! Huddle's is `whole 4096`. The file goes under `TMPDIR`, which must be on a disk. Linux only.
 
+#![allow(unsafe_code, reason = "opening LMDB maps a file")]
+
 use std::fs::{self, File};
 use std::path::Path;
 use std::time::Instant;

@@ -23,7 +23,7 @@ pub struct Options {
     pub on_progress: Arc<dyn Fn() + Send + Sync>,
     /// Called from any thread when the open disk fails or proves damaged. It should log the error
     /// and end the process. If it returns, a failed write never reaches its ticket, and a failed
-    /// read panics. Damage is recorded first, so that the next [`open`] reports it too.
+    /// read panics. Damage is recorded first, so that the next [`crate::open`] reports it too.
     pub on_failure: Arc<dyn Fn(DiskError) + Send + Sync>,
 }
 

@@ -25,6 +25,7 @@ It overwrites the trace's keys: never point it at data that you need.";
 #[allow(missing_docs, reason = "the comments are the help text")]
 pub struct Args {
     /// A trace file, plain or xz, or builtin:NAME[,scale=X][,seed=N][,hours=N].
+    #[allow(rustdoc::broken_intra_doc_links, reason = "the comment is the help text")]
     pub trace: PathBuf,
     /// Huddle's gateways. The clients are dealt out among them.
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]

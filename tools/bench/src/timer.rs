@@ -1,6 +1,8 @@
 //! Sleeps to the microsecond. Tokio's timer rounds up to a millisecond, which would be charged to
 //! every open-loop query and would send them in bursts. Other systems than Linux get that one.
 
+#![allow(unsafe_code, reason = "it registers a file descriptor with tokio")]
+
 pub use imp::Timer;
 
 #[cfg(target_os = "linux")]

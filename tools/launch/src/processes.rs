@@ -1,5 +1,7 @@
 //! The child processes. None outlives this one, and only they are ever signalled.
 
+#![allow(unsafe_code, reason = "it runs code between fork and exec")]
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::PathBuf;

@@ -4,6 +4,8 @@
 //! at open. A page that goes bad while the file is open may crash LMDB's writer, once: the next
 //! open finds it.
 
+#![allow(unsafe_code, reason = "opening LMDB maps a file")]
+
 use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;

@@ -4,6 +4,8 @@
 //! located first, by the index if it knows them and else by the tree. Then they are checked in the
 //! order in which they lie in the file, each while later ones are being fetched.
 
+#![allow(unsafe_code, reason = "prefetching is a processor intrinsic")]
+
 use std::sync::Arc;
 
 use bytes::Bytes;

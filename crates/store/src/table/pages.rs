@@ -5,6 +5,8 @@
 //! as long as it likes. Free pages may change at any time, so no slice may cover one: every
 //! [`Span`] must come from walking this commit's tree, or be known to have stayed in place.
 
+#![allow(unsafe_code, reason = "it reads the memory map of the table file")]
+
 use std::fs::File;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};

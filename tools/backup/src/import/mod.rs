@@ -32,6 +32,7 @@ Examples:
 #[command(after_help = EXAMPLES)]
 pub struct Args {
     /// redis://[USER:PASSWORD@]HOST[:PORT][/DATABASE]; without a database, all are copied
+    #[allow(rustdoc::broken_intra_doc_links, reason = "the comment is the help text")]
     #[arg(long, value_name = "URL")]
     from: String,
     /// A file with Redis's password, which keeps it off the command line

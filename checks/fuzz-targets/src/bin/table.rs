@@ -1,0 +1,5 @@
+//! Runs [`huddle_fuzz_targets::table`] under libFuzzer.
+
+#![no_main]
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| _ = huddle_fuzz_targets::table::check(input));

@@ -1,0 +1,58 @@
+//! `cargo xtask fuzz`: runs the targets in `checks/fuzz-targets` under libFuzzer.
+//!
+//! Each target's corpus grows in `target/fuzz/corpus`, so a run continues from the last one.
+//! An input that fails is saved in `target/fuzz/failures`. There is no sanitizer, since those need
+//! a nightly compiler: panics, arithmetic overflow, crashes, hangs and large allocations are found.
+
+use anyhow::ensure;
+
+use crate::shell;
+
+const TARGETS: [&str; 3] = ["resp", "frames", "table"];
+const CORPUS: &str = "target/fuzz/corpus";
+const FAILURES: &str = "target/fuzz/failures";
+const OPTIONS: &str = "--fuzz-dir checks/fuzz-targets --target-dir target/fuzz \
+    --features libfuzzer --sanitizer none --debug-assertions --release";
+/// Guessed: far more than any input of a few kilobytes may cost.
+const LIMITS: &str = "-timeout=20 -rss_limit_mb=2048";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The targets to run; by default, all.
+    #[arg(value_parser = TARGETS)]
+    targets: Vec<String>,
+    /// How long to run each one.
+    #[arg(long, default_value_t = 180)]
+    seconds: u32,
+    /// How many processes fuzz at once.
+    #[arg(long, default_value_t = 2)]
+    jobs: u32,
+}
+
+pub fn run(Args { targets, seconds, jobs }: &Args) -> anyhow::Result<()> {
+    ensure!(shell::is_installed("cargo-fuzz"), "run `cargo install --locked cargo-fuzz` first");
+    std::fs::create_dir_all(FAILURES)?;
+
+    let mut failed = Vec::new();
+    for target in TARGETS {
+        if !targets.is_empty() && !targets.iter().any(|wanted| wanted == target) {
+            continue;
+        }
+        std::fs::create_dir_all(format!("{CORPUS}/{target}"))?;
+        let mut command = shell::command(&format!(
+            "cargo fuzz run {OPTIONS} --jobs {jobs} {target} {CORPUS}/{target} -- {LIMITS} \
+             -ignore_timeouts=0 -ignore_ooms=0 -max_total_time={seconds} \
+             -artifact_prefix={FAILURES}/{target}-"
+        ));
+        // Instrumented code doesn't link with LTO, and is only run for minutes.
+        if !command.env("CARGO_PROFILE_RELEASE_LTO", "off").status()?.success() {
+            failed.push(target);
+        }
+    }
+    ensure!(
+        failed.is_empty(),
+        "{failed:?} failed. To replay an input from {FAILURES}:\n    \
+         cargo fuzz run {OPTIONS} TARGET FILE"
+    );
+    Ok(())
+}

@@ -1,0 +1,56 @@
+//! The project's own automation, which runs as `cargo xtask`.
+//!
+//! Every task works in the repository's root, and leaves what it makes under `target/`.
+//! No task installs a tool: `.ci/run` does that, and then calls `cargo xtask ci`.
+
+mod ci;
+mod dist;
+mod fuzz;
+mod shell;
+mod sim;
+mod tidy;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use clap::Parser;
+
+/// Checks and packages Huddle.
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask")]
+enum Task {
+    /// Run everything that must pass before a change is merged.
+    Ci(ci::Args),
+    /// Check the layering of the crates, the documents' links and paths, and the indexes.
+    Tidy,
+    /// Run the fault simulation, with every workload in every mode.
+    Sim(sim::Args),
+    /// Fuzz RESP, frames and table files, guided by coverage. It needs cargo-fuzz.
+    Fuzz(fuzz::Args),
+    /// Make the release archive and the Debian package, in target/dist.
+    Dist,
+}
+
+fn run(task: Task) -> anyhow::Result<()> {
+    // Read at run time, so that a copied build folder doesn't point at another checkout.
+    let manifest = std::env::var_os("CARGO_MANIFEST_DIR").context("run this as `cargo xtask`")?;
+    std::env::set_current_dir(PathBuf::from(manifest).join(".."))?;
+    match task {
+        Task::Ci(args) => ci::run(&args),
+        Task::Tidy => tidy::run(),
+        Task::Sim(args) => sim::run(&args),
+        Task::Fuzz(args) => fuzz::run(&args),
+        Task::Dist => dist::run(),
+    }
+}
+
+fn main() -> ExitCode {
+    match run(Task::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

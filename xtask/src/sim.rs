@@ -1,0 +1,38 @@
+//! `cargo xtask sim`: the same seeds of the fault simulation, in each of its configurations.
+
+use anyhow::ensure;
+
+use crate::shell;
+
+const SIMULATION: &str = "cargo run --quiet --profile checked -p huddle-fault-sim --";
+const WORKLOADS: [&str; 2] = ["--workload strings", "--workload commands"];
+const MODES: [&str; 2] = ["", " --reading-threads"];
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    /// How many seeds to run in each configuration.
+    #[arg(long, default_value_t = 2000)]
+    seeds: u64,
+    /// More options for the simulation, such as `-- --threads 4 --probes`.
+    #[arg(last = true)]
+    more: Vec<String>,
+}
+
+pub fn run(Args { first, seeds, more }: &Args) -> anyhow::Result<()> {
+    let mut replays = Vec::new();
+    for workload in WORKLOADS {
+        for mode in MODES {
+            println!("== {workload}{mode}");
+            let line = format!("{SIMULATION} {workload}{mode}");
+            let mut command = shell::command(&format!("{line} --first {first} --seeds {seeds}"));
+            if !command.args(more).status()?.success() {
+                replays.push(format!("    {line} --seeds 1 --trace --first SEED"));
+            }
+        }
+    }
+    ensure!(replays.is_empty(), "the simulation failed. To replay:\n{}", replays.join("\n"));
+    Ok(())
+}
