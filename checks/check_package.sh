@@ -10,12 +10,8 @@ could_not_run() { echo "NOT RUN: $1" && exit 77; }
 fail() { echo "FAILED: $1" && exit 1; }
 
 ((EUID == 0)) || could_not_run "installing a package takes root"
-# The mark tells a package that an interrupted run left from one that somebody uses.
-mark=/var/tmp/huddle-package-check
-if [[ ! -e $mark ]]; then
-    if [[ -e /usr/bin/huddle || -e /etc/huddle || -e /var/lib/huddle ]] || getent passwd huddle >/dev/null; then
-        could_not_run "this machine has a Huddle installation of its own"
-    fi
+if [[ -e /usr/bin/huddle || -e /etc/huddle || -e /var/lib/huddle ]] || getent passwd huddle >/dev/null; then
+    could_not_run "this machine has Huddle, its folders or its user already"
 fi
 package=$(ls target/dist/huddle_*.deb) || fail "run \`cargo xtask dist\` first"
 
@@ -27,11 +23,11 @@ stop_cluster() {
 }
 clean_up() {
     stop_cluster
-    dpkg --purge huddle >/dev/null 2>&1 && userdel huddle 2>/dev/null && rm -f "$mark"
+    dpkg --purge huddle >/dev/null 2>&1 || true
+    userdel huddle 2>/dev/null || true
     rm -rf "$scratch"
 }
 trap clean_up EXIT
-touch "$mark"
 
 (cd target/dist && sha256sum --check SHA256SUMS)
 tar -xzf target/dist/huddle-*.tar.gz --strip-components=1 -C "$scratch"
