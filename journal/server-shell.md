@@ -52,7 +52,9 @@ paused for 4 s with a full socket loses that connection. The option exists only 
 
 ## What TLS costs
 
-    scripts/tls_cost.py --clients 8
+    git checkout 2435b44 && scripts/tls_cost.py --clients 8
+
+That script has since been deleted: `scripts/compare.py --rows steady --systems huddle,tls` measures the same.
 
 Twelve servers, gathered sets, about 100 values of 2 KB a query, closed loop, alternating runs:
 
