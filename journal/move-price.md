@@ -73,6 +73,14 @@ So there a cell sheds only if its servers each fill most of a core.
 Replies used to tell routers the items a second that a server served. That gave a leader a third of the reads
 on top of the ledger, the writes and the moves. They now tell the share of CPU, and routers weigh its square.
 
+## A low price can gather everything
+
+With 100 independent Zipf keys a query out of 20,000, on 18 idle servers, the price fell to 1 and 16,700 items
+moved (`scripts/pipelines.py unrelated --servers 18 --seconds 20`). That looked like waste, but all the items ended
+in one cell, the fan-out fell from 6 to 1.00, and the moves had paid for themselves within 30 s. At a fixed
+price of 10 the same gathering was only half done by then, and still at a loss. Only capacity and the read limit
+keep a small data set from collapsing into one cell.
+
 ## What the ledger itself costs
 
 On `random` with 12 servers nothing can be gained. In a profile of servers and clients together, the ledger

@@ -16,7 +16,7 @@ use huddle_wire::usage::{MeasuredCosts, Work};
 use self::regression::Regression;
 use crate::{MOVE_PRICE_DEFAULT_VISITS, SERVERS_PER_CELL};
 
-/// The least and the most that a measured price may be. Guessed: we have seen 2 to 12.
+/// The least and the most that a measured price may be. Guessed: we have seen 1 to 12.
 pub const MEASURED_PRICE_RANGE_VISITS: (f32, f32) = (1.0, 64.0);
 /// A visit costs its router too, so it counts as this many times the server's CPU. Measured.
 const VISIT_WITH_ROUTER_FACTOR: f64 = 1.5;
