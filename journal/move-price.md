@@ -70,6 +70,9 @@ use, or that of its one thread of logic if that is more. Time spent *waiting* fo
 399 servers on 32 cores every server waits, but moving load to a neighbour on the same cores gains nothing.
 So there a cell sheds only if its servers each fill most of a core.
 
+While every cell is under 30% busy there is no limit at all. At first there was one, scaled up from a few percent of
+CPU that went mostly to heartbeats. It was so low that one client's set counted as too hot, and was copied, not gathered.
+
 Replies used to tell routers the items a second that a server served. That gave a leader a third of the reads
 on top of the ledger, the writes and the moves. They now tell the share of CPU, and routers weigh its square.
 

@@ -12,7 +12,11 @@ use crate::SERVERS_PER_CELL;
 
 /// The automatic limit is at least this utilization. Guessed: queues are still short there.
 const COMFORTABLE_UTILIZATION: f32 = 0.6;
-/// Above that, it is this many times the mean. Measured: `journal/balance.md`.
+/// While every cell is below this utilization, there is no automatic limit. Much of so little CPU
+/// goes to heartbeats and wake-ups, so it would understate the capacity several times. Guessed.
+const IDLE_UTILIZATION: f32 = COMFORTABLE_UTILIZATION / 2.0;
+/// Above the comfortable utilization, the limit is this many times the mean.
+/// Measured: `journal/balance.md`.
 const BUSY_TIMES_MEAN: f32 = 1.25;
 /// A cell's own load and utilization show its capacity only if it is doing something. So the
 /// cluster's capacity counts too, as much as this utilization of its own would. Guessed.
@@ -67,6 +71,7 @@ impl Balance {
             latest.max(self.mean_load + (latest - self.mean_load) * seconds / MEAN_SECONDS);
         let utilization_limit =
             (BUSY_TIMES_MEAN * mean(|load| load.utilization)).max(COMFORTABLE_UTILIZATION);
+        let is_idle = open.clone().all(|load| load.utilization < IDLE_UTILIZATION);
         // The load at full utilization, by least squares, so that the busiest cells count most.
         let usual_capacity =
             mean(|load| load.recent * load.utilization) / mean(|load| load.utilization.powi(2));
@@ -78,6 +83,7 @@ impl Balance {
             let capacity = (load.recent + PRIOR_UTILIZATION * usual_capacity)
                 / (load.utilization + PRIOR_UTILIZATION);
             let limit = match settings.read_limit {
+                ReadLimit::Auto if is_idle => f32::INFINITY,
                 ReadLimit::Auto => utilization_limit * capacity,
                 ReadLimit::Off => f32::INFINITY,
                 ReadLimit::ItemsPerSecond(limit) => SERVERS_PER_CELL * limit as f32,
@@ -98,5 +104,28 @@ impl Balance {
             }
             cell.congestion = *before;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use huddle_wire::CellId;
+    use huddle_wire::policy::Demand;
+
+    use super::*;
+
+    fn automatic_limit(utilization: f32) -> f32 {
+        let load = LoadReport { recent: 1000.0, utilization, ..LoadReport::default() };
+        let demand = &Demand { load, ..Demand::default() };
+        let bid = Bid { cell: CellId(0), open: true, demand, permits_needed: 0, fresh: true };
+        let mut cells = [CellPrices::default()];
+        Balance::default().describe(1.0, &Settings::default(), &[bid], &mut cells);
+        cells[0].load_limit
+    }
+
+    #[test]
+    fn an_idle_cluster_has_no_limit_and_so_takes_no_set_for_too_hot_to_gather() {
+        assert_eq!(automatic_limit(0.05), 0.0);
+        assert!(automatic_limit(0.5) > 1000.0);
     }
 }
