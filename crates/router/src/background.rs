@@ -1,5 +1,8 @@
 //! What a router does between queries, all on peer ports: it keeps its map, prices, hints and
 //! leases fresh. None of it counts toward fan-out.
+//!
+//! It only sends when a timer is due or a notice arrives, and no query waits for it. The
+//! connections themselves are in `subscriptions`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,22 +10,25 @@ use std::time::Duration;
 use huddle_wire::control::{Control, HintList, Notice};
 use huddle_wire::{CellId, KeyHash, Map, Placement, ServerId, Time, probe};
 
-use crate::renewals::Renewals;
+use crate::hints::fetch::{Cursor, HintFetch};
+use crate::hints::refresh::HintRefresh;
 use crate::shared::Shared;
-use crate::snapshots::{Cursor, Snapshots};
-use crate::watches::Watches;
+use crate::subscriptions::Subscriptions;
 use crate::{Hints, Output};
 
+/// How often the router asks for the cluster's prices and for a newer map. Guessed: as often as
+/// cells report.
 const PRICES_INTERVAL: Duration = Duration::from_secs(1);
+/// The least time between requests for a map that is known to be old. Guessed.
 const MAP_INTERVAL_MIN: Duration = Duration::from_millis(50);
-/// With so few cells, a pilot could save less than it costs.
-const PILOT_CELLS_MIN: usize = 5;
+/// With fewer cells, sampling could cost more round trips than it saves servers. Guessed.
+const SAMPLING_CELLS_MIN: usize = 5;
 
 #[derive(Default)]
 pub(crate) struct Background {
-    pub watches: Watches,
-    snapshots: Snapshots,
-    renewals: Renewals,
+    pub subscriptions: Subscriptions,
+    fetch: HintFetch,
+    refresh: HintRefresh,
     live_cells: usize,
     prices_at: Time,
     map_at: Time,
@@ -38,44 +44,44 @@ impl Background {
     /// Whether an item without a hint may well be away from home.
     pub fn hints_are_lacking(&self, shared: &Shared) -> bool {
         shared.cluster.map().settings.placement == Placement::Adaptive
-            && self.live_cells >= PILOT_CELLS_MIN
-            && (shared.hints.has_overflowed() || !self.snapshots.cover(self.live_cells))
+            && self.live_cells >= SAMPLING_CELLS_MIN
+            && (shared.hints.has_overflowed() || !self.fetch.cover(self.live_cells))
     }
 
     pub fn due(&self, shared: &Shared) -> Time {
         let map_at = if shared.cluster.map_is_old { self.map_at } else { Time::NEVER };
-        let hints_at = self.snapshots.due().min(self.renewals.due());
-        let timers = [self.watches.due(), hints_at, shared.copies.due(), map_at];
+        let hints_at = self.fetch.due().min(self.refresh.due());
+        let timers = [self.subscriptions.due(), hints_at, shared.copies.due(), map_at];
         timers.into_iter().fold(self.prices_at, Time::min)
     }
 
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
-        self.watches.advance(now, &mut shared.cluster);
+        self.subscriptions.advance(now, &mut shared.cluster);
         self.ask_for_hints(now, shared);
         let Shared { cluster, copies, .. } = shared;
-        let watches = &self.watches;
+        let subscriptions = &self.subscriptions;
         while let Some((cell, report)) = cluster.silences.poll_report() {
-            watches.send(cell, report, cluster);
+            subscriptions.send(cell, report, cluster);
         }
         if copies.due() <= now {
             for cell in copies.leases_to_renew(now) {
                 let renewal = Control::RenewCopies { router: shared.id, asked_at: now };
-                watches.send(cell, renewal, cluster);
+                subscriptions.send(cell, renewal, cluster);
             }
         }
         if self.prices_at <= now {
             self.prices_at = now + PRICES_INTERVAL;
-            if let Some(cell) = watches.any_open(cluster) {
-                watches.send(cell, Control::GetClusterPrices, cluster);
+            if let Some(cell) = subscriptions.any_open(cluster) {
+                subscriptions.send(cell, Control::GetClusterPrices, cluster);
             }
             // Asking costs nothing if the map is the newest, since there is then no answer.
             cluster.map_is_old = true;
         }
         if cluster.map_is_old && self.map_at <= now {
             (cluster.map_is_old, self.map_at) = (false, now + MAP_INTERVAL_MIN);
-            if let Some(cell) = watches.any_open(cluster) {
+            if let Some(cell) = subscriptions.any_open(cluster) {
                 let known_version = cluster.map().version;
-                watches.send(cell, Control::GetMap { known_version }, cluster);
+                subscriptions.send(cell, Control::GetMap { known_version }, cluster);
             }
         }
     }
@@ -87,47 +93,59 @@ impl Background {
         notice: Notice,
         shared: &mut Shared,
     ) {
-        let Some(watched) = self.watches.cell_at(from) else { return };
-        shared.cluster.server(from).spoke();
+        let Some(subscribed_cell) = self.subscriptions.cell_at(from) else { return };
+        shared.cluster.server(from).clear_stall();
         match notice {
             Notice::Map(map) => self.handle_map(now, map, shared),
             Notice::ClusterPrices(prices) => shared.planner.set_prices(prices),
             Notice::Status { status, .. } => {
-                self.watches.handle_status(now, watched, status.cell, &mut shared.cluster);
+                self.subscriptions.handle_status(
+                    now,
+                    subscribed_cell,
+                    status.cell,
+                    &mut shared.cluster,
+                );
             }
             Notice::NotLeader { leader, .. } => {
-                self.watches.handle_not_leader(now, watched, leader, &mut shared.cluster);
+                self.subscriptions.handle_not_leader(
+                    now,
+                    subscribed_cell,
+                    leader,
+                    &mut shared.cluster,
+                );
             }
-            Notice::Feed { cell, map_version, after, through, arrived } if cell == watched => {
+            Notice::Feed { cell, map_version, after, through, arrived }
+                if cell == subscribed_cell =>
+            {
                 shared.cluster.map_is_old |= map_version > shared.cluster.map().version;
-                if self.watches.handle_feed(now, cell, after, through) {
-                    self.begin_snapshot(cell, shared);
+                if self.subscriptions.handle_feed(now, cell, after, through) {
+                    self.begin_fetch(cell, shared);
                 }
                 shared.counters.feed_items += arrived.len() as u64;
                 shared.hints.prefetch(arrived.iter().copied());
                 arrived.into_iter().for_each(|hash| shared.learn_place(hash, cell));
             }
-            Notice::Hints { cell, list, owned, next } if cell == watched => {
+            Notice::Hints { cell, list, owned, next } if cell == subscribed_cell => {
                 take_page(cell, list, &owned, &mut shared.hints);
-                if !self.snapshots.handle_page(now, cell, list, next) {
-                    self.renewals.handle_page(cell, list, next);
+                if !self.fetch.handle_page(now, cell, list, next) {
+                    self.refresh.handle_page(cell, list, next);
                 }
-                // What room there is goes to the items that are being read.
+                // The table is full, so stop fetching hints for items that nobody is reading.
                 if shared.hints.has_overflowed() {
-                    self.snapshots.retain(|cursor| cursor.list != HintList::All);
+                    self.fetch.retain(|cursor| cursor.list != HintList::All);
                 }
             }
             Notice::CopyLease { cell, stamp, asked_at, span } => {
                 let until = asked_at.min(now) + span;
                 if shared.copies.handle_lease(now, cell, stamp, until) {
-                    let obeyed = Control::Revoked { router: shared.id, stamp };
-                    shared.cluster.outputs.push_back(Output::Control(from, obeyed));
+                    let acknowledged = Control::Revoked { router: shared.id, stamp };
+                    shared.cluster.outputs.push_back(Output::Control(from, acknowledged));
                 }
             }
             Notice::Revoke { cell, stamp, items } => {
                 shared.counters.copies_revoked += shared.copies.revoke(cell, stamp, &items);
-                let obeyed = Control::Revoked { router: shared.id, stamp };
-                shared.cluster.outputs.push_back(Output::Control(from, obeyed));
+                let acknowledged = Control::Revoked { router: shared.id, stamp };
+                shared.cluster.outputs.push_back(Output::Control(from, acknowledged));
             }
             // The rest answer questions that a router doesn't ask.
             _ => {}
@@ -136,14 +154,14 @@ impl Background {
 
     fn ask_for_hints(&mut self, now: Time, shared: &mut Shared) {
         let (list, cells) = (self.recent_list(shared), shared.cluster.map().cells.len());
-        let needs_renewing = shared.hints.has_overflowed() && shared.hints.capacity() > 0;
+        let needs_refresh = shared.hints.has_overflowed() && shared.hints.capacity() > 0;
         let mut ask = |Cursor { cell, list, from }| {
-            self.watches.send(cell, Control::GetHints { list, from }, &mut shared.cluster)
+            self.subscriptions.send(cell, Control::GetHints { list, from }, &mut shared.cluster)
         };
-        self.snapshots.advance(now, &mut ask);
-        if needs_renewing
-            && let Some((cell, from)) = self.renewals.advance(now, cells)
-            && !self.snapshots.is_reading(cell)
+        self.fetch.advance(now, &mut ask);
+        if needs_refresh
+            && let Some((cell, from)) = self.refresh.advance(now, cells)
+            && !self.fetch.is_reading(cell)
         {
             probe::hit("router: a full table was renewed");
             ask(Cursor { cell, list, from });
@@ -152,14 +170,14 @@ impl Background {
 
     /// The items that are being read, or as many of them as make one cell's share of the table.
     fn recent_list(&self, shared: &Shared) -> HintList {
-        let share = shared.hints.capacity() / self.live_cells.max(1);
-        HintList::Recent { items_max: u32::try_from(share).unwrap_or(u32::MAX) }
+        let part = shared.hints.capacity() / self.live_cells.max(1);
+        HintList::Recent { items_max: u32::try_from(part).unwrap_or(u32::MAX) }
     }
 
-    /// A full table is left to its renewals.
-    fn begin_snapshot(&mut self, cell: CellId, shared: &Shared) {
+    /// Starts to fetch a cell's hints, unless the table is full. A full table is only refreshed.
+    fn begin_fetch(&mut self, cell: CellId, shared: &Shared) {
         if shared.hints.len() < shared.hints.capacity() {
-            self.snapshots.begin(cell, self.recent_list(shared));
+            self.fetch.begin(cell, self.recent_list(shared));
         }
     }
 
@@ -169,11 +187,12 @@ impl Background {
             return;
         }
         probe::hit("router: took a newer map");
-        // A slot's items stay put when it changes hands, so they are displaced without a move.
+        // A slot that gets a new home leaves its items in the old one. They now need hints, but no
+        // feed announces them, since they didn't move.
         for (slots, home) in map.homes.runs() {
             for former in [slots.first, slots.last].map(|slot| old.homes.of(slot)) {
                 if former != home {
-                    self.begin_snapshot(former, shared);
+                    self.begin_fetch(former, shared);
                 }
             }
         }
@@ -184,8 +203,8 @@ impl Background {
     fn follow_map(&mut self, now: Time, shared: &mut Shared) {
         self.live_cells = shared.cluster.map().live_cells().count();
         shared.planner.set_cells(self.live_cells);
-        self.watches.follow_map(now, &mut shared.cluster);
-        self.snapshots.retain(|cursor| shared.cluster.seats(cursor.cell).is_some());
+        self.subscriptions.follow_map(now, &mut shared.cluster);
+        self.fetch.retain(|cursor| shared.cluster.seats(cursor.cell).is_some());
     }
 }
 

@@ -1,8 +1,8 @@
 //! What a router believes of the cluster: the map, who leads each cell, and how each server has
 //! behaved lately. From that it picks a server for each request.
 //!
-//! Every belief may be wrong, at the cost of a refusal. A request is only ever given to an open
-//! connection, so none can leave after its query has ended.
+//! Any of this may be out of date, which costs a refusal and a retry. A request is only ever given
+//! to an open connection, so none can leave after its query has ended.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,16 +15,20 @@ use rustc_hash::FxHashMap;
 
 use crate::server::{Link, Need, Server};
 use crate::silence::Silences;
-use crate::slowness::UsualLatency;
+use crate::slowness::MedianLatency;
 use crate::{Output, Port};
 
-/// Homes are remembered for runs of this many slots: few enough runs to stay in the cache.
+/// Homes are remembered for runs of this many slots: few enough runs to stay in the cache. Guessed.
 const SLOTS_PER_RUN: u16 = 16;
-/// A leader that refused, or is slow to accept a connection, is passed over after or for this long.
-const LEADER_PATIENCE: Duration = Duration::from_millis(50);
-/// A share of a query with more keys is a set's, and not a few shared items. Guessed.
+/// A leader that refused a request isn't tried again for this long. Guessed.
+const LEADER_RETRY_WAIT: Duration = Duration::from_millis(50);
+/// How long requests wait for a connection to a leader before they try another replica. Guessed.
+const LEADER_CONNECT_WAIT: Duration = Duration::from_millis(200);
+/// A request for more keys than this is taken to be for a gathered set, and not for a few shared
+/// items that might be worth copying. Guessed.
 const STRAY_KEYS_MAX: usize = 4;
-/// Guessed: advice comes a fifth as often as without a domain.
+/// A router with a domain sends one in this many small requests to the leader. Guessed: it then
+/// gets advice on copies a fifth as often as a router without a domain.
 const STRAY_READS_PER_ADVICE: u32 = 16;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -41,10 +45,10 @@ pub(crate) struct Cluster {
     leaderships: Vec<Leadership>,
     servers: FxHashMap<ServerId, Server>,
     pub silences: Silences,
-    pub usual_latency: UsualLatency,
+    pub median_latency: MedianLatency,
     pub random: SmallRng,
     /// Cells whose leader should be looked for again.
-    pub doubted: Vec<CellId>,
+    pub leaders_to_check: Vec<CellId>,
     /// Whether something has shown that the map is old.
     pub map_is_old: bool,
     pub outputs: VecDeque<Output>,
@@ -55,13 +59,13 @@ impl Cluster {
         let mut cluster = Self {
             map: Arc::clone(&map),
             domain,
-            usual_latency: UsualLatency::default(),
+            median_latency: MedianLatency::default(),
             homes: Vec::new(),
             leaderships: Vec::new(),
             servers: FxHashMap::default(),
             silences: Silences::default(),
             random: SmallRng::seed_from_u64(seed),
-            doubted: Vec::new(),
+            leaders_to_check: Vec::new(),
             map_is_old: false,
             outputs: VecDeque::new(),
         };
@@ -110,9 +114,9 @@ impl Cluster {
         self.seats(cell)?.contains(&leader).then_some(leader)
     }
 
-    pub fn doubt(&mut self, cell: CellId) {
-        if !self.doubted.contains(&cell) {
-            self.doubted.push(cell);
+    pub fn suspect_leader(&mut self, cell: CellId) {
+        if !self.leaders_to_check.contains(&cell) {
+            self.leaders_to_check.push(cell);
         }
     }
 
@@ -166,10 +170,10 @@ impl Cluster {
                 self.silences.miss(now, cell, leader, now);
             }
             let server = self.connect(now, leader);
-            if !server.is_stalled(now) && !server.refused_within(now, LEADER_PATIENCE) {
+            if !server.is_stalled(now) && !server.refused_within(now, LEADER_RETRY_WAIT) {
                 match server.link {
                     Link::Open => return Some(leader),
-                    Link::Opening { since } if now - since < LEADER_PATIENCE * 4 => return None,
+                    Link::Opening { since } if now - since < LEADER_CONNECT_WAIT => return None,
                     Link::Opening { .. } | Link::Closed { .. } => {}
                 }
             }
@@ -182,27 +186,28 @@ impl Cluster {
         ranked.min().map(|(_, id)| id)
     }
 
-    /// If `picked` is on trial and a replica that isn't can take the read, begins a trial and names
-    /// that replica.
-    pub fn begin_trial(&mut self, now: Time, cell: CellId, picked: ServerId) -> Option<ServerId> {
+    /// If `picked` is so slow that it gets only probes, and another replica isn't, returns that
+    /// replica. The caller sends the read to both.
+    pub fn begin_probe(&mut self, now: Time, cell: CellId, picked: ServerId) -> Option<ServerId> {
         let slowness = &self.server(picked).slowness;
-        if !slowness.is_on_trial() || slowness.is_avoided(now) {
+        if !slowness.gets_only_probes() || slowness.is_avoided(now) {
             return None;
         }
-        self.server(picked).slowness.begin_trial(now);
+        self.server(picked).slowness.begin_probe(now);
         let other = self.pick(now, cell, Need::Any, Some(picked))?;
-        (!self.server(other).slowness.is_on_trial()).then_some(other)
+        (!self.server(other).slowness.gets_only_probes()).then_some(other)
     }
 
     /// Whether a read had better do without the cell's leader, if it can. One slow reply isn't
     /// enough: on a busy machine those are common, and copies would be asked for too seldom.
     pub fn has_slow_leader(&self, cell: CellId) -> bool {
         let leader = self.leader(cell).and_then(|leader| self.servers.get(&leader));
-        leader.is_some_and(|it| it.slowness.is_on_trial())
+        leader.is_some_and(|it| it.slowness.gets_only_probes())
     }
 
-    /// Whether to read from a leader in another domain, for its advice on copies. Only a leader gives
-    /// any, and it is only of use for the few stray keys that cost a query one more server.
+    /// Whether to send this read to the leader even if it is in another domain. Only a leader
+    /// advises which items to copy, and a copy only helps with the few keys that cost a query one
+    /// more server.
     pub fn should_seek_advice(&mut self, cell: CellId, keys: usize, query_keys: usize) -> bool {
         self.domain.is_some()
             && keys <= STRAY_KEYS_MAX
@@ -211,14 +216,15 @@ impl Cluster {
             && self.random.random_ratio(1, STRAY_READS_PER_ADVICE)
     }
 
-    /// Like [`Self::pick`], but a write waits rather than join others that a leader hasn't answered.
+    /// Like [`Self::pick`], but gives none while the leader may be unreachable. A write that is
+    /// held back can still end as not applied; one that is sent and not answered ends as unknown.
     pub fn pick_for_write(&mut self, now: Time, cell: CellId) -> Option<ServerId> {
         if let Some(leader) = self.leader(cell)
             && let Some(since) = self.server(leader).check(now)
         {
             self.connect(now, leader);
             self.silences.miss(now, cell, leader, since);
-            self.doubt(cell);
+            self.suspect_leader(cell);
             return None;
         }
         let id = self.pick(now, cell, Need::Leader, None)?;

@@ -1,12 +1,14 @@
 //! Leased copies of shared items.
 //!
 //! A copy may answer a read only while the lease from its cell holds. The cell's leader applies no
-//! write to the item, and doesn't release it, until the router has obeyed a revocation or the lease
-//! is over. So these must hold:
+//! write to the item, and doesn't release it, until the router has acknowledged a revocation or the
+//! lease is over. Each lease, grant and revocation carries a *stamp*: the leader's term, the
+//! lease's number, and a count of revocations. Invariants:
 //!
 //! - A lease is counted from when it was asked for, on the router's own clock.
 //! - A cell's stamp never goes back, and all its copies are dropped whenever the stamp skips.
-//! - A grant is ignored if any revocation sent after it has been seen: it may have been for it.
+//! - A grant is ignored if a later revocation has been seen, since that may have been for the same
+//!   item.
 //!
 //! Which items are worth copying is decided by placement's [`CopyChooser`].
 
@@ -19,13 +21,13 @@ use huddle_wire::data::CopyStamp;
 use huddle_wire::{CellId, KeyHash, Time, probe};
 use rustc_hash::FxHashMap;
 
-/// A lease isn't renewed once none of its copies has been used or wanted for this long.
+/// A lease isn't renewed once none of its copies has been used or wanted for this long. Guessed.
 const IDLE_MAX: Duration = Duration::from_secs(20);
-/// How long to wait for an answer before asking for a lease again.
+/// How long to wait for an answer before asking for a lease again. Guessed.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
-/// A lease is renewed when this much of it is left.
+/// A lease is renewed when this much of it is left. Guessed: time for a slow round trip.
 const RENEW_AHEAD: Duration = Duration::from_millis(120);
-/// Larger values aren't copied, which bounds the memory that copies take.
+/// Larger values aren't copied, which bounds the memory that copies take. Guessed.
 const VALUE_BYTES_MAX: usize = 64 << 10;
 
 struct Copy {
@@ -106,8 +108,9 @@ impl Copies {
     /// Whether a grant from `cell` under `stamp` still counts.
     pub fn accepts(&self, now: Time, cell: CellId, stamp: CopyStamp) -> bool {
         let live = self.leases.get(&cell).filter(|lease| now < lease.until);
-        let counts = live.and_then(|lease| lease.stamp).is_some_and(|obeyed| {
-            (obeyed.term, obeyed.lease) == (stamp.term, stamp.lease) && obeyed <= stamp
+        let counts = live.and_then(|lease| lease.stamp).is_some_and(|acknowledged| {
+            (acknowledged.term, acknowledged.lease) == (stamp.term, stamp.lease)
+                && acknowledged <= stamp
         });
         if !counts {
             probe::hit("router: a grant came too late");
@@ -130,7 +133,8 @@ impl Copies {
         }
     }
 
-    /// Takes up a lease. Says whether it skipped revocations, which the leader then waits to hear.
+    /// Starts or extends a lease. Says whether its stamp showed missed revocations: the leader is
+    /// then waiting for their acknowledgement.
     pub fn handle_lease(&mut self, now: Time, cell: CellId, stamp: CopyStamp, until: Time) -> bool {
         let Some(lease) = self.leases.get(&cell) else { return false };
         if lease.stamp > Some(stamp) {
@@ -155,7 +159,8 @@ impl Copies {
         missed_revocations
     }
 
-    /// Obeys a revocation and all before it. Says how many of the items were held.
+    /// Carries out a revocation, and any earlier ones that were missed. Says how many of the items
+    /// were held.
     pub fn revoke(&mut self, cell: CellId, stamp: CopyStamp, items: &[KeyHash]) -> u64 {
         let mut revoked = 0;
         for &hash in items {
@@ -164,10 +169,10 @@ impl Copies {
                 revoked += 1;
             }
         }
-        let obeyed = self.leases.entry(cell).or_default().stamp;
+        let acknowledged = self.leases.entry(cell).or_default().stamp;
         let previous = CopyStamp { revocations: stamp.revocations.wrapping_sub(1), ..stamp };
-        if obeyed < Some(stamp) {
-            if obeyed != Some(previous) {
+        if acknowledged < Some(stamp) {
+            if acknowledged != Some(previous) {
                 probe::hit("router: revocations skipped");
                 self.flush(cell);
             }

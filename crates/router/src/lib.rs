@@ -1,38 +1,102 @@
-//! The router splits queries and writes by cell, and finds each item. It does no I/O.
+//! The router: it splits each query and write by cell, and finds each item. It does no I/O.
 //!
-//! A shell gives it any number of inputs, calls [`Router::advance`], and then carries out every
-//! [`Output`] before it gives the next input. Requests that it couldn't write are the first thing
-//! that it reports, so that a query's fan-out counts exactly what reached a socket.
+//! # The problem
 //!
-//! A router holds nothing that can't be recomputed, and only its leased copies can affect an
-//! answer. Its map, its hints and its idea of who leads may all be wrong: a server then refuses or
-//! redirects, and the router tries again until the deadline.
+//! A query reads 20 to 200 keys, and its cost grows with its *fan-out*: the number of servers that
+//! it contacts. A key hashes to a *home* cell, but placement moves items that are read together to
+//! one cell, their *owner*. That only helps if the router knows the owners without asking, since
+//! asking each home would cost the whole fan-out again. It may spend about five bytes an item on
+//! that.
+//!
+//! # Finding an item: a location cache over forwarding pointers
+//!
+//! The router tries, in this order:
+//!
+//! 1. a *copy*: a value that it caches under a lease, and that the cell revokes before any write
+//!    (`copies`);
+//! 2. a *hint*: an entry in a cache of locations, which keeps fingerprints as a cuckoo filter does,
+//!    and evicts by CLOCK (`hints`). Each cell's change feed keeps it fresh (`subscriptions`);
+//! 3. the home, which owns the item, or redirects to its owner, or says that it is absent.
+//!
+//! If the hints are incomplete, the router samples: it asks one home first, and tries the other
+//! keys at the cell to which that one redirects (`operation::sampling`).
+//!
+//! Hints have to be nearly always right. If a fraction `e` is wrong, a query of `n` keys needs a
+//! second round trip with probability
+//!
+//! ```text
+//!   1 - (1 - e)^n        which is 2/3 for e = 1% and n = 110
+//! ```
+//!
+//! # Choosing a replica: least outstanding requests, with late hedging
+//!
+//! Any replica with a lease may answer a read. The router takes the lowest of these ranks, compared
+//! from left to right (`server`):
+//!
+//! ```text
+//!   (recent failure,  reads outstanding + penalties,  (load + 150)^2 x random(1 to 3))
+//! ```
+//!
+//! The load is in thousandths of the server's CPU. The penalties are for another failure domain,
+//! and for outlier latency (`slowness`). A hedged request counts in fan-out, so it is sent only
+//! after twice the slowest recent reply, between 25 and 250 ms (`in_flight`).
+//!
+//! # An example
+//!
+//! A query reads `a`, `b`, `c` and `d`, whose homes are cells 1, 2, 3 and 4. Hashing would contact
+//! four servers. The router has a copy of `a`, and hints that `b`, `c` and `d` are in cell 7. But
+//! `d` has just gone back to its home.
+//!
+//! | step | what happens | fan-out |
+//! |---|---|---|
+//! | 1 | `a` is answered from its copy. | 0 |
+//! | 2 | One replica of cell 7 is asked for `b`, `c` and `d`. The request carries a summary of the query, from which the cell's ledger computes rent. | 1 |
+//! | 3 | It returns `b` and `c`, and sends the router to cell 4 for `d`. | 1 |
+//! | 4 | Cell 4 returns `d`, and the router corrects its hint. The next such query asks both cells at once. | 2 |
+//!
+//! Had cell 4 not answered by the deadline, the query would have ended with `d` marked unreachable,
+//! never absent.
+//!
+//! # Invariants
+//!
+//! - Only a copy can affect an answer. The map, the hints and the known leaders may all be wrong: a
+//!   server then refuses or redirects, and the router tries again until the deadline.
+//! - A write is sent at most once, unless it is certain that the first attempt did nothing
+//!   (`operation::batch`).
+//! - A query's fan-out counts exactly the servers to whose sockets a request was written.
+//!
+//! # Using it
+//!
+//! The caller gives it any number of inputs, calls [`Router::advance`], and carries out every
+//! [`Output`] before it gives the next input. It first reports the requests that it couldn't write.
+//!
+//! The crate leaves out sockets (`huddle-client`), and the choice of what to move or copy
+//! (`huddle-placement`). It stores nothing durably. The journal has the reasons: `hints.md`,
+//! `choosing-a-replica.md` and `follower-reads-and-copies.md`.
 //!
 //! | module | what it does |
 //! |---|---|
 //! | `router` | inputs, timers and bounds |
-//! | `operation` | one query, write or page of a scan: following each key, pilots, and the results |
-//! | `cluster`, `server`, `flights`, `slowness` | choosing a replica, and noticing a slow one |
-//! | `hints`, `proofs`, `copies` | where displaced items are, and leased copies of shared ones |
-//! | `background`, `watches`, `snapshots`, `renewals` | keeping all that fresh, over peer ports |
+//! | `operation` | one query, write or page of a scan, from its keys to its results |
+//! | `cluster`, `server`, `in_flight`, `slowness`, `silence` | choosing a replica, and detecting a slow or silent one |
+//! | `hints`, `proofs`, `copies` | where moved items are, and leased copies of shared ones |
+//! | `background`, `subscriptions` | keeping all that fresh, over peer ports |
 
 mod background;
 mod cluster;
 mod copies;
-mod flights;
 mod hints;
+mod in_flight;
 mod operation;
 mod options;
 mod proofs;
-mod renewals;
 mod router;
 mod server;
 mod shared;
 mod silence;
 mod slowness;
-mod snapshots;
+mod subscriptions;
 mod types;
-mod watches;
 
 pub use hints::Hints;
 pub use huddle_wire::Port;

@@ -9,12 +9,12 @@ pub struct Options {
     pub deadline: Duration,
     /// Which servers answer reads, and on what grounds.
     pub reads: Reads,
-    /// The domain, such as a zone, that the router is in. A read that any replica may answer goes to
-    /// one in this domain, unless it is failing, slow or far behind.
+    /// The domain, such as a zone, that the router is in. A read that any replica may answer goes
+    /// to one in this domain, unless it is failing, slow or far behind.
     pub domain: Option<String>,
     /// How many leased copies to keep. Zero is off. Quorum reads keep none.
     pub copies: usize,
-    /// The most memory for hints. Zero is off: items are then found by pilot look-ups alone.
+    /// The most memory for hints. Zero is off: items are then found by sampling alone.
     pub hint_bytes_max: usize,
     /// The most keys in all unfinished queries and writes. Beyond it, new ones are refused.
     pub keys_in_flight_max: usize,

@@ -13,9 +13,10 @@ use std::time::Duration;
 use huddle_wire::{CellId, KeyHash, MoveId, Time};
 use rustc_hash::FxHashMap;
 
-/// Guessed: several times as long as a busy target takes to settle a move.
+/// How long a proof is kept. Guessed: several times as long as a busy target takes to settle a
+/// move.
 const KEPT_FOR: Duration = Duration::from_secs(2);
-/// Guessed: forty sets, and at most 2 MB.
+/// The most proofs kept. Guessed: forty sets of a hundred keys, and at most 2 MB.
 const PROOFS_MAX: usize = 4096;
 
 #[derive(Debug, Default)]

@@ -19,7 +19,7 @@ use huddle_wire::{Map, RequestId, RouterId, ServerId, Time, probe};
 use crate::background::Background;
 use crate::cluster::Cluster;
 use crate::copies::Copies;
-use crate::flights::{Flight, Flights};
+use crate::in_flight::{InFlight, SentRequest};
 use crate::operation::{Batch, Failure, Listing, Operation, Query};
 use crate::proofs::Proofs;
 use crate::shared::Shared;
@@ -29,10 +29,11 @@ use crate::{
     Want,
 };
 
+/// How often unfinished operations are checked for timeouts. Guessed: below the earliest hedge.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
-/// How long a write waits for a server that no longer leads. Derived: an election takes about 0.7 s,
-/// and a former leader that is well learns the outcome a few milliseconds after it.
-const DEPOSED_LEADER_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a write waits for a server that no longer leads. Derived: an election takes about 0.7
+/// s, and a former leader that is well learns the outcome a few milliseconds after it.
+const FORMER_LEADER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// One router.
 pub struct Router {
@@ -40,21 +41,21 @@ pub struct Router {
     background: Background,
     operations: BTreeMap<Ticket, Operation>,
     /// The operations that inputs have touched since the last `advance`.
-    stirred: Vec<Ticket>,
+    to_advance: Vec<Ticket>,
     last_ticket: Ticket,
     keys_in_flight: usize,
     sweep_at: Time,
-    /// Whether the last sweep came late, and so left hedging to the next.
-    overslept: bool,
+    /// Whether the last sweep ran late, and so left hedging to the next one.
+    woke_late: bool,
 }
 
 impl Router {
-    /// `id` must be new for each life of a router. It also seeds its choices.
+    /// `id` must be new for each incarnation of a router. It also seeds its choices.
     pub fn new(id: RouterId, options: Options, map: Arc<Map>, now: Time) -> Self {
         let mut shared = Shared {
             id,
             cluster: Cluster::new(map, options.domain.clone(), id.0),
-            flights: Flights::new(),
+            in_flight: InFlight::new(),
             hints: Hints::new(options.hint_bytes_max),
             proofs: Proofs::default(),
             copies: Copies::new(if options.reads == Reads::Quorum { 0 } else { options.copies }),
@@ -67,11 +68,11 @@ impl Router {
             background: Background::new(now, &mut shared),
             shared,
             operations: BTreeMap::new(),
-            stirred: Vec::new(),
+            to_advance: Vec::new(),
             last_ticket: Ticket(0),
             keys_in_flight: 0,
             sweep_at: Time::NEVER,
-            overslept: false,
+            woke_late: false,
         }
     }
 
@@ -160,33 +161,35 @@ impl Router {
 
     fn begin(&mut self, now: Time, ticket: Ticket, operation: Operation) -> Ticket {
         self.operations.insert(ticket, operation);
-        self.stirred.push(ticket);
+        self.to_advance.push(ticket);
         self.sweep_at = self.sweep_at.min(now + SWEEP_INTERVAL);
         ticket
     }
 
     /// A connection has opened.
     pub fn handle_connected(&mut self, now: Time, server: ServerId, port: Port) {
-        let (cluster, watches) = (&mut self.shared.cluster, &mut self.background.watches);
+        let (cluster, subscriptions) =
+            (&mut self.shared.cluster, &mut self.background.subscriptions);
         if port == Port::Data {
             cluster.server(server).opened();
             self.sweep_at = now;
-        } else if let Some(cell) = watches.cell_at(server) {
-            watches.handle_connected(now, cell, cluster);
+        } else if let Some(cell) = subscriptions.cell_at(server) {
+            subscriptions.handle_connected(now, cell, cluster);
         }
     }
 
     /// A connection has closed, or failed to open.
     pub fn handle_closed(&mut self, now: Time, server: ServerId, port: Port) {
-        let (cluster, watches) = (&mut self.shared.cluster, &mut self.background.watches);
+        let (cluster, subscriptions) =
+            (&mut self.shared.cluster, &mut self.background.subscriptions);
         if port == Port::Data {
             cluster.server(server).closed(now);
             self.sweep_at = now;
-            for id in self.shared.flights.to_server(server) {
+            for id in self.shared.in_flight.to_server(server) {
                 self.fail(now, id, Failure::Lost);
             }
-        } else if let Some(cell) = watches.cell_at(server) {
-            watches.handle_closed(now, cell, cluster);
+        } else if let Some(cell) = subscriptions.cell_at(server) {
+            subscriptions.handle_closed(now, cell, cluster);
         }
     }
 
@@ -198,40 +201,40 @@ impl Router {
 
     /// A reply has come.
     pub fn handle_reply(&mut self, now: Time, server: ServerId, reply: Reply) {
-        let Shared { cluster, flights, .. } = &mut self.shared;
+        let Shared { cluster, in_flight, .. } = &mut self.shared;
         cluster.server(server).replied(now, reply.load);
-        let Some(flight) = flights.get(reply.id).filter(|flight| flight.server == server) else {
+        let Some(sent) = in_flight.get(reply.id).filter(|sent| sent.server == server) else {
             return;
         };
-        // A server that has lost its seat speaks of another cell's terms and leaders.
+        // A server that has lost its seat reports another cell's term and leader.
         let seated = !matches!(reply.body, ReplyBody::Refused(Refusal::WrongCell));
         let (term, leader) = if seated { (reply.term, reply.leader) } else { (0, None) };
-        if cluster.learn_leader(now, flight.cell, server, term, leader) {
-            cluster.doubt(flight.cell);
+        if cluster.learn_leader(now, sent.cell, server, term, leader) {
+            cluster.suspect_leader(sent.cell);
         }
         cluster.map_is_old |= !seated;
         if let ReplyBody::Refused(refusal) = reply.body {
             // A follower that turns a write away may serve reads perfectly well.
-            if flight.is_read() || refusal != Refusal::NotLeader {
+            if sent.is_read() || refusal != Refusal::NotLeader {
                 cluster.server(server).fail(now);
             }
-            if flight.is_read() && refusal == Refusal::Overloaded {
-                cluster.server(server).turned_read_away();
+            if sent.is_read() && refusal == Refusal::Overloaded {
+                cluster.server(server).note_overloaded();
             }
             return self.fail(now, reply.id, Failure::Refused);
         }
-        let Some(flight) = self.land(reply.id) else { return };
-        if flight.is_read() {
-            let (cluster, latency) = (&mut self.shared.cluster, now - flight.sent_at);
-            self.shared.flights.measure(latency);
-            let was_slow = cluster.usual_latency.observe(latency, flight.positions.len());
+        let Some(sent) = self.take_in_flight(reply.id) else { return };
+        if sent.is_read() {
+            let (cluster, latency) = (&mut self.shared.cluster, now - sent.sent_at);
+            self.shared.in_flight.measure(latency);
+            let was_slow = cluster.median_latency.observe(latency, sent.positions.len());
             let server = cluster.server(server);
-            server.slowness.judge(now, flight.sent_at, was_slow);
+            server.slowness.record_reply(now, sent.sent_at, was_slow);
             server.served_read();
         }
-        if let Some(operation) = self.operations.get_mut(&flight.ticket) {
-            self.stirred.push(flight.ticket);
-            operation.handle_reply(now, flight, reply, &mut self.shared);
+        if let Some(operation) = self.operations.get_mut(&sent.ticket) {
+            self.to_advance.push(sent.ticket);
+            operation.handle_reply(now, sent, reply, &mut self.shared);
         }
     }
 
@@ -244,10 +247,10 @@ impl Router {
         self.background.handle_notice(now, server, notice, &mut self.shared);
     }
 
-    /// Whether it has lost touch with every server that it watches. Its map may then name only
+    /// Whether it has lost touch with every cell that it subscribes to. Its map may then name only
     /// addresses that are gone, so the caller should ask the seeds for a newer one.
     pub fn is_cut_off(&self) -> bool {
-        self.background.watches.are_all_lost()
+        self.background.subscriptions.are_all_lost()
     }
 
     /// Takes a map that didn't come through one of its own connections.
@@ -255,38 +258,38 @@ impl Router {
         self.background.handle_map(now, map, &mut self.shared);
     }
 
-    fn land(&mut self, id: RequestId) -> Option<Flight> {
-        let flight = self.shared.flights.take(id)?;
-        self.shared.cluster.server(flight.server).reads_awaited -= u32::from(flight.is_read());
-        Some(flight)
+    fn take_in_flight(&mut self, id: RequestId) -> Option<SentRequest> {
+        let sent = self.shared.in_flight.take(id)?;
+        self.shared.cluster.server(sent.server).reads_awaited -= u32::from(sent.is_read());
+        Some(sent)
     }
 
     fn fail(&mut self, now: Time, id: RequestId, failure: Failure) {
-        let Some(flight) = self.land(id) else { return };
-        if let Some(operation) = self.operations.get_mut(&flight.ticket) {
+        let Some(sent) = self.take_in_flight(id) else { return };
+        if let Some(operation) = self.operations.get_mut(&sent.ticket) {
             self.shared.counters.retries += 1;
-            self.stirred.push(flight.ticket);
-            operation.handle_failure(now, id, &flight, failure);
+            self.to_advance.push(sent.ticket);
+            operation.handle_failure(now, id, &sent, failure);
         }
     }
 
     /// Acts on the inputs so far, and on the time.
     pub fn advance(&mut self, now: Time) {
-        self.abandon_old_flights(now);
+        self.abandon_old_requests(now);
         let sweeping = self.sweep_at <= now;
         if sweeping {
             // A router that was kept from running may not have read replies that came long ago.
-            self.overslept = !self.overslept && now - self.sweep_at > SWEEP_INTERVAL / 2;
-            if !self.overslept {
-                self.hedge_late_flights(now);
+            self.woke_late = !self.woke_late && now - self.sweep_at > SWEEP_INTERVAL / 2;
+            if !self.woke_late {
+                self.hedge_late_requests(now);
                 self.notice_silent_leaders(now);
             }
-            self.stirred.clear();
-            self.stirred.extend(self.operations.keys());
+            self.to_advance.clear();
+            self.to_advance.extend(self.operations.keys());
         }
-        self.stirred.sort_unstable();
-        self.stirred.dedup();
-        for ticket in self.stirred.drain(..) {
+        self.to_advance.sort_unstable();
+        self.to_advance.dedup();
+        for ticket in self.to_advance.drain(..) {
             let Some(operation) = self.operations.get_mut(&ticket) else { continue };
             if !operation.has_ended(now) {
                 operation.advance(now, &mut self.shared);
@@ -303,22 +306,23 @@ impl Router {
         self.background.advance(now, &mut self.shared);
     }
 
-    fn hedge_late_flights(&mut self, now: Time) {
-        for id in self.shared.flights.newly_late(now) {
-            let Shared { cluster, flights, .. } = &mut self.shared;
-            let Some(flight) = flights.get(id) else { continue };
+    fn hedge_late_requests(&mut self, now: Time) {
+        for id in self.shared.in_flight.newly_late(now) {
+            let Shared { cluster, in_flight, .. } = &mut self.shared;
+            let Some(sent) = in_flight.get(id) else { continue };
             probe::hit("router: a request was late");
-            if cluster.server(flight.server).replied_at <= flight.sent_at {
-                // A healthy leader may be slow over a write, so only its watch can judge that.
-                if flight.is_read() {
-                    cluster.server(flight.server).stall(now);
+            if cluster.server(sent.server).replied_at <= sent.sent_at {
+                // A healthy leader may be slow over a write, so only a slow read marks it as
+                // stalled.
+                if sent.is_read() {
+                    cluster.server(sent.server).stall(now);
                 }
-                if cluster.leader(flight.cell) == Some(flight.server) {
-                    cluster.doubt(flight.cell);
+                if cluster.leader(sent.cell) == Some(sent.server) {
+                    cluster.suspect_leader(sent.cell);
                 }
             }
-            if let Some(operation) = self.operations.get_mut(&flight.ticket) {
-                operation.handle_failure(now, id, flight, Failure::Late);
+            if let Some(operation) = self.operations.get_mut(&sent.ticket) {
+                operation.handle_failure(now, id, sent, Failure::Late);
             }
         }
     }
@@ -326,18 +330,18 @@ impl Router {
     /// A write that a former leader hasn't answered ends as unknown now, and not at its deadline,
     /// so that its client can go on with the new leader.
     fn notice_silent_leaders(&mut self, now: Time) {
-        let Shared { cluster, flights, .. } = &mut self.shared;
+        let Shared { cluster, in_flight, .. } = &mut self.shared;
         let mut stranded = Vec::new();
-        for (id, flight) in flights.older_than(now, REPORTED_SILENCE) {
-            let (cell, server) = (flight.cell, flight.server);
+        for (id, sent) in in_flight.older_than(now, REPORTED_SILENCE) {
+            let (cell, server) = (sent.cell, sent.server);
             let leader = cluster.leader(cell);
-            let silent_since = cluster.server(server).replied_at.max(flight.sent_at);
+            let silent_since = cluster.server(server).replied_at.max(sent.sent_at);
             if leader == Some(server) && now - silent_since >= REPORTED_SILENCE {
                 cluster.silences.miss(now, cell, server, silent_since);
-                cluster.doubt(cell);
+                cluster.suspect_leader(cell);
             } else if leader.is_some_and(|leader| leader != server)
-                && !flight.is_read()
-                && now - flight.sent_at >= DEPOSED_LEADER_PATIENCE
+                && !sent.is_read()
+                && now - sent.sent_at >= FORMER_LEADER_TIMEOUT
             {
                 probe::hit("router: gave up a write to a former leader");
                 stranded.push(id);
@@ -348,13 +352,13 @@ impl Router {
 
     /// Forgets requests that have outlived their deadline, and closes a connection that has been
     /// silent all that time.
-    fn abandon_old_flights(&mut self, now: Time) {
-        let patience = self.shared.options.deadline.max(Duration::from_secs(1));
-        while let Some((id, flight)) = self.shared.flights.oldest()
-            && now - flight.sent_at > patience
+    fn abandon_old_requests(&mut self, now: Time) {
+        let timeout = self.shared.options.deadline.max(Duration::from_secs(1));
+        while let Some((id, sent)) = self.shared.in_flight.oldest()
+            && now - sent.sent_at > timeout
         {
-            let server = flight.server;
-            if self.shared.cluster.server(server).replied_at <= flight.sent_at {
+            let server = sent.server;
+            if self.shared.cluster.server(server).replied_at <= sent.sent_at {
                 probe::hit("router: closed a silent connection");
                 self.shared.cluster.outputs.push_back(Output::Close(server, Port::Data));
                 self.handle_closed(now, server, Port::Data);
@@ -371,7 +375,7 @@ impl Router {
 
     /// When to call [`Self::advance`] if nothing else happens.
     pub fn poll_timeout(&self) -> Time {
-        if !self.stirred.is_empty() {
+        if !self.to_advance.is_empty() {
             return Time::ZERO;
         }
         self.sweep_at.min(self.background.due(&self.shared))
@@ -380,7 +384,7 @@ impl Router {
     /// Whether it has found each cell's leader, or has tried to and failed. Queries before that
     /// are answered rightly, but may touch more servers.
     pub fn is_settled(&self) -> bool {
-        self.background.watches.have_looked()
+        self.background.subscriptions.have_searched()
     }
 
     /// The bytes of values that unfinished queries hold.

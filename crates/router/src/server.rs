@@ -1,4 +1,7 @@
-//! One server as a router has found it: its data connection, its load, and its recent failures.
+//! What a router knows of one server: its data connection, its load, and its recent failures.
+//!
+//! From these it computes the server's [`Rank`] among its cell's replicas. Every penalty expires,
+//! so a server that has recovered is tried again.
 
 use std::time::Duration;
 
@@ -6,31 +9,38 @@ use huddle_wire::{Time, backoff};
 
 use crate::slowness::Slowness;
 
+/// How long the first attempt to connect may take. Derived: just above the limit on TCP's own
+/// connection in `huddle-net`.
 const OPENING_TIMEOUT: Duration = Duration::from_secs(2);
 /// The wait for a new connection doubles, up to this, each time that it runs out. Otherwise a
-/// server that is busy with many handshakes would finish none, and be sent them all again.
+/// server that is busy with many handshakes would finish none, and be sent them all again. The
+/// limit is guessed; the doubling was measured (`journal/handshakes.md`).
 pub(crate) const OPENING_TIMEOUT_MAX: Duration = Duration::from_secs(16);
+/// The backoff before reconnecting doubles from the first of these to the second. Guessed.
 const REOPEN_WAIT_MIN: Duration = Duration::from_millis(20);
 const REOPEN_WAIT_MAX: Duration = Duration::from_millis(500);
-/// A silent server is sent nothing for this long, or until it speaks. An election takes less.
-const STALL: Duration = Duration::from_secs(1);
-/// A leader that has answered nothing for this long is asked whether it leads before it gets a write.
-/// Derived: a write to a leader that is gone takes another second to end as unknown.
+/// A server that has stopped answering is sent nothing for this long, or until it is heard from.
+/// Derived: an election takes less.
+const STALL_DURATION: Duration = Duration::from_secs(1);
+/// A leader that has answered nothing for this long is asked whether it leads before it gets a
+/// write. Derived: a write to a leader that is gone takes another second to end as unknown.
 const QUIET_MAX: Duration = Duration::from_secs(1);
 /// How long a write waits for that. Derived: the silence is reported twice over by then.
-const CHECK_PATIENCE: Duration = Duration::from_secs(1);
-const SHUN_MIN: Duration = Duration::from_millis(100);
-const SHUN_MAX: Duration = Duration::from_secs(3);
+const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+/// A server that failed a request ranks last for a time that doubles from the first of these to the
+/// second. Guessed.
+const AVOIDANCE_MIN: Duration = Duration::from_millis(100);
+const AVOIDANCE_MAX: Duration = Duration::from_secs(3);
 /// Loads are thousandths of a server's CPU. Adding the floor to each makes idle servers alike, so
 /// that a leader, which alone advises copies, still gets reads. Guessed.
 const LOAD_FLOOR: u32 = 150;
 const LOAD_MAX: u32 = 1000;
-/// How many reads a server may owe once it has refused one for overload.
+/// How many reads may be outstanding at a server that has just refused one for overload. Guessed.
 const READS_ALLOWED_MIN: u32 = 4;
-/// A server in another domain ranks as if it owed this many more reads, so a queue at the near one
-/// spills over to it. Guessed: a few milliseconds of a server's work.
+/// A server in another domain ranks as if this many more reads were outstanding, so a queue at the
+/// near one spills over to it. Guessed: a few milliseconds of a server's work.
 const REMOTE_PENALTY_READS: u32 = 16;
-/// The same for a slow server. Derived: a well server in another domain comes first.
+/// The same for a slow server. Derived: a healthy server in another domain comes first.
 const SLOW_PENALTY_READS: u32 = 2 * REMOTE_PENALTY_READS;
 
 /// Which replica a request needs.
@@ -73,8 +83,9 @@ pub(crate) struct Server {
     pub is_remote: bool,
     pub slowness: Slowness,
     pub reads_awaited: u32,
-    /// Set by a refusal for overload, and raised by each read served. So the reads that it refuses
-    /// are never many more than those that it serves, and the rest wait here, where they cost it nothing.
+    /// A concurrency limit, like TCP's slow start: a refusal for overload resets it, and each read
+    /// served raises it by one. Reads beyond it wait in the router, where they cost the server
+    /// nothing.
     reads_allowed: Option<u32>,
     /// When it last replied on its data port.
     pub replied_at: Time,
@@ -86,7 +97,7 @@ pub(crate) struct Server {
     /// Failures since it last served a read, and when the latest was.
     failures: u32,
     failed_at: Time,
-    closings: u32,
+    disconnects: u32,
     /// How many openings in a row were given up.
     slow_openings: u32,
 }
@@ -98,10 +109,10 @@ impl Server {
 
     /// Whether a connection has broken or failed to open, and no other has opened since.
     pub fn has_lost_connection(&self) -> bool {
-        self.link != Link::Open && self.closings > 0
+        self.link != Link::Open && self.disconnects > 0
     }
 
-    pub fn owes_enough_reads(&self) -> bool {
+    pub fn is_at_read_limit(&self) -> bool {
         self.reads_allowed.is_some_and(|allowed| self.reads_awaited >= allowed)
     }
 
@@ -116,22 +127,25 @@ impl Server {
 
     /// How good a choice it is; none if nothing can be sent to it. `chance` is random.
     pub fn rank(&self, now: Time, need: Need, chance: u8) -> Option<Rank> {
-        let is_full = need == Need::Any && self.owes_enough_reads();
+        let is_full = need == Need::Any && self.is_at_read_limit();
         if self.link != Link::Open || self.is_stalled(now) || is_full {
             return None;
         }
-        let shunned = match need {
-            Need::Any => self.refused_within(now, backoff(SHUN_MIN, SHUN_MAX, self.failures)),
-            Need::Leader => self.refused_within(now, SHUN_MIN),
+        let is_avoided = match need {
+            Need::Any => {
+                self.refused_within(now, backoff(AVOIDANCE_MIN, AVOIDANCE_MAX, self.failures))
+            }
+            Need::Leader => self.refused_within(now, AVOIDANCE_MIN),
         };
-        // Every router hears much the same loads, so without chance all would pick one server. An
-        // old load fades, or a server that was busy once would never be asked again.
-        // It is squared, or a leader's other work would leave it a tenth busier than its followers.
+        // Every router sees much the same loads, so without a random factor all would pick one
+        // server. A load halves with each second of age, or a server that was busy once would never
+        // be asked again. It is squared, or a leader's other work would leave it a tenth busier
+        // than its followers.
         let load = self.load.min(LOAD_MAX) >> (now - self.replied_at).as_secs().min(31);
         let penalty = u32::from(self.is_remote) * REMOTE_PENALTY_READS
             + u32::from(self.slowness.is_avoided(now)) * SLOW_PENALTY_READS;
         Some(Rank {
-            failed_at: shunned.then_some(self.failed_at),
+            failed_at: is_avoided.then_some(self.failed_at),
             reads_awaited: self.reads_awaited + if need == Need::Any { penalty } else { 0 },
             load: u64::from(load + LOAD_FLOOR).pow(2) * (u64::from(chance) + 128),
         })
@@ -140,58 +154,58 @@ impl Server {
     pub fn replied(&mut self, now: Time, load: u32) {
         self.replied_at = now;
         self.load = load;
-        self.closings = 0;
-        self.spoke();
+        self.disconnects = 0;
+        self.clear_stall();
         self.note_alive(now);
     }
 
-    pub fn spoke(&mut self) {
+    pub fn clear_stall(&mut self) {
         self.stalled_until = Time::ZERO;
     }
 
-    /// It has answered, or been elected. Its feed wouldn't do: a server that hears nothing still sends
-    /// that. Says whether a write was waiting for this.
+    /// Notes that it has answered a request, or been elected. A feed message doesn't count, since a
+    /// server that receives nothing still sends those. Says whether a write was waiting for this.
     pub fn note_alive(&mut self, now: Time) -> bool {
         self.alive_at = now;
         self.checked_since.take().is_some()
     }
 
-    /// Since when writes have waited for a sign of life, if they should still wait. One that is sent
-    /// to a machine which vanished while this router was idle can only end as unknown.
+    /// If writes should wait for the server to show that it is alive, since when they have waited.
+    /// A write sent to a machine that failed while this router was idle could only end as unknown.
     pub fn check(&mut self, now: Time) -> Option<Time> {
         let is_quiet = now - self.alive_at >= QUIET_MAX;
         let since = is_quiet.then(|| *self.checked_since.get_or_insert(now));
-        since.filter(|&since| now - since < CHECK_PATIENCE)
+        since.filter(|&since| now - since < CHECK_TIMEOUT)
     }
 
     pub fn served_read(&mut self) {
         self.reads_allowed = self.reads_allowed.map(|allowed| allowed.saturating_add(1));
-        self.forgive();
+        self.clear_failures();
     }
 
-    pub fn turned_read_away(&mut self) {
+    pub fn note_overloaded(&mut self) {
         self.reads_allowed = Some(READS_ALLOWED_MIN);
     }
 
     pub fn named_as_leader(&mut self, now: Time) {
         self.note_alive(now);
-        self.forgive();
+        self.clear_failures();
     }
 
-    pub fn forgive(&mut self) {
+    pub fn clear_failures(&mut self) {
         self.failures = 0;
     }
 
     pub fn fail(&mut self, now: Time) {
         // Requests that were sent together fail together, and count once.
-        if !self.refused_within(now, SHUN_MIN) {
+        if !self.refused_within(now, AVOIDANCE_MIN) {
             self.failures = self.failures.saturating_add(1);
         }
         self.failed_at = now;
     }
 
     pub fn stall(&mut self, now: Time) {
-        self.stalled_until = now + STALL;
+        self.stalled_until = now + STALL_DURATION;
     }
 
     pub fn opened(&mut self) {
@@ -206,8 +220,8 @@ impl Server {
 
     pub fn closed(&mut self, now: Time) {
         self.slow_openings = 0;
-        self.closings = self.closings.saturating_add(1);
-        let wait = backoff(REOPEN_WAIT_MIN, REOPEN_WAIT_MAX, self.closings);
+        self.disconnects = self.disconnects.saturating_add(1);
+        let wait = backoff(REOPEN_WAIT_MIN, REOPEN_WAIT_MAX, self.disconnects);
         self.link = Link::Closed { retry_at: now + wait };
         self.fail(now);
     }

@@ -1,11 +1,12 @@
-//! The state that all of a router's queries and writes draw on.
+//! The state that all of a router's queries and writes use. It is apart from the table of
+//! operations so that one operation can borrow all of it.
 
 use huddle_placement::Planner;
 use huddle_wire::{CellId, KeyHash, RouterId};
 
 use crate::cluster::Cluster;
 use crate::copies::Copies;
-use crate::flights::Flights;
+use crate::in_flight::InFlight;
 use crate::proofs::Proofs;
 use crate::{Counters, Hints, Options};
 
@@ -13,7 +14,7 @@ pub(crate) struct Shared {
     pub id: RouterId,
     pub options: Options,
     pub cluster: Cluster,
-    pub flights: Flights,
+    pub in_flight: InFlight,
     pub hints: Hints,
     pub proofs: Proofs,
     pub copies: Copies,

@@ -1,7 +1,8 @@
 //! Notices a leader that this router needs and can't reach, so that its cell can be told.
 //!
 //! A leader is *missed* whenever a request to it is found unanswered, or a connection to it is
-//! wanted and has failed. A silence lasts for as long as it goes on being missed.
+//! wanted and has failed. A *silence* is an unbroken run of misses. The router reports a long one
+//! to another replica, and the cell decides whether to change its leader.
 
 use std::time::Duration;
 

@@ -1,11 +1,13 @@
-//! Noticing that a server answers, but much more slowly than the others, and that it is well again.
+//! Outlier detection: notices a server that answers much more slowly than the others, and its
+//! recovery.
 //!
-//! One slow reply makes a router avoid a server for a moment. If the next is slow too, the server is
-//! only sent *trial* reads: duplicates of reads that another replica is asked for at the same time.
-//! So a server that stays slow delays two reads of each router, however long that lasts. One fast
-//! reply clears it. Trials count in fan-out, which is why one slow reply alone doesn't start them.
+//! After one slow reply, the router avoids the server for a moment. After two in a row, it sends it
+//! only *probes*: duplicates of reads that another replica is asked for at the same time. So a
+//! server that stays slow delays two reads of each router, however long that lasts. One fast reply
+//! clears the record. Probes count in fan-out, which is why one slow reply doesn't start them.
 //!
-//! This only orders a cell's replicas. It never keeps a read from the one server that can answer it.
+//! This only ranks a cell's replicas. It never keeps a read from the only server that can answer
+//! it.
 
 use std::time::Duration;
 
@@ -22,14 +24,14 @@ const MEDIAN_STEPS: u32 = 32;
 /// The wait for the next try doubles from the first to the second. Guessed.
 const RETRY_WAIT_MIN: Duration = Duration::from_millis(500);
 const RETRY_WAIT_MAX: Duration = Duration::from_secs(4);
-/// After this many slow replies in a row, a server gets only trial reads.
-const SLOW_REPLIES_FOR_TRIALS: u32 = 2;
+/// After this many slow replies in a row, a server gets only probes. Guessed.
+const SLOW_REPLIES_FOR_PROBES: u32 = 2;
 
 /// A running estimate of the median latency of one router's reads, over all servers.
 #[derive(Debug, Default)]
-pub(crate) struct UsualLatency(Option<Duration>);
+pub(crate) struct MedianLatency(Option<Duration>);
 
-impl UsualLatency {
+impl MedianLatency {
     /// Takes in a read of `keys` keys, and says whether it was slow.
     pub fn observe(&mut self, latency: Duration, keys: usize) -> bool {
         let median = self.0.get_or_insert(latency);
@@ -45,34 +47,34 @@ pub(crate) struct Slowness {
     /// How many in a row were slow.
     slow_replies: u32,
     /// When the last of them came.
-    judged_at: Time,
+    slow_reply_at: Time,
     avoided_until: Time,
 }
 
 impl Slowness {
-    /// Whether reads should go elsewhere, trials included.
+    /// Whether reads should go elsewhere, probes included.
     pub fn is_avoided(&self, now: Time) -> bool {
         now < self.avoided_until
     }
 
-    /// Whether a read should be sent to it only as a trial.
-    pub fn is_on_trial(&self) -> bool {
-        self.slow_replies >= SLOW_REPLIES_FOR_TRIALS
+    /// Whether a read should be sent to it only as a probe.
+    pub fn gets_only_probes(&self) -> bool {
+        self.slow_replies >= SLOW_REPLIES_FOR_PROBES
     }
 
-    /// The next trial waits, whatever becomes of this one.
-    pub fn begin_trial(&mut self, now: Time) {
+    /// The next probe waits, whatever becomes of this one.
+    pub fn begin_probe(&mut self, now: Time) {
         self.avoided_until = now + backoff(RETRY_WAIT_MIN, RETRY_WAIT_MAX, self.slow_replies);
     }
 
     /// A read that was sent at `sent_at` has been answered.
-    pub fn judge(&mut self, now: Time, sent_at: Time, was_slow: bool) {
+    pub fn record_reply(&mut self, now: Time, sent_at: Time, was_slow: bool) {
         if !was_slow {
             *self = Self::default();
-        } else if sent_at >= self.judged_at {
+        } else if sent_at >= self.slow_reply_at {
             // Reads that were in flight together are slow together, and count once.
             self.slow_replies = self.slow_replies.saturating_add(1);
-            self.judged_at = now;
+            self.slow_reply_at = now;
             self.avoided_until = now + backoff(RETRY_WAIT_MIN, RETRY_WAIT_MAX, self.slow_replies);
         }
     }

@@ -181,7 +181,7 @@ pub struct Counters {
     pub retries: u64,
     /// Reads repeated at a second server because the first was slow, or had been lately.
     pub hedges: u64,
-    /// Queries that sent pilot look-ups first.
+    /// Queries that sent sampling first.
     pub pilots: u64,
     /// Keys answered from a copy.
     pub copy_hits: u64,

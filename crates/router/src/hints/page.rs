@@ -13,6 +13,7 @@ const CELL_MASK: u32 = (1 << CELL_BITS) - 1;
 const USED: u32 = 1 << CELL_BITS;
 const FINGERPRINT_SHIFT: u32 = CELL_BITS + 1;
 /// All pages grow at much the same pace, so larger steps leave holes in the heap that none fits.
+/// Measured (`journal/hints.md`).
 const GROWTH_ENTRIES: usize = 4;
 
 /// Whether an entry has room to name `cell`.
@@ -22,7 +23,7 @@ pub(super) fn can_name(cell: CellId) -> bool {
 
 /// Where a key belongs within its page.
 #[derive(Clone, Copy)]
-pub(super) struct Spot {
+pub(super) struct Location {
     pub bucket: usize,
     pub fingerprint: u32,
 }
@@ -34,7 +35,7 @@ pub(super) struct Page {
     /// Where each bucket starts in `entries`, and where the last ends. The first is always zero,
     /// which spares each look-up a branch that can't be predicted.
     bounds: [u16; BUCKETS + 1],
-    /// Where the search for an entry to drop goes on from.
+    /// The CLOCK algorithm's hand: where the search for an entry to evict resumes.
     hand: u16,
 }
 
@@ -49,33 +50,33 @@ impl Page {
 
     /// The bucket's bounds, and where in it an even spread would put the fingerprint.
     #[inline]
-    fn estimate(&self, spot: Spot) -> (usize, usize, usize) {
-        let start = usize::from(self.bounds[spot.bucket]);
-        let end = usize::from(self.bounds[spot.bucket + 1]);
-        let offset = ((end - start) as u64 * u64::from(spot.fingerprint)) >> FINGERPRINT_BITS;
+    fn estimate(&self, location: Location) -> (usize, usize, usize) {
+        let start = usize::from(self.bounds[location.bucket]);
+        let end = usize::from(self.bounds[location.bucket + 1]);
+        let offset = ((end - start) as u64 * u64::from(location.fingerprint)) >> FINGERPRINT_BITS;
         (start, start + offset as usize, end)
     }
 
     /// The entry that a search would start at, without reading it.
     #[inline]
-    pub fn first_entry(&self, spot: Spot) -> &u32 {
+    pub fn first_entry(&self, location: Location) -> &u32 {
         // An estimate past the end is common in a sparse page, and mustn't cost a branch.
-        let position = self.estimate(spot).1.min(self.len().saturating_sub(1));
+        let position = self.estimate(location).1.min(self.len().saturating_sub(1));
         self.entries.get(position).unwrap_or(&0)
     }
 
     /// The entry's position, or else where it would go.
     #[inline]
-    pub fn search(&self, spot: Spot) -> Result<usize, usize> {
+    pub fn search(&self, location: Location) -> Result<usize, usize> {
         let fingerprint = |position: usize| self.entries[position] >> FINGERPRINT_SHIFT;
-        let (start, mut position, end) = self.estimate(spot);
-        while position > start && fingerprint(position - 1) >= spot.fingerprint {
+        let (start, mut position, end) = self.estimate(location);
+        while position > start && fingerprint(position - 1) >= location.fingerprint {
             position -= 1;
         }
-        while position < end && fingerprint(position) < spot.fingerprint {
+        while position < end && fingerprint(position) < location.fingerprint {
             position += 1;
         }
-        let found = position < end && fingerprint(position) == spot.fingerprint;
+        let found = position < end && fingerprint(position) == location.fingerprint;
         if found { Ok(position) } else { Err(position) }
     }
 
@@ -94,14 +95,21 @@ impl Page {
         self.entries[position] = self.entries[position] & !CELL_MASK | u32::from(cell.0);
     }
 
-    pub fn insert(&mut self, position: usize, spot: Spot, cell: CellId, entries_max: usize) {
+    pub fn insert(
+        &mut self,
+        position: usize,
+        location: Location,
+        cell: CellId,
+        entries_max: usize,
+    ) {
         let length = self.len();
         assert!(length < entries_max, "a full page must drop an entry first");
         if length == self.entries.capacity() {
             self.entries.reserve_exact(GROWTH_ENTRIES.min(entries_max - length));
         }
-        self.entries.insert(position, spot.fingerprint << FINGERPRINT_SHIFT | u32::from(cell.0));
-        self.bounds[spot.bucket + 1..].iter_mut().for_each(|end| *end += 1);
+        self.entries
+            .insert(position, location.fingerprint << FINGERPRINT_SHIFT | u32::from(cell.0));
+        self.bounds[location.bucket + 1..].iter_mut().for_each(|end| *end += 1);
     }
 
     pub fn remove(&mut self, position: usize) {

@@ -5,8 +5,8 @@
 //! repeat could undo somebody's later write. A change to a key that comes twice waits for the
 //! earlier one, and is dropped if that one ends as unknown, since it could be overtaken by it.
 //!
-//! The results of a change can't be refused, since it has been applied. So once they have filled the
-//! batch's room, the changes that are left are not sent, and end as not applied.
+//! The results of a change can't be refused, since it has been applied. So once they have filled
+//! the batch's room, the changes that are left are not sent, and end as not applied.
 
 use huddle_wire::data::{Outcome, Reply, ReplyBody, RequestBody, Write};
 use huddle_wire::item::Value;
@@ -15,14 +15,16 @@ use huddle_wire::planted::{self, Bug};
 use huddle_wire::{CellId, RequestId, Time, probe};
 
 use super::Failure;
-use super::search::{Search, Share};
-use super::trail::{Basis, Stage, Trail};
-use crate::flights::{Flight, Purpose};
+use super::key_search::{KeySearch, Reason, Stage};
+use super::search::{Search, SubRequest};
+use crate::in_flight::{Purpose, SentRequest};
 use crate::shared::Shared;
 use crate::{Change, Output, Ticket, Written};
 
+/// No write is sent in the last one of this many parts of its deadline. Guessed.
+const LAST_ATTEMPT_DIVISOR: u32 = 20;
 /// A batch's results may take this much, however little the router allows queries. Derived: twice
-/// the strings that one round of a gateway's pipelined writes can yield.
+/// the strings that one batch of a gateway's pipelined writes can yield.
 const RESULT_ROOM_BYTES_MIN: usize = 64 << 20;
 
 pub(crate) struct Batch {
@@ -42,8 +44,8 @@ impl Batch {
         let mut search = Search::new(now, ticket, count, |position| &changes[position].key, shared);
         search.consult_hints(shared);
         let mut successors = vec![None; count];
-        for (position, trail) in (0..).zip(&search.trails) {
-            if let Stage::Behind(earlier) = trail.stage {
+        for (position, key_search) in (0..).zip(&search.per_key) {
+            if let Stage::DuplicateOf(earlier) = key_search.stage {
                 successors[earlier as usize] = Some(position);
             }
         }
@@ -57,8 +59,8 @@ impl Batch {
     }
 
     pub fn has_ended(&self, now: Time) -> bool {
-        let is_sent = |trail: &Trail| matches!(trail.stage, Stage::Sent(_));
-        let is_cut_short = self.room_bytes == 0 && !self.search.trails.iter().any(is_sent);
+        let is_sent = |key_search: &KeySearch| matches!(key_search.stage, Stage::Sent(_));
+        let is_cut_short = self.room_bytes == 0 && !self.search.per_key.iter().any(is_sent);
         self.unfinished == 0 || is_cut_short || self.search.deadline <= now
     }
 
@@ -68,10 +70,14 @@ impl Batch {
             return probe::hit("router: a batch's results filled its room");
         }
         // A last-moment try would more likely turn "not applied" into "unknown" than succeed.
-        if self.search.deadline - now < shared.options.deadline / 20 {
+        if self.search.deadline - now < shared.options.deadline / LAST_ATTEMPT_DIVISOR {
             return;
         }
-        self.search.detour(now, |trail| matches!(trail.stage, Stage::Ready(_)), shared);
+        self.search.fall_back(
+            now,
+            |key_search| matches!(key_search.stage, Stage::Ready(_)),
+            shared,
+        );
         let ready = self.search.ready(now, shared);
         for mut keys in ready.chunk_by(|left, right| left.0 == right.0) {
             let cell = keys[0].0;
@@ -81,8 +87,8 @@ impl Batch {
                 keys = rest;
                 let positions: Vec<u32> = request.iter().map(|&(_, position)| position).collect();
                 let writes = positions.iter().map(|&position| self.write(position)).collect();
-                let share = Share { cell, server, positions };
-                self.search.send(now, share, Purpose::Write, RequestBody::Write(writes), shared);
+                let part = SubRequest { cell, server, positions };
+                self.search.send(now, part, Purpose::Write, RequestBody::Write(writes), shared);
             }
         }
     }
@@ -100,18 +106,28 @@ impl Batch {
 
     fn write(&self, position: u32) -> Write {
         let Change { key, edit } = self.changes[position as usize].clone();
-        Write { key, proof: self.search.trails[position as usize].proof, edit }
+        Write { key, proof: self.search.per_key[position as usize].proof, edit }
     }
 
-    pub fn handle_reply(&mut self, now: Time, flight: Flight, reply: Reply, shared: &mut Shared) {
+    pub fn handle_reply(
+        &mut self,
+        now: Time,
+        sent: SentRequest,
+        reply: Reply,
+        shared: &mut Shared,
+    ) {
         let outcomes = match reply.body {
-            ReplyBody::Write(outcomes) if outcomes.len() == flight.positions.len() => outcomes,
-            _ => return self.handle_failure(now, reply.id, &flight, Failure::Lost),
+            ReplyBody::Write(outcomes) if outcomes.len() == sent.positions.len() => outcomes,
+            _ => return self.handle_failure(now, reply.id, &sent, Failure::Lost),
         };
-        for (&position, outcome) in flight.positions.iter().zip(outcomes) {
+        for (&position, outcome) in sent.positions.iter().zip(outcomes) {
             let position = position as usize;
-            let trail = &mut self.search.trails[position];
-            assert_eq!(trail.stage, Stage::Sent(reply.id), "a change is in one request at a time");
+            let key_search = &mut self.search.per_key[position];
+            assert_eq!(
+                key_search.stage,
+                Stage::Sent(reply.id),
+                "a change is in one request at a time"
+            );
             let written = match outcome {
                 Outcome::Applied { existed } => Written::Applied { existed },
                 Outcome::Ran(values) => {
@@ -121,36 +137,44 @@ impl Batch {
                 }
                 Outcome::Again => {
                     probe::hit("router: a write waited for the next entry");
-                    trail.stage = Stage::NOW;
+                    key_search.stage = Stage::NOW;
                     continue;
                 }
                 Outcome::ConditionFailed => Written::ConditionFailed,
                 Outcome::Full => Written::Full,
                 Outcome::Redirect(redirect) => {
-                    trail.follow(now, redirect, shared);
+                    key_search.follow(now, redirect, shared);
                     continue;
                 }
             };
-            trail.arrive(flight.cell, shared);
+            key_search.note_answer(sent.cell, shared);
             self.finish(position, written);
             if let Some(next) = self.successors[position] {
-                self.search.trails[next as usize].aim(flight.cell, Basis::Hint);
+                self.search.per_key[next as usize].direct_to(sent.cell, Reason::Hint);
             }
         }
     }
 
-    pub fn handle_failure(&mut self, now: Time, id: RequestId, flight: &Flight, failure: Failure) {
+    pub fn handle_failure(
+        &mut self,
+        now: Time,
+        id: RequestId,
+        sent: &SentRequest,
+        failure: Failure,
+    ) {
         match failure {
             Failure::Late => {}
             Failure::Unsent | Failure::Refused => {
-                self.search.for_awaiting(id, flight, |trail: &mut Trail| trail.retry(now));
+                self.search
+                    .for_awaiting(id, sent, |key_search: &mut KeySearch| key_search.retry(now));
             }
             Failure::Lost if planted::is_on(Bug::RepeatUnknownWrite) => {
-                self.search.for_awaiting(id, flight, |trail: &mut Trail| trail.retry(now));
+                self.search
+                    .for_awaiting(id, sent, |key_search: &mut KeySearch| key_search.retry(now));
             }
             Failure::Lost => {
                 probe::hit("router: a write's outcome is unknown");
-                for &position in &flight.positions {
+                for &position in &sent.positions {
                     let mut position = position as usize;
                     self.finish(position, Written::Unknown);
                     while let Some(next) = self.successors[position] {
@@ -163,14 +187,14 @@ impl Batch {
     }
 
     fn finish(&mut self, position: usize, written: Written) {
-        self.search.trails[position].stage = Stage::Done;
+        self.search.per_key[position].stage = Stage::Done;
         self.written[position] = written;
         self.unfinished -= 1;
     }
 
     pub fn end(mut self, shared: &mut Shared) -> Output {
-        for (trail, written) in self.search.trails.iter().zip(&mut self.written) {
-            if matches!(trail.stage, Stage::Sent(_)) {
+        for (key_search, written) in self.search.per_key.iter().zip(&mut self.written) {
+            if matches!(key_search.stage, Stage::Sent(_)) {
                 *written = Written::Unknown;
             }
             shared.counters.changes += 1;

@@ -1,13 +1,16 @@
 //! Queries and writes in progress. Only `advance` sends, and never for one that has ended.
+//!
+//! A `query`, a `batch` of writes and a `listing` each hold a `search`, which has one `key_search`
+//! for each key. `sampling`, `redirects` and `projections` are parts of a query.
 
 mod batch;
+mod key_search;
 mod listing;
-mod pilots;
 mod projections;
 mod query;
 mod redirects;
+mod sampling;
 mod search;
-mod trail;
 
 use huddle_wire::data::Reply;
 use huddle_wire::{RequestId, Time};
@@ -17,7 +20,7 @@ pub(crate) use listing::Listing;
 pub(crate) use query::Query;
 
 use crate::Output;
-use crate::flights::Flight;
+use crate::in_flight::SentRequest;
 use crate::shared::Shared;
 
 /// How a request came to have no answer.
@@ -67,19 +70,31 @@ impl Operation {
     }
 
     /// Takes any reply but a refusal.
-    pub fn handle_reply(&mut self, now: Time, flight: Flight, reply: Reply, shared: &mut Shared) {
+    pub fn handle_reply(
+        &mut self,
+        now: Time,
+        sent: SentRequest,
+        reply: Reply,
+        shared: &mut Shared,
+    ) {
         match self {
-            Self::Query(query) => query.handle_reply(now, flight, reply, shared),
-            Self::Batch(batch) => batch.handle_reply(now, flight, reply, shared),
-            Self::Listing(listing) => listing.handle_reply(now, flight, reply, shared),
+            Self::Query(query) => query.handle_reply(now, sent, reply, shared),
+            Self::Batch(batch) => batch.handle_reply(now, sent, reply, shared),
+            Self::Listing(listing) => listing.handle_reply(now, sent, reply, shared),
         }
     }
 
-    pub fn handle_failure(&mut self, now: Time, id: RequestId, flight: &Flight, failure: Failure) {
+    pub fn handle_failure(
+        &mut self,
+        now: Time,
+        id: RequestId,
+        sent: &SentRequest,
+        failure: Failure,
+    ) {
         match self {
-            Self::Query(query) => query.handle_failure(now, id, flight, failure),
-            Self::Batch(batch) => batch.handle_failure(now, id, flight, failure),
-            Self::Listing(listing) => listing.handle_failure(now, id, flight),
+            Self::Query(query) => query.handle_failure(now, id, sent, failure),
+            Self::Batch(batch) => batch.handle_failure(now, id, sent, failure),
+            Self::Listing(listing) => listing.handle_failure(now, id, sent),
         }
     }
 

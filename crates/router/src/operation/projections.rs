@@ -1,13 +1,13 @@
 //! What a query asks of each key, when that is more than its string.
 //!
-//! A key may come several times, with different projections. It is still looked up once, with all of
-//! them, so that they see the item at one instant and the query pays for one item.
+//! A key may come several times, with different projections. It is still looked up once, with all
+//! of them, so that they see the item at one instant and the query pays for one item.
 
 use std::collections::HashMap;
 
 use huddle_wire::item::{Projection, Value};
 
-use super::trail::{Stage, Trail};
+use super::key_search::{KeySearch, Stage};
 use crate::Found;
 
 #[derive(Debug)]
@@ -21,14 +21,19 @@ pub(super) struct Projections {
 }
 
 impl Projections {
-    /// `strings_are_plain` lets a key that is only read as a string go without a list, as in `MGET`.
-    pub fn new(projections: Vec<Projection>, trails: &[Trail], strings_are_plain: bool) -> Self {
-        let mut lists = vec![Vec::new(); trails.len()];
-        let mut places: Vec<(u32, u32)> = Vec::with_capacity(trails.len());
+    /// `strings_are_plain` lets a key that is only read as a string go without a list, as in
+    /// `MGET`.
+    pub fn new(
+        projections: Vec<Projection>,
+        per_key: &[KeySearch],
+        strings_are_plain: bool,
+    ) -> Self {
+        let mut lists = vec![Vec::new(); per_key.len()];
+        let mut places: Vec<(u32, u32)> = Vec::with_capacity(per_key.len());
         // Holds only the later projections of repeated keys. Nothing depends on its order.
         let mut repeats = HashMap::new();
-        for ((position, trail), projection) in (0..).zip(trails).zip(projections) {
-            let Stage::Behind(earlier) = trail.stage else {
+        for ((position, key_search), projection) in (0..).zip(per_key).zip(projections) {
+            let Stage::DuplicateOf(earlier) = key_search.stage else {
                 lists[position as usize] = vec![projection];
                 places.push((position, 0));
                 continue;
@@ -58,7 +63,7 @@ impl Projections {
         self.values[position] = values;
     }
 
-    /// The memory that [`Self::share_out`] will take, to copy lists for keys that come again.
+    /// The memory that [`Self::distribute`] will take, to copy lists for keys that come again.
     pub fn copied_bytes(&self) -> usize {
         let repeats = (0..).zip(&self.places).filter(|&(position, &(first, _))| position != first);
         let bytes = |(_, &(first, place)): (u32, &(u32, u32))| match self.values[first as usize]
@@ -72,7 +77,7 @@ impl Projections {
     }
 
     /// Gives each position its own projection's value, where a cell sent values.
-    pub fn share_out(mut self, found: &mut [Found]) {
+    pub fn distribute(mut self, found: &mut [Found]) {
         // Backward, so that a first position, which comes last, can take its value without a copy.
         for (position, &(first, place)) in self.places.iter().enumerate().rev() {
             let Some(value) = self.values[first as usize].get_mut(place as usize) else { continue };

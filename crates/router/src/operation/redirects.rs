@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use huddle_wire::Time;
 
-use super::trail::{Stage, Trail};
+use super::key_search::{KeySearch, Stage};
 
 /// The longest that a redirect waits, since some reply may never come. The router looks at the time
 /// only once a sweep. Guessed: longer than a healthy server takes to answer.
@@ -22,19 +22,20 @@ pub(super) struct Redirects {
 
 impl Redirects {
     /// Holds a key that has just been redirected, unless it has a pause of its own to keep.
-    pub fn hold(&mut self, now: Time, trail: &mut Trail) {
-        if trail.stage == Stage::NOW {
-            trail.stage = Stage::Ready(*self.held_until.get_or_insert(now + HOLD_MAX));
+    pub fn hold(&mut self, now: Time, key_search: &mut KeySearch) {
+        if key_search.stage == Stage::NOW {
+            key_search.stage = Stage::Ready(*self.held_until.get_or_insert(now + HOLD_MAX));
         }
     }
 
     /// Lets the held keys go once no reply is awaited.
-    pub fn advance(&mut self, now: Time, trails: &mut [Trail]) {
-        let is_awaited = |trail: &Trail| matches!(trail.stage, Stage::Sent(_));
-        let is_over = |until: &mut Time| *until <= now || !trails.iter().any(is_awaited);
+    pub fn advance(&mut self, now: Time, per_key: &mut [KeySearch]) {
+        let is_awaited = |key_search: &KeySearch| matches!(key_search.stage, Stage::Sent(_));
+        let is_over = |until: &mut Time| *until <= now || !per_key.iter().any(is_awaited);
         if let Some(until) = self.held_until.take_if(is_over) {
-            let held = trails.iter_mut().filter(|trail| trail.stage == Stage::Ready(until));
-            held.for_each(|trail| trail.stage = Stage::NOW);
+            let held =
+                per_key.iter_mut().filter(|key_search| key_search.stage == Stage::Ready(until));
+            held.for_each(|key_search| key_search.stage = Stage::NOW);
         }
     }
 }

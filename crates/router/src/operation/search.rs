@@ -1,17 +1,18 @@
-//! What queries and writes have in common: a trail for each key, and a deadline.
+//! What queries and writes have in common: a [`KeySearch`] for each key, a deadline, and the list
+//! of servers contacted. Every request is sent from here, so that list is the fan-out.
 
 use bytes::Bytes;
 use huddle_wire::data::{Request, RequestBody};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{CellId, KeyHash, RequestId, ServerId, Time};
 
-use super::trail::{Basis, Stage, Trail};
-use crate::flights::{Flight, Purpose};
+use super::key_search::{KeySearch, Reason, Stage};
+use crate::in_flight::{Purpose, SentRequest};
 use crate::shared::Shared;
 use crate::{Output, Ticket};
 
 /// Some keys that are ready for one cell, and the server that will be asked.
-pub(super) struct Share {
+pub(super) struct SubRequest {
     pub cell: CellId,
     pub server: ServerId,
     pub positions: Vec<u32>,
@@ -19,15 +20,16 @@ pub(super) struct Share {
 
 pub(super) struct Search {
     pub ticket: Ticket,
-    pub trails: Vec<Trail>,
+    pub per_key: Vec<KeySearch>,
     pub deadline: Time,
-    detour_at: Time,
+    fall_back_at: Time,
     /// The server of each request sent.
     contacted: Vec<ServerId>,
 }
 
 impl Search {
-    /// Aims every key at its home. A key that came before is put behind its latest occurrence.
+    /// Directs every key to its home. A repeated key is marked as a duplicate of its latest
+    /// occurrence.
     pub fn new<'key>(
         now: Time,
         ticket: Ticket,
@@ -38,82 +40,96 @@ impl Search {
         const EMPTY: u32 = u32::MAX;
         let mask = (count * 4).next_power_of_two() - 1;
         let mut seen = vec![EMPTY; mask + 1];
-        let mut trails: Vec<Trail> = Vec::with_capacity(count);
+        let mut per_key: Vec<KeySearch> = Vec::with_capacity(count);
         // In a loop of their own, the keys' cache misses overlap.
         let hashes: Vec<_> = (0..count).map(|position| KeyHash::of(key(position))).collect();
         for (position, hash) in hashes.into_iter().enumerate() {
-            let mut trail = Trail::new(hash, shared.cluster.home(hash));
+            let mut key_search = KeySearch::new(hash, shared.cluster.home(hash));
             let mut place = hash.0 as usize & mask;
             while seen[place] != EMPTY {
                 let earlier = seen[place] as usize;
-                if trails[earlier].hash == hash && key(earlier) == key(position) {
-                    trail.stage = Stage::Behind(seen[place]);
+                if per_key[earlier].hash == hash && key(earlier) == key(position) {
+                    key_search.stage = Stage::DuplicateOf(seen[place]);
                     break;
                 }
                 place = (place + 1) & mask;
             }
             seen[place] = position as u32;
-            trails.push(trail);
+            per_key.push(key_search);
         }
-        Self::along(now, ticket, trails, shared)
+        Self::from_key_searches(now, ticket, per_key, shared)
     }
 
-    pub fn along(now: Time, ticket: Ticket, trails: Vec<Trail>, shared: &Shared) -> Self {
+    pub fn from_key_searches(
+        now: Time,
+        ticket: Ticket,
+        per_key: Vec<KeySearch>,
+        shared: &Shared,
+    ) -> Self {
         let span = shared.options.deadline;
         // It gives up a little early, so that the error reaches the client within the deadline.
-        let (deadline, detour_at) = (now + (span - span / 50), now + span / 3);
-        Self { ticket, trails, deadline, detour_at, contacted: Vec::new() }
+        let (deadline, fall_back_at) = (now + (span - span / 50), now + span / 3);
+        Self { ticket, per_key, deadline, fall_back_at, contacted: Vec::new() }
     }
 
     pub fn consult_hints(&mut self, shared: &mut Shared) {
-        shared.hints.prefetch(self.trails.iter().map(|trail| trail.hash));
-        for trail in self.trails.iter_mut().filter(|trail| trail.stage == Stage::NOW) {
-            if let Some(cell) = shared.hints.get(trail.hash) {
-                trail.aim(cell, Basis::Hint);
+        shared.hints.prefetch(self.per_key.iter().map(|key_search| key_search.hash));
+        for key_search in
+            self.per_key.iter_mut().filter(|key_search| key_search.stage == Stage::NOW)
+        {
+            if let Some(cell) = shared.hints.get(key_search.hash) {
+                key_search.direct_to(cell, Reason::Hint);
             }
         }
     }
 
-    /// Gives each key the proof, if one is kept, that it was released to the cell it is aimed at.
+    /// Gives each key the proof, if one is kept, that it was released to the cell it is directed
+    /// to.
     pub fn attach_proofs(&mut self, now: Time, keys: &[Bytes], shared: &mut Shared) {
         shared.proofs.forget_old(now);
         if !shared.proofs.is_empty() {
-            for (trail, key) in self.trails.iter_mut().zip(keys) {
-                trail.proof = shared.proofs.get(trail.hash, key, trail.cell);
+            for (key_search, key) in self.per_key.iter_mut().zip(keys) {
+                key_search.proof = shared.proofs.get(key_search.hash, key, key_search.cell);
             }
         }
     }
 
-    /// At each third of the deadline, keys that have got nowhere try another way. `may_leave` says
-    /// at which stages a key can.
-    pub fn detour(&mut self, now: Time, may_leave: impl Fn(&Trail) -> bool, shared: &mut Shared) {
-        if self.detour_at <= now {
-            self.detour_at = now + shared.options.deadline / 3;
-            let stuck = self.trails.iter_mut().filter(|trail| may_leave(trail));
-            stuck.for_each(|trail| trail.detour(shared));
+    /// At each third of the deadline, unanswered keys switch between their hinted cell and their
+    /// home. `may_leave` says at which stages a key can.
+    pub fn fall_back(
+        &mut self,
+        now: Time,
+        may_leave: impl Fn(&KeySearch) -> bool,
+        shared: &mut Shared,
+    ) {
+        if self.fall_back_at <= now {
+            self.fall_back_at = now + shared.options.deadline / 3;
+            let stuck = self.per_key.iter_mut().filter(|key_search| may_leave(key_search));
+            stuck.for_each(|key_search| key_search.fall_back(shared));
         }
     }
 
     /// The keys to send now, sorted by cell and then by position.
     pub fn ready(&mut self, now: Time, shared: &mut Shared) -> Vec<(CellId, u32)> {
         let mut ready: Vec<(CellId, u32)> = Vec::new();
-        let count = self.trails.len();
-        for (position, trail) in (0..).zip(&mut self.trails) {
-            if !trail.is_ready(now) {
+        let count = self.per_key.len();
+        for (position, key_search) in (0..).zip(&mut self.per_key) {
+            if !key_search.is_ready(now) {
                 continue;
             }
-            let checked = ready.last().is_some_and(|&(cell, _)| cell == trail.cell);
-            if !checked && shared.cluster.seats(trail.cell).is_none() {
-                // A cell that is gone gave everything away. One beyond the map needs a newer map.
+            let checked = ready.last().is_some_and(|&(cell, _)| cell == key_search.cell);
+            if !checked && shared.cluster.seats(key_search.cell).is_none() {
+                // A removed cell holds no items, so ask the home. A cell that the map lacks needs a
+                // newer map.
                 shared.cluster.map_is_old = true;
-                if shared.cluster.map().cell(trail.cell).is_some() {
-                    trail.aim(shared.cluster.home(trail.hash), Basis::Redirect);
+                if shared.cluster.map().cell(key_search.cell).is_some() {
+                    key_search.direct_to(shared.cluster.home(key_search.hash), Reason::Redirect);
                 }
             }
             if ready.is_empty() {
                 ready.reserve(count - position as usize);
             }
-            ready.push((trail.cell, position));
+            ready.push((key_search.cell, position));
         }
         ready.sort_unstable_by_key(|&(cell, position)| {
             u64::from(cell.0) << 32 | u64::from(position)
@@ -124,35 +140,42 @@ impl Search {
     pub fn send(
         &mut self,
         now: Time,
-        share: Share,
+        part: SubRequest,
         purpose: Purpose,
         body: RequestBody,
         shared: &mut Shared,
     ) {
-        let Share { cell, server, positions } = share;
-        let redirected = |&position: &u32| self.trails[position as usize].basis == Basis::Redirect;
+        let SubRequest { cell, server, positions } = part;
+        let redirected =
+            |&position: &u32| self.per_key[position as usize].reason == Reason::Redirect;
         if !(planted::is_on(Bug::UncountedRedirect) && positions.iter().all(redirected)) {
             self.contacted.push(server);
         }
         let ticket = self.ticket;
-        let flight = Flight { ticket, server, cell, positions, purpose, sent_at: now, late: false };
-        shared.cluster.server(server).reads_awaited += u32::from(flight.is_read());
-        let (id, flight) = shared.flights.add(flight);
-        for &position in &flight.positions {
-            let trail = &mut self.trails[position as usize];
-            if trail.is_under_way() && trail.cell == cell {
-                trail.stage = Stage::Sent(id);
+        let sent =
+            SentRequest { ticket, server, cell, positions, purpose, sent_at: now, late: false };
+        shared.cluster.server(server).reads_awaited += u32::from(sent.is_read());
+        let (id, sent) = shared.in_flight.add(sent);
+        for &position in &sent.positions {
+            let key_search = &mut self.per_key[position as usize];
+            if key_search.is_under_way() && key_search.cell == cell {
+                key_search.stage = Stage::Sent(id);
             }
         }
         shared.cluster.outputs.push_back(Output::Request(server, Request { id, cell, body }));
     }
 
-    /// Applies `change` to the keys that wait for nothing but this flight.
-    pub fn for_awaiting(&mut self, id: RequestId, flight: &Flight, change: impl Fn(&mut Trail)) {
-        for &position in &flight.positions {
-            let trail = &mut self.trails[position as usize];
-            if trail.stage == Stage::Sent(id) {
-                change(trail);
+    /// Applies `change` to the keys that wait for nothing but this request.
+    pub fn for_awaiting(
+        &mut self,
+        id: RequestId,
+        sent: &SentRequest,
+        change: impl Fn(&mut KeySearch),
+    ) {
+        for &position in &sent.positions {
+            let key_search = &mut self.per_key[position as usize];
+            if key_search.stage == Stage::Sent(id) {
+                change(key_search);
             }
         }
     }

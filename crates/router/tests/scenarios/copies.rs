@@ -7,83 +7,83 @@ use huddle_wire::data::{CopyOffer, CopyStamp};
 use huddle_wire::{CellId, KeyHash};
 
 use crate::assert_whole;
-use crate::stage::{LEASE, Stage, keys, millis};
+use crate::fake_cluster::{FakeCluster, LEASE, keys, millis};
 
 const CELL: CellId = CellId(0);
 const FIRST: CopyStamp = CopyStamp { term: 1, lease: 1, revocations: 0 };
 
 /// A router that holds copies of two shared items.
-fn holding() -> (Stage, Vec<Bytes>) {
+fn holding() -> (FakeCluster, Vec<Bytes>) {
     let options = Options { copies: 10, reads: Reads::AnyReplica, ..Options::default() };
-    let (mut stage, shared) = (Stage::warm(1, options), keys("a", 2));
-    stage.stamp = Some(FIRST);
-    stage.put(&shared, None);
-    stage.items.values_mut().for_each(|item| item.offer = CopyOffer::Advised);
-    read_until_copied(&mut stage, &shared);
-    (stage, shared)
+    let (mut cluster, shared) = (FakeCluster::warm(1, options), keys("a", 2));
+    cluster.stamp = Some(FIRST);
+    cluster.put(&shared, None);
+    cluster.items.values_mut().for_each(|item| item.offer = CopyOffer::Advised);
+    read_until_copied(&mut cluster, &shared);
+    (cluster, shared)
 }
 
-fn read_until_copied(stage: &mut Stage, keys: &[Bytes]) {
-    assert!((0..200).any(|_| stage.read(keys).fanout == 0));
+fn read_until_copied(cluster: &mut FakeCluster, keys: &[Bytes]) {
+    assert!((0..200).any(|_| cluster.read(keys).fanout == 0));
 }
 
-fn revoke(stage: &mut Stage, key: &Bytes, revocations: u64) {
+fn revoke(cluster: &mut FakeCluster, key: &Bytes, revocations: u64) {
     let stamp = CopyStamp { revocations, ..FIRST };
-    stage.stamp = Some(stamp);
-    stage.notify(CELL, Notice::Revoke { cell: CELL, stamp, items: vec![KeyHash::of(key)] });
-    let (_, last) = stage.controls.last().unwrap();
+    cluster.stamp = Some(stamp);
+    cluster.notify(CELL, Notice::Revoke { cell: CELL, stamp, items: vec![KeyHash::of(key)] });
+    let (_, last) = cluster.controls.last().unwrap();
     assert!(matches!(last, Control::Revoked { stamp: obeyed, .. } if *obeyed == stamp));
 }
 
 #[test]
 fn a_copy_answers_for_as_long_as_its_lease_is_renewed() {
-    let (mut stage, shared) = holding();
+    let (mut cluster, shared) = holding();
     for _ in 0..50 {
-        stage.wait(millis(97));
-        let answered = stage.read(&shared);
+        cluster.wait(millis(97));
+        let answered = cluster.read(&shared);
         assert_whole(&answered);
         assert_eq!(answered.fanout, 0);
     }
-    let ticket = stage.begin_read(&shared, Want::Presence);
-    assert_eq!(stage.end_read(ticket).fanout, 1);
+    let ticket = cluster.begin_read(&shared, Want::Presence);
+    assert_eq!(cluster.end_read(ticket).fanout, 1);
 }
 
 #[test]
 fn a_revocation_drops_its_item_and_a_skipped_one_drops_all() {
-    let (mut stage, shared) = holding();
-    revoke(&mut stage, &shared[0], 1);
-    assert_eq!(stage.router.counters().copies, 1);
-    revoke(&mut stage, &shared[0], 3);
-    assert_eq!(stage.router.counters().copies, 0);
+    let (mut cluster, shared) = holding();
+    revoke(&mut cluster, &shared[0], 1);
+    assert_eq!(cluster.router.counters().copies, 1);
+    revoke(&mut cluster, &shared[0], 3);
+    assert_eq!(cluster.router.counters().copies, 0);
 }
 
 #[test]
 fn a_grant_overtaken_by_a_revocation_is_ignored() {
-    let (mut stage, shared) = holding();
-    revoke(&mut stage, &shared[0], 1);
-    revoke(&mut stage, &"other".into(), 2);
+    let (mut cluster, shared) = holding();
+    revoke(&mut cluster, &shared[0], 1);
+    revoke(&mut cluster, &"other".into(), 2);
     // From here on, every grant was made before the last revocation.
-    stage.stamp = Some(CopyStamp { revocations: 1, ..FIRST });
-    assert!((0..100).all(|_| stage.read(&shared[..1]).fanout == 1));
+    cluster.stamp = Some(CopyStamp { revocations: 1, ..FIRST });
+    assert!((0..100).all(|_| cluster.read(&shared[..1]).fanout == 1));
 }
 
 #[test]
 fn a_router_that_was_paused_past_its_lease_uses_no_copy() {
-    let (mut stage, shared) = holding();
-    stage.items.get_mut(&shared[0]).unwrap().value = "newer".into();
-    stage.now = stage.now + LEASE;
-    assert_eq!(stage.read(&shared[..1]).found, [Found::Value("newer".into())]);
+    let (mut cluster, shared) = holding();
+    cluster.items.get_mut(&shared[0]).unwrap().value = "newer".into();
+    cluster.now = cluster.now + LEASE;
+    assert_eq!(cluster.read(&shared[..1]).found, [Found::Value("newer".into())]);
 }
 
 #[test]
 fn a_lease_counts_from_when_it_was_asked_for() {
-    let (mut stage, shared) = holding();
-    let asked_at = stage.now;
-    stage.stamp = None;
-    stage.wait(LEASE - millis(100));
-    stage.notify(CELL, Notice::CopyLease { cell: CELL, stamp: FIRST, asked_at, span: LEASE });
-    stage.wait(millis(100));
-    assert_eq!(stage.read(&shared).fanout, 1);
+    let (mut cluster, shared) = holding();
+    let asked_at = cluster.now;
+    cluster.stamp = None;
+    cluster.wait(LEASE - millis(100));
+    cluster.notify(CELL, Notice::CopyLease { cell: CELL, stamp: FIRST, asked_at, span: LEASE });
+    cluster.wait(millis(100));
+    assert_eq!(cluster.read(&shared).fanout, 1);
 }
 
 #[test]
@@ -94,23 +94,23 @@ fn a_renewal_under_any_other_stamp_drops_every_copy() {
         CopyStamp { revocations: 1, ..FIRST },
     ];
     for stamp in others {
-        let (mut stage, shared) = holding();
-        stage.stamp = Some(stamp);
-        stage.notify(
+        let (mut cluster, shared) = holding();
+        cluster.stamp = Some(stamp);
+        cluster.notify(
             CELL,
-            Notice::CopyLease { cell: CELL, stamp, asked_at: stage.now, span: LEASE },
+            Notice::CopyLease { cell: CELL, stamp, asked_at: cluster.now, span: LEASE },
         );
-        assert_eq!(stage.router.counters().copies, 0);
-        read_until_copied(&mut stage, &shared);
+        assert_eq!(cluster.router.counters().copies, 0);
+        read_until_copied(&mut cluster, &shared);
     }
 }
 
 #[test]
 fn a_lease_that_nobody_uses_is_let_go() {
-    let (mut stage, _) = holding();
-    stage.wait(millis(60_000));
-    stage.controls.clear();
-    stage.wait(millis(2000));
-    assert!(!stage.controls.iter().any(|(_, sent)| matches!(sent, Control::RenewCopies { .. })));
-    assert_eq!(stage.router.counters().copies, 0);
+    let (mut cluster, _) = holding();
+    cluster.wait(millis(60_000));
+    cluster.controls.clear();
+    cluster.wait(millis(2000));
+    assert!(!cluster.controls.iter().any(|(_, sent)| matches!(sent, Control::RenewCopies { .. })));
+    assert_eq!(cluster.router.counters().copies, 0);
 }

@@ -1,12 +1,12 @@
-//! One router against a pretend cluster. Every query's fan-out is checked against what was sent.
+//! One router against a fake cluster. Every query's fan-out is checked against what was sent.
 
 mod copies;
 mod failover;
+mod fake_cluster;
 mod finding;
 mod hints;
 mod preferring;
 mod restarting;
-mod stage;
 mod writing;
 
 use bytes::Bytes;
@@ -20,7 +20,7 @@ fn plain() -> Options {
     reading(Reads::Leader)
 }
 
-/// The stage makes each key its own value.
+/// The fake cluster makes each key its own value.
 #[track_caller]
 fn assert_whole(answered: &Answered) {
     let own_value = |key: &Bytes| Found::Value(key.clone());

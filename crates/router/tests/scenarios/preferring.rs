@@ -5,7 +5,7 @@ use huddle_router::{Options, Want};
 use huddle_wire::{CellId, ServerId};
 
 use crate::assert_whole;
-use crate::stage::{Stage, keys, millis};
+use crate::fake_cluster::{FakeCluster, keys, millis};
 
 const FOLLOWER: ServerId = ServerId(0);
 const LEADER: ServerId = ServerId(1);
@@ -19,37 +19,37 @@ struct Cost {
     delayed: usize,
 }
 
-fn run(stage: &mut Stage, set: &[Bytes], queries: usize) -> Cost {
+fn run(cluster: &mut FakeCluster, set: &[Bytes], queries: usize) -> Cost {
     let mut cost = Cost::default();
     for _ in 0..queries {
-        let began = stage.now;
-        assert_whole(&stage.read(set));
-        cost.delayed += usize::from(stage.now - began >= millis(20));
-        stage.servers_asked().into_iter().for_each(|server| cost.reads[server.0 as usize] += 1);
+        let began = cluster.now;
+        assert_whole(&cluster.read(set));
+        cost.delayed += usize::from(cluster.now - began >= millis(20));
+        cluster.servers_asked().into_iter().for_each(|server| cost.reads[server.0 as usize] += 1);
     }
     cost
 }
 
-fn one_cell(domain: Option<&str>) -> (Stage, Vec<Bytes>) {
+fn one_cell(domain: Option<&str>) -> (FakeCluster, Vec<Bytes>) {
     let options = Options { domain: domain.map(str::to_owned), ..Options::default() };
-    let (mut stage, set) = (Stage::warm(1, options), keys("a", 10));
-    stage.put(&set, None);
-    run(&mut stage, &set, 3000);
-    (stage, set)
+    let (mut cluster, set) = (FakeCluster::warm(1, options), keys("a", 10));
+    cluster.put(&set, None);
+    run(&mut cluster, &set, 3000);
+    (cluster, set)
 }
 
 #[test]
 fn a_slow_replica_delays_two_reads_and_is_taken_back_once_it_is_well() {
     for slow in [FOLLOWER, LEADER] {
-        let (mut stage, set) = one_cell(None);
-        stage.delays.insert(slow, millis(20));
-        let cost = run(&mut stage, &set, 20_000);
+        let (mut cluster, set) = one_cell(None);
+        cluster.delays.insert(slow, millis(20));
+        let cost = run(&mut cluster, &set, 20_000);
         assert_eq!(cost.delayed, 2);
         assert!(cost.reads.iter().sum::<usize>() < 20_010, "{cost:?}");
 
-        stage.delays.clear();
-        stage.wait(millis(4100));
-        let cost = run(&mut stage, &set, 900);
+        cluster.delays.clear();
+        cluster.wait(millis(4100));
+        let cost = run(&mut cluster, &set, 900);
         assert_eq!(cost.reads.iter().sum::<usize>(), 901, "one trial is enough");
         assert!(cost.reads[slow.0 as usize] > 200, "{cost:?}");
     }
@@ -57,81 +57,82 @@ fn a_slow_replica_delays_two_reads_and_is_taken_back_once_it_is_well() {
 
 #[test]
 fn a_router_that_seldom_reads_a_cell_still_remembers_its_slow_replica() {
-    let (mut stage, set) = one_cell(None);
-    stage.delays.insert(FOLLOWER, millis(20));
+    let (mut cluster, set) = one_cell(None);
+    cluster.delays.insert(FOLLOWER, millis(20));
     let mut delayed = 0;
     for _ in 0..60 {
-        delayed += run(&mut stage, &set, 1).delayed;
-        stage.wait(millis(10_000));
+        delayed += run(&mut cluster, &set, 1).delayed;
+        cluster.wait(millis(10_000));
     }
     assert_eq!(delayed, 2);
 }
 
 #[test]
 fn one_slow_reply_costs_no_fanout() {
-    let (mut stage, set) = one_cell(None);
-    stage.delays.insert(FOLLOWER, millis(20));
-    while run(&mut stage, &set, 1).delayed == 0 {}
-    stage.delays.clear();
-    let cost = run(&mut stage, &set, 2000);
+    let (mut cluster, set) = one_cell(None);
+    cluster.delays.insert(FOLLOWER, millis(20));
+    while run(&mut cluster, &set, 1).delayed == 0 {}
+    cluster.delays.clear();
+    let cost = run(&mut cluster, &set, 2000);
     assert_eq!(cost.reads.iter().sum::<usize>(), 2000);
     assert!(cost.reads[0] > 200, "{cost:?}");
 }
 
 #[test]
 fn a_cell_whose_replicas_are_all_slow_is_read_as_usual() {
-    let (mut stage, set) = one_cell(None);
-    stage.delays.extend((0..3).map(|id| (ServerId(id), millis(20))));
-    let cost = run(&mut stage, &set, 600);
+    let (mut cluster, set) = one_cell(None);
+    cluster.delays.extend((0..3).map(|id| (ServerId(id), millis(20))));
+    let cost = run(&mut cluster, &set, 600);
     assert!(cost.reads.iter().sum::<usize>() <= 603, "{cost:?}");
     assert!(cost.reads.iter().all(|&reads| reads > 100), "{cost:?}");
 }
 
 #[test]
 fn reads_stay_in_the_routers_domain_while_its_replica_is_well() {
-    let (mut stage, set) = one_cell(Some("zone-0"));
-    stage.loads.insert(FOLLOWER, 5000);
-    assert_eq!(run(&mut stage, &set, 100).reads, [100, 0, 0]);
+    let (mut cluster, set) = one_cell(Some("zone-0"));
+    cluster.loads.insert(FOLLOWER, 5000);
+    assert_eq!(run(&mut cluster, &set, 100).reads, [100, 0, 0]);
 
-    stage.delays.insert(FOLLOWER, millis(20));
-    assert_eq!(run(&mut stage, &set, 5000).delayed, 2);
-    stage.delays.clear();
-    run(&mut stage, &set, 5000);
-    assert_eq!(run(&mut stage, &set, 100).reads, [100, 0, 0]);
+    cluster.delays.insert(FOLLOWER, millis(20));
+    assert_eq!(run(&mut cluster, &set, 5000).delayed, 2);
+    cluster.delays.clear();
+    run(&mut cluster, &set, 5000);
+    assert_eq!(run(&mut cluster, &set, 100).reads, [100, 0, 0]);
 
-    stage.kill(FOLLOWER);
-    let [near, first, second] = run(&mut stage, &set, 100).reads;
+    cluster.kill(FOLLOWER);
+    let [near, first, second] = run(&mut cluster, &set, 100).reads;
     assert_eq!((near, first + second), (0, 100));
 }
 
 #[test]
 fn a_queue_at_the_near_replica_spills_over_to_other_domains() {
-    let (mut stage, set) = one_cell(Some("zone-0"));
+    let (mut cluster, set) = one_cell(Some("zone-0"));
     for (at_once, servers) in [(10, 1), (100, 3)] {
-        stage.requests.clear();
-        let tickets: Vec<_> = (0..at_once).map(|_| stage.begin_read(&set, Want::Values)).collect();
-        tickets.into_iter().for_each(|ticket| assert_whole(&stage.end_read(ticket)));
-        assert_eq!(stage.servers_asked().len(), servers);
+        cluster.requests.clear();
+        let tickets: Vec<_> =
+            (0..at_once).map(|_| cluster.begin_read(&set, Want::Values)).collect();
+        tickets.into_iter().for_each(|ticket| assert_whole(&cluster.end_read(ticket)));
+        assert_eq!(cluster.servers_asked().len(), servers);
     }
 }
 
 #[test]
 fn a_domain_that_no_replica_is_in_changes_nothing() {
-    let (mut stage, set) = one_cell(Some("elsewhere"));
-    assert!(run(&mut stage, &set, 900).reads.iter().all(|&reads| reads > 200));
+    let (mut cluster, set) = one_cell(Some("elsewhere"));
+    assert!(run(&mut cluster, &set, 900).reads.iter().all(|&reads| reads > 200));
 }
 
 #[test]
 fn a_router_with_a_domain_still_asks_leaders_about_stray_keys_now_and_then() {
     let options = Options { domain: Some("zone-0".into()), ..Options::default() };
-    let (mut stage, set) = (Stage::warm(2, options), keys("a", 21));
-    stage.put(&set[..20], Some(CellId(0)));
-    stage.put(&set[20..], Some(CellId(1)));
-    (0..10).for_each(|_| assert_whole(&stage.read(&set)));
+    let (mut cluster, set) = (FakeCluster::warm(2, options), keys("a", 21));
+    cluster.put(&set[..20], Some(CellId(0)));
+    cluster.put(&set[20..], Some(CellId(1)));
+    (0..10).for_each(|_| assert_whole(&cluster.read(&set)));
     let mut reads = [0; 6];
     for _ in 0..1000 {
-        assert_whole(&stage.read(&set));
-        stage.servers_asked().into_iter().for_each(|server| reads[server.0 as usize] += 1);
+        assert_whole(&cluster.read(&set));
+        cluster.servers_asked().into_iter().for_each(|server| reads[server.0 as usize] += 1);
     }
     assert_eq!(reads[..3], [1000, 0, 0]);
     assert!((20..150).contains(&reads[4]) && reads[5] == 0, "{reads:?}");

@@ -1,37 +1,38 @@
-//! Keeping the right hints in a table that has overflowed.
+//! Keeps the hints that are in use in a table that has overflowed.
 //!
-//! A router sees too few of a set's reads to know that it still lives, so the feed would push its
-//! hints out. And a cell that has just started has nothing to list yet. So such a router goes slowly
-//! round the cells' lists of what is being read, for ever. A page that is lost is asked for again.
+//! One router sees too few of a set's reads to know that the set is still in use, so new hints from
+//! the feed would evict its hints. Such a router therefore keeps fetching the cells' lists of
+//! recently read items, slowly and in turn, and marks those hints as used. A lost page is asked for
+//! again on the next pass.
 
 use std::time::Duration;
 
 use huddle_wire::control::HintList;
 use huddle_wire::{CellId, KeyHash, Time};
 
-/// Each cell is asked for one page in this time, however many cells there are.
-const ROUND: Duration = Duration::from_secs(10);
+/// Each cell is asked for one page in this time, however many cells there are. Guessed.
+const REFRESH_PERIOD: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
-pub(crate) struct Renewals {
+pub(crate) struct HintRefresh {
     /// Where each cell's list goes on from.
     cursors: Vec<KeyHash>,
     last_cell: usize,
     next_at: Option<Time>,
 }
 
-impl Renewals {
+impl HintRefresh {
     pub fn due(&self) -> Time {
         self.next_at.unwrap_or(Time::NEVER)
     }
 
-    /// The page to ask for now, if any. The first call starts the rounds.
+    /// The page to ask for now, if any. The first call starts the timer.
     pub fn advance(&mut self, now: Time, cells: usize) -> Option<(CellId, KeyHash)> {
         if self.next_at.is_some_and(|at| now < at) {
             return None;
         }
         self.cursors.resize(cells.max(1), KeyHash(0));
-        self.next_at = Some(now + ROUND / self.cursors.len() as u32);
+        self.next_at = Some(now + REFRESH_PERIOD / self.cursors.len() as u32);
         self.last_cell = (self.last_cell + 1) % self.cursors.len();
         Some((CellId(self.last_cell as u16), self.cursors[self.last_cell]))
     }

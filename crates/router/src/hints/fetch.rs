@@ -1,10 +1,12 @@
-//! Fetching the hints that no feed will bring: those from before a subscription, or from a gap.
+//! Fetches the hints that no feed will bring: those from before a subscription, or from a gap in
+//! it.
 //!
-//! A cell is asked for the items that are being read, and then for all the others. Both lists run in
-//! the order of the table's pages, so one that won't fit overflows the table at once, and is dropped.
+//! A cell is asked first for the items that are being read, and then for all its other displaced
+//! items. Both lists are sorted like the table's pages. So a list that is too large overflows the
+//! first page at once, and the router stops fetching it.
 //!
-//! One page is asked for at a time, of each cell in turn, and the pause after it grows with the
-//! time that it took. So when every router restarts at once, busy servers are asked less.
+//! At most one page is outstanding, and cells are asked in turn. The pause after a page grows with
+//! the time that it took, so when every router restarts at once, busy servers are asked less.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,9 +14,11 @@ use std::time::Duration;
 use huddle_wire::control::HintList;
 use huddle_wire::{CellId, KeyHash, Time};
 
+/// The shortest pause between pages. Guessed.
 const PAUSE_MIN: Duration = Duration::from_millis(2);
-/// The pause after a page is this many times as long as the page took.
+/// The pause after a page is this many times as long as the page took. Guessed.
 const PAUSE_FACTOR: u32 = 3;
+/// After this long without its page, the router goes on to the next cell. Guessed.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Where the next page of one cell's hints starts.
@@ -26,7 +30,7 @@ pub(crate) struct Cursor {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Snapshots {
+pub(crate) struct HintFetch {
     /// The cells still to be read.
     queue: VecDeque<Cursor>,
     /// When the first of them was asked, while its page is awaited.
@@ -35,12 +39,13 @@ pub(crate) struct Snapshots {
     finished: usize,
 }
 
-impl Snapshots {
+impl HintFetch {
     pub fn due(&self) -> Time {
         if self.queue.is_empty() { Time::NEVER } else { self.next_at }
     }
 
-    /// Whether nearly all of `cells` have been read. One that is down mustn't keep a table cold.
+    /// Whether nearly all of `cells` have been read. A cell that is down mustn't make the router
+    /// sample for ever.
     pub fn cover(&self, cells: usize) -> bool {
         self.finished * 10 >= cells * 9 && self.queue.len() * 10 <= cells
     }

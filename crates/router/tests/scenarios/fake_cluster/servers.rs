@@ -1,11 +1,11 @@
-//! What the pretend servers answer.
+//! What the fake servers answer.
 
 use huddle_wire::control::{CellStatus, HintList, ServerStatus};
 use huddle_wire::data::Edit;
 
 use super::*;
 
-impl Stage {
+impl FakeCluster {
     fn view(&self, server: ServerId) -> (u64, Option<ServerId>) {
         let deposed = self.deposed.get(&server).map(|&term| (term, Some(server)));
         deposed.unwrap_or(self.leaders[usize::from(cell_of(server).0)])

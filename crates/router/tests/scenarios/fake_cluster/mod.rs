@@ -1,4 +1,4 @@
-//! A pretend cluster for one router: cells that answer from one shared table, a millisecond later.
+//! A fake cluster for one router: cells that answer from one shared table, a millisecond later.
 
 mod servers;
 
@@ -42,7 +42,7 @@ pub struct Item {
     pub offer: CopyOffer,
 }
 
-pub struct Stage {
+pub struct FakeCluster {
     pub router: Router,
     pub now: Time,
     /// The true map. The router gets it when it asks.
@@ -71,14 +71,14 @@ pub struct Stage {
     pub requests: Vec<(ServerId, Request)>,
     pub controls: Vec<(ServerId, Control)>,
     open: BTreeSet<(ServerId, Port)>,
-    called_at: BTreeMap<(ServerId, Port), Time>,
+    connecting_since: BTreeMap<(ServerId, Port), Time>,
     requested_at: BTreeMap<RequestId, Time>,
     in_transit: Vec<Output>,
     answered: BTreeMap<Ticket, Answered>,
     written: BTreeMap<Ticket, Vec<Written>>,
 }
 
-impl Stage {
+impl FakeCluster {
     /// A router that hasn't yet spoken to anybody. Each cell's second seat leads.
     pub fn cold(cells: u16, options: Options) -> Self {
         let entry = |cell| CellEntry {
@@ -119,7 +119,7 @@ impl Stage {
             requests: Vec::new(),
             controls: Vec::new(),
             open: BTreeSet::new(),
-            called_at: BTreeMap::new(),
+            connecting_since: BTreeMap::new(),
             in_transit: Vec::new(),
             answered: BTreeMap::new(),
             written: BTreeMap::new(),
@@ -128,10 +128,10 @@ impl Stage {
 
     /// A router that has found every leader and read every snapshot.
     pub fn warm(cells: u16, options: Options) -> Self {
-        let mut stage = Self::cold(cells, options);
-        stage.wait(millis(1500));
-        assert!(stage.router.is_settled());
-        stage
+        let mut cluster = Self::cold(cells, options);
+        cluster.wait(millis(1500));
+        assert!(cluster.router.is_settled());
+        cluster
     }
 
     pub fn home(&self, key: &Bytes) -> CellId {
@@ -184,7 +184,7 @@ impl Stage {
     }
 
     pub fn end_read(&mut self, ticket: Ticket) -> Answered {
-        self.wait_for(|stage| stage.answered.remove(&ticket))
+        self.wait_for(|cluster| cluster.answered.remove(&ticket))
     }
 
     /// Runs a query, and checks its fan-out against what was written to sockets.
@@ -208,7 +208,7 @@ impl Stage {
     }
 
     pub fn end_write(&mut self, ticket: Ticket) -> Vec<Written> {
-        self.wait_for(|stage| stage.written.remove(&ticket))
+        self.wait_for(|cluster| cluster.written.remove(&ticket))
     }
 
     pub fn write(&mut self, changes: Vec<Change>) -> Vec<Written> {
@@ -218,7 +218,7 @@ impl Stage {
 
     pub fn wait(&mut self, span: Duration) {
         let until = self.now + span;
-        self.wait_for(|stage| (stage.now >= until).then_some(()));
+        self.wait_for(|cluster| (cluster.now >= until).then_some(()));
     }
 
     fn wait_for<T>(&mut self, mut found: impl FnMut(&mut Self) -> Option<T>) -> T {
@@ -228,8 +228,8 @@ impl Stage {
             }
             self.now = self.now + millis(1);
             let arrivals = std::mem::take(&mut self.in_transit);
-            let stirred = arrivals.into_iter().filter_map(|output| self.deliver(output)).count();
-            if stirred > 0 || self.router.poll_timeout() <= self.now {
+            let delivered = arrivals.into_iter().filter_map(|output| self.deliver(output)).count();
+            if delivered > 0 || self.router.poll_timeout() <= self.now {
                 self.collect();
             }
         }
@@ -260,7 +260,7 @@ impl Stage {
                     continue;
                 }
                 Output::Connect(server, port) => {
-                    _ = self.called_at.insert((*server, *port), self.now)
+                    _ = self.connecting_since.insert((*server, *port), self.now)
                 }
             }
             self.in_transit.push(output);
@@ -280,7 +280,9 @@ impl Stage {
                 self.in_transit.push(output);
                 return None;
             }
-            Output::Connect(..) if now < self.called_at[&(server, port)] + self.handshake => {
+            Output::Connect(..)
+                if now < self.connecting_since[&(server, port)] + self.handshake =>
+            {
                 self.in_transit.push(output);
                 return None;
             }

@@ -1,4 +1,7 @@
-//! The search for one key: where to ask next, why there, and when.
+//! The search for one key: which cell to ask next, why that one, and when.
+//!
+//! Redirects and failures are retried at once the first few times, and then with backoff. Only the
+//! operation's deadline ends the search. When a cell answers, the hints are corrected.
 
 use std::time::Duration;
 
@@ -7,23 +10,24 @@ use huddle_wire::{CellId, KeyHash, MoveId, RequestId, Time, backoff, probe};
 
 use crate::shared::Shared;
 
-/// An old hint, the home and the owner, and then a move during the query: more is a loop.
-const PROMPT_REDIRECTS: u8 = 5;
-/// Each replica may be tried once without a pause.
-const PROMPT_FAILURES: u8 = 2;
+/// Derived: an old hint, the home and the owner, and then a move during the query. More is a loop.
+const REDIRECTS_WITHOUT_PAUSE: u8 = 5;
+/// Derived: each of three replicas may be tried once without a pause.
+const FAILURES_WITHOUT_PAUSE: u8 = 2;
+/// The first pause before a retry. Guessed.
 const PAUSE_MIN: Duration = Duration::from_millis(5);
-/// Short, so that little is added to an election. The deadline bounds the number of tries.
+/// The longest pause. Guessed: short, so that it adds little to the wait for an election.
 const PAUSE_MAX: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
-    /// It has no hint, and waits for pilots to suggest a cell.
-    Unplaced,
+    /// It has no hint, and waits for sampling to suggest a cell.
+    Unlocated,
     /// It is to be sent, but not before this time.
     Ready(Time),
     Sent(RequestId),
     /// The same key comes earlier, at this position.
-    Behind(u32),
+    DuplicateOf(u32),
     Done,
 }
 
@@ -33,25 +37,25 @@ impl Stage {
 
 /// Why a cell is asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Basis {
+pub(super) enum Reason {
     Home,
     Hint,
-    /// It is the home, and its answer will guide the unplaced keys.
-    Pilot,
+    /// It is the home, and its answer will guide the unlocated keys.
+    Sample,
     /// Other keys of the query are there.
     Guess,
     Redirect,
     /// It is the home, asked because the hinted cell can't be reached.
-    Detour,
+    Fallback,
     /// No cell was asked.
     Copy,
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Trail {
+pub(super) struct KeySearch {
     pub hash: KeyHash,
     pub cell: CellId,
-    pub basis: Basis,
+    pub reason: Reason,
     pub stage: Stage,
     pub proof: Option<MoveId>,
     /// Whether a follower has said that only the leader can answer.
@@ -59,21 +63,21 @@ pub(super) struct Trail {
     redirects: u8,
     failures: u8,
     /// Whether the hinted cell knew nothing of the key.
-    misled: bool,
+    hint_was_wrong: bool,
 }
 
-impl Trail {
+impl KeySearch {
     pub fn new(hash: KeyHash, home: CellId) -> Self {
         Self {
             hash,
             cell: home,
-            basis: Basis::Home,
+            reason: Reason::Home,
             stage: Stage::NOW,
             proof: None,
             needs_leader: false,
             redirects: 0,
             failures: 0,
-            misled: false,
+            hint_was_wrong: false,
         }
     }
 
@@ -86,17 +90,18 @@ impl Trail {
         matches!(self.stage, Stage::Ready(_) | Stage::Sent(_))
     }
 
-    pub fn aim(&mut self, cell: CellId, basis: Basis) {
-        (self.cell, self.basis, self.proof, self.stage) = (cell, basis, None, Stage::NOW);
+    pub fn direct_to(&mut self, cell: CellId, reason: Reason) {
+        (self.cell, self.reason, self.proof, self.stage) = (cell, reason, None, Stage::NOW);
     }
 
     /// The request came to nothing.
     pub fn retry(&mut self, now: Time) {
         self.failures = self.failures.saturating_add(1);
-        self.stage = ready_after(now, self.failures.saturating_sub(PROMPT_FAILURES));
+        self.stage = ready_after(now, self.failures.saturating_sub(FAILURES_WITHOUT_PAUSE));
     }
 
-    /// A follower can't answer. If that is no news, the leader wasn't to be had, so it is a failure.
+    /// A follower has said that only the leader can answer. The second time, that means that the
+    /// leader couldn't be reached, so it counts as a failure.
     pub fn ask_leader(&mut self, now: Time) {
         if std::mem::replace(&mut self.needs_leader, true) {
             self.retry(now);
@@ -108,38 +113,38 @@ impl Trail {
     pub fn follow(&mut self, now: Time, redirect: Redirect, shared: &mut Shared) {
         let home = shared.cluster.home(self.hash);
         match redirect {
-            Redirect::AskHome if self.basis == Basis::Guess && self.cell != home => {
-                self.aim(home, Basis::Home);
-                self.stage = Stage::Unplaced;
+            Redirect::AskHome if self.reason == Reason::Guess && self.cell != home => {
+                self.direct_to(home, Reason::Home);
+                self.stage = Stage::Unlocated;
                 return;
             }
             Redirect::AskHome => {
-                self.misled |= self.basis == Basis::Hint;
+                self.hint_was_wrong |= self.reason == Reason::Hint;
                 shared.cluster.map_is_old |= self.cell == home;
-                self.aim(home, Basis::Redirect);
+                self.direct_to(home, Reason::Redirect);
             }
             Redirect::Moved { cell, proof } => {
-                self.aim(cell, Basis::Redirect);
+                self.direct_to(cell, Reason::Redirect);
                 self.proof = proof;
             }
             Redirect::HomeMoved(cell) => {
                 probe::hit("router: followed a home that had moved");
                 shared.cluster.map_is_old = true;
-                self.aim(cell, Basis::Redirect);
+                self.direct_to(cell, Reason::Redirect);
             }
         }
         shared.counters.redirects += 1;
         self.redirects = self.redirects.saturating_add(1);
-        self.stage = ready_after(now, self.redirects.saturating_sub(PROMPT_REDIRECTS));
+        self.stage = ready_after(now, self.redirects.saturating_sub(REDIRECTS_WITHOUT_PAUSE));
     }
 
     /// `cell` has answered for the key. The hints learn whatever they had wrong.
     #[inline]
-    pub fn arrive(&mut self, cell: CellId, shared: &mut Shared) {
-        if self.misled {
+    pub fn note_answer(&mut self, cell: CellId, shared: &mut Shared) {
+        if self.hint_was_wrong {
             let displaced = cell != shared.cluster.home(self.hash);
             shared.hints.overrule(self.hash, displaced.then_some(cell));
-        } else if !matches!(self.basis, Basis::Home | Basis::Hint) {
+        } else if !matches!(self.reason, Reason::Home | Reason::Hint) {
             shared.learn_place(self.hash, cell);
         }
         self.cell = cell;
@@ -147,22 +152,24 @@ impl Trail {
 
     /// Tries the other of the hinted cell and the home. Either may be down while the item is at,
     /// or is known to, the other.
-    pub fn detour(&mut self, shared: &mut Shared) {
+    pub fn fall_back(&mut self, shared: &mut Shared) {
         let home = shared.cluster.home(self.hash);
-        match (self.basis, shared.hints.get(self.hash)) {
-            (Basis::Hint, _) if self.cell != home => self.aim(home, Basis::Detour),
-            (Basis::Home | Basis::Detour, Some(hinted)) if hinted != self.cell => {
-                self.aim(hinted, Basis::Hint);
+        match (self.reason, shared.hints.get(self.hash)) {
+            (Reason::Hint, _) if self.cell != home => self.direct_to(home, Reason::Fallback),
+            (Reason::Home | Reason::Fallback, Some(hinted)) if hinted != self.cell => {
+                self.direct_to(hinted, Reason::Hint);
             }
-            (Basis::Home | Basis::Detour, None) if self.cell != home => self.aim(home, Basis::Home),
+            (Reason::Home | Reason::Fallback, None) if self.cell != home => {
+                self.direct_to(home, Reason::Home)
+            }
             _ => {}
         }
     }
 }
 
-fn ready_after(now: Time, setbacks: u8) -> Stage {
-    match setbacks {
+fn ready_after(now: Time, attempts: u8) -> Stage {
+    match attempts {
         0 => Stage::NOW,
-        _ => Stage::Ready(now + backoff(PAUSE_MIN, PAUSE_MAX, u32::from(setbacks))),
+        _ => Stage::Ready(now + backoff(PAUSE_MIN, PAUSE_MAX, u32::from(attempts))),
     }
 }

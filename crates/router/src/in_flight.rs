@@ -1,0 +1,129 @@
+//! The requests that have been sent and not answered, and the delay after which one is hedged.
+//!
+//! A request stays here after its query has ended, because a server with requests outstanding is a
+//! poor choice for the next query. What to do about a late request is up to its operation.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use huddle_wire::data::Answer;
+use huddle_wire::{CellId, RequestId, ServerId, Time};
+
+use crate::Ticket;
+
+/// The shortest delay before a hedge. Guessed. Hedging much earlier was measured, and added 0.06 to
+/// fan-out beside a slow server (`journal/choosing-a-replica.md`).
+const HEDGE_AFTER_MIN: Duration = Duration::from_millis(25);
+/// The longest delay before a hedge, and the time after which a write counts as late. Guessed.
+const HEDGE_AFTER_MAX: Duration = Duration::from_millis(250);
+/// The record of the slowest recent reply decays by one part in this many with each reply. Guessed.
+const SLOWEST_FADES_OVER_REPLIES: u32 = 2048;
+
+/// One request.
+#[derive(Debug)]
+pub(crate) struct SentRequest {
+    pub ticket: Ticket,
+    pub server: ServerId,
+    pub cell: CellId,
+    /// The keys that it is about, as positions in its query or write.
+    pub positions: Vec<u32>,
+    pub purpose: Purpose,
+    pub sent_at: Time,
+    /// Whether it has been found slow already.
+    pub late: bool,
+}
+
+#[derive(Debug)]
+pub(crate) enum Purpose {
+    Read {
+        carries_summary: bool,
+    },
+    /// Asks a second replica whether a leader's answers count.
+    Witness(UnconfirmedRead),
+    Write,
+    /// Asks for a page of a scan.
+    List,
+}
+
+/// What a server answered to a quorum read, believing that it led.
+#[derive(Debug)]
+pub(crate) struct UnconfirmedRead {
+    pub leader: ServerId,
+    pub stamp: Option<u64>,
+    pub answers: Vec<Answer>,
+}
+
+impl SentRequest {
+    /// Whether it is part of a query.
+    pub fn is_read(&self) -> bool {
+        !matches!(self.purpose, Purpose::Write | Purpose::List)
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct InFlight {
+    /// Ids rise with time, so the oldest comes first.
+    by_id: BTreeMap<RequestId, SentRequest>,
+    last_id: RequestId,
+    slowest: Duration,
+}
+
+impl InFlight {
+    pub fn new() -> Self {
+        Self { by_id: BTreeMap::new(), last_id: RequestId(0), slowest: HEDGE_AFTER_MAX / 4 }
+    }
+
+    pub fn add(&mut self, sent: SentRequest) -> (RequestId, &SentRequest) {
+        self.last_id.0 += 1;
+        (self.last_id, self.by_id.entry(self.last_id).or_insert(sent))
+    }
+
+    pub fn get(&self, id: RequestId) -> Option<&SentRequest> {
+        self.by_id.get(&id)
+    }
+
+    pub fn take(&mut self, id: RequestId) -> Option<SentRequest> {
+        self.by_id.remove(&id)
+    }
+
+    pub fn oldest(&self) -> Option<(RequestId, &SentRequest)> {
+        self.by_id.first_key_value().map(|(&id, sent)| (id, sent))
+    }
+
+    /// Oldest first.
+    pub fn older_than(
+        &self,
+        now: Time,
+        age: Duration,
+    ) -> impl Iterator<Item = (RequestId, &SentRequest)> {
+        let in_flight = self.by_id.iter().map(|(&id, sent)| (id, sent));
+        in_flight.take_while(move |(_, sent)| now - sent.sent_at >= age)
+    }
+
+    pub fn to_server(&self, server: ServerId) -> Vec<RequestId> {
+        self.by_id.iter().filter(|(_, sent)| sent.server == server).map(|(&id, _)| id).collect()
+    }
+
+    /// Notes how long a read took.
+    pub fn measure(&mut self, latency: Duration) {
+        let faded = self.slowest - self.slowest / SLOWEST_FADES_OVER_REPLIES;
+        self.slowest = faded.max(latency.min(HEDGE_AFTER_MAX));
+    }
+
+    /// The requests that have just become late: far slower than any recent read. A hedge counts in
+    /// fan-out, so the threshold rises when the whole machine is slow.
+    pub fn newly_late(&mut self, now: Time) -> Vec<RequestId> {
+        let read_timeout = (self.slowest * 2).clamp(HEDGE_AFTER_MIN, HEDGE_AFTER_MAX);
+        let timeout = |sent: &SentRequest| match sent.purpose {
+            Purpose::Write | Purpose::List => HEDGE_AFTER_MAX,
+            Purpose::Read { .. } | Purpose::Witness(_) => read_timeout,
+        };
+        let old = self.by_id.iter_mut().take_while(|(_, old)| now - old.sent_at >= read_timeout);
+        old.filter(|(_, sent)| !sent.late && now - sent.sent_at >= timeout(sent))
+            .map(|(&id, sent)| {
+                sent.late = true;
+                id
+            })
+            .collect()
+    }
+}

@@ -1,0 +1,190 @@
+//! The requests of a query: which replica each goes to, and whether it asks for copies and carries
+//! the query's summary. The parent module takes the replies.
+
+use huddle_wire::data::{Lookup, Read, ReadMode, RequestBody};
+use huddle_wire::limits::REQUEST_KEYS_MAX;
+use huddle_wire::policy::Summary;
+use huddle_wire::{CellId, Placement, Time, probe};
+
+use crate::in_flight::Purpose;
+use crate::operation::key_search::{KeySearch, Reason, Stage};
+use crate::operation::search::SubRequest;
+use crate::server::Need;
+use crate::shared::Shared;
+use crate::{Reads, Want};
+
+use super::{Query, projections_of};
+
+impl Query {
+    /// Sends whatever can be sent.
+    pub fn advance(&mut self, now: Time, shared: &mut Shared) {
+        self.search.fall_back(now, KeySearch::is_under_way, shared);
+        if let Some(sampling) = &mut self.sampling {
+            sampling.advance(now, &mut self.search.per_key, &shared.cluster);
+        }
+        self.redirects.advance(now, &mut self.search.per_key);
+        self.ask_witnesses(now, shared);
+        let mut summary = None;
+        let ready = self.search.ready(now, shared);
+        for keys in ready.chunk_by(|left, right| left.0 == right.0) {
+            for keys in keys.chunks(REQUEST_KEYS_MAX) {
+                self.ask(now, keys, &mut summary, shared);
+            }
+        }
+    }
+
+    /// Asks one cell for `keys`, if a server is fit. `summary` is made by the first that needs it.
+    fn ask(
+        &mut self,
+        now: Time,
+        keys: &[(CellId, u32)],
+        summary: &mut Option<Option<Summary>>,
+        shared: &mut Shared,
+    ) {
+        let cell = keys[0].0;
+        let slow = self.slow.iter().rfind(|slow| slow.0 == cell).map(|slow| slow.1);
+        let may_copy = self.want == Want::Values
+            && shared.options.copies > 0
+            && slow.is_none()
+            && (shared.options.reads != Reads::AnyReplica || !shared.cluster.has_slow_leader(cell));
+        let positions: Vec<u32> = keys.iter().map(|&(_, position)| position).collect();
+        let lookups = self.lookups(&positions, |position, key_search| {
+            may_copy
+                && key_search.reason != Reason::Guess
+                && projections_of(&self.projections, position).is_empty()
+                && shared.copies.wants(now, cell, key_search.hash)
+        });
+        let needs_leader = lookups.iter().any(|lookup| lookup.wants_copy)
+            || positions
+                .iter()
+                .any(|&position| self.search.per_key[position as usize].needs_leader)
+            || may_copy && shared.cluster.should_seek_advice(cell, keys.len(), self.keys.len());
+        let (need, mode, except) = match shared.options.reads {
+            Reads::Quorum => (Need::Leader, ReadMode::Quorum, None),
+            Reads::AnyReplica if !needs_leader => (Need::Any, ReadMode::Lease, slow),
+            Reads::AnyReplica | Reads::Leader => (Need::Leader, ReadMode::Lease, slow),
+        };
+        let Some(mut server) = shared.cluster.pick(now, cell, need, except) else { return };
+        if shared.cluster.server(server).is_at_read_limit() {
+            return probe::hit("router: a read waits for a busy leader");
+        }
+        shared.counters.hedges += u64::from(except.is_some());
+        self.slow.retain(|slow| slow.0 != cell);
+
+        let summary = if self.should_send_summary(cell, &positions, shared) {
+            self.summarized_to.push(cell);
+            summary.get_or_insert_with(|| self.summarize(shared)).clone()
+        } else {
+            None
+        };
+        let wants_values = self.want == Want::Values;
+        let projections = self.projections.as_ref().map_or(Vec::new(), |all| {
+            positions.iter().map(|&position| all.of(position as usize).to_vec()).collect()
+        });
+        let read = Read { router: shared.id, mode, wants_values, lookups, projections, summary };
+        if need == Need::Any
+            && except.is_none()
+            && let Some(other) = shared.cluster.begin_probe(now, cell, server)
+        {
+            probe::hit("router: a slow server was sent a trial read");
+            shared.counters.hedges += 1;
+            let duplicate = Read { summary: None, ..read.clone() };
+            self.send_read(
+                now,
+                SubRequest { cell, server, positions: positions.clone() },
+                duplicate,
+                shared,
+            );
+            server = other;
+        }
+        self.send_read(now, SubRequest { cell, server, positions }, read, shared);
+    }
+
+    fn send_read(&mut self, now: Time, part: SubRequest, read: Read, shared: &mut Shared) {
+        let purpose = Purpose::Read { carries_summary: read.summary.is_some() };
+        self.search.send(now, part, purpose, RequestBody::Read(read), shared);
+    }
+
+    fn lookups(
+        &self,
+        positions: &[u32],
+        mut wants_copy: impl FnMut(usize, &KeySearch) -> bool,
+    ) -> Vec<Lookup> {
+        let lookup = |&position: &u32| {
+            let (key, key_search) =
+                (&self.keys[position as usize], &self.search.per_key[position as usize]);
+            Lookup {
+                key: key.clone(),
+                proof: key_search.proof,
+                wants_copy: wants_copy(position as usize, key_search),
+            }
+        };
+        positions.iter().map(lookup).collect()
+    }
+
+    /// While keys are unlocated, a summary would describe hashing rather than where the items are.
+    fn should_send_summary(&self, cell: CellId, positions: &[u32], shared: &Shared) -> bool {
+        let per_key = &self.search.per_key;
+        let located = || per_key.iter().all(|key_search| key_search.stage != Stage::Unlocated);
+        self.want == Want::Values
+            && shared.cluster.map().settings.placement == Placement::Adaptive
+            && !self.summarized_to.contains(&cell)
+            && (self.sampling.is_none() || located() && self.guess_is_safe(positions))
+    }
+
+    /// Whether a summary may go with the request for `positions`. While a guess is outstanding, the
+    /// summary counts every guessed key at the guessed cell, which would mislead any other cell.
+    fn guess_is_safe(&self, positions: &[u32]) -> bool {
+        let guessed = |key_search: &KeySearch| {
+            key_search.reason == Reason::Guess && key_search.is_under_way()
+        };
+        !self.search.per_key.iter().any(guessed)
+            || positions.iter().any(|&position| guessed(&self.search.per_key[position as usize]))
+    }
+
+    fn summarize(&self, shared: &mut Shared) -> Option<Summary> {
+        let asked = |key_search: &&KeySearch| {
+            key_search.reason != Reason::Copy && !matches!(key_search.stage, Stage::DuplicateOf(_))
+        };
+        let mut items = Vec::with_capacity(self.keys.len());
+        items.extend(
+            self.search
+                .per_key
+                .iter()
+                .filter(asked)
+                .map(|key_search| (key_search.hash, key_search.cell)),
+        );
+        shared.planner.summarize(&items)
+    }
+
+    /// In a quorum read, a second replica (the *witness*) confirms that the leader still leads. It
+    /// is asked only after the leader has answered, so that it confirms that moment.
+    fn ask_witnesses(&mut self, now: Time, shared: &mut Shared) {
+        for (cell, positions, unconfirmed) in std::mem::take(&mut self.unwitnessed) {
+            let Some(server) = shared.cluster.pick(now, cell, Need::Any, Some(unconfirmed.leader))
+            else {
+                self.unwitnessed.push((cell, positions, unconfirmed));
+                continue;
+            };
+            // The witness ignores the keys. They tell a packet capture which query this is for.
+            let lookups = self.lookups(&positions, |_, _| false);
+            let (router, mode) = (shared.id, ReadMode::Witness);
+            let read = Read {
+                router,
+                mode,
+                wants_values: false,
+                lookups,
+                projections: Vec::new(),
+                summary: None,
+            };
+            let part = SubRequest { cell, server, positions };
+            self.search.send(
+                now,
+                part,
+                Purpose::Witness(unconfirmed),
+                RequestBody::Read(read),
+                shared,
+            );
+        }
+    }
+}
