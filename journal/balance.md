@@ -76,4 +76,5 @@ is back at 21.5. An idle cluster has no limit to speak of, so it copies no sets,
 - **Congestion changes slowly.** It chooses among a new set's first four keys. It used to count load that had
   only been admitted, so the first item to move could send the rest of its set elsewhere. Hysteresis besides
   (`K_HYST=0` removes it) gains about 2% on `drift`, `flip-flop` and `drawn`, and loses 0.6% on `bazaar`.
+- **Another anchor for the rest of a set** also takes `drift` from 1.36 to 1.29 (`K_SAT=255` removes it).
 - A cell no longer sheds for a burst that has ended, which its average still shows.

@@ -115,15 +115,44 @@ The last row was rejected: it took `ego-facebook` from 3.17 to 3.29, and `flip-f
 
 In 0.2 the pace applied only while permits were short, so a minute's could go in 20 s. Now every permit
 that a ledger gets comes from a token bucket, and unused ones go back into it. The bucket holds 3 s of the
-budget, or up to 256 permits if the budget is small. The cost is to a new hot set under a small budget:
-`flash` at a tenth of its size went from 1.36 to 1.57.
+budget, or a quarter of a small budget, up to 256 permits. The cost is to a new hot set under a small budget:
+`flash` at a tenth of its size went from 1.36 to 1.57 with bursts of an eighth of the budget, and to 1.45 with the
+quarter that was kept.
+
+## Services that it was not tuned on
+
+We wrote five models of services before the policy. `storefront` was used in making it, and the other four were
+first run at `28ba665`. `4886e80` has them with 0.2's policy.
+
+    huddle simulate builtin:feed,scale=0.2 --servers 78 --rate 60 --move-budget 600 --copies 0
+
+| fan-out (cost) | 0.2 | `28ba665` | the same, with copies |
+|---|---|---|---|
+| `storefront`, budget 600 | 19.7 (0.95) | 9.0 (0.47) | 8.4 (0.45) |
+| `feed` | 9.9 (0.51) | 8.4 (0.44) | 7.9 (0.42) |
+| `tiles` | 3.3 (0.21) | 2.7 (0.17) | 2.7 (0.16) |
+| `dashboards` | 6.3 (0.34) | 5.3 (0.30) | 4.5 (0.26) |
+| `features` | 5.0 (0.31) | 4.7 (0.30) | 3.1 (0.22) |
+| `storefront`, budget 6,000 | 4.2 (0.62) | 7.2 (0.46) | 6.6 (0.43) |
+| `feed` | 4.2 (0.28) | 4.9 (0.29) | 4.2 (0.26) |
+| `tiles` | 1.6 (0.11) | 1.9 (0.11) | 1.9 (0.11) |
+| `dashboards` | 4.3 (0.26) | 4.6 (0.25) | 3.9 (0.22) |
+| `features` | 3.6 (0.23) | 3.7 (0.23) | 2.1 (0.15) |
+
+With a short budget it is better on all. With an ample one and no copies, it moves less, has a higher fan-out, and
+costs the same on the four. On 30 new seeds of `drawn` (`scripts/held_out.py --seeds 201-230`) fan-out was 4.5%
+above 0.2's, with 4% fewer moves. The worst, 4.9 to 7.6, is the read limit: its busiest server fell from 22 times
+the mean to 3. The second worst brought back a rule that we had dropped (below), so those seeds are no longer unseen.
 
 ## Wrong guesses
 
 - That the forecast would be the hard part. Its first version was right, and `bazaar` still rose from 29
   to 31: the new default read limit cost 7, and anchors that changed while a set gathered cost 2.
-- That a busy cell should have to hold a quarter of a query to stay its anchor. The first items of a loud
-  set made their cell busy, and the set then started again elsewhere. Dropping the rule gained 0.6.
+- That a busy cell need not hold a quarter of a query to be its anchor. Dropping that rule gained 0.6 on
+  `bazaar`, whose loud sets made their own cell busy. But a drawn workload on a nearly full cluster then went
+  from 3.4 to 4.8, with twice the hot spot. The rule is back (`K_CONG=2`), and now costs `bazaar` 0.1.
+- That an anchor should count only if it also has the most rent. It took `drift` from 1.26 to 1.29, and gained
+  nothing elsewhere (`K_LEAD=0` removes it).
 - That allowing for a move's delay would matter at speed. It saves a tenth of the moves on 48 servers, and
   changes the cost by under 1%.
 

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Compares programs or policies on workloads and clusters that are drawn from seeds.
 
-Seeds 1 to 40 were used to develop the policy, and 101 to 140 to check it. Judge a change on new ones:
+Seeds 1 to 40 were used to develop the policy, and 101 to 230 to check it. Judge a change on new ones:
 
-    scripts/held_out.py --seeds 201-260 OLD_PROGRAM target/release/huddle target/release/huddle:periodic
+    scripts/held_out.py --seeds 301-360 OLD_PROGRAM target/release/huddle target/release/huddle:periodic
 """
 
 import argparse

@@ -143,10 +143,15 @@ impl Planner {
         cells.map(|&(cell, count)| (cell, usize::from(count)))
     }
 
-    /// The cell with room for the query that clearly holds most of it.
+    /// The cell with room for the query that clearly holds most of it. A congested cell must hold a
+    /// quarter of the query, and a very congested one half: a cell of popular items holds a few of
+    /// every query, and would otherwise draw in every set.
     fn fullest_cell(&self, size: usize) -> Option<CellId> {
-        let clear = self.clear_cells(size);
-        fullest(clear.filter(|&(cell, count)| self.prices_of(cell).has_room_for(size - count)))
+        fullest(self.clear_cells(size).filter(|&(cell, count)| {
+            let prices = self.prices_of(cell);
+            let quarters_needed = usize::from(prices.congestion.min(2));
+            prices.has_room_for(size - count) && count * 4 > size * quarters_needed
+        }))
     }
 
     /// A set that lies mostly in a few full cells can only be whole somewhere else.

@@ -194,11 +194,7 @@ impl Entry {
     pub fn is_anchored(&self, counter: &RentCounter) -> bool {
         let is_shared = self.is_shared() || self.past.is_some_and(|past| past.was_unanchored);
         let streak_min = if is_shared { STREAK_IF_SHARED } else { STREAK };
-        // A query that lacks its set's first key names another anchor, and two may do so in a row.
-        let is_leading = || self.counters.iter().all(|other| other.rent <= counter.rent);
-        counter.cell == self.anchor
-            && self.streak >= streak_min
-            && (self.streak >= STREAK_IF_SHARED || is_leading())
+        counter.cell == self.anchor && self.streak >= streak_min
     }
 
     #[inline]
