@@ -159,4 +159,6 @@ the mean to 3. The second worst brought back a rule that we had dropped (below),
 **Still weak.** Delay itself is what costs at speed. With an ample budget `bazaar` touches 8 servers at 300
 queries a second, and 26 at 15,000, where its loudest sets end within the 0.3 s that a move takes. A
 ledger of 16 KB can't keep a quiet set for the hundred reads that a short budget asks for. And traffic is
-told apart only by size and rate, not by its keys' names.
+told apart only by size and rate, not by its keys' names. A set whose queries agree on no anchor waits for rent of
+the whole price, which is slower now that the price is 10: `giant` at a tenth of its size, with no limit, is at
+2.0, 1.6 and 5.2 on three seeds, where 0.2 had 1.1, 1.0 and 1.6. At a price of 4 the first is 1.1 again.
