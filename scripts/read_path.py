@@ -11,14 +11,15 @@ Each system is loaded once, and is frozen while the others run. Runs alternate. 
 this script evicts each server's table from the kernel's cache, a megabyte at a time in file order,
 until no more than that share of the bytes that the server holds is cached. That is harsher than a
 small memory, which would keep the hottest pages. It needs root, Linux 6.5 and TMPDIR on a disk.
+A run counts only if `cache/limit` is near 1: eviction can fall behind a fast system.
 """
 
 import argparse
 import contextlib
 import ctypes
+import multiprocessing
 import os
 import statistics
-import threading
 import time
 from pathlib import Path
 
@@ -40,8 +41,10 @@ def cached_bytes(file):
     return counts[0] * PAGE_BYTES
 
 
-def limit_cache(server, bytes_max, stop, samples):
-    """Runs until `stop`, and adds to `samples` what share of `bytes_max` it finds cached."""
+def limit_cache(server, bytes_max, stop, results):
+    """Runs until `stop`, and then reports what share of `bytes_max` was cached on average."""
+    os.nice(-15)
+    samples = []
     path, offset = table_path(server), 0
     lines = [line.split() for line in Path(f"/proc/{server['pid']}/maps").read_text().splitlines()]
     maps = [int(words[0].split("-")[0], 16) for words in lines if words[-1] == str(path.resolve())]
@@ -57,23 +60,27 @@ def limit_cache(server, bytes_max, stop, samples):
                 piece = (ctypes.c_uint64 * 2)(start + offset, PIECE_BYTES)
                 LIBC.syscall(PROCESS_MADVISE, process, piece, ctypes.c_size_t(1), MADV_PAGEOUT, 0)
             os.posix_fadvise(file, offset, PIECE_BYTES, os.POSIX_FADV_DONTNEED)
-    os.close(file), os.close(process)
+    results.put(statistics.mean(samples[len(samples) // 3 :]))
 
 
 @contextlib.contextmanager
 def small_caches(cluster, share):
-    stop, samples = threading.Event(), []
+    """Yields a list that afterwards has, for each server, how full its cache was against the limit."""
+    forking = multiprocessing.get_context("fork")
+    stop, results, fills = forking.Event(), forking.SimpleQueue(), []
     held = {server["id"]: server["bytes"] for server in cluster.status()["servers"]} if share else {}
-    arguments = [(cluster.servers[id], size * share, stop, samples) for id, size in held.items()]
-    threads = [threading.Thread(target=limit_cache, args=each) for each in arguments]
+    arguments = [(cluster.servers[id], size * share, stop, results) for id, size in held.items()]
+    evictors = [forking.Process(target=limit_cache, args=each) for each in arguments]
+    for evictor in evictors:
+        evictor.start()
     try:
-        for thread in threads:
-            thread.start()
-        yield samples
+        yield fills
     finally:
         stop.set()
-        for thread in threads:
-            thread.join()
+        for evictor in evictors:
+            evictor.join()
+        while not results.empty():
+            fills.append(results.get())
 
 
 def counters(cluster):
@@ -119,7 +126,7 @@ class System:
 
         self.cluster.thaw()
         timing = ["--warmup", 1, "--seconds", options.seconds, *(["--rate", options.rate] if options.rate else [])]
-        with small_caches(self.cluster, options.cache_share) as samples:
+        with small_caches(self.cluster, options.cache_share) as fills:
             run = self.bench("--load", "none", *timing, on_line=on_line)
         held = sum(server["bytes"] for server in self.cluster.status()["servers"])
         self.cluster.freeze()
@@ -127,7 +134,7 @@ class System:
         queries = run["queries_per_second"] * seconds
         run["server_us"], run["disk_reads"] = cpu_seconds / queries * 1e6, disk_reads / queries
         run["disk_per_byte"] = sum(table_path(it).stat().st_size for it in self.cluster.servers.values()) / held
-        run["cache_fill"] = statistics.mean(samples[len(samples) // 3 :] or [0])
+        run["cache_fill"] = statistics.mean(fills or [0])
         self.runs.append(run)
 
 
