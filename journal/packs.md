@@ -63,7 +63,32 @@ In the last `bazaar` run of the index alone, 307 writes timed out, just after th
 cluster. We lost its logs, and 24 more such wakings showed nothing. A bug in how replicas
 [exclude each other](exclusion.md) after a long pause was found that day, and may have been the cause.
 
-@COLD@
+**With a cache of an eighth of the data,** 12 servers, at `af00092`. The script evicts pages in file order, so
+it keeps no hot ones. *Cache* is what was really cached, over that limit.
+
+| workload | layout | queries a second | disk reads a query | p99, ms | cache |
+|---|---|---|---|---|---|
+| `steady` | 0.2, hashed | 1,045; 1,000; 1,032 | 115; 114; 117 | 57 to 68 | 1.0 |
+| | index alone | 839; 993; 825 | 105; 89; 95 | 273 to 301 | 1.05 |
+| | packs, **not valid** | 8,868; 14,817; 19,526 | 5.6; 2.2; 1.7 | 10 to 51 | 2.5 to 5.7 |
+| `tallow` | index alone | 9,519; 6,695; 7,133 | 9.7; 15.3; 13.8 | 16 to 46 | 1.7 to 2.0 |
+| | **packs** | 13,094; 16,900; 15,527 | 3.5; 2.5; 2.4 | 10 to 20 | 1.4 to 1.6 |
+| `bazaar` | index alone | 7,542; 8,539; 9,470 | 11.7; 10.6; 9.1 | 22 to 27 | 1.0 |
+| | **packs** | 11,527; 10,116; 11,844 | 6.6; 7.1; 6.0 | 19 to 28 | 1.0 |
+
+    scripts/read_path.py hash=OLD,--placement=hash alone=ALONE packs=huddle --servers 12 --cache-share 0.125 \
+        --seconds 3 --learn 25 --scale 0.5     # tallow: --learn 14 --scale 0.12; bazaar: --learn 6 --scale 0.05
+
+On `steady`, eviction fell behind the packs, which so had a third of their data cached, or more. It fell behind on
+`tallow` too, but less for the packs than for their rival. The index alone is *worse* than 0.2 when nearly
+every value misses: it pays for checks and hand-overs, and saves no read.
+
+**At 399 servers,** `steady` in memory ran at 1.06 of Redis placed by hand in a closed loop (worst run 1.04), and at
+0.87 at the peak (worst 0.81). 0.2 had 0.95 and 0.78, and we wanted 1.15. The router changed too.
+
+    # at af00092; each rate is held for only 3 s
+    scripts/compare.py --seed 91 --servers 399 --rows steady --hours 1 --seconds 3 --warmup 1 --settle 15 \
+        --systems huddle,redis-placed
 
 **Steady overwrites** of a million items of 2 KB, three times over. Bytes are the same in every run.
 
