@@ -103,4 +103,6 @@ judged each change since 0.2 from its diff.
 `7918893` followed four failed seeds, and took the fault away for as long as a seat was waiting to move. The test was right: one
 wiped disk at that moment stops the coordinator until an operator acts, which is [a limit of the system](drains.md). The
 fault is back, under every check of safety. Only a run in which the coordinator really ends with two bad disks needn't come to
-rest, and its cells must still answer rightly for every key. The limit itself remains.
+rest, and its cells must still answer rightly for every key. The limit itself remains. At `e15c44f`,
+`cargo run --profile checked -p huddle-fault-sim -- --first 8000 --seeds 16000 --probes` injected the fault 42 times. Two runs
+ended with the coordinator waiting, and none broke a promise.
