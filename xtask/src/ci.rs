@@ -40,6 +40,7 @@ const SIDE_BY_SIDE: [&[Check]; 4] = [
         check("run", "cargo run --quiet -- --version", &[]),
         check("clippy", "cargo clippy --workspace --all-targets --locked -- -D warnings", &[]),
         check("doc", "cargo doc --workspace --no-deps --document-private-items --keep-going", &[]),
+        check("fuzz-targets", "cargo check -p huddle-fuzz-targets --features libfuzzer", &["c++"]),
     ],
     &[check("dist", "xtask dist", &["dpkg-deb", "dpkg-shlibdeps", "strip"])],
     &[

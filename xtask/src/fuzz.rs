@@ -44,7 +44,7 @@ pub fn run(Args { targets, seconds, jobs }: &Args) -> anyhow::Result<()> {
              -ignore_timeouts=0 -ignore_ooms=0 -max_total_time={seconds} \
              -artifact_prefix={FAILURES}/{target}-"
         ));
-        // Instrumented code doesn't link with LTO, and is only run for minutes.
+        // LTO would take longer than a short run.
         if !command.env("CARGO_PROFILE_RELEASE_LTO", "off").status()?.success() {
             failed.push(target);
         }

@@ -88,7 +88,7 @@ fn open(folder: &Path) -> Result<Disk, DiskError> {
 fn save(disk: &mut Disk) {
     let ticket = disk.table.checkpoint();
     while disk.table.synced() < ticket {
-        std::thread::yield_now();
+        std::thread::sleep(std::time::Duration::from_micros(100));
     }
 }
 

@@ -2,4 +2,6 @@
 
 #![no_main]
 
-libfuzzer_sys::fuzz_target!(|input: &[u8]| _ = huddle_fuzz_targets::frames::check(input));
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    huddle_fuzz_targets::frames::check(input);
+});
