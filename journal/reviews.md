@@ -12,7 +12,7 @@ upgrades (`coordinator`); and `docs/operating.md` and `docs/promises.md`, follow
 
 **What it found.** Nothing in the store, or in exclusion under the stated assumptions. Every way to a wrong answer
 began with an operator, whom the simulation models only as giving orders: it never uses the override, and never gives
-two machines one id. `crates/node/tests/cluster/slips.rs` now has such scripts.
+two machines one id. `crates/node/tests/cluster/operator_errors.rs` now has such scripts.
 
 | finding | effect | fix |
 |---|---|---|

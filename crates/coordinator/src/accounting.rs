@@ -22,7 +22,7 @@ const UTILIZATION_SECONDS: f32 = 5.0;
 const RATE_SECONDS: f64 = 10.0;
 
 struct Server {
-    life: u64,
+    incarnation: u64,
     usage: Usage,
     heard_at: Time,
     utilization: f32,
@@ -42,9 +42,11 @@ pub(crate) struct Accounting {
 
 impl Accounting {
     /// Takes the reading in a heartbeat of a server that is in the map.
-    pub fn record_usage(&mut self, now: Time, id: ServerId, life: u64, usage: Usage) {
-        let new = Server { life, usage, heard_at: now, utilization: 0.0 };
-        let Some(server) = self.servers.get_mut(&id).filter(|server| server.life == life) else {
+    pub fn record_usage(&mut self, now: Time, id: ServerId, incarnation: u64, usage: Usage) {
+        let new = Server { incarnation, usage, heard_at: now, utilization: 0.0 };
+        let Some(server) =
+            self.servers.get_mut(&id).filter(|server| server.incarnation == incarnation)
+        else {
             self.servers.insert(id, new);
             return;
         };

@@ -1,7 +1,7 @@
 //! The cells' latest reports, the market that shares permits among them, and their directives.
 //!
 //! A report that wants nothing is answered at once. One that wants permits is answered after the
-//! next round has been committed. Directives repeat running totals, so any of them may be lost.
+//! next cycle has been committed. Directives repeat running totals, so any of them may be lost.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,25 +15,25 @@ use huddle_wire::{CellId, CellStage, Map, ServerId, Time};
 
 use crate::SILENCE;
 use crate::accounting::Accounting;
-use crate::permits::{Account, Permits, Posting};
+use crate::permits::{Account, PermitUpdate, Permits};
 use crate::state::State;
 use crate::{draining, homes};
 
-struct Latest {
+struct LatestReport {
     report: Report,
     from: ServerId,
     at: Time,
-    /// No round has seen it yet.
+    /// No cycle has seen it yet.
     fresh: bool,
     /// A grant is on its way through the log.
     granting: bool,
-    /// The cell is owed a directive once the round is over.
+    /// The cell is owed a directive once the cycle is over.
     waiting: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Bids {
-    latest: BTreeMap<CellId, Latest>,
+    latest: BTreeMap<CellId, LatestReport>,
     market: Market,
     pub accounting: Accounting,
     prices: Arc<ClusterPrices>,
@@ -50,10 +50,10 @@ impl Bids {
         }
         self.market.record(&report.demand);
         self.accounting.record_traffic(report.demand.traffic);
-        // A report that crossed a grant asks for the same permits again.
+        // A report that was sent before the cell heard of a grant asks for the same permits again.
         let granting = self.latest.get(&report.cell).is_some_and(|last| last.granting);
         let waiting = granting || wants_permits(&report);
-        let latest = Latest { report, from, at: now, fresh: !granting, granting, waiting };
+        let latest = LatestReport { report, from, at: now, fresh: !granting, granting, waiting };
         self.latest.insert(latest.report.cell, latest);
     }
 
@@ -71,11 +71,17 @@ impl Bids {
         self.accounting.accounts(&map.settings, &self.prices)
     }
 
-    /// Books what the cells have reported, then grants what is free at `clock`.
-    pub fn hold_round(&mut self, now: Time, clock: Time, map: &Map, permits: &Permits) -> Posting {
-        let mut posting = Posting { clock, accounts: self.changed_accounts(map, permits) };
+    /// Records what the cells have reported, then grants what is free at `clock`.
+    pub fn allocate_permits(
+        &mut self,
+        now: Time,
+        clock: Time,
+        map: &Map,
+        permits: &Permits,
+    ) -> PermitUpdate {
+        let mut update = PermitUpdate { clock, accounts: self.changed_accounts(map, permits) };
         let mut permits = permits.clone();
-        permits.post(&posting);
+        permits.apply(&update);
         self.accounting.advance(now, permits.moved_total());
         let settings = &map.settings;
         let mut free = if settings.moves_paused { 0 } else { permits.free(settings.move_budget) };
@@ -87,18 +93,18 @@ impl Bids {
             move_price: self.accounting.move_price(settings),
             settings,
         };
-        let round = self.market.round(now, supply, &bids);
-        self.prices = Arc::new(round.prices);
+        let allocation = self.market.round(now, supply, &bids);
+        self.prices = Arc::new(allocation.prices);
         self.latest.values_mut().for_each(|latest| latest.fresh = false);
-        for (cell, count) in round.grants {
-            // The budget is a promise, so it doesn't rest on the market's arithmetic.
+        for (cell, count) in allocation.grants {
+            // The market is only policy, so the budget is enforced here whatever it returns.
             let count = u64::from(count).min(free);
             let Some(latest) = self.latest.get_mut(&cell).filter(|_| count > 0) else { continue };
             free -= count;
             (latest.granting, latest.waiting) = (true, true);
-            posting.accounts.entry(cell).or_insert(permits.account(cell)).granted += count;
+            update.accounts.entry(cell).or_insert(permits.account(cell)).granted += count;
         }
-        posting
+        update
     }
 
     fn changed_accounts(&self, map: &Map, permits: &Permits) -> BTreeMap<CellId, Account> {
@@ -121,18 +127,18 @@ impl Bids {
         self.reports().filter_map(change).chain(spent).collect()
     }
 
-    /// Answers a cell's latest report, unless it must wait for a round.
+    /// Answers a cell's latest report, unless it must wait for a cycle.
     pub fn answer(&self, now: Time, cell: CellId, state: &State) -> Option<Output> {
         self.directive(now, self.latest.get(&cell).filter(|latest| !latest.waiting)?, state)
     }
 
-    /// Answers the reports that waited for the round that is now over.
-    pub fn finish_round(&mut self, now: Time, state: &State, outputs: &mut impl Extend<Output>) {
+    /// Answers the reports that waited for the cycle that is now over.
+    pub fn finish_cycle(&mut self, now: Time, state: &State, outputs: &mut impl Extend<Output>) {
         self.latest.retain(|&cell, _| {
             let entry = state.map().and_then(|map| map.cell(cell));
             entry.is_some_and(|entry| entry.stage != CellStage::Removed)
         });
-        let is_due = |latest: &Latest| latest.waiting && !latest.fresh;
+        let is_due = |latest: &LatestReport| latest.waiting && !latest.fresh;
         let due = self.latest.values().filter(|latest| is_due(latest));
         outputs.extend(due.filter_map(|latest| self.directive(now, latest, state)));
         for latest in self.latest.values_mut().filter(|latest| is_due(latest)) {
@@ -140,7 +146,7 @@ impl Bids {
         }
     }
 
-    fn directive(&self, now: Time, latest: &Latest, state: &State) -> Option<Output> {
+    fn directive(&self, now: Time, latest: &LatestReport, state: &State) -> Option<Output> {
         let (cell, layout) = (latest.report.cell, state.layout.as_ref()?);
         let handover = homes::next_handover(&layout.goal, cell, &latest.report.slots);
         let mut drain = Drain::default();
@@ -161,7 +167,7 @@ impl Bids {
     }
 }
 
-impl Latest {
+impl LatestReport {
     fn bid(&self, now: Time, map: &Map) -> Option<Bid<'_>> {
         let report = &self.report;
         let stage = map.cell(report.cell)?.stage;

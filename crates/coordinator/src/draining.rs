@@ -4,8 +4,8 @@
 //!    cell hands the slots over and sends its items after them, within the move budget.
 //! 2. Meanwhile any coordinator seats on its servers move to servers of active cells.
 //! 3. When the cell reports that it is empty, the drain becomes *final*. Until then it can be
-//!    cancelled. Only then is the cell told that it may seal itself, so a cancelled drain never
-//!    leaves an active cell that is sealed.
+//!    cancelled. Only then is the cell told that it may *seal* itself (refuse all moves for good),
+//!    so a cancelled drain never leaves an active cell that is sealed.
 //! 4. The cell is removed once it is sealed, the map knows its slots' new homes, and none of its
 //!    servers hosts the coordinator. So the servers may be switched off as soon as they are spares.
 
@@ -13,8 +13,8 @@ use huddle_wire::coordination::Report;
 use huddle_wire::{CellId, CellStage, Group, Map, ServerId, probe};
 
 use crate::layout::Draft;
-use crate::orders::Objection::{self, Never, NotYet};
-use crate::orders::Survey;
+use crate::orders::Observations;
+use crate::orders::Refusal::{self, Never, NotYet};
 
 /// How full a drain may make the remaining cells. Guessed: it leaves clients room to write.
 const DRAINED_FILL_PERCENT_MAX: u128 = 90;
@@ -47,8 +47,8 @@ pub(crate) fn leaving_hosts(map: &Map) -> Vec<ServerId> {
     map.coordinator.servers.into_iter().filter(is_leaving).collect()
 }
 
-impl Survey<'_> {
-    pub fn drain_cell(self, draft: &mut Draft<'_>, cell: CellId) -> Result<(), Objection> {
+impl Observations<'_> {
+    pub fn drain_cell(self, draft: &mut Draft<'_>, cell: CellId) -> Result<(), Refusal> {
         match stage(&draft.map, cell) {
             None => return Err(Never(format!("there is no cell {cell}"))),
             Some(CellStage::New) => return Err(NotYet(format!("cell {cell} hasn't started yet"))),
@@ -77,9 +77,9 @@ impl Survey<'_> {
 
     /// Moves one of the coordinator's seats out of a draining cell, if that is safe now.
     pub fn move_leaving_host(self, draft: &mut Draft<'_>) {
-        let seating = self.seating(draft);
+        let assigner = self.assigner(draft);
         let change = leaving_hosts(&draft.map).into_iter().find_map(|host| {
-            let successor = seating.successor(Group::Coordinator, host).ok()?;
+            let successor = assigner.successor(Group::Coordinator, host).ok()?;
             // A spare might be switched off together with the drained cell's servers.
             let will_stay = stage_of_server(&draft.map, successor) == Some(CellStage::Active);
             will_stay.then_some((host, successor))
@@ -91,7 +91,7 @@ impl Survey<'_> {
     }
 }
 
-pub(crate) fn cancel(draft: &mut Draft<'_>, cell: CellId) -> Result<(), Objection> {
+pub(crate) fn cancel(draft: &mut Draft<'_>, cell: CellId) -> Result<(), Refusal> {
     match stage(&draft.map, cell) {
         None => Err(Never(format!("there is no cell {cell}"))),
         // An order of unknown outcome may be given again.

@@ -72,15 +72,15 @@ pub(crate) fn next_handover(
     runs.filter(|&(_, home)| home != cell).max_by_key(|(slots, _)| slots.last.0 - slots.first.0)
 }
 
-/// How often each slot had changed hands when the map last followed it. Reports may arrive in any
-/// order: the claim with the highest count is the latest.
+/// How often each slot had been handed to a new home when the map last followed it. Reports may
+/// arrive in any order: the claim with the highest count is the latest.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Hands {
+pub(crate) struct HandoverCounts {
     /// The first slot of each run, and its count. Slots before the first run never changed hands.
     starts: BTreeMap<Slot, u32>,
 }
 
-impl Hands {
+impl HandoverCounts {
     pub fn highest(&self) -> u32 {
         self.starts.values().copied().max().unwrap_or(0)
     }
@@ -89,7 +89,7 @@ impl Hands {
         self.starts.range(..=slot).next_back().map_or(0, |(_, &count)| count)
     }
 
-    /// The parts of `slots` for which a claim of `count` hands is news.
+    /// The parts of `slots` for which `count` handovers are more than the map has seen.
     pub fn below(&self, slots: SlotRange, count: u32) -> Vec<SlotRange> {
         let mut parts = Vec::new();
         if count == 0 || slots.first > slots.last {
@@ -160,11 +160,11 @@ mod tests {
 
     #[test]
     fn a_claim_is_news_only_where_its_count_is_higher() {
-        let mut hands = Hands::default();
-        hands.set(range(10, 19), 2);
-        hands.set(range(15, u16::MAX), 1);
-        assert_eq!(hands.below(range(0, 30), 1), [range(0, 9)]);
-        assert_eq!(hands.below(range(12, u16::MAX), 2), [range(15, u16::MAX)]);
-        assert_eq!(hands.below(range(30, 0), 9), []);
+        let mut handover_counts = HandoverCounts::default();
+        handover_counts.set(range(10, 19), 2);
+        handover_counts.set(range(15, u16::MAX), 1);
+        assert_eq!(handover_counts.below(range(0, 30), 1), [range(0, 9)]);
+        assert_eq!(handover_counts.below(range(12, u16::MAX), 2), [range(15, u16::MAX)]);
+        assert_eq!(handover_counts.below(range(30, 0), 9), []);
     }
 }

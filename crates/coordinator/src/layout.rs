@@ -1,8 +1,10 @@
-//! The map with what it takes to keep it, and each change that can be made to it.
+//! The *layout*: the cluster map, the state that the coordinator needs to maintain it, and each
+//! change that can be made to them.
 //!
-//! A cell only moves forward through its stages, unless its drain is cancelled. The goal always
-//! shares the slots among the cells that are active or founding. Whether a change is wise is
-//! decided in `orders`, `draining` and `seating`.
+//! A cell only moves forward through its stages, unless its drain is cancelled. The *goal* says
+//! which cell each slot should have as its home, and always shares the slots among the cells that
+//! are active or founding. Whether a change is allowed is decided in `orders`, `draining` and
+//! `seat_assignment`.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -17,12 +19,12 @@ use huddle_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::homes::{self, ALL_SLOTS, Hands};
-use crate::roster::Roster;
-use crate::{draining, seating};
+use crate::homes::{self, ALL_SLOTS, HandoverCounts};
+use crate::liveness::Liveness;
+use crate::{draining, seat_assignment};
 
 /// No slot changes hands this often before the coordinator hears of it. Derived: it asks for each.
-const UNREPORTED_HANDS_MAX: u32 = 100;
+const UNREPORTED_HANDOVERS_MAX: u32 = 100;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Layout {
@@ -38,10 +40,10 @@ pub(crate) struct Layout {
     pub replaced: BTreeSet<ServerId>,
     /// The most bytes that any removed cell ever held. An old disk may still have them.
     pub removed_peak_bytes: u64,
-    hands: Hands,
+    handover_counts: HandoverCounts,
 }
 
-/// A round's layout: the committed one until something changes it.
+/// A cycle's layout: the committed one until something changes it.
 pub(crate) type Draft<'a> = Cow<'a, Layout>;
 
 impl Layout {
@@ -52,7 +54,7 @@ impl Layout {
         coordinator: Seats,
         settings: Settings,
     ) -> Self {
-        let trios = seating::form_trios(&servers[..founders]);
+        let trios = seat_assignment::form_trios(&servers[..founders]);
         let homes = Homes::even(u16::try_from(trios.len()).expect("the roster is bounded"));
         let cells = trios.into_iter().zip(homes.runs()).map(|(servers, (slots, _))| CellEntry {
             seats: Seats { generation: 0, servers },
@@ -81,7 +83,7 @@ impl Layout {
             final_drains: BTreeSet::new(),
             replaced: BTreeSet::new(),
             removed_peak_bytes: 0,
-            hands: Hands::default(),
+            handover_counts: HandoverCounts::default(),
         }
     }
 
@@ -94,10 +96,10 @@ impl Layout {
             final_drains: draining.map(|(cell, _)| cell).collect(),
             replaced: BTreeSet::new(),
             removed_peak_bytes: 0,
-            hands: Hands::default(),
+            handover_counts: HandoverCounts::default(),
             map,
         };
-        layout.hands.set(ALL_SLOTS, layout.map.losses.hands);
+        layout.handover_counts.set(ALL_SLOTS, layout.map.losses.hands);
         let members = layout.members();
         let even: Vec<_> = members.iter().map(|&cell| (cell, 0)).collect();
         let homes: BTreeSet<_> = layout.goal.runs().map(|(_, home)| home).collect();
@@ -195,10 +197,10 @@ impl Layout {
         losses.step = Some(RecoveryStep::Stop);
     }
 
-    /// Sets every slot's home, above any claim that an earlier report can still bring.
+    /// Sets every slot's home, with a handover count so high that no delayed report can undo it.
     pub fn fix_homes(&mut self, homes: Homes) {
-        let count = self.hands.highest().saturating_add(UNREPORTED_HANDS_MAX);
-        self.hands.set(ALL_SLOTS, count);
+        let count = self.handover_counts.highest().saturating_add(UNREPORTED_HANDOVERS_MAX);
+        self.handover_counts.set(ALL_SLOTS, count);
         let map = self.map_mut();
         (map.homes, map.losses.hands) = (homes, count);
     }
@@ -228,9 +230,9 @@ impl Layout {
 pub(crate) fn follow_slots(draft: &mut Draft<'_>, report: &Report) -> bool {
     let mut changed = false;
     for &(slots, count) in &report.slots {
-        for news in draft.hands.below(slots, count) {
+        for news in draft.handover_counts.below(slots, count) {
             let layout = draft.to_mut();
-            layout.hands.set(news, count);
+            layout.handover_counts.set(news, count);
             layout.map_mut().homes.assign(news, report.cell);
             changed = true;
         }
@@ -239,11 +241,11 @@ pub(crate) fn follow_slots(draft: &mut Draft<'_>, report: &Report) -> bool {
 }
 
 /// Moves a cell on to the stage that its report shows it to have reached.
-pub(crate) fn follow_stage(draft: &mut Draft<'_>, now: Time, roster: &Roster, report: &Report) {
+pub(crate) fn follow_stage(draft: &mut Draft<'_>, now: Time, liveness: &Liveness, report: &Report) {
     // A new cell's seats may change at any time, so a report may come from its former holders.
     let has_begun = |seats: Seats| {
         let is_ready =
-            |&&holder: &&_| roster.is_ready(now, holder, Group::Cell(report.cell), seats);
+            |&&holder: &&_| liveness.is_ready(now, holder, Group::Cell(report.cell), seats);
         seats.servers.iter().filter(is_ready).count() >= 2
     };
     match draft.map.cell(report.cell).map(|cell| (cell.stage, cell.seats)) {
@@ -263,7 +265,7 @@ pub(crate) fn finish(draft: Draft<'_>, committed: &Layout) -> Option<Layout> {
 }
 
 /// The servers that should hear of a new map at once. The rest get it at their next heartbeat.
-pub(crate) fn concerned(before: Option<&Map>, after: &Map) -> BTreeSet<ServerId> {
+pub(crate) fn servers_to_notify(before: Option<&Map>, after: &Map) -> BTreeSet<ServerId> {
     let is_alike = |it: &&Map| it.settings == after.settings && it.losses == after.losses;
     let Some(before) = before.filter(is_alike) else {
         return after.servers.iter().map(|server| server.id).collect();

@@ -1,7 +1,8 @@
-//! The leader's work: it gathers its inputs in memory, and holds rounds.
+//! The leader's work: it gathers its inputs in memory, and acts on them in *cycles*.
 //!
-//! A round reads the committed state and proposes at most one entry. The next round waits until
-//! that entry is applied. Nothing here outlives the term.
+//! A cycle reads the committed state and proposes at most one entry. The next cycle waits until
+//! that entry is applied. Nothing here is replicated or outlives the term, and a leader without its
+//! lease decides nothing.
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
@@ -15,25 +16,27 @@ use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::{CellStage, ConnectionId, Map, RequestId, Seats, ServerId, Time, probe};
 
 use crate::bids::{self, Bids};
-use crate::docket::Docket;
 use crate::draining;
 use crate::layout::{self, Draft, Layout};
 use crate::limits;
-use crate::orders::Survey;
-use crate::permits::Posting;
-use crate::roster::Roster;
-use crate::state::{Round, State};
+use crate::liveness::Liveness;
+use crate::orders::Observations;
+use crate::pending_orders::PendingOrders;
+use crate::permits::PermitUpdate;
+use crate::state::{Decisions, State};
 use crate::upgrading;
 use crate::{Config, HEARTBEAT_INTERVAL, SILENCE};
 
-/// The least time between rounds. Whatever arrives meanwhile shares one entry.
-const ROUND_GAP_MIN: Duration = Duration::from_millis(100);
-/// A round may owe every cell a directive, so more cells get longer rounds.
-const ROUND_GAP_PER_CELL: Duration = Duration::from_micros(750);
-/// Every server must be sent each new map. So slots' new homes, which can wait, are gathered for
-/// this long for each server.
+/// The least time between cycles. Whatever arrives meanwhile shares one entry. Guessed.
+const CYCLE_GAP_MIN: Duration = Duration::from_millis(100);
+/// A cycle may have to send every cell a directive, so more cells get longer cycles. Guessed;
+/// `journal/permits.md` measures it only together with other changes.
+const CYCLE_GAP_PER_CELL: Duration = Duration::from_micros(750);
+/// Every server must be sent each new map. So changes of slots' homes, which can wait, are batched
+/// for this long times the number of servers. Guessed, and measured only with the one above.
 const HOMES_GAP_PER_SERVER: Duration = Duration::from_millis(4);
 /// While permits cool, the clock is logged this often, so that a new leader loses little of it.
+/// Guessed.
 const CLOCK_LOG_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What the leader borrows for one call.
@@ -43,7 +46,7 @@ pub(crate) struct Context<'a> {
     pub leased: bool,
     pub seats: Seats,
     /// The hosts that are running and hold the whole log.
-    pub hosts_in_step: [Option<ServerId>; 3],
+    pub hosts_caught_up: [Option<ServerId>; 3],
     pub config: &'a Config,
     pub state: &'a State,
     pub outputs: &'a mut VecDeque<Output>,
@@ -60,14 +63,14 @@ pub(crate) struct Leader {
     elected_at: Time,
     /// The replicated clock's reading at `elected_at`.
     elected_clock: Time,
-    roster: Roster,
+    liveness: Liveness,
     bids: Bids,
-    docket: Docket,
-    /// The index of the round in flight.
+    pending_orders: PendingOrders,
+    /// The index of the cycle in flight.
     in_flight: Option<u64>,
-    last_round: Time,
-    next_round: Time,
-    round_gap: Duration,
+    last_cycle: Time,
+    next_cycle: Time,
+    cycle_gap: Duration,
     next_homes: Time,
     next_greeting: Time,
     /// The version of a map that a server has and this leader lacks, and until when that counts.
@@ -84,13 +87,13 @@ impl Leader {
             term,
             elected_at: now,
             elected_clock: state.permits.clock(),
-            roster: Roster::new(now),
+            liveness: Liveness::new(now),
             bids: Bids::default(),
-            docket: Docket::default(),
+            pending_orders: PendingOrders::default(),
             in_flight: None,
-            last_round: now,
-            next_round: now + HEARTBEAT_INTERVAL,
-            round_gap: ROUND_GAP_MIN,
+            last_cycle: now,
+            next_cycle: now + HEARTBEAT_INTERVAL,
+            cycle_gap: CYCLE_GAP_MIN,
             next_homes: now,
             next_greeting: now + SILENCE,
             later_map_version: 0,
@@ -103,7 +106,7 @@ impl Leader {
     }
 
     pub fn poll_timeout(&self) -> Time {
-        if self.in_flight.is_some() { Time::NEVER } else { self.next_round }
+        if self.in_flight.is_some() { Time::NEVER } else { self.next_cycle }
     }
 
     /// Whether a server has a later map than the one committed here. A leader that holds its lease
@@ -114,7 +117,7 @@ impl Leader {
     }
 
     pub fn overview(&self, now: Time, state: &State) -> Overview {
-        let silent = state.map().map(|map| self.roster.silent(now, map, SILENCE));
+        let silent = state.map().map(|map| self.liveness.silent(now, map, SILENCE));
         Overview {
             moved_total: state.permits.moved_total(),
             moved_last_minute: state.permits.cooling(self.clock(now)),
@@ -124,7 +127,7 @@ impl Leader {
             silent: silent.unwrap_or_default(),
             upgrade_awaits: state
                 .map()
-                .map_or(Vec::new(), |map| upgrading::awaited(map, now, &self.roster)),
+                .map_or(Vec::new(), |map| upgrading::awaited(map, now, &self.liveness)),
         }
     }
 
@@ -139,11 +142,11 @@ impl Leader {
             && let Some(server) =
                 context.state.map().and_then(|map| map.server(heartbeat.server.id))
         {
-            self.bids.accounting.record_usage(context.now, server.id, heartbeat.life, usage);
+            self.bids.accounting.record_usage(context.now, server.id, heartbeat.incarnation, usage);
         }
-        self.roster.record(context.now, heartbeat, context.state.map().map(Arc::as_ref));
-        if self.roster.has_unlisted() {
-            self.hurry();
+        self.liveness.record(context.now, heartbeat, context.state.map().map(Arc::as_ref));
+        if self.liveness.has_unlisted() {
+            self.schedule_cycle_soon();
         }
     }
 
@@ -163,7 +166,7 @@ impl Leader {
             || account.reported(report.moved_total, report.returned_total) != account
             || last.is_none_or(|last| last.slots != report.slots)
         {
-            self.hurry();
+            self.schedule_cycle_soon();
         }
         report.demand.load.utilization = self.bids.accounting.utilization(context.now, entry.seats);
         self.bids.record(context.now, from, report);
@@ -187,20 +190,20 @@ impl Leader {
             let notice = Notice::Ordered { id, result: Err(reason.into()) };
             return context.outputs.push_back(Output::Notice(connection, notice));
         }
-        context.outputs.extend(self.docket.add(context.now, connection, id, order));
-        self.hurry();
+        context.outputs.extend(self.pending_orders.add(context.now, connection, id, order));
+        self.schedule_cycle_soon();
     }
 
-    /// Holds a round if one is due, and returns what is to be proposed.
-    pub fn advance(&mut self, context: &mut Context<'_>) -> Option<Round> {
+    /// Runs a cycle if one is due, and returns what is to be proposed.
+    pub fn advance(&mut self, context: &mut Context<'_>) -> Option<Decisions> {
         let (now, state) = (context.now, context.state);
-        if self.in_flight.is_some() || now < self.next_round {
+        if self.in_flight.is_some() || now < self.next_cycle {
             return None;
         }
-        (self.last_round, self.next_round) = (now, now + HEARTBEAT_INTERVAL);
+        (self.last_cycle, self.next_cycle) = (now, now + HEARTBEAT_INTERVAL);
         // A leader that was paused finds everyone silent, and must first learn whether it leads.
         if !context.leased {
-            self.hurry();
+            self.schedule_cycle_soon();
             return None;
         }
         if self.is_outdated(now, state) {
@@ -208,29 +211,29 @@ impl Leader {
         }
         let Some(committed) = &state.layout else {
             let layout = self.found(context)?;
-            return Some(Round { posting: Posting::default(), layout: Some(layout) });
+            return Some(Decisions { update: PermitUpdate::default(), layout: Some(layout) });
         };
-        self.round_gap = ROUND_GAP_MIN.max(ROUND_GAP_PER_CELL * self.bids.reports().count() as u32);
+        self.cycle_gap = CYCLE_GAP_MIN.max(CYCLE_GAP_PER_CELL * self.bids.reports().count() as u32);
         self.greet_silent(context, &committed.map);
-        let draft = self.redraft(context, committed);
+        let draft = self.update_layout(context, committed);
         let clock = self.clock(now);
-        let posting = self.bids.hold_round(now, clock, &draft.map, &state.permits);
+        let update = self.bids.allocate_permits(now, clock, &draft.map, &state.permits);
         let logged = state.permits.clock();
         let clock_is_due =
             state.permits.cooling(logged) > 0 && clock - logged >= CLOCK_LOG_INTERVAL;
         let layout = layout::finish(draft, committed);
-        if layout.is_none() && posting.accounts.is_empty() && !clock_is_due {
-            self.finish_round(context);
+        if layout.is_none() && update.accounts.is_empty() && !clock_is_due {
+            self.finish_cycle(context);
             return None;
         }
-        Some(Round { posting, layout })
+        Some(Decisions { update, layout })
     }
 
-    /// Notes where the round went in the log, if it did.
+    /// Notes where the cycle went in the log, if it did.
     pub fn proposed(&mut self, position: Option<Position>, outputs: &mut VecDeque<Output>) {
         self.in_flight = position.map(|position| position.index);
         if position.is_none() {
-            self.docket.round_refused(outputs);
+            self.pending_orders.cycle_refused(outputs);
         }
     }
 
@@ -239,18 +242,18 @@ impl Leader {
             return;
         }
         if let Some(map) = context.state.map() {
-            for server in layout::concerned(map_before, map) {
+            for server in layout::servers_to_notify(map_before, map) {
                 context.send(server, PeerMessage::Map(Arc::clone(map)));
             }
         }
-        self.finish_round(context);
+        self.finish_cycle(context);
     }
 
     pub fn step_down(self, successor: Option<ServerId>, outputs: &mut VecDeque<Output>) {
         if self.in_flight.is_some() {
             probe::hit("coordinator: deposed with a round in flight");
         }
-        self.docket.abandon(successor, outputs);
+        self.pending_orders.abandon(successor, outputs);
     }
 
     /// The replicated clock: see `permits`.
@@ -258,8 +261,8 @@ impl Leader {
         self.elected_clock + (now - self.elected_at)
     }
 
-    fn hurry(&mut self) {
-        self.next_round = self.next_round.min(self.last_round + self.round_gap);
+    fn schedule_cycle_soon(&mut self) {
+        self.next_cycle = self.next_cycle.min(self.last_cycle + self.cycle_gap);
     }
 
     /// A reply lets a new cell bootstrap, so it must describe the present: hence the lease.
@@ -268,14 +271,14 @@ impl Leader {
             return;
         }
         let map = context.state.map();
-        let discard = map.map(|map| self.roster.needless_disks(context.now, heartbeat, map));
+        let discard = map.map(|map| self.liveness.unneeded_disks(context.now, heartbeat, map));
         let reply = HeartbeatReply {
-            life: heartbeat.life,
+            incarnation: heartbeat.incarnation,
             map_version: context.state.map_version(),
-            vacate: self.docket.vacating() == Some(heartbeat.server.id),
+            vacate: self.pending_orders.vacating() == Some(heartbeat.server.id),
             discard: discard.unwrap_or_default(),
         };
-        if heartbeat.wants_echo || reply.vacate || !reply.discard.is_empty() {
+        if heartbeat.wants_reply || reply.vacate || !reply.discard.is_empty() {
             context.send(heartbeat.server.id, PeerMessage::HeartbeatReply(reply));
         }
     }
@@ -285,7 +288,7 @@ impl Leader {
     fn greet_silent(&mut self, context: &mut Context<'_>, map: &Map) {
         if context.now >= self.next_greeting {
             self.next_greeting = context.now + HEARTBEAT_INTERVAL;
-            let silent = self.roster.silent(context.now, map, SILENCE);
+            let silent = self.liveness.silent(context.now, map, SILENCE);
             let Some(me) = map.server(context.config.me) else { return };
             for server in silent {
                 let greeting =
@@ -299,11 +302,12 @@ impl Leader {
     fn found(&self, context: &Context<'_>) -> Option<Layout> {
         // A server with a map belongs to a cluster whose coordinator lost all three disks. Founding
         // it again would start empty cells in the place of full ones.
-        if self.roster.heartbeats().any(|beat| beat.map_version > 0) {
+        if self.liveness.heartbeats().any(|heartbeat| heartbeat.map_version > 0) {
             probe::hit("coordinator: refused to found a cluster twice");
             return None;
         }
-        let servers: Vec<_> = self.roster.heartbeats().map(|beat| beat.server.clone()).collect();
+        let servers: Vec<_> =
+            self.liveness.heartbeats().map(|heartbeat| heartbeat.server.clone()).collect();
         let founders = context.config.founders.max(3);
         let registered = |host: &ServerId| servers.iter().any(|server| server.id == *host);
         let complete = servers.len() >= founders && context.seats.servers.iter().all(registered);
@@ -311,9 +315,9 @@ impl Leader {
         complete.then(|| Layout::found(servers, founders, context.seats, settings))
     }
 
-    fn redraft<'a>(&mut self, context: &mut Context<'_>, committed: &'a Layout) -> Draft<'a> {
+    fn update_layout<'a>(&mut self, context: &mut Context<'_>, committed: &'a Layout) -> Draft<'a> {
         let mut draft = Cow::Borrowed(committed);
-        for server in self.roster.take_unlisted() {
+        for server in self.liveness.take_unlisted() {
             draft.to_mut().register(server);
         }
         let homes_are_due = context.now >= self.next_homes;
@@ -322,43 +326,53 @@ impl Leader {
                 let servers = committed.map.servers.len() as u32;
                 self.next_homes = context.now + HOMES_GAP_PER_SERVER * servers;
             }
-            layout::follow_stage(&mut draft, context.now, &self.roster, report);
+            layout::follow_stage(&mut draft, context.now, &self.liveness, report);
         }
         let (now, permits) = (context.now, &context.state.permits);
         let permits_taken = permits.outstanding() + permits.cooling(self.clock(now));
-        let (roster, bids, hosts_in_step) = (&self.roster, &self.bids, context.hosts_in_step);
-        let survey =
-            Survey { now, asked_at: self.elected_at, hosts_in_step, roster, bids, permits_taken };
-        self.docket.work_through(survey, &mut draft, context.outputs);
-        if !self.docket.awaits_capacity(draft.map.settings.capacity_bytes) {
+        let (liveness, bids, hosts_caught_up) =
+            (&self.liveness, &self.bids, context.hosts_caught_up);
+        let observations = Observations {
+            now,
+            asked_at: self.elected_at,
+            hosts_caught_up,
+            liveness,
+            bids,
+            permits_taken,
+        };
+        self.pending_orders.execute_ready(observations, &mut draft, context.outputs);
+        if !self.pending_orders.awaits_capacity(draft.map.settings.capacity_bytes) {
             limits::restore_capacity(&mut draft);
         }
-        survey.promise_move_budget(&mut draft);
-        survey.advance_recovery(&mut draft);
+        observations.promise_move_budget(&mut draft);
+        observations.advance_recovery(&mut draft);
         if let Some(span) = context.config.replace_after {
-            survey.replace_silent(&mut draft, span.max(SILENCE));
+            observations.replace_silent(&mut draft, span.max(SILENCE));
         }
-        // Only for a drain that is committed, so that a host in step has answered since its order.
+        // Only for a drain that is committed, so that a caught-up host has answered since its
+        // order.
         if !draining::leaving_hosts(&committed.map).is_empty() {
-            survey.move_leaving_host(&mut draft);
+            observations.move_leaving_host(&mut draft);
         }
-        upgrading::raise_version(&mut draft, now, &self.roster);
-        self.press_waiting_orders(context);
+        upgrading::raise_version(&mut draft, now, &self.liveness);
+        self.advance_waiting_orders(context);
         draft
     }
 
-    fn press_waiting_orders(&mut self, context: &mut Context<'_>) {
+    fn advance_waiting_orders(&mut self, context: &mut Context<'_>) {
         let now = context.now;
-        if let Some(heartbeat) = self.docket.vacating().and_then(|it| self.roster.alive(now, it)) {
+        if let Some(heartbeat) =
+            self.pending_orders.vacating().and_then(|it| self.liveness.alive(now, it))
+        {
             self.reply(context, heartbeat);
         }
-        if self.docket.has_waiting() {
-            self.hurry();
+        if self.pending_orders.has_waiting() {
+            self.schedule_cycle_soon();
         }
     }
 
-    fn finish_round(&mut self, context: &mut Context<'_>) {
-        self.bids.finish_round(context.now, context.state, context.outputs);
-        self.docket.round_committed(context.outputs);
+    fn finish_cycle(&mut self, context: &mut Context<'_>) {
+        self.bids.finish_cycle(context.now, context.state, context.outputs);
+        self.pending_orders.cycle_committed(context.outputs);
     }
 }

@@ -1,33 +1,61 @@
-//! The coordinator: it keeps the cluster map and hands out move permits.
+//! The coordinator: it keeps the cluster map and hands out move permits. It does no I/O.
 //!
-//! It is a small state machine on a [`Replica`]. Its leader gathers heartbeats, reports and orders
-//! in memory, and turns them into at most one log entry a *round*. Only one entry is in flight at a
-//! time, so every decision is made on the whole of the state. A quiet cluster logs nothing.
+//! # The problem
 //!
-//! Invariants:
+//! Two things need agreement across the whole cluster: which servers form which cells (the *map*),
+//! and how many items may move in a minute (the *budget*). Neither may be on the path of a read or
+//! a write. So the coordinator is a control plane: a small state machine on its own Raft group
+//! ([`Replica`]), which never sees an item or a query. While it is down, only moves and changes to
+//! the cluster stop.
+//!
+//! # A reconciliation loop, with one entry in flight
+//!
+//! Its leader gathers servers' heartbeats (`liveness`), cells' reports (`bids`) and operators'
+//! orders (`pending_orders`) in memory. In each *cycle* it compares them with the committed state,
+//! and proposes at most one log entry with all that it decided (`leader`, `state`). The next cycle
+//! waits until that entry is applied, so every decision is made on the whole state. A quiet cluster
+//! logs nothing.
+//!
+//! # The budget: a sliding-window rate limit
+//!
+//! The budget is a fixed number of *permits*, each good for moving one item. A spent permit *cools*
+//! for a minute, counted from when its cell reports the move (`permits`):
+//!
+//! ```text
+//!   free = budget - outstanding at cells - cooling
+//! ```
+//!
+//! For example, with a budget of 1,000, cell A holds 100 permits and 600 are cooling, so 300 are
+//! free. Cell B asks for 500, and is granted at most 300. It reports 250 moves and returns 50.
+//! Those 50 are free at once, and the 250 about 62 seconds later: a minute, plus allowances for
+//! clock drift and batching. If A is paused, its 100 stay outstanding, since it may yet spend them.
+//!
+//! # Invariants
+//!
 //! - Every map and every grant that leaves here is committed.
 //! - No 60 seconds see more moves than the budget (`permits`).
 //! - A lower capacity or budget is promised only once nothing can pass it (`limits`).
 //! - The format version rises only once every server supports the next (`upgrading`).
-//! - A seat changes hands only while its group's other two holders are caught up (`seating`).
+//! - A seat gets a new holder only while its group's other two are caught up (`seat_assignment`).
 //!
-//! It never sees an item or a query, and no answer depends on it: while it is down, only moves and
-//! changes to the cluster stop. Which cell gets the free permits is `huddle_placement`'s choice.
+//! It leaves out the choice of which cell gets the free permits (`huddle-placement`), and the moves
+//! themselves (`huddle-cell`). The journal has the reasons: `permits.md`, `lowering-limits.md`,
+//! `drains.md` and `recovery.md`.
 
 mod accounting;
 mod bids;
-mod docket;
 mod draining;
 mod homes;
 mod layout;
 mod leader;
 mod limits;
+mod liveness;
 mod orders;
+mod pending_orders;
 mod permits;
 mod rebuilding;
 mod recovery;
-mod roster;
-mod seating;
+mod seat_assignment;
 mod state;
 mod upgrading;
 
@@ -46,9 +74,10 @@ use crate::leader::{Context, Leader};
 pub use crate::rebuilding::write_rebuilt_state;
 use crate::state::State;
 
-/// How often servers send heartbeats, and cells reports, when nothing hurries them.
+/// How often servers send heartbeats, and cells reports, when they have no news. Guessed.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
-/// A server or a cell that hasn't been heard from for this long is silent.
+/// A server or a cell that hasn't been heard from for this long is silent. Derived: three
+/// heartbeats.
 pub const SILENCE: Duration = Duration::from_secs(3);
 
 /// How one replica of the coordinator starts.
@@ -85,14 +114,14 @@ impl Coordinator {
         self.replica.handle_message(now, from, message);
     }
 
-    /// Takes a server's heartbeat. Only the leader heeds it.
+    /// Takes a server's heartbeat. Only the leader acts on it.
     pub fn handle_heartbeat(&mut self, now: Time, heartbeat: Heartbeat) {
         if let Some((leader, mut context)) = self.leading(now) {
             leader.handle_heartbeat(&mut context, heartbeat);
         }
     }
 
-    /// Takes a cell's report. Only the leader heeds it.
+    /// Takes a cell's report. Only the leader acts on it.
     pub fn handle_report(&mut self, now: Time, from: ServerId, report: Report) {
         if let Some((leader, mut context)) = self.leading(now) {
             leader.handle_report(&mut context, from, report);
@@ -127,10 +156,11 @@ impl Coordinator {
             let leader = Leader::new(now, self.replica.term(), &self.state, &mut self.outputs);
             self.leader = Some(leader);
         }
-        let round =
+        let decisions =
             self.leading(now).and_then(|(leader, mut context)| leader.advance(&mut context));
-        if let Some(round) = round {
-            let position = self.replica.propose(round.encode(self.state.format_version()).into());
+        if let Some(decisions) = decisions {
+            let position =
+                self.replica.propose(decisions.encode(self.state.format_version()).into());
             if let Some(leader) = &mut self.leader {
                 leader.proposed(position.ok(), &mut self.outputs);
             }
@@ -145,8 +175,8 @@ impl Coordinator {
 
     /// When [`Coordinator::advance`] is next due.
     pub fn poll_timeout(&self) -> Time {
-        let round = self.leader.as_ref().map_or(Time::NEVER, Leader::poll_timeout);
-        round.min(self.replica.poll_timeout())
+        let cycle = self.leader.as_ref().map_or(Time::NEVER, Leader::poll_timeout);
+        cycle.min(self.replica.poll_timeout())
     }
 
     /// The latest map that this replica has applied; none before the cluster is founded.
@@ -176,12 +206,12 @@ impl Coordinator {
     }
 
     fn leading(&mut self, now: Time) -> Option<(&mut Leader, Context<'_>)> {
-        self.notice_deposal();
+        self.step_down_if_deposed();
         let context = Context {
             now,
             leased: self.replica.may_read(now),
             seats: self.replica.seats(),
-            hosts_in_step: self.replica.holders_in_step(now),
+            hosts_caught_up: self.replica.holders_in_step(now),
             config: &self.config,
             state: &self.state,
             outputs: &mut self.outputs,
@@ -190,7 +220,7 @@ impl Coordinator {
     }
 
     /// What a leader gathered is good for its own term only.
-    fn notice_deposal(&mut self) {
+    fn step_down_if_deposed(&mut self) {
         let (leads, term) = (self.replica.leads(), self.replica.term());
         if let Some(leader) = self.leader.take_if(|leader| !leads || leader.term() != term) {
             leader.step_down(self.replica.leader(), &mut self.outputs);

@@ -1,12 +1,12 @@
 //! Changing the capacity and the move budget without ever breaking the figure that is promised.
 //!
 //! The map has two of each. Cells and grants obey its `settings`, which an order changes at once.
-//! Operators are shown its `promised` figures, which are never lower. A higher figure is promised at
-//! once, and a lower one only when nothing can pass it any more:
+//! Operators are shown its `promised` figures, which are never lower. A higher figure is promised
+//! at once, and a lower one only when nothing can pass it any more:
 //!
-//! - A **capacity**, once every cell has logged it, and none has ever held more. The most that a
-//!   cell has ever held bounds every old disk and every replay of a log, so no server has to be
-//!   heard from, or to catch up. If its order fails, the setting goes back.
+//! - A **capacity**, once every cell has logged it, and none has ever held more. No old disk and no
+//!   replay of a log can hold more than the cell's peak, so no server has to be heard from, or to
+//!   catch up. If its order fails, the setting goes back.
 //! - A **budget**, once the permits that are outstanding or cooling fit in it. Every move of the
 //!   last minute, and every move that may yet happen without a new grant, holds one of those.
 
@@ -14,11 +14,11 @@ use huddle_wire::coordination::Effect;
 use huddle_wire::probe;
 
 use crate::layout::{Draft, Layout};
-use crate::orders::Objection::{self, Never, NotYet};
-use crate::orders::Survey;
+use crate::orders::Observations;
+use crate::orders::Refusal::{self, Never, NotYet};
 
-impl Survey<'_> {
-    pub fn set_capacity(self, draft: &mut Draft<'_>, bytes: u64) -> Result<(), Objection> {
+impl Observations<'_> {
+    pub fn set_capacity(self, draft: &mut Draft<'_>, bytes: u64) -> Result<(), Refusal> {
         let (promised, asked) = (draft.map.promised, draft.map.settings.capacity_bytes);
         if bytes < promised.capacity_bytes {
             self.check_peaks(draft, bytes)?;
@@ -50,7 +50,7 @@ impl Survey<'_> {
         }
     }
 
-    fn check_peaks(self, layout: &Layout, bytes: u64) -> Result<(), Objection> {
+    fn check_peaks(self, layout: &Layout, bytes: u64) -> Result<(), Refusal> {
         let too_low = |holder: String, peak_bytes| {
             Never(format!("{holder} has held {peak_bytes} bytes, more than a capacity of {bytes}"))
         };
@@ -67,7 +67,7 @@ impl Survey<'_> {
     }
 
     /// A new cell isn't asked: it takes its first capacity from a later map than this.
-    fn check_logged(self, layout: &Layout) -> Result<(), Objection> {
+    fn check_logged(self, layout: &Layout) -> Result<(), Refusal> {
         let serial = layout.map.capacity_serial;
         match self.reports(&layout.map)?.iter().find(|report| report.capacity_serial < serial) {
             Some(late) => Err(NotYet(format!("cell {} hasn't accepted the capacity", late.cell))),

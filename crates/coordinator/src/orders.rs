@@ -11,11 +11,11 @@ use huddle_wire::{CellStage, Group, Map, ServerId, Time, probe};
 use crate::bids::Bids;
 use crate::draining;
 use crate::layout::{Draft, Layout};
-use crate::roster::Roster;
-use crate::seating::Seating;
+use crate::liveness::Liveness;
+use crate::seat_assignment::SeatAssigner;
 
 /// Why an order wasn't carried out.
-pub(crate) enum Objection {
+pub(crate) enum Refusal {
     /// Waiting won't help.
     Never(String),
     /// This may pass in a moment.
@@ -24,29 +24,29 @@ pub(crate) enum Objection {
     Occupied(ServerId),
 }
 
-use Objection::{Never, NotYet};
+use Refusal::{Never, NotYet};
 
 /// What the leader knows beside the layout.
 #[derive(Clone, Copy)]
-pub(crate) struct Survey<'a> {
+pub(crate) struct Observations<'a> {
     pub now: Time,
-    /// When the change in hand was asked for. See [`Seating::asked_at`].
+    /// When the change being considered was asked for. See [`SeatAssigner::asked_at`].
     pub asked_at: Time,
-    pub hosts_in_step: [Option<ServerId>; 3],
-    pub roster: &'a Roster,
+    pub hosts_caught_up: [Option<ServerId>; 3],
+    pub liveness: &'a Liveness,
     pub bids: &'a Bids,
     /// Permits that are outstanding or cooling.
     pub permits_taken: u64,
 }
 
-impl<'a> Survey<'a> {
+impl<'a> Observations<'a> {
     /// Carries an order out. An `overdue` one waits no longer for a server to vacate its seat.
-    pub fn obey(
+    pub fn execute(
         self,
         draft: &mut Draft<'_>,
         order: &Order,
         overdue: bool,
-    ) -> Result<Effect, Objection> {
+    ) -> Result<Effect, Refusal> {
         match *order {
             Order::SetMoveBudget(budget) => return Ok(self.set_move_budget(draft, budget)),
             Order::SetCapacity(bytes) => self.set_capacity(draft, bytes)?,
@@ -68,11 +68,11 @@ impl<'a> Survey<'a> {
 
     /// Gives away whichever seats it safely can of the servers that have been silent for `span`.
     pub fn replace_silent(self, draft: &mut Draft<'_>, span: Duration) {
-        for server in self.roster.silent(self.now, &draft.map, span) {
-            for group in self.seating(draft).groups_of(server) {
-                let seating = self.seating(draft);
-                if seating.is_missed(group, server, span)
-                    && let Ok(successor) = seating.successor(group, server)
+        for server in self.liveness.silent(self.now, &draft.map, span) {
+            for group in self.assigner(draft).groups_of(server) {
+                let assigner = self.assigner(draft);
+                if assigner.is_silent_alone(group, server, span)
+                    && let Ok(successor) = assigner.successor(group, server)
                 {
                     probe::hit("coordinator: replaced a silent server");
                     draft.to_mut().reseat(group, server, successor);
@@ -81,20 +81,20 @@ impl<'a> Survey<'a> {
         }
     }
 
-    pub fn seating(self, layout: &'a Layout) -> Seating<'a> {
-        let Self { now, asked_at, hosts_in_step, roster, .. } = self;
-        Seating {
+    pub fn assigner(self, layout: &'a Layout) -> SeatAssigner<'a> {
+        let Self { now, asked_at, hosts_caught_up, liveness, .. } = self;
+        SeatAssigner {
             now,
             asked_at,
-            hosts_in_step,
+            hosts_caught_up,
             map: &layout.map,
             replaced: &layout.replaced,
-            roster,
+            liveness,
         }
     }
 
     /// A recent report from every cell that may hold anything.
-    pub fn reports(self, map: &Map) -> Result<Vec<&'a Report>, Objection> {
+    pub fn reports(self, map: &Map) -> Result<Vec<&'a Report>, Refusal> {
         let report = |cell| {
             let unknown = || NotYet(format!("cell {cell} hasn't said lately how much it holds"));
             self.bids.recent(self.now, cell).ok_or_else(unknown)
@@ -103,11 +103,11 @@ impl<'a> Survey<'a> {
         cells.map(|(id, _)| report(id)).collect()
     }
 
-    fn add_cell(self, draft: &mut Draft<'_>) -> Result<(), Objection> {
+    fn add_cell(self, draft: &mut Draft<'_>) -> Result<(), Refusal> {
         if draft.map.cells.len() >= usize::from(u16::MAX) {
             return Err(Never("every cell number has been used".into()));
         }
-        let trio = self.seating(draft).new_trio().map_err(NotYet)?;
+        let trio = self.assigner(draft).new_trio().map_err(NotYet)?;
         draft.to_mut().add_cell(trio);
         Ok(())
     }
@@ -117,17 +117,18 @@ impl<'a> Survey<'a> {
         draft: &mut Draft<'_>,
         server: ServerId,
         overdue: bool,
-    ) -> Result<(), Objection> {
-        let seating = self.seating(draft);
-        let groups = seating.groups_of(server);
+    ) -> Result<(), Refusal> {
+        let assigner = self.assigner(draft);
+        let groups = assigner.groups_of(server);
         if groups.is_empty() {
             return Err(Never(format!("server {server} has no seat")));
         }
-        let successors = groups.iter().map(|&group| seating.successor(group, server));
+        let successors = groups.iter().map(|&group| assigner.successor(group, server));
         let successors = successors.collect::<Result<Vec<_>, _>>().map_err(NotYet)?;
-        let at_work = self.roster.alive(self.now, server).is_some_and(|beat| !beat.vacated);
+        let at_work =
+            self.liveness.alive(self.now, server).is_some_and(|heartbeat| !heartbeat.vacated);
         if at_work && !overdue && matches!(groups[0], Group::Cell(_)) {
-            return Err(Objection::Occupied(server));
+            return Err(Refusal::Occupied(server));
         }
         for (group, successor) in groups.into_iter().zip(successors) {
             draft.to_mut().reseat(group, server, successor);

@@ -21,9 +21,9 @@ use huddle_wire::{CellId, Time, stretched};
 use serde::{Deserialize, Serialize};
 
 const MINUTE: Duration = Duration::from_secs(60);
-/// Cooling time beyond the minute, for observers that learn of a move a little late.
+/// Cooling time beyond the minute, for observers that learn of a move a little late. Guessed.
 const SLACK: Duration = Duration::from_millis(500);
-/// Permits spent this close together cool together, which bounds the queue.
+/// Permits spent this close together cool together, which bounds the queue. Guessed.
 const BATCH_SPAN: Duration = Duration::from_millis(250);
 /// Keeps the sum of all accounts from overflowing. Derived from the most cells that there can be.
 const EARLIER_GRANTS_MAX: u64 = 1 << 47;
@@ -41,7 +41,8 @@ impl Account {
         self.granted.saturating_sub(self.moved).saturating_sub(self.returned)
     }
 
-    /// Takes a cell's word for permits that a lost coordinator granted it.
+    /// After the coordinator was rebuilt, counts as granted whatever the cell reports as spent or
+    /// returned.
     pub fn with_earlier_grants(self, moved: u64, returned: u64) -> Self {
         let accounted = moved.saturating_add(returned).min(EARLIER_GRANTS_MAX);
         Self { granted: self.granted.max(accounted), ..self }
@@ -56,10 +57,10 @@ impl Account {
     }
 }
 
-/// One round's changes.
+/// One cycle's changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Posting {
-    /// The replicated clock, read after every report in this posting had arrived.
+pub(crate) struct PermitUpdate {
+    /// The replicated clock, read after every report in this update had arrived.
     pub clock: Time,
     /// The accounts that changed.
     pub accounts: BTreeMap<CellId, Account>,
@@ -114,13 +115,13 @@ impl Permits {
         budget.saturating_sub(self.outstanding()).saturating_sub(self.cooling(self.clock + early))
     }
 
-    pub fn post(&mut self, posting: &Posting) {
-        self.clock = self.clock.max(posting.clock);
+    pub fn apply(&mut self, update: &PermitUpdate) {
+        self.clock = self.clock.max(update.clock);
         while self.cooling.front().is_some_and(|&(free_at, _)| free_at <= self.clock) {
             self.cooling.pop_front();
         }
         let mut spent = 0;
-        for (&cell, &account) in &posting.accounts {
+        for (&cell, &account) in &update.accounts {
             let before = self.accounts.insert(cell, account).unwrap_or_default();
             spent += account.moved.saturating_sub(before.moved);
         }
@@ -142,25 +143,25 @@ impl Permits {
 mod tests {
     use super::*;
 
-    fn post(permits: &mut Permits, seconds: u64, account: Account) {
+    fn apply(permits: &mut Permits, seconds: u64, account: Account) {
         let clock = Time::ZERO + Duration::from_secs(seconds);
-        permits.post(&Posting { clock, accounts: [(CellId(0), account)].into() });
+        permits.apply(&PermitUpdate { clock, accounts: [(CellId(0), account)].into() });
     }
 
     #[test]
     fn the_minute_starts_at_the_report_not_at_the_grant() {
         let mut permits = Permits::default();
         let granted = Account { granted: 100, ..Account::default() };
-        post(&mut permits, 0, granted);
-        post(&mut permits, 500, granted);
+        apply(&mut permits, 0, granted);
+        apply(&mut permits, 500, granted);
         assert_eq!(permits.free(100), 0);
 
         let spent = granted.reported(70, 30);
-        post(&mut permits, 500, spent);
+        apply(&mut permits, 500, spent);
         assert_eq!(permits.free(100), 30);
-        post(&mut permits, 561, spent);
+        apply(&mut permits, 561, spent);
         assert_eq!(permits.free(100), 30, "a fast clock may show 61 s within a true minute");
-        post(&mut permits, 562, spent);
+        apply(&mut permits, 562, spent);
         assert_eq!(permits.free(100), 100);
     }
 

@@ -1,8 +1,8 @@
 //! Writing off a cell that is lost for good, and leading the others through the recovery.
 //!
-//! Only an operator's order begins it. The map then names one step at a time, and the next only when
-//! every cell has reported that it finished that one. Between `Settle` and `Announce` no slot is
-//! changing hands, so the coordinator can tell which slots have no home, and gives them one.
+//! Only an operator's order begins it. The map then names one step at a time, and the next only
+//! when every cell has reported that it finished that one. Between `Settle` and `Announce` no slot
+//! is changing hands, so the coordinator can tell which slots have no home, and gives them one.
 //!
 //! A second loss starts the steps again. The lost cell's number is never used again, and its
 //! servers' disks are never deleted by the cluster: they may be the last copies.
@@ -15,15 +15,15 @@ use huddle_wire::{CellEntry, CellId, CellStage, probe};
 
 use crate::draining;
 use crate::layout::{self, Draft};
-use crate::orders::Objection::{self, Never, NotYet};
-use crate::orders::Survey;
+use crate::orders::Observations;
+use crate::orders::Refusal::{self, Never, NotYet};
 
 /// A cell can be written off once its servers have been silent for this long. Guessed: it is far
 /// longer than any lease, and than a restart takes.
 const SILENCE_MIN: Duration = Duration::from_secs(10);
 
-impl Survey<'_> {
-    pub fn write_off(self, draft: &mut Draft<'_>, cell: CellId) -> Result<(), Objection> {
+impl Observations<'_> {
+    pub fn write_off(self, draft: &mut Draft<'_>, cell: CellId) -> Result<(), Refusal> {
         let map = &draft.map;
         let entry = map.cell(cell).ok_or_else(|| Never(format!("there is no cell {cell}")))?;
         if map.losses.cells.contains(&cell) {
@@ -32,7 +32,7 @@ impl Survey<'_> {
         if entry.stage == CellStage::Removed {
             return Err(Never(format!("cell {cell} was drained, and has lost nothing")));
         }
-        let silent = self.roster.silent(self.now, map, SILENCE_MIN);
+        let silent = self.liveness.silent(self.now, map, SILENCE_MIN);
         if let Some(server) = entry.seats.servers.into_iter().find(|it| !silent.contains(it)) {
             let seconds = SILENCE_MIN.as_secs();
             return Err(Never(format!(
@@ -86,7 +86,10 @@ fn give_every_slot_a_home(draft: &mut Draft<'_>, reports: &[&Report]) {
     let mut homes = layout.map.homes.clone();
     for (slots, home) in layout.map.homes.runs() {
         if layout.map.losses.cells.contains(&home) || layout.final_drains.contains(&home) {
-            layout.goal.runs_within(slots).for_each(|(part, heir)| homes.assign(part, heir));
+            layout
+                .goal
+                .runs_within(slots)
+                .for_each(|(part, new_home)| homes.assign(part, new_home));
         }
     }
     for report in reports {

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::layout::Layout;
-use crate::permits::{Permits, Posting};
+use crate::permits::{PermitUpdate, Permits};
 
 const LAYOUT_KEY: &[u8] = b"layout";
 const PERMITS_KEY: &[u8] = b"permits";
@@ -24,15 +24,15 @@ pub(crate) struct State {
     pub permits: Permits,
 }
 
-/// One log entry: all that one round decided.
+/// One log entry: all that one cycle decided.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Round {
-    pub posting: Posting,
+pub(crate) struct Decisions {
+    pub update: PermitUpdate,
     /// The new layout, if it changed.
     pub layout: Option<Layout>,
 }
 
-impl Round {
+impl Decisions {
     pub fn encode(&self, version: FormatVersion) -> Vec<u8> {
         encode_stored(version, self)
     }
@@ -72,10 +72,10 @@ impl State {
         }
         // The entry that raises the version is itself stored in the older one, since the folder's
         // version is raised only after it is applied.
-        let (round, version): (Round, _) = (decode_own(command), self.format_version());
-        self.permits.post(&round.posting);
+        let (decisions, version): (Decisions, _) = (decode_own(command), self.format_version());
+        self.permits.apply(&decisions.update);
         table.put(PERMITS_KEY, encode_stored(version, &self.permits));
-        if let Some(layout) = round.layout {
+        if let Some(layout) = decisions.layout {
             table.put(LAYOUT_KEY, encode_stored(version, &layout));
             self.layout = Some(layout);
         }

@@ -9,20 +9,21 @@ use huddle_wire::version::FormatVersion;
 use huddle_wire::{Map, ServerId, Time, probe};
 
 use crate::layout::Draft;
-use crate::roster::Roster;
+use crate::liveness::Liveness;
 
 /// A server without a seat holds an upgrade back until it has been silent for this long. The map
 /// lists servers that are gone for good. Guessed: longer than a restart takes.
 const SPARE_SILENCE: Duration = Duration::from_secs(60);
 
 /// Raises the version in the draft, if it can be raised.
-pub(crate) fn raise_version(draft: &mut Draft<'_>, now: Time, roster: &Roster) {
-    // Asked first, since it is false in nearly every round and the rest looks at every seat.
-    if !is_under_way(&draft.map, now, roster) {
+pub(crate) fn raise_version(draft: &mut Draft<'_>, now: Time, liveness: &Liveness) {
+    // Asked first, since it is false in nearly every cycle and the rest looks at every seat.
+    if !is_under_way(&draft.map, now, liveness) {
         return;
     }
-    // A server that is down may come back on any build, and none is less than any version.
-    let common = offers(&draft.map, now, roster).map(|(_, newest)| newest).min().flatten();
+    // A server that is down may come back on any build, so it counts as `None`, which is below
+    // every version.
+    let common = offers(&draft.map, now, liveness).map(|(_, newest)| newest).min().flatten();
     if let Some(version) = common.filter(|&version| version > draft.map.format_version) {
         probe::hit("coordinator: raised the format version");
         draft.to_mut().map_mut().format_version = version;
@@ -30,16 +31,17 @@ pub(crate) fn raise_version(draft: &mut Draft<'_>, now: Time, roster: &Roster) {
 }
 
 /// The servers that keep the version from being raised, while any server supports a higher one.
-pub(crate) fn awaited(map: &Map, now: Time, roster: &Roster) -> Vec<ServerId> {
-    if !is_under_way(map, now, roster) {
+pub(crate) fn awaited(map: &Map, now: Time, liveness: &Liveness) -> Vec<ServerId> {
+    if !is_under_way(map, now, liveness) {
         return Vec::new();
     }
-    let behind = offers(map, now, roster).filter(|&(_, newest)| newest <= Some(map.format_version));
+    let behind =
+        offers(map, now, liveness).filter(|&(_, newest)| newest <= Some(map.format_version));
     behind.map(|(server, _)| server).collect()
 }
 
-fn is_under_way(map: &Map, now: Time, roster: &Roster) -> bool {
-    let mut alive = roster.heartbeats().filter(|it| roster.alive(now, it.server.id).is_some());
+fn is_under_way(map: &Map, now: Time, liveness: &Liveness) -> bool {
+    let mut alive = liveness.heartbeats().filter(|it| liveness.alive(now, it.server.id).is_some());
     alive.any(|heartbeat| heartbeat.newest_version > map.format_version)
 }
 
@@ -47,12 +49,14 @@ fn is_under_way(map: &Map, now: Time, roster: &Roster) -> bool {
 fn offers(
     map: &Map,
     now: Time,
-    roster: &Roster,
+    liveness: &Liveness,
 ) -> impl Iterator<Item = (ServerId, Option<FormatVersion>)> {
-    let mut gone = roster.silent(now, map, SPARE_SILENCE);
+    let mut gone = liveness.silent(now, map, SPARE_SILENCE);
     gone.retain(|&server| {
         map.cell_of(server).is_none() && !map.coordinator.servers.contains(&server)
     });
     let counted = map.servers.iter().filter(move |it| gone.binary_search(&it.id).is_err());
-    counted.map(move |it| (it.id, roster.alive(now, it.id).map(|beat| beat.newest_version)))
+    counted.map(move |it| {
+        (it.id, liveness.alive(now, it.id).map(|heartbeat| heartbeat.newest_version))
+    })
 }

@@ -29,7 +29,7 @@ pub struct Config {
     pub timing: Timing,
     /// How many bytes of log one replica keeps.
     pub log_bytes_max: usize,
-    /// Random, and different in every life of every server: nonces are drawn from it.
+    /// Random, and different in every incarnation of every server: nonces are drawn from it.
     pub seed: u64,
 }
 

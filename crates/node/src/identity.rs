@@ -8,8 +8,8 @@
 //! - The folder's format version is raised before any message from a server with a higher one is
 //!   handled, and before a map with a higher one is used.
 //! - Only servers with the same id exchange Raft messages, moves or maps.
-//! - A coordinator starts from three empty disks only in a life in which `init` asked for that,
-//!   and never on a server that knows its cluster to be founded.
+//! - A coordinator starts from three empty disks only in an incarnation in which `init` asked for
+//!   that, and never on a server that knows its cluster to be founded.
 //! - A server that has heard from no other member since it started invites nobody, and gives no
 //!   router its map. So one folder from another cluster can't spread its id.
 //!
@@ -28,18 +28,18 @@ use crate::{Config, Storage};
 
 /// For this long after it starts, an empty server listens only to the hosts that `--coordinators`
 /// names. Guessed: hosts that are up answer in milliseconds.
-const HOSTS_FIRST: Duration = Duration::from_secs(1);
+const HOSTS_ONLY_PERIOD: Duration = Duration::from_secs(1);
 /// How long a call from a member keeps `init` from founding. Guessed: a member calls its hosts
 /// every second, and one that has been stopped shouldn't hold `init` up for long.
 const CALL_MEMORY: Duration = Duration::from_secs(5);
 
-/// How the sender of a message stands to this server.
+/// Whether the sender of a message belongs to this server's cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Relation {
     /// Both have the same id.
     SameCluster,
     /// They have different ids, or one can't read the other's formats.
-    Stranger,
+    Foreign,
     /// The sender has no id.
     SenderIsEmpty,
     /// The sender has this id, and this server has none.
@@ -55,12 +55,12 @@ pub(crate) struct Identity {
     versions: Versions,
     started_with_disks: bool,
     trusts_own_disk: bool,
-    /// Whether another server with the same id has been heard in this life.
-    has_company: bool,
-    /// Whether `init` has asked, in this life, for the cluster to be founded.
+    /// Whether another server with the same id has been heard in this incarnation.
+    has_heard_member: bool,
+    /// Whether `init` has asked, in this incarnation, for the cluster to be founded.
     was_asked_to_found: bool,
     /// The servers heard before the founding, this one included. At most `founders` of them.
-    candidates: BTreeSet<ServerId>,
+    servers_heard: BTreeSet<ServerId>,
     last_call: Option<(Time, ServerId, ClusterId)>,
 }
 
@@ -79,9 +79,9 @@ impl Identity {
             started_with_disks: !storage.groups().is_empty(),
             trusts_own_disk: config.trust_own_disk,
             // With the override, the operator says that this disk is right, even if it is the last.
-            has_company: config.trust_own_disk,
+            has_heard_member: config.trust_own_disk,
             was_asked_to_found: false,
-            candidates: BTreeSet::from([config.server.id]),
+            servers_heard: BTreeSet::from([config.server.id]),
             last_call: None,
         }
     }
@@ -110,7 +110,7 @@ impl Identity {
 
     /// Whether it may pass its cluster's id on to empty servers and new routers.
     pub fn may_invite(&self) -> bool {
-        self.is_member() && self.has_company
+        self.is_member() && self.has_heard_member
     }
 
     /// Whether the coordinator may start from three empty disks.
@@ -119,20 +119,25 @@ impl Identity {
     }
 
     /// Notes that a message has come, and says how to treat it.
-    pub fn hear(&mut self, now: Time, sender: Sender, storage: &mut dyn Storage) -> Relation {
+    pub fn classify_sender(
+        &mut self,
+        now: Time,
+        sender: Sender,
+        storage: &mut dyn Storage,
+    ) -> Relation {
         // Handshakes check this too, but a connection may be older than this server's version.
         if !self.versions.suit_server(sender.versions) {
             probe::hit("node: ignored a server of another format version");
-            return Relation::Stranger;
+            return Relation::Foreign;
         }
         let is_host = self.is_host(sender.server);
-        if !self.is_member() && self.candidates.len() < self.founders {
-            self.candidates.insert(sender.server);
+        if !self.is_member() && self.servers_heard.len() < self.founders {
+            self.servers_heard.insert(sender.server);
         }
         let Some(theirs) = sender.cluster_id else { return Relation::SenderIsEmpty };
         let ours = self.affiliation.cluster_id();
         if ours == Some(theirs) || (ours.is_some() && planted::is_on(Bug::IgnoreClusterId)) {
-            self.has_company |= sender.server != self.me;
+            self.has_heard_member |= sender.server != self.me;
             sender.versions.active.into_iter().for_each(|it| self.raise_version(it, storage));
             // Only hosts have the id before the cluster is founded.
             if !is_host {
@@ -147,21 +152,21 @@ impl Identity {
             return Relation::ReceiverIsEmpty(theirs);
         }
         probe::hit("node: ignored a server of another cluster");
-        Relation::Stranger
+        Relation::Foreign
     }
 
     /// Whether this empty server may join the cluster of `member` now.
-    pub fn listens_to(&self, now: Time, member: &ServerEntry) -> bool {
+    pub fn may_join(&self, now: Time, member: &ServerEntry) -> bool {
         let is_named =
             |host: &Host| host.id == member.id && host.peer_address == member.peer_address;
-        self.hosts.iter().any(is_named) || now - self.started_at >= HOSTS_FIRST
+        self.hosts.iter().any(is_named) || now - self.started_at >= HOSTS_ONLY_PERIOD
     }
 
     /// Makes an empty server a member.
     pub fn join(&mut self, cluster_id: ClusterId, storage: &mut dyn Storage) {
         assert_eq!(self.affiliation, Affiliation::Empty, "a folder's id never changes");
         probe::hit("node: an empty server was invited");
-        self.has_company = true;
+        self.has_heard_member = true;
         self.save(Affiliation::Member(cluster_id), storage);
     }
 
@@ -180,18 +185,18 @@ impl Identity {
         }
     }
 
-    pub fn status(&self, now: Time, life: u64, map_version: u64) -> FoundingStatus {
+    pub fn status(&self, now: Time, incarnation: u64, map_version: u64) -> FoundingStatus {
         let recent_call = self.last_call.filter(|&(at, ..)| now - at < CALL_MEMORY);
         FoundingStatus {
             server: self.me,
-            life,
+            incarnation,
             uptime: now - self.started_at,
             affiliation: self.affiliation,
             is_established: self.may_invite() && map_version > 1,
             has_unclaimed_disks: self.started_with_disks && self.affiliation == Affiliation::Empty,
             trusts_own_disk: self.trusts_own_disk,
             hosts: self.hosts.clone(),
-            founders_missing: self.founders.saturating_sub(self.candidates.len()) as u32,
+            founders_missing: self.founders.saturating_sub(self.servers_heard.len()) as u32,
             called_by: recent_call.map(|(_, server, cluster_id)| (server, cluster_id)),
         }
     }

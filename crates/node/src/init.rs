@@ -114,8 +114,9 @@ fn decide(
     }
     let recipients = if agreed_id.is_some() { &hosts[..] } else { &hosts[..1] };
     let cluster_id = agreed_id.unwrap_or(new_id);
-    let order =
-        |host: &&FoundingStatus| (host.server, Control::Found { life: host.life, cluster_id });
+    let order = |host: &&FoundingStatus| {
+        (host.server, Control::Found { incarnation: host.incarnation, cluster_id })
+    };
     Ok(Step::Send(recipients.iter().map(order).collect()))
 }
 

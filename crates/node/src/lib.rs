@@ -1,21 +1,26 @@
 //! One server's logic, without I/O. The real server and the fault simulation both drive it.
 //!
-//! A [`Node`] holds the latest map that it has seen, and runs whatever that map seats it in: a
-//! replica of one cell, a replica of the coordinator, both, or neither.
+//! A [`Node`] holds the latest map that it has seen, and runs a replica for each seat that the map
+//! gives it: a replica of one cell, a replica of the coordinator, both, or neither.
 //!
 //! - `node` passes each input to the part that it is for.
 //! - `identity` decides which cluster the server belongs to, and [`init`] founds one.
 //! - `membership` keeps the map, and the server's contact with the coordinator.
-//! - `replicas` opens and closes replicas as seats come and go.
+//! - `replicas` opens and closes replicas as seats are gained and lost.
+//! - `duplicates` ignores a second machine with a running server's id.
+//! - `rebuilding` checks an order to host a new coordinator.
 //! - `stopping` lets a server stop without failing a request.
 //!
 //! Invariants:
 //! - A server founds no cluster unless `init` tells it to, and ignores servers of other clusters.
 //! - Serving needs no coordinator. A server finds its map on its disk, or at any server that it
 //!   knows or that knows it.
-//! - A cell bootstraps only if the coordinator's leader has confirmed, during this life of the
-//!   server, a map in which the cell is new.
+//! - A cell bootstraps only if the coordinator's leader has confirmed, during this incarnation of
+//!   the server, a map in which the cell is new.
 //! - A disk is discarded only when the coordinator says that its group no longer needs it.
+//!
+//! An *incarnation* is one run of the process, from a start to a stop. The crate leaves out
+//! sockets, threads and files (`huddle-server`).
 
 mod config;
 mod duplicates;

@@ -1,8 +1,8 @@
 //! What a server knows of the cluster: its map, where other servers are, and who coordinates.
 //!
-//! Maps spread by comparison. Every heartbeat and greeting names its sender's version, and whoever
-//! has the later one sends it. Heartbeats go to the coordinator, and greetings to the other two
-//! servers of the cell, so even a wiped server is found while the coordinator is down.
+//! Maps spread by gossip. Every heartbeat and greeting names its sender's version, and whoever has
+//! the later one sends it. Heartbeats go to the coordinator, and greetings to the other two servers
+//! of the cell, so even a wiped server is found while the coordinator is down.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,30 +16,33 @@ use huddle_wire::{CellId, CellStage, Map, Seats, ServerEntry, ServerId, Time};
 use crate::Config;
 use crate::identity::Identity;
 
-/// The least time between heartbeats.
+/// The least time between heartbeats. Guessed.
 const HEARTBEAT_GAP: Duration = Duration::from_millis(50);
-/// How often a server that has neither a map nor an answer asks again.
+/// How often a server that has neither a map nor an answer asks again. Guessed.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(250);
 /// How often a server checks that its heartbeats still reach the leader. A new leader announces
-/// itself, so this is only for when that is lost.
-const ECHO_INTERVAL: Duration = Duration::from_secs(4);
+/// itself, so this is only for when that is lost. Guessed.
+const REPLY_INTERVAL: Duration = Duration::from_secs(4);
+/// The most addresses kept beside the map's. Derived: the most servers that a map lists.
 const ADDRESSES_MAX: usize = 16_384;
 
 pub(crate) struct Membership {
     pub identity: Identity,
     me: ServerEntry,
-    life: u64,
+    incarnation: u64,
     map: Option<Arc<Map>>,
     founding_hosts: Seats,
-    /// Peer addresses that the map lacks or may have wrong, until a map comes from a running coordinator.
+    /// Peer addresses that the map lacks or may have wrong, until a map comes from a running
+    /// coordinator.
     addresses: BTreeMap<ServerId, String>,
     /// The coordinator's leader, unless it has left a heartbeat without the reply that it wanted.
     leader: Option<ServerId>,
-    awaiting_echo: bool,
-    echoed_at: Time,
+    awaiting_reply: bool,
+    replied_at: Time,
     /// The same, but a new leader doesn't reset it.
     answered_at: Time,
-    /// The first map version that the coordinator's leader called the latest during this life.
+    /// The first map version that the coordinator's leader called the latest during this
+    /// incarnation.
     confirmed_version: Option<u64>,
     last_heartbeat: Time,
     next_heartbeat: Time,
@@ -50,20 +53,20 @@ impl Membership {
         config: &Config,
         identity: Identity,
         map: Option<Map>,
-        life: u64,
+        incarnation: u64,
         now: Time,
     ) -> Self {
         let hosts = &config.coordinators;
         Self {
             identity,
             me: config.server.clone(),
-            life,
+            incarnation,
             map: map.map(Arc::new),
             founding_hosts: Seats { generation: 0, servers: hosts.each_ref().map(|host| host.id) },
             addresses: hosts.iter().map(|host| (host.id, host.peer_address.clone())).collect(),
             leader: None,
-            awaiting_echo: false,
-            echoed_at: now,
+            awaiting_reply: false,
+            replied_at: now,
             answered_at: now,
             confirmed_version: None,
             last_heartbeat: now,
@@ -75,8 +78,8 @@ impl Membership {
         &self.me
     }
 
-    pub fn life(&self) -> u64 {
-        self.life
+    pub fn incarnation(&self) -> u64 {
+        self.incarnation
     }
 
     pub fn map(&self) -> Option<&Arc<Map>> {
@@ -121,7 +124,7 @@ impl Membership {
     }
 
     /// Notes where a server is, and returns what to send it if one of the two maps is behind.
-    pub fn meet(&mut self, server: &ServerEntry, map_version: u64) -> Option<PeerMessage> {
+    pub fn compare_maps(&mut self, server: &ServerEntry, map_version: u64) -> Option<PeerMessage> {
         self.note_address(server);
         match &self.map {
             Some(map) if map.version > map_version => Some(PeerMessage::Map(Arc::clone(map))),
@@ -133,8 +136,9 @@ impl Membership {
         PeerMessage::Greeting { server: self.me.clone(), map_version: self.map_version() }
     }
 
-    /// An old map may call a cell new that has long held data. A map at least as late as one that
-    /// the leader vouched for in this life can't: a cell never becomes new again.
+    /// Whether `cell` may start from three empty disks. An old map may call a cell new that has
+    /// long held data, so the map must be at least as late as one that the coordinator's leader
+    /// confirmed in this incarnation. That suffices because a cell never becomes new again.
     pub fn may_bootstrap(&self, cell: CellId) -> bool {
         let confirmed = self.confirmed_version.is_some_and(|version| version <= self.map_version());
         let entry = self.map.as_ref().and_then(|map| map.cell(cell));
@@ -151,21 +155,21 @@ impl Membership {
     }
 
     pub fn handle_new_leader(&mut self, leader: ServerId) {
-        (self.leader, self.awaiting_echo, self.echoed_at) = (Some(leader), false, Time::ZERO);
-        self.hurry();
+        (self.leader, self.awaiting_reply, self.replied_at) = (Some(leader), false, Time::ZERO);
+        self.schedule_heartbeat_soon();
     }
 
-    /// Returns whether the reply is meant for this life.
+    /// Returns whether the reply is meant for this incarnation.
     pub fn handle_heartbeat_reply(
         &mut self,
         now: Time,
         from: ServerId,
         reply: &HeartbeatReply,
     ) -> bool {
-        if reply.life != self.life || (reply.map_version == 0 && self.map.is_some()) {
+        if reply.incarnation != self.incarnation || (reply.map_version == 0 && self.map.is_some()) {
             return false;
         }
-        (self.leader, self.awaiting_echo, self.echoed_at) = (Some(from), false, now);
+        (self.leader, self.awaiting_reply, self.replied_at) = (Some(from), false, now);
         self.answered_at = now;
         if reply.map_version > 0 {
             self.confirmed_version.get_or_insert(reply.map_version);
@@ -179,12 +183,12 @@ impl Membership {
     }
 
     /// Brings the next heartbeat forward, because it has news.
-    pub fn hurry(&mut self) {
+    pub fn schedule_heartbeat_soon(&mut self) {
         self.next_heartbeat = self.next_heartbeat.min(self.last_heartbeat + HEARTBEAT_GAP);
     }
 
-    pub fn awaits_echo(&self) -> bool {
-        self.awaiting_echo
+    pub fn awaits_reply(&self) -> bool {
+        self.awaiting_reply
     }
 
     pub fn next_heartbeat(&self) -> Time {
@@ -196,11 +200,11 @@ impl Membership {
         if now < self.next_heartbeat {
             return false;
         }
-        if self.awaiting_echo {
+        if self.awaiting_reply {
             self.leader = None;
         }
         let is_settled = self.leader.is_some() && self.confirmed_version.is_some();
-        self.awaiting_echo = !is_settled || now - self.echoed_at >= ECHO_INTERVAL;
+        self.awaiting_reply = !is_settled || now - self.replied_at >= REPLY_INTERVAL;
         let searching = self.map.is_none() && self.leader.is_none();
         self.last_heartbeat = now;
         self.next_heartbeat = now + if searching { SEARCH_INTERVAL } else { HEARTBEAT_INTERVAL };

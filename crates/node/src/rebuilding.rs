@@ -1,7 +1,8 @@
 //! Whether a server obeys an operator's order to host a new coordinator.
 //!
 //! The new coordinator's log starts far above the old one's, and its seats have a far higher
-//! generation. So old hosts that return are unseated, and old disks count as merely old.
+//! generation. So old hosts that return learn that they have lost their seats, and a replica with
+//! an old disk catches up as usual.
 
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use crate::membership::Membership;
 /// A server refuses unless the old coordinator has been silent for this long. Derived: one that
 /// works answers every server at least every five seconds.
 const SILENCE_MIN: Duration = Duration::from_secs(10);
-/// Far below the highest term and index that a replica accepts.
+/// Far below the highest term and index that a replica accepts. Derived from that limit.
 const VERSION_MAX: u64 = 1 << 60;
 
 /// Whether the server should make a new disk from `map`, or has one already; or why it refuses.

@@ -1,7 +1,8 @@
 //! The replicas that a server runs, and the disks under them.
 //!
 //! They follow the map: a seat gained opens a replica, and a seat lost closes it. Its disk stays
-//! until the coordinator lets it go, so the group's data is never down to two copies by choice.
+//! until the coordinator says that the successor has caught up, so a change of seat never leaves
+//! the group's data on only two disks.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,7 +21,8 @@ use rand::{Rng, SeedableRng};
 use crate::membership::Membership;
 use crate::{Config, Storage};
 
-/// A server that vacated its seat, and still has it after this long, takes it up again.
+/// A server that vacated its seat, and still has it after this long, takes it up again. Guessed:
+/// longer than an order waits.
 const VACANCY_MAX: Duration = Duration::from_secs(10);
 
 /// The server's seat in a cell.
@@ -32,7 +34,7 @@ pub(crate) struct Seat {
 
 /// The part of a heartbeat that the coordinator should hear of as soon as it changes.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Standing {
+pub(crate) struct HeartbeatState {
     ready: [Option<(Group, u64)>; 2],
     vacated: bool,
     disk_count: usize,
@@ -92,7 +94,7 @@ impl Replicas {
             let cell = Cell::new(config, replica, map.clone(), now);
             self.seat = Some(Seat { id, cell, vacating_since: None });
         }
-        self.review_bootstrap(membership);
+        self.update_bootstrap(membership);
     }
 
     /// Closes both replicas for good, before either can write in a format that it doesn't know.
@@ -116,7 +118,7 @@ impl Replicas {
         self.coordinator = Some(coordinator);
     }
 
-    pub fn review_bootstrap(&mut self, membership: &Membership) {
+    pub fn update_bootstrap(&mut self, membership: &Membership) {
         let is_new = |seat: &Seat| {
             membership.may_bootstrap(seat.id) && !self.has_history(Group::Cell(seat.id))
         };
@@ -126,8 +128,8 @@ impl Replicas {
         }
     }
 
-    /// A group doesn't start from nothing beside a disk that may hold its data. Such a server still
-    /// joins the other two, if they have none.
+    /// Whether the storage has set aside a disk that may hold the group's data. The server then
+    /// doesn't bootstrap the group, but it still joins the other two if they do.
     fn has_history(&self, group: Group) -> bool {
         self.storage.has_kept_disk(group)
     }
@@ -188,7 +190,7 @@ impl Replicas {
         }
     }
 
-    /// Winds up the server's work in its cell, whose seat is about to go to another.
+    /// Finishes the server's work in its cell, whose seat is about to go to another.
     pub fn vacate(&mut self, now: Time) {
         if let Some(seat) = self.seat.as_mut().filter(|seat| seat.vacating_since.is_none()) {
             seat.vacating_since = Some(now);
@@ -196,7 +198,8 @@ impl Replicas {
         }
     }
 
-    /// A resignation lasts for a replica's life, so an order that came to nothing costs a new one.
+    /// Reopens the replica if the order to replace this server was never carried out. A replica
+    /// that has resigned can't take that back, so a new one is needed.
     pub fn reclaim_seat(&mut self, now: Time, membership: &Membership) {
         let since = self.seat.as_ref().and_then(|seat| seat.vacating_since);
         if since.is_some_and(|since| now - since >= VACANCY_MAX) {
@@ -231,10 +234,10 @@ impl Replicas {
         cell.chain(self.coordinator.iter().map(|it| (Group::Coordinator, it.replica())))
     }
 
-    pub fn standing(&self) -> Standing {
+    pub fn heartbeat_state(&self) -> HeartbeatState {
         let caught_up = self.each().filter(|(_, it)| it.joined() && it.leader().is_some());
         let mut ready = caught_up.map(|(group, replica)| (group, replica.seats().generation));
-        Standing {
+        HeartbeatState {
             ready: [ready.next(), ready.next()],
             vacated: self.seat.as_ref().is_some_and(Seat::is_vacated),
             disk_count: self.disks.len(),
@@ -242,16 +245,16 @@ impl Replicas {
     }
 
     pub fn heartbeat(&self, membership: &Membership) -> Heartbeat {
-        let standing = self.standing();
+        let heartbeat_state = self.heartbeat_state();
         Heartbeat {
             server: membership.me().clone(),
-            life: membership.life(),
+            incarnation: membership.incarnation(),
             map_version: membership.map_version(),
             newest_version: membership.identity.versions().supported.newest,
-            ready: standing.ready.into_iter().flatten().collect(),
+            ready: heartbeat_state.ready.into_iter().flatten().collect(),
             disks: self.disks.iter().copied().collect(),
-            vacated: standing.vacated,
-            wants_echo: membership.awaits_echo(),
+            vacated: heartbeat_state.vacated,
+            wants_reply: membership.awaits_reply(),
             usage: self.seat.as_ref().and_then(|seat| seat.cell.usage()),
         }
     }

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use huddle_wire::Time;
 
-/// How long no write must have come.
-const QUIET: Duration = Duration::from_millis(400);
-/// The server exits after this long whatever happens, as if it had crashed.
+/// How long no write must have come. Guessed.
+const QUIET_PERIOD: Duration = Duration::from_millis(400);
+/// The server exits after this long whatever happens, as if it had crashed. Guessed.
 const STOP_MAX: Duration = Duration::from_secs(5);
 
 pub(crate) struct Stopping {
@@ -25,11 +25,11 @@ impl Stopping {
     }
 
     pub fn note_resigned(&mut self, now: Time) {
-        self.quiet_at.get_or_insert(now + QUIET);
+        self.quiet_at.get_or_insert(now + QUIET_PERIOD);
     }
 
     pub fn note_write(&mut self, now: Time) {
-        self.quiet_at = self.quiet_at.map(|_| now + QUIET);
+        self.quiet_at = self.quiet_at.map(|_| now + QUIET_PERIOD);
     }
 
     pub fn exit_at(&self) -> Time {

@@ -24,14 +24,15 @@ pub enum Control {
     /// Asks any server for its [`Notice::FoundingStatus`].
     GetFoundingStatus,
     /// Tells a host of the coordinator to found a cluster, unless it has restarted since it gave
-    /// this `life`. The answer is its [`Notice::FoundingStatus`].
-    Found { life: u64, cluster_id: ClusterId },
+    /// this `incarnation`. The answer is its [`Notice::FoundingStatus`].
+    Found { incarnation: u64, cluster_id: ClusterId },
     /// Asks a cell's leader for its [`Notice::ClusterPrices`].
     GetClusterPrices,
     /// Asks a replica for its cell's move feed, for as long as the connection lasts. It resumes
     /// after the log index `after`, or starts now. A new subscription replaces the last.
     Subscribe { after: Option<u64> },
-    /// Asks for a page of a list of displaced items that this cell owns, from the hash `from` upward.
+    /// Asks for a page of a list of displaced items that this cell owns, from the hash `from`
+    /// upward.
     GetHints { list: HintList, from: KeyHash },
     /// Asks a leader to start or extend the router's lease on copies.
     RenewCopies { router: RouterId, asked_at: Time },

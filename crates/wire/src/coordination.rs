@@ -18,7 +18,7 @@ pub struct Heartbeat {
     /// The server.
     pub server: ServerEntry,
     /// Drawn at random each time that the server starts.
-    pub life: u64,
+    pub incarnation: u64,
     /// The version of its map; zero if it has none.
     pub map_version: u64,
     /// The newest format version that its build supports.
@@ -30,7 +30,7 @@ pub struct Heartbeat {
     /// Whether it has done as [`HeartbeatReply::vacate`] asked.
     pub vacated: bool,
     /// Whether it wants a reply even if the coordinator has nothing to say.
-    pub wants_echo: bool,
+    pub wants_reply: bool,
     /// Its latest reading of its CPU time, if it has a seat in a cell.
     pub usage: Option<Usage>,
 }
@@ -38,8 +38,8 @@ pub struct Heartbeat {
 /// The answer to a heartbeat. Only a leader that holds its lease sends one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeartbeatReply {
-    /// The heartbeat's, so that a reply of a former life is ignored.
-    pub life: u64,
+    /// The heartbeat's, so that a reply of a former incarnation is ignored.
+    pub incarnation: u64,
     /// The version of the latest map; zero before the cluster is founded.
     pub map_version: u64,
     /// The server is about to lose its seat in a cell, and should first finish its work there.
@@ -142,7 +142,8 @@ pub enum Order {
 pub enum Effect {
     /// The map has the change.
     Done,
-    /// Grants obey the lower budget, but it isn't promised until the permits already taken fit in it.
+    /// Grants obey the lower budget, but it isn't promised until the permits already taken fit in
+    /// it.
     Pending,
     /// The leader was deposed before it knew whether the order was committed.
     Unknown,

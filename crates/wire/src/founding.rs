@@ -79,7 +79,7 @@ pub struct FoundingStatus {
     /// Its id.
     pub server: ServerId,
     /// Drawn at random each time that it starts.
-    pub life: u64,
+    pub incarnation: u64,
     /// How long ago it started.
     pub uptime: Duration,
     /// Its folder's cluster.

@@ -28,7 +28,7 @@ id!(
     CellId(u16)
 );
 id!(
-    /// One life of one router, drawn at random when it starts.
+    /// One incarnation of one router, drawn at random when it starts.
     RouterId(u64)
 );
 id!(
@@ -44,7 +44,8 @@ id!(
     Slot(u16)
 );
 id!(
-    /// A key's hash. It picks the slot, and stands for the key wherever a collision costs only time.
+    /// A key's hash. It picks the slot, and stands for the key wherever a collision costs only
+    /// time.
     KeyHash(u64)
 );
 

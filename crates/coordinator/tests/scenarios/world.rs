@@ -35,7 +35,7 @@ pub struct Host {
 
 /// A cell that does as its script says.
 #[derive(Default)]
-pub struct Puppet {
+pub struct FakeCell {
     /// Permits that it asks for in every report.
     pub wants: u32,
     /// While set, it keeps its permits unspent, and says nothing.
@@ -59,7 +59,7 @@ pub struct World {
     /// The disks that each server has had.
     pub disks: BTreeMap<u32, BTreeSet<Group>>,
     pub replies: BTreeMap<u32, HeartbeatReply>,
-    pub cells: BTreeMap<CellId, Puppet>,
+    pub cells: BTreeMap<CellId, FakeCell>,
     /// When items moved, by the true clock, and how many.
     pub moves: Vec<(Duration, u64)>,
     pub map: Option<Arc<Map>>,
@@ -130,7 +130,7 @@ impl World {
         self.map().cells[cell].seats.servers.map(|server| server.0)
     }
 
-    pub fn cell(&mut self, cell: u16) -> &mut Puppet {
+    pub fn cell(&mut self, cell: u16) -> &mut FakeCell {
         self.cells.get_mut(&CellId(cell)).expect("the cell exists")
     }
 
@@ -221,8 +221,8 @@ impl World {
             usage: None,
             newest_version: huddle_wire::version::WIRE_VERSION,
             server: ServerEntry { id, address, peer_address, domain: String::new() },
-            life: 1,
-            wants_echo: false,
+            incarnation: 1,
+            wants_reply: false,
             map_version: self.map.as_ref().map_or(0, |map| map.version),
             ready,
             disks: disks.iter().copied().collect(),
@@ -237,32 +237,32 @@ impl World {
         let mut reports = Vec::new();
         for (cell, entry) in map.live_cells() {
             let slots = || entry.founding_slots.map(|slots| (slots, 0)).into_iter().collect();
-            let puppet = (self.cells.entry(cell))
-                .or_insert_with(|| Puppet { slots: slots(), ..Puppet::default() });
-            let period = if puppet.wants > 0 { 20 } else { 100 };
-            if puppet.frozen || tick % period != u32::from(cell.0) % period {
+            let fake_cell = (self.cells.entry(cell))
+                .or_insert_with(|| FakeCell { slots: slots(), ..FakeCell::default() });
+            let period = if fake_cell.wants > 0 { 20 } else { 100 };
+            if fake_cell.frozen || tick % period != u32::from(cell.0) % period {
                 continue;
             }
-            let granted = puppet.directive.as_ref().map_or(0, |it| it.granted_total);
-            if granted > puppet.moved {
-                self.moves.push((self.elapsed, granted - puppet.moved));
-                puppet.moved = granted;
+            let granted = fake_cell.directive.as_ref().map_or(0, |it| it.granted_total);
+            if granted > fake_cell.moved {
+                self.moves.push((self.elapsed, granted - fake_cell.moved));
+                fake_cell.moved = granted;
             }
-            puppet.applied += 1;
+            fake_cell.applied += 1;
             let report = Report {
                 cell,
-                applied: puppet.applied,
+                applied: fake_cell.applied,
                 founded: entry.stage != CellStage::New,
-                bytes: puppet.bytes,
-                peak_bytes: puppet.bytes,
+                bytes: fake_cell.bytes,
+                peak_bytes: fake_cell.bytes,
                 capacity_serial: map.capacity_serial,
                 items: 0,
-                drained: puppet.drained,
-                moved_total: puppet.moved,
+                drained: fake_cell.drained,
+                moved_total: fake_cell.moved,
                 returned_total: 0,
-                permits_needed: puppet.wants,
+                permits_needed: fake_cell.wants,
                 demand: Demand::default(),
-                slots: puppet.slots.clone(),
+                slots: fake_cell.slots.clone(),
                 recovery: None,
             };
             reports.push((entry.seats.servers[0], PeerMessage::Report(report)));

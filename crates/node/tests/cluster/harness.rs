@@ -120,7 +120,7 @@ pub struct Cluster {
     /// Makes every request count as one that has waited long.
     pub servers_are_behind: bool,
     connections: BTreeMap<ConnectionId, (ServerId, Port)>,
-    /// Numbers lives and connections.
+    /// Numbers incarnations and connections.
     counter: u64,
 }
 

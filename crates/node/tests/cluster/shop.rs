@@ -1,5 +1,7 @@
 //! A client and an operator. The client remembers what it wrote, checks every answer against that,
 //! and accepts no error.
+//!
+//! The tests call this pair a *shop*. To *trade* is to keep writing, deleting and reading.
 
 use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut, Range};

@@ -1,4 +1,4 @@
-//! Who sits where.
+//! Chooses the servers for a new cell, and the successor to a server that leaves a Raft group.
 //!
 //! A group's seats are spread over as many failure domains as the servers at hand allow. A seat
 //! changes hands only while the other two holders are caught up, because its new holder starts
@@ -11,7 +11,7 @@ use std::time::Duration;
 use huddle_wire::{CellStage, Group, Map, ServerEntry, ServerId, Time};
 
 use crate::draining;
-use crate::roster::Roster;
+use crate::liveness::Liveness;
 
 /// Forms as many trios as it can from `servers`, which is sorted by id. Where domains leave a
 /// choice, they are taken in order.
@@ -44,19 +44,19 @@ fn take_trio(queues: &mut [VecDeque<ServerId>]) -> [ServerId; 3] {
 
 /// The servers as they are at one instant.
 #[derive(Clone, Copy)]
-pub(crate) struct Seating<'a> {
+pub(crate) struct SeatAssigner<'a> {
     pub now: Time,
     /// A seat changes hands only on heartbeats that came after this. An earlier one may be from a
     /// server that had already failed when the change was asked for.
     pub asked_at: Time,
     /// What Raft says of the coordinator's own hosts, which is fresher than their heartbeats.
-    pub hosts_in_step: [Option<ServerId>; 3],
+    pub hosts_caught_up: [Option<ServerId>; 3],
     pub map: &'a Map,
     pub replaced: &'a BTreeSet<ServerId>,
-    pub roster: &'a Roster,
+    pub liveness: &'a Liveness,
 }
 
-impl<'a> Seating<'a> {
+impl<'a> SeatAssigner<'a> {
     /// The groups in which `server` has a seat, its cell first.
     pub fn groups_of(self, server: ServerId) -> Vec<Group> {
         let hosts = self.map.coordinator.servers.contains(&server);
@@ -69,11 +69,11 @@ impl<'a> Seating<'a> {
     fn spares(self, wanted: Option<Group>) -> Vec<&'a ServerEntry> {
         let seated: BTreeSet<_> =
             self.map.live_cells().flat_map(|(_, cell)| cell.seats.servers).collect();
-        let harmless = |&disk: &Group| disk == Group::Coordinator || Some(disk) == wanted;
+        let is_allowed = |&disk: &Group| disk == Group::Coordinator || Some(disk) == wanted;
         let is_spare = |server: &&ServerEntry| {
-            let heartbeat = self.roster.alive(self.now, server.id);
+            let heartbeat = self.liveness.alive(self.now, server.id);
             !seated.contains(&server.id)
-                && heartbeat.is_some_and(|it| it.disks.iter().all(harmless))
+                && heartbeat.is_some_and(|it| it.disks.iter().all(is_allowed))
         };
         self.map.servers.iter().filter(is_spare).collect()
     }
@@ -89,18 +89,19 @@ impl<'a> Seating<'a> {
     }
 
     /// Whether the group's other holders were heard all through `span` of a server's silence. If
-    /// not, the listener may have been at fault, or the whole group may be coming back.
-    pub fn is_missed(self, group: Group, server: ServerId, span: Duration) -> bool {
+    /// not, the coordinator itself may have been cut off, or the whole group may be restarting.
+    pub fn is_silent_alone(self, group: Group, server: ServerId, span: Duration) -> bool {
         let holders = self.map.seats(group).into_iter().flat_map(|seats| seats.servers);
         let mut others = holders.filter(|&holder| holder != server);
-        !self.is_new(group) && others.all(|other| self.roster.heard_for(self.now, other) >= span)
+        !self.is_new(group) && others.all(|other| self.liveness.heard_for(self.now, other) >= span)
     }
 
     /// Who may take `leaver`'s seat in `group` now, or why nobody may.
     pub fn successor(self, group: Group, leaver: ServerId) -> Result<ServerId, String> {
         let seats = self.map.seats(group).expect("the leaver sits in the group");
         let others = || seats.servers.into_iter().filter(|&holder| holder != leaver);
-        let lagging = others().find(|&other| !self.roster.is_ready(self.now, other, group, seats));
+        let lagging =
+            others().find(|&other| !self.liveness.is_ready(self.now, other, group, seats));
         if let Some(other) = lagging.filter(|_| !self.is_new(group)) {
             return Err(format!("server {other}, which shares its group, is down or catching up"));
         }
@@ -111,25 +112,26 @@ impl<'a> Seating<'a> {
         let candidates = match group {
             Group::Cell(_) => self.spares(Some(group)),
             Group::Coordinator => (self.map.servers.iter())
-                .filter(|server| self.roster.alive(self.now, server.id).is_some())
+                .filter(|server| self.liveness.alive(self.now, server.id).is_some())
                 .filter(|server| !seats.servers.contains(&server.id))
                 .collect(),
         };
-        let crowding = |candidate: &&ServerEntry| {
+        let domain_conflicts = |candidate: &&ServerEntry| {
             let holders = others().filter_map(|other| self.map.server(other));
             holders.filter(|holder| holder.domain == candidate.domain).count()
         };
-        let best = candidates.iter().min_by_key(|it| (self.transience(it.id), crowding(it)));
+        let best =
+            candidates.iter().min_by_key(|it| (self.shutdown_risk(it.id), domain_conflicts(it)));
         best.map(|server| server.id).ok_or_else(|| "there is no spare server".to_owned())
     }
 
     fn is_answering(self, group: Group, holder: ServerId) -> bool {
-        self.roster.is_heard_since(self.asked_at, holder)
-            && (group != Group::Coordinator || self.hosts_in_step.contains(&Some(holder)))
+        self.liveness.is_heard_since(self.asked_at, holder)
+            && (group != Group::Coordinator || self.hosts_caught_up.contains(&Some(holder)))
     }
 
     /// How likely a server is to be switched off soon. The lowest is the best choice for a seat.
-    fn transience(self, server: ServerId) -> u8 {
+    fn shutdown_risk(self, server: ServerId) -> u8 {
         match draining::stage_of_server(self.map, server) {
             Some(CellStage::Active) => 0,
             Some(CellStage::Draining) => 3,

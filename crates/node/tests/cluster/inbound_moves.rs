@@ -1,4 +1,4 @@
-//! Every cell aims large values at one, and the test counts those that reach it.
+//! Every cell moves large values at one, and the test counts those that reach it.
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -61,7 +61,7 @@ fn order_all(shop: &mut Shop) {
 }
 
 /// Orders every large item to the target at once, and returns how many moved.
-fn storm(shop: &mut Shop) -> usize {
+fn move_all_at_once(shop: &mut Shop) -> usize {
     order_all(shop);
     shop.wait_until("all are answered", |cluster| cluster.notices.len() == SOURCES.len());
     let moved = shop.notices.drain(..).map(|notice| match notice {
@@ -80,7 +80,7 @@ fn check_values(shop: &mut Shop) {
 fn a_slow_target_is_sent_each_value_once() {
     let mut shop = open(Settings { inbound_bytes_per_second: 200_000, ..hashed() });
     let (sent, began) = (count_sent(&mut shop), shop.now);
-    let moved = storm(&mut shop);
+    let moved = move_all_at_once(&mut shop);
     assert!(shop.now - began > crate::seconds(1), "the inbound rate holds");
     assert!(shop.locate(LARGE).iter().all(|&cell| cell == TARGET));
     assert_eq!(sent.get().0, moved);
@@ -92,9 +92,9 @@ fn a_full_target_is_sent_no_values() {
     let settings =
         Settings { capacity_bytes: 200_000, inbound_bytes_per_second: 50_000, ..hashed() };
     let mut shop = open(settings);
-    while storm(&mut shop) > 0 {}
+    while move_all_at_once(&mut shop) > 0 {}
     let sent = count_sent(&mut shop);
-    assert_eq!(storm(&mut shop), 0);
+    assert_eq!(move_all_at_once(&mut shop), 0);
     assert!(matches!(sent.get(), (0, 1..)), "{:?} offered and asked", sent.get());
     shop.settle();
     check_values(&mut shop);
@@ -132,7 +132,7 @@ fn a_storm_ends_though_asks_or_invitations_are_lost_and_every_leader_dies() {
         check_values(&mut shop);
         // Offers end with their leader. What they didn't move, one more order moves.
         let left = shop.locate(LARGE).iter().filter(|&&cell| cell != TARGET).count();
-        assert_eq!(storm(&mut shop), left);
+        assert_eq!(move_all_at_once(&mut shop), left);
         shop.settle();
         assert!(shop.locate(LARGE).iter().all(|&cell| cell == TARGET));
         check_values(&mut shop);

@@ -1,5 +1,8 @@
-//! What the leader has heard from each server. It is never replicated: a new leader starts with
-//! nothing, and so takes no server for ready, nor for silent, before it has had time to hear.
+//! The failure detector: each server's last heartbeat, and when it came.
+//!
+//! It is never replicated. A new leader starts with nothing, and so takes no server to be ready or
+//! silent before it has had time to hear from it. What to do about a silent server is decided in
+//! `orders`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,26 +12,26 @@ use huddle_wire::{Group, Map, Seats, ServerEntry, ServerId, Time};
 
 use crate::SILENCE;
 
-/// Bounds the map, so that it always fits in a frame.
+/// Bounds the map, so that it always fits in a frame. Guessed.
 const SERVERS_MAX: usize = 16_384;
-/// The longest address or domain.
+/// The longest address or domain. Derived: about the longest name in DNS.
 const NAME_BYTES_MAX: usize = 256;
 
-struct Heard {
+struct LastHeartbeat {
     heartbeat: Heartbeat,
     at: Time,
     /// When its last silence ended.
     since: Time,
 }
 
-pub(crate) struct Roster {
+pub(crate) struct Liveness {
     listening_since: Time,
-    heard: BTreeMap<ServerId, Heard>,
+    heard: BTreeMap<ServerId, LastHeartbeat>,
     /// Servers whose latest entry may not be in the map.
     unlisted: BTreeSet<ServerId>,
 }
 
-impl Roster {
+impl Liveness {
     pub fn new(now: Time) -> Self {
         Self { listening_since: now, heard: BTreeMap::new(), unlisted: BTreeSet::new() }
     }
@@ -46,7 +49,7 @@ impl Roster {
             self.unlisted.insert(server.id);
         }
         let since = self.lately(now, server.id).map_or(now, |heard| heard.since);
-        self.heard.insert(server.id, Heard { heartbeat, at: now, since });
+        self.heard.insert(server.id, LastHeartbeat { heartbeat, at: now, since });
     }
 
     pub fn has_unlisted(&self) -> bool {
@@ -79,13 +82,14 @@ impl Roster {
         self.heard.get(&server).is_some_and(|heard| heard.at > since)
     }
 
-    fn lately(&self, now: Time, server: ServerId) -> Option<&Heard> {
+    fn lately(&self, now: Time, server: ServerId) -> Option<&LastHeartbeat> {
         self.heard.get(&server).filter(|heard| now - heard.at < SILENCE)
     }
 
     /// Whether a server says that it has caught up in `group`, with these very seats.
     pub fn is_ready(&self, now: Time, server: ServerId, group: Group, seats: Seats) -> bool {
-        self.alive(now, server).is_some_and(|beat| beat.ready.contains(&(group, seats.generation)))
+        self.alive(now, server)
+            .is_some_and(|heartbeat| heartbeat.ready.contains(&(group, seats.generation)))
     }
 
     /// The servers that this leader hasn't heard from for at least `span`.
@@ -96,8 +100,8 @@ impl Roster {
     }
 
     /// The disks that a server keeps without a seat, and that nobody can need any more.
-    pub fn needless_disks(&self, now: Time, heartbeat: &Heartbeat, map: &Map) -> Vec<Group> {
-        let needless = |&group: &Group| match (map.seats(group), group) {
+    pub fn unneeded_disks(&self, now: Time, heartbeat: &Heartbeat, map: &Map) -> Vec<Group> {
+        let is_unneeded = |&group: &Group| match (map.seats(group), group) {
             (Some(seats), _) => seats.servers.iter().all(|&holder| {
                 holder != heartbeat.server.id && self.is_ready(now, holder, group, seats)
             }),
@@ -106,6 +110,6 @@ impl Roster {
             }
             (None, Group::Coordinator) => false,
         };
-        heartbeat.disks.iter().copied().filter(needless).collect()
+        heartbeat.disks.iter().copied().filter(is_unneeded).collect()
     }
 }

@@ -1,5 +1,5 @@
-//! An operator's likely slips: an override that is left on, a server that returns when it shouldn't,
-//! one id on two machines, and a folder from elsewhere.
+//! An operator's likely errors: an override that is left on, a server that returns when it
+//! shouldn't, one id on two machines, and a folder from elsewhere.
 
 use std::rc::Rc;
 

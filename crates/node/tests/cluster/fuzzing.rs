@@ -34,7 +34,7 @@ fn fuzz_what_routers_send() {
     fuzz_batches("requests and controls, into servers", |random| {
         let is_target =
             |packet: &Packet| matches!(packet, Packet::Request(..) | Packet::Control(..));
-        let (mut shop, delivered) = storm(random, is_target);
+        let (mut shop, delivered) = run_with_mutants(random, is_target);
         shop.restart_router(Options::default());
         shop.run(Duration::from_secs(1));
         shop.read(ITEMS);
@@ -46,7 +46,8 @@ fn fuzz_what_routers_send() {
 #[test]
 fn fuzz_what_servers_answer() {
     fuzz_batches("replies and notices, into a router", |random| {
-        storm(random, |packet| matches!(packet, Packet::Reply(..) | Packet::Notice(..))).1
+        run_with_mutants(random, |packet| matches!(packet, Packet::Reply(..) | Packet::Notice(..)))
+            .1
     });
 }
 
@@ -54,12 +55,12 @@ fn fuzz_what_servers_answer() {
 #[test]
 fn fuzz_what_servers_send_each_other() {
     fuzz_batches("peer messages, into servers", |random| {
-        storm(random, |packet| matches!(packet, Packet::Peer { .. })).1
+        run_with_mutants(random, |packet| matches!(packet, Packet::Peer { .. })).1
     });
 }
 
 /// Returns the cluster, and the number of mutants that decoded.
-fn storm(random: &mut SmallRng, is_target: fn(&Packet) -> bool) -> (Shop, u64) {
+fn run_with_mutants(random: &mut SmallRng, is_target: fn(&Packet) -> bool) -> (Shop, u64) {
     let mut shop = Shop::open_with(9, 6, Settings::default());
     let reads = *[Reads::Leader, Reads::AnyReplica, Reads::Quorum].choose(random).unwrap();
     shop.restart_router(Options { reads, copies: 4, ..Options::default() });

@@ -1,0 +1,124 @@
+//! The orders that a leader has taken and not answered yet. Each gets exactly one answer.
+//!
+//! An order that can't be carried out *yet* waits a little, because a new leader hasn't heard from
+//! everyone, and a cell may be between leaders. An order is confirmed only once it is committed.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use huddle_wire::control::Notice;
+use huddle_wire::coordination::{Effect, Order};
+use huddle_wire::peer::Output;
+use huddle_wire::{ConnectionId, RequestId, ServerId, Time};
+
+use crate::layout::Draft;
+use crate::orders::{Observations, Refusal};
+
+/// How long an order that can't be carried out yet may wait. Derived: a new leader has heard from
+/// every live server by then.
+const ORDER_TIMEOUT: Duration = Duration::from_secs(3);
+/// The most orders that may wait. Guessed.
+const WAITING_MAX: usize = 64;
+
+struct PendingOrder {
+    connection: ConnectionId,
+    id: RequestId,
+    order: Order,
+    asked_at: Time,
+}
+
+impl PendingOrder {
+    fn answer(&self, result: Result<Effect, String>) -> Output {
+        Output::Notice(self.connection, Notice::Ordered { id: self.id, result })
+    }
+
+    fn redirect(&self, leader: Option<ServerId>) -> Output {
+        Output::Notice(self.connection, Notice::NotLeader { id: Some(self.id), leader })
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct PendingOrders {
+    waiting: Vec<PendingOrder>,
+    /// The orders that the cycle in flight carries out.
+    proposed: Vec<(PendingOrder, Effect)>,
+    vacating: Option<ServerId>,
+}
+
+impl PendingOrders {
+    /// Takes an order, or returns its refusal.
+    pub fn add(
+        &mut self,
+        now: Time,
+        connection: ConnectionId,
+        id: RequestId,
+        order: Order,
+    ) -> Option<Output> {
+        let pending = PendingOrder { connection, id, order, asked_at: now };
+        if self.waiting.len() >= WAITING_MAX {
+            return Some(pending.answer(Err("too many orders are waiting".into())));
+        }
+        self.waiting.push(pending);
+        None
+    }
+
+    pub fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// Whether an order is waiting for the cells to accept this capacity.
+    pub fn awaits_capacity(&self, bytes: u64) -> bool {
+        self.waiting.iter().any(|pending| pending.order == Order::SetCapacity(bytes))
+    }
+
+    /// The server that a waiting order wants out of its cell.
+    pub fn vacating(&self) -> Option<ServerId> {
+        self.vacating
+    }
+
+    /// Carries out what can be, and refuses what never will.
+    pub fn execute_ready(
+        &mut self,
+        observations: Observations<'_>,
+        draft: &mut Draft<'_>,
+        outputs: &mut VecDeque<Output>,
+    ) {
+        self.vacating = None;
+        for pending in std::mem::take(&mut self.waiting) {
+            // One server at a time, or two of one cell might stop serving for the same spare.
+            if matches!(pending.order, Order::Replace(_)) && self.vacating.is_some() {
+                self.waiting.push(pending);
+                continue;
+            }
+            let overdue = observations.now >= pending.asked_at + ORDER_TIMEOUT;
+            let observations = Observations { asked_at: pending.asked_at, ..observations };
+            match observations.execute(draft, &pending.order, overdue) {
+                Ok(effect) => self.proposed.push((pending, effect)),
+                Err(Refusal::NotYet(_)) if !overdue => self.waiting.push(pending),
+                Err(Refusal::Never(reason) | Refusal::NotYet(reason)) => {
+                    outputs.push_back(pending.answer(Err(reason)));
+                }
+                Err(Refusal::Occupied(server)) => {
+                    self.vacating = Some(server);
+                    self.waiting.push(pending);
+                }
+            }
+        }
+    }
+
+    pub fn cycle_committed(&mut self, outputs: &mut VecDeque<Output>) {
+        outputs.extend(self.proposed.drain(..).map(|(pending, effect)| pending.answer(Ok(effect))));
+    }
+
+    /// The cycle never entered the log, so its orders may safely be given again.
+    pub fn cycle_refused(&mut self, outputs: &mut VecDeque<Output>) {
+        outputs.extend(self.proposed.drain(..).map(|(pending, _)| pending.redirect(None)));
+    }
+
+    /// Answers everything, because the leader is deposed.
+    pub fn abandon(self, successor: Option<ServerId>, outputs: &mut VecDeque<Output>) {
+        outputs
+            .extend(self.proposed.iter().map(|(pending, _)| pending.answer(Ok(Effect::Unknown))));
+        outputs.extend(self.waiting.iter().map(|pending| pending.redirect(successor)));
+    }
+}

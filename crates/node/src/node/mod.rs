@@ -1,0 +1,296 @@
+//! Passes each input to the part of the server that it is for, and gathers what the parts send.
+//!
+//! Messages from other servers are in `peers`, and those from routers and operators in `requests`.
+//! A message that the server addresses to itself never leaves it.
+
+mod peers;
+mod requests;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use huddle_cell::Cell;
+use huddle_coordinator::Coordinator;
+use huddle_wire::control::ServerStatus;
+use huddle_wire::founding::{Affiliation, FoundingStatus, Sender};
+use huddle_wire::peer::{Output, PeerMessage};
+use huddle_wire::usage::CpuTime;
+use huddle_wire::version::FormatVersion;
+use huddle_wire::{KeyHash, Map, ServerId, Time, WallClock};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::duplicates::Duplicates;
+use crate::identity::Identity;
+use crate::membership::Membership;
+use crate::replicas::{HeartbeatState, Replicas};
+use crate::stopping::Stopping;
+use crate::{Config, Storage};
+
+/// How many times one call of `advance` loops to deliver what the server sent to itself. Guessed:
+/// any that are left wait for the next call.
+const PASSES_MAX: usize = 8;
+
+/// One server. Hand it a batch of inputs, call [`Node::advance`], and drain [`Node::poll_output`].
+pub struct Node {
+    membership: Membership,
+    duplicates: Duplicates,
+    replicas: Replicas,
+    /// What the last heartbeat said.
+    heartbeat_state: HeartbeatState,
+    stopping: Option<Stopping>,
+    advanced_at: Time,
+    wall_clock: WallClock,
+    to_self: VecDeque<PeerMessage>,
+    outputs: VecDeque<Output>,
+}
+
+impl Node {
+    /// Starts an incarnation of the server, from whatever `storage` holds.
+    pub fn new(mut config: Config, mut storage: Box<dyn Storage>, now: Time) -> Self {
+        let mut random = SmallRng::seed_from_u64(config.seed);
+        let (identity, map) = (Identity::new(&config, &*storage, now), storage.load_map());
+        let membership = Membership::new(&config, identity, map, random.random(), now);
+        config.seed = random.random();
+        let mut replicas = Replicas::new(config, storage);
+        replicas.follow_map(now, &membership);
+        Self {
+            membership,
+            duplicates: Duplicates::default(),
+            replicas,
+            heartbeat_state: HeartbeatState::default(),
+            stopping: None,
+            advanced_at: now,
+            wall_clock: WallClock::default(),
+            to_self: VecDeque::new(),
+            outputs: VecDeque::new(),
+        }
+    }
+
+    /// Says what the time of day is, from the next [`Node::advance`] on. Only expiries depend on
+    /// it.
+    pub fn set_wall_clock(&mut self, wall_clock: WallClock) {
+        self.wall_clock = wall_clock;
+    }
+
+    /// Takes a reading of the process's CPU clocks. Give one several times a second. A cluster that
+    /// is given none buys moves at the default price, and takes every server for idle.
+    pub fn handle_cpu_time(&mut self, now: Time, cpu: CpuTime) {
+        if let Some(cell) = self.cell_mut() {
+            cell.handle_cpu_time(now, cpu);
+        }
+    }
+
+    /// Does whatever is due. Call it after each batch of inputs, at [`Node::poll_timeout`], and
+    /// when a disk has made progress.
+    pub fn advance(&mut self, now: Time) {
+        self.advanced_at = now;
+        for _ in 0..PASSES_MAX {
+            while let Some(message) = self.to_self.pop_front() {
+                self.handle_peer(now, self.as_sender(), message);
+            }
+            self.advance_coordinator(now);
+            self.advance_cell(now);
+            self.send_heartbeat(now);
+            if self.to_self.is_empty() {
+                break;
+            }
+        }
+        self.replicas.note_caught_up();
+        if let Some(stopping) = self.stopping.as_mut().filter(|_| self.replicas.have_resigned()) {
+            stopping.note_resigned(now);
+        }
+    }
+
+    /// The next thing to send. It is never addressed to this server itself.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// When [`Node::advance`] is next due.
+    pub fn poll_timeout(&self) -> Time {
+        let exit = self.stopping.as_ref().map(Stopping::exit_at);
+        let timeouts = [
+            (!self.to_self.is_empty()).then_some(self.advanced_at),
+            exit.filter(|&exit| exit > self.advanced_at),
+            self.cell().map(Cell::poll_timeout),
+            self.coordinator().map(Coordinator::poll_timeout),
+        ];
+        timeouts.into_iter().flatten().fold(self.membership.next_heartbeat(), Time::min)
+    }
+
+    /// Where a server's peer port is. A message for a server without one is dropped.
+    pub fn peer_address(&self, server: ServerId) -> Option<&str> {
+        self.membership.peer_address(server)
+    }
+
+    /// What the server says of itself.
+    pub fn status(&self, now: Time) -> ServerStatus {
+        let cell = self.cell().map(|cell| cell.status(now));
+        ServerStatus { id: self.id(), map_version: self.membership.map_version(), cell }
+    }
+
+    /// What it tells `init`.
+    pub fn founding_status(&self, now: Time) -> FoundingStatus {
+        self.membership.identity.status(
+            now,
+            self.membership.incarnation(),
+            self.membership.map_version(),
+        )
+    }
+
+    /// The cluster that its folder belongs to.
+    pub fn affiliation(&self) -> Affiliation {
+        self.membership.identity.affiliation()
+    }
+
+    /// What its handshakes must say of it. This changes when it gets an id or a format version.
+    pub fn as_sender(&self) -> Sender {
+        Sender {
+            server: self.id(),
+            cluster_id: self.affiliation().cluster_id(),
+            versions: self.membership.identity.versions(),
+            address_hash: KeyHash::of(self.membership.me().peer_address.as_bytes()).0,
+        }
+    }
+
+    /// Whether it has a map of the cluster around it, isn't stopping, and has caught up in every
+    /// group where it has a seat.
+    pub fn is_ready(&self, now: Time) -> bool {
+        self.map_for_routers().is_some()
+            && self.stopping.is_none()
+            && self.unsupported_version().is_none()
+            && self.cell().is_none_or(|cell| cell.status(now).ready)
+            && self.coordinator().is_none_or(|coordinator| coordinator.replica().joined())
+    }
+
+    /// The cluster's format version, if it has turned out to be beyond this build. That happens to
+    /// a server that went back to an older build just as the version was raised. It should exit.
+    pub fn unsupported_version(&self) -> Option<FormatVersion> {
+        self.replicas.unsupported_version
+    }
+
+    /// Starts stopping gracefully: it hands over leadership, and then refuses new work.
+    pub fn resign(&mut self, now: Time) {
+        self.stopping.get_or_insert(Stopping::new(now));
+        self.replicas.resign(now);
+    }
+
+    /// Whether it has resigned and routers have had time to notice. Flush its output, then exit.
+    pub fn may_exit(&self, now: Time) -> bool {
+        self.stopping.as_ref().is_some_and(|stopping| now >= stopping.exit_at())
+    }
+
+    /// Its map, if it has one yet.
+    pub fn map(&self) -> Option<&Arc<Map>> {
+        self.membership.map()
+    }
+
+    /// The same, once another member has shown that this server's folder belongs to the cluster
+    /// around it.
+    pub fn map_for_routers(&self) -> Option<&Arc<Map>> {
+        self.map().filter(|_| self.membership.identity.may_invite())
+    }
+
+    /// Its replica of a cell, if it has a seat in one.
+    pub fn cell(&self) -> Option<&Cell> {
+        self.replicas.seat.as_ref().map(|seat| &seat.cell)
+    }
+
+    /// The same, for a test to act on.
+    pub fn cell_mut(&mut self) -> Option<&mut Cell> {
+        self.replicas.seat.as_mut().map(|seat| &mut seat.cell)
+    }
+
+    /// Its replica of the coordinator, if it hosts one.
+    pub fn coordinator(&self) -> Option<&Coordinator> {
+        self.replicas.coordinator.as_ref()
+    }
+
+    fn id(&self) -> ServerId {
+        self.membership.me().id
+    }
+
+    fn adopt(&mut self, now: Time, map: &Arc<Map>) {
+        if map.format_version > self.membership.identity.versions().supported.newest {
+            return self.replicas.close_as_outdated(map.format_version);
+        }
+        if !self.membership.adopt(map) {
+            return;
+        }
+        self.membership.identity.note_founded(&mut *self.replicas.storage);
+        self.membership.identity.raise_version(map.format_version, &mut *self.replicas.storage);
+        self.replicas.storage.save_map(map);
+        // A replica that is about to close may still have answers to send.
+        self.collect_outputs();
+        self.replicas.follow_map(now, &self.membership);
+        if self.stopping.is_some() {
+            self.replicas.resign(now);
+        }
+    }
+
+    fn advance_coordinator(&mut self, now: Time) {
+        let Some(coordinator) = &mut self.replicas.coordinator else { return };
+        coordinator.advance(now);
+        let later = coordinator.map().filter(|map| map.version > self.membership.map_version());
+        if let Some(map) = later.cloned() {
+            self.adopt(now, &map);
+        }
+    }
+
+    fn advance_cell(&mut self, now: Time) {
+        if self.stopping.is_none() {
+            self.replicas.reclaim_seat(now, &self.membership);
+        }
+        let wall_clock = self.wall_clock;
+        if let Some(cell) = self.cell_mut() {
+            cell.set_wall_clock(wall_clock);
+            cell.advance(now);
+        }
+        self.collect_outputs();
+    }
+
+    fn collect_outputs(&mut self) {
+        while let Some(output) = self.replicas.poll_output() {
+            match output {
+                Output::Peer(to, message) => self.send(to, message),
+                output => self.outputs.push_back(output),
+            }
+        }
+        while let Some(report) = self.cell_mut().and_then(Cell::poll_report) {
+            self.send_to_coordinator(PeerMessage::Report(report));
+        }
+    }
+
+    fn send_heartbeat(&mut self, now: Time) {
+        let heartbeat_state = self.replicas.heartbeat_state();
+        if heartbeat_state != self.heartbeat_state {
+            self.membership.schedule_heartbeat_soon();
+        }
+        if !self.membership.take_heartbeat(now) {
+            return;
+        }
+        self.heartbeat_state = heartbeat_state;
+        self.send_to_coordinator(PeerMessage::Heartbeat(self.replicas.heartbeat(&self.membership)));
+        let holders = self.cell().map(|cell| cell.replica().seats().servers);
+        for holder in holders.into_iter().flatten() {
+            if holder != self.id() {
+                self.send(holder, self.membership.greeting());
+            }
+        }
+    }
+
+    fn send_to_coordinator(&mut self, message: PeerMessage) {
+        for host in self.membership.coordinators() {
+            self.send(host, message.clone());
+        }
+    }
+
+    fn send(&mut self, to: ServerId, message: PeerMessage) {
+        if to == self.id() {
+            self.to_self.push_back(message);
+        } else {
+            self.outputs.push_back(Output::Peer(to, message));
+        }
+    }
+}

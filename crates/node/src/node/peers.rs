@@ -1,0 +1,112 @@
+//! Messages from other servers. Only those from a member of the same cluster reach a replica: an
+//! empty server takes part only in its invitation, and any other sender is ignored.
+
+use super::Node;
+use crate::identity::Relation;
+use huddle_wire::coordination::HeartbeatReply;
+use huddle_wire::founding::{ClusterId, Sender};
+use huddle_wire::peer::PeerMessage;
+use huddle_wire::{ServerId, Time};
+
+impl Node {
+    /// Takes a message from another server.
+    pub fn handle_peer(&mut self, now: Time, sender: Sender, message: PeerMessage) {
+        let from = sender.server;
+        match self.membership.identity.classify_sender(now, sender, &mut *self.replicas.storage) {
+            Relation::Foreign => {}
+            _ if !self.duplicates.admit(now, sender) => {}
+            Relation::SameCluster => self.handle_member(now, from, message),
+            Relation::SenderIsEmpty => self.handle_empty_server(now, from, message),
+            Relation::ReceiverIsEmpty(id) => self.consider_joining(now, from, id, message),
+        }
+    }
+
+    /// An id under which two machines are speaking. The shell should warn of it.
+    pub fn poll_duplicate_id(&mut self) -> Option<ServerId> {
+        self.duplicates.take_warning()
+    }
+
+    /// An empty server is invited. Before the founding there is nothing to invite it to, and its
+    /// heartbeat puts it into the first map.
+    fn handle_empty_server(&mut self, now: Time, from: ServerId, message: PeerMessage) {
+        let Some(server) = message.introduction().filter(|server| server.id == from) else {
+            return;
+        };
+        if self.membership.identity.may_invite() {
+            self.membership.note_address(server);
+            self.send(from, PeerMessage::Invitation { server: self.membership.me().clone() });
+        } else if let PeerMessage::Heartbeat(heartbeat) = message
+            && let Some(coordinator) = &mut self.replicas.coordinator
+            && !self.membership.identity.is_member()
+        {
+            coordinator.handle_heartbeat(now, heartbeat);
+        }
+    }
+
+    /// An empty server greets any member that calls it. The answer is an invitation, and the
+    /// answer to its next greeting is the map.
+    fn consider_joining(&mut self, now: Time, from: ServerId, id: ClusterId, message: PeerMessage) {
+        let identity = &mut self.membership.identity;
+        let member = message.introduction().filter(|it| it.id == from);
+        let Some(member) = member.filter(|it| identity.may_join(now, it)) else { return };
+        if matches!(message, PeerMessage::Invitation { .. }) {
+            identity.join(id, &mut *self.replicas.storage);
+            self.replicas.follow_map(now, &self.membership);
+            self.membership.schedule_heartbeat_soon();
+        }
+        self.membership.note_address(member);
+        self.send(from, self.membership.greeting());
+    }
+
+    fn handle_member(&mut self, now: Time, from: ServerId, message: PeerMessage) {
+        match message {
+            PeerMessage::Cell { cell, message } => {
+                if let Some(seat) = self.replicas.seat.as_mut().filter(|seat| seat.id == cell) {
+                    seat.cell.handle_message(now, from, message);
+                }
+            }
+            PeerMessage::CoordinatorReplica(message) => {
+                if let Some(coordinator) = &mut self.replicas.coordinator {
+                    coordinator.handle_message(now, from, message);
+                }
+            }
+            PeerMessage::Report(report) => {
+                if let Some(coordinator) = &mut self.replicas.coordinator {
+                    coordinator.handle_report(now, from, report);
+                }
+            }
+            PeerMessage::Heartbeat(heartbeat) if heartbeat.server.id == from => {
+                let catch_up =
+                    self.membership.compare_maps(&heartbeat.server, heartbeat.map_version);
+                catch_up.into_iter().for_each(|message| self.send(from, message));
+                if let Some(coordinator) = &mut self.replicas.coordinator {
+                    coordinator.handle_heartbeat(now, heartbeat);
+                }
+            }
+            PeerMessage::Greeting { server, map_version } if server.id == from => {
+                let catch_up = self.membership.compare_maps(&server, map_version);
+                catch_up.into_iter().for_each(|message| self.send(from, message));
+            }
+            PeerMessage::Heartbeat(_)
+            | PeerMessage::Greeting { .. }
+            | PeerMessage::Invitation { .. } => {}
+            PeerMessage::HeartbeatReply(reply) => self.handle_heartbeat_reply(now, from, reply),
+            PeerMessage::CoordinatorLeads => self.membership.handle_new_leader(from),
+            PeerMessage::Map(map) => self.adopt(now, &map),
+        }
+    }
+
+    fn handle_heartbeat_reply(&mut self, now: Time, from: ServerId, reply: HeartbeatReply) {
+        if !self.membership.handle_heartbeat_reply(now, from, &reply) {
+            return;
+        }
+        self.replicas.update_bootstrap(&self.membership);
+        // The rest of the reply is about seats, which may differ under another map.
+        if reply.map_version == self.membership.map_version() {
+            reply.discard.into_iter().for_each(|group| self.replicas.discard(group));
+            if reply.vacate {
+                self.replicas.vacate(now);
+            }
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Messages from routers and operators, on either port. The node answers those about itself and its
+//! map, passes the rest to a replica, and refuses if it has no such replica.
+
+use super::Node;
+use crate::rebuilding;
+use huddle_cell::{Cell, Reader, Served};
+use huddle_store::Fetch;
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::coordination::Effect;
+use huddle_wire::data::{Refusal, Reply, ReplyBody, Request, RequestBody};
+use huddle_wire::peer::Output;
+use huddle_wire::{ConnectionId, Map, RequestId, Time};
+use std::sync::Arc;
+
+impl Node {
+    /// Takes a request from the data port.
+    pub fn handle_request(&mut self, now: Time, connection: ConnectionId, request: Request) {
+        let is_write = matches!(request.body, RequestBody::Write(_));
+        if let Some(stopping) = self.stopping.as_mut().filter(|_| is_write) {
+            stopping.note_write(now);
+        }
+        // A replica that is resigning or has resigned refuses for itself, and names its successor.
+        if let Some(seat) = self.replicas.seat.as_mut().filter(|seat| seat.id == request.cell) {
+            seat.cell.handle_request(now, connection, request);
+            // At once, so that the shell sees how many bytes of replies are queued for a caller
+            // before it reads more.
+            return self.collect_outputs();
+        }
+        let knows_cell = self.map().is_some_and(|map| map.cell(request.cell).is_some());
+        let refusal = if knows_cell { Refusal::WrongCell } else { Refusal::NotReady };
+        let body = ReplyBody::Refused(refusal);
+        let reply =
+            Reply { id: request.id, term: 0, quorum_stamp: None, leader: None, load: 0, body };
+        self.outputs.push_back(Output::Reply(connection, reply));
+    }
+
+    /// Takes a request that has waited long. A read is refused: its router has asked elsewhere or
+    /// given up by now, and answering it would only make the next one late too.
+    pub fn handle_old_request(&mut self, now: Time, connection: ConnectionId, request: Request) {
+        match (&mut self.replicas.seat, &request.body) {
+            (Some(seat), RequestBody::Read(_)) if seat.id == request.cell => {
+                seat.cell.turn_away(connection, request.id);
+                self.collect_outputs();
+            }
+            _ => self.handle_request(now, connection, request),
+        }
+    }
+
+    /// Takes note of a read that a [`Reader`] has answered.
+    pub fn handle_served(&mut self, now: Time, served: Served) {
+        if let Some(cell) = self.cell_mut() {
+            cell.handle_served(now, served);
+        }
+    }
+
+    /// What other threads may answer reads from, if it has a seat in a cell. Publish a new one, or
+    /// the lack of one, before sending any output.
+    pub fn reader(&mut self) -> Option<Reader> {
+        self.cell_mut().map(Cell::reader)
+    }
+
+    /// Work for a thread that may wait for the disk. Advance the node when it has been done.
+    pub fn poll_fetch(&mut self) -> Option<Fetch> {
+        self.cell_mut()?.poll_fetch()
+    }
+
+    /// Takes a router's or an operator's message from the peer port.
+    pub fn handle_control(&mut self, now: Time, connection: ConnectionId, control: Control) {
+        let notice = match control {
+            Control::GetMap { known_version } => self
+                .map_for_routers()
+                .filter(|map| map.version > known_version)
+                .cloned()
+                .map(Notice::Map),
+            Control::GetFoundingStatus => {
+                Some(Notice::FoundingStatus(self.founding_status(now).into()))
+            }
+            Control::Found { incarnation, cluster_id } => {
+                if incarnation == self.membership.incarnation() {
+                    self.membership
+                        .identity
+                        .begin_founding(cluster_id, &mut *self.replicas.storage);
+                    self.replicas.follow_map(now, &self.membership);
+                }
+                return self.handle_control(now, connection, Control::GetFoundingStatus);
+            }
+            Control::GetStatus { id } => Some(Notice::Status { id, status: self.status(now) }),
+            Control::GetOverview { id } => match self.coordinator().and_then(|it| it.overview(now))
+            {
+                Some(overview) => Some(Notice::Overview { id, overview }),
+                None => Some(self.not_coordinator(id)),
+            },
+            Control::Order { id, order } => match &mut self.replicas.coordinator {
+                Some(coordinator) => return coordinator.handle_order(now, connection, id, order),
+                None => Some(self.not_coordinator(id)),
+            },
+            Control::RebuildCoordinator { id, map } => {
+                let result = self.rebuild_coordinator(now, &map).map(|()| Effect::Done);
+                Some(Notice::Ordered { id, result })
+            }
+            control => match &mut self.replicas.seat {
+                Some(seat) => return seat.cell.handle_control(now, connection, control),
+                None => Some(Notice::NotLeader { id: request_id(&control), leader: None }),
+            },
+        };
+        self.outputs.extend(notice.map(|notice| Output::Notice(connection, notice)));
+    }
+
+    /// Forgets a connection to either port.
+    pub fn handle_closed(&mut self, connection: ConnectionId) {
+        if let Some(seat) = &mut self.replicas.seat {
+            seat.cell.handle_closed(connection);
+        }
+    }
+
+    fn not_coordinator(&self, id: RequestId) -> Notice {
+        let leader = match self.coordinator() {
+            Some(coordinator) => coordinator.replica().leader(),
+            None => self.membership.leader(),
+        };
+        Notice::NotLeader { id: Some(id), leader }
+    }
+
+    fn rebuild_coordinator(&mut self, now: Time, map: &Arc<Map>) -> Result<(), String> {
+        if rebuilding::is_needed(now, map, &self.membership, self.coordinator())? {
+            self.membership.identity.raise_version(map.format_version, &mut *self.replicas.storage);
+            self.replicas.rebuild_coordinator(now, map);
+            self.adopt(now, map);
+        }
+        Ok(())
+    }
+}
+
+fn request_id(control: &Control) -> Option<RequestId> {
+    match control {
+        Control::Move { id, .. } | Control::Explain { id, .. } | Control::CountKeys { id } => {
+            Some(*id)
+        }
+        _ => None,
+    }
+}
