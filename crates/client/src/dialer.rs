@@ -12,10 +12,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Error, Options, lock};
 
-/// Seeds are tried this far apart, without waiting for the last one to fail.
+/// Seeds are tried this far apart, without waiting for the last one to fail. Guessed.
 const SEED_INTERVAL: Duration = Duration::from_millis(100);
+/// How long one seed may take to give its map. Guessed.
 const SEED_TIMEOUT: Duration = Duration::from_secs(2);
-/// Refusals are logged no more often than this.
+/// Refusals are logged no more often than this. Guessed.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Connects only to servers of the cluster whose map was taken.

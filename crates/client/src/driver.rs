@@ -1,4 +1,9 @@
-//! The task that owns a router and its connections. It ends with the last [`Client`](crate::Client).
+//! The task that owns a router and its connections. It ends with the last
+//! [`Client`](crate::Client).
+//!
+//! In each *turn* it takes calls, reads the clock, reads its connections, advances the router, and
+//! writes. The clock is read after the calls are taken, which is what makes a leased copy safe to
+//! use.
 
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -15,12 +20,12 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Sleep, sleep_until};
 
+use crate::connections::Connections;
 use crate::dialer::Dialer;
-use crate::links::Links;
-use crate::reseeding::Reseeding;
+use crate::rediscovery::Rediscovery;
 use crate::{Asked, lock};
 
-/// The most calls taken before the connections have a turn.
+/// The most calls taken before the connections have a turn. Guessed.
 const CALLS_PER_TURN_MAX: usize = 256;
 
 pub(crate) type Caller<T> = oneshot::Sender<Result<T, Rejected>>;
@@ -44,8 +49,8 @@ pub(crate) struct Published {
 
 pub(crate) struct Driver {
     router: Router,
-    links: Links,
-    reseeding: Reseeding,
+    connections: Connections,
+    rediscovery: Rediscovery,
     calls: mpsc::Receiver<Call>,
     taken: Vec<Call>,
     readers: FxHashMap<Ticket, Caller<Answered>>,
@@ -53,7 +58,7 @@ pub(crate) struct Driver {
     listers: FxHashMap<Ticket, Caller<Option<Page>>>,
     published: Arc<Mutex<Published>>,
     /// Dropped once the router has found the leaders.
-    settling: Option<oneshot::Sender<()>>,
+    ready_sender: Option<oneshot::Sender<()>>,
     timer: Pin<Box<Sleep>>,
     timer_at: Time,
 }
@@ -64,19 +69,19 @@ impl Driver {
         dialer: Dialer,
         calls: mpsc::Receiver<Call>,
         published: Arc<Mutex<Published>>,
-        settling: oneshot::Sender<()>,
+        ready_sender: oneshot::Sender<()>,
     ) {
         let mut driver = Self {
             router,
-            links: Links::new(dialer.clone()),
-            reseeding: Reseeding::new(dialer),
+            connections: Connections::new(dialer.clone()),
+            rediscovery: Rediscovery::new(dialer),
             calls,
             taken: Vec::new(),
             readers: FxHashMap::default(),
             writers: FxHashMap::default(),
             listers: FxHashMap::default(),
             published,
-            settling: Some(settling),
+            ready_sender: Some(ready_sender),
             timer: Box::pin(sleep_until(clock::instant(Time::NEVER))),
             timer_at: Time::NEVER,
         };
@@ -99,14 +104,14 @@ impl Driver {
         }
         // Read after the calls were taken, so that no copy is used past its lease.
         let now = clock::now();
-        self.links.poll(now, context.waker(), &mut self.router);
-        self.reseeding.poll(now, context, &mut self.router);
+        self.connections.poll(now, context.waker(), &mut self.router);
+        self.rediscovery.poll(now, context, &mut self.router);
         self.begin_calls(now);
         loop {
             self.router.advance(now);
             self.publish();
             self.carry_out();
-            if !self.links.flush(now, &mut self.router) {
+            if !self.connections.flush(now, &mut self.router) {
                 break;
             }
         }
@@ -118,10 +123,10 @@ impl Driver {
         for call in self.taken.drain(..) {
             match call {
                 Call::Read(keys, want, caller) => {
-                    enrol(self.router.read(now, keys, want), caller, &mut self.readers);
+                    register(self.router.read(now, keys, want), caller, &mut self.readers);
                 }
                 Call::Project(asked, want, caller) => {
-                    enrol(self.router.project(now, asked, want), caller, &mut self.readers);
+                    register(self.router.project(now, asked, want), caller, &mut self.readers);
                 }
                 Call::Limited(asked, bytes_max, caller) => {
                     let begun = match asked {
@@ -130,19 +135,19 @@ impl Driver {
                         Asked::Cells(keys) => self.router.read(now, keys, Want::Presence),
                     };
                     let limited = begun.inspect(|&it| self.router.limit_values(it, bytes_max));
-                    enrol(limited, caller, &mut self.readers);
+                    register(limited, caller, &mut self.readers);
                 }
                 Call::Items(keys, bytes_max, caller) => {
                     let asked = keys.into_iter().map(|key| (key, Projection::Item)).collect();
                     let begun = self.router.project(now, asked, Want::Presence);
                     let limited = begun.inspect(|&it| self.router.limit_values(it, bytes_max));
-                    enrol(limited, caller, &mut self.readers);
+                    register(limited, caller, &mut self.readers);
                 }
                 Call::List(list, caller) => {
-                    enrol(self.router.list(now, list), caller, &mut self.listers);
+                    register(self.router.list(now, list), caller, &mut self.listers);
                 }
                 Call::Write(changes, caller) => {
-                    enrol(self.router.write(now, changes), caller, &mut self.writers);
+                    register(self.router.write(now, changes), caller, &mut self.writers);
                 }
             }
         }
@@ -154,16 +159,22 @@ impl Driver {
         if !Arc::ptr_eq(&published.map, self.router.map()) {
             published.map = Arc::clone(self.router.map());
         }
-        self.settling.take_if(|_| self.router.is_settled());
+        self.ready_sender.take_if(|_| self.router.is_settled());
     }
 
     fn carry_out(&mut self) {
         while let Some(output) = self.router.poll_output() {
             match output {
-                Output::Connect(server, port) => self.links.open((server, port), &self.router),
-                Output::Close(server, port) => self.links.close((server, port)),
-                Output::Request(server, request) => self.links.queue_request(server, &request),
-                Output::Control(server, control) => self.links.queue_control(server, &control),
+                Output::Connect(server, port) => {
+                    self.connections.open((server, port), &self.router)
+                }
+                Output::Close(server, port) => self.connections.close((server, port)),
+                Output::Request(server, request) => {
+                    self.connections.queue_request(server, &request)
+                }
+                Output::Control(server, control) => {
+                    self.connections.queue_control(server, &control)
+                }
                 Output::Answered(ticket, answered) => {
                     answer(self.readers.remove(&ticket), answered)
                 }
@@ -186,7 +197,7 @@ impl Driver {
     }
 }
 
-fn enrol<T>(
+fn register<T>(
     begun: Result<Ticket, Rejected>,
     caller: Caller<T>,
     callers: &mut FxHashMap<Ticket, Caller<T>>,
@@ -197,7 +208,7 @@ fn enrol<T>(
     }
 }
 
-/// A caller that has stopped waiting misses nothing that it wants.
+/// Sends the result, unless the caller has dropped its future.
 fn answer<T>(caller: Option<Caller<T>>, result: T) {
     if let Some(caller) = caller {
         drop(caller.send(Ok(result)));

@@ -1,8 +1,8 @@
 //! The calls that concern a whole database: scanning, counting and flushing it.
 //!
-//! All are built from pages, which homes list in the order of the keys' hashes. So a key that exists
-//! from the start of a scan to its end is returned exactly once, however items and slots move. Each
-//! page is bounded work for a cell, and none of this is evidence for placement.
+//! All are built from pages, which homes list in the order of the keys' hashes. So a key that
+//! exists from the start of a scan to its end is returned exactly once, however items and slots
+//! move. Each page is bounded work for a cell, and none of this is evidence for placement.
 
 use bytes::Bytes;
 use huddle_wire::control::{Control, Notice};
@@ -11,7 +11,7 @@ use huddle_wire::keyspace::{Cursor, DATABASES, Database, KeyCount, List, Page, u
 use huddle_wire::{CellId, CellStage};
 use tokio::task::JoinSet;
 
-use crate::console::{ANSWER_TIMEOUT, ID};
+use crate::admin_connections::{ANSWER_TIMEOUT, REQUEST_ID};
 use crate::driver::Call;
 use crate::{Change, Client, Error, Written, glob_matches};
 
@@ -117,7 +117,7 @@ impl Client {
     }
 
     async fn key_counts_of(self, cell: CellId) -> Result<[KeyCount; DATABASES], Error> {
-        match self.ask_cell(cell, &Control::CountKeys { id: ID }, ANSWER_TIMEOUT).await {
+        match self.ask_cell(cell, &Control::CountKeys { id: REQUEST_ID }, ANSWER_TIMEOUT).await {
             Ok(Notice::KeyCounts { counts, .. }) => Ok(*counts),
             _ if self.map().live_cells().all(|(live, _)| live != cell) => Ok(Default::default()),
             _ => Err(Error::Unavailable(format!("cell {cell} has no leader that answers"))),

@@ -45,17 +45,17 @@
 //! for each thread, on a current-thread runtime: a query then never leaves its thread. Values are
 //! slices of the reply that brought them, so copy any that you keep for long.
 
-mod console;
+mod admin;
+mod admin_connections;
+mod connections;
 mod dialer;
 mod driver;
 mod dump;
-mod each;
 mod glob;
 mod keyspace;
-mod links;
-mod operating;
+mod per_key;
 mod rebuilding;
-mod reseeding;
+mod rediscovery;
 mod types;
 
 use std::collections::HashSet;
@@ -71,7 +71,6 @@ use tokio::sync::{mpsc, oneshot};
 
 pub use bytes::Bytes;
 pub use dump::DumpPage;
-pub use each::{Asked, Each};
 pub use glob::glob_matches;
 pub use huddle_net::Security;
 pub use huddle_router::{Change, Counters, Options as RouterOptions, Reads, Rejected, Written};
@@ -84,17 +83,18 @@ pub use huddle_wire::item::{
 pub use huddle_wire::keyspace::{DATABASES, Database, KeyCount};
 pub use huddle_wire::{CellId, Map, ServerId, UnixMillis};
 pub use keyspace::{ScanOptions, ScanPage};
+pub use per_key::{Asked, Each};
 pub use types::*;
 
-use console::Console;
+use admin::MoveCounts;
+use admin_connections::AdminConnections;
 use dialer::Dialer;
 use driver::{Call, Caller, Driver, Published};
-use operating::MoveTally;
 
-/// Calls that the client's task hasn't taken yet. Further callers wait their turn.
+/// Calls that the client's task hasn't taken yet. Further callers wait their turn. Guessed.
 const CALLS_QUEUED_MAX: usize = 1024;
-/// How long a new client looks for leaders before it takes calls regardless.
-const SETTLE_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a new client looks for leaders before it takes calls regardless. Guessed.
+const LEADER_SEARCH_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A handle on one router. Clones are cheap, and share it. It stops when the last is dropped.
 #[derive(Clone)]
@@ -106,8 +106,8 @@ pub struct Client {
 struct Inner {
     calls: mpsc::Sender<Call>,
     published: Arc<Mutex<Published>>,
-    console: Console,
-    moves: Mutex<MoveTally>,
+    admin: AdminConnections,
+    moves: Mutex<MoveCounts>,
     deadline: Duration,
 }
 
@@ -122,12 +122,12 @@ impl Client {
 
         let published = Arc::new(Mutex::new(Published { map, counters: Counters::default() }));
         let (calls, queue) = mpsc::channel(CALLS_QUEUED_MAX);
-        let (settling, settled) = oneshot::channel();
-        Driver::spawn(router, dialer.clone(), queue, Arc::clone(&published), settling);
-        drop(tokio::time::timeout(SETTLE_TIMEOUT, settled).await);
+        let (ready_sender, settled) = oneshot::channel();
+        Driver::spawn(router, dialer.clone(), queue, Arc::clone(&published), ready_sender);
+        drop(tokio::time::timeout(LEADER_SEARCH_TIMEOUT, settled).await);
 
-        let (console, moves) = (Console::new(dialer), Mutex::default());
-        let inner = Arc::new(Inner { calls, published, console, moves, deadline });
+        let (admin, moves) = (AdminConnections::new(dialer), Mutex::default());
+        let inner = Arc::new(Inner { calls, published, admin, moves, deadline });
         Ok(Self { inner, database: Database::default() })
     }
 
@@ -196,12 +196,12 @@ impl Client {
 
     /// The cluster's name.
     pub fn cluster(&self) -> &str {
-        &self.inner.console.dialer.cluster
+        &self.inner.admin.dialer.cluster
     }
 
     /// The cluster's id.
     pub fn cluster_id(&self) -> ClusterId {
-        self.inner.console.dialer.cluster_id
+        self.inner.admin.dialer.cluster_id
     }
 
     /// The router's totals so far.
@@ -276,7 +276,7 @@ fn distinct_keys(answered: &Answered, wanted: impl Fn(&Found) -> bool) -> Vec<By
         .collect()
 }
 
-/// Nothing is ever left half done under these locks, so a panic elsewhere doesn't spoil them.
+/// Nothing is ever left half done under these locks, so poisoning can be ignored.
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -12,11 +12,14 @@ use huddle_wire::{CellStage, Map, ServerEntry, ServerId};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use crate::console::{ANSWER_TIMEOUT, ID};
+use crate::admin_connections::{ANSWER_TIMEOUT, REQUEST_ID};
 use crate::{Client, Error};
 
 /// How long the new map may take to reach this client. Guessed: cells pass it on within seconds.
 const MAP_WAIT: Duration = Duration::from_secs(5);
+/// How long a host may take to answer, since it makes a disk first. Guessed.
+const REBUILD_TIMEOUT: Duration = Duration::from_secs(10);
+/// Guessed.
 const MAP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Client {
@@ -35,10 +38,9 @@ impl Client {
         let random = RandomState::new().hash_one(map.version) as u16;
         let map = Arc::new(map.with_new_coordinator(hosts.map(|host| host.id), random));
         let version = map.version;
-        let order = Control::RebuildCoordinator { id: ID, map };
+        let order = Control::RebuildCoordinator { id: REQUEST_ID, map };
         for (position, host) in hosts.into_iter().enumerate() {
-            // It makes a disk first.
-            let problem = match self.inner.console.ask(host, &order, ANSWER_TIMEOUT * 10).await {
+            let problem = match self.inner.admin.ask(host, &order, REBUILD_TIMEOUT).await {
                 Ok(Notice::Ordered { result: Ok(_), .. }) => continue,
                 Ok(Notice::Ordered { result: Err(reason), .. }) if position == 0 => {
                     return Err(Error::Refused(reason));
@@ -65,7 +67,7 @@ impl Client {
             let client = self.clone();
             asking.spawn(async move {
                 let question = Control::GetMap { known_version: 0 };
-                match client.inner.console.ask(&server, &question, ANSWER_TIMEOUT).await {
+                match client.inner.admin.ask(&server, &question, ANSWER_TIMEOUT).await {
                     Ok(Notice::Map(map)) => Some((server.id, map)),
                     _ => None,
                 }

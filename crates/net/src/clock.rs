@@ -1,7 +1,8 @@
 //! The clock that leases are counted on, and the time of day, which only expiries use.
 //!
-//! The first must keep running while the machine is suspended, or a lease could outlive its term. Linux's
-//! `CLOCK_BOOTTIME` does, and so does `CLOCK_MONOTONIC` on macOS.
+//! The first must keep running while the machine is suspended, or a process could use a lease that
+//! has expired for everyone else. Linux's `CLOCK_BOOTTIME` does, and so does `CLOCK_MONOTONIC` on
+//! macOS.
 
 use std::time::Duration;
 
@@ -13,7 +14,8 @@ const CLOCK: ClockId = ClockId::Boottime;
 #[cfg(not(target_os = "linux"))]
 const CLOCK: ClockId = ClockId::Monotonic;
 
-/// No timer is set further ahead than this, so that [`Time::NEVER`] is a valid deadline.
+/// No timer is set further ahead than this, so that [`Time::NEVER`] is a valid deadline. Any large
+/// value would do.
 const WAIT_MAX: Duration = Duration::from_secs(3600);
 
 /// Reads the clock.
@@ -33,7 +35,7 @@ fn micros_of(clock: ClockId) -> u64 {
     reading.tv_sec as u64 * 1_000_000 + reading.tv_nsec as u64 / 1_000
 }
 
-/// How the time of day stands against [`now`]. A stall during this call can make it seem earlier
+/// The offset of the time of day from [`now`]. A stall during this call can make it seem earlier
 /// than it is, never later: so nothing expires early.
 pub fn wall_clock() -> WallClock {
     let reading = clock_gettime(ClockId::Realtime);

@@ -14,15 +14,17 @@ use tokio::net::TcpStream;
 
 use crate::Error;
 
-/// The least room offered to one read.
+/// The least room offered to one read. Guessed.
 const READ_BYTES_MIN: usize = 4 << 10;
-/// The most room set aside for bytes that a frame's length only promises.
+/// The most memory reserved for a frame's bytes before they arrive, whatever length it declares.
+/// Guessed.
 const READ_AHEAD_BYTES_MAX: usize = 512 << 10;
 
 /// The most pieces handed to one write. Derived: the limit of Linux and macOS.
 const WRITE_PIECES_MAX: usize = 1024;
 
-/// Small and large buffers are handed on apart, so that small frames don't hold on to large ones.
+/// Buffers of at least this size are reused apart from smaller ones, so that a small frame doesn't
+/// keep a large buffer alive. Guessed.
 const LARGE_BYTES_MIN: usize = 32 << 10;
 
 thread_local! {
@@ -70,7 +72,7 @@ impl Connection {
 pub struct FrameReader {
     stream: Box<dyn AsyncRead + Send + Unpin>,
     buffer: BytesMut,
-    /// A fading maximum of recent reads, so that the next frame usually takes one system call.
+    /// A decaying maximum of recent reads, so that the next frame usually takes one system call.
     usual_bytes: usize,
     frame_bytes_max: usize,
 }
@@ -157,7 +159,8 @@ impl FrameReader {
             self.buffer = SMALL_SPARE.take();
         }
         if held >= READ_AHEAD_BYTES_MAX {
-            // Doubling would fill the excess with later frames, and this one's values would keep it all.
+            // Doubling would fill the excess with later frames, and this one's values would keep it
+            // all.
             let mut exact = BytesMut::with_capacity(held + wanted);
             exact.extend_from_slice(&self.buffer);
             self.buffer = exact;

@@ -1,4 +1,4 @@
-//! Fuzzes what a stranger can reach on a port: HTTP, frames, and the hello.
+//! Fuzzes what an unauthenticated caller can reach on a port: HTTP, frames, and the hello.
 
 use std::pin::pin;
 use std::task::{Context, Poll, Waker};

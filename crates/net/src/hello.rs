@@ -1,6 +1,6 @@
-//! The first frame in each direction. Each opens with a magic word and the range of format versions
-//! that its sender supports, so that any two builds can tell each other apart. The rest is read
-//! before a version is agreed, so a later release may only add fields at its end.
+//! The handshake: the first frame in each direction. Each opens with a magic word and the range of
+//! format versions that its sender supports, so that any two builds can tell each other apart. The
+//! rest is read before a version is agreed, so a later release may only add fields at its end.
 
 use std::future::poll_fn;
 use std::io;
@@ -19,16 +19,18 @@ use tokio::time::timeout;
 
 use crate::{Connection, Error, FrameReader, Security};
 
-/// How long the other machine may take to answer. Short, because TCP's own retries grow further
-/// and further apart.
+/// How long the other machine may take to answer. Short, because TCP's own retries grow further and
+/// further apart. Guessed.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1800);
 /// How long either end then waits for TLS and the greetings. Long, because a process that is too
-/// busy to greet would only be made busier by another call.
+/// busy to greet would only be made busier by another call. Guessed; `journal/handshakes.md`
+/// measures what a short limit cost.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 
 const MAGIC: &[u8] = b"huddle";
 /// Builds before this version give one number, not a range.
 const FIRST_WITH_RANGE: FormatVersion = FormatVersion(5);
+/// The longest first frame, which bounds what an unknown caller can make us read. Guessed.
 const GREETING_BYTES_MAX: usize = 1024;
 
 /// What the caller says first.

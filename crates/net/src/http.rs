@@ -1,8 +1,8 @@
 //! The small HTTP server behind metrics, health checks and the dashboard.
 //!
 //! It answers one `GET` on each connection, and never reads a body. Its memory is bounded: there
-//! are few connections, each with a small buffer and a deadline, and a new one displaces the oldest,
-//! so that idle connections can't shut a health check out.
+//! are few connections, each with a small buffer and a deadline, and a new one displaces the
+//! oldest, so that idle connections can't shut a health check out.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -24,11 +24,13 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::Password;
 
-/// The most connections that one server keeps open.
+/// The most connections that one server keeps open. Guessed.
 pub const CONNECTIONS_MAX: usize = 128;
-const CONNECTION_LIFE_MAX: Duration = Duration::from_secs(10);
+/// A connection is closed after this long, whatever its state. Guessed.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// The most bytes of a request's headers. Guessed.
 const HEAD_BYTES_MAX: usize = 16 << 10;
-/// How long to wait when the process has no file to spare for a connection.
+/// How long to wait when the process has no file to spare for a connection. Guessed.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// A page may use only what this server gives it.
 const CONTENT_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
@@ -93,7 +95,7 @@ pub async fn serve<F: Future<Output = Response> + Send + 'static>(
             open.pop_front().inspect(JoinHandle::abort);
         }
         let (tls, answer) = (tls.clone(), answer.clone());
-        open.push_back(tokio::spawn(tokio::time::timeout(CONNECTION_LIFE_MAX, async move {
+        open.push_back(tokio::spawn(tokio::time::timeout(CONNECTION_TIMEOUT, async move {
             match tls {
                 None => serve_connection(socket, answer).await,
                 Some(tls) => {

@@ -8,13 +8,15 @@ use rustix::net::sockopt;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-/// Room for every server of a large cluster to call at once.
+/// Room for every server of a large cluster to call at once. Derived: Linux's default limit.
 const BACKLOG: u32 = 4096;
 
 /// An idle connection is probed after this long, so that one to a vanished machine is closed.
+/// Guessed.
 const KEEPALIVE: Duration = Duration::from_secs(60);
 /// A connection is closed once its bytes have gone unacknowledged this long. Left to itself, TCP
-/// backs off for up to two minutes, and would stay silent long after a partition had healed.
+/// backs off for up to two minutes, and would stay silent long after a partition had healed. The
+/// value is guessed; `journal/server-shell.md` measures it against having none.
 #[cfg(target_os = "linux")]
 const UNACKNOWLEDGED_MILLIS_MAX: u32 = 4_000;
 

@@ -36,7 +36,7 @@ pub enum Control {
     GetHints { list: HintList, from: KeyHash },
     /// Asks a leader to start or extend the router's lease on copies.
     RenewCopies { router: RouterId, asked_at: Time },
-    /// Confirms that every revocation up to `stamp` has been obeyed.
+    /// Confirms that every revocation up to `stamp` has been carried out.
     Revoked { router: RouterId, stamp: CopyStamp },
     /// Tells any replica that the router has had no answer from `leader` for so long, although it
     /// needs one. The leader may then hand over. There is no reply.
@@ -87,7 +87,7 @@ pub enum Notice {
     /// A page of a list of displaced items that `cell` owns, and where the next page starts.
     Hints { cell: CellId, list: HintList, owned: Vec<KeyHash>, next: Option<KeyHash> },
     /// Copies from `cell` hold until `span` after `asked_at`. The span allows for clock drift. A
-    /// router that hasn't obeyed exactly the revocations in `stamp` must first drop them all.
+    /// router that hasn't carried out exactly the revocations in `stamp` must first drop them all.
     CopyLease { cell: CellId, stamp: CopyStamp, asked_at: Time, span: Duration },
     /// The router must drop these copies. `stamp` counts this revocation.
     Revoke { cell: CellId, stamp: CopyStamp, items: Vec<KeyHash> },

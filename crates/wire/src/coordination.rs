@@ -66,8 +66,8 @@ pub struct Report {
     pub capacity_serial: u64,
     /// Items owned, tombstones included.
     pub items: u64,
-    /// Whether it holds nothing, is home to nothing, has no move open, and has shut itself to new
-    /// ones for good. Only a draining cell does.
+    /// Whether it holds nothing, is home to nothing, has no move open, and has sealed itself
+    /// against new ones for good. Only a draining cell does.
     pub drained: bool,
     /// Permits spent, ever: one for each item released.
     pub moved_total: u64,
@@ -77,7 +77,7 @@ pub struct Report {
     pub permits_needed: u32,
     /// Permits that the ledger wants, and the cell's load.
     pub demand: Demand,
-    /// The slots that it is home to, each with the number of times that it has changed hands.
+    /// The slots that it is home to, each with its handover count: how often it has had a new home.
     pub slots: Vec<(SlotRange, u32)>,
     /// How far it has got, while it takes part in a recovery.
     pub recovery: Option<Progress>,
@@ -104,8 +104,9 @@ pub struct Directive {
 pub struct Drain {
     /// How many more bytes a drain should put into each active cell that has reported lately.
     pub rooms: Vec<(CellId, u64)>,
-    /// The drain can no longer be cancelled, so the cell may shut itself for good once it is empty.
-    /// Once this has been true, it is true in every later state of the coordinator.
+    /// The drain can no longer be cancelled, so the cell may seal itself (refuse all moves for
+    /// good) once it is empty. Once this has been true, it is true in every later state of the
+    /// coordinator.
     pub may_seal: bool,
 }
 

@@ -12,7 +12,8 @@ use crate::{CellId, MoveId, RequestId, RouterId, ServerId};
 /// A router's request to one server.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Request {
-    /// Echoed in the reply. A server ignores a write whose id it has passed on that connection.
+    /// Echoed in the reply. A server ignores a write whose id is no higher than an earlier write's
+    /// on that connection.
     pub id: RequestId,
     /// The cell that the router takes this server to be in.
     pub cell: CellId,
@@ -56,7 +57,7 @@ pub enum ReadMode {
     Lease,
     /// That it believes it leads. The answer counts only if a witness reports the same stamp.
     Quorum,
-    /// Nothing: it only reports its stamp, with no answers.
+    /// Nothing: as a *witness* to a leader's answer, it only reports its stamp.
     Witness,
 }
 
@@ -142,9 +143,10 @@ impl Condition {
 pub struct Reply {
     /// The request's id.
     pub id: RequestId,
-    /// The server's Raft term; zero while it is coming back.
+    /// The server's Raft term; zero while it is rejoining after a start.
     pub term: u64,
-    /// Stands for its term and its idea of who has the seats; none while it is coming back.
+    /// A digest of its term and of the seats that it knows; none while it is rejoining. In a quorum
+    /// read, the leader's and the witness's must be equal.
     pub quorum_stamp: Option<u64>,
     /// Whom the server takes to lead its cell.
     pub leader: Option<ServerId>,
@@ -179,7 +181,7 @@ pub enum ReplyBody {
 pub enum Refusal {
     /// Only the leader can do this, or this follower can't just now.
     NotLeader,
-    /// The server holds no lease, or is coming back.
+    /// The server holds no lease, or is rejoining after a start.
     NotReady,
     /// The server has no seat in that cell: the router's map is old.
     WrongCell,
@@ -221,7 +223,8 @@ pub enum Answer {
 pub enum CopyOffer {
     /// Nothing.
     None,
-    /// The ledger finds that no one cell claims the item.
+    /// The ledger finds that the item is read with items of many cells, so a copy would save more
+    /// than a move.
     Advised,
     /// The router may keep it, under the reply's [`CopyStamp`].
     Granted,
@@ -263,7 +266,7 @@ pub enum Outcome {
     Redirect(Redirect),
 }
 
-/// A point in the life of one router's lease on one cell's copies.
+/// The version of one router's lease on one cell's copies. Stamps order grants and revocations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CopyStamp {
     /// The leader's term.

@@ -5,6 +5,9 @@
 //! say to each other ([`peer`]), and what routers and operators say to servers ([`control`]).
 //!
 //! This crate holds no protocol logic and does no I/O.
+//!
+//! Two terms recur. A *shell* is the code that does I/O for a state machine that does none. A
+//! *visit* is one query's request to one cell, and is the unit in which placement counts costs.
 
 pub mod codec;
 pub mod control;

@@ -1,4 +1,7 @@
 //! The sizes that users and peers may not exceed.
+//!
+//! The limits on keys and values are part of what users are promised. The others are guessed, so
+//! that the largest request or reply fits well within a frame.
 
 /// The longest key.
 pub const KEY_BYTES_MAX: usize = 480;

@@ -94,7 +94,7 @@ pub struct ServerEntry {
 pub struct CellEntry {
     /// Its three servers.
     pub seats: Seats,
-    /// Where it is in its life.
+    /// Its stage.
     pub stage: CellStage,
     /// The slots that it is home to from its first log entry. A cell added later starts with none.
     pub founding_slots: Option<SlotRange>,
@@ -112,13 +112,13 @@ pub enum Group {
 /// Who sits in the three seats of a Raft group. The seats never change, only their holders do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seats {
-    /// Rises each time that a seat changes hands.
+    /// Rises each time that a seat gets a new holder.
     pub generation: u64,
     /// The holder of each seat.
     pub servers: [ServerId; 3],
 }
 
-/// A cell's life, in order. Only a cancelled drain goes back, from draining to active.
+/// The stages of a cell, in order. Only a cancelled drain goes back, from draining to active.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CellStage {
     /// It has never held anything, so three empty disks may start it.
@@ -139,7 +139,7 @@ pub struct Homes {
 }
 
 impl Homes {
-    /// Deals the slots evenly to cells `0..cells`.
+    /// Divides the slots evenly among cells `0..cells`.
     pub fn even(cells: u16) -> Self {
         assert!(cells > 0, "slots need a home");
         let start = |cell: u16| Slot(((u32::from(cell) << 16) / u32::from(cells)) as u16);

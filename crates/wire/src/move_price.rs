@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-/// The prices that an operator may set, in visits. Cells accept no others.
+/// The prices that an operator may set, in visits. Cells accept no others. Guessed.
 const VISITS_RANGE: RangeInclusive<f32> = 0.25..=1024.0;
 
 /// What moving one item is taken to cost. As text: `auto`, or a number of visits such as `7.5`.

@@ -1,4 +1,7 @@
 //! What one cell says to another about moves. Whoever waits for an answer repeats its message.
+//!
+//! A move is a two-phase commit from a *source* cell to a *target*. The opening of `huddle-cell`
+//! explains its steps.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,4 @@
-//! Planted bugs prove that the checks can fail.
+//! Planted bugs (mutation testing by hand) prove that the checks can fail.
 //!
 //! A bug is switched on for one thread by [`plant`], or for a process by naming it in the variable
 //! `HUDDLE_PLANTED_BUG`. In a release build [`is_on`] is the constant `false`, so the faulty

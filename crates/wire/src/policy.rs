@@ -11,7 +11,8 @@ pub struct Summary {
     pub anchor: Option<CellId>,
     /// The cells where it reads the most items, and how many.
     pub cells: Vec<(CellId, u16)>,
-    /// How much company an item would have at the other cells: 255ths of a visit saved, on average.
+    /// What an item would save on average by being at a cell that isn't listed, in 255ths of a
+    /// visit.
     pub company_elsewhere: u8,
     /// How many items it reads, at all cells together.
     pub items: u16,
@@ -37,7 +38,7 @@ pub struct Demand {
     pub permits: u32,
     /// Those permits by the visits that their moves are expected to save, highest first.
     pub bids: Vec<(Gain, u32)>,
-    /// Items that would move, but for want of room at their targets.
+    /// Items that would move, if their targets had room.
     pub queues: Vec<Queue>,
 
     /// Items a second that the cell's three servers serve together.
@@ -56,8 +57,8 @@ pub struct Demand {
     pub traffic: Traffic,
 }
 
-/// One cell's load, in item reads a second. Under the automatic read limit, other work is counted as
-/// the item reads that cost as much.
+/// One cell's load, in item reads a second. Under the automatic read limit, other work is counted
+/// as the item reads that cost as much.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LoadReport {
     /// What it will be once the moves under way have ended.
@@ -145,7 +146,7 @@ pub struct ClusterPrices {
     pub move_price: f32,
     /// The visits that a move has lately had to save to win a permit; zero while there are enough.
     pub scarcity_price: f32,
-    /// In the latest round, lower bids won no permit. Zero if all bids won.
+    /// In the latest allocation of permits, lower bids won no permit. Zero if all bids won.
     pub cutoff: Gain,
     /// For each class of item, how many more reads a move may count on. Empty until any is known.
     pub forecast: Vec<Gain>,
@@ -175,7 +176,7 @@ pub struct CellPrices {
     /// Zero for a quiet cell, and higher the more that new sets should avoid it.
     pub congestion: u8,
 
-    /// The visits a second that an item must save to deserve its space there.
+    /// The visits a second that an item must save to be given space there.
     pub space_price: f32,
 }
 

@@ -14,7 +14,7 @@ pub struct Losses {
     pub cells: Vec<CellId>,
     /// The step that every cell is to take now; none once all have taken the last.
     pub step: Option<RecoveryStep>,
-    /// How often every slot counts as having changed hands, once its directory is rebuilt.
+    /// The handover count that every slot gets, once its directory is rebuilt.
     pub hands: u32,
 }
 
@@ -31,7 +31,8 @@ impl Losses {
 pub enum RecoveryStep {
     /// Release nothing more, and drop what the lost cells had staged here.
     Stop,
-    /// Adopt what other cells have released. After this no item or slot changes hands.
+    /// Adopt what other cells have released. After this no item changes owner, and no slot changes
+    /// home.
     Settle,
     /// Tell the home of each displaced item that this cell owns it.
     Announce,
@@ -58,16 +59,17 @@ pub enum RecoveryMessage {
     Noted { serial: u32, last_key: Bytes },
 }
 
-/// A rebuilt coordinator's numbers start at a multiple of 2 to this power. Derived: at ten rounds a
-/// second, a coordinator needs thousands of years to count so far.
+/// A rebuilt coordinator's numbers start at a multiple of 2 to this power. Derived: at ten log
+/// entries a second, a coordinator needs thousands of years to count so far.
 const REBUILD_BITS: u32 = 40;
 /// They are then raised by a random multiple of 2 to this power, so that two operators who rebuild
 /// at once don't give two different maps one version.
 const TIE_BREAK_BITS: u32 = 20;
 
 impl Map {
-    /// The first map of a new coordinator on `hosts`. Its version is above any that the lost one can
-    /// have reached. It is also the generation of the seats, and the term and index of the new log.
+    /// The first map of a new coordinator on `hosts`. Its version is above any that the lost one
+    /// can have reached. It is also the generation of the seats, and the term and index of the new
+    /// log.
     pub fn with_new_coordinator(&self, hosts: [ServerId; 3], random: u16) -> Self {
         let rebuilds = (self.version >> REBUILD_BITS).saturating_add(1);
         let version = (rebuilds << REBUILD_BITS) + (u64::from(random) << TIE_BREAK_BITS);

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// Leases and permits assume that no clock runs more than this much faster than another.
+/// Leases and permits assume that no clock runs more than this much faster than another. Guessed:
+/// far more than working hardware drifts.
 pub const CLOCK_DRIFT_PERCENT_MAX: u32 = 2;
 
 /// A reading of one process's monotonic clock. Readings of different processes don't compare.
@@ -57,7 +58,8 @@ impl UnixMillis {
     }
 }
 
-/// One process's time of day, as it stands against its monotonic clock until somebody sets it.
+/// One process's time of day, as an offset from its monotonic clock. The offset changes when
+/// somebody sets the time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct WallClock {
     /// Microseconds since 1970 began, less the monotonic clock's reading.

@@ -1,8 +1,9 @@
 //! Messages as bytes.
 //!
-//! A frame is a four-byte little-endian length and then that many bytes. Most messages are postcard.
-//! Reads and their replies are the hot path and have a layout of their own, in `reads`: keys and
-//! values are decoded as slices of the frame, and large values are sent from where they lie.
+//! A frame is a four-byte little-endian length and then that many bytes. Most messages are
+//! postcard. Reads and their replies are the hot path and have a layout of their own, in `reads`:
+//! keys and values are decoded as slices of the frame, and large values are sent without being
+//! copied.
 //!
 //! Decoding never panics, and allocates at most a small multiple of the frame's length. A decoded
 //! key or value of a read keeps its whole frame alive, so whoever stores one should copy it.

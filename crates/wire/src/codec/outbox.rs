@@ -8,8 +8,9 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use super::{LENGTH_BYTES, Message};
 
 /// A shorter attachment is cheaper to copy than to hand to the kernel as a piece of its own.
+/// Guessed.
 const SHARED_BYTES_MIN: usize = 1024;
-/// An emptied buffer larger than this is given back, so that idle connections cost little.
+/// An emptied buffer larger than this is given back, so that idle connections cost little. Guessed.
 const KEPT_BYTES_MAX: usize = 16 << 10;
 
 /// A queue of frames, to be drained as a [`Buf`]. Large values are shared with it, never copied.
@@ -64,7 +65,8 @@ impl Outbox {
         }
     }
 
-    /// Copies the values that are still queued, so that a slow reader holds up nobody's memory.
+    /// Copies the values that are still queued, so that a slow reader doesn't keep the buffers that
+    /// they came from alive.
     pub fn unshare(&mut self) {
         for piece in self.pieces.iter_mut().rev().take(std::mem::take(&mut self.shared_pieces)) {
             *piece = Bytes::copy_from_slice(piece);

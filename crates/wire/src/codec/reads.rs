@@ -32,8 +32,8 @@ const ASK_LEADER: u8 = 7;
 const NOT_A_STRING: u8 = 8;
 const PROJECTED: u8 = 9;
 
-/// Far above the limit on a request's keys, so that a cell can refuse a long request in words,
-/// and low enough that a frame of empty keys can't make us allocate much.
+/// Far above the limit on a request's keys, so that a cell can refuse a long request with a reply,
+/// and low enough that a frame of empty keys can't make us allocate much. Guessed.
 const COUNT_MAX: usize = 1 << 16;
 
 impl Message for Request {

@@ -14,13 +14,13 @@ use huddle_wire::{CellId, CellStage, KeyHash, Map, ServerEntry, ServerId};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use crate::console::{ANSWER_TIMEOUT, ID, Silence};
+use crate::admin_connections::{ANSWER_TIMEOUT, REQUEST_ID, Unanswered};
 use crate::{Client, ClusterStatus, Error, Explanation, ServerState, lock};
 
-/// How long an order or a move may take once a leader has it.
+/// How long an order or a move may take once a leader has it. Guessed.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(15);
-/// How often items are looked for again when they have moved on by themselves meanwhile.
-const MOVE_ROUNDS_MAX: usize = 3;
+/// How often items are looked for again when they have moved on by themselves meanwhile. Guessed.
+const MOVE_ATTEMPTS_MAX: usize = 3;
 
 /// What each server said of itself; none if it was silent.
 type Answers = BTreeMap<ServerId, Option<ServerStatus>>;
@@ -28,12 +28,12 @@ type Answers = BTreeMap<ServerId, Option<ServerStatus>>;
 /// The highest counts of moved items that have been heard. A replica that lags, or a cell that is
 /// down, can then never make the total fall.
 #[derive(Default)]
-pub(crate) struct MoveTally {
+pub(crate) struct MoveCounts {
     by_cell: BTreeMap<CellId, u64>,
     total: u64,
 }
 
-impl MoveTally {
+impl MoveCounts {
     fn update(&mut self, servers: &[ServerState], overview: Option<&Overview>) -> u64 {
         let replicas = servers.iter().flat_map(|server| &server.replica);
         let reports = overview.iter().flat_map(|overview| &overview.reports);
@@ -50,8 +50,8 @@ impl MoveTally {
 }
 
 impl Client {
-    /// Asks every server and the coordinator. It takes a second or two if any is silent.
-    /// Its map is the newest that any of them has, so it shows an order that has just been confirmed.
+    /// Asks every server and the coordinator. It takes a second or two if any is silent. Its map is
+    /// the newest that any of them has, so it shows an order that has just been confirmed.
     pub async fn status(&self) -> ClusterStatus {
         let mut map = self.map();
         let (overview, mut answers) =
@@ -75,9 +75,9 @@ impl Client {
     async fn ask_servers(&self, servers: Vec<ServerEntry>) -> Answers {
         let mut asking = JoinSet::new();
         for server in servers {
-            let (client, question) = (self.clone(), Control::GetStatus { id: ID });
+            let (client, question) = (self.clone(), Control::GetStatus { id: REQUEST_ID });
             asking.spawn(async move {
-                match client.inner.console.ask(&server, &question, ANSWER_TIMEOUT).await {
+                match client.inner.admin.ask(&server, &question, ANSWER_TIMEOUT).await {
                     Ok(Notice::Status { status, .. }) => (server.id, Some(status)),
                     _ => (server.id, None),
                 }
@@ -92,7 +92,7 @@ impl Client {
         let newest = newest.filter(|status| status.map_version > known.version)?;
         let server = known.servers.iter().find(|server| server.id == newest.id)?;
         let question = Control::GetMap { known_version: known.version };
-        match self.inner.console.ask(server, &question, ANSWER_TIMEOUT).await {
+        match self.inner.admin.ask(server, &question, ANSWER_TIMEOUT).await {
             Ok(Notice::Map(map)) => Some(map),
             _ => None,
         }
@@ -100,10 +100,10 @@ impl Client {
 
     /// What the coordinator knows of the cluster; none if it has no leader that answers.
     pub async fn overview(&self) -> Option<Overview> {
-        let (map, question) = (self.map(), Control::GetOverview { id: ID });
-        let console = &self.inner.console;
+        let (map, question) = (self.map(), Control::GetOverview { id: REQUEST_ID });
+        let admin = &self.inner.admin;
         let asking =
-            console.ask_leader(&map, map.coordinator, &question, ANSWER_TIMEOUT, Instant::now());
+            admin.ask_leader(&map, map.coordinator, &question, ANSWER_TIMEOUT, Instant::now());
         match timeout(ANSWER_TIMEOUT * 2, asking).await {
             Ok(Ok(Notice::Overview { overview, .. })) => Some(overview),
             _ => None,
@@ -115,10 +115,10 @@ impl Client {
         if order == Order::RebuildCoordinator {
             return self.rebuild_coordinator().await.map(|()| Effect::Done);
         }
-        let (map, order) = (self.map(), Control::Order { id: ID, order });
+        let (map, order) = (self.map(), Control::Order { id: REQUEST_ID, order });
         let deadline = Instant::now() + self.inner.deadline;
-        let console = &self.inner.console;
-        match console.ask_leader(&map, map.coordinator, &order, CHANGE_TIMEOUT, deadline).await {
+        let admin = &self.inner.admin;
+        match admin.ask_leader(&map, map.coordinator, &order, CHANGE_TIMEOUT, deadline).await {
             Ok(Notice::Ordered { result: Ok(Effect::Unknown), .. }) => Err(Error::Unknown(
                 "the coordinator changed leaders: the order may or may not be carried out".into(),
             )),
@@ -133,7 +133,7 @@ impl Client {
         let (exists, cell) = (matches!(found, Found::Present(_)), crate::answering_cell(&found));
         self.database.qualify(&mut key);
         let home = self.map().home(KeyHash::of(&key));
-        match self.ask_cell(cell, &Control::Explain { id: ID, key }, ANSWER_TIMEOUT).await {
+        match self.ask_cell(cell, &Control::Explain { id: REQUEST_ID, key }, ANSWER_TIMEOUT).await {
             Ok(Notice::Explained { rents, expected_gain, price, move_price, .. }) => {
                 Ok(Explanation { exists, cell, home, rents, expected_gain, price, move_price })
             }
@@ -150,7 +150,7 @@ impl Client {
         }
         let mut keys: Vec<Bytes> = BTreeSet::from_iter(keys).into_iter().collect();
         let mut moved = 0;
-        for _ in 0..MOVE_ROUNDS_MAX {
+        for _ in 0..MOVE_ATTEMPTS_MAX {
             let mut moving = JoinSet::new();
             let owners = self.by_owner(std::mem::take(&mut keys)).await;
             for (source, keys) in owners.map_err(|error| after_moving(moved, error))? {
@@ -168,10 +168,9 @@ impl Client {
                     Err(error) => errors.push(error),
                 }
             }
-            if let Some(gravest) =
-                errors.into_iter().max_by_key(|it| matches!(it, Error::Unknown(_)))
+            if let Some(worst) = errors.into_iter().max_by_key(|it| matches!(it, Error::Unknown(_)))
             {
-                return Err(after_moving(moved, gravest));
+                return Err(after_moving(moved, worst));
             }
         }
         Ok(moved)
@@ -200,7 +199,7 @@ impl Client {
     ) -> Result<(u64, Vec<Bytes>), Error> {
         let (mut moved, mut elsewhere) = (0, Vec::new());
         for keys in keys.chunks(REQUEST_KEYS_MAX) {
-            let order = Control::Move { id: ID, target, keys: keys.to_vec() };
+            let order = Control::Move { id: REQUEST_ID, target, keys: keys.to_vec() };
             match self.ask_cell(source, &order, CHANGE_TIMEOUT).await {
                 Ok(Notice::Moved { count, not_owned, .. }) => {
                     moved += u64::from(count);
@@ -218,18 +217,18 @@ impl Client {
         &self,
         cell: CellId,
         control: &Control,
-        patience: Duration,
-    ) -> Result<Notice, Silence> {
+        wait_max: Duration,
+    ) -> Result<Notice, Unanswered> {
         let map = self.map();
-        let seats = map.cell(cell).ok_or(Silence::NotAsked)?.seats;
+        let seats = map.cell(cell).ok_or(Unanswered::NotAsked)?.seats;
         let deadline = Instant::now() + self.inner.deadline;
-        self.inner.console.ask_leader(&map, seats, control, patience, deadline).await
+        self.inner.admin.ask_leader(&map, seats, control, wait_max, deadline).await
     }
 }
 
-fn unanswered(whom: &str, result: Result<Notice, Silence>) -> Error {
+fn unanswered(whom: &str, result: Result<Notice, Unanswered>) -> Error {
     match result {
-        Err(Silence::NotAsked) => {
+        Err(Unanswered::NotAsked) => {
             Error::Unavailable(format!("{whom} has no leader that can be reached"))
         }
         _ => Error::Unknown(format!(

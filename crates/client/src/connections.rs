@@ -1,8 +1,10 @@
 //! The router's connections, all driven by one task.
 //!
-//! Each has a waker of its own that only notes its name, so a wake-up costs the same with five
-//! connections as with five hundred. A request is written at once or reported as unsent: only the
-//! rest of one that has been begun is ever left waiting for the socket.
+//! Each has a waker of its own that only queues its server and port, so a wake-up costs the same
+//! with five connections as with five hundred. A request is written at once or reported as unsent:
+//! only the rest of one that has been begun is ever left waiting for the socket.
+//!
+//! It never retries or reconnects: it reports each failure, and the router decides.
 
 use std::collections::VecDeque;
 use std::pin::Pin;
@@ -19,29 +21,30 @@ use rustc_hash::FxHashMap;
 use crate::dialer::Dialer;
 use crate::lock;
 
-/// The most messages taken from one connection before the others have a turn.
+/// The most messages taken from one connection before the others have a turn. Guessed.
 const MESSAGES_PER_TURN_MAX: usize = 64;
 /// Once a turn has brought this many bytes of values, no other connection is read in it, so that
-/// callers use the values while they are still in the core's cache. Measured.
+/// callers use the values while they are still in the core's cache. Measured
+/// (`journal/gateway-protocol.md`).
 const VALUE_BYTES_PER_TURN: usize = 128 << 10;
 /// At this many, even the connection that is being read stops, since limits on memory are applied
 /// between turns. Guessed.
 const VALUE_BYTES_PER_TURN_MAX: usize = 4 << 20;
-/// A peer connection with this much unwritten is as good as dead.
+/// A peer connection with this much unwritten is closed. Guessed.
 const CONTROL_BYTES_MAX: usize = 1 << 20;
 
-type Name = (ServerId, Port);
+type Endpoint = (ServerId, Port);
 type Opening = Pin<Box<dyn Future<Output = Result<Connection, huddle_net::Error>> + Send>>;
 
 /// The connections that have something to do, and the task that will do it.
 #[derive(Default)]
 struct Woken {
-    names: Vec<Name>,
+    endpoints: Vec<Endpoint>,
     task: Option<Waker>,
 }
 
 struct LinkWaker {
-    name: Name,
+    endpoint: Endpoint,
     woken: Arc<Mutex<Woken>>,
 }
 
@@ -52,7 +55,7 @@ impl Wake for LinkWaker {
 
     fn wake_by_ref(self: &Arc<Self>) {
         let mut woken = lock(&self.woken);
-        woken.names.push(self.name);
+        woken.endpoints.push(self.endpoint);
         if let Some(task) = woken.task.take() {
             task.wake();
         }
@@ -78,11 +81,11 @@ impl Link {
     fn poll(
         &mut self,
         now: Time,
-        name: Name,
+        endpoint: Endpoint,
         router: &mut Router,
         value_bytes_max: usize,
     ) -> Result<(), huddle_net::Error> {
-        let (server, port) = name;
+        let (server, port) = endpoint;
         let context = &mut Context::from_waker(&self.waker);
         if let State::Opening(opening) = &mut self.state
             && let Poll::Ready(connection) = opening.as_mut().poll(context)?
@@ -123,53 +126,54 @@ impl Link {
             unsent.push(id);
         }
         self.queued.clear();
-        let clogged = is_control && writer.queued_bytes() > CONTROL_BYTES_MAX;
-        !clogged && !matches!(flushed, Poll::Ready(Err(_)))
+        let is_backed_up = is_control && writer.queued_bytes() > CONTROL_BYTES_MAX;
+        !is_backed_up && !matches!(flushed, Poll::Ready(Err(_)))
     }
 }
 
-pub(crate) struct Links {
+pub(crate) struct Connections {
     dialer: Dialer,
-    links: FxHashMap<Name, Link>,
+    connections: FxHashMap<Endpoint, Link>,
     woken: Arc<Mutex<Woken>>,
     /// The woken connections that haven't been served yet, oldest first.
-    waiting: VecDeque<Name>,
-    unflushed: Vec<Name>,
+    waiting: VecDeque<Endpoint>,
+    unflushed: Vec<Endpoint>,
     unsent: Vec<RequestId>,
 }
 
-impl Links {
+impl Connections {
     pub fn new(dialer: Dialer) -> Self {
-        let (links, woken, waiting, unflushed, unsent) = Default::default();
-        Self { dialer, links, woken, waiting, unflushed, unsent }
+        let (connections, woken, waiting, unflushed, unsent) = Default::default();
+        Self { dialer, connections, woken, waiting, unflushed, unsent }
     }
 
-    pub fn open(&mut self, name: Name, router: &Router) {
-        let server = router.map().server(name.0).cloned();
+    pub fn open(&mut self, endpoint: Endpoint, router: &Router) {
+        let server = router.map().server(endpoint.0).cloned();
         let dialer = self.dialer.clone();
         let opening =
-            async move { dialer.dial(server.ok_or(huddle_net::Error::Closed)?, name.1).await };
-        let waker = Waker::from(Arc::new(LinkWaker { name, woken: Arc::clone(&self.woken) }));
+            async move { dialer.dial(server.ok_or(huddle_net::Error::Closed)?, endpoint.1).await };
+        let waker = Waker::from(Arc::new(LinkWaker { endpoint, woken: Arc::clone(&self.woken) }));
         waker.wake_by_ref();
         let state = State::Opening(Box::pin(opening));
-        self.links.insert(name, Link { state, waker, queued: Vec::new(), blocked: false });
+        self.connections
+            .insert(endpoint, Link { state, waker, queued: Vec::new(), blocked: false });
     }
 
-    pub fn close(&mut self, name: Name) {
-        if let Some(link) = self.links.remove(&name) {
+    pub fn close(&mut self, endpoint: Endpoint) {
+        if let Some(link) = self.connections.remove(&endpoint) {
             self.unsent.extend(link.queued.iter().map(|&(id, _)| id));
         }
     }
 
     pub fn queue_request(&mut self, server: ServerId, request: &Request) {
-        let name = (server, Port::Data);
+        let endpoint = (server, Port::Data);
         let Some(Link { state: State::Open(connection), queued, blocked: false, .. }) =
-            self.links.get_mut(&name)
+            self.connections.get_mut(&endpoint)
         else {
             return self.unsent.push(request.id);
         };
         if queued.is_empty() {
-            self.unflushed.push(name);
+            self.unflushed.push(endpoint);
         }
         let before = connection.writer.queued_bytes();
         connection.writer.push(request);
@@ -177,10 +181,12 @@ impl Links {
     }
 
     pub fn queue_control(&mut self, server: ServerId, control: &Control) {
-        let name = (server, Port::Peer);
-        if let Some(Link { state: State::Open(connection), .. }) = self.links.get_mut(&name) {
+        let endpoint = (server, Port::Peer);
+        if let Some(Link { state: State::Open(connection), .. }) =
+            self.connections.get_mut(&endpoint)
+        {
             connection.writer.push(control);
-            self.unflushed.push(name);
+            self.unflushed.push(endpoint);
         }
     }
 
@@ -188,9 +194,12 @@ impl Links {
     /// any failure to tell the router of.
     pub fn flush(&mut self, now: Time, router: &mut Router) -> bool {
         self.unflushed.dedup();
-        self.unflushed.retain(|name| {
-            let broken = self.links.get_mut(name).is_some_and(|link| !link.flush(&mut self.unsent));
-            broken && self.links.remove(name).is_some()
+        self.unflushed.retain(|endpoint| {
+            let broken = self
+                .connections
+                .get_mut(endpoint)
+                .is_some_and(|link| !link.flush(&mut self.unsent));
+            broken && self.connections.remove(endpoint).is_some()
         });
         let failed = !self.unsent.is_empty() || !self.unflushed.is_empty();
         self.unsent.drain(..).for_each(|id| router.handle_unsent(now, id));
@@ -203,20 +212,20 @@ impl Links {
         let mut woken = lock(&self.woken);
         // Newly woken connections wait for the next pass, so the list can't grow without end.
         if self.waiting.is_empty() {
-            self.waiting.extend(woken.names.drain(..));
+            self.waiting.extend(woken.endpoints.drain(..));
         }
         woken.task.get_or_insert_with(|| task.clone());
-        let has_more = !woken.names.is_empty();
+        let has_more = !woken.endpoints.is_empty();
         drop(woken);
         let value_bytes_usual = router.value_bytes() + VALUE_BYTES_PER_TURN;
         let value_bytes_max = router.value_bytes() + VALUE_BYTES_PER_TURN_MAX;
         while router.value_bytes() < value_bytes_usual
-            && let Some(name @ (server, port)) = self.waiting.pop_front()
+            && let Some(endpoint @ (server, port)) = self.waiting.pop_front()
         {
-            let Some(link) = self.links.get_mut(&name) else { continue };
-            if let Err(error) = link.poll(now, name, router, value_bytes_max) {
+            let Some(link) = self.connections.get_mut(&endpoint) else { continue };
+            if let Err(error) = link.poll(now, endpoint, router, value_bytes_max) {
                 tracing::debug!(%server, ?port, %error, "lost a connection");
-                self.links.remove(&name);
+                self.connections.remove(&endpoint);
                 router.handle_closed(now, server, port);
             }
         }

@@ -1,7 +1,7 @@
 //! Asks the seeds for a map again, while the router can reach no cell.
 //!
-//! A router normally gets new maps from the servers in its old one. If all of those have moved or been
-//! replaced, only the seeds, which may be names, still lead to the cluster.
+//! A router normally gets new maps from the servers in its old one. If all of those have moved or
+//! been replaced, only the seeds, which may be names, still lead to the cluster.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -18,13 +18,13 @@ const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
 
 type Attempt = Pin<Box<dyn Future<Output = Option<Arc<Map>>> + Send>>;
 
-pub(crate) struct Reseeding {
+pub(crate) struct Rediscovery {
     dialer: Dialer,
     attempt: Option<Attempt>,
     next_attempt: Time,
 }
 
-impl Reseeding {
+impl Rediscovery {
     pub fn new(dialer: Dialer) -> Self {
         Self { dialer, attempt: None, next_attempt: Time::ZERO }
     }

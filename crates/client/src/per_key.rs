@@ -1,4 +1,5 @@
-//! A query in which each key succeeds or fails alone, for a caller that joins many requests into one.
+//! A query in which each key succeeds or fails alone, for a caller that joins many requests into
+//! one.
 
 use bytes::Bytes;
 use huddle_router::Found;

@@ -1,4 +1,7 @@
-//! Operators' questions and orders. They go to peer ports, apart from the router's connections.
+//! The connections for operators' questions and orders, and the search for a group's leader.
+//!
+//! They go to peer ports, apart from the router's connections, and each carries one request at a
+//! time. A request that changes something is never sent again once a server may have acted on it.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
@@ -14,27 +17,29 @@ use crate::dialer::Dialer;
 use crate::lock;
 
 /// A connection carries one question at a time, so one id serves for all.
-pub(crate) const ID: RequestId = RequestId(0);
+pub(crate) const REQUEST_ID: RequestId = RequestId(0);
 /// How long a server may take to accept a connection, or to answer a question that changes nothing.
+/// Guessed.
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// The pause after no seat of a group turned out to lead. Guessed.
 const SEARCH_PAUSE: Duration = Duration::from_millis(100);
 /// A move of scattered keys asks many servers, so many moves at once need many connections to
 /// each. This many are kept for the next, for about this long. Guessed.
 const IDLE_CONNECTIONS_MAX: usize = 64;
 const IDLE_MAX: Duration = Duration::from_secs(2);
 /// A server that answered this recently is not probed again. Guessed.
-const AWAKE_FOR: Duration = Duration::from_millis(20);
+const RESPONSIVE_FOR: Duration = Duration::from_millis(20);
 
 /// Why there is no answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Silence {
+pub(crate) enum Unanswered {
     /// Nothing was done.
     NotAsked,
     /// It may have been done.
     NoAnswer,
 }
 
-pub(crate) struct Console {
+pub(crate) struct AdminConnections {
     pub dialer: Dialer,
     /// Each server's unused connections, with when it last answered on each, oldest first.
     idle: Mutex<BTreeMap<ServerId, Vec<(Instant, Connection)>>>,
@@ -45,7 +50,7 @@ pub(crate) struct Console {
 /// A Raft group, by the holders of its seats. The coordinator may sit exactly where a cell does.
 type Group = ([ServerId; 3], bool);
 
-impl Console {
+impl AdminConnections {
     pub fn new(dialer: Dialer) -> Self {
         Self { dialer, idle: Mutex::default(), leaders: Mutex::default() }
     }
@@ -54,15 +59,15 @@ impl Console {
         &self,
         server: &ServerEntry,
         control: &Control,
-        patience: Duration,
-    ) -> Result<Notice, Silence> {
-        let mut connection = self.connect(server).await.ok_or(Silence::NotAsked)?;
+        wait_max: Duration,
+    ) -> Result<Notice, Unanswered> {
+        let mut connection = self.connect(server).await.ok_or(Unanswered::NotAsked)?;
         let exchange = async {
             connection.writer.send(control).await?;
             connection.reader.receive().await
         };
-        let Ok(Ok(notice)) = timeout(patience, exchange).await else {
-            return Err(Silence::NoAnswer);
+        let Ok(Ok(notice)) = timeout(wait_max, exchange).await else {
+            return Err(Unanswered::NoAnswer);
         };
         self.keep(server.id, connection);
         Ok(notice)
@@ -76,12 +81,15 @@ impl Console {
         kept.push((now, connection));
     }
 
-    /// Whether the server is running. A paused one must be found out before it is given anything
-    /// to do, or the outcome would be unknown.
-    async fn is_awake(&self, server: &ServerEntry) -> bool {
+    /// Whether the server is running. A paused one must be detected before it is given anything to
+    /// do, or the outcome would be unknown.
+    async fn is_responsive(&self, server: &ServerEntry) -> bool {
         let answered_at = lock(&self.idle).get(&server.id).and_then(|it| Some(it.last()?.0));
-        answered_at.is_some_and(|at| at.elapsed() < AWAKE_FOR)
-            || self.ask(server, &Control::GetStatus { id: ID }, ANSWER_TIMEOUT).await.is_ok()
+        answered_at.is_some_and(|at| at.elapsed() < RESPONSIVE_FOR)
+            || self
+                .ask(server, &Control::GetStatus { id: REQUEST_ID }, ANSWER_TIMEOUT)
+                .await
+                .is_ok()
     }
 
     async fn connect(&self, server: &ServerEntry) -> Option<Connection> {
@@ -102,9 +110,9 @@ impl Console {
         map: &Map,
         seats: Seats,
         control: &Control,
-        patience: Duration,
+        wait_max: Duration,
         deadline: Instant,
-    ) -> Result<Notice, Silence> {
+    ) -> Result<Notice, Unanswered> {
         let changes = matches!(control, Control::Move { .. } | Control::Order { .. });
         let coordinates = matches!(control, Control::GetOverview { .. } | Control::Order { .. });
         let group = (seats.servers, coordinates);
@@ -115,21 +123,21 @@ impl Console {
                 let id =
                     untried.remove(untried.iter().position(|&id| Some(id) == next).unwrap_or(0));
                 let Some(server) = map.server(id) else { continue };
-                if changes && !self.is_awake(server).await {
+                if changes && !self.is_responsive(server).await {
                     continue;
                 }
-                match self.ask(server, control, patience).await {
+                match self.ask(server, control, wait_max).await {
                     Ok(Notice::NotLeader { leader, .. }) => next = leader,
                     Ok(notice) => {
                         lock(&self.leaders).insert(group, id);
                         return Ok(notice);
                     }
-                    Err(Silence::NoAnswer) if changes => return Err(Silence::NoAnswer),
+                    Err(Unanswered::NoAnswer) if changes => return Err(Unanswered::NoAnswer),
                     Err(_) => {}
                 }
             }
             if Instant::now() + SEARCH_PAUSE >= deadline {
-                return Err(Silence::NotAsked);
+                return Err(Unanswered::NotAsked);
             }
             sleep(SEARCH_PAUSE).await;
         }
