@@ -101,7 +101,7 @@ impl World {
         self.read(router, keys, want)
     }
 
-    pub fn chase(&mut self, key: usize) -> Checked {
+    pub fn follow_up_read(&mut self, key: usize) -> Checked {
         let router = self.random.random_range(0..self.routers.len());
         match self.commands {
             Some(_) => self.send_reads(router, vec![key]),
@@ -174,7 +174,7 @@ impl World {
                     let garbled = || Violation::new(Promise::Latest, "a value that nobody wrote");
                     let number = self.clients.number_of(value).ok_or_else(garbled)?;
                     if std::mem::replace(&mut self.clients.last_seen[key], number) < number {
-                        self.schedule_within(50, Event::Chase(key));
+                        self.schedule_within(50, Event::FollowUpRead(key));
                     }
                     Action::Read(Some(number))
                 }
@@ -211,7 +211,7 @@ impl World {
             };
             self.record(key, Call { start, end, action });
             if self.random.random() {
-                self.schedule_within(50, Event::Chase(key));
+                self.schedule_within(50, Event::FollowUpRead(key));
             }
         }
     }
@@ -235,7 +235,6 @@ impl World {
         }
     }
 
-    /// With the cluster at rest, every router must reach every key.
     /// Reads every key through every router. Keys may be unreachable.
     pub fn try_reading_everything(&mut self) -> Checked {
         self.clients.keys_unreachable = 0;
@@ -250,6 +249,7 @@ impl World {
         Ok(())
     }
 
+    /// Once the cluster is quiescent, every router must reach every key.
     pub fn read_everything(&mut self) -> Checked {
         self.try_reading_everything()?;
         let is_whole = self.clients.is_idle() && self.clients.keys_unreachable == 0;

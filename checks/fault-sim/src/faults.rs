@@ -6,9 +6,9 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::checks::{Checked, MoveEvent};
+use crate::folder::{Backup, Folder};
 use crate::network::Process;
 use crate::scenario::pick;
-use crate::servers::{Backup, Folder};
 use crate::world::{Event, MILLISECOND, Micros, SECOND, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,7 +56,7 @@ impl Fault {
         Self::ResetConnections,
     ];
 
-    pub fn spoils_disk(self) -> bool {
+    pub fn replaces_disk(self) -> bool {
         matches!(
             self,
             Self::WipeDisk | Self::RestoreBackup | Self::ForeignDisk | Self::RestoreStaleExclusion
@@ -90,7 +90,7 @@ impl World {
             Fault::StallDisk => self.servers[server].disk_stalled_until = until,
             Fault::WipeDisk => self.restore(server, Backup::default(), span),
             Fault::RestoreBackup => self.restore(server, self.servers[server].backup.clone(), span),
-            Fault::ForeignDisk => self.misplace_folder(server, span),
+            Fault::ForeignDisk => self.install_foreign_folder(server, span),
             Fault::InitAgain => self.run_init_by_mistake(),
             Fault::RestoreStaleExclusion => self.begin_stale_exclusion(server),
             Fault::CrashRouter => self.crash_router(router),
@@ -104,16 +104,16 @@ impl World {
     }
 
     /// Crashes a server at the moment when it has applied a step of a move.
-    pub fn ambush(&mut self, server: usize, step: MoveEvent) {
+    pub fn crash_at_move_step(&mut self, server: usize, step: MoveEvent) {
         probe::hit(step.probe());
         self.tally.faults += 1;
         let span = self.fault_span();
         self.crash_server(server, span);
     }
 
-    pub fn end_storm(&mut self) {
+    pub fn end_fault_phase(&mut self) {
         self.note(format_args!("the storm ends"));
-        self.is_stormy = false;
+        self.is_fault_phase = false;
         while self.upgrade_one() {}
         self.network.cuts.clear();
         self.servers.iter_mut().for_each(|server| server.disk_stalled_until = 0);
@@ -175,24 +175,25 @@ impl World {
 
     pub fn restore(&mut self, server: usize, backup: Backup, down_for: Micros) {
         let name = if backup.images.is_empty() { "sim: an empty disk" } else { "sim: an old disk" };
-        if self.spoil_disk(server, backup, down_for).is_some() {
+        if self.replace_disk(server, backup, down_for).is_some() {
             probe::hit(name);
         }
     }
 
     /// A seat of the coordinator that leaves a draining cell starts on an empty disk. If another
-    /// host's disk is spoilt just then, the coordinator waits for an operator (journal/drains.md).
+    /// host's disk is replaced just then, the coordinator waits for an operator
+    /// (journal/drains.md).
     pub fn coordinator_lost_two_disks(&self) -> bool {
         let Some(map) = self.newest_map() else { return false };
         let is_sound = |host: &&ServerId| {
-            self.checks.sound_disks.contains(&(host.0 as usize, Group::Coordinator))
+            self.checks.current_disks.contains(&(host.0 as usize, Group::Coordinator))
         };
-        self.was_spoilt_during_seat_move
+        self.lost_disk_during_seat_move
             && map.coordinator.servers.iter().filter(is_sound).count() < 2
     }
 
     /// Replaces a server's folder, if its groups' other disks are sound, and returns the old one.
-    pub fn spoil_disk(
+    pub fn replace_disk(
         &mut self,
         server: usize,
         backup: Backup,
@@ -202,13 +203,13 @@ impl World {
         let me = ServerId(server as u32);
         let cells = map.live_cells().map(|(cell, entry)| (Group::Cell(cell), entry.seats));
         let groups = cells.chain([(Group::Coordinator, map.coordinator)]);
-        let mut mates = Vec::new();
+        let mut peers = Vec::new();
         for (group, seats) in groups.filter(|(_, seats)| seats.servers.contains(&me)) {
-            mates.extend(
+            peers.extend(
                 seats.servers.iter().filter(|&&it| it != me).map(|it| (it.0 as usize, group)),
             );
         }
-        if !mates.iter().all(|mate| self.checks.sound_disks.contains(mate)) {
+        if !peers.iter().all(|peer| self.checks.current_disks.contains(peer)) {
             return None;
         }
         let is_leaving = |&host: &ServerId| {
@@ -218,15 +219,16 @@ impl World {
         let hosts = map.coordinator.servers;
         if hosts.contains(&me) && hosts.iter().any(|it| *it != me && is_leaving(it)) {
             probe::hit("sim: a host's disk was spoilt while another's seat was to move");
-            self.was_spoilt_during_seat_move = true;
+            self.lost_disk_during_seat_move = true;
         }
-        self.checks.sound_disks.retain(|&(at, _)| at != server);
+        self.checks.current_disks.retain(|&(at, _)| at != server);
         self.crash_server(server, down_for);
         let replaced = self.servers[server].folder.replace(backup.restore());
-        // The worst time for it: a peer that is behind has only this server to vote with.
-        if let Some(&(mate, _)) = mates.choose(&mut self.random).filter(|_| self.random.random()) {
+        // Perhaps isolate a peer too. It then falls behind, and could win an election with the vote
+        // of this server's old disk.
+        if let Some(&(peer, _)) = peers.choose(&mut self.random).filter(|_| self.random.random()) {
             let until = self.now + self.fault_span();
-            self.isolate(mate, until);
+            self.isolate(peer, until);
         }
         Some(replaced)
     }

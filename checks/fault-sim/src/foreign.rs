@@ -14,14 +14,14 @@ use rand::Rng;
 
 use crate::Workload;
 use crate::faults::Fault;
-use crate::servers::{Backup, Folder};
+use crate::folder::{Backup, Folder};
 use crate::world::{Event, MILLISECOND, Micros, SECOND, World};
 
 /// The earlier clusters' seeds begin here, far from those that are run.
 const FIRST_SEED: u64 = 1 << 62;
 
 /// A server that runs on a foreign folder.
-pub(crate) struct Misplaced {
+pub(crate) struct ForeignServer {
     pub server: usize,
     own_folder: Folder,
 }
@@ -30,7 +30,8 @@ thread_local! {
     static FOLDERS: RefCell<BTreeMap<usize, Rc<[Backup]>>> = RefCell::default();
 }
 
-/// The folders of a cluster with this many founders. Call it before planting a bug or counting probes.
+/// The folders of a cluster with this many founders. Call it before planting a bug or counting
+/// probes.
 pub(crate) fn folders(founders: usize) -> Rc<[Backup]> {
     FOLDERS.with_borrow_mut(|made| made.entry(founders).or_insert_with(|| make(founders)).clone())
 }
@@ -42,9 +43,9 @@ fn make(founders: usize) -> Rc<[Backup]> {
     let scenario = &mut world.scenario;
     (scenario.faults, scenario.fault_gap) = (vec![Fault::Restart], 300 * MILLISECOND);
     (scenario.operation_gap, scenario.write_odds) = (10 * MILLISECOND, 0.7);
-    (scenario.storm, scenario.has_troubled_founding) = (15 * SECOND, false);
+    (scenario.fault_phase, scenario.has_founding_faults) = (15 * SECOND, false);
     scenario.upgrades = false;
-    if let Err(violation) = world.run_storm() {
+    if let Err(violation) = world.run_fault_phase() {
         panic!("the earlier cluster broke a promise: {violation}");
     }
     world.servers[..founders].iter().map(|server| server.folder.borrow().backup()).collect()
@@ -52,25 +53,25 @@ fn make(founders: usize) -> Rc<[Backup]> {
 
 impl World {
     pub fn is_foreign(&self, server: usize) -> bool {
-        self.misplaced.as_ref().is_some_and(|misplaced| misplaced.server == server)
+        self.foreign_server.as_ref().is_some_and(|foreign_server| foreign_server.server == server)
     }
 
-    /// Starts a server on its folder from the earlier cluster. An operator mends that later.
-    pub fn misplace_folder(&mut self, server: usize, span: Micros) {
-        let foreign = self.foreign_folders.get(server).filter(|_| self.misplaced.is_none());
+    /// Starts a server on its folder from the earlier cluster. An operator corrects that later.
+    pub fn install_foreign_folder(&mut self, server: usize, span: Micros) {
+        let foreign = self.foreign_folders.get(server).filter(|_| self.foreign_server.is_none());
         let Some(foreign) = foreign.cloned() else { return };
-        if let Some(own_folder) = self.spoil_disk(server, foreign, 20 * MILLISECOND) {
+        if let Some(own_folder) = self.replace_disk(server, foreign, 20 * MILLISECOND) {
             probe::hit("sim: a foreign disk");
-            self.misplaced = Some(Misplaced { server, own_folder });
-            self.schedule(self.now + span, Event::MendFolder);
+            self.foreign_server = Some(ForeignServer { server, own_folder });
+            self.schedule(self.now + span, Event::RemoveForeignFolder);
         }
     }
 
     /// The operator gives the server its own folder back, or an empty one.
-    pub fn mend_folder(&mut self) {
-        let server = self.misplaced.as_ref().expect("only that schedules this").server;
+    pub fn remove_foreign_folder(&mut self) {
+        let server = self.foreign_server.as_ref().expect("only that schedules this").server;
         self.crash_server(server, 20 * MILLISECOND);
-        let own_folder = self.misplaced.take().map(|misplaced| misplaced.own_folder);
+        let own_folder = self.foreign_server.take().map(|foreign_server| foreign_server.own_folder);
         let folder = own_folder.filter(|_| self.random.random()).unwrap_or_default();
         self.servers[server].folder.replace(folder);
     }

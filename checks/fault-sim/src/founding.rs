@@ -1,9 +1,9 @@
 //! Founding, and what can go wrong with it.
 //!
-//! Every run is founded by the production `init` logic, whose orders may be late or lost. In a
-//! *troubled* founding, two operators run it at once while servers crash at its steps, and a disk
-//! may be emptied. Later, `init` may be run again by mistake. Some runs end with all three first
-//! hosts emptied at once, which may cost any number of answers, but no wrong one.
+//! Every run is founded by the production `init` logic, whose orders may be late or lost. In some
+//! runs, two operators run it at once while servers crash at its steps, and a disk may be emptied.
+//! Later, `init` may be run again by mistake. Some runs end with all three first hosts emptied at
+//! once, which may cost any number of answers, but no wrong one.
 
 use std::time::Duration;
 
@@ -14,35 +14,35 @@ use huddle_wire::{Group, probe};
 use rand::Rng;
 
 use crate::checks::Checked;
+use crate::folder::{Backup, Folder};
 use crate::network::Process;
 use crate::operator::CONNECTION;
 use crate::scenario::pick;
-use crate::servers::{Backup, Folder};
 use crate::world::{Event, MILLISECOND, Micros, SECOND, World};
 
 /// The servers that first host the coordinator.
 pub(crate) const HOSTS: [usize; 3] = [0, 3, 5];
-/// How long a troubled founding's faults go on. An untroubled one takes about half a second.
-const TROUBLE: Micros = 3 * SECOND;
+/// How long faults are aimed at a founding. Without them it takes about half a second.
+const FOUNDING_FAULTS_SPAN: Micros = 3 * SECOND;
 /// How long the emptied hosts are watched: longer than `init` listens, and a founding takes.
 const EMPTIED_HOSTS_WATCH: Micros = 8 * SECOND;
 
 impl World {
-    /// Starts `init`. A troubled founding also runs its course here, before the storm.
+    /// Starts `init`. A founding with faults also runs to its end here, before the fault phase.
     pub fn begin_founding(&mut self) -> Checked {
         // The first run needn't listen for an earlier cluster, since there is none.
         self.schedule_within(100 * MILLISECOND, Event::Init(Duration::ZERO));
-        if !self.scenario.has_troubled_founding {
+        if !self.scenario.has_founding_faults {
             return Ok(());
         }
         self.schedule_within(100 * MILLISECOND, Event::Init(Duration::ZERO));
-        self.is_founding_troubled = true;
-        while self.now < TROUBLE && !self.checks.identity.init_has_succeeded() {
+        self.is_injecting_founding_faults = true;
+        while self.now < FOUNDING_FAULTS_SPAN && !self.checks.identity.init_has_succeeded() {
             let gap = self.random.random_range(0..600 * MILLISECOND);
             self.run_for(gap)?;
-            self.trouble_founding()?;
+            self.inject_founding_fault()?;
         }
-        self.is_founding_troubled = false;
+        self.is_injecting_founding_faults = false;
         Ok(())
     }
 
@@ -70,9 +70,10 @@ impl World {
     }
 
     fn send_order(&mut self, host: usize, order: Control) {
-        let odds = if self.is_founding_troubled { 0.2 } else { 0.0 };
-        if !self.mishap(odds) {
-            let delay_max = if self.mishap(odds) { SECOND } else { self.scenario.latency_max };
+        let odds = if self.is_injecting_founding_faults { 0.2 } else { 0.0 };
+        if !self.should_inject(odds) {
+            let delay_max =
+                if self.should_inject(odds) { SECOND } else { self.scenario.latency_max };
             self.schedule_within(delay_max, Event::InitOrder(host, Box::new(order)));
         }
     }
@@ -105,16 +106,16 @@ impl World {
         }
     }
 
-    fn trouble_founding(&mut self) -> Checked {
+    fn inject_founding_fault(&mut self) -> Checked {
         let host = pick(&mut self.random, &HOSTS);
         if self.random.random_bool(0.7) {
             return self.inject_fault();
         }
         // Of a coordinator that has started, only one disk may be bad.
         let is_sound =
-            |&mate: &usize| self.checks.sound_disks.contains(&(mate, Group::Coordinator));
-        let sound_mates = HOSTS.into_iter().filter(|&mate| mate != host).filter(is_sound).count();
-        if sound_mates != 1 && self.checks.identity.founded().is_none() {
+            |&peer: &usize| self.checks.current_disks.contains(&(peer, Group::Coordinator));
+        let current_peers = HOSTS.into_iter().filter(|&peer| peer != host).filter(is_sound).count();
+        if current_peers != 1 && self.checks.identity.founded().is_none() {
             probe::hit("sim: a host was emptied during the founding");
             self.tally.faults += 1;
             self.empty_folder(host, 300 * MILLISECOND);
@@ -123,8 +124,8 @@ impl World {
     }
 
     /// May crash a server whose folder has just changed its affiliation, and says whether it did.
-    pub fn ambush_founding(&mut self, server: usize) -> bool {
-        if !(self.is_founding_troubled && self.mishap(0.3)) {
+    pub fn crash_at_founding_step(&mut self, server: usize) -> bool {
+        if !(self.is_injecting_founding_faults && self.should_inject(0.3)) {
             return false;
         }
         let folder = self.servers[server].folder.clone();
@@ -162,7 +163,7 @@ impl World {
     }
 
     fn empty_folder(&mut self, server: usize, down_for: Micros) {
-        self.checks.sound_disks.retain(|&(at, _)| at != server);
+        self.checks.current_disks.retain(|&(at, _)| at != server);
         self.crash_server(server, down_for);
         self.servers[server].folder.replace(Folder::default());
         // Its backup may have an id that no cluster ever gets, and would then be a foreign folder.

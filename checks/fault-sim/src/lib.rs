@@ -1,8 +1,17 @@
-//! Runs the production servers and routers in one thread, on a simulated network, disks and clocks.
+//! Deterministic simulation testing, as in FoundationDB: the production servers and routers run in
+//! one thread, on a simulated network, disks and clocks.
 //!
-//! One seed picks the cluster, the load and the faults, and replays exactly. A run has a storm, in
-//! which clients work while things fail, and then a calm, in which everything must come to rest.
-//! The `checks` watch every step.
+//! One seed picks the cluster, the load and the faults (`scenario`), and replays exactly. A run has
+//! two phases (`world`):
+//!
+//! 1. In the *fault phase*, clients and an operator work while faults are injected (`faults`). The
+//!    `checks` test safety after every step.
+//! 2. In the *recovery phase* faults stop, which tests liveness: within a bound, every move and
+//!    drain must end, and every key must be readable. Then each key's history is checked for
+//!    linearizability.
+//!
+//! The durations and odds in this crate are guessed. `tests/seeds.rs` requires that they reach the
+//! rare paths and catch every planted bug.
 //!
 //! It leaves out sockets, the storage engines and the Redis protocol: `huddle audit` covers those.
 
@@ -10,6 +19,7 @@ mod checks;
 mod clients;
 mod commands;
 mod faults;
+mod folder;
 mod foreign;
 mod founding;
 mod network;

@@ -32,7 +32,7 @@ pub(crate) struct Link {
     pub router: usize,
     pub server: usize,
     pub port: Port,
-    /// Whether the server's present life has accepted it, and not seen it close.
+    /// Whether the server's present incarnation has accepted it, and not seen it close.
     pub is_accepted: bool,
     pub to_server: VecDeque<ToServer>,
     pub to_router: VecDeque<ToRouter>,
@@ -67,20 +67,20 @@ impl World {
     pub fn stalled_until(&mut self, from: Process, to: Process) -> Option<Micros> {
         let cut_until = self.network.cuts.get(&(from, to)).copied().unwrap_or(0);
         let until = cut_until.max(self.paused_until(to));
-        // It is looked at again soon, because the calm may end a fault early.
+        // It is looked at again soon, because the recovery phase may end a fault early.
         (self.now < until).then(|| until.min(self.now + 500 * MILLISECOND) + self.latency())
     }
 
     pub fn send_to_peer(&mut self, from: Sender, to: usize, message: PeerMessage) {
         let is_cut = self.is_cut(Process::Server(from.server.0 as usize), Process::Server(to));
         // A foreign folder's map may name servers that don't exist.
-        if is_cut || to >= self.servers.len() || self.mishap(self.scenario.loss_odds) {
+        if is_cut || to >= self.servers.len() || self.should_inject(self.scenario.loss_odds) {
             return;
         }
-        let repeat = self.mishap(self.scenario.repeat_odds).then(|| message.clone());
+        let repeat = self.should_inject(self.scenario.repeat_odds).then(|| message.clone());
         for message in repeat.into_iter().chain([message]) {
-            let straggles = self.mishap(self.scenario.straggle_odds);
-            let delay = if straggles { self.random.random_range(0..3 * SECOND) } else { 0 };
+            let is_delayed = self.should_inject(self.scenario.long_delay_odds);
+            let delay = if is_delayed { self.random.random_range(0..3 * SECOND) } else { 0 };
             let at = self.now + delay + self.latency();
             self.schedule(at, Event::Peer { from, to, message: Box::new(message) });
         }
@@ -103,7 +103,7 @@ impl World {
 
     pub fn send_to_server(&mut self, link: usize, what: ToServer) {
         let repeats =
-            matches!(what, ToServer::Request(_)) && self.mishap(self.scenario.repeat_odds);
+            matches!(what, ToServer::Request(_)) && self.should_inject(self.scenario.repeat_odds);
         for what in repeats.then(|| what.clone()).into_iter().chain([what]) {
             self.network.links[link].to_server.push_back(what);
             let at = self.now + self.latency();

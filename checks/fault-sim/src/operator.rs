@@ -1,4 +1,5 @@
-//! A careless operator: it moves items at random, and reshapes the cluster at any moment.
+//! An operator who acts at random: it moves items, and changes cells, seats and limits at any
+//! moment.
 
 use huddle_node::Node;
 use huddle_wire::control::Control;
@@ -51,8 +52,8 @@ impl World {
         self.give(order)?;
         // Beside the other orders, so that cells come and go no less often for them.
         if self.scenario.reshapes && self.random.random_bool(0.3) {
-            let squeeze = self.squeezes().into_iter().choose(&mut self.random);
-            self.give(squeeze.expect("there are two"))?;
+            let tight_limit = self.tight_limits().into_iter().choose(&mut self.random);
+            self.give(tight_limit.expect("there are two"))?;
         }
         Ok(())
     }
@@ -63,7 +64,7 @@ impl World {
     }
 
     /// Limits so near to what is in use that writes and moves race to pass them.
-    fn squeezes(&mut self) -> [Order; 2] {
+    fn tight_limits(&mut self) -> [Order; 2] {
         let fullest_bytes =
             self.nodes().filter_map(|(_, node)| Some(node.cell()?.count_bytes())).max();
         let capacity_bytes = fullest_bytes.unwrap_or(0) * self.random.random_range(100..150) / 100;

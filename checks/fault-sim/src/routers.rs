@@ -59,7 +59,8 @@ impl World {
         self.schedule_within(500 * MILLISECOND, Event::Start(Process::Router(router)));
     }
 
-    /// Gives a running router an input, and returns what that gave. [`Self::run_router`] must follow.
+    /// Gives a running router an input, and returns what that gave. [`Self::run_router`] must
+    /// follow.
     pub fn give_router<T>(
         &mut self,
         router: usize,
@@ -82,7 +83,9 @@ impl World {
         {
             match output {
                 // Its socket was full.
-                Output::Request(_, request) if self.mishap(self.scenario.loss_odds / 4.0) => {
+                Output::Request(_, request)
+                    if self.should_inject(self.scenario.loss_odds / 4.0) =>
+                {
                     unsent.push(request.id);
                 }
                 output => self.carry_out_for_router(router, output)?,
@@ -160,7 +163,7 @@ impl World {
         let Some(what) = self.network.links[link].to_router.pop_front() else { return Ok(()) };
         self.note(format_args!("server {server} -> router {router}: {what:?}"));
         // A revocation is the worst thing to lose with a connection.
-        if matches!(what, ToRouter::Notice(Notice::Revoke { .. })) && self.mishap(0.02) {
+        if matches!(what, ToRouter::Notice(Notice::Revoke { .. })) && self.should_inject(0.02) {
             self.reset_link(link);
             return Ok(());
         }

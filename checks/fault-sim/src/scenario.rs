@@ -1,5 +1,5 @@
-//! What a seed chooses before its run begins. Each seed leaves out some kinds of fault, because a
-//! few kinds at a high rate reach states that all kinds at a low rate don't.
+//! What a seed chooses before its run begins. Each seed leaves out some kinds of fault (swarm
+//! testing), because a few kinds at a high rate reach states that all kinds at a low rate don't.
 
 use std::time::Duration;
 
@@ -24,7 +24,7 @@ pub(crate) struct Scenario {
     pub keys: usize,
     pub settings: Settings,
     pub log_bytes_max: usize,
-    pub storm: Micros,
+    pub fault_phase: Micros,
     /// The mean times between clients' operations, operators' moves, and faults.
     pub operation_gap: Micros,
     pub move_gap: Micros,
@@ -32,20 +32,20 @@ pub(crate) struct Scenario {
     pub write_odds: f64,
     pub faults: Vec<Fault>,
     /// The odds of a crash at the very moment when a move takes a step.
-    pub ambush_odds: f64,
+    pub move_crash_odds: f64,
     pub loss_odds: f64,
     pub repeat_odds: f64,
     /// The odds that a message is held up for long enough to be overtaken by its own retry.
-    pub straggle_odds: f64,
+    pub long_delay_odds: f64,
     pub latency_max: Micros,
     pub sync_max: Micros,
     /// Whether operators add and drain cells, and change settings.
     pub reshapes: bool,
     /// Whether spares take over seats. A new holder starts with an empty disk, and the promises
-    /// cover one bad disk in a group at a time, so such a run spoils no others.
+    /// cover one bad disk in a group at a time, so such a run replaces no other disk.
     pub replaces: bool,
-    /// Whether faults are aimed at the founding, before the storm.
-    pub has_troubled_founding: bool,
+    /// Whether faults are aimed at the founding, before the fault phase.
+    pub has_founding_faults: bool,
     /// Whether the run ends with the three first hosts emptied at once.
     pub empties_first_hosts: bool,
     /// Whether servers change to the next build. Only a build with debug assertions has one.
@@ -63,7 +63,7 @@ impl Scenario {
         let pace = if is_long { 6 } else { 1 };
         let (reshapes, replaces) = (random.random_bool(0.25), random.random_bool(0.12));
         let mut faults = Fault::ALL.to_vec();
-        faults.retain(|fault| random.random_bool(0.5) && !(replaces && fault.spoils_disk()));
+        faults.retain(|fault| random.random_bool(0.5) && !(replaces && fault.replaces_disk()));
         Self {
             founders: 3 * cells,
             spares: 3 * usize::from(reshapes) + usize::from(replaces),
@@ -71,22 +71,22 @@ impl Scenario {
             settings: settings(random, keys / cells, is_long),
             keys,
             log_bytes_max: pick(random, &[1 << 10, 16 << 10, 1 << 20]),
-            storm: if is_long { 100 * SECOND } else { random.random_range(6..14) * SECOND },
+            fault_phase: if is_long { 100 * SECOND } else { random.random_range(6..14) * SECOND },
             operation_gap: pace * pick(random, &[10, 25, 60]) * MILLISECOND,
             move_gap: pace * pick(random, &[40, 150, 600]) * MILLISECOND,
             fault_gap: pace * pick(random, &[400, 1000, 2500]) * MILLISECOND,
             write_odds: pick(random, &[0.1, 0.4, 0.7]),
             faults,
-            ambush_odds: pick(random, &[0.0, 0.0, 0.01, 0.04]) / pace as f64,
+            move_crash_odds: pick(random, &[0.0, 0.0, 0.01, 0.04]) / pace as f64,
             loss_odds: pick(random, &[0.0, 0.0, 0.01, 0.08]),
             repeat_odds: pick(random, &[0.0, 0.01, 0.08]),
-            straggle_odds: pick(random, &[0.0, 0.003, 0.03]),
+            long_delay_odds: pick(random, &[0.0, 0.003, 0.03]),
             latency_max: pick(random, &[200, 2000, 15_000]),
             sync_max: pick(random, &[300, 5000, 40_000]),
             reshapes,
             replaces,
             timing: timing(random),
-            has_troubled_founding: random.random_bool(0.25),
+            has_founding_faults: random.random_bool(0.25),
             empties_first_hosts: random.random_bool(0.08),
             upgrades: random.random_bool(0.15) && cfg!(debug_assertions),
         }

@@ -1,113 +1,26 @@
 //! The simulated shell of a server: it feeds a production `Node`, and carries out what it asks.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_node::{Config, Host, Node, Storage};
-use huddle_store::Disk;
-use huddle_store::memory::{Image, MemoryDisk, Writes};
+use huddle_node::{Config, Host, Node};
+use huddle_store::memory::{MemoryDisk, Writes};
 use huddle_wire::data::{Answer, CopyOffer, Reply, ReplyBody};
-use huddle_wire::founding::{Affiliation, Sender};
+use huddle_wire::founding::Sender;
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
-use huddle_wire::version::{FormatVersion, rehearsal};
-use huddle_wire::{ConnectionId, Group, Map, ServerEntry, ServerId, Time};
+use huddle_wire::version::rehearsal;
+use huddle_wire::{ConnectionId, Map, ServerEntry, ServerId, Time};
 use rand::Rng;
 
 use crate::checks::{Checked, MoveEvent};
+use crate::folder::{Backup, Folder, SharedFolder};
 use crate::founding::HOSTS;
 use crate::network::{Process, ToRouter, ToServer};
 use crate::reading_threads::ReadingThreads;
 use crate::world::{Clock, Event, MILLISECOND, Micros, SECOND, World};
-
-/// A server's data folder. It outlives the process.
-#[derive(Default)]
-pub(crate) struct Folder {
-    pub affiliation: Affiliation,
-    pub format_version: Option<FormatVersion>,
-    pub disks: BTreeMap<Group, MemoryDisk>,
-    pub map: Option<Arc<Map>>,
-}
-
-/// A backup of a folder.
-#[derive(Clone, Default)]
-pub(crate) struct Backup {
-    pub affiliation: Affiliation,
-    pub format_version: Option<FormatVersion>,
-    pub images: BTreeMap<Group, Image>,
-    pub map: Option<Arc<Map>>,
-}
-
-impl Folder {
-    pub fn backup(&self) -> Backup {
-        let images = self.disks.iter().map(|(&group, disk)| (group, disk.image())).collect();
-        Backup {
-            affiliation: self.affiliation,
-            format_version: self.format_version,
-            images,
-            map: self.map.clone(),
-        }
-    }
-}
-
-impl Backup {
-    pub fn restore(self) -> Folder {
-        let disks = self.images.into_iter().map(|(group, image)| {
-            let disk = MemoryDisk::new();
-            disk.restore(image);
-            (group, disk)
-        });
-        Folder {
-            affiliation: self.affiliation,
-            format_version: self.format_version,
-            disks: disks.collect(),
-            map: self.map,
-        }
-    }
-}
-
-struct SharedFolder(Rc<RefCell<Folder>>);
-
-impl Storage for SharedFolder {
-    fn affiliation(&self) -> Affiliation {
-        self.0.borrow().affiliation
-    }
-
-    fn save_affiliation(&mut self, affiliation: Affiliation) {
-        self.0.borrow_mut().affiliation = affiliation;
-    }
-
-    fn format_version(&self) -> Option<FormatVersion> {
-        self.0.borrow().format_version
-    }
-
-    fn save_format_version(&mut self, version: FormatVersion) {
-        self.0.borrow_mut().format_version = Some(version);
-    }
-
-    fn groups(&self) -> Vec<Group> {
-        self.0.borrow().disks.keys().copied().collect()
-    }
-
-    fn open(&mut self, group: Group) -> Disk {
-        self.0.borrow_mut().disks.entry(group).or_default().open()
-    }
-
-    fn discard(&mut self, group: Group) {
-        self.0.borrow_mut().disks.remove(&group);
-    }
-
-    fn load_map(&mut self) -> Option<Map> {
-        self.0.borrow().map.as_deref().cloned()
-    }
-
-    fn save_map(&mut self, map: &Arc<Map>) {
-        self.0.borrow_mut().map = Some(map.clone());
-    }
-}
 
 pub(crate) struct Server {
     /// None while the process is down.
@@ -160,7 +73,8 @@ impl World {
         self.note(format_args!("server {server} starts"));
         self.install_build(server);
         let host = |at| Host { id: entry(at).id, peer_address: entry(at).peer_address };
-        // Later starts leave `--founders` at its default, as in a cluster that has grown from three.
+        // Later starts leave `--founders` at its default, as in a cluster that has grown from
+        // three.
         let founders =
             if self.checks.identity.init_has_succeeded() { 3 } else { self.scenario.founders };
         let hosts = HOSTS.map(host);
@@ -236,17 +150,17 @@ impl World {
         self.check_versions(server)?;
         let offered = outputs.iter().any(carries_offer).then_some(MoveEvent::Offer);
         let step_taken = self.check_server(server)?.or(offered);
-        if affiliation != affiliation_before && self.ambush_founding(server) {
+        if affiliation != affiliation_before && self.crash_at_founding_step(server) {
             return Ok(());
         }
-        let is_ambushed = step_taken.is_some() && self.mishap(self.scenario.ambush_odds);
-        if !is_ambushed || self.random.random() {
+        let will_crash = step_taken.is_some() && self.should_inject(self.scenario.move_crash_odds);
+        if !will_crash || self.random.random() {
             outputs.into_iter().for_each(|output| self.carry_out(sender, output));
         }
-        match step_taken.filter(|_| is_ambushed) {
-            Some(step) => self.ambush(server, step),
+        match step_taken.filter(|_| will_crash) {
+            Some(step) => self.crash_at_move_step(server, step),
             None if may_exit => self.crash_server(server, 500 * MILLISECOND),
-            None => self.arm_server(server, timeout),
+            None => self.schedule_server(server, timeout),
         }
         Ok(())
     }
@@ -254,7 +168,9 @@ impl World {
     fn carry_out(&mut self, sender: Sender, output: Output) {
         let (connection, what) = match output {
             Output::Peer(to, message) => return self.send_to_peer(sender, to.0 as usize, message),
-            Output::Reply(connection, reply) => (connection, ToRouter::Reply(self.meddle(reply))),
+            Output::Reply(connection, reply) => {
+                (connection, ToRouter::Reply(self.add_copy_advice(reply)))
+            }
             Output::Notice(connection, notice) => (connection, ToRouter::Notice(notice)),
         };
         let link = connection.0 as usize;
@@ -264,11 +180,11 @@ impl World {
     }
 
     /// Ledgers seldom advise a copy in so short a run. Any advice is legal, so this adds some.
-    pub fn meddle(&mut self, mut reply: Reply) -> Reply {
+    pub fn add_copy_advice(&mut self, mut reply: Reply) -> Reply {
         if let ReplyBody::Read { answers, .. } = &mut reply.body {
             for answer in answers {
                 if let Answer::Value { copy: copy @ CopyOffer::None, .. } = answer
-                    && self.mishap(0.2)
+                    && self.should_inject(0.2)
                 {
                     *copy = CopyOffer::Advised;
                 }
@@ -277,7 +193,7 @@ impl World {
         reply
     }
 
-    fn arm_server(&mut self, server: usize, timeout: Time) {
+    fn schedule_server(&mut self, server: usize, timeout: Time) {
         if let Some(at) = self.servers[server].clock.when(timeout) {
             self.wake_server_at(server, at.max(self.now + 10));
         }
@@ -301,10 +217,10 @@ impl World {
         if host.wake_at.take_if(|at| *at <= self.now).is_none() {
             return Ok(());
         }
-        self.nudge_server(server)
+        self.step_or_defer(server)
     }
 
-    fn nudge_server(&mut self, server: usize) -> Checked {
+    fn step_or_defer(&mut self, server: usize) -> Checked {
         let paused_until = self.servers[server].paused_until;
         if self.now < paused_until {
             // Inputs that piled up may well come before the timer does.
@@ -329,7 +245,7 @@ impl World {
             disk.sync(Writes { log: some(log), table: some(table) });
         }
         self.note_disks(server);
-        self.nudge_server(server)
+        self.step_or_defer(server)
     }
 
     pub fn deliver_to_peer(

@@ -1,7 +1,8 @@
-//! A careless upgrade: each time that a server starts, it may be on either of two builds.
+//! An upgrade in no particular order: each time that a server starts, it may be on either of two
+//! builds.
 //!
 //! The next build is [`rehearsal`]'s. A server goes back to the present one whenever its folder
-//! allows, even if the cluster has moved on. That counts as being down, until the calm.
+//! allows, even if the cluster has moved on. That counts as being down, until the recovery phase.
 
 use huddle_wire::probe;
 use huddle_wire::version::{WIRE_VERSION, rehearsal};
@@ -17,7 +18,7 @@ impl World {
     /// Picks the build for a server that is about to start.
     pub fn install_build(&mut self, server: usize) {
         let host = &mut self.servers[server];
-        let must = !self.is_stormy || host.folder.borrow().format_version > Some(WIRE_VERSION);
+        let must = !self.is_fault_phase || host.folder.borrow().format_version > Some(WIRE_VERSION);
         let was_next = host.runs_next_build;
         host.runs_next_build =
             self.scenario.upgrades && (must || self.random.random_bool(NEXT_BUILD_ODDS));

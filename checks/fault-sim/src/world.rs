@@ -17,11 +17,12 @@ use rustc_hash::FxBuildHasher;
 use crate::checks::{Checked, Checks, Promise, Violation};
 use crate::clients::Clients;
 use crate::commands::Commands;
-use crate::foreign::Misplaced;
+use crate::folder::Backup;
+use crate::foreign::ForeignServer;
 use crate::network::{Network, Process};
 use crate::routers::RouterHost;
 use crate::scenario::Scenario;
-use crate::servers::{Backup, Server};
+use crate::servers::Server;
 use crate::stale_exclusion::StaleExclusion;
 use crate::{Tally, Workload};
 
@@ -30,8 +31,8 @@ pub(crate) type Micros = u64;
 pub(crate) const MILLISECOND: Micros = 1000;
 pub(crate) const SECOND: Micros = 1_000_000;
 
-/// How long after the last fault everything must have come to rest.
-const CALM_MAX: Micros = 90 * SECOND;
+/// How long after the last fault everything must be quiescent.
+const RECOVERY_PHASE_MAX: Micros = 90 * SECOND;
 /// A run that takes more steps than this is spinning.
 const STEPS_MAX: u64 = 5_000_000;
 
@@ -77,10 +78,10 @@ pub(crate) enum Event {
     /// A step of a run of `init` that has this listening time.
     Init(Duration),
     InitOrder(usize, Box<Control>),
-    MendFolder,
+    RemoveForeignFolder,
     Operation,
     /// A read of a key that has just been written or read, which is when a stale answer shows.
-    Chase(usize),
+    FollowUpRead(usize),
     OperatorMove,
     OperatorOrder,
     CancelDrain(CellId),
@@ -100,12 +101,12 @@ pub(crate) struct World {
     pub commands: Option<Commands>,
     pub checks: Checks,
     pub tally: Tally,
-    pub is_stormy: bool,
+    pub is_fault_phase: bool,
     pub has_reading_threads: bool,
-    pub is_founding_troubled: bool,
-    pub was_spoilt_during_seat_move: bool,
+    pub is_injecting_founding_faults: bool,
+    pub lost_disk_during_seat_move: bool,
     pub foreign_folders: Rc<[Backup]>,
-    pub misplaced: Option<Misplaced>,
+    pub foreign_server: Option<ForeignServer>,
     queue: BTreeMap<(Micros, u64), Event>,
     events_scheduled: u64,
     trace: bool,
@@ -132,12 +133,12 @@ impl World {
             commands,
             checks: Checks::new(&scenario),
             tally: Tally::default(),
-            is_stormy: true,
+            is_fault_phase: true,
             has_reading_threads: false,
-            is_founding_troubled: false,
-            was_spoilt_during_seat_move: false,
+            is_injecting_founding_faults: false,
+            lost_disk_during_seat_move: false,
             foreign_folders: Rc::default(),
-            misplaced: None,
+            foreign_server: None,
             queue: BTreeMap::new(),
             events_scheduled: 0,
             random,
@@ -146,7 +147,7 @@ impl World {
         }
     }
 
-    pub fn run_storm(&mut self) -> Checked {
+    pub fn run_fault_phase(&mut self) -> Checked {
         self.note(format_args!("{:?}", self.scenario));
         for process in self.processes() {
             self.schedule_within(100 * MILLISECOND, Event::Start(process));
@@ -155,21 +156,21 @@ impl World {
         for event in [Event::Operation, Event::OperatorMove, Event::OperatorOrder, Event::Fault] {
             self.schedule_within(2 * SECOND, event);
         }
-        self.run_for(self.scenario.storm)
+        self.run_for(self.scenario.fault_phase)
     }
 
     pub fn run(&mut self) -> Checked {
-        self.run_storm()?;
-        self.end_storm();
-        match self.come_to_rest() {
+        self.run_fault_phase()?;
+        self.end_fault_phase();
+        match self.await_quiescence() {
             // The cells must still answer for every key, and rightly.
             Err(Violation { promise: Promise::Rest, .. }) if self.coordinator_lost_two_disks() => {
                 probe::hit("sim: the coordinator lost two disks, and waits for an operator");
             }
-            rested => {
-                rested?;
+            quiescent => {
+                quiescent?;
                 self.await_drains()?;
-                self.come_to_rest()?;
+                self.await_quiescence()?;
             }
         }
         if self.commands.is_some() {
@@ -182,11 +183,11 @@ impl World {
         self.check_histories()
     }
 
-    fn come_to_rest(&mut self) -> Checked {
-        let deadline = self.now + CALM_MAX;
+    fn await_quiescence(&mut self) -> Checked {
+        let deadline = self.now + RECOVERY_PHASE_MAX;
         loop {
             self.run_for(130 * MILLISECOND)?;
-            match self.unrest() {
+            match self.why_not_quiescent() {
                 None => return Ok(()),
                 Some(why) if self.now > deadline => return Err(Violation::new(Promise::Rest, why)),
                 Some(_) => {}
@@ -222,12 +223,12 @@ impl World {
             Event::Start(Process::Router(router)) => return self.start_router(router),
             Event::Init(listen_time) => return self.step_init(listen_time),
             Event::InitOrder(host, order) => return self.deliver_order(host, *order),
-            Event::MendFolder => {
-                self.mend_folder();
+            Event::RemoveForeignFolder => {
+                self.remove_foreign_folder();
                 return Ok(());
             }
-            _ if !self.is_stormy => return Ok(()),
-            Event::Chase(key) => return self.chase(key),
+            _ if !self.is_fault_phase => return Ok(()),
+            Event::FollowUpRead(key) => return self.follow_up_read(key),
             Event::CancelDrain(cell) => return self.give(Order::CancelDrain(cell)),
             Event::Operation if self.commands.is_some() => self.send_commands()?,
             Event::StaleExclusion(fault) => {
@@ -243,7 +244,7 @@ impl World {
             Event::Operation => self.scenario.operation_gap,
             Event::OperatorMove => self.scenario.move_gap,
             Event::Fault => self.scenario.fault_gap,
-            _ => self.scenario.storm / 6,
+            _ => self.scenario.fault_phase / 6,
         };
         self.schedule_within(2 * mean_gap, event);
         Ok(())
@@ -264,9 +265,9 @@ impl World {
         servers.chain((0..self.routers.len()).map(Process::Router)).collect()
     }
 
-    /// True only during the storm, and then with these odds.
-    pub fn mishap(&mut self, odds: f64) -> bool {
-        self.is_stormy && odds > 0.0 && self.random.random_bool(odds)
+    /// True only during the fault phase, and then with these odds.
+    pub fn should_inject(&mut self, odds: f64) -> bool {
+        self.is_fault_phase && odds > 0.0 && self.random.random_bool(odds)
     }
 
     pub fn digest(&mut self, what: impl std::hash::Hash) {

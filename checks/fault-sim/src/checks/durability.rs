@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use huddle_wire::Group;
 
 use super::{Checked, Promise, ensure};
-use crate::servers::Folder;
+use crate::folder::Folder;
 
 #[derive(Default)]
 pub(crate) struct Durability {

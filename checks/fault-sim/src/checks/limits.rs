@@ -1,7 +1,8 @@
 //! Promise 4, against the limits in the latest map that any server has had.
 //!
-//! No server has ever held more than the capacity: an old disk could bring any past back. And in no
-//! 60 seconds of true time do more items change owner than the budget allows at their end.
+//! No server has ever held more than the capacity: an old disk could bring back any earlier state.
+//! And in no 60 seconds of true time do more items change owner than the budget allows at their
+//! end.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -9,7 +9,7 @@ mod fanout;
 mod identity;
 mod limits;
 mod ownership;
-mod rest;
+mod quiescence;
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -41,7 +41,7 @@ pub enum Promise {
     OneCluster,
     /// No server holds anything in a format that its build or its folder's version doesn't cover.
     Upgrade,
-    /// Once faults stop, every move ends, nothing has leaked, and every key can be read.
+    /// Liveness: once faults stop, every move ends, nothing has leaked, and every key can be read.
     Rest,
     /// No assertion in the code fails.
     Invariants,
@@ -85,8 +85,8 @@ pub(crate) struct Checks {
     pub durability: durability::Durability,
     pub fanout: fanout::Observer,
     pub identity: identity::Identity,
-    /// The replicas that have caught up since their disk was last spoilt.
-    pub sound_disks: BTreeSet<(usize, Group)>,
+    /// The replicas that have caught up since their disk was last replaced.
+    pub current_disks: BTreeSet<(usize, Group)>,
     ownership: ownership::Ownership,
     limits: limits::Limits,
 }
@@ -97,7 +97,7 @@ impl Checks {
             durability: durability::Durability::default(),
             fanout: fanout::Observer::default(),
             identity: identity::Identity::default(),
-            sound_disks: BTreeSet::new(),
+            current_disks: BTreeSet::new(),
             ownership: ownership::Ownership::default(),
             limits: limits::Limits::new((&scenario.settings).into()),
         }
@@ -119,16 +119,16 @@ impl World {
             checks.limits.note_map(self.now, map)?;
         }
         if node.coordinator().is_some_and(|coordinator| coordinator.replica().joined()) {
-            checks.sound_disks.insert((server, Group::Coordinator));
+            checks.current_disks.insert((server, Group::Coordinator));
         } else if node.coordinator().is_none() {
             // If it gets a seat again, its disk is old or gone.
-            checks.sound_disks.remove(&(server, Group::Coordinator));
+            checks.current_disks.remove(&(server, Group::Coordinator));
         }
         let Some(cell) = node.cell() else { return Ok(None) };
         let status = cell.status(host.clock.read(self.now));
         let group = Group::Cell(status.id);
         if cell.replica().joined() {
-            checks.sound_disks.insert((server, group));
+            checks.current_disks.insert((server, group));
         }
         checks.durability.check_return(
             server,
@@ -136,7 +136,7 @@ impl World {
             cell.replica().joined(),
             cell.replica().last_index(),
         )?;
-        if !checks.ownership.is_news(server, &status) {
+        if !checks.ownership.has_new_entries(server, &status) {
             return Ok(None);
         }
         checks.durability.check_applied(server, group, status.applied)?;

@@ -60,7 +60,7 @@ struct View {
 
 impl Ownership {
     /// Whether the server has applied anything since it was last looked at.
-    pub fn is_news(&mut self, server: usize, status: &CellStatus) -> bool {
+    pub fn has_new_entries(&mut self, server: usize, status: &CellStatus) -> bool {
         let position = (status.id, status.applied);
         self.last_seen.insert(server, position) != Some(position)
     }

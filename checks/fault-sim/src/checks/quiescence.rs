@@ -1,12 +1,13 @@
-//! Once faults stop, the cluster comes to rest: every server is ready, every move has ended,
-//! nothing is staged, expired items are gone unread, and the coordinator has every permit back or counted as spent.
+//! Once faults stop, the cluster becomes quiescent: every server is ready, every move has ended,
+//! nothing is staged, expired items are gone unread, and the coordinator has every permit back or
+//! counted as spent.
 
 use crate::commands::Commands;
 use crate::world::World;
 
 impl World {
-    /// Why the cluster isn't at rest, if it isn't.
-    pub fn unrest(&self) -> Option<String> {
+    /// Why the cluster isn't quiescent, if it isn't.
+    pub fn why_not_quiescent(&self) -> Option<String> {
         let processes_awake = self.processes().iter().all(|&it| self.paused_until(it) <= self.now);
         let routers_up = self.routers.iter().all(|host| host.router.is_some());
         let is_idle =
@@ -17,7 +18,7 @@ impl World {
         if let Some(server) = self.server_with_overdue_item() {
             return Some(format!("server {server} still holds an item that has expired"));
         }
-        if !self.checks.identity.init_has_succeeded() || self.misplaced.is_some() {
+        if !self.checks.identity.init_has_succeeded() || self.foreign_server.is_some() {
             return Some("init hasn't succeeded, or a server has a foreign folder".into());
         }
         if let Some(why) = self.unfinished_upgrade() {

@@ -27,7 +27,8 @@ use wall_clocks::WallClocks;
 
 /// Each key has this many writers, who wait for their answers. It bounds the checker's search.
 const WRITERS_PER_KEY: usize = 3;
-/// So many pages may be awaited at once. Each is a call on many keys, so this bounds the search too.
+/// So many pages may be awaited at once. Each is a call on many keys, so this bounds the search
+/// too.
 const LISTERS: usize = 2;
 const DATABASES: [usize; 4] = [0, 0, 1, 15];
 
@@ -200,7 +201,7 @@ impl World {
             }
             // Just after a key has gone is when it could be seen to come back.
             if self.random.random_ratio(1, 12) {
-                self.schedule_within(20 * MILLISECOND, Event::Chase(*key));
+                self.schedule_within(20 * MILLISECOND, Event::FollowUpRead(*key));
             }
         }
         Ok(())
@@ -218,7 +219,7 @@ impl World {
                 other => panic!("operations ended as {other:?}"),
             }
             if self.random.random() {
-                self.schedule_within(50, Event::Chase(*key));
+                self.schedule_within(50, Event::FollowUpRead(*key));
             }
         }
     }
@@ -293,7 +294,8 @@ impl World {
         Some(server)
     }
 
-    /// With the cluster at rest, every router must reach every key. Then the histories are checked.
+    /// With the cluster quiescent, every router must reach every key. Then the histories are
+    /// checked.
     pub fn conclude_commands(&mut self) -> Checked {
         self.commands().keys_unreachable = 0;
         for router in 0..self.routers.len() {
