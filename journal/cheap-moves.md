@@ -94,7 +94,8 @@ news at a bounded rate. The price is that a cell fills more slowly while it is b
 - A permit is spent by the Release itself, so the budget is counted where ownership changes.
 - A source that was drained and removed had no unconfirmed Release. What is still staged from it is dropped.
 
-The exhaustive model runs the new steps, and now also stages an offer twice. The simulation crashes
+The exhaustive model runs the new steps, and now also stages an offer twice. Its two largest searches, of
+2.0 and 4.3 million states, found nothing (`cargo test -p huddle-cell -- --include-ignored`). The simulation crashes
 servers at an Offer instead of a Begin, and has a new planted bug: cancelling while the Release is in the log.
 
 **What was given up.** An operator's order no longer outlives the leader that took it. The operator was

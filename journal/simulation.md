@@ -57,3 +57,10 @@ operations, and none broke a promise. Nor did 200,000 others at `0b89cd0` (`--fi
 
 It leaves out sockets, TLS, the storage engines, the gateway, values over 120 bytes, and more than
 40 keys. [The audit](audit.md) covers those.
+
+## A search that ran out of time
+
+The search for a linear order has a limit of 30 s on the wall clock. At `af00092`, on a machine with four
+times as much work as cores, seed 127 of the commands workload met it, and the test failed without a verdict.
+The same program replays that seed in 0.6 s, and finds the history linearizable. So we take it that the
+process was stalled. We left the limit as it is.

@@ -256,7 +256,7 @@ def parse_options():
     add("--up-arg", action="append", default=[], help="one more word for huddle up: --up-arg=--read-limit=N")
     add("--program", default=lab.PROGRAM)
     add("--baseline", metavar="PROGRAM", help="an earlier huddle, measured with its own client library")
-    add("--baseline-copies", type=int, default=0, help="v0.1.0 keeps none unless it is told to (0)")
+    add("--baseline-copies", type=int, default=0, help="0.1 (0c09b54) keeps none unless it is told to (0)")
     add("--out", default="results.jsonl")
     options = parser.parse_args()
     if "baseline" in (options.systems or []) and not options.baseline:

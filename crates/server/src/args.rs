@@ -109,7 +109,7 @@ pub struct SettingsArgs {
     /// Memory for co-access evidence in one cell [default: 1MiB]
     #[arg(long, value_parser = parse_bytes, value_name = "BYTES")]
     pub evidence_bytes: Option<u64>,
-    /// Bytes a second that one cell takes in by moves [default: 16MiB]
+    /// Bytes a second that one cell takes in by moves; a quarter of it while it serves reads [default: 16MiB]
     #[arg(long, value_parser = parse_bytes, value_name = "BYTES")]
     pub inbound_rate: Option<u64>,
 }
