@@ -8,7 +8,7 @@ use anyhow::ensure;
 
 use crate::shell;
 
-const TARGETS: [&str; 3] = ["resp", "frames", "table"];
+const TARGETS: [&str; 4] = ["resp", "frames", "table", "store"];
 const CORPUS: &str = "target/fuzz/corpus";
 const FAILURES: &str = "target/fuzz/failures";
 const OPTIONS: &str = "--fuzz-dir checks/fuzz-targets --target-dir target/fuzz \
@@ -32,27 +32,39 @@ pub struct Args {
 pub fn run(Args { targets, seconds, jobs }: &Args) -> anyhow::Result<()> {
     ensure!(shell::is_installed("cargo-fuzz"), "run `cargo install --locked cargo-fuzz` first");
     std::fs::create_dir_all(FAILURES)?;
+    for target in TARGETS {
+        std::fs::create_dir_all(format!("{CORPUS}/{target}"))?;
+    }
 
     let mut failed = Vec::new();
     for target in TARGETS {
         if !targets.is_empty() && !targets.iter().any(|wanted| wanted == target) {
             continue;
         }
-        std::fs::create_dir_all(format!("{CORPUS}/{target}"))?;
+        // `store` takes the same inputs as `table`, and is too slow to discover them itself.
+        let borrowed = if target == "store" { format!("{CORPUS}/table") } else { String::new() };
         let mut command = shell::command(&format!(
-            "cargo fuzz run {OPTIONS} --jobs {jobs} {target} {CORPUS}/{target} -- {LIMITS} \
-             -ignore_timeouts=0 -ignore_ooms=0 -max_total_time={seconds} \
+            "cargo fuzz run {OPTIONS} --jobs {jobs} {target} {CORPUS}/{target} {borrowed} -- \
+             {LIMITS} -ignore_timeouts=0 -ignore_ooms=0 -max_total_time={seconds} \
              -artifact_prefix={FAILURES}/{target}-"
         ));
         // LTO would take longer than a short run.
-        if !command.env("CARGO_PROFILE_RELEASE_LTO", "off").status()?.success() {
+        let status = command.env("CARGO_PROFILE_RELEASE_LTO", "off").status()?;
+        // If an input from the corpus fails, libFuzzer saves it but doesn't stop.
+        if !status.success() || has_saved_failure(target)? {
             failed.push(target);
         }
     }
     ensure!(
         failed.is_empty(),
-        "{failed:?} failed. To replay an input from {FAILURES}:\n    \
+        "{failed:?} failed. Replay each input in {FAILURES}, and delete it once it passes:\n    \
          cargo fuzz run {OPTIONS} TARGET FILE"
     );
     Ok(())
+}
+
+fn has_saved_failure(target: &str) -> std::io::Result<bool> {
+    let names = std::fs::read_dir(FAILURES)?.flatten().map(|entry| entry.file_name());
+    let mut names = names.map(|name| name.to_string_lossy().into_owned());
+    Ok(names.any(|name| name.starts_with(target) && !name.contains("slow-unit")))
 }

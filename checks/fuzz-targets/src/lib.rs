@@ -1,6 +1,6 @@
 //! What `cargo xtask fuzz` checks of each input that libFuzzer makes.
 //!
-//! Each module has one `check`, which takes any bytes, panics if a rule is broken, and says whether
+//! Each `check` takes any bytes, panics if a rule is broken, and says whether
 //! the input was accepted. They are ordinary functions, so `cargo test` keeps them working.
 //! The fuzzer in `checks/fuzz` has no coverage feedback, but covers more parsers and live traffic.
 

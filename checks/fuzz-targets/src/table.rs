@@ -1,14 +1,19 @@
-//! A real store whose table file has been damaged.
+//! A real table file, damaged.
 //!
-//! The store must refuse to open, or else return every saved value unchanged and take new writes.
-//! So this reaches LMDB too, which trusts whatever the store's own check lets through.
+//! An input is a list of patches: a page, two bytes of offset, a length, and that many bytes.
+//! [`check`] runs only the store's check of the file, which is quick, and so finds the inputs that
+//! reach its branches. [`check_store`] starts from those and opens the whole store, which is far
+//! slower, but reaches LMDB too.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
-use huddle_store::{Disk, DiskError, Options};
+use huddle_store::{Disk, DiskError, LogWrite, Options};
 
+use crate::with_little_memory;
+
+const TABLE: &str = "current/table-1";
 const PAGE_BYTES: usize = 4096;
 const PATCH_BYTES_MAX: usize = 8;
 
@@ -25,17 +30,31 @@ static SOUND_FILES: LazyLock<Vec<(PathBuf, Vec<u8>)>> = LazyLock::new(|| {
             save(&mut disk);
         }
     }
+    // Until the log is written again, it still has what the last commit applied, and the store may
+    // fall back to the commit before. A replica would then replay the log; this target doesn't.
+    let ticket = disk.log.write(LogWrite { state: Some("later".into()), ..LogWrite::default() });
+    wait_until(|| disk.log.synced() >= ticket);
     drop(disk);
     read_files(folder.path(), Path::new(""))
 });
 
-/// The input is a list of patches: a page, two bytes of offset, a length, and that many bytes.
+/// The check of the file must come to a verdict, with little memory.
 pub fn check(patches: &[u8]) -> bool {
+    let (_, sound) = SOUND_FILES.iter().find(|(name, _)| name == TABLE).expect("it was written");
+    let (folder, mut bytes) = (scratch(), sound.clone());
+    let path = folder.path().join("table");
+    apply(patches, &mut bytes);
+    fs::write(&path, bytes).expect("scratch space");
+    with_little_memory(|| huddle_store::check_table_file(&path)).is_ok()
+}
+
+/// The store must refuse to open, or else return every saved value unchanged and take new writes.
+pub fn check_store(patches: &[u8]) -> bool {
     let folder = scratch();
     for (name, sound) in SOUND_FILES.iter() {
         let path = folder.path().join(name);
         let mut bytes = sound.clone();
-        if name.ends_with("current/table-1") {
+        if name == TABLE {
             apply(patches, &mut bytes);
         }
         fs::create_dir_all(path.parent().expect("it is in the folder")).expect("scratch space");
@@ -87,7 +106,11 @@ fn open(folder: &Path) -> Result<Disk, DiskError> {
 
 fn save(disk: &mut Disk) {
     let ticket = disk.table.checkpoint();
-    while disk.table.synced() < ticket {
+    wait_until(|| disk.table.synced() >= ticket);
+}
+
+fn wait_until(mut is_done: impl FnMut() -> bool) {
+    while !is_done() {
         std::thread::sleep(std::time::Duration::from_micros(100));
     }
 }
@@ -110,6 +133,16 @@ fn read_files(root: &Path, within: &Path) -> Vec<(PathBuf, Vec<u8>)> {
 
 #[test]
 fn the_target_opens_a_sound_table_and_refuses_a_damaged_header() {
-    assert!(check(&[]));
-    assert!(!check(&[0, 16, 0, 0, 0]));
+    for target in [check, check_store] {
+        assert!(target(&[]));
+        assert!(!target(&[0, 16, 0, 0, 0]));
+    }
+}
+
+/// The fuzzer found this: it lowers the last commit's number from 5 to 3, below the previous one's.
+#[test]
+fn a_header_that_selects_the_previous_commit_is_caught_only_by_the_log() {
+    let patch = [1, 144, 0, 0, 3];
+    assert!(check(&patch));
+    assert!(!check_store(&patch));
 }

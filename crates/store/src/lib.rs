@@ -27,6 +27,7 @@ pub use folder::{
     delete, give_up, has_kept_disk, note_caught_up, open, open_with_log_files_of, sync_names,
 };
 pub use salvage::{Applied, salvage};
+pub use table::check_table_file;
 
 /// The longest key that a table takes.
 pub const KEY_BYTES_MAX: usize = 511;

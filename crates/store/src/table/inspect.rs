@@ -85,6 +85,11 @@ struct Pages {
     walked: Vec<u64>,
 }
 
+/// Checks a table file's structure and checksums, as opening a store does first. For the fuzzer.
+pub fn check_table_file(path: &Path) -> Result<(), DiskError> {
+    inspect(path).map(drop)
+}
+
 pub(super) fn inspect(path: &Path) -> Result<Found, DiskError> {
     let file = File::open(path)?;
     let meta = newest_meta(&file)?;

@@ -40,6 +40,7 @@ use bytes::Bytes;
 
 use self::file::TableFile;
 use self::frozen::{Frozen, OpenChanges, no_changes};
+pub use self::inspect::check_table_file;
 use self::layer::{Layer, Remains};
 use self::lending::{Changed, Lender, Shared};
 use self::snapshot::FileSnapshot;
