@@ -49,7 +49,7 @@ its writes for up to 0.5 s.
 
 ## How it was checked
 
-`crates/cell/src/state/model.rs` runs the production state machine under stateright: one key, three
+`crates/cell/src/state/model/mod.rs` runs the production state machine under stateright: one key, three
 cells, and every order in which any message ever sent can take effect, any number of times.
 
 | moves | writes or deletes | handovers | states |

@@ -1,7 +1,7 @@
-//! An entry's way from the log into the state, and the answer to whoever proposed it.
+//! Applies committed log entries to the state, and answers whoever proposed them.
 //!
 //! Invariant: an entry is applied only after its keys were noted as `pending`, and its `copies`
-//! have been given up or have run out. What an entry does is in `state`.
+//! have been revoked or have expired. What an entry does is in `state`.
 
 use huddle_replica::Event;
 use huddle_wire::data::{Refusal, ReplyBody};
@@ -10,24 +10,28 @@ use huddle_wire::{KeyHash, Time};
 
 use crate::Cell;
 use crate::context::Context;
-use crate::hints::Recent;
+use crate::hints::RecentItems;
 use crate::pending::Pending;
 use crate::proposal::Purpose;
 use crate::round::Round;
 use crate::state::{Applied, Command, State, Touched};
 
-/// Applying stops after this much in one turn, so that a backlog doesn't hold up reads.
+/// Applying stops after this much in one turn, so that a backlog doesn't hold up reads. A turn is
+/// one call of `Cell::advance`. Guessed.
 const APPLY_BYTES_PER_TURN: usize = 1 << 20;
-/// And after this many writes, however short. Measured: each costs a few microseconds.
+/// It also stops after this many writes, however short. Guessed, from a few microseconds each.
 const WRITES_PER_TURN: usize = 1024;
 /// It also stops once moves have dealt with this many items, which takes about as long as a query.
+/// Guessed.
 const MOVED_ITEMS_PER_TURN: usize = 16;
-/// So many more for each request since the last turn, or a busy server would hardly apply at all.
+/// That limit grows by this for each request since the last turn. A busy server has few turns, and
+/// would otherwise fall behind its log. Guessed.
 const MOVED_ITEMS_PER_REQUEST: usize = 4;
 
 impl Cell {
-    /// Lets the replica work, and takes note of new entries before anybody can hear of them from
-    /// this server: an acknowledgement promises that it will not answer for their keys.
+    /// Advances the replica, and marks the keys of new entries as pending before any message is
+    /// sent. A follower's acknowledgement of an entry promises that it will not answer for the
+    /// entry's keys until it has applied it.
     pub(crate) fn advance_replica(&mut self, now: Time) {
         self.context.replica.advance(now);
         while let Some(event) = self.context.replica.poll_event() {
@@ -55,7 +59,7 @@ impl Cell {
         self.pending = Pending::default();
         self.leader = None;
         self.context.round = Round::default();
-        self.recent = Recent::new(now);
+        self.recent = RecentItems::new(now);
         self.feed.restart(self.context.replica.applied());
         for (_, purpose) in std::mem::take(&mut self.context.proposals) {
             if let Purpose::Write(requester) = purpose {

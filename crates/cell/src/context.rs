@@ -1,4 +1,8 @@
 //! What every part of a cell works with: the replica, the applied state, the map, and the outbox.
+//!
+//! It also has the helpers that propose entries and queue output. It decides nothing itself.
+//!
+//! Invariant: `proposals` is in the order of the log.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -78,17 +82,18 @@ impl Context {
     }
 
     /// The pace of the steps that finish a move from `source`. A drain waits for them.
-    pub fn tidying_pace(&self, source: CellId) -> Pace {
+    pub fn cleanup_pace(&self, source: CellId) -> Pace {
         let is_draining = self.stage_of(source) == Some(CellStage::Draining);
-        if is_draining { Pace::Ordered } else { Pace::Tidying }
+        if is_draining { Pace::Ordered } else { Pace::Cleanup }
     }
 
-    /// Whether moves may ask more of the log. They give way to writes.
+    /// Whether moves may ask more of the log. Clients' writes have priority, so steps are refused
+    /// first.
     pub fn may_add_steps(&self) -> bool {
         self.proposals.len() < BACKLOG_ENTRIES_MAX && !self.round.was_refused()
     }
 
-    /// Whether the log is half way to taking no more steps.
+    /// Whether the backlog of entries has reached half of the limit in [`Self::may_add_steps`].
     pub fn is_log_busy(&self) -> bool {
         self.proposals.len() >= BACKLOG_ENTRIES_MAX / 2 || self.round.was_refused()
     }
@@ -147,7 +152,8 @@ impl Context {
         self.stage_of(self.state.id) == Some(CellStage::Draining)
     }
 
-    /// An item's home as far as this replica knows. Its own log outranks the map about itself.
+    /// An item's home as far as this replica knows. Where the map and this cell's log disagree on
+    /// whether this cell is the home, the log is right.
     pub fn home(&self, hash: KeyHash) -> CellId {
         let mapped = self.map.home(hash);
         match self.state.slots.role(hash.slot()) {

@@ -4,8 +4,9 @@
 //! copy of it has confirmed the revocation, or has been without a renewal for a whole lease.
 //! Nobody can see an entry's effect before it is applied, so a copy is never stale.
 //!
-//! A lease on copies ends within the leader's own, so a new leader inherits nothing. All of this
-//! outlives leadership here, though, so that a deposed leader keeps its word.
+//! A lease on copies ends before the leader's own lease does, so a new leader has no copies to
+//! revoke. This state is kept when the replica stops leading, so that it still waits for the
+//! revocations that it has sent.
 //!
 //! A copy ends before its item's expiry, however far behind the sweep may be: an item that expires
 //! soon isn't granted, and is revoked before any lease on it is renewed.
@@ -20,8 +21,10 @@ use rustc_hash::FxHashMap;
 
 use crate::context::Context;
 
+/// The most routers that have a lease at one time. Guessed: more than any cluster has.
 const ROUTERS_MAX: usize = 4096;
-/// A router doesn't say which copies it drops. At this many, its lease is left to run out.
+/// A lease with this many copies isn't renewed, and the router starts a new one. That bounds the
+/// list, since a router doesn't say which copies it drops. Guessed.
 const COPIES_PER_LEASE_MAX: usize = 16_384;
 /// An item expires soon if it has less than this left. Derived: longer than any lease.
 const EXPIRES_SOON_MILLIS: i64 = 1000;
@@ -50,7 +53,9 @@ struct Hold {
     index: u64,
     router: RouterId,
     stamp: CopyStamp,
-    /// Later renewals don't extend this: they count the revocation, so they make the router obey.
+    /// When the router's lease ended at the time of the revocation. Later renewals don't extend
+    /// this: each carries the count of revocations, so a router that accepts one has dropped the
+    /// copy.
     until: Time,
 }
 
@@ -163,7 +168,7 @@ impl Copies {
         });
     }
 
-    /// The last entry that may be applied as far as copies go.
+    /// The last entry that no unconfirmed revocation holds back.
     pub fn apply_limit(&mut self, now: Time) -> u64 {
         while self.holds.pop_front_if(|hold| hold.until <= now).is_some() {
             probe::hit("cell: a revocation was waited out");

@@ -1,8 +1,10 @@
-//! Carries what each replica has served to the one ledger, which the leader keeps.
+//! Forwards the queries that a follower has served to the leader's ledger.
 //!
-//! Split three ways, rent would take three times as long to reach the price. So a follower sends
-//! its queries on. They ride with its next word to the leader, at the latest its answer to a ping,
-//! so they wake neither server. Evidence can be recomputed: what doesn't fit or arrive is dropped.
+//! If each replica kept its own ledger, each would see a third of the rent, and moves would come
+//! three times later. A follower's batch is sent along with its next Raft message, at the latest
+//! its answer to a heartbeat, so it causes no extra wake-up.
+//!
+//! Delivery is best effort: what doesn't fit or arrive is dropped, which only delays a move.
 
 use bytes::Bytes;
 use huddle_wire::peer::CellMessage;
@@ -12,6 +14,7 @@ use huddle_wire::{KeyHash, Placement, Time};
 use crate::context::Context;
 use crate::leader::Leader;
 
+/// Queries beyond this many items in one batch are only counted. Guessed.
 const BATCH_ITEMS_MAX: usize = 65_536;
 
 #[derive(Debug, Default)]
@@ -44,7 +47,7 @@ impl Evidence {
         }
     }
 
-    /// Counts items whose reads teach placement nothing.
+    /// Counts items as load, without showing their queries to the ledger.
     pub fn count(&mut self, leader: &mut Option<Leader>, items: u64) {
         self.items_served += items;
         match leader {

@@ -84,7 +84,7 @@ impl Cell {
         true
     }
 
-    /// Answers the held reads whose turn has come, and sweeps if it is time to.
+    /// Answers the held reads whose delete has been applied, and sweeps if it is time to.
     pub(crate) fn advance_expiry(&mut self, now: Time) {
         let (applied, term) =
             (self.context.replica.applied(), self.leader.as_ref().map(|it| it.term));

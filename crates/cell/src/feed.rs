@@ -1,7 +1,8 @@
 //! The move feed: it tells routers which items have arrived in this cell.
 //!
-//! Its positions are log indexes, so a router can resume it at any replica. It only ever yields
-//! hints, so it keeps a bounded tail, and a router that falls behind is simply told of the gap.
+//! Its positions are log indexes, so a router can resume it at any replica. Routers use it only for
+//! hints, so no answer depends on it. It therefore keeps only the latest arrivals, in memory, and a
+//! router that falls behind is told of the gap.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -11,10 +12,11 @@ use huddle_wire::{ConnectionId, KeyHash, Time};
 
 use crate::context::Context;
 
-/// Arrivals wait at most this long, to share a message.
+/// Arrivals wait at most this long, to share a message. Guessed.
 const BATCH_INTERVAL: Duration = Duration::from_millis(40);
-/// A quiet feed shows this often that it is alive.
+/// Without arrivals, an empty notice is sent this often as a heartbeat. Guessed.
 const IDLE_INTERVAL: Duration = Duration::from_secs(3);
+/// How many arrivals are kept for routers that resume. Guessed.
 const TAIL_ITEMS_MAX: usize = 16_384;
 
 #[derive(Debug, Default)]

@@ -60,7 +60,7 @@ impl Fetching {
         self.unstarted.pop_front()
     }
 
-    /// The last entry that may be applied as far as the disk goes.
+    /// The last entry before the first one that still waits for a fetch.
     pub fn apply_limit(&mut self) -> u64 {
         self.entries.retain(|(_, awaited)| !awaited.has_ended());
         self.entries.iter().map(|(index, _)| index - 1).min().unwrap_or(u64::MAX)

@@ -1,11 +1,14 @@
 //! The lists from which routers fill their hints: the displaced items being read, and all of them.
 //!
 //! In an old cluster nearly every item is displaced, and few are read. So each replica keeps the
-//! hashes of those that it has served lately. It needs no word from the others, since routers spread
-//! a set's reads over all three, and so a new leader has its list ready.
+//! hashes of those that it has served lately. It needs no messages from the other replicas, since
+//! routers spread a set's reads over all three, and so a new leader has its list ready.
 //!
 //! A listed item is one that the cell still owns: only a read adds one, and its Release removes it.
 //! Nothing here is durable. The list ages only while reads come, so an idle cell forgets nothing.
+//!
+//! Each item has a small counter, its *heat*, which reads raise and time lowers: an LFU list with
+//! ageing.
 
 use std::time::Duration;
 
@@ -16,49 +19,56 @@ use rustc_hash::FxHashMap;
 use crate::context::Context;
 use crate::state::{Section, scan_keys};
 
-/// Each shard holds one range of hashes, and is small enough to grow or cool between two reads.
+/// Each shard holds one range of hashes. Guessed: a shard is then small enough to be resized or
+/// aged between two reads.
 const SHARD_BITS: u32 = 8;
 const SHARDS: usize = 1 << SHARD_BITS;
-/// All shards together hold up to 1.8 million items, in 21 MB.
+/// Derived: it fills a hash table of 8,192 buckets. All shards together then hold up to 1.8 million
+/// items, in 21 MB.
 const SHARD_ITEMS_MAX: usize = 7168;
-/// Every item loses one degree of heat in this time, and is forgotten at none.
+/// Every item's heat falls by one in this time, and at zero it is forgotten. Guessed.
 const COOLING_INTERVAL: Duration = Duration::from_secs(120);
-/// After noting a read, it notes no other for this long for each item. That bounds the cost at any load.
-const REST_PER_ITEM: Duration = Duration::from_micros(25);
+/// After recording a read, it records no other for this long for each item. That bounds the cost at
+/// any load. Measured (journal/hints.md): the limit of 40,000 items a second costs 4 to 6% of a
+/// core.
+const PAUSE_PER_ITEM: Duration = Duration::from_micros(25);
+/// What one read adds to an item's heat. Guessed.
 const HEAT_OF_A_READ: u8 = 2;
+/// Guessed: an item is then forgotten at most twelve minutes after its last read.
 const HEAT_MAX: u8 = 6;
-/// A page of recent items ends with the shard in which this many have been looked at.
+/// A page of recent items ends with the shard in which this many have been looked at. Guessed.
 const RECENT_PAGE_ITEMS: usize = 8192;
+/// The size of a page of the list of all displaced items. Guessed.
 const ALL_PAGE_ITEMS_MAX: usize = 4096;
 
 /// A hash as bytes, so that no padding follows its heat.
-type Name = [u8; 8];
+type HashBytes = [u8; 8];
 
 /// The displaced items that this replica has served lately.
 #[derive(Debug)]
-pub(crate) struct Recent {
-    shards: Vec<FxHashMap<Name, u8>>,
+pub(crate) struct RecentItems {
+    shards: Vec<FxHashMap<HashBytes, u8>>,
     next_to_cool: usize,
     cooled_at: Time,
-    rests_until: Time,
+    paused_until: Time,
     turns: usize,
 }
 
-impl Recent {
+impl RecentItems {
     pub fn new(now: Time) -> Self {
         let shards = vec![FxHashMap::default(); SHARDS];
-        Self { shards, next_to_cool: 0, cooled_at: now, rests_until: now, turns: 0 }
+        Self { shards, next_to_cool: 0, cooled_at: now, paused_until: now, turns: 0 }
     }
 
     /// Takes note of one read. Its items are mostly alike, so if one of them, a different one each
-    /// time, is as hot as can be, the rest aren't looked at.
+    /// time, already has the highest heat, the rest aren't looked at.
     pub fn record(
         &mut self,
         now: Time,
         served: &[KeyHash],
         is_displaced: impl Fn(KeyHash) -> bool,
     ) {
-        if now < self.rests_until || served.is_empty() {
+        if now < self.paused_until || served.is_empty() {
             return;
         }
         self.turns = self.turns.wrapping_add(1);
@@ -66,7 +76,7 @@ impl Recent {
         let displaced = after.iter().chain(before).copied().filter(|&hash| is_displaced(hash));
         let mut displaced = displaced.peekable();
         if displaced.peek().is_some_and(|&hash| self.heat(hash) < HEAT_MAX) {
-            self.rests_until = now;
+            self.paused_until = now;
             displaced.for_each(|hash| self.warm(hash));
         }
         if now - self.cooled_at >= COOLING_INTERVAL / SHARDS as u32 {
@@ -87,7 +97,7 @@ impl Recent {
         } else if shard.len() < SHARD_ITEMS_MAX {
             shard.insert(name, HEAT_OF_A_READ);
         }
-        self.rests_until = self.rests_until + REST_PER_ITEM;
+        self.paused_until = self.paused_until + PAUSE_PER_ITEM;
     }
 
     pub fn forget(&mut self, hash: KeyHash) {
@@ -103,8 +113,10 @@ impl Recent {
         self.next_to_cool = (self.next_to_cool + 1) % SHARDS;
     }
 
-    /// One read doesn't list an item, or strays would crowd the sets out. A list that must be cut
-    /// short loses items of every set alike: a router finds the rest beside those that it has.
+    /// An item is listed only once it has been read twice, or items that were read once would
+    /// displace those of frequent sets. A list that must be cut short loses the same share of each
+    /// shard, and so of each set. A router can still find a set's other items, in the cell of those
+    /// that it knows.
     fn page(&self, from: KeyHash, items_max: usize) -> (Vec<KeyHash>, Option<KeyHash>) {
         let (mut owned, mut looked_at) = (Vec::new(), 0);
         for (number, shard) in self.shards.iter().enumerate().skip(shard_of(from)) {
@@ -125,7 +137,12 @@ fn shard_of(hash: KeyHash) -> usize {
 }
 
 /// A page of either list.
-pub(crate) fn page(context: &Context, recent: &Recent, list: HintList, from: KeyHash) -> Notice {
+pub(crate) fn page(
+    context: &Context,
+    recent: &RecentItems,
+    list: HintList,
+    from: KeyHash,
+) -> Notice {
     let (owned, next) = match list {
         HintList::Recent { items_max } => recent.page(from, items_max as usize),
         HintList::All => page_of_all(context, from),
@@ -158,17 +175,17 @@ mod tests {
         items.map(|item| KeyHash::of(&item.to_le_bytes()))
     }
 
-    fn read(recent: &mut Recent, now: Time, served: impl Iterator<Item = KeyHash>) {
+    fn read(recent: &mut RecentItems, now: Time, served: impl Iterator<Item = KeyHash>) {
         recent.record(now, &served.collect::<Vec<_>>(), |_| true);
     }
 
-    fn having_read_twice(items: Range<u32>) -> Recent {
-        let mut recent = Recent::new(Time::ZERO);
+    fn having_read_twice(items: Range<u32>) -> RecentItems {
+        let mut recent = RecentItems::new(Time::ZERO);
         read(&mut recent, Time::ZERO, hashes(items.clone()).chain(hashes(items)));
         recent
     }
 
-    fn list(recent: &Recent, items_max: usize) -> Vec<KeyHash> {
+    fn list(recent: &RecentItems, items_max: usize) -> Vec<KeyHash> {
         let (mut all, mut next) = (Vec::new(), Some(KeyHash(0)));
         while let Some(from) = next {
             let owned;
@@ -194,7 +211,7 @@ mod tests {
 
     #[test]
     fn a_set_that_is_read_in_parts_is_listed_though_its_first_key_is_always_hot() {
-        let mut recent = Recent::new(Time::ZERO);
+        let mut recent = RecentItems::new(Time::ZERO);
         for turn in 0..60 {
             let part = hashes(1..100).skip(turn as usize * 17 % 50).take(50);
             read(&mut recent, Time::ZERO + Duration::from_secs(1) * turn, hashes(0..1).chain(part));

@@ -1,4 +1,6 @@
 //! Views of a replica's applied state, for operators and for checkers.
+//!
+//! Nothing here changes any state or checks a lease, so a view may be stale.
 
 use huddle_wire::control::CellStatus;
 use huddle_wire::{CellId, KeyHash, MoveId, Time, UnixMillis};
@@ -94,8 +96,8 @@ impl Cell {
     }
 
     /// Whether the counts of keys and the index of expiries match the items. It reads every record.
-    pub fn census_is_true(&self) -> bool {
-        self.context.state.census_is_true(self.context.replica.table())
+    pub fn key_counts_are_correct(&self) -> bool {
+        self.context.state.key_counts_are_correct(self.context.replica.table())
     }
 
     /// Adds up what the table really holds, without the running totals. It visits every record,

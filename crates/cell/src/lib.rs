@@ -51,8 +51,9 @@
 //! | 6 | A's log | **Close.** B has confirmed, so A forgets the move. Had A not been the home, it would first have told the home (**Repoint**), and now dropped its pointer. |
 //!
 //! Had a client written `x` between steps 1 and 3, the Release would have released nothing, and B
-//! would have dropped the staged value at step 5. Had A's leader crashed before step 3, the next one would
-//! have cancelled the move. B never drops a staged item on a timeout, since it may be the only one.
+//! would have dropped the staged value at step 5. Had A's leader crashed before step 3, its
+//! successor would have cancelled the move. B never drops a staged item on a timeout, since it may
+//! be the only one.
 //!
 //! # Making moves cheap: group commit
 //!
@@ -117,7 +118,7 @@ use copies::Copies;
 use evidence::Evidence;
 use expiry::Expiry;
 use feed::Feed;
-use hints::Recent;
+use hints::RecentItems;
 pub use inspect::Inspection;
 use leader::Leader;
 use meter::Meter;
@@ -147,7 +148,7 @@ pub struct Cell {
     last_writes: writing::LastWrites,
     copies: Copies,
     feed: Feed,
-    recent: Recent,
+    recent: RecentItems,
     advised: Advised,
     evidence: Evidence,
     meter: Meter,
@@ -167,7 +168,7 @@ impl Cell {
         let mut cell = Self {
             feed: Feed::new(replica.applied()),
             context: Context::new(config, replica, map.clone()),
-            recent: Recent::new(now),
+            recent: RecentItems::new(now),
             advised: Advised::default(),
             pending: Pending::default(),
             last_writes: writing::LastWrites::default(),
@@ -247,7 +248,7 @@ impl Cell {
         }
     }
 
-    /// Refuses a request unseen, because the server is too far behind.
+    /// Refuses a request without looking at it, because the server is too far behind.
     pub fn turn_away(&mut self, connection: ConnectionId, id: RequestId) {
         probe::hit("cell: an old read was turned away");
         self.context.refuse(Requester { connection, id }, Refusal::Overloaded);

@@ -5,8 +5,8 @@
 //! its keys that exists anywhere. So homes make the pages, in the order of the keys' hashes, which
 //! neither a move nor a handover changes.
 //!
-//! Invariants: a page covers only slots that this cell is home to; it never ends among the keys of one
-//! cursor; its work is bounded; and it teaches placement nothing.
+//! Invariants: a page covers only slots that this cell is home to; it never ends among the keys of
+//! one cursor; its work is bounded; and the ledger doesn't see it.
 
 use bytes::Bytes;
 use huddle_wire::data::{Redirect, Refusal, ReplyBody};
@@ -21,7 +21,8 @@ use crate::state::{Header, Section, SlotRole, scan_keys};
 
 /// A page ends after this many records of any database. Guessed: as long as a few large queries.
 const PAGE_RECORDS_MAX: usize = 1024;
-/// Keys that were made to share a hash all go in one page, which must fit in a frame.
+/// Keys that were made to share a hash all go in one page, which must fit in a frame. Derived: it
+/// leaves a quarter of the frame for lengths and headers.
 const COLLIDING_BYTES_MAX: usize = FRAME_BYTES_MAX / 4 * 3;
 
 impl Cell {

@@ -11,7 +11,7 @@ use crate::Cell;
 use crate::state::Command;
 
 /// The load in replies is averaged over about this long. Guessed: much less, and routers would
-/// swing from one replica to another.
+/// oscillate from one replica to another.
 const LOAD_SECONDS: f32 = 1.0;
 
 #[derive(Debug, Default)]

@@ -1,8 +1,9 @@
-//! Gathers what this cell says to each other cell into one frame, and knows where to send it.
+//! Batches this cell's messages for each other cell into one frame, and tracks which server to send
+//! it to.
 //!
 //! A frame costs both servers a system call and the receiver a wake-up, so messages share one. Most
 //! leave at the end of the turn that made them, such as all the answers to one round. Those that
-//! only tidy up wait a while for a frame that is going the same way.
+//! only clean up after a move wait a while for a frame that is going the same way.
 //!
 //! Which server leads another cell is a guess. A wrong one costs a hop, or a retry.
 
@@ -14,8 +15,9 @@ use huddle_wire::{CellId, Map, ServerId, Time};
 
 use crate::round::Pace;
 
-/// How long a message that only tidies up may wait. Guessed, as for the steps of a round.
-const TIDYING_WAIT: Duration = Duration::from_millis(700);
+/// How long a message that only cleans up after a move may wait. Guessed, as for the steps of a
+/// round.
+const CLEANUP_WAIT: Duration = Duration::from_millis(700);
 /// A frame takes no more messages once it has about this much. Derived: one message is at most
 /// seven sixteenths of the largest frame.
 const FRAME_BYTES: usize = 64 << 10;
@@ -62,7 +64,7 @@ impl Outbox {
         }
         // Lazy frames leave together, so that they wake this server once.
         let due = self.open.values().next().map_or(Time::ZERO, |frame| frame.due);
-        self.add(to, message, if due > now { due } else { now + TIDYING_WAIT });
+        self.add(to, message, if due > now { due } else { now + CLEANUP_WAIT });
     }
 
     fn add(&mut self, to: CellId, message: MoveMessage, due: Time) {
@@ -91,7 +93,7 @@ impl Outbox {
         self.due
     }
 
-    /// `leader` has just spoken for `cell`.
+    /// `leader` has just sent a message as the leader of `cell`.
     pub fn heard(&mut self, cell: CellId, leader: ServerId) {
         self.leaders.insert(cell, leader);
     }
@@ -104,8 +106,9 @@ impl Outbox {
     }
 
     /// `cell` hasn't answered for the `attempt`th time: try each of its seats in turn. The attempt
-    /// picks the seat, because several moves that doubt together could step over a live one forever.
-    pub fn doubt(&mut self, map: &Map, cell: CellId, attempt: u32) {
+    /// picks the seat, because if each of several unanswered moves advanced a shared counter, they
+    /// could skip the live seat every time.
+    pub fn try_next_seat(&mut self, map: &Map, cell: CellId, attempt: u32) {
         if let Some(entry) = map.cell(cell) {
             self.leaders.insert(cell, entry.seats.servers[attempt as usize % 3]);
         }

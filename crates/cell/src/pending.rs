@@ -3,8 +3,8 @@
 //! Another replica may already have applied such an entry and told a client. So a follower sends
 //! readers of these items to the leader, and a leader grants no copies of them.
 //!
-//! The leader applies nothing before a follower with a lease has vouched for it. So an entry counts
-//! at a follower only from then on, and not while it is being synced.
+//! The leader applies nothing until every follower with a lease has acknowledged it. So an entry
+//! counts at a follower only from then on, and not while it is being synced.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -1,4 +1,7 @@
 //! Why a replica proposed an entry, and so what it must do once that entry is applied.
+//!
+//! These records are in memory only. After a restart nobody is answered, and requesters time out or
+//! ask again.
 
 use huddle_wire::{ConnectionId, RequestId};
 

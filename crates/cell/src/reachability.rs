@@ -22,7 +22,8 @@ const ISOLATED_AFTER: Duration = Duration::from_millis(400);
 const ONE_ROUTER_SILENCE: Duration = Duration::from_secs(2);
 /// The least time between two of one server's handovers, when no router reaches it. Guessed.
 const ISOLATED_INTERVAL: Duration = Duration::from_secs(3);
-/// The same, when some do. Routers that each reach another server would otherwise never settle.
+/// The same, when some do. Routers that each reach another server would otherwise move the
+/// leadership back and forth. Guessed.
 const ONE_ROUTER_INTERVAL: Duration = Duration::from_secs(30);
 /// An entry that takes this long to be applied explains a router's wait. Derived: as above.
 const SLOW_ENTRY: Duration = ISOLATED_AFTER;
@@ -65,11 +66,11 @@ impl Reachability {
 }
 
 impl Cell {
-    /// A router has told `hearer`, which may be this server, that `leader` doesn't answer it.
+    /// A router has told `recipient`, which may be this server, that `leader` doesn't answer it.
     pub(crate) fn handle_complaint(
         &mut self,
         now: Time,
-        hearer: ServerId,
+        recipient: ServerId,
         leader: ServerId,
         silent_for: Duration,
     ) {
@@ -83,7 +84,7 @@ impl Cell {
         if self.reachability.should_hand_over(now, silent_for) {
             probe::hit("cell: a leader that a router can't reach hands over");
             self.reachability.handed_over_at = Some(now);
-            replica.transfer_leadership(now, hearer);
+            replica.transfer_leadership(now, recipient);
         }
     }
 }

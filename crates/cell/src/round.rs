@@ -1,14 +1,14 @@
 //! Gathers the steps of many moves into one log entry, a *round*, and decides when to end it.
 //!
-//! A log entry costs six messages, three syncs and a dozen wake-ups, whatever is in it. A step that
-//! waits for company costs too: its items stay scattered meanwhile. When to stop waiting is the
-//! dynamic TCP acknowledgement problem (Dooly, Goldman and Scott), a form of rent-or-buy. A round
-//! ends at the first of these:
+//! A log entry costs six messages, three syncs and a dozen wake-ups, whatever is in it. Making a
+//! step wait for others to share its entry has a cost too: its items stay scattered meanwhile. When
+//! to stop waiting is the dynamic TCP acknowledgement problem (Dooly, Goldman and Scott), a form of
+//! rent-or-buy. A round ends at the first of these:
 //!
 //! - the visits that its waiting has cost add up to the price of a round;
-//! - the log has lately been quiet, so that waiting would find no company (a token bucket);
+//! - the log has lately been quiet, so that no other step is likely to come (a token bucket);
 //! - a client's write is about to be synced, which the round can share;
-//! - its most impatient step has waited as long as its [`Pace`] allows;
+//! - one of its steps has waited as long as its [`Pace`] allows;
 //! - it is large enough to delay reads while it is applied.
 //!
 //! Nothing here is durable. A leader that is replaced drops its round, and other cells repeat
@@ -36,13 +36,14 @@ const QUIET_CREDIT: Duration = Duration::from_secs(10);
 /// Ordered steps wait this long for each step that the last round had, so that an operator who
 /// gives one order at a time waits for nobody. Guessed.
 const ORDERED_WAIT_PER_STEP: Duration = Duration::from_millis(20);
-/// How long a step that only tidies up may wait. Guessed: a third of the time after which another
-/// cell asks again.
-const TIDYING_WAIT: Duration = Duration::from_millis(700);
+/// How long a step that only cleans up after a move may wait. Guessed: a third of the time after
+/// which another cell asks again.
+const CLEANUP_WAIT: Duration = Duration::from_millis(700);
 /// A round that the log refused is offered again after this long. Guessed.
 const REFUSED_WAIT: Duration = Duration::from_millis(5);
 /// A round ends at either size. Derived: applying it then takes about as long as two queries.
 const BYTES_MAX: usize = 64 << 10;
+/// The other size.
 const ITEMS_MAX: usize = 256;
 
 /// How soon a step is wanted.
@@ -54,8 +55,8 @@ pub(crate) enum Pace {
     Ordered,
     /// Queries pay so many visits a second until its move has ended.
     Paying(f32),
-    /// It only tidies up.
-    Tidying,
+    /// It only cleans up after a move, so nobody waits for it.
+    Cleanup,
 }
 
 impl Pace {
@@ -132,7 +133,7 @@ impl Round {
             Pace::Ordered => after_last(ORDERED_WAIT_PER_STEP * self.last_steps),
             Pace::Paying(_) if is_quiet => after_last(QUIET_INTERVAL),
             Pace::Paying(rent) => after_last(INTERVAL).min(self.open.pay_rent(now, rent)),
-            Pace::Tidying => now + TIDYING_WAIT,
+            Pace::Cleanup => now + CLEANUP_WAIT,
         };
         self.open.due = self.open.due.min(due);
     }
@@ -157,7 +158,8 @@ impl Round {
         let may_share = shares_write && now >= self.last_ended_at + SHARING_INTERVAL;
         let ends = !self.open.steps.is_empty() && (now >= self.open.due || may_share);
         if shares_write || ends {
-            // The bucket's debt is bounded, so that a busy spell is soon forgotten.
+            // The bucket's debt is bounded, so that the log counts as quiet soon after a busy
+            // period.
             let earned_at = self.syncs_earned_at.max(now) + INTERVAL;
             self.syncs_earned_at = earned_at.min(now + QUIET_CREDIT + 2 * INTERVAL);
         }

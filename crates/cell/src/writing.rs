@@ -1,4 +1,6 @@
 //! Taking a router's writes into the log. They are judged, and answered, when they are applied.
+//!
+//! Invariant: a write is proposed at most once, and a refusal means that it was not proposed.
 
 use huddle_placement::room_bytes;
 use huddle_replica::ProposeError;

@@ -143,9 +143,15 @@ impl World {
         let counted = cell.count_bytes();
         let fits = counted == status.bytes && counted <= status.capacity_bytes;
         ensure(fits, Promise::Capacity, || format!("server {server} holds {counted}: {status:?}"))?;
-        ensure(self.commands.is_none() || cell.census_is_true(), Promise::Invariants, || {
-            format!("server {server}'s counts of keys or index of expiries don't match its items")
-        })?;
+        ensure(
+            self.commands.is_none() || cell.key_counts_are_correct(),
+            Promise::Invariants,
+            || {
+                format!(
+                    "server {server}'s counts of keys or index of expiries don't match its items"
+                )
+            },
+        )?;
         self.tally.moves += checks.limits.note_replica(self.now, &status)?;
         checks.ownership.note(cell, &status, &self.clients.keys)
     }

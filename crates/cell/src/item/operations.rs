@@ -256,8 +256,8 @@ impl<'a> Draft<'a> {
 /// What adding floats counts toward a draft's allowance. Guessed: software floats take about as
 /// long as copying this much.
 const FLOAT_COST_BYTES: usize = 512;
-/// The same if either is slow. Derived: one entry then adds at most 200 such, which take up to half a
-/// millisecond each, so that applying it costs no replica its lease.
+/// The same if either is slow. Derived: one entry then adds at most 200 such floats, which take up
+/// to half a millisecond each, so that applying it costs no replica its lease.
 const SLOW_FLOAT_COST_BYTES: usize = 64 << 10;
 
 fn float_cost_bytes(old: Option<&[u8]>, by: &[u8]) -> usize {

@@ -1,10 +1,11 @@
-//! Sends things where the map wants them: slots to their new homes, and then items after them.
+//! Hands slots over to their new homes, and sends items to their homes (*homing*).
 //!
 //! Tombstones go home to be dropped. Items of slots that were handed over follow them. A draining
 //! cell sends everything. What doesn't fit in its home goes to the other cells, in proportion to
 //! the room that the coordinator says they have.
 //!
-//! Each round looks at a bounded number of keys, and reads no value.
+//! Invariant: each pass looks at a bounded number of keys, and reads no value. Moves that bring
+//! co-accessed items together are in `placing`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,43 +24,45 @@ use super::outgoing::{Route, may_begin};
 use crate::context::Context;
 use crate::state::{Header, NoHandover, Outgoing, Section, State, plan_handover, scan_keys};
 
-/// At most this many items are on their way at once, so that homing never floods a target.
+/// At most this many items are on their way at once, so that homing never floods a target. Guessed.
 const IN_FLIGHT_ITEMS_MAX: usize = 512;
-/// A round ends once its items add up to this, because offering them reads their values. Derived:
-/// at 20 rounds a second it is over twice the default inbound rate.
-const ROUND_BYTES_MAX: u64 = 2 << 20;
-const REST_FIRST: Duration = Duration::from_millis(200);
-const REST_MAX: Duration = Duration::from_secs(25);
+/// A pass ends once its items add up to this, because offering them reads their values. Derived: at
+/// 20 passes a second it is over twice the default inbound rate.
+const PASS_BYTES_MAX: u64 = 2 << 20;
+/// The wait after the first failure. Guessed.
+const BACKOFF_FIRST: Duration = Duration::from_millis(200);
+/// The wait after many failures. Guessed.
+const BACKOFF_MAX: Duration = Duration::from_secs(25);
 
 #[derive(Debug)]
 pub(super) struct Homing {
-    /// Where the sweep has got to. It goes round, so that one full home doesn't block the rest.
+    /// Where the sweep has got to. It wraps around, so that one full home doesn't block the rest.
     sweep: KeyHash,
-    items: Rest,
-    slots: Rest,
-    /// The last slot that was too crowded to be handed over. The next handover starts after it.
-    crowded: Option<Slot>,
-    /// The coordinator's latest word on this cell's drain, less the bytes sent since.
+    items: Backoff,
+    slots: Backoff,
+    /// The last slot that had too many keys to be handed over. The next handover starts after it.
+    oversized: Option<Slot>,
+    /// The coordinator's latest instructions for this cell's drain, less the bytes sent since.
     pub drain: Drain,
     is_offering_slots: bool,
     random: SmallRng,
 }
 
-/// A wait after moves that came to nothing.
+/// Exponential backoff after moves that moved nothing.
 #[derive(Debug, Default)]
-struct Rest {
+struct Backoff {
     failures: u32,
     until: Time,
 }
 
-impl Rest {
+impl Backoff {
     fn note(&mut self, now: Time, has_succeeded: bool) {
         if has_succeeded { *self = Self::default() } else { self.begin(now) }
     }
 
     fn begin(&mut self, now: Time) {
         self.failures += 1;
-        self.until = now + backoff(REST_FIRST, REST_MAX, self.failures);
+        self.until = now + backoff(BACKOFF_FIRST, BACKOFF_MAX, self.failures);
     }
 }
 
@@ -67,16 +70,16 @@ impl Homing {
     pub fn new(seed: u64) -> Self {
         Self {
             sweep: KeyHash(0),
-            items: Rest::default(),
-            slots: Rest::default(),
-            crowded: None,
+            items: Backoff::default(),
+            slots: Backoff::default(),
+            oversized: None,
             drain: Drain::default(),
             is_offering_slots: false,
             random: SmallRng::seed_from_u64(seed),
         }
     }
 
-    /// How many more items should set out now, beside the `moving` ones.
+    /// How many more items should begin to move now, beside the `moving` ones.
     pub fn items_waiting(&self, now: Time, context: &Context, moving: usize) -> u64 {
         let totals = &context.state.totals;
         let has_slots = context.state.slots.held().next().is_some();
@@ -138,11 +141,11 @@ impl Homing {
         })
     }
 
-    /// The part of `wanted` that lies after the last crowded slot. Each plan may look at one
-    /// crowded slot, so a row of them is passed one at a time.
-    fn skip_crowded(&mut self, wanted: SlotRange) -> SlotRange {
-        self.crowded.take_if(|slot| !wanted.contains(*slot) || *slot == wanted.last);
-        SlotRange { first: self.crowded.map_or(wanted.first, |slot| Slot(slot.0 + 1)), ..wanted }
+    /// The part of `wanted` that lies after the last slot that had too many keys. Each plan may
+    /// look at one such slot, so a run of them is skipped one at a time.
+    fn skip_oversized(&mut self, wanted: SlotRange) -> SlotRange {
+        self.oversized.take_if(|slot| !wanted.contains(*slot) || *slot == wanted.last);
+        SlotRange { first: self.oversized.map_or(wanted.first, |slot| Slot(slot.0 + 1)), ..wanted }
     }
 }
 
@@ -162,18 +165,18 @@ impl Leader {
         let index = if context.is_draining() { Section::Displaced } else { Section::Homing };
         let table = context.replica.table();
         let mut moves: BTreeMap<CellId, Vec<_>> = BTreeMap::new();
-        let mut round_bytes = 0;
+        let mut pass_bytes = 0;
         scan_keys(table, index, std::mem::take(&mut self.homing.sweep), |key, _| {
             if self.in_flight.contains(key.hash) {
                 return true;
             }
             let item = State::header(table, key).and_then(Header::owned).expect("it is listed");
             let bytes = Header::Owned(item).charge_bytes(key.bytes);
-            if round_bytes >= ROUND_BYTES_MAX || !allowance.take(bytes) {
+            if pass_bytes >= PASS_BYTES_MAX || !allowance.take(bytes) {
                 self.homing.sweep = key.hash;
                 return false;
             }
-            round_bytes += bytes;
+            pass_bytes += bytes;
             if let Some(target) = self.homing.target(context, key.hash, bytes) {
                 moves
                     .entry(target)
@@ -183,7 +186,8 @@ impl Leader {
             true
         });
         if moves.is_empty() && self.in_flight.count() == 0 {
-            // Their homes are draining. Asking on would keep permits from cells that can use them.
+            // Their homes are draining. Asking for more permits would keep them from cells that
+            // can use them.
             self.homing.items.begin(now);
         }
         for (target, items) in moves {
@@ -203,20 +207,21 @@ impl Leader {
         {
             return;
         }
-        let (wanted, failures) = (self.homing.skip_crowded(wanted), self.homing.slots.failures);
+        let (wanted, failures) = (self.homing.skip_oversized(wanted), self.homing.slots.failures);
         let (slots, reserve_bytes) =
             match plan_handover(&context.state, context.replica.table(), wanted, failures) {
                 Ok(plan) => plan,
                 Err(NoHandover::NotHeld) => {
-                    (self.handover, self.homing.crowded) = (None, None);
+                    (self.handover, self.homing.oversized) = (None, None);
                     return;
                 }
-                Err(NoHandover::TooCrowded(slot)) => {
-                    self.homing.crowded = Some(slot);
+                Err(NoHandover::TooManyKeys(slot)) => {
+                    self.homing.oversized = Some(slot);
                     return self.homing.slots.begin(now);
                 }
             };
-        // A draining cell can't wait for one target. Another passes the slots on when it can.
+        // A draining cell can't wait for one target, so after a failure it tries another. The
+        // coordinator later has that cell pass the slots on.
         let other = (context.is_draining() && !failures.is_multiple_of(2))
             .then(|| self.homing.drain_target(context, None, reserve_bytes, failures));
         let target = other.flatten().unwrap_or(target);

@@ -1,4 +1,8 @@
 //! Keeps the cell's log in step with the map, and the coordinator in step with the cell.
+//!
+//! It proposes the entries that found the cell, change its capacity, return unused permits and seal
+//! it, one at a time. It also makes the leader's reports, which may be lost: each repeats the whole
+//! state.
 
 use std::time::Duration;
 
@@ -12,10 +16,12 @@ use crate::context::Context;
 use crate::proposal::Purpose;
 use crate::state::{Capacity, Command, Phase, Slots};
 
+/// The usual time between reports. Guessed.
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
-/// The least time between reports, when the cell lacks permits or has news for the map.
+/// The least time between reports, when the cell lacks permits or the coordinator waits for a
+/// change. Guessed.
 const URGENT_REPORT_INTERVAL: Duration = Duration::from_millis(100);
-/// Permits that lie unused for this long go back, for other cells to use.
+/// Permits that lie unused for this long go back, for other cells to use. Guessed.
 const PERMITS_IDLE_MAX: Duration = Duration::from_millis(1500);
 
 #[derive(Debug)]
@@ -54,7 +60,7 @@ impl Leader {
         self.maintenance.permits_idle_since =
             (self.free_permits(context) > 0).then_some(idle_since);
         if !self.maintenance.is_proposing
-            && let Some(command) = self.chore(now, context)
+            && let Some(command) = self.maintenance_command(now, context)
         {
             self.maintenance.is_proposing = context.propose(&command, Purpose::Maintenance).is_ok();
         }
@@ -80,15 +86,15 @@ impl Leader {
         }
     }
 
-    fn chore(&self, now: Time, context: &Context) -> Option<Command> {
+    fn maintenance_command(&self, now: Time, context: &Context) -> Option<Command> {
         let (totals, entry) = (&context.state.totals, context.map.cell(context.state.id)?);
         let capacity = Capacity {
             serial: context.map.capacity_serial,
             bytes: context.map.settings.capacity_bytes,
         };
         if totals.phase == Phase::Unfounded {
-            // Until the coordinator knows that the cell has begun, three empty disks could begin it
-            // afresh. So until then it must be home to nothing.
+            // Until the coordinator knows that the cell's Raft group has started, three empty disks
+            // could start it again. So until then it must be home to nothing.
             let found = Command::Found { slots: entry.founding_slots, capacity };
             (entry.stage != CellStage::New).then_some(found)
         } else if totals.capacity_serial < capacity.serial {
@@ -98,7 +104,7 @@ impl Leader {
             let kept = self.in_flight.count() as u64;
             Some(Command::ReturnPermits { granted_total: self.granted_total, kept })
         } else {
-            // A seal is for good, so it waits until the drain can no longer be cancelled.
+            // Sealing can't be undone, so it waits until the drain can no longer be cancelled.
             let is_drained = self.homing.drain.may_seal && context.state.is_empty();
             (is_drained && totals.phase == Phase::Founded).then_some(Command::Seal)
         }

@@ -35,7 +35,7 @@ use outgoing::{Closing, Deciding, InFlight, Offers};
 use recovery::Recovering;
 pub(crate) use recovery::RecoveryFollowUp;
 
-/// How often permits are spent while there are any, and something to spend them on.
+/// How often permits are spent while there are any, and something to spend them on. Guessed.
 const SPEND_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) struct Leader {
@@ -147,8 +147,8 @@ impl Leader {
             MoveMessage::Settled { number } => {
                 self.closing.settled(now, context, MoveId { target: from, number })
             }
-            // The source repeats it, and until then its own pointer serves.
-            MoveMessage::Repoint { .. } if self.backpressure.puts_off_news(now) => {}
+            // Dropping it is safe: the source repeats it, and keeps its own pointer until then.
+            MoveMessage::Repoint { .. } if self.backpressure.skips_repoint(now) => {}
             MoveMessage::Repoint { pointers } => incoming::repoint(now, context, from, pointers),
             MoveMessage::Repointed { keys } => self.closing.repointing.confirmed(keys),
             MoveMessage::Recovery(message) => {
@@ -158,7 +158,8 @@ impl Leader {
         }
     }
 
-    /// Says what has to be said now that one of this leader's steps of a move is applied.
+    /// Sends the messages that follow from one of this leader's move steps, which has just been
+    /// applied.
     pub fn follow_up(&mut self, now: Time, context: &mut Context, step: Applied) {
         match step {
             Applied::Staged { source, offer, number } => {
@@ -167,7 +168,7 @@ impl Leader {
             Applied::Decided(id) => self.decided(now, context, id),
             Applied::Settled(number) => self.arrivals.settled(now, context, number),
             Applied::Repointed { source, keys, homes } => {
-                let pace = context.tidying_pace(source);
+                let pace = context.cleanup_pace(source);
                 context.outbox.confirm(now, source, MoveMessage::Repointed { keys }, pace);
                 if !homes.is_empty() {
                     context.outbox.send(source, MoveMessage::HomesMoved { homes });

@@ -1,7 +1,8 @@
 //! Operators' moves. They wait a little for permits, and are answered with how many items went.
 //!
-//! Operators can ask for any amount, as often as they like. So orders wait here while this cell has
-//! its share of what the target admits at once under way, and for a while after a refusal.
+//! Operators can ask for any amount, as often as they like. So an order waits here while earlier
+//! ones to the same target add up to this cell's share of that target's inbound burst, and for a
+//! while after a refusal. Orders aren't durable: a change of leader drops them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -19,16 +20,19 @@ use crate::context::Context;
 use crate::proposal::Requester;
 use crate::state::{ItemKey, Record, State, charge_bytes};
 
-/// Long enough for a few rounds with the coordinator. What hasn't set out by then stays.
+/// How long an order waits for permits. Items whose move hasn't begun by then stay. Guessed: long
+/// enough for a few reports to the coordinator and its grants.
 const PERMIT_WAIT: Duration = Duration::from_millis(1200);
-/// A target that has refused is left alone for this long. An order outlasts that twice.
-const STAY_AWAY: Duration = Duration::from_millis(500);
+/// A target that has declined gets no ordered move for this long. Derived: it fits twice in
+/// [`PERMIT_WAIT`].
+const REFUSAL_BACKOFF: Duration = Duration::from_millis(500);
+/// Any further order is answered at once, with nothing moved. Guessed.
 const ORDERS_MAX: usize = 256;
 
 #[derive(Debug, Default)]
 pub(super) struct Orders {
     queue: VecDeque<Order>,
-    away_until: BTreeMap<CellId, Time>,
+    backoff_until: BTreeMap<CellId, Time>,
 }
 
 #[derive(Debug)]
@@ -79,10 +83,11 @@ impl Leader {
 
     pub(super) fn spend_on_orders(&mut self, now: Time, context: &mut Context) {
         let share_bytes = share_bytes(context);
-        self.orders.away_until.retain(|_, until| *until > now);
+        self.orders.backoff_until.retain(|_, until| *until > now);
         for position in 0..self.orders.queue.len() {
-            let is_away = self.orders.away_until.contains_key(&self.orders.queue[position].target);
-            if is_away || self.orders.bytes_ahead_of(position) > share_bytes {
+            let is_backing_off =
+                self.orders.backoff_until.contains_key(&self.orders.queue[position].target);
+            if is_backing_off || self.orders.bytes_ahead_of(position) > share_bytes {
                 continue;
             }
             let mut allowance = self.allowance(context);
@@ -116,8 +121,8 @@ impl Orders {
         ahead.filter(|order| order.open_moves > 0).map(|order| order.offered_bytes).sum()
     }
 
-    pub fn stay_away(&mut self, now: Time, target: CellId) {
-        self.away_until.insert(target, now + STAY_AWAY);
+    pub fn back_off(&mut self, now: Time, target: CellId) {
+        self.backoff_until.insert(target, now + REFUSAL_BACKOFF);
     }
 
     pub fn items_waiting(&self) -> u64 {

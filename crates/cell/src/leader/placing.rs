@@ -1,4 +1,7 @@
 //! Joins the ledger to the cell: it shows the ledger what the cell holds, and begins its plans.
+//!
+//! It makes no decisions: those are in `huddle-placement`. Items that are already on offer are
+//! hidden from the ledger, so that it never plans a second move for one.
 
 use bytes::Bytes;
 use huddle_placement::{Held, Holdings, Kind};
@@ -11,8 +14,11 @@ use super::outgoing::{InFlight, Route};
 use crate::context::Context;
 use crate::state::{Header, ItemHeader, ItemKey, Section, State, charge_bytes, scan_keys};
 
-/// A sample looks at no more than this many records for each item asked for.
+/// A sample looks at no more than this many records for each item asked for. Guessed.
 const SAMPLE_EFFORT: usize = 8;
+/// It may look at this many more, so that a small sample isn't cut short by a few pointers.
+/// Guessed.
+const SAMPLE_EFFORT_MIN: usize = 64;
 
 struct View<'a> {
     context: &'a Context,
@@ -44,7 +50,7 @@ impl Holdings for View<'_> {
     fn sample(&self, kind: Kind, from: KeyHash, count: usize) -> Vec<Held> {
         let table = self.context.replica.table();
         let section = if kind == Kind::Guest { Section::Displaced } else { Section::Records };
-        let (mut sample, mut effort) = (Vec::new(), count * SAMPLE_EFFORT + 64);
+        let (mut sample, mut effort) = (Vec::new(), count * SAMPLE_EFFORT + SAMPLE_EFFORT_MIN);
         for (start, end) in [(from, None), (KeyHash(0), Some(from))] {
             scan_keys(table, section, start, |key, _| {
                 if sample.len() >= count || effort == 0 || end.is_some_and(|end| key.hash >= end) {

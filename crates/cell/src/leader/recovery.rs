@@ -151,7 +151,7 @@ impl Recovering {
         }
         let attempt = self.announcing.sent.as_ref().map_or(0, |(_, count)| *count);
         if attempt > 0 {
-            context.outbox.doubt(&context.map, home, attempt);
+            context.outbox.try_next_seat(&context.map, home, attempt);
         }
         self.announcing.sent = Some((last_key, attempt.saturating_add(1)));
         self.repeat_at = Some(now + REPEAT_INTERVAL);

@@ -1,4 +1,6 @@
 //! The pace at which a message to another cell is repeated.
+//!
+//! Waits grow exponentially up to a bound. The caller decides when to give up.
 
 use std::time::Duration;
 
@@ -7,10 +9,11 @@ use huddle_wire::{Time, backoff};
 /// The first and the longest wait for an answer that comes with the other cell's next round.
 /// Derived: twice the longest that such a round waits.
 const PROMPT: (Duration, Duration) = (Duration::from_millis(400), Duration::from_millis(1600));
-/// The same for an answer that only tidies up. Derived: it may wait for a round, and for a frame.
+/// The same for an answer that only lets a finished move be cleaned up. Derived: it may wait for a
+/// round, and for a frame.
 const LAZY: (Duration, Duration) = (Duration::from_millis(1900), Duration::from_millis(1900));
 
-/// When to say something again, and how often it has been said.
+/// When to send a message again, and how often it has been sent.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct Retry {
     pub sent: u32,
@@ -22,7 +25,7 @@ impl Retry {
         self.wait(now, PROMPT);
     }
 
-    /// The message was sent, and its answer is in no hurry.
+    /// The message was sent, and the receiver may delay its answer.
     pub fn note_sent_lazily(&mut self, now: Time) {
         self.wait(now, LAZY);
     }
@@ -35,14 +38,14 @@ impl Retry {
 
 /// When to look through many [`Retry`]s next. Most are answered long before they are due.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Alarm(Time);
+pub(super) struct RetryTimer(Time);
 
-impl Alarm {
+impl RetryTimer {
     /// Those that fall due within this of each other are repeated together. Guessed.
     const SPACING: Duration = Duration::from_millis(100);
     pub const OFF: Self = Self(Time::NEVER);
 
-    pub fn ring_by(&mut self, at: Time) {
+    pub fn fire_by(&mut self, at: Time) {
         self.0 = self.0.min(at);
     }
 

@@ -12,15 +12,15 @@ use huddle_wire::{CellId, KeyHash, MoveId, Time, UnixMillis, keyspace, probe};
 use crate::item::{self, Question};
 use crate::state::{Item, ItemKey, Location, Record, Section, Slots, lend_all, missing_records};
 
-/// What entitles a replica to answer.
+/// The facts that decide whether a replica may answer a read: its lease and its role.
 #[derive(Clone, Copy)]
-pub(super) struct Standing {
+pub(super) struct ReadAuthority {
     lease_until: Option<Time>,
     pub leads: bool,
     joined: bool,
 }
 
-impl Standing {
+impl ReadAuthority {
     pub fn of(replica: &Replica) -> Self {
         let lease_until = replica.may_read_until();
         Self { lease_until, leads: replica.leads(), joined: replica.joined() }
@@ -40,10 +40,10 @@ impl Standing {
     }
 }
 
-/// What a replica found for a read.
-pub(super) struct Findings {
+/// The result of looking up a read's keys.
+pub(super) struct ReadResults {
     pub answers: Vec<Answer>,
-    /// The hashes of the items that an application is sent something of, in order.
+    /// The hashes of the items whose value, or a part of it, is in the answers, in order.
     pub served: Vec<KeyHash>,
     /// The positions of the items whose expiry has passed. Their answer is to ask the leader.
     pub due: Vec<usize>,
@@ -74,7 +74,7 @@ pub(super) fn look_up(
     is_pending: impl Fn(KeyHash) -> bool,
     read: &Read,
     wall_time: UnixMillis,
-) -> Findings {
+) -> ReadResults {
     let keys: Vec<_> = read.lookups.iter().map(|lookup| ItemKey::new(&lookup.key)).collect();
     let records = lend_all(table, Section::Records, &keys, lent_bytes_max(read), read.wants_values);
     let mut records = records.into_iter();
@@ -112,7 +112,7 @@ pub(super) fn look_up(
         }
         answer
     });
-    Findings { answers: answers.collect(), served, due }
+    ReadResults { answers: answers.collect(), served, due }
 }
 
 pub(super) fn is_served(answer: &Answer) -> bool {

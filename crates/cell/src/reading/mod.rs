@@ -15,7 +15,7 @@ use huddle_store::Fetch;
 use huddle_wire::data::{Answer, CopyOffer, Lookup, Read, ReadMode, ReplyBody};
 use huddle_wire::{KeyHash, Time, UnixMillis};
 
-use self::answers::{Findings, Holdings, Standing, is_served};
+use self::answers::{Holdings, ReadAuthority, ReadResults, is_served};
 pub(crate) use self::reader::Advised;
 pub use self::reader::{Reader, Served};
 use crate::Cell;
@@ -27,7 +27,8 @@ use crate::meter::value_bytes;
 use crate::proposal::Requester;
 use crate::state::{ItemKey, Location};
 
-/// Derived: well below the reads between two advances that a leader takes for a crowd.
+/// The cell is advanced at least once in this many reads. Derived: well below the number at which
+/// `backpressure` takes the leader to be congested.
 const READS_PER_ADVANCE_MAX: usize = 8;
 
 impl Cell {
@@ -46,7 +47,7 @@ impl Cell {
     }
 
     pub(crate) fn read(&mut self, now: Time, requester: Requester, read: Read) {
-        if let Err(refusal) = Standing::of(&self.context.replica).admit(now, &read) {
+        if let Err(refusal) = ReadAuthority::of(&self.context.replica).admit(now, &read) {
             return self.context.refuse(requester, refusal);
         }
         if read.mode == ReadMode::Witness {
@@ -58,9 +59,9 @@ impl Cell {
             leader.backpressure.note_read(now);
         }
         let wall_time = self.wall_clock.at(now);
-        let findings = self.look_up(&read, wall_time);
-        if findings.due.is_empty() || !self.hold_read(wall_time, requester, &read, &findings.due) {
-            self.answer(now, requester, &read, findings);
+        let results = self.look_up(&read, wall_time);
+        if results.due.is_empty() || !self.hold_read(wall_time, requester, &read, &results.due) {
+            self.answer(now, requester, &read, results);
         }
     }
 
@@ -72,13 +73,13 @@ impl Cell {
         requester: Requester,
         read: &Read,
     ) {
-        match Standing::of(&self.context.replica).admit(now, read) {
+        match ReadAuthority::of(&self.context.replica).admit(now, read) {
             Ok(()) => self.answer(now, requester, read, self.look_up(read, wall_time)),
             Err(refusal) => self.context.refuse(requester, refusal),
         }
     }
 
-    fn look_up(&self, read: &Read, wall_time: UnixMillis) -> Findings {
+    fn look_up(&self, read: &Read, wall_time: UnixMillis) -> ReadResults {
         let Context { replica, state, .. } = &self.context;
         let is_latest = self.pending.is_empty() || replica.leads();
         let is_pending = |hash| !is_latest && self.pending.index_for(hash).is_some();
@@ -88,8 +89,8 @@ impl Cell {
         answers::look_up(holdings, is_pending, read, wall_time)
     }
 
-    fn answer(&mut self, now: Time, requester: Requester, read: &Read, findings: Findings) {
-        let Findings { mut answers, served, .. } = findings;
+    fn answer(&mut self, now: Time, requester: Requester, read: &Read, results: ReadResults) {
+        let ReadResults { mut answers, served, .. } = results;
         let mut grant = None;
         if let Some(leader) = &mut self.leader {
             let term = self.context.replica.leads().then(|| self.context.replica.term());

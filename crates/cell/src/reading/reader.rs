@@ -23,7 +23,7 @@ use huddle_wire::policy::Summary;
 use huddle_wire::{CellId, KeyHash, MoveId, RequestId, ServerId, Time, WallClock, probe};
 use rustc_hash::FxHashSet;
 
-use super::answers::{self, Findings, Holdings, Standing, is_served};
+use super::answers::{self, Holdings, ReadAuthority, ReadResults, is_served};
 use crate::Cell;
 use crate::leader::Leader;
 use crate::meter::value_bytes;
@@ -38,7 +38,7 @@ const READS_PER_ADVICE: u64 = 4;
 /// One replica of a cell as it was at one instant. Any thread may use it.
 pub struct Reader {
     cell: CellId,
-    standing: Standing,
+    authority: ReadAuthority,
     table: FrozenTable,
     slots: Slots,
     /// It covers the numbers of the moves that are staged here. Only the cell has their items.
@@ -58,7 +58,7 @@ pub struct Reader {
 pub struct Served {
     summary: Option<Summary>,
     items: Vec<KeyHash>,
-    /// Items of other reads, which count as load but teach placement nothing.
+    /// Items of other reads, which count as load but aren't shown to the ledger.
     more_items: u64,
     /// These two include those other reads.
     visits: u64,
@@ -79,7 +79,7 @@ impl Cell {
         let staged = state.incoming.first_key_value().zip(state.incoming.last_key_value());
         Reader {
             cell: state.id,
-            standing: Standing::of(replica),
+            authority: ReadAuthority::of(replica),
             table: replica.table_mut().freeze(),
             slots: state.slots.clone(),
             staged_moves: staged.map_or(0..0, |((&first, _), (&last, _))| first..last + 1),
@@ -125,14 +125,14 @@ impl Reader {
 
     /// Answers a read, or returns none if only the cell itself can.
     pub fn answer(&self, now: Time, id: RequestId, read: &Read) -> Option<(Reply, Served)> {
-        if let Err(refusal) = self.standing.admit(now, read) {
+        if let Err(refusal) = self.authority.admit(now, read) {
             return Some((self.refusal(id, refusal), Served::default()));
         }
         let reply = |answers| self.reply(id, ReplyBody::Read { answers, grant: None });
         if read.mode == ReadMode::Witness {
             return Some((reply(Vec::new()), Served::default()));
         }
-        if self.standing.leads && read.lookups.iter().any(|lookup| lookup.wants_copy) {
+        if self.authority.leads && read.lookups.iter().any(|lookup| lookup.wants_copy) {
             return None;
         }
         let pending = self.pending.as_ref()?;
@@ -143,9 +143,9 @@ impl Reader {
             None
         };
         let holdings = Holdings { id: self.cell, table: &*self.table, slots: &self.slots, staged };
-        let Findings { mut answers, served, due } =
+        let ReadResults { mut answers, served, due } =
             answers::look_up(holdings, is_pending, read, wall_time);
-        if needs_staged.get() || self.standing.leads && !due.is_empty() {
+        if needs_staged.get() || self.authority.leads && !due.is_empty() {
             return None;
         }
         self.advise(&mut answers, &served);
@@ -166,7 +166,7 @@ impl Reader {
     }
 
     fn advise(&self, answers: &mut [Answer], served: &[KeyHash]) {
-        if !self.standing.leads || self.advised.is_empty() {
+        if !self.authority.leads || self.advised.is_empty() {
             return;
         }
         for (answer, hash) in answers.iter_mut().filter(|answer| is_served(answer)).zip(served) {

@@ -23,7 +23,7 @@ pub(crate) enum Command {
     ReleaseSlots { request: Request, handover: Handover },
     /// Gives back every free permit but `kept`, which open offers hold.
     ReturnPermits { granted_total: u64, kept: u64 },
-    /// Shuts an empty cell for good.
+    /// Closes an empty cell permanently: it takes nothing in afterwards.
     Seal,
     /// A step in the recovery from the loss of another cell.
     Recover(RecoveryCommand),
@@ -92,7 +92,7 @@ pub(crate) struct Capacity {
     pub bytes: u64,
 }
 
-/// The answers that an entry may turn from right to wrong.
+/// The answers to reads that applying an entry may change.
 pub(crate) enum Touched {
     Items(Vec<KeyHash>),
     /// Any answer of "absent".
@@ -106,7 +106,8 @@ impl Command {
 
     /// None for a leader's empty first entry.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        // Skipping an entry that other replicas understand would part this one from them.
+        // Skipping an entry that other replicas understand would make this one's state diverge from
+        // theirs.
         (!bytes.is_empty()).then(|| postcard::from_bytes(bytes).expect("a log entry is a command"))
     }
 
@@ -165,8 +166,8 @@ pub(crate) enum Applied {
     Decided(MoveId),
     /// The move to this cell with this number has ended.
     Settled(u64),
-    /// The keys that this cell is home to, with the epochs that they point at least as far as; and
-    /// the new homes of those that it once was.
+    /// `keys` are those that this cell is home to, each with an epoch that its record has now
+    /// reached or passed. `homes` has the new homes of those whose slots it has given away.
     Repointed {
         source: CellId,
         keys: Vec<(Bytes, u64)>,

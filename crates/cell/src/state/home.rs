@@ -22,17 +22,18 @@ use super::{Applied, Applier, Outgoing, State};
 /// of its entries takes milliseconds, and reads at most a few hundred pages from a cold disk.
 const HANDOVER_KEYS_MAX: usize = 1024;
 /// Room for keys that are created while a handover is offered. If more are, it is cancelled.
+/// Guessed.
 const HANDOVER_SLACK_BYTES: u64 = 256;
 /// A directory travels in one frame, and its slots have no home until it has arrived. So a slot
-/// whose keys count for more than this is never handed over. The frame has room for the reserve's
-/// slack, and for pointers that encode to nearly twice their charge.
+/// whose keys count for more than this is never handed over. Derived: the frame has room for the
+/// reserve's slack, and for pointers that encode to nearly twice their charge.
 const DIRECTORY_BYTES_MAX: u64 = FRAME_BYTES_MAX as u64 / 16 * 7;
 
 /// Why none of some slots can be handed over.
 pub(crate) enum NoHandover {
     NotHeld,
     /// The first of them has too many keys. Those after it may still be handed over.
-    TooCrowded(Slot),
+    TooManyKeys(Slot),
 }
 
 /// The first of `wanted` that one handover can carry, and the room that their directory needs.
@@ -48,12 +49,12 @@ pub(crate) fn plan_handover(
     let slots = SlotRange { first: run.first.max(wanted.first), last: run.last.min(wanted.last) };
     let keys_max = (HANDOVER_KEYS_MAX / 8_usize.saturating_pow(failures)).max(1);
     let (slots, bytes) = match measure_directory(table, slots, keys_max) {
-        Err(crowded) if crowded > slots.first => {
-            measure_directory(table, SlotRange { last: Slot(crowded.0 - 1), ..slots }, keys_max)
+        Err(oversized) if oversized > slots.first => {
+            measure_directory(table, SlotRange { last: Slot(oversized.0 - 1), ..slots }, keys_max)
         }
         measured => measured,
     }
-    .map_err(NoHandover::TooCrowded)?;
+    .map_err(NoHandover::TooManyKeys)?;
     let slack_bytes = HANDOVER_SLACK_BYTES.min(state.totals.capacity_bytes / 16 + 1);
     Ok((slots, bytes + bytes / 8 + slack_bytes))
 }
@@ -85,7 +86,7 @@ pub(super) fn first_hash(slot: Slot) -> KeyHash {
 }
 
 impl Applier<'_> {
-    /// Only ever replaces a pointer of a lower epoch: anything else here is newer than the news.
+    /// Only ever replaces a pointer of a lower epoch: anything else here is newer than the message.
     pub(super) fn repoint(&mut self, source: CellId, pointers: Vec<(Bytes, Pointer)>) -> Applied {
         let (mut keys, mut homes) = (Vec::new(), Vec::new());
         for (name, new) in pointers {

@@ -1,4 +1,7 @@
 //! Finding an item, and replacing its record while keeping the totals and indexes true.
+//!
+//! Invariant: every record is written through `replace_known`, which updates the totals, the key
+//! counts and the indexes with it. It doesn't check capacity: its callers do.
 
 use huddle_store::Table;
 use huddle_wire::data::Redirect;
@@ -137,7 +140,8 @@ impl Applier<'_> {
             return;
         }
         if (was_live, now_live) == (None, Some(true)) {
-            // Only owned items are listed. To look would be the dearest part of an arrival.
+            // Only owned items are listed. Checking the indexes would be the most expensive part of
+            // an arrival.
             let is_listed = |index| key.within(index, |name| self.table.get(name).is_some());
             debug_assert!(!is_listed(Section::Displaced) && !is_listed(Section::Homing));
             return key.within(Section::Displaced, |name| self.table.put(name, Vec::new()));

@@ -76,7 +76,7 @@ impl State {
     }
 
     /// Counts and indexes every item afresh, and compares.
-    pub fn census_is_true(&self, table: &dyn Table) -> bool {
+    pub fn key_counts_are_correct(&self, table: &dyn Table) -> bool {
         let (mut counts, mut expiries) = ([KeyCount::default(); DATABASES], Vec::new());
         scan_keys(table, Section::Records, KeyHash(0), |key, head| {
             let Counted { count, place } = Counted::of(key, Some(Header::decode(head)));

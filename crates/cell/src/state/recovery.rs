@@ -5,7 +5,8 @@
 //! pointers those are, every home rebuilds its whole directory from what the owners say.
 //!
 //! Invariants:
-//! - From `Stop` until `Resume` the cell releases nothing, so the owners' word stays true.
+//! - From `Stop` until `Resume` the cell releases nothing, so what the owners have announced stays
+//!   true.
 //! - Announcements are kept apart from the directory, and change no answer until `Rebuild`.
 //! - A slot's keys are called absent only after its `Rebuild`, which follows every announcement.
 //! - Epochs that begin after a recovery are above all that began before it.
@@ -64,7 +65,8 @@ pub(crate) enum RecoveryCommand {
     Resume { serial: u32 },
 }
 
-/// What an owner said of one key. It is stored under the key, and is short enough to be a head.
+/// What an owner said of one key. It is stored under the key, and is short enough to be read whole
+/// by a scan of heads.
 #[derive(Serialize, Deserialize)]
 struct Announcement {
     serial: u32,

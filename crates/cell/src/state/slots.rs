@@ -1,12 +1,15 @@
 //! The slots that a cell is home to, and where those that it gave away went.
+//!
+//! Only log entries change it. For this cell's own slots it is the authority, and the cluster map
+//! may lag behind it.
 
 use huddle_wire::{CellId, Slot, SlotRange};
 use serde::{Deserialize, Serialize};
 
-/// A cell's tie to a slot.
+/// A cell's role for a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum SlotRole {
-    /// It is the home. The slot has changed hands this often.
+    /// It is the home. The slot has been handed over this many times.
     Home { hands: u32 },
     /// It was the home, and handed the slot to this cell.
     GoneTo(CellId),

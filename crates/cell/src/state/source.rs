@@ -1,8 +1,8 @@
 //! The source's steps of a move: Release and Close.
 //!
-//! Applying a Release is the instant at which ownership changes. It is the first that the source's
-//! log hears of the move, and is conditional on each item's version: an item that was written since
-//! it was offered stays, so a write never waits for a move.
+//! Applying a Release is the instant at which ownership changes. It is the move's first entry in
+//! the source's log, and is conditional on each item's version: an item that was written since it
+//! was offered stays, so a write never waits for a move.
 //!
 //! Invariant: a move gets one decision. The target drops what was not released, so a late or
 //! repeated Release must never release more. [`Decided`] remembers which moves have had theirs.
@@ -28,7 +28,7 @@ pub(crate) struct Outgoing {
 }
 
 impl Outgoing {
-    /// What a move that released nothing comes to. It is never stored.
+    /// The result of a move that released nothing. It is never stored.
     pub(super) const CANCELLED: Self = Self { decision: Decision::CANCELLED, released: Vec::new() };
 
     pub fn is_handover(&self) -> bool {
@@ -58,7 +58,7 @@ impl Decided {
 }
 
 impl State {
-    /// Whether `cell` has been written off. Its servers may yet come back and speak.
+    /// Whether `cell` has been written off. Its servers may yet come back and send messages.
     pub(super) fn is_lost(&self, cell: CellId) -> bool {
         self.decided.get(&cell).is_some_and(|decided| decided.is_lost)
     }
@@ -128,7 +128,8 @@ impl Applier<'_> {
         }
         decided.insert(id.number, oldest_open);
         layout::save(self.table, Section::Decided, id.target, decided);
-        // A recovery rebuilds the directories from the owners' word, so no owner may change.
+        // A recovery rebuilds the directories from the owners' announcements, so no owner may
+        // change.
         let outgoing = if self.state.totals.recovery.is_under_way() {
             Outgoing::CANCELLED
         } else {

@@ -3,7 +3,7 @@
 //! Staging an offer makes it a move, and gives it a number that is never used again. From then on
 //! the target must find out how the move ended. A staged item counts toward capacity, and isn't
 //! served without proof of its Release. It is dropped only on the source's decision, never on a
-//! timeout: the source may have let go of it.
+//! timeout: the source may have released it.
 //!
 //! An offer that arrives twice may be staged twice, as two moves. At most one of them is released,
 //! because the Release changes what the other is conditional on.

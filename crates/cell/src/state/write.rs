@@ -20,11 +20,11 @@ use crate::item::{Draft, Stored, placeholder};
 /// Derived: results count as work, so this keeps a reply within its limit.
 const ENTRY_WORK_BYTES_MAX: usize = REPLY_BYTES_MAX;
 
-/// How long an expired item's place is kept. Guessed: an item that isn't asked for again within a
-/// minute is read too seldom for its place to be worth much.
+/// How long the placeholder of an expired item is kept. Guessed: an item that isn't asked for again
+/// within a minute is read too seldom for its place to be worth much.
 const PLACEHOLDER_MILLIS: i64 = 60_000;
 
-/// What a write comes to, if there is room for it.
+/// The effect that a write has, if there is room for it.
 struct Effect {
     outcome: Outcome,
     /// What the key is to hold, if that changes. The inner none is a delete.

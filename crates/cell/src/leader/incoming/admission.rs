@@ -1,7 +1,9 @@
 //! Decides which offers this cell stages.
 //!
-//! However many cells aim at it, it takes in only what its ledger accepts and what there is room
+//! However many cells send to it, it takes in only what its ledger accepts and what there is room
 //! for, at a bounded rate.
+//!
+//! These checks only spare the log useless entries. Capacity is enforced when the Stage is applied.
 
 use std::time::Duration;
 
@@ -21,9 +23,10 @@ use crate::leader::outgoing::MOVE_ITEMS_MAX;
 use crate::round::Pace;
 use crate::state::{Step, offered_bytes};
 
-/// The inbound rate may be passed by this much of it at once, and by one move. Guessed.
+/// The inbound rate is a token bucket that holds the bytes of this much time, plus one move.
+/// Guessed.
 const BURST: Duration = Duration::from_millis(100);
-/// Invitations are put off by this much at a time while the log is backed up. Guessed.
+/// Invitations are postponed by this much at a time while the log is backed up. Guessed.
 const BACKLOG_WAIT: Duration = Duration::from_millis(2);
 /// Staged values are held in memory, and stay there while their source is down. Nothing more is
 /// staged beyond this. Derived: eight sources' offers at their limit.
@@ -51,8 +54,9 @@ pub(super) fn decline(context: &mut Context, source: CellId, offer: OfferId) {
 }
 
 /// Answers an offer that comes while the cell is too busy.
-fn turn_away(context: &mut Context, source: CellId, offer: OfferId, reason: Reason) {
-    // These have nowhere else to go, so the source had best simply try again.
+fn refuse_while_busy(context: &mut Context, source: CellId, offer: OfferId, reason: Reason) {
+    // These items can go to no other cell, so they aren't declined: the source will repeat the
+    // offer.
     if !matches!(reason, Reason::Order | Reason::Homing) {
         decline(context, source, offer);
     }
@@ -60,7 +64,7 @@ fn turn_away(context: &mut Context, source: CellId, offer: OfferId, reason: Reas
 
 #[derive(Debug, Default)]
 pub(in crate::leader) struct Admission {
-    /// When the bytes admitted so far will have been earned, at the inbound rate.
+    /// When the bytes admitted so far would have finished arriving at the inbound rate.
     earned_at: Time,
     invitations: Invitations,
 }
@@ -90,7 +94,7 @@ impl Leader {
             probe::hit("cell: an ask found no room");
             decline(context, source, offer);
         } else if !self.admission.invitations.join(now, (source, offer), span) {
-            turn_away(context, source, offer, reason);
+            refuse_while_busy(context, source, offer, reason);
         }
     }
 
@@ -106,9 +110,9 @@ impl Leader {
             return;
         }
         if self.admission.earned_at > now + BURST || !context.may_add_steps() {
-            return turn_away(context, source, offer, reason);
+            return refuse_while_busy(context, source, offer, reason);
         }
-        let (size, pace, is_welcome) = match &payload {
+        let (size, pace, is_accepted) = match &payload {
             Payload::Slots(handover) => (Size::of([handover.reserve_bytes]), Pace::Now, true),
             Payload::Items(offered_items) => (
                 Size::of(offered_items.iter().map(offered_bytes)),
@@ -116,7 +120,7 @@ impl Leader {
                 !offered_items.is_empty() && self.admits(now, reason, offered_items),
             ),
         };
-        if !is_welcome || !has_room(context, reason, size) {
+        if !is_accepted || !has_room(context, reason, size) {
             return decline(context, source, offer);
         }
         let room_bytes = room_bytes(context.capacity_bytes(), Some(reason));
@@ -131,10 +135,10 @@ impl Admission {
     /// Invites the offers whose turn has come, while there is still time and log to admit them.
     pub fn invite(&mut self, now: Time, context: &mut Context) {
         if context.is_log_busy() {
-            self.invitations.put_off(now + BACKLOG_WAIT);
+            self.invitations.postpone(now + BACKLOG_WAIT);
         }
         if self.earned_at > now + BURST / 2 {
-            self.invitations.put_off(now + (self.earned_at - now - BURST / 2));
+            self.invitations.postpone(now + (self.earned_at - now - BURST / 2));
         }
         while let Some((source, offer)) = self.invitations.take_due(now) {
             context.outbox.send(source, MoveMessage::Invite { offer });

@@ -1,7 +1,8 @@
-//! The sources that have asked to send their values here, and whose turn it is.
+//! The queue of sources that have asked for permission to send their values here.
 //!
-//! Turns come one by one at the inbound rate, so the work of a storm lies evenly between reads. An
-//! invitation promises nothing: the offer that follows is judged like any other.
+//! They are invited one by one at the inbound rate, so the work of a burst of moves is spread
+//! evenly between reads. An invitation promises nothing: the offer that follows is judged like any
+//! other.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,10 +13,11 @@ use huddle_wire::{CellId, Time};
 /// A source, and the offer that it wants to send.
 type Ask = (CellId, OfferId);
 
-/// Nobody joins a queue that would take longer than this, or that has this many in it.
+/// No offer joins a queue in which it would wait longer than this. Guessed.
 const WAIT_MAX: Duration = Duration::from_secs(1);
+/// The most offers in the queue. Guessed.
 const QUEUE_MOVES_MAX: usize = 1024;
-/// A turn that comes this late doesn't delay the next. Timers are no finer.
+/// An invitation that is sent up to this late doesn't delay the next. Derived: timers are no finer.
 const LATENESS: Duration = Duration::from_millis(2);
 
 #[derive(Debug, Default)]
@@ -32,7 +34,8 @@ impl Invitations {
         if self.queue.iter().any(|&(queued, _)| queued == id) {
             return true;
         }
-        // A turn that came after its source had given up would only put the next one off as long.
+        // An invitation sent after its source has given up would delay the following ones for
+        // nothing.
         let wait = (self.next_at - now) + self.queue_span;
         let has_place = wait < WAIT_MAX && self.queue.len() < QUEUE_MOVES_MAX;
         if has_place {
@@ -51,7 +54,7 @@ impl Invitations {
     }
 
     /// Gives nobody a turn before `at`.
-    pub fn put_off(&mut self, at: Time) {
+    pub fn postpone(&mut self, at: Time) {
         self.next_at = self.next_at.max(at);
     }
 

@@ -4,8 +4,8 @@
 //! it asks the source for a Release until it has the decision, and then settles. The offers of all
 //! sources share rounds, so a set that comes from 75 cells is staged and adopted in a few entries.
 //!
-//! It speaks from applied state only, so what it says survives its crash, and a new leader resumes
-//! from the state alone.
+//! Invariant: every message that it sends follows from applied state. So the message stays true
+//! after a crash, and a new leader resumes from the state alone.
 
 mod admission;
 mod invitations;
@@ -17,7 +17,7 @@ use huddle_wire::limits::QUALIFIED_KEY_BYTES_MAX;
 use huddle_wire::moves::{Decision, MoveMessage, OfferId, Pointer};
 use huddle_wire::{CellId, CellStage, KeyHash, Time, probe};
 
-use super::retry::{Alarm, Retry};
+use super::retry::{Retry, RetryTimer};
 use crate::context::Context;
 use crate::round::Pace;
 use crate::state::{State, Step};
@@ -35,7 +35,7 @@ pub(super) struct Arrivals {
     staged: BTreeMap<u64, Arrival>,
     /// The offers of those moves.
     staged_offers: BTreeSet<(CellId, OfferId)>,
-    alarm: Alarm,
+    retry_timer: RetryTimer,
 }
 
 #[derive(Debug)]
@@ -50,12 +50,12 @@ struct Arrival {
 impl Arrivals {
     pub fn resume(now: Time, state: &State) -> Self {
         let (staging, staged, staged_offers) = Default::default();
-        let mut arrivals = Self { staging, staged, staged_offers, alarm: Alarm::OFF };
+        let mut arrivals = Self { staging, staged, staged_offers, retry_timer: RetryTimer::OFF };
         for (&number, incoming) in &state.incoming {
             probe::hit("cell: a new leader resumed a staged move");
             let (source, offer, retry) = (incoming.source, incoming.offer, Some(Retry::default()));
             arrivals.insert(number, Arrival { source, offer, pace: Pace::Ordered, retry });
-            arrivals.alarm.ring_by(now);
+            arrivals.retry_timer.fire_by(now);
         }
         arrivals
     }
@@ -82,7 +82,7 @@ impl Arrivals {
         let Some(number) = number else { return admission::decline(context, source, offer) };
         let mut retry = Retry::default();
         ask_for_release(now, context, number, &mut retry);
-        self.alarm.ring_by(retry.at);
+        self.retry_timer.fire_by(retry.at);
         self.insert(number, Arrival { source, offer, pace, retry: Some(retry) });
     }
 
@@ -118,7 +118,7 @@ impl Arrivals {
 
     /// Asks again for the decisions that have not come.
     pub fn advance(&mut self, now: Time, context: &mut Context) {
-        if now < self.alarm.at() {
+        if now < self.retry_timer.at() {
             return;
         }
         // The recovery from a source's loss drops its moves without a Settle.
@@ -136,15 +136,15 @@ impl Arrivals {
                 let step = Step::Settle { number, decision: Decision::CANCELLED };
                 context.add_step(now, step, Pace::Ordered);
             } else {
-                context.outbox.doubt(&context.map, arrival.source, retry.sent);
+                context.outbox.try_next_seat(&context.map, arrival.source, retry.sent);
                 ask_for_release(now, context, number, retry);
             }
         }
-        self.alarm.reset(now, self.staged.values().filter_map(|arrival| arrival.retry));
+        self.retry_timer.reset(now, self.staged.values().filter_map(|arrival| arrival.retry));
     }
 
     pub fn poll_timeout(&self) -> Time {
-        if self.staged.is_empty() { Time::NEVER } else { self.alarm.at() }
+        if self.staged.is_empty() { Time::NEVER } else { self.retry_timer.at() }
     }
 }
 
@@ -166,7 +166,7 @@ fn is_well_formed(decision: &Decision) -> bool {
     is_run && can_rise && directory.pointers.iter().all(|(key, _)| belongs(key))
 }
 
-/// Takes news of items whose home this cell is.
+/// Takes a source's Repoint message, which says where items of this home have gone.
 pub(super) fn repoint(
     now: Time,
     context: &mut Context,
@@ -176,6 +176,6 @@ pub(super) fn repoint(
     if context.may_add_steps()
         && pointers.iter().all(|(key, _)| key.len() <= QUALIFIED_KEY_BYTES_MAX)
     {
-        context.add_step(now, Step::Repoint { source, pointers }, context.tidying_pace(source));
+        context.add_step(now, Step::Repoint { source, pointers }, context.cleanup_pace(source));
     }
 }

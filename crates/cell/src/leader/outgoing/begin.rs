@@ -1,4 +1,4 @@
-//! Beginning moves, whoever wants them, and booking how each one ended.
+//! Beginning moves, whoever wants them, and recording how each one ended.
 //!
 //! Invariant: every item that `begin` is given either leaves or is reported as having stayed.
 
@@ -19,12 +19,14 @@ use crate::state::{ItemKey, Outgoing, State};
 /// A move stops growing at either size, because reads wait while one of its steps is applied.
 /// Measured (journal/storms.md).
 pub(in crate::leader) const MOVE_ITEMS_MAX: usize = 128;
+/// The other size. The last item of a move may take it past this.
 pub(super) const MOVE_BYTES: u64 = 32 << 10;
 /// While some cell is down, moves that need it pile up. At this many, no more begin. Derived: a
 /// move stays open for up to 4 s, and a cell may begin 2,000 a second.
 const OPEN_MOVES_MAX: usize = 8192;
 /// An item that is written all the time never survives a move, and would hold up a drain for ever.
-/// So once a draining cell has failed to move items, it turns their writes away for up to this long.
+/// So once a draining cell has failed to move items, it refuses their writes for up to this long.
+/// Guessed.
 const FREEZE_MAX: Duration = Duration::from_millis(500);
 
 /// Where some items go, and why.
@@ -49,7 +51,7 @@ impl Route {
     }
 }
 
-/// How much more may set out.
+/// How much more may begin to move.
 pub(in crate::leader) struct Allowance {
     pub items: usize,
     bytes: u64,
@@ -68,7 +70,7 @@ impl Allowance {
 }
 
 impl Leader {
-    /// What may set out now.
+    /// What may begin to move now.
     pub(in crate::leader) fn allowance(&self, context: &Context) -> Allowance {
         let bytes = self.in_flight.room_bytes();
         // Permits that are on their way back to the coordinator would be gone by the Release.
@@ -92,9 +94,9 @@ impl Leader {
         route: Route,
         items: Vec<(Bytes, Mark)>,
     ) -> u32 {
-        let insists =
+        let blocks_writes =
             route.reason == Reason::Homing && context.is_draining() && self.homing.has_failed();
-        let frozen_until = if insists { now + FREEZE_MAX } else { Time::ZERO };
+        let frozen_until = if blocks_writes { now + FREEZE_MAX } else { Time::ZERO };
         let rent_per_item = route.rent_per_second / items.len().max(1) as f32;
         let mut begun = 0;
         for (items, sizes) in split(context, items) {
@@ -106,7 +108,7 @@ impl Leader {
             self.in_flight.insert(&hashes, size.bytes, frozen_until);
             let route = Route { rent_per_second: rent_per_item * items.len() as f32, ..route };
             let offer = Offer { route, contents: Contents::Items(items), size };
-            if insists && context.replica.applied() < context.replica.last_index() {
+            if blocks_writes && context.replica.applied() < context.replica.last_index() {
                 self.offers.make_after_writes(context, offer);
             } else {
                 self.offers.make(now, context, offer);
@@ -130,7 +132,7 @@ impl Leader {
 
     pub(in crate::leader) fn declined(&mut self, now: Time, target: CellId, id: OfferId) {
         if let Some(offer) = self.offers.take(target, id) {
-            self.orders.stay_away(now, target);
+            self.orders.back_off(now, target);
             self.offer_ended(now, &offer, None);
         }
     }
@@ -142,7 +144,7 @@ impl Leader {
         }
     }
 
-    /// Books the end of an offer. `outgoing` is what it released, if anything.
+    /// Records the end of an offer. `outgoing` is what it released, if anything.
     pub(super) fn offer_ended(&mut self, now: Time, offer: &Offer, outgoing: Option<&Outgoing>) {
         let mut stayed = hashes(offer.items());
         self.in_flight.remove(&stayed, offer.size.bytes);

@@ -82,7 +82,7 @@ impl Closing {
         self.repointing.send(now, context);
         let finished = self.repointing.take_finished();
         if !finished.is_empty() {
-            context.add_step(now, Step::Close(finished), context.tidying_pace(context.state.id));
+            context.add_step(now, Step::Close(finished), context.cleanup_pace(context.state.id));
         }
     }
 
@@ -94,7 +94,7 @@ impl Closing {
                 without_target.push(id);
                 continue;
             }
-            context.outbox.doubt(&context.map, id.target, retry.sent);
+            context.outbox.try_next_seat(&context.map, id.target, retry.sent);
             send_decision(context, id, context.state.outgoing[&id].decision.clone());
             retry.note_sent_lazily(now);
         }

@@ -1,4 +1,6 @@
 //! The items in this leader's offers, from the offer to its decision. Each holds one permit.
+//!
+//! Invariant: no item is in two offers at once, because callers skip those that are listed here.
 
 use huddle_wire::{KeyHash, Time};
 use rustc_hash::FxHashMap;
@@ -9,7 +11,7 @@ const BYTES_MAX: u64 = 8 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct InFlight {
-    /// Until when each item's writes are turned away.
+    /// Until when each item's writes are refused.
     items: FxHashMap<KeyHash, Time>,
     /// More than `items` holds, if keys share a hash.
     count: usize,
@@ -41,7 +43,7 @@ impl InFlight {
         BYTES_MAX.saturating_sub(self.bytes)
     }
 
-    /// Whether a write to the item should be turned away, so that its move can end.
+    /// Whether a write to the item should be refused, so that its move can end.
     pub fn is_frozen(&self, now: Time, hash: KeyHash) -> bool {
         self.items.get(&hash).is_some_and(|&frozen_until| now < frozen_until)
     }

@@ -1,7 +1,8 @@
 //! The offers that this leader has made, and that no target has yet asked to have released.
 //!
-//! Receiving values costs a target whether or not it takes them. So only a few go uninvited, which
-//! is enough for most moves. For the rest this cell asks first, and offers when its turn comes.
+//! Receiving values costs a target whether or not it takes them. So only a few bytes are sent
+//! without asking, which is enough for most moves. For the rest this cell sends an `Ask` first, and
+//! sends the values when the target answers with an `Invite`.
 //!
 //! An offer promises nothing, and may be given up at any time.
 
@@ -19,7 +20,7 @@ use super::begin::MOVE_BYTES;
 use crate::context::Context;
 use crate::fetching::Awaited;
 use crate::leader::incoming::share_bytes;
-use crate::leader::retry::{Alarm, Retry};
+use crate::leader::retry::{Retry, RetryTimer};
 use crate::state::{ItemKey, Record, State, charge_bytes};
 
 /// After this many unanswered tries an offer is given up, which frees its permits. Guessed.
@@ -27,6 +28,7 @@ const TRIES_MAX: u32 = 5;
 /// The most that one target is sent uninvited in one period, however large this cell's share of it
 /// is. Measured (journal/storms.md).
 const UNINVITED_BYTES_MAX: u64 = 16 << 10;
+/// That period. Derived: it equals the burst that a target admits.
 const UNINVITED_PERIOD: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
@@ -37,7 +39,7 @@ pub(in crate::leader) struct Offers {
     /// Offers that are made once their values have been read from the disk.
     cold: Vec<(Awaited, Offer)>,
     last_id: OfferId,
-    alarm: Alarm,
+    retry_timer: RetryTimer,
     /// What has been offered to each target in the period that ends at `period_ends_at`.
     period_bytes: BTreeMap<CellId, u64>,
     period_ends_at: Time,
@@ -107,7 +109,7 @@ impl Offers {
             held: VecDeque::new(),
             cold: Vec::new(),
             last_id: OfferId(term << 32),
-            alarm: Alarm::OFF,
+            retry_timer: RetryTimer::OFF,
             period_bytes: BTreeMap::new(),
             period_ends_at: Time::ZERO,
         }
@@ -135,7 +137,7 @@ impl Offers {
         let awaits_invitation = !self.goes_uninvited(now, context, offer.route.target, offer.size);
         let mut progress = Progress { retry: Retry::default(), awaits_invitation };
         send(now, context, self.last_id, &offer, &mut progress);
-        self.alarm.ring_by(progress.retry.at);
+        self.retry_timer.fire_by(progress.retry.at);
         self.open.insert(self.last_id, (offer, progress));
     }
 
@@ -177,26 +179,26 @@ impl Offers {
             let (_, offer) = self.cold.remove(at);
             self.make_from_memory(now, context, offer);
         }
-        if now < self.alarm.at() {
+        if now < self.retry_timer.at() {
             return Vec::new();
         }
-        let is_hopeless = |_: &OfferId, (offer, progress): &mut (Offer, Progress)| {
+        let is_abandoned = |_: &OfferId, (offer, progress): &mut (Offer, Progress)| {
             let is_gone = context.stage_of(offer.route.target) == Some(CellStage::Removed);
             progress.retry.at <= now && (is_gone || progress.retry.sent >= TRIES_MAX)
         };
-        let given_up: Vec<_> = self.open.extract_if(.., is_hopeless).map(|(_, it)| it.0).collect();
+        let given_up: Vec<_> = self.open.extract_if(.., is_abandoned).map(|(_, it)| it.0).collect();
         for (&id, (offer, progress)) in self.open.iter_mut().filter(|(_, it)| it.1.retry.at <= now)
         {
-            context.outbox.doubt(&context.map, offer.route.target, progress.retry.sent);
+            context.outbox.try_next_seat(&context.map, offer.route.target, progress.retry.sent);
             progress.awaits_invitation = offer.size.bytes > 0;
             send(now, context, id, offer, progress);
         }
-        self.alarm.reset(now, self.open.values().map(|(_, progress)| progress.retry));
+        self.retry_timer.reset(now, self.open.values().map(|(_, progress)| progress.retry));
         given_up
     }
 
     pub fn poll_timeout(&self) -> Time {
-        if self.open.is_empty() { Time::NEVER } else { self.alarm.at() }
+        if self.open.is_empty() { Time::NEVER } else { self.retry_timer.at() }
     }
 }
 

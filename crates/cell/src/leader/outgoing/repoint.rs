@@ -1,6 +1,9 @@
 //! Tells homes where their items went, for many moves at once.
 //!
 //! Until an item's home has confirmed, it may still point here, so this cell keeps its own pointer.
+//!
+//! Invariant: a move is reported as finished only once every home has confirmed each of its keys.
+//! Nothing here is durable: a new leader sends every Repoint of its open moves again.
 
 use std::collections::BTreeMap;
 
@@ -13,12 +16,13 @@ use crate::context::Context;
 use crate::leader::retry::Retry;
 use crate::state::{State, settled_pointer};
 
+/// The most pointers that one home is sent at a time. Guessed.
 const POINTERS_PER_MESSAGE_MAX: usize = 2048;
 
 #[derive(Debug, Default)]
 pub(in crate::leader) struct Repointing {
     /// By key and epoch.
-    unconfirmed: BTreeMap<(Bytes, u64), News>,
+    unconfirmed: BTreeMap<(Bytes, u64), PendingRepoint>,
     /// How many of those each move has.
     counts: BTreeMap<MoveId, usize>,
     /// Moves whose homes have all confirmed.
@@ -26,7 +30,7 @@ pub(in crate::leader) struct Repointing {
 }
 
 #[derive(Debug)]
-struct News {
+struct PendingRepoint {
     id: MoveId,
     retry: Retry,
     /// Where a former home said that the slot went. It is tried once, ahead of the map.
@@ -39,8 +43,8 @@ impl Repointing {
         for (key, epoch) in &state.outgoing[&id].released {
             // Where this cell is the home, the Release itself wrote the pointer.
             if !state.slots.is_home(KeyHash::of(key).slot()) {
-                let news = News { id, retry: Retry::default(), new_home: None };
-                self.unconfirmed.insert((key.clone(), *epoch), news);
+                let pending = PendingRepoint { id, retry: Retry::default(), new_home: None };
+                self.unconfirmed.insert((key.clone(), *epoch), pending);
                 *self.counts.entry(id).or_default() += 1;
             }
         }
@@ -59,21 +63,21 @@ impl Repointing {
 
     pub fn confirmed(&mut self, keys: Vec<(Bytes, u64)>) {
         for key in keys {
-            let Some(news) = self.unconfirmed.remove(&key) else { continue };
-            let count = self.counts.get_mut(&news.id).expect("counted when added");
+            let Some(pending) = self.unconfirmed.remove(&key) else { continue };
+            let count = self.counts.get_mut(&pending.id).expect("counted when added");
             *count -= 1;
             if *count == 0 {
-                self.counts.remove(&news.id);
-                self.finished.push(news.id);
+                self.counts.remove(&pending.id);
+                self.finished.push(pending.id);
             }
         }
     }
 
     pub fn homes_moved(&mut self, homes: &[(KeyHash, CellId)]) {
         let homes: FxHashMap<_, _> = homes.iter().copied().collect();
-        for ((key, _), news) in &mut self.unconfirmed {
+        for ((key, _), pending) in &mut self.unconfirmed {
             if let Some(&home) = homes.get(&KeyHash::of(key)) {
-                (news.new_home, news.retry.at) = (Some(home), Time::ZERO);
+                (pending.new_home, pending.retry.at) = (Some(home), Time::ZERO);
             }
         }
     }
@@ -81,29 +85,30 @@ impl Repointing {
     pub(super) fn send(&mut self, now: Time, context: &mut Context) {
         let mut own = Vec::new();
         let mut batches: BTreeMap<CellId, (u32, Vec<_>)> = BTreeMap::new();
-        for ((key, epoch), news) in &mut self.unconfirmed {
+        for ((key, epoch), pending) in &mut self.unconfirmed {
             let hash = KeyHash::of(key);
             if context.state.slots.is_home(hash.slot()) {
                 own.push((key.clone(), *epoch));
                 continue;
             }
-            if now < news.retry.at {
+            if now < pending.retry.at {
                 continue;
             }
-            let home = news.new_home.take().unwrap_or_else(|| context.home(hash));
+            let home = pending.new_home.take().unwrap_or_else(|| context.home(hash));
             let (attempt, pointers) = batches.entry(home).or_default();
             if pointers.len() < POINTERS_PER_MESSAGE_MAX {
-                pointers.push((key.clone(), settled_pointer(news.id.target, *epoch)));
-                *attempt = news.retry.sent.max(*attempt);
-                news.retry.note_sent_lazily(now);
+                pointers.push((key.clone(), settled_pointer(pending.id.target, *epoch)));
+                *attempt = pending.retry.sent.max(*attempt);
+                pending.retry.note_sent_lazily(now);
             }
         }
         self.confirmed(own);
-        // The map may name this cell as a home before its log does. Then there is only to wait.
+        // The map may name this cell as a home before its log does. Such pointers wait until the
+        // handover has been applied.
         batches.remove(&context.state.id);
         for (home, (attempt, pointers)) in batches {
             if attempt > 0 {
-                context.outbox.doubt(&context.map, home, attempt);
+                context.outbox.try_next_seat(&context.map, home, attempt);
             }
             context.outbox.send(home, MoveMessage::Repoint { pointers });
         }

@@ -6,10 +6,11 @@
 //! deposed leader got into the log late. An offer may be staged more than once, at any time.
 //! A router may ask any cell, with any proof ever given.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod pairs;
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use huddle_store::{Snapshot, Table, Ticket, Visitor};
 use huddle_wire::data::{Condition, Edit, Outcome, Redirect, Write};
 use huddle_wire::item::{Deadline, Expiry, Operation};
 use huddle_wire::moves::{Claim, Decision, Handover, OfferId, Payload};
@@ -18,6 +19,7 @@ use huddle_wire::policy::Mark;
 use huddle_wire::{CellId, MoveId, Slot, SlotRange, UnixMillis};
 use stateright::{Checker, Model, Property};
 
+use self::pairs::Pairs;
 use super::{Applied, Command, ItemKey, Location, Record, State, Step, settled_pointer};
 use crate::item::{Stored, is_placeholder};
 
@@ -306,7 +308,7 @@ impl Model for Bounds {
             Property::always("found from home", |_, it: &Cluster| it.is_found_from_home()),
             Property::always("nothing left", |_, it: &Cluster| it.leaves_nothing_behind()),
             Property::always("counted", |bounds: &Self, it: &Cluster| {
-                let is_true = |(state, table): (State, &Pairs)| state.census_is_true(table);
+                let is_true = |(state, table): (State, &Pairs)| state.key_counts_are_correct(table);
                 !bounds.expires || CELLS.into_iter().all(|cell| is_true(it.state(cell)))
             }),
             Property::sometimes("its hardest case", |bounds: &Self, it: &Cluster| {
@@ -395,53 +397,4 @@ fn releasing_a_changed_item_is_caught() {
     let bounds =
         Bounds { moves: 1, writes: 1, bug: Some(Bug::ReleaseChangedItem), ..Bounds::default() };
     explore(bounds).assert_any_discovery("latest");
-}
-
-/// A table that can be compared and hashed, as the model checker needs.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-struct Pairs(BTreeMap<Bytes, Bytes>);
-
-impl huddle_store::Lookup for Pairs {
-    fn get(&self, key: &[u8]) -> Option<&[u8]> {
-        self.0.get(key).map(|value| &value[..])
-    }
-}
-
-impl Table for Pairs {
-    fn freeze(&mut self) -> huddle_store::FrozenTable {
-        std::sync::Arc::new(self.clone())
-    }
-    fn scan(&self, from: &[u8], visit: Visitor<'_>) {
-        self.0.iter().filter(|(key, _)| &key[..] >= from).all(|(key, value)| visit(key, value));
-    }
-    fn put(&mut self, key: &[u8], value: Vec<u8>) {
-        self.0.insert(Bytes::copy_from_slice(key), value.into());
-    }
-    fn delete(&mut self, key: &[u8]) {
-        self.0.remove(key);
-    }
-    fn checkpoint(&mut self) -> Ticket {
-        unreachable!("only a replica asks this")
-    }
-    fn synced(&mut self) -> Ticket {
-        unreachable!("only a replica asks this")
-    }
-    fn unsynced_bytes(&self) -> usize {
-        unreachable!("only a replica asks this")
-    }
-    fn snapshot(&mut self) -> Box<dyn Snapshot> {
-        unreachable!("only a replica asks this")
-    }
-    fn take_changed_keys(&mut self, _: bool) -> Vec<(Bytes, usize)> {
-        unreachable!("only a replica asks this")
-    }
-    fn begin_replacement(&mut self) {
-        unreachable!("only a replica asks this")
-    }
-    fn extend_replacement(&mut self, _: Vec<(Bytes, Option<Bytes>)>) {
-        unreachable!("only a replica asks this")
-    }
-    fn finish_replacement(&mut self) -> Ticket {
-        unreachable!("only a replica asks this")
-    }
 }
