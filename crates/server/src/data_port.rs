@@ -23,29 +23,31 @@ use huddle_wire::{ConnectionId, Time};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinSet, spawn_local};
 
-use crate::callers::Callers;
-use crate::rounds::Rounds;
+use crate::fairness::Fairness;
+use crate::inbound::Inbound;
 
-/// The most requests taken from one connection before the others get a turn.
+/// The most requests taken from one connection before the others get a turn. Guessed.
 const TURN_REQUESTS_MAX: usize = 64;
-/// A turn ends after this long, so that one caller's burst delays no other's reads.
+/// A turn ends after this long, so that one client's burst delays no other's reads. Guessed.
 const TURN: Duration = Duration::from_micros(100);
-/// A read that has waited this long is refused. This is sooner than a router asks a second server
-/// under load, so little work is done twice.
-const BEHIND_MAX: Duration = Duration::from_millis(100);
-/// After this many fetches a read is answered even if it must wait, so that it surely ends.
+/// A read that has waited this long is refused. Guessed: this is sooner than a router asks a second
+/// server under load, so little work is done twice.
+const QUEUE_DELAY_MAX: Duration = Duration::from_millis(100);
+/// After this many fetches a read is answered even if it must wait, so that it always ends.
+/// Guessed.
 const FETCHES_MAX: u8 = 3;
 /// The threads that may wait for the disk for one serving thread. They start when needed. Guessed:
 /// each asks for several pieces at once, which fills a fast disk's queue.
 pub const FETCHING_THREADS_MAX: usize = 32;
 
 /// What answers the requests that one thread receives.
-pub trait Answerer: 'static {
+pub trait RequestHandler: 'static {
     /// That thread's connections.
-    fn callers(&mut self) -> &mut Callers;
+    fn inbound(&mut self) -> &mut Inbound;
     /// What to fetch first, if answering would wait for the disk.
     fn missing(&self, request: &Request) -> Option<Fetch>;
-    /// Sees to a reply. It must read the clock itself, after it has chosen the state to read.
+    /// Answers a request, or passes it to whatever will. It must read the clock itself, after it
+    /// has chosen the state to read.
     fn answer(&mut self, connection: ConnectionId, request: Request, frame_bytes: usize);
     /// The same for a request that has waited long: a read is refused.
     fn answer_old(&mut self, connection: ConnectionId, request: Request, frame_bytes: usize);
@@ -54,9 +56,9 @@ pub trait Answerer: 'static {
 }
 
 /// Bounds the requests that wait in one queue, by number and by size.
-pub struct Room(Arc<Semaphore>);
+pub struct QueueLimit(Arc<Semaphore>);
 
-impl Room {
+impl QueueLimit {
     /// Guessed: 256 requests, or fewer with up to 32 MB, which is twice the longest frame.
     const PLACES: usize = 256;
     const PLACE_BYTES: usize = 128 << 10;
@@ -75,9 +77,9 @@ impl Room {
 
 /// One thread's share of the data port.
 pub struct DataPort<A> {
-    answerer: Rc<RefCell<A>>,
-    rounds: Rc<Rounds>,
-    parking: Room,
+    handler: Rc<RefCell<A>>,
+    fairness: Rc<Fairness>,
+    parking: QueueLimit,
 }
 
 /// One connection, as its task knows it.
@@ -99,56 +101,56 @@ struct Arrival {
     fetches: u8,
 }
 
-impl<A: Answerer> DataPort<A> {
+impl<A: RequestHandler> DataPort<A> {
     /// Needs a runtime.
-    pub fn start(answerer: Rc<RefCell<A>>) -> Rc<Self> {
-        let rounds = Rc::new(Rounds::default());
-        let port = Self { answerer, rounds: rounds.clone(), parking: Room::new() };
-        spawn_local(async move { rounds.run().await });
+    pub fn start(handler: Rc<RefCell<A>>) -> Rc<Self> {
+        let fairness = Rc::new(Fairness::default());
+        let port = Self { handler, fairness: fairness.clone(), parking: QueueLimit::new() };
+        spawn_local(async move { fairness.run().await });
         Rc::new(port)
     }
 
     /// Serves one connection until it ends.
     pub async fn serve(self: Rc<Self>, Connection { reader, writer }: Connection) {
         let task = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
-        let id = self.answerer.borrow_mut().callers().add(writer, task);
+        let id = self.handler.borrow_mut().inbound().add(writer, task);
         let mut source =
             Source { id, reader, behind_since: None, parked: JoinSet::new(), parked_bytes: 0 };
         let mut turn = |context: &mut Context| self.poll_turn(context, &mut source);
-        let ended = poll_fn(|context| self.rounds.poll_turn(context, &mut turn));
+        let ended = poll_fn(|context| self.fairness.poll_turn(context, &mut turn));
         if let Err(error @ (Error::Malformed(_) | Error::TooLong(_))) = ended.await {
             tracing::debug!(%error, "closing a connection to the data port");
         }
-        self.answerer.borrow_mut().handle_closed(id);
+        self.handler.borrow_mut().handle_closed(id);
     }
 
     /// Does what can be done for one connection. Ready once the connection is finished.
     fn poll_turn(&self, context: &mut Context, source: &mut Source) -> Poll<Result<(), Error>> {
-        let answerer = &mut *self.answerer.borrow_mut();
-        answerer.callers().flush(source.id);
-        let result = self.take_requests(context, answerer, source);
-        answerer
-            .callers()
+        let handler = &mut *self.handler.borrow_mut();
+        handler.inbound().flush(source.id);
+        let result = self.take_requests(context, handler, source);
+        handler
+            .inbound()
             .set_receiving(source.id, source.reader.held_bytes() + source.parked_bytes);
-        answerer.callers().flush_all();
+        handler.inbound().flush_all();
         result
     }
 
     fn take_requests(
         &self,
         context: &mut Context,
-        answerer: &mut A,
+        handler: &mut A,
         source: &mut Source,
     ) -> Poll<Result<(), Error>> {
         let ends = clock::now() + TURN;
         for _ in 0..TURN_REQUESTS_MAX {
-            if !answerer.callers().has_room(source.id).ok_or(Error::Closed)? {
+            if !handler.inbound().has_room(source.id).ok_or(Error::Closed)? {
                 return Poll::Pending;
             }
             let arrival = std::task::ready!(source.poll_arrival(context))?;
-            let totals = &answerer.callers().totals;
+            let totals = &handler.inbound().totals;
             totals.requests.fetch_add(u64::from(arrival.fetches == 0), Ordering::Relaxed);
-            self.try_request(answerer, source, arrival);
+            self.try_request(handler, source, arrival);
             let has_more = source.reader.has_frame() || !source.parked.is_empty();
             if has_more && clock::now() >= ends {
                 break;
@@ -159,19 +161,19 @@ impl<A: Answerer> DataPort<A> {
         Poll::Pending
     }
 
-    fn try_request(&self, answerer: &mut A, source: &mut Source, arrival: Arrival) {
+    fn try_request(&self, handler: &mut A, source: &mut Source, arrival: Arrival) {
         if !arrival.is_old {
             let may_park = arrival.fetches < FETCHES_MAX;
-            let Some(fetch) = may_park.then(|| answerer.missing(&arrival.request)).flatten() else {
-                return answerer.answer(source.id, arrival.request, arrival.frame_bytes);
+            let Some(fetch) = may_park.then(|| handler.missing(&arrival.request)).flatten() else {
+                return handler.answer(source.id, arrival.request, arrival.frame_bytes);
             };
             if let Some(place) = self.parking.take(arrival.frame_bytes) {
-                answerer.callers().totals.fetches.fetch_add(1, Ordering::Relaxed);
+                handler.inbound().totals.fetches.fetch_add(1, Ordering::Relaxed);
                 return source.park(arrival, fetch, place);
             }
         }
-        answerer.callers().totals.requests_old.fetch_add(1, Ordering::Relaxed);
-        answerer.answer_old(source.id, arrival.request, arrival.frame_bytes);
+        handler.inbound().totals.requests_old.fetch_add(1, Ordering::Relaxed);
+        handler.answer_old(source.id, arrival.request, arrival.frame_bytes);
     }
 }
 
@@ -188,7 +190,7 @@ impl Source {
             return Poll::Pending;
         };
         let (now, frame_bytes) = (clock::now(), frame.len());
-        let is_old = now - *self.behind_since.get_or_insert(now) > BEHIND_MAX;
+        let is_old = now - *self.behind_since.get_or_insert(now) > QUEUE_DELAY_MAX;
         Poll::Ready(Ok(Arrival {
             request: Request::decode(frame)?,
             frame_bytes,
@@ -202,11 +204,12 @@ impl Source {
         self.parked_bytes += arrival.frame_bytes;
         self.parked.spawn_blocking(move || {
             arrival.fetches += 1;
-            arrival.is_old = clock::now() - parked_at > BEHIND_MAX;
+            arrival.is_old = clock::now() - parked_at > QUEUE_DELAY_MAX;
             if !arrival.is_old {
                 fetch.run();
             }
-            // Not once it is answered: a router that stops reading would keep the place for ever.
+            // The place is freed here, not when the read is answered: a router that stops reading
+            // its replies would otherwise keep it for ever.
             drop(place);
             arrival
         });
@@ -224,12 +227,12 @@ mod tests {
 
     /// Every request needs a fetch, and has an answer that fills its caller's backlog.
     struct ColdTable {
-        callers: Callers,
+        inbound: Inbound,
     }
 
-    impl Answerer for ColdTable {
-        fn callers(&mut self) -> &mut Callers {
-            &mut self.callers
+    impl RequestHandler for ColdTable {
+        fn inbound(&mut self) -> &mut Inbound {
+            &mut self.inbound
         }
 
         fn missing(&self, _: &Request) -> Option<Fetch> {
@@ -237,7 +240,7 @@ mod tests {
         }
 
         fn answer(&mut self, connection: ConnectionId, _: Request, _: usize) {
-            self.callers.push(connection, &Encoded(vec![0; 4 << 20].into()));
+            self.inbound.push(connection, &Encoded(vec![0; 4 << 20].into()));
         }
 
         fn answer_old(&mut self, connection: ConnectionId, request: Request, frame_bytes: usize) {
@@ -245,7 +248,7 @@ mod tests {
         }
 
         fn handle_closed(&mut self, connection: ConnectionId) {
-            self.callers.remove(connection);
+            self.inbound.remove(connection);
         }
     }
 
@@ -253,7 +256,7 @@ mod tests {
     async fn a_router_that_stops_reading_keeps_no_other_routers_reads_from_being_parked() {
         let test = async {
             let table =
-                Rc::new(RefCell::new(ColdTable { callers: Callers::new(0, Arc::default()) }));
+                Rc::new(RefCell::new(ColdTable { inbound: Inbound::new(0, Arc::default()) }));
             let port = DataPort::start(table.clone());
             let (ours, theirs) = duplex(1 << 16);
             let [mut router, served] = [ours, theirs].map(|stream| {
@@ -262,12 +265,12 @@ mod tests {
             });
             let (id, body) = (RequestId(1), RequestBody::Write(Vec::new()));
             let request = Request { id, cell: CellId(0), body };
-            (0..Room::PLACES).for_each(|_| router.writer.push(&request));
+            (0..QueueLimit::PLACES).for_each(|_| router.writer.push(&request));
             poll_fn(|context| router.writer.poll_flush(context)).await.unwrap();
             spawn_local(port.clone().serve(served));
 
-            let is_backlogged = || table.borrow().callers.has_room(ConnectionId(1)) == Some(false);
-            while !is_backlogged() || port.parking.0.available_permits() < Room::PLACES {
+            let is_backlogged = || table.borrow().inbound.has_room(ConnectionId(1)) == Some(false);
+            while !is_backlogged() || port.parking.0.available_permits() < QueueLimit::PLACES {
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }
         };

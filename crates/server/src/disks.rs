@@ -1,8 +1,8 @@
 //! The node's storage, on real disks, and what the process does when one goes wrong.
 //!
-//! A damaged disk is given up, and its replica comes back empty and catches up from its peers.
-//! Until it has, the damaged disk is kept, and the operator's override goes back to it. A disk that is
-//! full or failing stops the server, because its files may be the only good ones.
+//! A damaged disk is set aside (*given up*), and its replica comes back empty and catches up from
+//! its peers. Until it has, the damaged disk is kept, and `--trust-own-disk` goes back to it. A
+//! disk that is full or failing stops the server, because its files may be the only good ones.
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
@@ -21,6 +21,7 @@ use crate::folder::Folder;
 use crate::readers::Published;
 
 /// Address space for a table is sized for at least this, since an operator may raise the capacity.
+/// Guessed.
 const TABLE_BYTES_MIN: u64 = 256 << 30;
 
 /// The disks in one data folder.
@@ -29,13 +30,15 @@ pub struct Disks {
     /// The capacity in force, as far as is known.
     capacity_bytes: u64,
     trust_own_disk: bool,
-    /// The groups whose disk was deleted in this life. Their next must start empty, whatever is kept.
+    /// The groups whose disk was deleted by this process. Their next must start empty, whatever is
+    /// kept.
     deleted: BTreeSet<Group>,
     /// The groups whose open disk replaces a kept one, and has not caught up.
     catching_up: BTreeSet<Group>,
     /// Told whenever a disk makes progress.
     wake: Arc<Notify>,
-    /// It may keep a closed disk's files in use, so it is withdrawn before they are touched again.
+    /// The state that reading threads answer from. It may keep a closed disk's files in use, so it
+    /// is withdrawn before they are touched again.
     published: Published,
 }
 
@@ -117,7 +120,7 @@ impl Storage for Disks {
             table_bytes_max: self.capacity_bytes.max(TABLE_BYTES_MIN),
             on_progress: Arc::new(move || wake.notify_one()),
             on_failure: Arc::new(move |error| match error {
-                DiskError::Damaged(_) => start_again(error),
+                DiskError::Damaged(_) => restart(error),
                 _ => stop(format!("{}: {error}", path.display())),
             }),
         };
@@ -163,7 +166,7 @@ fn stop(error: impl Display) -> ! {
 
 /// Replaces this process with a fresh run of the same command, under the same process id. To the
 /// rest of the cluster that is a crash and a restart. The store has recorded the damage.
-fn start_again(error: DiskError) -> ! {
+fn restart(error: DiskError) -> ! {
     tracing::error!(%error, "starting again");
     let program = std::env::current_exe().unwrap_or_else(|error| stop(error));
     stop(Command::new(program).args(std::env::args_os().skip(1)).exec())

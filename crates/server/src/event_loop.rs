@@ -1,4 +1,4 @@
-//! The one thread of logic: it feeds the node its inputs, and sends what the node says.
+//! The thread that runs the node: it hands the node its inputs, and sends its outputs.
 //!
 //! Each connection has a task that hands the node its frames. One more task ([`drive`]) runs after
 //! all that were ready, and advances the node once for the whole batch. All share one thread, so
@@ -30,33 +30,34 @@ use tokio::sync::Notify;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::sleep_until;
 
-use crate::callers::{Callers, Totals};
 use crate::cpu::CpuMeter;
-use crate::data_port::Answerer;
-use crate::diary::Diary;
-use crate::links::Links;
+use crate::data_port::RequestHandler;
+use crate::inbound::{Inbound, Totals};
+use crate::outbound::Outbound;
 use crate::readers::{Readers, ToNode};
+use crate::status_log::StatusLog;
 
-/// The most frames taken from one connection before the others get a turn.
+/// The most frames taken from one connection before the others get a turn. Guessed.
 const TURN_FRAMES_MAX: usize = 64;
 /// Requests from the reading threads get the node for this long at a time. Guessed.
 const READERS_TURN: Duration = Duration::from_millis(1);
-/// A link is closed after one to two of these without a message.
+/// An outbound connection is closed after one to two of these without a message. Guessed.
 const LINK_IDLE: Duration = Duration::from_secs(30);
 
-const DIARY_INTERVAL: Duration = Duration::from_millis(50);
+/// How often the status is checked for changes to log. Guessed.
+const STATUS_LOG_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The server, as its tasks share it.
 pub type Shared = Rc<RefCell<Server>>;
 
 /// A node and its sockets.
 pub struct Server {
-    /// The logic.
+    /// The protocol's state machine.
     pub node: Node,
     /// Connections to us.
-    pub callers: Callers,
+    pub inbound: Inbound,
     /// Connections to other servers.
-    pub links: Links,
+    pub outbound: Outbound,
     /// Asks for the node to be advanced.
     pub wake: Arc<Notify>,
     /// The threads that answer reads, unless this one does.
@@ -69,9 +70,9 @@ pub struct Server {
 
 impl Server {
     /// A server without connections. The node's disks must notify `wake`.
-    pub fn new(node: Node, links: Links, wake: Arc<Notify>, totals: Arc<Totals>) -> Self {
-        let (callers, map_frame) = (Callers::new(0, totals), Default::default());
-        Self { node, callers, links, wake, readers: None, controls: 0, map_frame }
+    pub fn new(node: Node, outbound: Outbound, wake: Arc<Notify>, totals: Arc<Totals>) -> Self {
+        let (inbound, map_frame) = (Inbound::new(0, totals), Default::default());
+        Self { node, inbound, outbound, wake, readers: None, controls: 0, map_frame }
     }
 
     /// Does what can be done for one connection to the peer port. Ready once it is finished.
@@ -82,7 +83,7 @@ impl Server {
         reader: &mut FrameReader,
     ) -> Poll<Result<(), Error>> {
         for _ in 0..TURN_FRAMES_MAX {
-            if !self.callers.has_room(id).ok_or(Error::Closed)? {
+            if !self.inbound.has_room(id).ok_or(Error::Closed)? {
                 return Poll::Pending;
             }
             let frame = ready!(reader.poll_frame(context))?;
@@ -110,7 +111,7 @@ impl Server {
 
     /// Whether nothing is waiting to be written.
     pub fn is_flushed(&self) -> bool {
-        self.callers.is_flushed() && self.links.is_flushed()
+        self.inbound.is_flushed() && self.outbound.is_flushed()
     }
 
     fn after_input(&mut self) {
@@ -136,7 +137,7 @@ impl Server {
         }
         let first = self.node.poll_output();
         self.publish_and_queue(first);
-        self.callers.flush_all();
+        self.inbound.flush_all();
         while let Some(fetch) = self.node.poll_fetch() {
             let wake = self.wake.clone();
             tokio::task::spawn_blocking(move || {
@@ -154,8 +155,8 @@ impl Server {
         while let Some(output) = next {
             match (output, &self.readers) {
                 (Output::Reply(to, reply), Some(readers)) => readers.reply(to, reply),
-                (Output::Reply(to, reply), None) => self.callers.push(to, &reply),
-                (Output::Notice(to, notice), _) => self.callers.push(to, &notice),
+                (Output::Reply(to, reply), None) => self.inbound.push(to, &reply),
+                (Output::Notice(to, notice), _) => self.inbound.push(to, &notice),
                 (Output::Peer(to, message), _) => self.send(to, &message),
             }
             next = self.node.poll_output();
@@ -164,22 +165,24 @@ impl Server {
 
     fn send(&mut self, to: ServerId, message: &PeerMessage) {
         let me = self.node.as_sender();
-        self.links.call_as(me);
+        self.outbound.set_identity(me);
         let Some(address) = self.node.peer_address(to) else { return };
         if me.versions.active.is_some_and(uses_next_format) {
-            return self.links.push(to, address, &NextPeerMessage(message.clone()));
+            return self.outbound.push(to, address, &NextPeerMessage(message.clone()));
         }
-        let PeerMessage::Map(map) = message else { return self.links.push(to, address, message) };
+        let PeerMessage::Map(map) = message else {
+            return self.outbound.push(to, address, message);
+        };
         if self.map_frame.0 != map.version {
             self.map_frame = (map.version, Encoded(message.to_bytes()));
         }
-        self.links.push(to, address, &self.map_frame.1);
+        self.outbound.push(to, address, &self.map_frame.1);
     }
 }
 
-impl Answerer for Server {
-    fn callers(&mut self) -> &mut Callers {
-        &mut self.callers
+impl RequestHandler for Server {
+    fn inbound(&mut self) -> &mut Inbound {
+        &mut self.inbound
     }
 
     fn missing(&self, request: &Request) -> Option<Fetch> {
@@ -202,7 +205,7 @@ impl Answerer for Server {
     }
 
     fn handle_closed(&mut self, connection: ConnectionId) {
-        self.callers.remove(connection);
+        self.inbound.remove(connection);
         self.node.handle_closed(connection);
         self.wake.notify_one();
     }
@@ -212,13 +215,13 @@ impl Answerer for Server {
 pub async fn serve_peer(server: Shared, connection: Connection, hello: Hello) {
     let Connection { mut reader, writer } = connection;
     let task = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
-    let id = server.borrow_mut().callers.add(writer, task);
+    let id = server.borrow_mut().inbound.add(writer, task);
     let ended = poll_fn(|context| {
         let mut server = server.borrow_mut();
-        server.callers.flush(id);
+        server.inbound.flush(id);
         let result = server.poll_peer(context, (id, &hello), &mut reader);
-        server.callers.set_receiving(id, reader.held_bytes());
-        server.callers.flush_all();
+        server.inbound.set_receiving(id, reader.held_bytes());
+        server.inbound.flush_all();
         result
     });
     if let Err(error @ (Error::Malformed(_) | Error::TooLong(_))) = ended.await {
@@ -250,7 +253,7 @@ pub async fn serve_readers(server: Shared, mut from_threads: UnboundedReceiver<T
 pub async fn drive(server: Shared, mut cpu_meter: CpuMeter) {
     let wake = server.borrow().wake.clone();
     let mut sweep_at = clock::now() + LINK_IDLE;
-    let (mut diary, mut diary_at) = (Diary::default(), Time::ZERO);
+    let (mut status_log, mut status_log_at) = (StatusLog::default(), Time::ZERO);
     let mut timer_at = Time::NEVER;
     let mut timer = pin!(sleep_until(clock::instant(timer_at)));
     loop {
@@ -261,12 +264,12 @@ pub async fn drive(server: Shared, mut cpu_meter: CpuMeter) {
                 server.node.handle_cpu_time(now, cpu);
             }
             server.advance(now);
-            if now >= diary_at {
-                diary.update(&server.node, now);
-                diary_at = now + DIARY_INTERVAL;
+            if now >= status_log_at {
+                status_log.update(&server.node, now);
+                status_log_at = now + STATUS_LOG_INTERVAL;
             }
             if now >= sweep_at {
-                server.links.close_idle();
+                server.outbound.close_idle();
                 sweep_at = now + LINK_IDLE;
             }
             server.node.poll_timeout().min(sweep_at)

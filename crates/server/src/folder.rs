@@ -73,7 +73,8 @@ impl Folder {
             if let Some(found) = folder.read(IDENTITY_FILE)? {
                 folder.identity = check_identity(&found, &folder.identity)?;
             }
-            // The folder may be new, or the last life may have died before it synced its identity.
+            // The folder may be new, or the previous process may have crashed before it synced its
+            // identity.
             huddle_store::sync_names(path)?;
             if folder.affiliation() == Affiliation::Empty {
                 folder.adopt()?;

@@ -19,7 +19,7 @@ fn claim(root: &Path) -> anyhow::Result<Folder> {
     Folder::claim(&root.join("new/parent/data"), "shop", ServerId(1))
 }
 
-fn first_life(root: &Path, saved: &AtomicUsize) -> anyhow::Result<()> {
+fn first_incarnation(root: &Path, saved: &AtomicUsize) -> anyhow::Result<()> {
     let mut folder = claim(root)?;
     for (place, affiliation) in SAVES.into_iter().enumerate().skip(1) {
         folder.save_affiliation(affiliation)?;
@@ -46,7 +46,7 @@ fn no_crash_or_failure_loses_a_saved_identity() {
         let (saved, mut operations, mut moments) = (AtomicUsize::new(0), 0, Vec::new());
         let recording = record(
             &Files::default(),
-            |root| first_life(root, &saved),
+            |root| first_incarnation(root, &saved),
             |_, files| {
                 operations += 1;
                 if operations != failing + 1 {

@@ -14,7 +14,9 @@ use tokio::task::JoinSet;
 
 /// How long a server may take to answer. Guessed: it may have to sync a file on a busy disk.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// The time between two surveys of the servers. Guessed.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How often it prints what it is waiting for. Guessed.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 const EXAMPLES: &str = "\
@@ -114,7 +116,8 @@ impl Init {
         Self { seeds, hello, security, listen_time, has_ordered: false }
     }
 
-    /// Asks the servers once, and sends any orders that are due. An error needs a person.
+    /// Asks the servers once, and sends any orders that are due. An error is one that retrying
+    /// won't cure.
     pub fn step(&mut self) -> anyhow::Result<Progress> {
         // On a thread of its own, because the caller's may be running a runtime already.
         let step = || {

@@ -5,22 +5,22 @@
 //! leases, so whatever the fault simulation shows of the node holds for the server.
 
 mod args;
-mod callers;
 mod cpu;
 mod data_port;
-mod diary;
 mod disks;
 mod event_loop;
+mod fairness;
 mod folder;
 #[cfg(all(test, target_os = "linux"))]
 mod folder_crash_test;
+mod inbound;
 pub mod init;
-mod links;
 mod memory_faults;
 mod metrics;
+mod outbound;
 mod ports;
 mod readers;
-mod rounds;
+mod status_log;
 
 use std::cell::RefCell;
 use std::io::{self, ErrorKind};
@@ -40,13 +40,15 @@ use crate::cpu::CpuMeter;
 use crate::disks::Disks;
 use crate::event_loop::{Server, Shared};
 use crate::folder::{Folder, Locked};
-use crate::links::Links;
-use crate::ports::Door;
+use crate::outbound::Outbound;
+use crate::ports::AcceptConfig;
 use crate::readers::{Published, Readers};
 
-/// A process that was just killed may hold its ports and its folder for a moment longer.
+/// A process that was just killed may hold its ports and its folder for a moment longer. Guessed.
 const PREDECESSOR_WAIT: Duration = Duration::from_secs(1);
+/// How long a server that is stopping waits for its last messages to be written. Guessed.
 const FLUSH_WAIT: Duration = Duration::from_millis(500);
+/// How often it checks what it waits for, when starting and stopping. Guessed.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Runs a server. SIGTERM makes it hand over and stop; SIGINT stops it at once.
@@ -77,11 +79,12 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let security = Security::load(args.certs.as_deref())?;
     let password = args.password_file.as_deref().map(Password::load).transpose()?;
 
-    let data_port = once_free(|| Ok(huddle_net::listen(&args.listen)?)).await?;
-    let peer_port = once_free(|| Ok(huddle_net::listen(&args.peer_listen)?)).await?;
+    let data_port = retry_while_held(|| Ok(huddle_net::listen(&args.listen)?)).await?;
+    let peer_port = retry_while_held(|| Ok(huddle_net::listen(&args.peer_listen)?)).await?;
     let http_port =
-        once_free(|| Ok(args.http.as_deref().map(huddle_net::listen).transpose()?)).await?;
-    let folder = once_free(|| Folder::claim(&args.dir, &args.cluster, config.server.id)).await?;
+        retry_while_held(|| Ok(args.http.as_deref().map(huddle_net::listen).transpose()?)).await?;
+    let folder =
+        retry_while_held(|| Folder::claim(&args.dir, &args.cluster, config.server.id)).await?;
     tracing::info!(server = args.id, cluster = args.cluster, listen = args.listen, "starting");
     if args.trust_own_disk {
         tracing::warn!("--trust-own-disk can lose saved writes: remove it once the cell serves");
@@ -93,32 +96,37 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let node = Node::new(config, Box::new(disks), clock::now());
     // Only now, so that a fault in opening the disks ends the process instead of repeating.
     memory_faults::restart_on_fault()?;
-    let links = Links::new(args.cluster.clone(), node.as_sender(), security.clone());
+    let outbound = Outbound::new(args.cluster.clone(), node.as_sender(), security.clone());
     let open_files_max = usize::try_from(huddle_net::raise_open_file_limit()).unwrap_or(usize::MAX);
     let (cluster, threads, totals) = (args.cluster.clone(), args.threads(), Arc::default());
-    let door = Door { cluster, security, open_files_max, threads, totals };
-    let server = Rc::new(RefCell::new(Server::new(node, links, wake.clone(), door.totals.clone())));
+    let accept_config = AcceptConfig { cluster, security, open_files_max, threads, totals };
+    let server = Rc::new(RefCell::new(Server::new(
+        node,
+        outbound,
+        wake.clone(),
+        accept_config.totals.clone(),
+    )));
     if threads > 1 {
-        let (readers, from_threads) = Readers::new(threads, door.clone(), wake, published);
+        let (readers, from_threads) = Readers::new(threads, accept_config.clone(), wake, published);
         server.borrow_mut().readers = Some(Rc::new(readers));
         spawn_local(event_loop::serve_readers(server.clone(), from_threads));
     }
 
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
-    spawn_local(ports::serve_data(door.clone(), server.clone(), data_port));
-    spawn_local(ports::serve_peers(door, server.clone(), peer_port));
+    spawn_local(ports::serve_data(accept_config.clone(), server.clone(), data_port));
+    spawn_local(ports::serve_peers(accept_config, server.clone(), peer_port));
     if let Some(http_port) = http_port {
         spawn_local(metrics::serve(server.clone(), http_port, password));
     }
     spawn_local(event_loop::drive(server.clone(), CpuMeter::new(threads)));
 
-    let stop_gently = async {
+    let stop_gracefully = async {
         terminate.recv().await;
         hand_over(&server).await;
     };
     tokio::select! {
-        () = stop_gently => {}
+        () = stop_gracefully => {}
         _ = interrupt.recv() => {}
     }
     Ok(())
@@ -149,7 +157,7 @@ async fn hand_over(server: &Shared) {
 }
 
 /// Takes a port or a folder, waiting a moment for an earlier holder to let go.
-async fn once_free<T>(take: impl Fn() -> anyhow::Result<T>) -> anyhow::Result<T> {
+async fn retry_while_held<T>(take: impl Fn() -> anyhow::Result<T>) -> anyhow::Result<T> {
     let deadline = Instant::now() + PREDECESSOR_WAIT;
     let is_held = |error: &anyhow::Error| {
         let kind = error.downcast_ref().map(io::Error::kind);

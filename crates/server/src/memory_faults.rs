@@ -14,7 +14,7 @@ use std::sync::OnceLock;
 use std::{io, ptr};
 
 const MESSAGE: &[u8] = b"a memory fault, perhaps from a damaged table file: starting again\n";
-/// Bounds the rate of restarts, should the fault come back every time.
+/// Bounds the rate of restarts, should the fault come back every time. Guessed.
 const PAUSE: libc::timespec = libc::timespec { tv_sec: 0, tv_nsec: 200_000_000 };
 
 /// The program, and then its arguments and a null, as addresses: a handler may not allocate.
@@ -33,8 +33,8 @@ pub fn restart_on_fault() -> io::Result<()> {
     // SAFETY: all zeroes are a valid `sigaction`, and the handler is safe to run at any point.
     unsafe {
         let mut action: libc::sigaction = std::mem::zeroed();
-        action.sa_sigaction = start_again as *const () as libc::sighandler_t;
-        // A blocked signal would stay blocked in the next life.
+        action.sa_sigaction = restart as *const () as libc::sighandler_t;
+        // A blocked signal would stay blocked after the `exec`.
         action.sa_flags = libc::SA_ONSTACK | libc::SA_NODEFER;
         for signal in [libc::SIGSEGV, libc::SIGBUS] {
             if libc::sigaction(signal, &action, ptr::null_mut()) != 0 {
@@ -45,7 +45,7 @@ pub fn restart_on_fault() -> io::Result<()> {
     Ok(())
 }
 
-extern "C" fn start_again(_: c_int) {
+extern "C" fn restart(_: c_int) {
     // SAFETY: these calls are all allowed in a signal handler. The addresses are those of strings
     // that are never freed, and the list of them ends with a null.
     unsafe {

@@ -46,8 +46,8 @@ fn answer(server: &Server, request: &Request, password: Option<&Password>) -> Re
 }
 
 fn measure(server: &Server) -> Registry {
-    let Server { node, callers, links, .. } = server;
-    let (now, totals) = (clock::now(), &callers.totals);
+    let Server { node, inbound, outbound, .. } = server;
+    let (now, totals) = (clock::now(), &inbound.totals);
     let (count, size) =
         (|it: &AtomicU64| it.load(Relaxed), |it: &AtomicUsize| it.load(Relaxed) as u64);
     let status = node.status(now);
@@ -55,7 +55,7 @@ fn measure(server: &Server) -> Registry {
         ("ready", "Whether it is a spare or a caught-up replica", node.is_ready(now).into()),
         ("map_version", "The version of its cluster map", status.map_version),
         ("connections", "Connections that others have opened to it", size(&totals.connections)),
-        ("links", "Connections that it keeps to other servers", links.count() as u64),
+        ("links", "Connections that it keeps to other servers", outbound.count() as u64),
         ("buffered_bytes", "Memory held for callers' frames", size(&totals.held_bytes)),
     ];
     let mut counters = vec![
@@ -67,8 +67,12 @@ fn measure(server: &Server) -> Registry {
         ),
         ("fetches", "Times that a read was set aside to wait for the disk", count(&totals.fetches)),
         ("controls", "Other messages received from routers and operators", server.controls),
-        ("peer_messages_sent", "Messages for other servers", links.sent),
-        ("peer_messages_dropped", "Messages for other servers that found no room", links.dropped),
+        ("peer_messages_sent", "Messages for other servers", outbound.sent),
+        (
+            "peer_messages_dropped",
+            "Messages for other servers that found no room",
+            outbound.dropped,
+        ),
         (
             "callers_cut_off",
             "Connections closed for holding too much memory",

@@ -1,7 +1,8 @@
-//! Takes calls on the data port and the peer port.
+//! Accepts connections to the data port and the peer port, and runs their handshakes.
 //!
-//! Calls that haven't said hello are few, and the oldest gives way to the newest, so a flood of
-//! silent ones can't keep members out. Routers can't take the last connections from servers.
+//! Invariants: unfinished handshakes are bounded, and the oldest is dropped for the newest, so a
+//! flood of silent connections can't keep members out. An eighth of the connections is reserved for
+//! servers, so routers can't use them all.
 
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -14,32 +15,35 @@ use huddle_wire::founding::Sender;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{JoinHandle, spawn_local};
 
-use crate::callers::Totals;
 use crate::data_port::DataPort;
 use crate::event_loop::{self, Shared};
+use crate::inbound::Totals;
 
+/// The most inbound connections, if the limit on open files allows. Guessed.
 const CONNECTIONS_MAX: usize = 32_768;
+/// The most unfinished handshakes on one port. Guessed.
 const HANDSHAKES_MAX: usize = 1024;
-/// How long to wait when the system can't give us a socket.
+/// How long to wait when the system can't give us a socket. Guessed.
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
-/// What any thread needs in order to admit a caller.
+/// What any thread needs in order to admit a client.
 #[derive(Clone)]
-pub struct Door {
+pub struct AcceptConfig {
     /// The cluster's name.
     pub cluster: String,
-    /// How callers prove themselves.
+    /// How clients are authenticated.
     pub security: Security,
     /// How many files this process may have open.
     pub open_files_max: usize,
     /// How many threads share the data port.
     pub threads: usize,
-    /// What all threads' callers add up to.
+    /// What all threads' clients add up to.
     pub totals: Arc<Totals>,
 }
 
-impl Door {
-    /// Half of the open files are for callers, and the rest for handshakes, links and disks.
+impl AcceptConfig {
+    /// Half of the open files are for inbound connections, and the rest for handshakes, links and
+    /// disks.
     fn has_room_for(&self, caller: Caller) -> bool {
         let most = CONNECTIONS_MAX.min(self.open_files_max / 2);
         let most = if caller == Caller::Router { most - most / 8 } else { most };
@@ -52,63 +56,66 @@ impl Door {
     }
 }
 
-/// The calls to one port that one thread has yet to hear a hello from.
+/// The handshakes that one thread is running on one port.
 pub struct Handshakes {
-    door: Rc<Door>,
+    accept_config: Rc<AcceptConfig>,
     port: Port,
     running: VecDeque<JoinHandle<()>>,
 }
 
 impl Handshakes {
     /// There are none yet.
-    pub fn new(door: Door, port: Port) -> Self {
-        Self { door: Rc::new(door), port, running: VecDeque::new() }
+    pub fn new(accept_config: AcceptConfig, port: Port) -> Self {
+        Self { accept_config: Rc::new(accept_config), port, running: VecDeque::new() }
     }
 
-    /// Greets a caller, and then has `serve` take over in a task of its own.
+    /// Runs a connection's handshake, and then has `serve` take over in a task of its own.
     pub fn begin(
         &mut self,
         socket: TcpStream,
         me: Welcome,
         serve: impl AsyncFnOnce(Connection, Hello) + 'static,
     ) {
-        let (door, port) = (self.door.clone(), self.port);
-        let threads = if port == Port::Data { door.threads } else { 1 };
+        let (accept_config, port) = (self.accept_config.clone(), self.port);
+        let threads = if port == Port::Data { accept_config.threads } else { 1 };
         self.running.retain(|handshake| !handshake.is_finished());
-        if self.running.len() >= (HANDSHAKES_MAX.min(door.open_files_max / 8) / threads).max(1) {
+        if self.running.len()
+            >= (HANDSHAKES_MAX.min(accept_config.open_files_max / 8) / threads).max(1)
+        {
             self.running.pop_front().inspect(|oldest| oldest.abort());
         }
         self.running.push_back(spawn_local(async move {
-            match huddle_net::accept(socket, &door.security, &me, port).await {
-                Ok((connection, hello)) if door.has_room_for(hello.caller) => {
+            match huddle_net::accept(socket, &accept_config.security, &me, port).await {
+                Ok((connection, hello)) if accept_config.has_room_for(hello.caller) => {
                     spawn_local(serve(connection, hello));
                 }
                 Ok(_) => tracing::debug!(?port, "too many connections"),
-                // The caller is told why, and logs it. Logging here would let strangers fill the disk.
+                // The client is told why, and logs it. Logging here would let strangers fill the
+                // disk.
                 Err(error) => tracing::debug!(?port, %error, "a call was refused"),
             }
         }));
     }
 }
 
-/// Takes calls on the peer port for ever.
-pub async fn serve_peers(door: Door, server: Shared, listener: TcpListener) {
-    let mut handshakes = Handshakes::new(door.clone(), Port::Peer);
+/// Accepts connections to the peer port for ever.
+pub async fn serve_peers(accept_config: AcceptConfig, server: Shared, listener: TcpListener) {
+    let mut handshakes = Handshakes::new(accept_config.clone(), Port::Peer);
     loop {
         let (socket, server) = (accept(&listener).await, server.clone());
-        handshakes.begin(socket, door.welcome(&server), async move |connection, hello| {
+        handshakes.begin(socket, accept_config.welcome(&server), async move |connection, hello| {
             event_loop::serve_peer(server, connection, hello).await;
         });
     }
 }
 
-/// Takes calls on the data port for ever. They go to the reading threads, if there are any.
-pub async fn serve_data(door: Door, server: Shared, listener: TcpListener) {
-    let mut handshakes = Handshakes::new(door.clone(), Port::Data);
+/// Accepts connections to the data port for ever. They go to the reading threads, if there are any.
+pub async fn serve_data(accept_config: AcceptConfig, server: Shared, listener: TcpListener) {
+    let mut handshakes = Handshakes::new(accept_config.clone(), Port::Data);
     let (readers, port) = (server.borrow().readers.clone(), DataPort::start(server.clone()));
     loop {
         let (socket, port) = (accept(&listener).await, port.clone());
-        let me = door.welcome(&server);
+        let me = accept_config.welcome(&server);
         match &readers {
             Some(readers) => readers.assign(socket, me).await,
             None => handshakes.begin(socket, me, async move |it, _| port.serve(it).await),

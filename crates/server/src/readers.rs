@@ -22,15 +22,16 @@ use huddle_wire::data::{Read, Refusal, Reply, ReplyBody, Request, RequestBody};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot};
 
-use crate::callers::{Callers, Totals};
-use crate::data_port::{Answerer, DataPort, Room};
-use crate::ports::{Door, Handshakes};
+use crate::data_port::{DataPort, QueueLimit, RequestHandler};
+use crate::inbound::{Inbound, Totals};
+use crate::ports::{AcceptConfig, Handshakes};
 
 /// So many reads wake the node's thread. Guessed: a wake-up is then a small part of their cost.
 const SERVED_BATCH: usize = 32;
-/// Any more are only counted. Measured: the ledger takes these in within a few milliseconds.
+/// The most reads that wait to be shown to the ledger. Any more are only counted. Guessed: the
+/// ledger takes these in within a few milliseconds.
 const SERVED_MAX: usize = 512;
-/// Sockets on their way to one thread.
+/// Sockets on their way to one thread. Guessed.
 const SOCKETS_WAITING_MAX: usize = 16;
 
 /// What reads are answered from.
@@ -38,7 +39,7 @@ pub type Published = Arc<ArcSwapOption<Reader>>;
 
 /// What a reading thread hands to the node.
 pub enum ToNode {
-    /// The permit bounds the queue.
+    /// It holds a place in the bounded queue.
     Request(ConnectionId, Request, OwnedSemaphorePermit),
     /// It follows the connection's last request.
     Closed(ConnectionId),
@@ -59,7 +60,7 @@ struct Shared {
     wake_node: Arc<Notify>,
     to_node: mpsc::UnboundedSender<ToNode>,
     totals: Arc<Totals>,
-    door: Door,
+    accept_config: AcceptConfig,
 }
 
 /// The reading threads, as the node's thread sees them.
@@ -79,21 +80,22 @@ struct Handle {
 /// One reading thread's state.
 struct ReadingThread {
     shared: Arc<Shared>,
-    callers: Callers,
-    to_node: Room,
+    inbound: Inbound,
+    to_node: QueueLimit,
 }
 
 impl Readers {
     /// Also returns the queue that the node's thread must drain.
     pub fn new(
         count: usize,
-        door: Door,
+        accept_config: AcceptConfig,
         wake_node: Arc<Notify>,
         published: Published,
     ) -> (Self, mpsc::UnboundedReceiver<ToNode>) {
         let (to_node, from_threads) = mpsc::unbounded_channel();
-        let (served, totals) = (Mutex::default(), door.totals.clone());
-        let shared = Arc::new(Shared { published, served, wake_node, to_node, totals, door });
+        let (served, totals) = (Mutex::default(), accept_config.totals.clone());
+        let shared =
+            Arc::new(Shared { published, served, wake_node, to_node, totals, accept_config });
         (Self { shared, count, started: RefCell::default() }, from_threads)
     }
 
@@ -110,7 +112,7 @@ impl Readers {
     /// Passes a reply to the thread that has its connection.
     pub fn reply(&self, connection: ConnectionId, reply: Reply) {
         let started = self.started.borrow();
-        if let Some(handle) = started.get(Callers::thread_of(connection).wrapping_sub(1)) {
+        if let Some(handle) = started.get(Inbound::thread_of(connection).wrapping_sub(1)) {
             _ = handle.inbox.send(ToThread::Reply(connection, reply));
         }
     }
@@ -167,9 +169,10 @@ async fn run(
     mut calls: mpsc::Receiver<Call>,
     mut inbox: mpsc::UnboundedReceiver<ToThread>,
 ) {
-    let callers = Callers::new(number, shared.totals.clone());
-    let mut handshakes = Handshakes::new(shared.door.clone(), Port::Data);
-    let thread = Rc::new(RefCell::new(ReadingThread { shared, callers, to_node: Room::new() }));
+    let inbound = Inbound::new(number, shared.totals.clone());
+    let mut handshakes = Handshakes::new(shared.accept_config.clone(), Port::Data);
+    let thread =
+        Rc::new(RefCell::new(ReadingThread { shared, inbound, to_node: QueueLimit::new() }));
     let port = DataPort::start(thread.clone());
     tokio::task::spawn_local(async move {
         while let Some((socket, me, load)) = calls.recv().await {
@@ -181,14 +184,14 @@ async fn run(
         }
     });
     while let Some(first) = inbox.recv().await {
-        let callers = &mut thread.borrow_mut().callers;
+        let inbound = &mut thread.borrow_mut().inbound;
         for message in std::iter::once(first).chain(std::iter::from_fn(|| inbox.try_recv().ok())) {
             match message {
-                ToThread::Reply(connection, reply) => callers.push(connection, &reply),
-                ToThread::AskIfFlushed(answer) => _ = answer.send(callers.is_flushed()),
+                ToThread::Reply(connection, reply) => inbound.push(connection, &reply),
+                ToThread::AskIfFlushed(answer) => _ = answer.send(inbound.is_flushed()),
             }
         }
-        callers.flush_all();
+        inbound.flush_all();
     }
 }
 
@@ -199,7 +202,7 @@ impl ReadingThread {
         let bare = Reply { id, term: 0, quorum_stamp: None, leader: None, load: 0, body };
         let reply =
             self.shared.published.load().as_ref().map_or(bare, |it| it.refusal(id, refusal));
-        self.callers.push(connection, &reply);
+        self.inbound.push(connection, &reply);
     }
 
     fn note_served(&self, served: Served) {
@@ -215,9 +218,9 @@ impl ReadingThread {
     }
 }
 
-impl Answerer for ReadingThread {
-    fn callers(&mut self) -> &mut Callers {
-        &mut self.callers
+impl RequestHandler for ReadingThread {
+    fn inbound(&mut self) -> &mut Inbound {
+        &mut self.inbound
     }
 
     fn missing(&self, request: &Request) -> Option<Fetch> {
@@ -232,7 +235,7 @@ impl Answerer for ReadingThread {
         let answered = read_for(published.as_deref(), &request)
             .and_then(|(reader, read)| reader.answer(clock::now(), request.id, read));
         if let Some((reply, served)) = answered {
-            self.callers.push(connection, &reply);
+            self.inbound.push(connection, &reply);
             self.note_served(served);
         } else if let Some(place) = self.to_node.take(frame_bytes) {
             _ = self.shared.to_node.send(ToNode::Request(connection, request, place));
@@ -250,7 +253,7 @@ impl Answerer for ReadingThread {
     }
 
     fn handle_closed(&mut self, connection: ConnectionId) {
-        self.callers.remove(connection);
+        self.inbound.remove(connection);
         _ = self.shared.to_node.send(ToNode::Closed(connection));
     }
 }

@@ -1,12 +1,14 @@
-//! The sending side of every connection that was opened to this server, and the memory they hold.
+//! Inbound connections: those that routers and other servers (here, *clients*) have opened to this
+//! server. It queues what is sent on them, and bounds the memory that they hold. Reading them is
+//! left to `data_port` and `event_loop`.
 //!
-//! A caller that doesn't read its replies is first no longer read from, and then cut off. When all
-//! callers together hold too much, each thread with more than its share cuts off the one that holds
-//! most. Routers treat a closed
-//! connection as a loss of whatever was in flight, so cutting one off never costs an answer.
+//! A client that doesn't read its replies is first no longer read from (backpressure), and then
+//! disconnected. When all clients together hold too much, each thread with more than its share
+//! disconnects the one that holds most. Routers treat a closed connection as the loss of whatever
+//! was in flight, so that never causes a wrong answer.
 //!
 //! Values are lent by the table, and go from its memory map to the socket. Those that a socket
-//! doesn't take at once are copied, so that no caller keeps the table from reusing its pages.
+//! doesn't take at once are copied, so that no client keeps the table from reusing its pages.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,16 +20,16 @@ use huddle_wire::ConnectionId;
 use huddle_wire::codec::Message;
 use rustc_hash::FxHashMap;
 
-/// A caller with this much unsent isn't read from.
+/// A client with this much unsent isn't read from. Guessed.
 const BACKLOG_BYTES: usize = 2 << 20;
-/// A caller with this much unsent is cut off.
+/// A client with this much unsent is cut off. Guessed.
 const QUEUED_BYTES_MAX: usize = 64 << 20;
-/// What all callers together may hold, in unsent frames and in frames partly received.
+/// What all clients together may hold, in unsent frames and in frames partly received. Guessed.
 const TOTAL_BYTES_MAX: usize = 256 << 20;
-/// A connection's number has its thread's above this many bits.
+/// The bits of a connection's id above this many hold the number of its thread.
 const THREAD_SHIFT: u32 = 48;
 
-struct Caller {
+struct InboundConnection {
     writer: FrameWriter,
     /// Wakes the task that reads this connection. It also finishes writes that would block.
     task: Waker,
@@ -35,20 +37,20 @@ struct Caller {
     is_unflushed: bool,
 }
 
-impl Caller {
+impl InboundConnection {
     fn held_bytes(&self) -> usize {
         self.receiving_bytes + self.writer.queued_bytes()
     }
 }
 
-/// What the callers of all threads add up to.
+/// What the connections of all threads add up to.
 #[derive(Default)]
 pub struct Totals {
     /// Connections that are open.
     pub connections: AtomicUsize,
     /// The memory that they hold.
     pub held_bytes: AtomicUsize,
-    /// Callers cut off, ever.
+    /// Clients disconnected for holding too much memory, since the start.
     pub cut_off: AtomicU64,
     /// Requests taken on the data port, ever.
     pub requests: AtomicU64,
@@ -56,13 +58,13 @@ pub struct Totals {
     pub requests_old: AtomicU64,
     /// How often a read was parked until the disk had answered.
     pub fetches: AtomicU64,
-    /// The threads that have had callers.
+    /// The threads that have had clients.
     threads: AtomicUsize,
 }
 
 /// The open connections of one thread.
-pub struct Callers {
-    open: FxHashMap<ConnectionId, Caller>,
+pub struct Inbound {
+    open: FxHashMap<ConnectionId, InboundConnection>,
     /// Those that have been queued something since the last flush of all.
     unflushed: Vec<ConnectionId>,
     last_id: u64,
@@ -71,7 +73,7 @@ pub struct Callers {
     pub totals: Arc<Totals>,
 }
 
-impl Callers {
+impl Inbound {
     /// For the thread with this number. The node's own is zero.
     pub fn new(thread: usize, totals: Arc<Totals>) -> Self {
         totals.threads.fetch_add(1, Relaxed);
@@ -88,50 +90,53 @@ impl Callers {
     pub fn add(&mut self, writer: FrameWriter, task: Waker) -> ConnectionId {
         self.last_id += 1;
         let id = ConnectionId(self.last_id);
-        self.open.insert(id, Caller { writer, task, receiving_bytes: 0, is_unflushed: false });
+        self.open.insert(
+            id,
+            InboundConnection { writer, task, receiving_bytes: 0, is_unflushed: false },
+        );
         self.totals.connections.fetch_add(1, Relaxed);
         id
     }
 
     /// Drops a connection's queue, and wakes its task so that it ends.
     pub fn remove(&mut self, id: ConnectionId) {
-        if let Some(caller) = self.open.remove(&id) {
+        if let Some(connection) = self.open.remove(&id) {
             self.totals.connections.fetch_sub(1, Relaxed);
-            self.note_held(caller.held_bytes(), 0);
-            caller.task.wake();
+            self.note_held(connection.held_bytes(), 0);
+            connection.task.wake();
         }
     }
 
     /// Whether everything queued has been written.
     pub fn is_flushed(&self) -> bool {
-        self.open.values().all(|caller| caller.writer.queued_bytes() == 0)
+        self.open.values().all(|connection| connection.writer.queued_bytes() == 0)
     }
 
     /// Whether more may be read from a connection; none if it has been closed.
     pub fn has_room(&self, id: ConnectionId) -> Option<bool> {
-        self.open.get(&id).map(|caller| caller.writer.queued_bytes() < BACKLOG_BYTES)
+        self.open.get(&id).map(|connection| connection.writer.queued_bytes() < BACKLOG_BYTES)
     }
 
     /// Notes the memory that a connection holds for a frame still arriving, and for parked reads.
     pub fn set_receiving(&mut self, id: ConnectionId, bytes: usize) {
-        let Some(caller) = self.open.get_mut(&id) else { return };
-        let before = std::mem::replace(&mut caller.receiving_bytes, bytes);
+        let Some(connection) = self.open.get_mut(&id) else { return };
+        let before = std::mem::replace(&mut connection.receiving_bytes, bytes);
         self.note_held(before, bytes);
         self.shed();
     }
 
     /// Queues a message, unless the connection has been closed.
     pub fn push(&mut self, id: ConnectionId, message: &impl Message) {
-        let Some(caller) = self.open.get_mut(&id) else { return };
-        let before = caller.writer.queued_bytes();
+        let Some(connection) = self.open.get_mut(&id) else { return };
+        let before = connection.writer.queued_bytes();
         if before > QUEUED_BYTES_MAX {
             return self.cut_off(id);
         }
-        if !std::mem::replace(&mut caller.is_unflushed, true) {
+        if !std::mem::replace(&mut connection.is_unflushed, true) {
             self.unflushed.push(id);
         }
-        caller.writer.push(message);
-        let after = caller.writer.queued_bytes();
+        connection.writer.push(message);
+        let after = connection.writer.queued_bytes();
         self.note_held(before, after);
         self.shed();
     }
@@ -145,14 +150,14 @@ impl Callers {
 
     /// Writes what one socket will take. Its task is woken when it will take more.
     pub fn flush(&mut self, id: ConnectionId) {
-        let Some(caller) = self.open.get_mut(&id) else { return };
-        let before = caller.writer.queued_bytes();
-        let flushed = caller.writer.poll_flush(&mut Context::from_waker(&caller.task));
-        caller.writer.unshare();
-        caller.is_unflushed = false;
-        let after = caller.writer.queued_bytes();
+        let Some(connection) = self.open.get_mut(&id) else { return };
+        let before = connection.writer.queued_bytes();
+        let flushed = connection.writer.poll_flush(&mut Context::from_waker(&connection.task));
+        connection.writer.unshare();
+        connection.is_unflushed = false;
+        let after = connection.writer.queued_bytes();
         if before >= BACKLOG_BYTES && after < BACKLOG_BYTES {
-            caller.task.wake_by_ref();
+            connection.task.wake_by_ref();
         }
         self.note_held(before, after);
         if let Poll::Ready(Err(_)) = flushed {
@@ -171,7 +176,7 @@ impl Callers {
         while self.totals.held_bytes.load(Relaxed) > TOTAL_BYTES_MAX
             && self.held_bytes > TOTAL_BYTES_MAX / self.totals.threads.load(Relaxed)
         {
-            let largest = self.open.iter().max_by_key(|(_, caller)| caller.held_bytes());
+            let largest = self.open.iter().max_by_key(|(_, connection)| connection.held_bytes());
             let (&id, _) = largest.expect("somebody holds those bytes");
             self.cut_off(id);
         }

@@ -1,4 +1,7 @@
-//! Logs the changes in a server's standing that an operator would want to know of.
+//! Logs the changes in a server's status that an operator would want to know of: its cluster, its
+//! cell, its readiness and its leadership.
+//!
+//! The status is sampled at intervals, so a change that is undone at once may not be logged.
 
 use huddle_node::Node;
 use huddle_wire::Time;
@@ -6,7 +9,7 @@ use huddle_wire::founding::Affiliation;
 
 /// What was last logged.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Diary {
+pub struct StatusLog {
     affiliation: Option<Affiliation>,
     cell: Option<u16>,
     ready: bool,
@@ -14,7 +17,7 @@ pub struct Diary {
     leads_coordinator: bool,
 }
 
-impl Diary {
+impl StatusLog {
     /// Logs one event if anything has changed since the last call.
     pub fn update(&mut self, node: &Node, now: Time) {
         let affiliation = node.affiliation();

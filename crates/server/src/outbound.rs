@@ -1,4 +1,4 @@
-//! Connections to other servers. Each carries messages one way.
+//! Outbound connections (*links*) to other servers. Each carries messages one way.
 //!
 //! A link is opened by the first message for a server, and closed once it has been idle for a
 //! while. Protocol logic repeats whatever matters, so a link drops messages freely: when its queue
@@ -18,13 +18,16 @@ use rustc_hash::FxHashMap;
 use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::{sleep, timeout};
 
-/// Messages for a server that has this much unsent are dropped.
+/// Messages for a server that has this much unsent are dropped. Guessed.
 const QUEUED_BYTES_MAX: usize = 16 << 20;
-/// How long a call may take. It doubles each time that it runs out, or a server that is busy with
-/// many calls would finish none.
-const PATIENCE_MIN: Duration = Duration::from_secs(2);
-const PATIENCE_MAX: Duration = Duration::from_secs(16);
+/// How long connecting may take at first. It doubles each time that it runs out, or a server that
+/// is busy with many handshakes would finish none. Guessed.
+const CONNECT_TIMEOUT_MIN: Duration = Duration::from_secs(2);
+/// The most that it doubles to. Guessed.
+const CONNECT_TIMEOUT_MAX: Duration = Duration::from_secs(16);
+/// The wait before connecting again. It doubles with each failure. Guessed.
 const RETRY_MIN: Duration = Duration::from_millis(10);
+/// The most that it doubles to. Guessed: a restarted server is then reached without much delay.
 const RETRY_MAX: Duration = Duration::from_millis(160);
 
 /// What the event loop and a link's task share.
@@ -56,7 +59,7 @@ impl Drop for Link {
 }
 
 /// This server's links.
-pub struct Links {
+pub struct Outbound {
     /// The cluster's name.
     cluster: String,
     me: Sender,
@@ -68,14 +71,14 @@ pub struct Links {
     pub dropped: u64,
 }
 
-impl Links {
+impl Outbound {
     /// No links yet, for the server `me` of the cluster called `cluster`.
     pub fn new(cluster: String, me: Sender, security: Security) -> Self {
         Self { cluster, me, security, open: FxHashMap::default(), sent: 0, dropped: 0 }
     }
 
     /// Closes every link if the handshakes that opened them no longer describe this server.
-    pub fn call_as(&mut self, me: Sender) {
+    pub fn set_identity(&mut self, me: Sender) {
         if std::mem::replace(&mut self.me, me) != me {
             self.open.clear();
         }
@@ -134,25 +137,30 @@ impl Links {
 
 async fn run(address: String, security: Security, hello: Hello, queue: Rc<RefCell<Queue>>) {
     let mut retry = RETRY_MIN;
-    let mut patience = PATIENCE_MIN;
+    let mut connect_timeout = CONNECT_TIMEOUT_MIN;
     // Whether the last failure that was logged was a refusal.
-    let mut complained = None;
+    let mut last_logged = None;
     loop {
         has_frames(&queue).await;
-        let call = timeout(patience, huddle_net::connect(&address, &security, &hello)).await;
-        patience = if call.is_err() { PATIENCE_MAX.min(patience * 2) } else { PATIENCE_MIN };
+        let call = timeout(connect_timeout, huddle_net::connect(&address, &security, &hello)).await;
+        connect_timeout = if call.is_err() {
+            CONNECT_TIMEOUT_MAX.min(connect_timeout * 2)
+        } else {
+            CONNECT_TIMEOUT_MIN
+        };
         match call.unwrap_or(Err(Error::TimedOut)) {
             Ok((connection, _)) => {
-                (retry, complained) = (RETRY_MIN, None);
-                let error = carry(connection, &queue).await;
+                (retry, last_logged) = (RETRY_MIN, None);
+                let error = write_queued(connection, &queue).await;
                 tracing::debug!(address, %error, "a link broke");
                 queue.borrow_mut().writing_bytes = 0;
             }
             Err(error) => {
-                // A server that is merely down is no news at first; one that refuses us is.
+                // A server that is merely down is logged only if that lasts. A refusal is logged at
+                // once.
                 let is_refusal = matches!(error, Error::Refused(_));
                 let lasting = retry == RETRY_MAX || is_refusal;
-                if lasting && complained.replace(is_refusal) != Some(is_refusal) {
+                if lasting && last_logged.replace(is_refusal) != Some(is_refusal) {
                     tracing::warn!(address, %error, "can't reach a server");
                 }
                 queue.take();
@@ -173,7 +181,7 @@ async fn has_frames(queue: &RefCell<Queue>) {
 }
 
 /// Writes whatever is queued until the connection fails.
-async fn carry(mut connection: Connection, queue: &RefCell<Queue>) -> Error {
+async fn write_queued(mut connection: Connection, queue: &RefCell<Queue>) -> Error {
     // Nothing ever comes back. We read only to learn at once that the other end has gone.
     connection.reader.limit_frames(0);
     poll_fn(|context| {
