@@ -38,7 +38,7 @@ always more to come. A test feeds the logic random arrivals, from 100 to 30,000 
 - A usual length that was learned from three parts of four confirmed itself for ever, since the wait ended
   before the fourth. The 1st, 2nd, 4th, 8th... split pipeline now waits for quiet regardless.
 
-A pipeline that did get split, or that is too large for one round, is still reported truthfully:
+A pipeline that did get split, or that is too large for one chunk, is still reported truthfully:
 `HUDDLE.LAST` counts the distinct servers of all its parts.
 
 ## Pipelines of unrelated keys
@@ -63,7 +63,7 @@ moves saved. We thought of letting a gateway teach only the pipelines that it ha
 
 **A wrong guess:** that joining the `MGET`s of unrelated sets would drag the sets about. It costs no more
 moves, and each set still ends on one cell. We join them, except those that piled up behind a running
-round: an overloaded client's separate requests should keep their own fan-outs.
+chunk: an overloaded client's separate requests should keep their own fan-outs.
 
 ## Speed
 
@@ -84,8 +84,8 @@ overflowed the allocator's fast cache, so a command with one argument now has no
 
 ## Writes in a pipeline
 
-In 0.2 a round ended at the first read and write of one key, so `SET a, GET a, SET b, GET b...` took a sync
-for each pair. A round now has phases, and each command goes in the earliest that keeps it behind its keys'
+In 0.2 a chunk ended at the first read and write of one key, so `SET a, GET a, SET b, GET b...` took a sync
+for each pair. A chunk now has phases, and each command goes in the earliest that keeps it behind its keys'
 earlier commands: that pipeline takes two. Writes to one key in one phase are one entry in the log, where
 each used to take a round trip. The same joining makes `MULTI` atomic for each key.
 
@@ -95,9 +95,9 @@ for one caller's try. Never aborting would run, unguarded, a transaction that wa
 
 ## Memory
 
-Nobody knows how large values are until they come. 0.2 began each connection with 16 keys a round, which
-would cut the first pipeline into pieces. A round that only reads now takes the whole pipeline, and is
-dropped and tried again with 8 keys if more than 16 MiB comes. A round that writes can't be repeated, and
+Nobody knows how large values are until they come. 0.2 began each connection with 16 keys a chunk, which
+would cut the first pipeline into pieces. A chunk that only reads now takes the whole pipeline, and is
+dropped and tried again with 8 keys if more than 16 MiB comes. A chunk that writes can't be repeated, and
 starts with 16 keys as before.
 
 `scripts/pipelines.py flood --clients 800 --threads N`: the peak, in MiB, when clients pipeline `GET`s of
@@ -109,7 +109,7 @@ starts with 16 keys as before.
 | 4 | 3,960 | 460, 480 |
 | 8 | 4,221 | 644, 638 |
 
-0.2 let each round have 4 MiB without asking. Charging every byte was not enough: with 8 threads it left
+0.2 let each chunk have 4 MiB without asking. Charging every byte was not enough: with 8 threads it left
 1,200 MiB. Bounding what the router reads in one turn changed nothing that we could see. The cause was that
 a reply of just over 4 MiB was read into a buffer that had doubled to 8, whose other half filled with later
 replies, and which one value kept alive. That, smaller shares for the routers, and letting pipelines give way

@@ -36,7 +36,7 @@ This is 0.2's design. [Its successor](gateway-pipelines.md) makes a pipeline's r
 
 Run one at a time, each pipelined write would wait for its own sync. Instead a connection takes all
 the commands that have come, up to the first read and write of the same key or 16 writes of one, as
-one *round*. Its writes go as one batch, and its reads beside them. With `redis-benchmark -c 1 -d
+one *chunk*. Its writes go as one batch, and its reads beside them. With `redis-benchmark -c 1 -d
 2048 -r 100000 -t set,get -P N`, on 30 servers with their folders in memory, one run each:
 
 | pipeline | `SET`s a second | `GET`s a second |
@@ -45,10 +45,10 @@ one *round*. Its writes go as one batch, and its reads beside them. With `redis-
 | 16 | 10,100 | 31,100 |
 | 1,000 | 40,400 | 84,200 |
 
-**A wrong guess:** that 4,096 keys would do as a bound on a round. A test that pipelined a thousand
-`GET`s of one 1 MiB value made a round of hundreds of megabytes, and the memory budget then closed an honest
-client in the middle of a reply. Now a round reads as many keys as should bring 2 MiB, going by the
-last round, and answers far beyond that must borrow from the budget or become a clear error.
+**A wrong guess:** that 4,096 keys would do as a bound on a chunk. A test that pipelined a thousand
+`GET`s of one 1 MiB value made a chunk of hundreds of megabytes, and the memory budget then closed an honest
+client in the middle of a reply. Now a chunk reads as many keys as should bring 2 MiB, going by the
+last chunk, and answers far beyond that must borrow from the budget or become a clear error.
 
 ## What watching costs
 

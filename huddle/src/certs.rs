@@ -81,7 +81,8 @@ pub fn run(Args { dir, mut hosts }: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The library's default, P-384, makes each handshake many times dearer: see `journal/handshakes.md`.
+/// The library's default, P-384, makes each handshake many times more expensive: see
+/// `journal/handshakes.md`.
 fn new_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }

@@ -33,7 +33,7 @@ pub fn add_to(program: Command) -> Command {
 
 /// The command line, with whatever only the file says added at its end.
 pub fn splice(program: &Command, mut words: Vec<OsString>) -> anyhow::Result<Vec<OsString>> {
-    // Whatever is wrong with the words is reported when they are parsed in earnest.
+    // Whatever is wrong with the words is reported when they are parsed again, with errors enabled.
     let Ok(matches) = program.clone().ignore_errors(true).try_get_matches_from(&words) else {
         return Ok(words);
     };

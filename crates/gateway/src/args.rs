@@ -8,7 +8,8 @@ use clap::ValueEnum;
 use huddle_client::{Reads, RouterOptions};
 
 /// More threads than this are used only if asked for, since each has its own hints and sockets.
-/// Measured: from 4 to 8 the rate rose by 27%, and from 8 to 16 by 8%.
+/// Measured (journal/gateway-protocol.md): from 4 to 8 threads the rate rose by 27%, and from 8 to
+/// 16 by 8%.
 const DEFAULT_THREADS_MAX: usize = 8;
 
 /// Routers share as much again as `--buffer-bytes` for the values of unfinished queries, but each has

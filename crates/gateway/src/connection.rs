@@ -1,4 +1,4 @@
-//! One client's connection: it reads commands, runs them a round at a time, and writes replies.
+//! One client's connection: it reads commands, runs them a chunk at a time, and writes replies.
 //!
 //! Many clients send a whole pipeline before they read, so reading goes on while replies wait.
 //! Invariants: both buffers are bounded, and charged to the gateway's budget; a client that stops
@@ -15,29 +15,30 @@ use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::chunk::{Chunk, ChunkHistory};
 use crate::gateway::Worker;
-use crate::memory::Holding;
+use crate::memory::Reservation;
 use crate::pacing::Pacing;
 use crate::queue::Queue;
 use crate::resp::{Command, Outbox, Parser, Reply};
-use crate::round::{Past, Round};
 use crate::session::Session;
 use crate::step::Step;
 
-/// How long a client has to log in.
+/// How long a client has to log in. Guessed.
 pub const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a client may leave a command unfinished, or a reply unread, without any progress.
+/// Guessed.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// The same, for a client that holds memory for which others are waiting. Guessed.
-const GREEDY_STALL_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long a closing connection waits for its last reply to be read.
+const SHORTAGE_STALL_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a closing connection waits for its last reply to be read. Guessed.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A client with a larger transaction open counts as half-way through a command. Guessed.
 const IDLE_TRANSACTION_BYTES_MAX: usize = 64 << 10;
-/// The input buffer's size for ordinary commands.
+/// The input buffer's size for ordinary commands. Guessed.
 const INPUT_BYTES_USUAL: usize = 8 << 10;
-/// The most read at once, which is about the most in a round of small commands.
+/// The most read at once, which is about the most in a chunk of small commands. Guessed.
 const READ_BYTES_MAX: usize = 2 << 20;
 
 const OVERLOADED: &str = "ERR the gateway is short of memory, and closes its greediest connections";
@@ -57,8 +58,8 @@ pub async fn serve(stream: impl AsyncRead + AsyncWrite + Unpin, id: u64, worker:
         lacks_room: false,
         outbox: Outbox::default(),
         is_flushed: true,
-        past: Past::default(),
-        holding: worker.gateway.memory.join(),
+        history: ChunkHistory::default(),
+        reservation: worker.gateway.memory.join(),
         login_deadline: Instant::now() + LOGIN_TIMEOUT,
     };
     if let Err(error) = connection.run().await {
@@ -77,26 +78,26 @@ struct Connection<'a, S> {
     input_ended: bool,
     queue: Queue,
     pacing: Pacing,
-    /// Whether the last round found no room for its values beside the replies still unsent.
+    /// Whether the last chunk found no room for its values beside the replies still unsent.
     lacks_room: bool,
     outbox: Outbox,
     /// Whether all that has left the outbox has also left TLS's buffer.
     is_flushed: bool,
-    past: Past,
-    holding: Holding<'a>,
+    history: ChunkHistory,
+    reservation: Reservation<'a>,
     login_deadline: Instant,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
     async fn run(&mut self) -> io::Result<()> {
         loop {
-            let is_drained = self.run_rounds().await?;
+            let is_drained = self.run_chunks().await?;
             let is_done = is_drained && (self.input_ended || self.session.has_ended());
             if is_done && self.is_written() {
                 return self.close().await;
             }
             self.shrink_input();
-            if !self.holding.set(self.held_bytes()) {
+            if !self.reservation.set(self.held_bytes()) {
                 return self.close_for_memory().await;
             }
             self.transfer().await?;
@@ -109,11 +110,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
             return poll_fn(|context| self.poll_transfer(context)).await;
         };
         while Instant::now() < deadline {
-            let next_look = deadline.min(Instant::now() + GREEDY_STALL_TIMEOUT);
+            let next_look = deadline.min(Instant::now() + SHORTAGE_STALL_TIMEOUT);
             if let Ok(result) = timeout_at(next_look, poll_fn(|it| self.poll_transfer(it))).await {
                 return result;
             }
-            if self.holding.keeps_others_waiting() {
+            if self.reservation.keeps_others_waiting() {
                 self.worker.gateway.metrics.connections_refused.inc();
                 return Err(io::ErrorKind::OutOfMemory.into());
             }
@@ -121,29 +122,31 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
         Err(io::ErrorKind::TimedOut.into())
     }
 
-    /// Runs commands until there are none, which it says, or until too many replies are unread.
-    async fn run_rounds(&mut self) -> io::Result<bool> {
-        while self.may_run_round() {
+    /// Runs commands until there are none left, or too many replies are unread. Returns true in the
+    /// first case.
+    async fn run_chunks(&mut self) -> io::Result<bool> {
+        while self.may_run_chunk() {
             self.parse_ahead();
             if self.queue.is_empty() {
                 self.note_caught_up();
                 return Ok(true);
             }
             self.await_rest_of_pipeline().await?;
-            let Some(_running) = self.worker.gateway.begin_round() else {
+            let Some(_running) = self.worker.gateway.begin_chunk() else {
                 self.session.end();
                 self.queue = Queue::default();
                 return Ok(true);
             };
-            self.run_round().await;
-            // Whatever has come before these replies go was sent without waiting for them.
-            if self.input.len() < READ_BYTES_MAX && !self.session.is_stranger() {
+            self.run_chunk().await;
+            // Input that arrives before these replies are written was sent without waiting for
+            // them. Reading it now lets `pacing` see that.
+            if self.input.len() < READ_BYTES_MAX && !self.session.is_unauthenticated() {
                 let _whatever_has_come =
                     poll_fn(|context| Poll::Ready(self.poll_read(context))).await?;
             }
             let _whatever_the_socket_takes =
                 poll_fn(|context| Poll::Ready(self.poll_write(context))).await?;
-            if !self.holding.set(self.held_bytes()) {
+            if !self.reservation.set(self.held_bytes()) {
                 self.worker.gateway.metrics.connections_refused.inc();
                 return Err(io::ErrorKind::OutOfMemory.into());
             }
@@ -153,18 +156,21 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
         Ok(false)
     }
 
-    fn may_run_round(&self) -> bool {
+    fn may_run_chunk(&self) -> bool {
         let is_short = self.lacks_room || self.worker.gateway.memory.is_short();
         self.outbox.remaining() <= if is_short { 0 } else { self.session.limits().bytes_max / 4 }
     }
 
-    async fn run_round(&mut self) {
-        let round =
-            Round { worker: self.worker, holding: &self.holding, other_bytes: self.held_bytes() };
-        let answered = round.run(&self.queue, &mut self.past, &mut self.outbox).await;
+    async fn run_chunk(&mut self) {
+        let chunk = Chunk {
+            worker: self.worker,
+            reservation: &self.reservation,
+            other_bytes: self.held_bytes(),
+        };
+        let answered = chunk.run(&self.queue, &mut self.history, &mut self.outbox).await;
         self.queue.remove(answered);
         self.lacks_room = answered == 0;
-        self.worker.tally().errors.fetch_add(std::mem::take(&mut self.outbox.errors), Relaxed);
+        self.worker.counters().errors.fetch_add(std::mem::take(&mut self.outbox.errors), Relaxed);
     }
 
     async fn await_rest_of_pipeline(&mut self) -> io::Result<()> {
@@ -184,7 +190,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
     fn note_caught_up(&mut self) {
         if self.input.is_empty() {
             self.pacing.end_burst();
-            self.past.end_query();
+            self.history.end_query();
             self.session.note_idle();
         }
     }
@@ -211,7 +217,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
                 }
             }
         }
-        self.worker.tally().commands.fetch_add(commands, Relaxed);
+        self.worker.counters().commands.fetch_add(commands, Relaxed);
         if reads > 0 {
             self.pacing.note_reads(Instant::now(), reads);
         }
@@ -228,7 +234,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
     }
 
     fn deadline(&self) -> Option<Instant> {
-        if self.session.is_stranger() {
+        if self.session.is_unauthenticated() {
             return Some(self.login_deadline);
         }
         let is_idle = self.input.is_empty()
@@ -253,7 +259,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                 written => {
                     self.outbox.advance(written);
-                    self.worker.tally().output_bytes.fetch_add(written as u64, Relaxed);
+                    self.worker.counters().output_bytes.fetch_add(written as u64, Relaxed);
                 }
             }
             self.is_flushed = false;
@@ -265,7 +271,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
         Poll::Ready(Ok(()))
     }
 
-    /// Reads all that has come, within bounds, so that a pipeline makes a large round.
+    /// Reads all that has come, within bounds, so that a pipeline makes a large chunk.
     fn poll_read(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
         // There is room to read past the longest command, so that a longer one is seen to be so.
         let input_bytes_max = self.session.limits().bytes_max + INPUT_BYTES_USUAL;
@@ -281,7 +287,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
                 break;
             };
             self.input_ended = count == 0;
-            self.worker.tally().input_bytes.fetch_add(count as u64, Relaxed);
+            self.worker.counters().input_bytes.fetch_add(count as u64, Relaxed);
             progress = Poll::Ready(Ok(()));
         }
         progress
@@ -307,7 +313,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
     /// Closing with input unread would reset the connection, and could lose the last reply.
     async fn close(&mut self) -> io::Result<()> {
         (self.input, self.parser, self.queue) = Default::default();
-        self.holding.set(0);
+        self.reservation.set(0);
         let linger = async {
             poll_fn(|context| self.poll_write(context)).await?;
             self.stream.shutdown().await?;

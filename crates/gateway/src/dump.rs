@@ -8,21 +8,21 @@ use huddle_client::{Client, Error};
 use huddle_wire::dump::{IfExists, LOAD_BYTES_MAX, LOAD_ENTRIES_MAX, entries};
 use huddle_wire::keyspace::Cursor;
 
+use crate::chunk::Chunk;
 use crate::resp::Reply;
-use crate::round::Round;
 
 /// A page is cut once its values pass this. Derived: one reply of a server.
 const PAGE_BYTES_MAX: usize = huddle_wire::limits::REPLY_BYTES_MAX;
 
 /// Replies with the next cursor, and the entries before it.
 pub async fn page(
-    round: &Round<'_>,
+    chunk: &Chunk<'_>,
     client: &Client,
     range: Range<Cursor>,
     count: usize,
 ) -> Result<Reply, Error> {
     // Short of memory, it goes on with one item at a time.
-    let has_room = round.holding.try_raise_to(round.other_bytes + PAGE_BYTES_MAX);
+    let has_room = chunk.reservation.try_raise_to(chunk.other_bytes + PAGE_BYTES_MAX);
     let page = client.dump(range, if has_room { count } else { 1 }, PAGE_BYTES_MAX).await?;
     let mut encoded = Vec::new();
     page.entries.iter().for_each(|entry| entry.encode(&mut encoded));

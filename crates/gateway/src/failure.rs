@@ -1,15 +1,15 @@
 //! Errors that name keys.
 //!
 //! Such an error is a word, the keys that it applies to, and perhaps more words with their keys,
-//! the gravest first: `UNAVAILABLE a b MISSING c`. It may end with a reason in brackets. A key is
-//! named once under a word, and is quoted if it could be mistaken for anything else.
+//! the most severe first: `UNAVAILABLE a b MISSING c`. It may end with a reason in brackets. A key
+//! is named once under a word, and is quoted if it could be mistaken for anything else.
 
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 
 use crate::resp::push_word;
 
-/// What went wrong for a key, the gravest first.
+/// What went wrong for a key, the most severe first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Failure {
     /// The write may or may not be applied.

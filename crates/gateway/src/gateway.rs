@@ -9,9 +9,9 @@ use huddle_client::{Client, Error};
 use tokio::sync::SetOnce;
 
 use crate::Args;
-use crate::info::LastCensus;
+use crate::info::LastClusterStats;
 use crate::memory::Memory;
-use crate::observe::{Metrics, Sharing, Tally};
+use crate::observe::{Metrics, Sharing, ThreadCounters};
 use crate::session::Passwords;
 
 /// The state of the whole process.
@@ -24,11 +24,11 @@ pub struct Gateway {
     /// Each thread's router, once it has reached the cluster.
     pub clients: Vec<SetOnce<Client>>,
     /// Each thread's counts.
-    pub tallies: Vec<Tally>,
-    pub last_census: LastCensus,
+    pub thread_counters: Vec<ThreadCounters>,
+    pub last_cluster_stats: LastClusterStats,
     pub started_at: Instant,
     is_stopping: AtomicBool,
-    rounds_running: AtomicUsize,
+    chunks_running: AtomicUsize,
 }
 
 /// One thread's view of the gateway.
@@ -37,7 +37,7 @@ pub struct Worker {
     pub index: usize,
 }
 
-/// Keeps the process from exiting until a round has been answered.
+/// Keeps the process from exiting until a chunk has been answered.
 pub struct Running<'a>(&'a AtomicUsize);
 
 impl Gateway {
@@ -48,11 +48,11 @@ impl Gateway {
             metrics: Metrics::default(),
             sharing: Sharing::default(),
             clients: (0..args.thread_count()).map(|_| SetOnce::new()).collect(),
-            tallies: (0..args.thread_count()).map(|_| Tally::default()).collect(),
-            last_census: LastCensus::default(),
+            thread_counters: (0..args.thread_count()).map(|_| ThreadCounters::default()).collect(),
+            last_cluster_stats: LastClusterStats::default(),
             started_at: Instant::now(),
             is_stopping: AtomicBool::new(false),
-            rounds_running: AtomicUsize::new(0),
+            chunks_running: AtomicUsize::new(0),
             args,
         }
     }
@@ -72,8 +72,8 @@ impl Gateway {
     }
 
     /// The sum of one count over all threads.
-    pub fn total(&self, count: impl Fn(&Tally) -> &AtomicU64) -> u64 {
-        self.tallies.iter().map(|tally| count(tally).load(Relaxed)).sum()
+    pub fn total(&self, count: impl Fn(&ThreadCounters) -> &AtomicU64) -> u64 {
+        self.thread_counters.iter().map(|counters| count(counters).load(Relaxed)).sum()
     }
 
     /// How long a read or a write may take.
@@ -81,16 +81,16 @@ impl Gateway {
         Duration::from_millis(self.args.deadline_ms)
     }
 
-    /// Leave to run a round, unless the gateway is stopping.
-    pub fn begin_round(&self) -> Option<Running<'_>> {
-        self.rounds_running.fetch_add(1, SeqCst);
-        Some(Running(&self.rounds_running)).filter(|_| !self.is_stopping.load(SeqCst))
+    /// Permission to run a chunk, unless the gateway is stopping.
+    pub fn begin_chunk(&self) -> Option<Running<'_>> {
+        self.chunks_running.fetch_add(1, SeqCst);
+        Some(Running(&self.chunks_running)).filter(|_| !self.is_stopping.load(SeqCst))
     }
 
-    /// Begins no more rounds, and waits for those that have begun.
-    pub async fn finish_rounds(&self) {
+    /// Begins no more chunks, and waits for those that have begun.
+    pub async fn finish_chunks(&self) {
         self.is_stopping.store(true, SeqCst);
-        while self.rounds_running.load(SeqCst) > 0 {
+        while self.chunks_running.load(SeqCst) > 0 {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
     }
@@ -103,18 +103,18 @@ impl Drop for Running<'_> {
 }
 
 impl Worker {
-    pub fn tally(&self) -> &Tally {
-        &self.gateway.tallies[self.index]
+    pub fn counters(&self) -> &ThreadCounters {
+        &self.gateway.thread_counters[self.index]
     }
 
     pub fn observe_query(&self, fanout: u32, took: Duration) {
         self.gateway.metrics.observe_query(fanout, took);
-        self.tally().time_query(took);
+        self.counters().time_query(took);
     }
 
     pub fn observe_write(&self, took: Duration) {
         self.gateway.metrics.observe_write(took);
-        self.tally().time_write(took);
+        self.counters().time_write(took);
     }
 
     /// This thread's router. A command that comes before it is connected waits, up to its deadline.

@@ -21,17 +21,17 @@ use crate::handshake::REDIS_VERSION;
 use crate::resp::Reply;
 
 /// How long the cluster has to answer. Guessed: well within clients' usual timeouts for connecting.
-const CENSUS_TIMEOUT: Duration = Duration::from_millis(400);
+const CLUSTER_STATS_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// The fields of one section.
 type Fields = Vec<(String, String)>;
 
 /// What the cluster last said, and when it was asked. Requests that wait together share one answer.
 #[derive(Default)]
-pub struct LastCensus(Mutex<Option<(Instant, Census)>>);
+pub struct LastClusterStats(Mutex<Option<(Instant, ClusterStats)>>);
 
 #[derive(Clone, Copy, Default)]
-struct Census {
+struct ClusterStats {
     key_counts: Option<[KeyCount; DATABASES]>,
     /// Bytes held and bytes of capacity, counting each cell once.
     room: Option<(u64, u64)>,
@@ -48,13 +48,17 @@ pub async fn run(worker: &Worker, asked: &[Bytes]) -> Reply {
     let names = |name: &str| asked.iter().any(|word| is(word, name));
     let wants_all = asked.is_empty() || ["all", "default", "everything"].into_iter().any(names);
     let wants = |section: &str| wants_all || names(section);
-    let needs_census = ["memory", "keyspace", "huddle"].into_iter().any(wants);
-    let census = if needs_census { take_census(worker).await } else { Census::default() };
+    let needs_cluster_stats = ["memory", "keyspace", "huddle"].into_iter().any(wants);
+    let cluster_stats = if needs_cluster_stats {
+        fetch_cluster_stats(worker).await
+    } else {
+        ClusterStats::default()
+    };
     let gateway = &worker.gateway;
     let sections = [
         ("Server", server(gateway)),
         ("Clients", clients(gateway)),
-        ("Memory", memory(gateway, &census)),
+        ("Memory", memory(gateway, &cluster_stats)),
         (
             "Persistence",
             fields![loading: 0, async_loading: 0, rdb_bgsave_in_progress: 0, aof_rewrite_in_progress: 0],
@@ -63,8 +67,8 @@ pub async fn run(worker: &Worker, asked: &[Bytes]) -> Reply {
         ("Replication", fields![role: "master", connected_slaves: 0]),
         ("Errorstats", failures(gateway)),
         ("Cluster", fields![cluster_enabled: 0]),
-        ("Huddle", huddle(gateway, &census)),
-        ("Keyspace", keyspace(&census)),
+        ("Huddle", huddle(gateway, &cluster_stats)),
+        ("Keyspace", keyspace(&cluster_stats)),
     ];
     let mut text = String::new();
     for (section, fields) in sections.iter().filter(|(section, _)| wants(section)) {
@@ -75,30 +79,32 @@ pub async fn run(worker: &Worker, asked: &[Bytes]) -> Reply {
     Reply::Text(text)
 }
 
-async fn take_census(worker: &Worker) -> Census {
+async fn fetch_cluster_stats(worker: &Worker) -> ClusterStats {
     let asked_at = Instant::now();
-    let Some(client) = worker.gateway.clients[worker.index].get() else { return Census::default() };
-    let mut last = worker.gateway.last_census.0.lock().await;
-    if let Some((_, census)) = last.filter(|&(began_at, _)| began_at > asked_at) {
-        return census;
+    let Some(client) = worker.gateway.clients[worker.index].get() else {
+        return ClusterStats::default();
+    };
+    let mut last = worker.gateway.last_cluster_stats.0.lock().await;
+    if let Some((_, cluster_stats)) = last.filter(|&(began_at, _)| began_at > asked_at) {
+        return cluster_stats;
     }
     let began_at = Instant::now();
     let (key_counts, overview) = join(
-        timeout(CENSUS_TIMEOUT, client.key_counts()),
-        timeout(CENSUS_TIMEOUT, client.overview()),
+        timeout(CLUSTER_STATS_TIMEOUT, client.key_counts()),
+        timeout(CLUSTER_STATS_TIMEOUT, client.overview()),
     )
     .await;
     let (overview, map) = (overview.ok().flatten(), client.map());
     let capacity_bytes =
         map.promised.capacity_bytes.saturating_mul(map.live_cells().count() as u64);
-    let census = Census {
+    let cluster_stats = ClusterStats {
         key_counts: key_counts.ok().and_then(Result::ok),
         room: overview
             .as_ref()
             .map(|all| (all.reports.iter().map(|it| it.bytes).sum(), capacity_bytes)),
         moves: overview.map(|overview| overview.moved_total),
     };
-    last.insert((began_at, census)).1
+    last.insert((began_at, cluster_stats)).1
 }
 
 fn server(gateway: &Gateway) -> Fields {
@@ -124,13 +130,13 @@ fn clients(gateway: &Gateway) -> Fields {
     ]
 }
 
-fn memory(gateway: &Gateway, census: &Census) -> Fields {
-    let mut fields = census.room.map_or_else(Vec::new, |(used_bytes, capacity_bytes)| {
+fn memory(gateway: &Gateway, cluster_stats: &ClusterStats) -> Fields {
+    let mut fields = cluster_stats.room.map_or_else(Vec::new, |(used_bytes, capacity_bytes)| {
         fields![
             used_memory: used_bytes,
-            used_memory_human: for_people(used_bytes),
+            used_memory_human: human_readable(used_bytes),
             maxmemory: capacity_bytes,
-            maxmemory_human: for_people(capacity_bytes),
+            maxmemory_human: human_readable(capacity_bytes),
         ]
     });
     fields.extend(fields![
@@ -144,16 +150,16 @@ fn memory(gateway: &Gateway, census: &Census) -> Fields {
 fn stats(gateway: &Gateway) -> Fields {
     fields![
         total_connections_received: gateway.metrics.connections_accepted.get(),
-        total_commands_processed: gateway.total(|tally| &tally.commands),
-        total_net_input_bytes: gateway.total(|tally| &tally.input_bytes),
-        total_net_output_bytes: gateway.total(|tally| &tally.output_bytes),
+        total_commands_processed: gateway.total(|counters| &counters.commands),
+        total_net_input_bytes: gateway.total(|counters| &counters.input_bytes),
+        total_net_output_bytes: gateway.total(|counters| &counters.output_bytes),
         rejected_connections: gateway.metrics.connections_refused.get(),
         evicted_keys: 0,
-        keyspace_hits: gateway.total(|tally| &tally.hits),
-        keyspace_misses: gateway.total(|tally| &tally.misses),
+        keyspace_hits: gateway.total(|counters| &counters.hits),
+        keyspace_misses: gateway.total(|counters| &counters.misses),
         pubsub_channels: 0,
         pubsub_patterns: 0,
-        total_error_replies: gateway.total(|tally| &tally.errors),
+        total_error_replies: gateway.total(|counters| &counters.errors),
     ]
 }
 
@@ -164,21 +170,21 @@ fn failures(gateway: &Gateway) -> Fields {
     seen.map(|(word, count)| (format!("errorstat_{word}"), format!("count={count}"))).collect()
 }
 
-fn huddle(gateway: &Gateway, census: &Census) -> Fields {
+fn huddle(gateway: &Gateway, cluster_stats: &ClusterStats) -> Fields {
     let routers = crate::observe::Routers::read(gateway);
     let mut fields = fields![
         huddle_queries: routers.sum(|all| all.queries),
         huddle_fanout: routers.sum(|all| all.fanout),
         huddle_hashed_fanout: routers.sum(|all| all.hashed_fanout),
-        huddle_keyspace_known: u8::from(census.key_counts.is_some()),
+        huddle_keyspace_known: u8::from(cluster_stats.key_counts.is_some()),
     ];
-    fields.extend(census.moves.into_iter().flat_map(|moves| fields![huddle_moves: moves]));
+    fields.extend(cluster_stats.moves.into_iter().flat_map(|moves| fields![huddle_moves: moves]));
     fields
 }
 
 /// Tools need `avg_ttl` to be there. Redis too shows 0 when it has no estimate.
-fn keyspace(census: &Census) -> Fields {
-    let counts = census.key_counts.iter().flatten().enumerate();
+fn keyspace(cluster_stats: &ClusterStats) -> Fields {
+    let counts = cluster_stats.key_counts.iter().flatten().enumerate();
     let line = |(number, KeyCount { keys, expiring }): (usize, &KeyCount)| {
         (format!("db{number}"), format!("keys={keys},expires={expiring},avg_ttl=0"))
     };
@@ -186,7 +192,7 @@ fn keyspace(census: &Census) -> Fields {
 }
 
 /// Bytes as Redis shows them: `512B`, `1.50K`.
-fn for_people(bytes: u64) -> String {
+fn human_readable(bytes: u64) -> String {
     match (bytes.max(1).ilog2() / 10).min(4) {
         0 => format!("{bytes}B"),
         power => {

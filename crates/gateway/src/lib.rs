@@ -1,17 +1,18 @@
 //! The gateway: Huddle's router behind the Redis protocol, with metrics and a dashboard.
 //!
-//! A command's way through it:
+//! A command passes through these modules:
 //!
 //! 1. `serve` accepts a connection and gives it to a thread, which has a router of its own.
 //! 2. `connection` reads bytes, and [`resp`] cuts them into commands.
 //! 3. `session` checks the client's rights, and `command` turns each command into a `step`.
 //! 4. The steps wait in a `queue` until `pacing` takes the client's pipeline to be complete.
-//! 5. `round` sends their reads to the cluster as one query, and their writes as one batch.
-//! 6. Each command's `shape` turns its share of the results into its reply, in order.
+//! 5. `chunk` sends their reads to the cluster as one query, and their writes as one batch.
+//! 6. Each command's `reply_format` turns its share of the results into its reply, in order.
 //!
 //! The gateway holds nothing that can't be recomputed, so it may be killed at any time.
 
 mod args;
+mod chunk;
 mod command;
 mod config;
 mod connection;
@@ -26,11 +27,10 @@ mod memory;
 mod observe;
 mod pacing;
 mod queue;
+mod reply_format;
 pub mod resp;
-mod round;
 mod serve;
 mod session;
-mod shape;
 mod step;
 mod task;
 

@@ -1,11 +1,13 @@
 //! One budget for what all connections hold: unfinished commands, values fetched, and unsent replies.
 //!
-//! A connection is *modest* if it holds at most an even share of the budget. There are three rules.
+//! A connection's *share* is the budget divided by the number of connections. There are three
+//! rules.
 //!
-//! - Values are kept only if they fit: within three quarters of the budget, or within all of it for a
-//!   modest connection. Otherwise they are dropped, and the read waits for room or is refused.
-//! - Commands can't be refused unread, so while the total is over the budget, a connection that grows
-//!   and isn't modest is closed. So the total stays under twice the budget.
+//! - Values are kept only if they fit: within three quarters of the budget, or within all of it for
+//!   a connection that is within its share. Otherwise they are dropped, and the read waits for room
+//!   or is refused.
+//! - Commands can't be refused unread, so while the total is over the budget, a connection that
+//!   grows beyond its share is closed. So the total stays under twice the budget.
 //! - While a read waits for room, a connection that has over half its share and is stalled is closed.
 
 use std::sync::atomic::AtomicUsize;
@@ -15,7 +17,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 /// How often a read that waits for room looks for it. Guessed.
-const LOOK_INTERVAL: Duration = Duration::from_millis(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// This much is never refused, so small reads work whatever others do. Guessed.
 const GUARANTEED_BYTES: usize = 16 << 10;
 
@@ -31,7 +33,7 @@ pub struct Memory {
 
 /// What one connection holds. Dropping it gives that back.
 #[derive(Debug)]
-pub struct Holding<'a> {
+pub struct Reservation<'a> {
     memory: &'a Memory,
     /// Only one task uses it, but several of that task's queries do at once.
     bytes: AtomicUsize,
@@ -59,12 +61,12 @@ impl Memory {
         self.waiters.load(Relaxed) > 0
     }
 
-    pub fn join(&self) -> Holding<'_> {
+    pub fn join(&self) -> Reservation<'_> {
         self.holders.fetch_add(1, Relaxed);
-        Holding { memory: self, bytes: AtomicUsize::new(0) }
+        Reservation { memory: self, bytes: AtomicUsize::new(0) }
     }
 
-    fn is_modest(&self, bytes: usize) -> bool {
+    fn is_within_share(&self, bytes: usize) -> bool {
         bytes <= self.budget_bytes / self.holders()
     }
 
@@ -73,7 +75,7 @@ impl Memory {
     }
 }
 
-impl Holding<'_> {
+impl Reservation<'_> {
     /// Records what the connection now holds, and says whether it may.
     pub fn set(&self, bytes: usize) -> bool {
         let memory = self.memory;
@@ -81,7 +83,9 @@ impl Holding<'_> {
         if bytes != before {
             memory.held_bytes.fetch_add(bytes.wrapping_sub(before), Relaxed);
         }
-        bytes <= before || memory.held_bytes() <= memory.budget_bytes || memory.is_modest(bytes)
+        bytes <= before
+            || memory.held_bytes() <= memory.budget_bytes
+            || memory.is_within_share(bytes)
     }
 
     /// Raises what the connection holds to `bytes`, if there is room for values.
@@ -90,7 +94,7 @@ impl Holding<'_> {
         let Some(more @ 1..) = bytes.checked_sub(self.bytes.load(Relaxed)) else { return true };
         let total_bytes = memory.held_bytes.fetch_add(more, Relaxed) + more;
         let fits = total_bytes <= memory.unreserved_bytes()
-            || total_bytes <= memory.budget_bytes && memory.is_modest(bytes)
+            || total_bytes <= memory.budget_bytes && memory.is_within_share(bytes)
             || bytes <= GUARANTEED_BYTES;
         if fits {
             self.bytes.store(bytes, Relaxed);
@@ -108,18 +112,19 @@ impl Holding<'_> {
             if bytes > self.memory.unreserved_bytes() || Instant::now() >= deadline {
                 return false;
             }
-            sleep(LOOK_INTERVAL).await;
+            sleep(POLL_INTERVAL).await;
         }
         true
     }
 
-    /// Whether it holds over half its share while others wait for room, as somebody then must.
+    /// Whether it holds over half its share while others wait for room. In a shortage, at least one
+    /// connection does.
     pub fn keeps_others_waiting(&self) -> bool {
-        self.memory.is_short() && !self.memory.is_modest(2 * self.bytes.load(Relaxed))
+        self.memory.is_short() && !self.memory.is_within_share(2 * self.bytes.load(Relaxed))
     }
 }
 
-impl Drop for Holding<'_> {
+impl Drop for Reservation<'_> {
     fn drop(&mut self) {
         self.set(0);
         self.memory.holders.fetch_sub(1, Relaxed);
@@ -139,22 +144,22 @@ mod tests {
     #[test]
     fn over_the_budget_only_the_greedy_are_refused() {
         let memory = Memory::new(100);
-        let (greedy, modest) = (memory.join(), memory.join());
+        let (greedy, small) = (memory.join(), memory.join());
         assert!(greedy.set(90));
-        assert!(modest.set(50));
+        assert!(small.set(50));
         assert!(!greedy.set(91));
         drop(greedy);
-        assert!(modest.set(100));
+        assert!(small.set(100));
         assert_eq!(memory.held_bytes(), 100);
     }
 
     #[test]
-    fn the_last_quarter_is_kept_for_the_values_of_the_modest() {
+    fn the_last_quarter_is_kept_for_the_values_of_connections_within_their_share() {
         let memory = Memory::new(100 << 20);
-        let [greedy, modest, late, _idle] = [(); 4].map(|()| memory.join());
+        let [greedy, small, late, _idle] = [(); 4].map(|()| memory.join());
         assert!(!greedy.try_raise_to(76 << 20));
         assert!(greedy.try_raise_to(75 << 20));
-        assert!(modest.try_raise_to(25 << 20));
+        assert!(small.try_raise_to(25 << 20));
         assert!(!late.try_raise_to(1 << 20));
         assert!(late.try_raise_to(GUARANTEED_BYTES));
     }

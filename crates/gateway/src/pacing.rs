@@ -5,11 +5,12 @@
 //! wait costs at least a millisecond, so each connection learns whether waiting pays.
 //!
 //! A *burst* is all that a client sends before it has had every reply. It is *split* if more reads
-//! came after the first look at the socket, close together, and then stopped. That can be seen without
-//! waiting, since those reads arrive while the first are being answered. After a split burst the
-//! connection waits, until it has as many reads as its bursts usually have, or the socket is quiet.
-//! Waits that bring nothing, or a steady stream of independent requests, turn waiting off again, for
-//! four times as long each time. A command that has only partly arrived is always waited for.
+//! came after the first read from the socket, close together, and then stopped. That can be seen
+//! without waiting, since those reads arrive while the first are being answered. After a split
+//! burst the connection waits, until it has as many reads as its bursts usually have, or the socket
+//! is quiet. Waits that bring nothing, or a steady stream of independent requests, turn waiting off
+//! again, for four times as long each time. A command that has only partly arrived is always waited
+//! for.
 //!
 //! Invariants: no burst waits for more than [`WAIT_MAX`] in all, and waiting changes no reply. This
 //! module does no I/O. `journal/gateway-pipelines.md` has the alternatives and the measurements.
@@ -22,8 +23,9 @@ use tokio::time::Instant;
 const QUIET: Duration = Duration::from_millis(1);
 /// The longest that a burst is held up. Guessed: time for a slow client to write 500 commands.
 const WAIT_MAX: Duration = Duration::from_millis(10);
-/// Reads that come further apart than this, on average, are independent. Guessed: several times what
-/// Python or Node takes to write a command.
+/// Reads that come further apart than this, on average, are independent. Measured
+/// (journal/gateway-pipelines.md): at 250 µs, a stream of independent requests was taken for a
+/// pipeline.
 const READ_GAP_MAX: Duration = Duration::from_micros(100);
 /// Two reads that overlap are more likely chance than a pipeline. Guessed.
 const SPLIT_READS_MIN: usize = 3;
@@ -39,8 +41,8 @@ const BACKOFF_SPLITS_MAX: u32 = 1 << 16;
 #[derive(Debug)]
 pub struct Pacing {
     /// For bursts that start with one read, a few, and many.
-    habits: [Habit; 3],
-    /// A fading maximum of the reads in recent split bursts.
+    policies: [WaitPolicy; 3],
+    /// A decaying maximum of the reads in recent split bursts.
     usual_reads: Option<usize>,
     split_bursts: u64,
     /// A connection that is opened for one pipeline is never held up.
@@ -49,7 +51,7 @@ pub struct Pacing {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Habit {
+struct WaitPolicy {
     /// Waiting is on while this is above zero.
     waits_left: u32,
     /// While it is off, the split bursts still to be seen before it is turned on.
@@ -68,11 +70,11 @@ struct Burst {
 
 impl Default for Pacing {
     fn default() -> Self {
-        let off = Habit { waits_left: 0, splits_needed: 1, backoff_splits: 1 };
+        let off = WaitPolicy { waits_left: 0, splits_needed: 1, backoff_splits: 1 };
         // Parts that come further apart than a query takes can be found only by waiting for them.
-        let on = Habit { waits_left: WASTED_WAITS_MAX, ..off };
+        let on = WaitPolicy { waits_left: WASTED_WAITS_MAX, ..off };
         Self {
-            habits: [off, off, on],
+            policies: [off, off, on],
             usual_reads: None,
             split_bursts: 0,
             is_first_burst: true,
@@ -82,7 +84,7 @@ impl Default for Pacing {
 }
 
 impl Pacing {
-    /// One look at the socket has brought `count` reads.
+    /// One read from the socket has brought `count` read commands.
     pub fn note_reads(&mut self, now: Instant, count: usize) {
         let burst = self.burst.get_or_insert(Burst {
             began_at: now,
@@ -100,7 +102,7 @@ impl Pacing {
         let latest = burst.began_at + WAIT_MAX;
         // The usual count may have been learned from only a part. It is checked ever more rarely.
         let checks_usual = burst.has_waited && self.split_bursts.is_power_of_two();
-        let expects_more = self.habits[burst.habit()].waits_left > 0
+        let expects_more = self.policies[burst.policy_index()].waits_left > 0
             && (checks_usual || self.usual_reads.is_none_or(|usual| burst.reads < usual))
             && !self.is_first_burst;
         if burst.last_read_at >= latest {
@@ -117,7 +119,7 @@ impl Pacing {
     pub fn end_burst(&mut self) {
         let Some(burst) = self.burst.take() else { return };
         self.is_first_burst = false;
-        self.habits[burst.habit()].learn(&burst);
+        self.policies[burst.policy_index()].learn(&burst);
         if burst.is_split() {
             self.split_bursts += 1;
             let faded = self.usual_reads.map_or(0, |usual| usual - usual.div_ceil(16));
@@ -127,7 +129,7 @@ impl Pacing {
 }
 
 impl Burst {
-    fn habit(&self) -> usize {
+    fn policy_index(&self) -> usize {
         usize::from(self.first_reads > 1) + usize::from(self.first_reads >= MANY_READS)
     }
 
@@ -139,7 +141,7 @@ impl Burst {
     }
 }
 
-impl Habit {
+impl WaitPolicy {
     fn learn(&mut self, burst: &Burst) {
         match (burst.has_waited, burst.is_split()) {
             (true, true) => {

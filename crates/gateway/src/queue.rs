@@ -1,4 +1,7 @@
 //! The steps that a connection has parsed and not yet answered, and the memory that they keep.
+//!
+//! The limits here bound how far a connection parses ahead. The queue doesn't enforce them itself:
+//! its connection stops parsing once it is full.
 
 use std::collections::VecDeque;
 
@@ -8,8 +11,9 @@ use crate::step::Step;
 
 /// The most steps, and the most memory, to parse ahead. A query can't be longer. Guessed.
 const STEPS_MAX: usize = 4096;
+/// The other of those two limits.
 const HELD_BYTES_MAX: usize = 4 << 20;
-/// An empty queue keeps room for this many steps.
+/// An empty queue keeps room for this many steps. Guessed.
 const KEPT_STEPS_MAX: usize = 128;
 /// What an argument takes beside its bytes. Derived: its framing, its handle, and half an operation.
 const ARGUMENT_OVERHEAD_BYTES: usize = 96;

@@ -20,9 +20,9 @@ use crate::gateway::{Gateway, Worker};
 use crate::session::Passwords;
 use crate::{Args, connection, observe};
 
-/// How long to wait before asking the seeds again, or accepting after a failure.
+/// How long to wait before asking the seeds again, or accepting after a failure. Guessed.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
-/// A client whose machine has gone is noticed after about this long.
+/// A client whose machine has gone is noticed after about this long. Guessed.
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(120);
 
 /// Runs a gateway until SIGINT or SIGTERM.
@@ -79,7 +79,7 @@ async fn serve(
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}
     }
-    if timeout(gateway.deadline() * 2, gateway.finish_rounds()).await.is_err() {
+    if timeout(gateway.deadline() * 2, gateway.finish_chunks()).await.is_err() {
         tracing::warn!("stopping with commands unanswered");
     }
     Ok(())

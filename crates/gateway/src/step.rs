@@ -1,8 +1,8 @@
 //! What a command asks for, once it has been parsed and checked.
 //!
-//! Invariants: a step is within every limit, so a bad command can't spoil the commands that are sent
-//! to the cluster with it; and all that a step does to one key has one outcome, so what its reply
-//! says of a key is the whole truth about that key.
+//! Invariants: a step is within every limit, so a bad command can't cause the failure of the
+//! commands that are sent to the cluster with it; and all that a step does to one key has one
+//! outcome, so what its reply says of a key covers everything that the step did to that key.
 
 use bytes::Bytes;
 use huddle_client::{CellId, Database, Operation, Order, Projection, ScanOptions};
@@ -10,8 +10,8 @@ use huddle_wire::dump::IfExists;
 use huddle_wire::keyspace::Cursor;
 use rustc_hash::FxHashMap;
 
+use crate::reply_format::ReplyFormat;
 use crate::resp::{Reply, Words};
-use crate::shape::Shape;
 
 /// What has to be done for one command.
 #[derive(Debug)]
@@ -30,9 +30,9 @@ pub enum Step {
 #[derive(Debug)]
 pub enum Access {
     /// Asks the same of each key.
-    Read { shape: Shape, keys: Words, projection: Projection },
+    Read { format: ReplyFormat, keys: Words, projection: Projection },
     /// Does one thing to each key. No key comes twice.
-    Write { shape: Shape, operations: Vec<(Bytes, Operation)> },
+    Write { format: ReplyFormat, operations: Vec<(Bytes, Operation)> },
 }
 
 /// Commands from between `MULTI` and `EXEC`. What they do to each key is atomic.
@@ -78,22 +78,22 @@ pub enum Task {
 impl Step {
     /// Whether it is a read that forms one query with the reads sent along with it.
     pub fn is_pipelined_read(&self) -> bool {
-        matches!(self, Self::Access(_, Access::Read { shape, .. }) if !shape.is_own_query())
+        matches!(self, Self::Access(_, Access::Read { format, .. }) if !format.is_own_query())
     }
 }
 
 impl Access {
-    pub fn read(shape: Shape, keys: Words, projection: Projection) -> Self {
-        Self::Read { shape, keys, projection }
+    pub fn read(format: ReplyFormat, keys: Words, projection: Projection) -> Self {
+        Self::Read { format, keys, projection }
     }
 
-    pub fn write(shape: Shape, key: &Bytes, operation: Operation) -> Self {
-        Self::Write { shape, operations: vec![(key.clone(), operation)] }
+    pub fn write(format: ReplyFormat, key: &Bytes, operation: Operation) -> Self {
+        Self::Write { format, operations: vec![(key.clone(), operation)] }
     }
 
-    pub fn shape(&self) -> &Shape {
-        let (Self::Read { shape, .. } | Self::Write { shape, .. }) = self;
-        shape
+    pub fn format(&self) -> &ReplyFormat {
+        let (Self::Read { format, .. } | Self::Write { format, .. }) = self;
+        format
     }
 
     pub fn key_count(&self) -> usize {

@@ -1,37 +1,37 @@
-//! The commands that take a whole database, ask about the cluster, or steer it. Those that ask about
-//! the cluster answer in JSON.
+//! The commands that take a whole database, ask about the cluster, or give it orders. Those that
+//! ask about the cluster answer in JSON.
 
 use bytes::Bytes;
 use huddle_client::{Client, Database, Effect, Error, Explanation, ScanOptions};
 use serde_json::{Value, json};
 
+use crate::chunk::Chunk;
 use crate::command::empty_page;
 use crate::failure::{Failure, name_all, name_keys};
 use crate::gateway::{Gateway, Worker};
-use crate::memory::Holding;
+use crate::memory::Reservation;
 use crate::observe::Status;
 use crate::resp::Reply;
-use crate::round::Round;
 use crate::step::Task;
 use crate::{dump, info};
 
-/// `HUDDLE.CLUSTER` lists every server's peer address only up to this many.
+/// `HUDDLE.CLUSTER` lists every server's peer address only up to this many. Guessed.
 const SEEDS_MAX: usize = 32;
 /// A `SCAN` looks at no more keys than this, whatever its `COUNT`. Guessed: about 4 MiB at worst.
 const SCAN_KEYS_MAX: usize = 8192;
 /// What each key of a `KEYS` reply takes beside its bytes. Derived: a reply, and its framing.
 const LISTED_KEY_OVERHEAD_BYTES: usize = size_of::<Reply>() + 16;
 
-pub async fn run(round: &Round<'_>, database: Database, task: &Task) -> Reply {
+pub async fn run(chunk: &Chunk<'_>, database: Database, task: &Task) -> Reply {
     let result = match task {
-        Task::Info(sections) => return info::run(round.worker, sections).await,
-        _ => attempt(round, database, task).await,
+        Task::Info(sections) => return info::run(chunk.worker, sections).await,
+        _ => attempt(chunk, database, task).await,
     };
-    result.unwrap_or_else(|error| Reply::Error(describe(&error, round.worker)))
+    result.unwrap_or_else(|error| Reply::Error(describe(&error, chunk.worker)))
 }
 
-async fn attempt(round: &Round<'_>, database: Database, task: &Task) -> Result<Reply, Error> {
-    let client = &round.worker.client().await?.database(database);
+async fn attempt(chunk: &Chunk<'_>, database: Database, task: &Task) -> Result<Reply, Error> {
+    let client = &chunk.worker.client().await?.database(database);
     let json = |value: Value| Reply::bulk(value.to_string());
     Ok(match task {
         Task::Scan { cursor, options } => {
@@ -42,19 +42,21 @@ async fn attempt(round: &Round<'_>, database: Database, task: &Task) -> Result<R
             Reply::Array(vec![Reply::bulk(page.cursor.to_string()), keys])
         }
         Task::ScanNothing => empty_page(),
-        Task::Keys(pattern) => list_keys(client, pattern, round.holding, round.other_bytes).await?,
+        Task::Keys(pattern) => {
+            list_keys(client, pattern, chunk.reservation, chunk.other_bytes).await?
+        }
         Task::CountKeys => Reply::Integer(client.key_count().await? as i64),
         Task::FlushDatabase => client.flush_database().await.map(|()| Reply::OK)?,
         Task::FlushAll => client.flush_all().await.map(|()| Reply::OK)?,
         Task::Info(_) => unreachable!("INFO needs no cluster"),
         Task::Status => json(json!(Status::new(client.status().await))),
-        Task::Cluster => json(cluster(&round.worker.gateway, client)),
+        Task::Cluster => json(cluster(&chunk.worker.gateway, client)),
         Task::Explain(key) => json(explanation(key, &client.explain(key.clone()).await?)),
         Task::Move(target, keys) => match client.move_to(*target, keys.clone()).await {
             Err(Error::Unknown(reason)) => Reply::Error(name_all(Failure::Unknown, keys, &reason)),
             moved => Reply::Integer(moved? as i64),
         },
-        Task::Dump(range, count) => dump::page(round, client, range.clone(), *count).await?,
+        Task::Dump(range, count) => dump::page(chunk, client, range.clone(), *count).await?,
         Task::Load(entries, if_exists) => dump::load(client, entries.clone(), *if_exists).await?,
         Task::Order(order) => {
             let result = client.order(order.clone()).await;
@@ -68,7 +70,7 @@ async fn attempt(round: &Round<'_>, database: Database, task: &Task) -> Result<R
 async fn list_keys(
     client: &Client,
     pattern: &Bytes,
-    holding: &Holding<'_>,
+    reservation: &Reservation<'_>,
     mut held_bytes: usize,
 ) -> Result<Reply, Error> {
     let options = ScanOptions { pattern: Some(pattern.clone()), ..ScanOptions::default() };
@@ -77,7 +79,7 @@ async fn list_keys(
         let page = client.scan(cursor, &options).await?;
         held_bytes +=
             page.keys.iter().map(|key| 2 * key.len() + LISTED_KEY_OVERHEAD_BYTES).sum::<usize>();
-        if !holding.try_raise_to(held_bytes) {
+        if !reservation.try_raise_to(held_bytes) {
             return Err(Error::Refused("too many keys for the gateway's memory: use SCAN".into()));
         }
         // A key is a slice of its page, and would keep all of that page in memory.
@@ -126,6 +128,6 @@ fn describe(error: &Error, worker: &Worker) -> String {
         }
         _ => (Failure::Unavailable, format!("UNAVAILABLE ({error})")),
     };
-    worker.tally().count_failure(failure);
+    worker.counters().count_failure(failure);
     text
 }

@@ -1,7 +1,8 @@
-//! `huddle demo`: a real cluster, a small shop whose habits change, and the fan-out as it happens.
+//! `huddle demo`: a real cluster, a small shop whose access pattern changes, and the fan-out as it
+//! happens.
 //!
 //! Everything shown is measured, through a gateway, by the benchmark's own checking clients. The
-//! figure for hashing comes from the first act, in which moves are paused.
+//! figure for hashing comes from the first scene, in which moves are paused.
 
 mod screen;
 mod shop;
@@ -15,8 +16,9 @@ use huddle_bench::{Endpoint, Fleet, Pace, Part, Phase, Report, Script, Target};
 use huddle_launch::{Cluster, Options};
 
 use self::screen::Screen;
-use self::shop::{Act, QUERIES_PER_SECOND};
+use self::shop::{QUERIES_PER_SECOND, Scene};
 
+/// The demo's sizes are chosen for show: enough cells for a clear effect on one machine.
 const SERVERS: u32 = 30;
 const CLIENTS: usize = 4;
 const VALUE_BYTES: usize = 2048;
@@ -34,21 +36,21 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let stop = huddle_launch::stop_signals()?;
     let folder = tempfile::Builder::new().prefix("huddle-demo-").tempdir()?;
-    let outcome = perform(&args, &Options::new(SERVERS, folder.path()), &stop);
+    let outcome = run_on_cluster(&args, &Options::new(SERVERS, folder.path()), &stop);
     folder.close()?;
     screen::say("The cluster is stopped, and its files are removed.")?;
     outcome
 }
 
-fn perform(args: &Args, options: &Options, stop: &Receiver<()>) -> anyhow::Result<()> {
+fn run_on_cluster(args: &Args, options: &Options, stop: &Receiver<()>) -> anyhow::Result<()> {
     screen::say(&format!("Starting {SERVERS} servers, in {} cells of three.", SERVERS / 3))?;
     let mut cluster = Cluster::prepare(options)?;
     cluster.launch()?;
     cluster.wait_ready_while(|_| unless_stopped(stop))?;
     cluster.gateway(0)?.call(&["HUDDLE.ADMIN", "PAUSE"])?;
 
-    let acts = shop::acts(args.season_seconds);
-    let script = Arc::new(Script::new(shop::trace(&acts), Part::WHOLE));
+    let scenes = shop::scenes(args.season_seconds);
+    let script = Arc::new(Script::new(shop::trace(&scenes), Part::WHOLE));
     let gateway = &cluster.manifest.gateways[0];
     let endpoint = Endpoint { address: gateway.address.clone(), password: None };
     let target = Target::Gateways(vec![endpoint.clone()]);
@@ -58,9 +60,9 @@ fn perform(args: &Args, options: &Options, stop: &Receiver<()>) -> anyhow::Resul
     screen::say(&format!("The dashboard is at http://{}/", gateway.http))?;
 
     let mut screen = Screen::new(SERVERS / 3);
-    let hashed = play(&acts[0], &mut fleet, &mut screen, stop)?;
+    let hashed = play(&scenes[0], &mut fleet, &mut screen, stop)?;
     cluster.gateway(0)?.call(&["HUDDLE.ADMIN", "RESUME"])?;
-    let seasons = acts[1..].iter().map(|act| play(act, &mut fleet, &mut screen, stop));
+    let seasons = scenes[1..].iter().map(|scene| play(scene, &mut fleet, &mut screen, stop));
     let seasons = seasons.collect::<Result<Vec<_>, _>>()?;
     fleet.read_back()?;
     screen.sum_up(&hashed, &seasons, endpoint.usage()?.moves, fleet.wrong_answers())?;
@@ -70,12 +72,12 @@ fn perform(args: &Args, options: &Options, stop: &Receiver<()>) -> anyhow::Resul
 
 /// Returns a report for each second.
 fn play(
-    act: &Act,
+    scene: &Scene,
     fleet: &mut Fleet,
     screen: &mut Screen,
     stop: &Receiver<()>,
 ) -> anyhow::Result<Vec<Report>> {
-    screen.announce(act.title)?;
+    screen.announce(scene.title)?;
     let phase = Phase::new(Pace::Open(f64::from(QUERIES_PER_SECOND)), Duration::from_secs(1));
     let play_second = |_| {
         let report = fleet.play(phase)?;
@@ -83,7 +85,7 @@ fn play(
         screen.show_second(&report)?;
         Ok(report)
     };
-    (0..act.seconds).map(play_second).collect()
+    (0..scene.seconds).map(play_second).collect()
 }
 
 fn unless_stopped(stop: &Receiver<()>) -> anyhow::Result<()> {

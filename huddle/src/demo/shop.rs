@@ -12,7 +12,7 @@ const QUERY_ITEMS: usize = 70;
 const WRITES_PER_QUERY: f64 = 0.05;
 
 /// A stretch of time in which the sets stay as they are.
-pub struct Act {
+pub struct Scene {
     pub title: &'static str,
     pub seconds: u32,
     /// At its start, the items of this many sets are dealt out among them again.
@@ -20,20 +20,24 @@ pub struct Act {
 }
 
 /// First hashing, and then three seasons.
-pub fn acts(seconds: u32) -> [Act; 4] {
+pub fn scenes(seconds: u32) -> [Scene; 4] {
     [
-        Act {
+        Scene {
             title: "Hashing. Moves are paused, so this is any sharded store.",
             seconds: seconds.div_ceil(6),
             sets_changed: SETS,
         },
-        Act {
+        Scene {
             title: "Moves are on. Nobody tells Huddle what the sets are.",
             seconds,
             sets_changed: 0,
         },
-        Act { title: "Drift: half of the sets are dealt again.", seconds, sets_changed: SETS / 2 },
-        Act { title: "A new season: every set changes.", seconds, sets_changed: SETS },
+        Scene {
+            title: "Drift: half of the sets are dealt again.",
+            seconds,
+            sets_changed: SETS / 2,
+        },
+        Scene { title: "A new season: every set changes.", seconds, sets_changed: SETS },
     ]
 }
 
@@ -44,13 +48,13 @@ pub fn description() -> String {
     )
 }
 
-pub fn trace(acts: &[Act]) -> Trace {
+pub fn trace(scenes: &[Scene]) -> Trace {
     let mut random = SmallRng::seed_from_u64(1);
     let mut items: Vec<Item> = (0..(SETS * SET_ITEMS) as Item).collect();
     let mut trace = Trace::new(Catalogue::numbered(items.len() as u32));
-    for act in acts {
-        items[..act.sets_changed * SET_ITEMS].shuffle(&mut random);
-        for _ in 0..act.seconds * QUERIES_PER_SECOND {
+    for scene in scenes {
+        items[..scene.sets_changed * SET_ITEMS].shuffle(&mut random);
+        for _ in 0..scene.seconds * QUERIES_PER_SECOND {
             let set = &items[random.random_range(0..SETS) * SET_ITEMS..][..SET_ITEMS];
             let query: Vec<_> = set.choose_multiple(&mut random, QUERY_ITEMS).copied().collect();
             trace.push(Operation::Query(&query));

@@ -10,7 +10,7 @@ use huddle_client::{Deadline, ExpireIf, Expiry, Operation, UnixMillis};
 
 use super::Refusal;
 use super::words::{echoed, integer, is};
-use crate::shape::Shape;
+use crate::reply_format::ReplyFormat;
 use crate::step::Access;
 
 /// What the number in an expiry counts.
@@ -57,7 +57,7 @@ impl Unit {
 pub fn expire(arguments: &[Bytes], unit: Unit, name: &str) -> Result<Access, Refusal> {
     let only_if = expire_options(&arguments[2..])?;
     let deadline = unit.deadline(integer(&arguments[1])?).ok_or_else(|| invalid_time(name))?;
-    Ok(Access::write(Shape::Plain, &arguments[0], Operation::Expire { deadline, only_if }))
+    Ok(Access::write(ReplyFormat::Plain, &arguments[0], Operation::Expire { deadline, only_if }))
 }
 
 fn expire_options(words: &[Bytes]) -> Result<ExpireIf, Refusal> {

@@ -6,45 +6,48 @@ use huddle_client::{Operation, Projection};
 use super::Refusal;
 use super::keyspace::{cursor, empty_page, page_options};
 use super::words::{first, integer, is, syntax_error, wrong_arity};
+use crate::reply_format::ReplyFormat;
 use crate::resp::Words;
-use crate::shape::Shape;
 use crate::step::Access;
 
 /// `HSET key field value...`, and `HMSET`.
-pub fn set(arguments: &[Bytes], shape: Shape, name: &str) -> Result<Access, Refusal> {
+pub fn set(arguments: &[Bytes], format: ReplyFormat, name: &str) -> Result<Access, Refusal> {
     if arguments.len().is_multiple_of(2) {
         return Err(wrong_arity(name));
     }
     let pairs = arguments[1..].chunks(2).map(|pair| (pair[0].clone(), pair[1].clone()));
-    Ok(Access::write(shape, &arguments[0], Operation::SetFields(pairs.collect())))
+    Ok(Access::write(format, &arguments[0], Operation::SetFields(pairs.collect())))
 }
 
 /// `HGET key field`, and `HMGET`.
-pub fn get(mut arguments: Words, shape: Shape) -> Result<Access, Refusal> {
+pub fn get(mut arguments: Words, format: ReplyFormat) -> Result<Access, Refusal> {
     let fields = arguments.drain(1..).collect();
-    Ok(Access::read(shape, arguments, Projection::Fields(fields)))
+    Ok(Access::read(format, arguments, Projection::Fields(fields)))
 }
 
 /// `HSTRLEN key field`, and `HEXISTS`.
-pub fn field_length(mut arguments: Words, shape: Shape) -> Result<Access, Refusal> {
+pub fn field_length(mut arguments: Words, format: ReplyFormat) -> Result<Access, Refusal> {
     let field = arguments.remove(1);
-    Ok(Access::read(shape, arguments, Projection::FieldLength(field)))
+    Ok(Access::read(format, arguments, Projection::FieldLength(field)))
 }
 
 /// `HSCAN key cursor [MATCH pattern] [COUNT n] [NOVALUES]`. A hash is one item, so it is one page.
 pub fn scan(arguments: Words) -> Result<Access, Refusal> {
     cursor(&arguments[1])?;
-    let (shape, projection) = match page_options(&arguments[2..], "novalues") {
+    let (format, projection) = match page_options(&arguments[2..], "novalues") {
         Ok(options) => {
-            let shape =
-                Shape::FieldPage { pattern: options.pattern, with_values: !options.no_values };
-            (shape, Projection::AllFields)
+            let format = ReplyFormat::FieldPage {
+                pattern: options.pattern,
+                with_values: !options.no_values,
+            };
+            (format, Projection::AllFields)
         }
-        Err(refusal) => {
-            (Shape::RefusedIfPresent(Box::new((refusal, empty_page()))), Projection::FieldCount)
-        }
+        Err(refusal) => (
+            ReplyFormat::RefusedIfPresent(Box::new((refusal, empty_page()))),
+            Projection::FieldCount,
+        ),
     };
-    Ok(Access::read(shape, first(arguments), projection))
+    Ok(Access::read(format, first(arguments), projection))
 }
 
 /// `HRANDFIELD key [count [WITHVALUES]]`
@@ -60,5 +63,5 @@ pub fn random_fields(arguments: Words) -> Result<Access, Refusal> {
         return Err("ERR value is out of range".into());
     }
     let projection = if with_values { Projection::AllFields } else { Projection::FieldNames };
-    Ok(Access::read(Shape::RandomFields { count, with_values }, first(arguments), projection))
+    Ok(Access::read(ReplyFormat::RandomFields { count, with_values }, first(arguments), projection))
 }

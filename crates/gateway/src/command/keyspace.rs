@@ -6,8 +6,8 @@ use rustc_hash::FxHashSet;
 
 use super::Refusal;
 use super::words::{check_pattern, integer, is, number, syntax_error, unknown_subcommand};
+use crate::reply_format::ReplyFormat;
 use crate::resp::{Reply, Words};
-use crate::shape::Shape;
 use crate::step::{Access, Task};
 
 /// Redis's default `COUNT`.
@@ -26,15 +26,15 @@ pub fn delete(keys: Words) -> Result<Access, Refusal> {
     let mut seen = FxHashSet::default();
     let distinct = keys.iter().filter(|&key| seen.insert(key));
     let operations = distinct.map(|key| (key.clone(), Operation::Delete)).collect();
-    Ok(Access::Write { shape: Shape::Sum, operations })
+    Ok(Access::Write { format: ReplyFormat::Sum, operations })
 }
 
 /// `MEMORY USAGE key [SAMPLES n]`
 pub fn memory_usage(arguments: Words) -> Result<Access, Refusal> {
     match &arguments[..] {
         [verb, key] | [verb, key, _, _] if is(verb, "usage") => {
-            let shape = Shape::StoredBytes { key_bytes: key.len() };
-            Ok(Access::read(shape, [key.clone()].into(), Projection::Item))
+            let format = ReplyFormat::StoredBytes { key_bytes: key.len() };
+            Ok(Access::read(format, [key.clone()].into(), Projection::Item))
         }
         _ => Err(unknown_subcommand("MEMORY", &arguments[0])),
     }

@@ -21,7 +21,7 @@ use crate::step::{Access, Task};
 pub use keyspace::empty_page;
 pub use table::COMMANDS;
 
-/// The most keys in one command, or in one transaction.
+/// The most keys in one command, or in one transaction. Guessed.
 pub const KEYS_MAX: usize = 1 << 16;
 
 /// The whole text of an error reply.
@@ -30,7 +30,7 @@ pub type Refusal = String;
 /// What a client must have shown to run a command. Each right includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Right {
-    Stranger,
+    Unauthenticated,
     Client,
     Operator,
 }
@@ -102,7 +102,8 @@ impl Spec {
     }
 }
 
-/// Refuses what the client library would, which would refuse a whole round's batch or query.
+/// Refuses a command that breaks one of the client library's limits. The library would refuse the
+/// whole query or batch, with the chunk's other commands.
 pub fn check_limits(access: &Access) -> Result<(), Refusal> {
     match access {
         Access::Read { keys, projection, .. } => {

@@ -7,8 +7,8 @@ use rustc_hash::FxHashSet;
 use super::Refusal;
 use super::expiry::Unit;
 use super::words::{first, integer, is, syntax_error, wrong_arity};
+use crate::reply_format::ReplyFormat;
 use crate::resp::{Reply, Words};
-use crate::shape::Shape;
 use crate::step::Access;
 
 /// The options of `SET` and `GETEX`. An option may be repeated, but not contradicted.
@@ -72,20 +72,20 @@ pub fn set(arguments: Words) -> Result<Access, Refusal> {
         Some(Lifetime::Until(unit, word)) => unit.positive_expiry(word, "set")?,
     };
     let (value, condition) = (arguments[1].clone(), condition.unwrap_or(Condition::Always));
-    let shape = if get { Shape::Plain } else { Shape::OkIfDone };
-    Ok(Access::write(shape, &arguments[0], Operation::Set { value, condition, expiry, get }))
+    let format = if get { ReplyFormat::Plain } else { ReplyFormat::OkIfDone };
+    Ok(Access::write(format, &arguments[0], Operation::Set { value, condition, expiry, get }))
 }
 
 /// `SETEX key seconds value`, and `PSETEX`.
 pub fn set_expiring(arguments: &[Bytes], unit: Unit, name: &str) -> Result<Access, Refusal> {
     let expiry = unit.positive_expiry(&arguments[1], name)?;
-    Ok(Access::write(Shape::Ok, &arguments[0], Operation::set(arguments[2].clone(), expiry)))
+    Ok(Access::write(ReplyFormat::Ok, &arguments[0], Operation::set(arguments[2].clone(), expiry)))
 }
 
 /// `SETNX key value`, and `GETSET`.
 pub fn set_when(arguments: &[Bytes], condition: Condition, get: bool) -> Result<Access, Refusal> {
     let set = Operation::Set { value: arguments[1].clone(), condition, expiry: Expiry::Never, get };
-    Ok(Access::write(Shape::Plain, &arguments[0], set))
+    Ok(Access::write(ReplyFormat::Plain, &arguments[0], set))
 }
 
 /// `MSET key value...`
@@ -99,7 +99,7 @@ pub fn set_many(arguments: Words) -> Result<Access, Refusal> {
     let set = |pair: &[Bytes]| (pair[0].clone(), Operation::set(pair[1].clone(), Expiry::Never));
     let mut operations: Vec<_> = last_pairs.map(set).collect();
     operations.reverse();
-    Ok(Access::Write { shape: Shape::Ok, operations })
+    Ok(Access::Write { format: ReplyFormat::Ok, operations })
 }
 
 /// `GETEX key [EX s | PX ms | EXAT s | PXAT ms | PERSIST]`
@@ -108,35 +108,38 @@ pub fn get_expire(arguments: Words) -> Result<Access, Refusal> {
         return Err(syntax_error());
     };
     let expiry = match lifetime {
-        None => return Ok(Access::read(Shape::Plain, arguments, Projection::String)),
+        None => return Ok(Access::read(ReplyFormat::Plain, arguments, Projection::String)),
         Some(Lifetime::Keep) => return Err(syntax_error()),
         Some(Lifetime::Persist) => Ok(Expiry::Never),
         Some(Lifetime::Until(unit, word)) => unit.positive_expiry(word, "getex"),
     };
     Ok(match expiry {
-        Ok(expiry) => Access::write(Shape::Plain, &arguments[0], Operation::GetExpire(expiry)),
+        Ok(expiry) => {
+            Access::write(ReplyFormat::Plain, &arguments[0], Operation::GetExpire(expiry))
+        }
         Err(refusal) => {
-            let shape = Shape::RefusedIfPresent(Box::new((refusal, Reply::Null)));
-            Access::read(shape, first(arguments), Projection::Length)
+            let format = ReplyFormat::RefusedIfPresent(Box::new((refusal, Reply::Null)));
+            Access::read(format, first(arguments), Projection::Length)
         }
     })
 }
 
 /// `GETRANGE key start end`
 pub fn get_range(arguments: Words) -> Result<Access, Refusal> {
-    let shape = Shape::Range { start: integer(&arguments[1])?, end: integer(&arguments[2])? };
-    Ok(Access::read(shape, first(arguments), Projection::String))
+    let format =
+        ReplyFormat::Range { start: integer(&arguments[1])?, end: integer(&arguments[2])? };
+    Ok(Access::read(format, first(arguments), Projection::String))
 }
 
 /// `SETRANGE key offset bytes`
 pub fn set_range(arguments: Words) -> Result<Access, Refusal> {
     let offset = integer(&arguments[1])?.try_into().map_err(|_| "ERR offset is out of range")?;
     let operation = Operation::SetRange { offset, bytes: arguments[2].clone() };
-    Ok(Access::write(Shape::Plain, &arguments[0], operation))
+    Ok(Access::write(ReplyFormat::Plain, &arguments[0], operation))
 }
 
 /// `DECRBY key decrement`
 pub fn decrement_by(arguments: Words) -> Result<Access, Refusal> {
     let by = integer(&arguments[1])?.checked_neg().ok_or("ERR decrement would overflow")?;
-    Ok(Access::write(Shape::Plain, &arguments[0], Operation::Increment(by)))
+    Ok(Access::write(ReplyFormat::Plain, &arguments[0], Operation::Increment(by)))
 }

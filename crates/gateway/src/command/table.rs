@@ -10,8 +10,8 @@ use super::{
     Action, KeyPlaces, Refusal, Right, SessionCommand, Spec, cluster, hashes, keyspace, strings,
 };
 use crate::handshake;
+use crate::reply_format::ReplyFormat;
 use crate::resp::{Reply, Words};
-use crate::shape::Shape;
 use crate::step::{Access, Task};
 
 type Parse<T> = fn(Words) -> Result<T, Refusal>;
@@ -19,29 +19,29 @@ type Parse<T> = fn(Words) -> Result<T, Refusal>;
 /// The commonest come first, since they are searched in order.
 #[rustfmt::skip]
 pub const COMMANDS: &[Spec] = &[
-    read("get", 2, First, |words| ask(words, Projection::String, Shape::Plain)),
-    read("mget", -2, All, |words| ask(words, Projection::String, Shape::Strings)),
-    read("huddle.fetch", -2, All, |words| ask(words, Projection::String, Shape::Fetch)),
+    read("get", 2, First, |words| ask(words, Projection::String, ReplyFormat::Plain)),
+    read("mget", -2, All, |words| ask(words, Projection::String, ReplyFormat::Strings)),
+    read("huddle.fetch", -2, All, |words| ask(words, Projection::String, ReplyFormat::Fetch)),
     write("set", -3, First, strings::set),
     write("mset", -3, Alternate, strings::set_many),
     write("del", -2, All, keyspace::delete),
-    read("exists", -2, All, |words| ask(words, Projection::Kind, Shape::CountPresent)),
+    read("exists", -2, All, |words| ask(words, Projection::Kind, ReplyFormat::CountPresent)),
 
     read("hmget", -3, First, |words| {
         let nulls = words.len() - 1;
-        hashes::get(words, Shape::ListOr { nulls })
+        hashes::get(words, ReplyFormat::ListOr { nulls })
     }),
-    read("hget", 3, First, |words| hashes::get(words, Shape::Field)),
-    read("hgetall", 2, First, |words| ask(words, Projection::AllFields, Shape::Map)),
-    read("hkeys", 2, First, |words| ask(words, Projection::FieldNames, Shape::ListOr { nulls: 0 })),
-    read("hvals", 2, First, |words| ask(words, Projection::FieldValues, Shape::ListOr { nulls: 0 })),
-    read("hlen", 2, First, |words| ask(words, Projection::FieldCount, Shape::IntegerOr(0))),
-    read("hexists", 3, First, |words| hashes::field_length(words, Shape::CountPresent)),
-    read("hstrlen", 3, First, |words| hashes::field_length(words, Shape::IntegerOr(0))),
+    read("hget", 3, First, |words| hashes::get(words, ReplyFormat::Field)),
+    read("hgetall", 2, First, |words| ask(words, Projection::AllFields, ReplyFormat::Map)),
+    read("hkeys", 2, First, |words| ask(words, Projection::FieldNames, ReplyFormat::ListOr { nulls: 0 })),
+    read("hvals", 2, First, |words| ask(words, Projection::FieldValues, ReplyFormat::ListOr { nulls: 0 })),
+    read("hlen", 2, First, |words| ask(words, Projection::FieldCount, ReplyFormat::IntegerOr(0))),
+    read("hexists", 3, First, |words| hashes::field_length(words, ReplyFormat::CountPresent)),
+    read("hstrlen", 3, First, |words| hashes::field_length(words, ReplyFormat::IntegerOr(0))),
     read("hscan", -3, First, hashes::scan),
     read("hrandfield", -2, First, hashes::random_fields),
-    write("hset", -4, First, |words| hashes::set(&words, Shape::Plain, "hset")),
-    write("hmset", -4, First, |words| hashes::set(&words, Shape::Ok, "hmset")),
+    write("hset", -4, First, |words| hashes::set(&words, ReplyFormat::Plain, "hset")),
+    write("hmset", -4, First, |words| hashes::set(&words, ReplyFormat::Ok, "hmset")),
     write("hdel", -3, First, |words| run(&words, Operation::DeleteFields(words[1..].to_vec()))),
     write("hsetnx", 4, First, |words| {
         run(&words, Operation::AddField { field: words[1].clone(), value: words[2].clone() })
@@ -59,10 +59,10 @@ pub const COMMANDS: &[Spec] = &[
     write("expireat", -3, First, |words| expire(&words, Unit::UnixSeconds, "expireat")),
     write("pexpireat", -3, First, |words| expire(&words, Unit::UnixMillis, "pexpireat")),
     write("persist", 2, First, |words| run(&words, Operation::Persist)),
-    read("ttl", 2, First, |words| ask(words, Projection::TimeToLive, Shape::Seconds)),
-    read("pttl", 2, First, |words| ask(words, Projection::TimeToLive, Shape::IntegerOr(-2))),
-    read("expiretime", 2, First, |words| ask(words, Projection::ExpiryTime, Shape::Seconds)),
-    read("pexpiretime", 2, First, |words| ask(words, Projection::ExpiryTime, Shape::IntegerOr(-2))),
+    read("ttl", 2, First, |words| ask(words, Projection::TimeToLive, ReplyFormat::Seconds)),
+    read("pttl", 2, First, |words| ask(words, Projection::TimeToLive, ReplyFormat::IntegerOr(-2))),
+    read("expiretime", 2, First, |words| ask(words, Projection::ExpiryTime, ReplyFormat::Seconds)),
+    read("pexpiretime", 2, First, |words| ask(words, Projection::ExpiryTime, ReplyFormat::IntegerOr(-2))),
 
     write("setex", 4, First, |words| strings::set_expiring(&words, Unit::Seconds, "setex")),
     write("psetex", 4, First, |words| strings::set_expiring(&words, Unit::Millis, "psetex")),
@@ -74,7 +74,7 @@ pub const COMMANDS: &[Spec] = &[
     write("setrange", 4, First, strings::set_range),
     read("getrange", 4, First, strings::get_range),
     read("substr", 4, First, strings::get_range),
-    read("strlen", 2, First, |words| ask(words, Projection::Length, Shape::IntegerOr(0))),
+    read("strlen", 2, First, |words| ask(words, Projection::Length, ReplyFormat::IntegerOr(0))),
     write("incr", 2, First, |words| run(&words, Operation::Increment(1))),
     write("decr", 2, First, |words| run(&words, Operation::Increment(-1))),
     write("incrby", 3, First, |words| run(&words, Operation::Increment(integer(&words[1])?))),
@@ -82,8 +82,8 @@ pub const COMMANDS: &[Spec] = &[
     write("incrbyfloat", 3, First, |words| run(&words, Operation::IncrementFloat(words[1].clone()))),
 
     write("unlink", -2, All, keyspace::delete),
-    read("touch", -2, All, |words| ask(words, Projection::Kind, Shape::CountPresent)),
-    read("type", 2, First, |words| ask(words, Projection::Kind, Shape::TypeName)),
+    read("touch", -2, All, |words| ask(words, Projection::Kind, ReplyFormat::CountPresent)),
+    read("type", 2, First, |words| ask(words, Projection::Kind, ReplyFormat::TypeName)),
     read("memory", -2, KeyPlaces::None, keyspace::memory_usage),
     on_database("scan", -2, "readonly", keyspace::scan),
     on_database("keys", 2, "readonly", keyspace::keys),
@@ -92,7 +92,7 @@ pub const COMMANDS: &[Spec] = &[
     on_database("flushall", -1, "write", |words| keyspace::flush(&words, Task::FlushAll)),
 
     session("huddle.last", 1, SessionCommand::Last),
-    read("huddle.locate", -2, All, |words| ask(words, Projection::Kind, Shape::Cells)),
+    read("huddle.locate", -2, All, |words| ask(words, Projection::Kind, ReplyFormat::Cells)),
     on_database("huddle.explain", 2, "readonly", cluster::explain),
     on_cluster("huddle.status", 1, "readonly", |_| Ok(Task::Status)),
     on_cluster("huddle.cluster", 1, "readonly", |_| Ok(Task::Cluster)),
@@ -109,10 +109,10 @@ pub const COMMANDS: &[Spec] = &[
     session("select", 2, SessionCommand::Select),
     session("client", -2, SessionCommand::Client),
     session("config", -2, SessionCommand::Config),
-    Spec { right: Right::Stranger, ..session("auth", -2, SessionCommand::Auth) },
-    Spec { right: Right::Stranger, ..session("hello", -1, SessionCommand::Hello) },
-    Spec { right: Right::Stranger, ..session("reset", 1, SessionCommand::Reset) },
-    Spec { right: Right::Stranger, ..session("quit", -1, SessionCommand::Quit) },
+    Spec { right: Right::Unauthenticated, ..session("auth", -2, SessionCommand::Auth) },
+    Spec { right: Right::Unauthenticated, ..session("hello", -1, SessionCommand::Hello) },
+    Spec { right: Right::Unauthenticated, ..session("reset", 1, SessionCommand::Reset) },
+    Spec { right: Right::Unauthenticated, ..session("quit", -1, SessionCommand::Quit) },
 
     on_cluster("info", -1, "fast", |words| Ok(Task::Info(words.into_vec()))),
     answer("ping", -1, handshake::ping),
@@ -126,13 +126,13 @@ pub const COMMANDS: &[Spec] = &[
 ];
 
 /// A read whose arguments are all keys.
-fn ask(keys: Words, projection: Projection, shape: Shape) -> Result<Access, Refusal> {
-    Ok(Access::read(shape, keys, projection))
+fn ask(keys: Words, projection: Projection, format: ReplyFormat) -> Result<Access, Refusal> {
+    Ok(Access::read(format, keys, projection))
 }
 
 /// A write of the first argument, whose reply is whatever the operation yields.
 fn run(words: &[Bytes], operation: Operation) -> Result<Access, Refusal> {
-    Ok(Access::write(Shape::Plain, &words[0], operation))
+    Ok(Access::write(ReplyFormat::Plain, &words[0], operation))
 }
 
 const fn row(name: &'static str, arity: i64, flag: &'static str, action: Action) -> Spec {

@@ -7,10 +7,11 @@ use hdrhistogram::Histogram;
 use serde::Serialize;
 
 use super::metrics::Routers;
-use super::tally::Latencies;
+use super::thread_counters::Latencies;
 use crate::failure::Failure;
 use crate::gateway::Gateway;
 
+/// Derived: ten minutes, at one point a second.
 const POINTS_MAX: usize = 600;
 
 /// Running totals at one moment. The page takes differences.
@@ -58,9 +59,13 @@ impl History {
         let since_epoch = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let queries = routers.sum(|all| all.queries);
         let new_queries = queries - self.0.back().map_or(0, |last| last.queries);
-        let failures = |failure: Failure| gateway.total(|tally| &tally.failures[failure as usize]);
+        let failures =
+            |failure: Failure| gateway.total(|counters| &counters.failures[failure as usize]);
         let mut latencies = Latencies::default();
-        gateway.tallies.iter().for_each(|tally| tally.drain_latencies(&mut latencies));
+        gateway
+            .thread_counters
+            .iter()
+            .for_each(|counters| counters.drain_latencies(&mut latencies));
         if self.0.len() == POINTS_MAX {
             self.0.pop_front();
         }
@@ -69,7 +74,7 @@ impl History {
             queries,
             fanout: routers.sum(|all| all.fanout),
             hashed_fanout: routers.sum(|all| all.hashed_fanout),
-            errors: gateway.total(|tally| &tally.errors),
+            errors: gateway.total(|counters| &counters.errors),
             unknown: failures(Failure::Unknown),
             unavailable: failures(Failure::Unavailable),
             full: failures(Failure::Full),

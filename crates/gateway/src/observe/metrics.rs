@@ -106,8 +106,12 @@ pub fn registry(gateway: &Gateway, cluster: Option<(u64, Accounts)>) -> Registry
     let routers = Routers::read(gateway);
     let summed = |(name, help, field): RouterMetric| (name, help, routers.sum(field));
     let own_counters = [
-        ("commands", "Commands answered", gateway.total(|tally| &tally.commands)),
-        ("error_replies", "Error replies of every kind", gateway.total(|tally| &tally.errors)),
+        ("commands", "Commands answered", gateway.total(|counters| &counters.commands)),
+        (
+            "error_replies",
+            "Error replies of every kind",
+            gateway.total(|counters| &counters.errors),
+        ),
         ("protocol_errors", "Clients closed for a malformed frame", metrics.protocol_errors.get()),
         ("connections_refused", "Clients closed for overload", metrics.connections_refused.get()),
     ];
@@ -121,7 +125,7 @@ pub fn registry(gateway: &Gateway, cluster: Option<(u64, Accounts)>) -> Registry
 
     let failures = Family::<[(&str, &str); 1], Counter>::default();
     for (failure, word) in WORDS {
-        let count = gateway.total(|tally| &tally.failures[failure as usize]);
+        let count = gateway.total(|counters| &counters.failures[failure as usize]);
         failures.get_or_create(&[("word", word)]).inc_by(count);
     }
     registry.register("failures", "Errors that name keys, by their first word", failures);

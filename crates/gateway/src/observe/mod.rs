@@ -7,11 +7,11 @@ mod history;
 mod metrics;
 mod sharing;
 mod status;
-mod tally;
+mod thread_counters;
 mod web;
 
 pub use metrics::{Metrics, Routers};
 pub use sharing::Sharing;
 pub use status::Status;
-pub use tally::Tally;
+pub use thread_counters::ThreadCounters;
 pub use web::serve;

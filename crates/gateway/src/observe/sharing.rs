@@ -1,7 +1,7 @@
 //! Finds the items that the most queries share, from a small sample of recent queries.
 //!
-//! Queries are sampled at random, at odds that are set each second so that the cost doesn't grow
-//! with the load. Sampling by the clock would favour the first query of every burst.
+//! Queries are sampled at random, with a probability that is set each second so that the cost
+//! doesn't grow with the load. Sampling by the clock would favour the first query of every burst.
 
 use std::collections::VecDeque;
 use std::sync::Mutex;
@@ -13,10 +13,13 @@ use huddle_wire::{KeyHash, Time};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
+/// How many queries it aims to sample in a second. Guessed.
 const SAMPLES_PER_SECOND: u64 = 20;
+/// How many samples are kept. Guessed: those of the last 25 seconds.
 const SAMPLES_MAX: usize = 500;
-/// Only this many of a query's keys are sampled.
+/// Only this many of a query's keys are sampled. Guessed.
 const SAMPLE_KEYS_MAX: usize = 256;
+/// The rows of the dashboard's table.
 const SHOWN_ITEMS_MAX: usize = 10;
 
 /// The keys of recent queries.
@@ -24,7 +27,7 @@ const SHOWN_ITEMS_MAX: usize = 10;
 pub struct Sharing {
     /// A query is sampled if a random number is below this.
     threshold: AtomicU64,
-    /// Bounds the samples until the odds are next set, in case the load has leapt.
+    /// Bounds the samples until the probability is next set, in case the load has risen sharply.
     samples_left: AtomicI64,
     samples: Mutex<VecDeque<Vec<Box<[u8]>>>>,
 }
@@ -37,7 +40,7 @@ pub struct Shared {
 }
 
 impl Sharing {
-    /// Sets the odds for the next second, given the queries of the last.
+    /// Sets the probability for the next second, given the queries of the last.
     pub fn pace(&self, queries: u64) {
         self.threshold
             .store((u64::MAX / queries.max(1)).saturating_mul(SAMPLES_PER_SECOND), Relaxed);

@@ -1,8 +1,9 @@
 //! The gateway's HTTP port.
 //!
 //! `/health` and `/ready` are open to all. With a password, anything that says more needs it as a
-//! bearer token. The page and its files say nothing of the cluster, and a browser can't send a token
-//! for them, so a stranger gets the page too, marked as refused, and it asks for the password.
+//! bearer token. The page and its files say nothing of the cluster, and a browser can't send a
+//! token for them, so a client that hasn't logged in gets the page too, marked as refused, and it
+//! asks for the password.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -20,8 +21,9 @@ use crate::command::Right;
 use crate::gateway::Gateway;
 
 /// How often the history gains a point, and the most often that servers are asked for the page.
+/// Guessed.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
-/// How often the coordinator is asked about moves while nobody has the page open.
+/// How often the coordinator is asked about moves while nobody has the page open. Guessed.
 const UNWATCHED_INTERVAL: Duration = Duration::from_secs(5);
 
 const PAGE: &str = include_str!("dashboard/index.html");
@@ -89,11 +91,11 @@ impl Site {
             "/ready" if self.gateway.is_ready() => Response::text(200, "ready"),
             "/ready" => Response::text(503, "not connected to the cluster"),
             "/" => Response {
-                status: if right == Right::Stranger { 401 } else { 200 },
+                status: if right == Right::Unauthenticated { 401 } else { 200 },
                 content_type: "text/html; charset=utf-8",
                 body: PAGE.into(),
             },
-            _ if right == Right::Stranger => Response::unauthorized(),
+            _ if right == Right::Unauthenticated => Response::unauthorized(),
             "/metrics" => {
                 let cluster = self.seen().overview.as_ref().map(|it| (it.moved_total, it.accounts));
                 Response::metrics(&metrics::registry(&self.gateway, cluster))

@@ -9,11 +9,11 @@ use std::io::IoSlice;
 use bytes::{Buf, Bytes, BytesMut};
 use huddle_wire::limits::REPLY_BYTES_MAX;
 
-/// A value of this size is cheaper to point at than to copy.
+/// A value of this size is cheaper to point at than to copy. Guessed.
 const SHARED_VALUE_BYTES_MIN: usize = 1024;
-/// An empty outbox keeps no more memory than this for framing.
+/// An empty outbox keeps no more memory than this for framing. Guessed.
 const KEPT_BYTES_MAX: usize = 16 << 10;
-/// An empty outbox keeps room for this many values.
+/// An empty outbox keeps room for this many values. Guessed.
 const KEPT_VALUES_MAX: usize = 256;
 
 /// The version of the protocol that a connection has chosen.

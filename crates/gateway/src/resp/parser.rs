@@ -15,7 +15,7 @@ use super::split_words;
 const LENGTH_LINE_BYTES_MAX: usize = 16;
 /// The longest inline command, as in Redis.
 const INLINE_BYTES_MAX: usize = 64 << 10;
-/// The parser keeps room for this many arguments between commands.
+/// The parser keeps room for this many arguments between commands. Guessed.
 const KEPT_ARGUMENTS_MAX: usize = 256;
 
 /// A command's arguments. One alone takes no allocation, which matters in a pipeline of `GET`s.
@@ -126,7 +126,8 @@ impl Parser {
         let view = |range: Range<u32>| command.slice(range.start as usize..range.end as usize);
         let mut ranges = self.arguments.drain(..);
         let (name, arguments) = (ranges.next(), ranges.map(view).collect());
-        // The name takes over the command's hold on the input, which saves counting another.
+        // The name reuses the command's reference to the input buffer, which saves updating a
+        // reference count.
         let name = name.map(|range| {
             command.truncate(range.end as usize);
             command.advance(range.start as usize);

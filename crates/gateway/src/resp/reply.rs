@@ -1,4 +1,5 @@
-//! Replies that are known before their turn comes. Stored values never take this form.
+//! Replies that are built whole, and wait for earlier commands to be answered. Stored values never
+//! take this form.
 
 use bytes::Bytes;
 

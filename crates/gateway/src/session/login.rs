@@ -11,8 +11,9 @@ use crate::command::{Refusal, Right};
 use crate::handshake;
 use crate::resp::{Protocol, Reply};
 
-/// A connection is closed after this many wrong passwords.
+/// A connection is closed after this many wrong passwords. Guessed.
 const WRONG_PASSWORDS_MAX: u32 = 8;
+/// The longest name that a client may give itself. Guessed.
 const NAME_BYTES_MAX: usize = 256;
 
 /// Who may do what.
@@ -35,7 +36,7 @@ impl Passwords {
         match (is_client, self.operator.as_ref().map(&knows)) {
             (_, Some(true)) | (true, None) => Right::Operator,
             (true, Some(false)) => Right::Client,
-            (false, _) => Right::Stranger,
+            (false, _) => Right::Unauthenticated,
         }
     }
 }
@@ -83,7 +84,7 @@ impl Session<'_> {
             };
         }
         credentials.map(|credentials| self.authenticate(credentials)).transpose()?;
-        if self.is_stranger() {
+        if self.is_unauthenticated() {
             return Err(NO_AUTHENTICATION.into());
         }
         name.map(|name| self.set_name(name)).transpose()?;

@@ -1,8 +1,8 @@
-//! What one connection has agreed to, and may do.
+//! One connection's state: its rights, protocol version, database and open transaction.
 //!
 //! Commands are interpreted here in the order sent, before any of them is carried out. Invariants:
 //! no step is made for a client without the right to it; none is made between `MULTI` and `EXEC`;
-//! and none touches a key while the connection's last `SELECT` stands refused.
+//! and none touches a key if the connection's last `SELECT` was refused.
 
 mod login;
 mod transaction;
@@ -20,10 +20,10 @@ use crate::step::Step;
 pub use login::Passwords;
 use transaction::Queued;
 
-/// Room for an `MSET` of the most keys, or of some of the largest values.
+/// Derived: room for an `MSET` of the most keys, or of some of the largest values.
 const CLIENT_LIMITS: Limits = Limits { arguments_max: 2 * KEYS_MAX + 1, bytes_max: 32 << 20 };
-/// Room to log in.
-const STRANGER_LIMITS: Limits = Limits { arguments_max: 1024, bytes_max: 16 << 10 };
+/// Enough to log in. Guessed.
+const UNAUTHENTICATED_LIMITS: Limits = Limits { arguments_max: 1024, bytes_max: 16 << 10 };
 
 const NO_AUTHENTICATION: &str = "NOAUTH Authentication required.";
 const NO_DATABASE: &str = "ERR no database is selected, since this connection's SELECT was refused";
@@ -63,13 +63,13 @@ impl<'a> Session<'a> {
         }
     }
 
-    pub fn is_stranger(&self) -> bool {
-        self.right == Right::Stranger
+    pub fn is_unauthenticated(&self) -> bool {
+        self.right == Right::Unauthenticated
     }
 
     /// How large its next command may be.
     pub fn limits(&self) -> Limits {
-        if self.is_stranger() { STRANGER_LIMITS } else { CLIENT_LIMITS }
+        if self.is_unauthenticated() { UNAUTHENTICATED_LIMITS } else { CLIENT_LIMITS }
     }
 
     /// Whether no more of its commands are to be read.
@@ -105,7 +105,7 @@ impl<'a> Session<'a> {
             }
             Ok(spec) if self.queued.is_some() => self.queue(spec, arguments).map(|step| (step, 0)),
             Ok(spec) => self.step(spec, arguments).map(|step| (step, held_bytes)),
-            Err(refusal) => Err(self.spoil_transaction(refusal)),
+            Err(refusal) => Err(self.abort_transaction(refusal)),
         };
         let (step, held_bytes) =
             step.unwrap_or_else(|refusal| (Step::Reply(Reply::Error(refusal)), 0));
@@ -118,7 +118,7 @@ impl<'a> Session<'a> {
             self.ended |= is(name, "post") || is(name, "host:");
             return Err(unknown_command(name, arguments));
         };
-        if spec.right > self.right && self.is_stranger() {
+        if spec.right > self.right && self.is_unauthenticated() {
             Err(NO_AUTHENTICATION.into())
         } else if spec.right > self.right {
             Err(format!("NOPERM '{}' needs the operator's password", spec.name))

@@ -29,7 +29,7 @@ pub enum Queued {
         held_bytes: usize,
     },
     /// One was refused, so none will be run.
-    Spoiled,
+    Aborted,
 }
 
 impl Queued {
@@ -44,7 +44,7 @@ impl Session<'_> {
             return Err("ERR MULTI calls can not be nested".into());
         }
         self.queued = Some(if std::mem::take(&mut self.relies_on_watch) {
-            Queued::Spoiled
+            Queued::Aborted
         } else {
             Queued::Commands { commands: Vec::new(), held_bytes: 0 }
         });
@@ -58,13 +58,13 @@ impl Session<'_> {
     /// A transaction that was sent along with its `WATCH` must not run unguarded.
     pub(super) fn refuse_watch(&mut self) -> Refusal {
         self.relies_on_watch = self.queued.is_none();
-        self.spoil_transaction(NO_WATCH.into())
+        self.abort_transaction(NO_WATCH.into())
     }
 
     /// Passes `refusal` on, and sees that an open transaction will be aborted.
-    pub(super) fn spoil_transaction(&mut self, refusal: Refusal) -> Refusal {
+    pub(super) fn abort_transaction(&mut self, refusal: Refusal) -> Refusal {
         if let Some(queued) = &mut self.queued {
-            *queued = Queued::Spoiled;
+            *queued = Queued::Aborted;
         }
         refusal
     }
@@ -77,7 +77,7 @@ impl Session<'_> {
         }
         if spec.name.starts_with("huddle.") {
             return Err(
-                self.spoil_transaction("ERR Command not allowed inside a transaction".into())
+                self.abort_transaction("ERR Command not allowed inside a transaction".into())
             );
         }
         if let Some(Queued::Commands { commands, held_bytes }) = &mut self.queued {
@@ -85,7 +85,7 @@ impl Session<'_> {
             if *held_bytes > QUEUED_BYTES_MAX {
                 let refusal =
                     format!("ERR a transaction may take at most {QUEUED_BYTES_MAX} bytes");
-                return Err(self.spoil_transaction(refusal));
+                return Err(self.abort_transaction(refusal));
             }
             commands.push((spec, arguments));
         }
@@ -100,15 +100,15 @@ impl Session<'_> {
             return Err("EXECABORT Transaction discarded because of previous errors.".into());
         };
         // A SELECT in a transaction that is aborted must leave no trace.
-        let mut trial = self.clone();
+        let mut tentative = self.clone();
         let (count, mut steps) = (commands.len(), Vec::new());
         for (spec, arguments) in commands {
-            let step = trial.step(spec, arguments);
+            let step = tentative.step(spec, arguments);
             append(&mut steps, step.unwrap_or_else(|refusal| Step::Reply(Reply::Error(refusal))));
         }
         check(&steps, self.gateway.args.strict_multi)
             .map_err(|reason| format!("EXECABORT Transaction discarded because of: {reason}"))?;
-        *self = trial;
+        *self = tentative;
         match &mut steps[..] {
             [Step::Transaction(_, transaction)] => transaction.is_whole = true,
             _ => steps.insert(0, Step::Reply(Reply::ArrayStart(count))),

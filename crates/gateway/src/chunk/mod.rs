@@ -1,13 +1,13 @@
-//! A round: pipelined commands that are carried out together.
+//! A *chunk*: consecutive commands of one connection's pipeline, which are carried out together.
 //!
 //! `plan` takes steps from the front of a connection's queue, and turns their reads into one query and
 //! their writes into one batch. `read` and `write` send those, and `replies` gives each command its
 //! share of the results. Invariants: replies are in the order of the commands, and the commands on one
 //! key take effect in that order. Commands on different keys may take effect in any order.
 //!
-//! Nobody knows how large values are until they come. A round reads as many keys as should bring
-//! [`VALUE_BYTES_USUAL`], going by the last. If far more comes and the round has written nothing, it
-//! is dropped and tried again with fewer keys.
+//! The size of values is unknown until they arrive. A chunk reads as many keys as should bring
+//! [`VALUE_BYTES_USUAL`], judging by the previous chunk. If far more comes and the chunk has
+//! written nothing, it is dropped and tried again with fewer keys.
 
 mod plan;
 mod read;
@@ -26,7 +26,7 @@ use huddle_client::{Client, Database, Error, ServerId};
 use tokio::time::Instant;
 
 use crate::gateway::Worker;
-use crate::memory::Holding;
+use crate::memory::Reservation;
 use crate::queue::Queue;
 use crate::resp::Outbox;
 use crate::step::Step;
@@ -35,38 +35,38 @@ use plan::{Phase, Plan};
 use read::{Answers, Overflow};
 use replies::Results;
 
-/// The values that a round aims to read. Guessed: a hundred values of 64 KiB are still one query.
+/// The values that a chunk aims to read. Guessed: a hundred values of 64 KiB are still one query.
 const VALUE_BYTES_USUAL: usize = 8 << 20;
 /// The same, while the gateway is short of memory. Guessed.
 const VALUE_BYTES_WHEN_SHORT: usize = 256 << 10;
-/// This many keys fit in a round whatever they hold. Derived: a value is at most 1 MiB.
+/// This many keys fit in a chunk whatever they hold. Derived: a value is at most 1 MiB.
 const SAFE_READ_KEYS: usize = VALUE_BYTES_USUAL >> 20;
 
-/// What a connection's rounds pass on to each other.
+/// What a connection's chunks pass on to each other.
 #[derive(Debug, Default)]
-pub struct Past {
-    /// The most keys for the next round to read. None until some have been read.
+pub struct ChunkHistory {
+    /// The most keys for the next chunk to read. None until some have been read.
     read_keys_max: Option<usize>,
     /// Numbers the queries as the client sees them: one may have had to be sent in parts.
     query_number: u64,
-    /// Whether the next round's commands were sent while an earlier round was running.
+    /// Whether the next chunk's commands were sent while an earlier chunk was running.
     is_backlog: bool,
     /// The last query that was answered, and the distinct servers that it contacted.
     answered_number: u64,
     servers: Vec<ServerId>,
-    /// The servers of rounds that were dropped, by query number. They count toward fan-out too.
+    /// The servers of chunks that were dropped, by query number. They count toward fan-out too.
     dropped: BTreeSet<(u64, ServerId)>,
 }
 
-/// What a round works with.
-pub struct Round<'a> {
+/// What a chunk works with.
+pub struct Chunk<'a> {
     pub worker: &'a Worker,
-    pub holding: &'a Holding<'a>,
-    /// What the connection holds, beside this round's values.
+    pub reservation: &'a Reservation<'a>,
+    /// What the connection holds, beside this chunk's values.
     pub other_bytes: usize,
 }
 
-impl Past {
+impl ChunkHistory {
     /// The client has had every reply, so whatever it sends next is another query.
     pub fn end_query(&mut self) {
         self.query_number += 1;
@@ -89,40 +89,47 @@ impl Past {
     }
 }
 
-impl Round<'_> {
+impl Chunk<'_> {
     /// Carries out and answers some of the queue's oldest steps, and says how many. It answers none
     /// if there is no room for their values until the replies in `outbox` have been sent.
-    pub async fn run(&self, queue: &Queue, past: &mut Past, outbox: &mut Outbox) -> usize {
+    pub async fn run(
+        &self,
+        queue: &Queue,
+        history: &mut ChunkHistory,
+        outbox: &mut Outbox,
+    ) -> usize {
         if let Some(Step::Task(database, task)) = queue.iter().next() {
             Box::pin(task::run(self, *database, task)).await.write(outbox);
             return 1;
         }
         let mut has_waited = false;
         loop {
-            let mut plan = Plan::new(queue.iter(), past);
+            let mut plan = Plan::new(queue.iter(), history);
             let value_bytes = AtomicUsize::new(0);
             let results = self.send(&mut plan, &value_bytes).await;
             let Some(overflow) = results.overflow().filter(|_| !plan.has_writes) else {
-                self.size_next_round(past, plan.read_keys, value_bytes.load(Relaxed));
-                return self.reply(queue, &plan, results, past, outbox);
+                self.size_next_chunk(history, plan.read_keys, value_bytes.load(Relaxed));
+                return self.reply(queue, &plan, results, history, outbox);
             };
             for answers in results.answers() {
-                past.dropped.extend(answers.servers.iter().map(|&server| (answers.number, server)));
+                history
+                    .dropped
+                    .extend(answers.servers.iter().map(|&server| (answers.number, server)));
             }
             if plan.can_be_cut() {
-                past.read_keys_max = Some((plan.read_keys / 4).clamp(1, SAFE_READ_KEYS));
-                self.holding.set(self.other_bytes);
+                history.read_keys_max = Some((plan.read_keys / 4).clamp(1, SAFE_READ_KEYS));
+                self.reservation.set(self.other_bytes);
             } else if outbox.has_remaining() && matches!(overflow, Overflow::Gateway { .. }) {
                 return 0;
             } else if std::mem::replace(&mut has_waited, true)
                 || !self.wait_for_room(overflow).await
             {
-                return self.reply(queue, &plan, results, past, outbox);
+                return self.reply(queue, &plan, results, history, outbox);
             }
         }
     }
 
-    /// `value_bytes` adds up the values of all the round's queries.
+    /// `value_bytes` adds up the values of all the chunk's queries.
     async fn send(&self, plan: &mut Plan, value_bytes: &AtomicUsize) -> Results {
         let bytes_max = if plan.can_be_cut() { 2 * VALUE_BYTES_USUAL } else { usize::MAX };
         let mut results = Results::default();
@@ -141,14 +148,14 @@ impl Round<'_> {
     async fn wait_for_room(&self, overflow: Overflow) -> bool {
         let Overflow::Gateway { value_bytes } = overflow else { return false };
         let deadline = Instant::now() + self.worker.gateway.deadline();
-        self.holding.raise_to(self.other_bytes + value_bytes, deadline).await
+        self.reservation.raise_to(self.other_bytes + value_bytes, deadline).await
     }
 
-    fn size_next_round(&self, past: &mut Past, read_keys: usize, value_bytes: usize) {
+    fn size_next_chunk(&self, history: &mut ChunkHistory, read_keys: usize, value_bytes: usize) {
         let is_short = self.worker.gateway.memory.is_short();
         let aim_bytes = if is_short { VALUE_BYTES_WHEN_SHORT } else { VALUE_BYTES_USUAL };
         if let Some(fitting) = read_keys.saturating_mul(aim_bytes).checked_div(value_bytes) {
-            past.read_keys_max = Some(fitting.max(1));
+            history.read_keys_max = Some(fitting.max(1));
         }
     }
 
@@ -157,13 +164,13 @@ impl Round<'_> {
         queue: &Queue,
         plan: &Plan,
         results: Results,
-        past: &mut Past,
+        history: &mut ChunkHistory,
         outbox: &mut Outbox,
     ) -> usize {
         let steps = queue.iter().take(plan.step_count);
-        results.reply(steps, &plan.sources, past, outbox, self.worker.tally());
-        past.query_number = plan.query_number;
-        past.is_backlog = plan.step_count == queue.len();
+        results.reply(steps, &plan.sources, history, outbox, self.worker.counters());
+        history.query_number = plan.query_number;
+        history.is_backlog = plan.step_count == queue.len();
         plan.step_count
     }
 }

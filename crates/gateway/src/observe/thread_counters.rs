@@ -15,7 +15,7 @@ const LATENCY_MICROS_MAX: u64 = 600_000_000;
 /// Running totals, and the latencies since the dashboard last took them.
 #[derive(Debug, Default)]
 #[repr(align(128))]
-pub struct Tally {
+pub struct ThreadCounters {
     pub commands: AtomicU64,
     /// Error replies of every kind.
     pub errors: AtomicU64,
@@ -42,7 +42,7 @@ impl Default for Latencies {
     }
 }
 
-impl Tally {
+impl ThreadCounters {
     pub fn count_lookups(&self, hits: u64, misses: u64) {
         self.hits.fetch_add(hits, Relaxed);
         self.misses.fetch_add(misses, Relaxed);

@@ -1,9 +1,9 @@
-//! Which of a connection's steps make the next round, and what is sent to the cluster for them.
+//! Which of a connection's steps make the next chunk, and what is sent to the cluster for them.
 //!
-//! A round is a sequence of *phases*, usually one. A phase sends its queries and its batch of writes
-//! side by side. A command goes in the earliest phase that keeps it behind the earlier commands on its
-//! keys, so `SET a, GET a, SET b, GET b` takes two. Writes to one key in one phase are joined into a
-//! *run*, which is one entry in one log. This module does no I/O.
+//! A chunk is a sequence of *phases*, usually one. A phase sends its queries and its batch of
+//! writes side by side. A command goes in the earliest phase that keeps it behind the earlier
+//! commands on its keys, so `SET a, GET a, SET b, GET b` takes two. Writes to one key in one phase
+//! are joined into a *run*, which is one entry in one log. This module does no I/O.
 
 use bytes::Bytes;
 use huddle_client::{Asked, Database, Operation, Projection};
@@ -12,19 +12,21 @@ use huddle_wire::limits::{
 };
 use rustc_hash::FxHashMap;
 
-use super::{Past, SAFE_READ_KEYS};
-use crate::shape::Shape;
+use super::{ChunkHistory, SAFE_READ_KEYS};
+use crate::reply_format::ReplyFormat;
 use crate::step::{Access, Step, Transaction};
 
-/// A round takes another step only while it stays within these. Its first may be of any size. Guessed.
+/// A chunk takes another step only while it stays within these. Its first may be of any size.
+/// Guessed.
 const KEYS_MAX: usize = 4096;
+/// The other of those two limits.
 const PHASES_MAX: usize = 16;
 /// The most writes that yield a string, such as `GETDEL`. Their results can't be refused. Guessed.
 const YIELDING_WRITES_MAX: usize = 32;
 /// The most such writes that are joined into one run. Derived: so that their results always fit.
 const YIELDING_WRITES_PER_RUN_MAX: usize = RESULTS_BYTES_MAX / VALUE_BYTES_MAX / 2;
 
-/// One round.
+/// One chunk.
 #[derive(Debug, Default)]
 pub struct Plan {
     pub step_count: usize,
@@ -34,7 +36,7 @@ pub struct Plan {
     pub sources: Vec<Source>,
     pub read_keys: usize,
     pub has_writes: bool,
-    /// What [`Past::query_number`] becomes.
+    /// What [`ChunkHistory::query_number`] becomes.
     pub query_number: u64,
     read_steps: usize,
 }
@@ -69,7 +71,7 @@ pub enum Source {
 
 struct Planner<'a> {
     plan: Plan,
-    past: &'a Past,
+    history: &'a ChunkHistory,
     /// The last thing to be done to each key. Until a write comes, nothing needs it, and it is empty.
     latest: FxHashMap<&'a Bytes, Source>,
     /// For each phase, the query that the next read joins.
@@ -81,8 +83,11 @@ struct Planner<'a> {
 
 impl Plan {
     /// Takes steps for as long as they fit. The first must not be a task.
-    pub fn new<'a>(steps: impl Iterator<Item = &'a Step> + Clone, past: &'a Past) -> Self {
-        let mut planner = Planner::new(past);
+    pub fn new<'a>(
+        steps: impl Iterator<Item = &'a Step> + Clone,
+        history: &'a ChunkHistory,
+    ) -> Self {
+        let mut planner = Planner::new(history);
         for step in steps.clone() {
             let is_taken = match step {
                 Step::Reply(_) => true,
@@ -101,7 +106,7 @@ impl Plan {
             }
             planner.plan.step_count += 1;
         }
-        assert!(planner.plan.step_count > 0, "a round's first step always fits");
+        assert!(planner.plan.step_count > 0, "a chunk's first step always fits");
         planner.plan
     }
 
@@ -112,12 +117,12 @@ impl Plan {
 }
 
 impl<'a> Planner<'a> {
-    fn new(past: &'a Past) -> Self {
-        let plan = Plan { query_number: past.query_number, ..Plan::default() };
+    fn new(history: &'a ChunkHistory) -> Self {
+        let plan = Plan { query_number: history.query_number, ..Plan::default() };
         let (latest, open_queries) = Default::default();
         Self {
             plan,
-            past,
+            history,
             latest,
             open_queries,
             key_count: 0,
@@ -147,11 +152,12 @@ impl<'a> Planner<'a> {
                 }
             }
         }
-        // A round that has written can't be tried again, so it doesn't gamble on the values' size.
+        // A chunk that has written can't be tried again, so it reads few keys while the values'
+        // size is unknown.
         let unknown_keys_max = if has_writes { 2 * SAFE_READ_KEYS } else { KEYS_MAX };
         let fits = self.plan.database == Some(database)
             && self.key_count <= KEYS_MAX
-            && read_keys <= self.past.read_keys_max.unwrap_or(unknown_keys_max)
+            && read_keys <= self.history.read_keys_max.unwrap_or(unknown_keys_max)
             && self.projection_bytes <= ARGUMENTS_BYTES_MAX
             && self.yielding_writes <= YIELDING_WRITES_MAX;
         if !fits && !is_first {
@@ -186,8 +192,8 @@ impl<'a> Planner<'a> {
             return false;
         };
         match access {
-            Access::Read { shape, keys, projection } => {
-                self.add_read(phase, shape, keys, projection)
+            Access::Read { format, keys, projection } => {
+                self.add_read(phase, format, keys, projection)
             }
             Access::Write { operations, .. } => {
                 for (key, operation) in operations {
@@ -202,24 +208,25 @@ impl<'a> Planner<'a> {
     fn add_read(
         &mut self,
         phase: usize,
-        shape: &Shape,
+        format: &ReplyFormat,
         keys: &'a [Bytes],
         projection: &Projection,
     ) {
-        // Multi-gets that piled up behind a running round are a busy client's separate requests.
-        let is_alone = shape.is_own_query() || keys.len() > 1 && self.past.is_backlog;
-        if shape.is_own_query() {
+        // Multi-gets that arrived while an earlier chunk was running are a busy client's separate
+        // requests.
+        let is_alone = format.is_own_query() || keys.len() > 1 && self.history.is_backlog;
+        if format.is_own_query() {
             self.close_query();
         }
         let source =
-            self.ask(phase, is_alone, keys, (*shape != Shape::Cells).then_some(projection));
+            self.ask(phase, is_alone, keys, (*format != ReplyFormat::Cells).then_some(projection));
         self.plan.sources.push(source);
-        if shape.is_own_query() {
+        if format.is_own_query() {
             self.close_query();
         }
     }
 
-    /// A key that is written has all its commands in one run. The others are in the round's query.
+    /// A key that is written has all its commands in one run. The others are in the chunk's query.
     fn add_transaction(&mut self, transaction: &'a Transaction) -> bool {
         let runs = transaction.runs();
         let mut written: FxHashMap<_, _> = runs.iter().map(|&(key, _)| (key, None)).collect();
@@ -248,7 +255,7 @@ impl<'a> Planner<'a> {
         true
     }
 
-    /// The first phase in which each key may be written, or read, if the round can have that phase.
+    /// The first phase in which each key may be written, or read, if the chunk can have that phase.
     fn earliest_phase(&mut self, keys: impl Iterator<Item = (&'a Bytes, bool)>) -> Option<usize> {
         let earliest = |(key, is_write): (&Bytes, bool)| match self.latest.get(key) {
             None => 0,
@@ -287,7 +294,7 @@ impl<'a> Planner<'a> {
         source
     }
 
-    /// Later reads belong to another query. It always fits in the round.
+    /// Later reads belong to another query. It always fits in the chunk.
     fn close_query(&mut self) -> bool {
         self.plan.query_number += 1;
         self.open_queries = Default::default();

@@ -1,8 +1,8 @@
-//! How pipelines are cut into rounds, phases, queries and runs.
+//! How pipelines are cut into chunks, phases, queries and runs.
 
 use bytes::Bytes;
 
-use super::Past;
+use super::ChunkHistory;
 use super::plan::{Phase, Plan};
 use crate::gateway::Gateway;
 use crate::queue::Queue;
@@ -10,16 +10,16 @@ use crate::resp::{Reply, Words};
 use crate::session::Session;
 use crate::step::Step;
 
-/// The first round of a pipeline: each query as `?keys`, each run as `key*operations`, with a bar
-/// between phases, and then how many steps are left for later rounds.
-fn first_round(pipeline: &str, past: &Past) -> String {
+/// The first chunk of a pipeline: each query as `?keys`, each run as `key*operations`, with a bar
+/// between phases, and then how many steps are left for later chunks.
+fn first_chunk(pipeline: &str, history: &ChunkHistory) -> String {
     let gateway = Gateway::without_cluster();
     let (mut session, mut queue) = (Session::new(1, &gateway), Queue::default());
     for command in pipeline.split(", ") {
         let mut words: Words = command.split(' ').map(|word| word.to_owned().into()).collect();
         session.interpret(&words.remove(0), words, |step, bytes| queue.push(step, bytes));
     }
-    let plan = Plan::new(queue.iter(), past);
+    let plan = Plan::new(queue.iter(), history);
     let phases: Vec<_> = plan.phases.iter().map(describe).collect();
     format!("{} +{}", phases.join(" | "), queue.len() - plan.step_count)
 }
@@ -34,7 +34,7 @@ fn describe(Phase { queries, runs }: &Phase) -> String {
 
 #[track_caller]
 fn check(pipeline: &str, expected: &str) {
-    assert_eq!(first_round(pipeline, &Past::default()), expected);
+    assert_eq!(first_chunk(pipeline, &ChunkHistory::default()), expected);
 }
 
 #[test]
@@ -50,8 +50,8 @@ fn commands_that_report_a_fanout_separate_queries() {
 
 #[test]
 fn multi_gets_that_piled_up_are_separate_queries() {
-    let past = Past { is_backlog: true, ..Past::default() };
-    assert_eq!(first_round("MGET a b, GET c, MGET d e, GET f", &past), "?ab ?cf ?de +0");
+    let history = ChunkHistory { is_backlog: true, ..ChunkHistory::default() };
+    assert_eq!(first_chunk("MGET a b, GET c, MGET d e, GET f", &history), "?ab ?cf ?de +0");
 }
 
 #[test]
@@ -67,15 +67,17 @@ fn all_that_a_transaction_does_to_a_written_key_is_one_run() {
 }
 
 #[test]
-fn a_round_ends_at_a_task_another_database_or_a_limit() {
+fn a_chunk_ends_at_a_task_another_database_or_a_limit() {
     check("GET a, DBSIZE, GET b", "?a +2");
     check("GET a, SELECT 1, GET b", "?a +1");
-    assert!(first_round(&["INCR a, GET a"; 9].join(", "), &Past::default()).ends_with("?a +2"));
+    assert!(
+        first_chunk(&["INCR a, GET a"; 9].join(", "), &ChunkHistory::default()).ends_with("?a +2")
+    );
     check(&["GETDEL a"; 9].join(", "), "a*4 a*4 a*1 +0");
 }
 
 #[test]
-fn a_pattern_that_would_take_hours_to_match_is_refused_before_any_round() {
+fn a_pattern_that_would_take_hours_to_match_is_refused_before_any_chunk() {
     let gateway = Gateway::without_cluster();
     let pattern = format!("*[{}]", "a".repeat(1 << 20));
     for command in ["KEYS", "SCAN 0 MATCH", "CONFIG GET"] {

@@ -1,4 +1,4 @@
-//! Giving each command of a round its share of the results, and its reply.
+//! Giving each command of a chunk its share of the results, and its reply.
 //!
 //! Invariants: a key that couldn't be reached is never shown as absent. If any key of a command or of
 //! a transaction failed, the whole reply is one error that names those keys, and every other key was
@@ -7,17 +7,17 @@
 use bytes::Bytes;
 use huddle_client::{ItemError, Value};
 
-use super::Past;
+use super::ChunkHistory;
 use super::plan::Source;
 use super::read::{Answers, Overflow};
 use super::write::Outcomes;
 use crate::failure::{Failure, name_keys};
-use crate::observe::Tally;
+use crate::observe::ThreadCounters;
+use crate::reply_format::ReplyFormat;
 use crate::resp::Outbox;
-use crate::shape::Shape;
 use crate::step::{Access, Member, Step, Transaction};
 
-/// All that the cluster said in one round.
+/// All that the cluster said in one chunk.
 #[derive(Default)]
 pub struct Results {
     pub phases: Vec<(Vec<Answers>, Outcomes)>,
@@ -27,11 +27,11 @@ struct Replier<'a> {
     results: Results,
     /// The sources of the steps that haven't been answered yet.
     sources: &'a [Source],
-    /// The query that [`Past`] was last told of.
+    /// The query that [`ChunkHistory`] was last told of.
     noted: Option<Source>,
-    past: &'a mut Past,
+    history: &'a mut ChunkHistory,
     outbox: &'a mut Outbox,
-    tally: &'a Tally,
+    counters: &'a ThreadCounters,
 }
 
 type Taken = Result<Value, Failure>;
@@ -49,17 +49,18 @@ impl Results {
         self,
         steps: impl Iterator<Item = &'a Step>,
         sources: &[Source],
-        past: &mut Past,
+        history: &mut ChunkHistory,
         outbox: &mut Outbox,
-        tally: &Tally,
+        counters: &ThreadCounters,
     ) {
-        let mut replier = Replier { results: self, sources, noted: None, past, outbox, tally };
+        let mut replier =
+            Replier { results: self, sources, noted: None, history, outbox, counters };
         for step in steps {
             match step {
                 Step::Reply(reply) => reply.write(replier.outbox),
-                Step::Last => replier.outbox.integer(replier.past.servers.len()),
-                Step::Access(_, Access::Read { shape, keys, .. }) => {
-                    replier.reply_to_read(shape, keys)
+                Step::Last => replier.outbox.integer(replier.history.servers.len()),
+                Step::Access(_, Access::Read { format, keys, .. }) => {
+                    replier.reply_to_read(format, keys)
                 }
                 Step::Access(_, write) => replier.reply_to_keys(write),
                 Step::Transaction(_, transaction) => replier.reply_to_transaction(transaction),
@@ -97,25 +98,25 @@ impl<'a> Replier<'a> {
             if let Source::Query { phase, index } = source
                 && self.noted.replace(source) != Some(source)
             {
-                self.past.note_answered(&self.results.phases[phase].0[index]);
+                self.history.note_answered(&self.results.phases[phase].0[index]);
             }
         }
         sources
     }
 
     #[inline]
-    fn reply_to_read(&mut self, shape: &Shape, keys: &[Bytes]) {
+    fn reply_to_read(&mut self, format: &ReplyFormat, keys: &[Bytes]) {
         let source = self.next_sources(1)[0];
         let Source::Query { phase, index } = source else { unreachable!("a read is in a query") };
         let Answers { values, servers, .. } = &mut self.results.phases[phase].0[index];
         let own = &values.as_slice()[..keys.len()];
-        let needs_strings = *shape == Shape::Fetch;
+        let needs_strings = *format == ReplyFormat::Fetch;
         let is_sound = |value: &Option<Value>| {
             matches!(value, Some(Value::Bytes(_))) || value.is_some() && !needs_strings
         };
         if own.iter().all(is_sound) {
             let own = values.take(keys.len()).map(|value| value.expect("it was just checked"));
-            return shape.write(own, servers.len(), self.outbox);
+            return format.write(own, servers.len(), self.outbox);
         }
         let take = |_| match self.results.take(source) {
             Ok(Value::Absent) if needs_strings => Err(Failure::Missing),
@@ -132,7 +133,7 @@ impl<'a> Replier<'a> {
         let sources = self.next_sources(access.key_count());
         let taken: Vec<_> = sources.iter().map(|&source| self.results.take(source)).collect();
         if !self.report_failures(access.keys(), &taken, sources) {
-            access.shape().write(taken.into_iter().map(succeeded), 0, self.outbox);
+            access.format().write(taken.into_iter().map(succeeded), 0, self.outbox);
         }
     }
 
@@ -154,7 +155,7 @@ impl<'a> Replier<'a> {
             match member {
                 Member::Reply(reply) => reply.write(self.outbox),
                 Member::Access(access) => {
-                    access.shape().write(values.by_ref().take(access.key_count()), 0, self.outbox);
+                    access.format().write(values.by_ref().take(access.key_count()), 0, self.outbox);
                 }
             }
         }
@@ -168,8 +169,8 @@ impl<'a> Replier<'a> {
         sources: &[Source],
     ) -> bool {
         let failures = taken.iter().map(|taken| taken.as_ref().err().copied());
-        let Some(gravest) = failures.clone().flatten().min() else { return false };
-        self.tally.count_failure(gravest);
+        let Some(most_severe) = failures.clone().flatten().min() else { return false };
+        self.counters.count_failure(most_severe);
         let named =
             name_keys(failures.zip(keys).filter_map(|(failure, key)| Some((failure?, key))));
         let reason = sources.iter().find_map(|&source| self.results.reason(source));

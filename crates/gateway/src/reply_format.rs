@@ -1,6 +1,7 @@
 //! How the values that the cluster gives for a command's keys become that command's Redis reply.
 //!
-//! Every key has been reached by the time a shape is used, so [`Value::Absent`] really means absent.
+//! Every key has been reached by the time a format is used, so [`Value::Absent`] really means
+//! absent.
 
 use std::hash::{BuildHasher, RandomState};
 
@@ -18,7 +19,7 @@ const RANDOM_FIELDS_BYTES_MAX: usize = 32 << 20;
 
 /// The form of a reply. The first six are for commands of many keys.
 #[derive(Debug, PartialEq)]
-pub enum Shape {
+pub enum ReplyFormat {
     /// `MGET`: an array, with null for anything but a string.
     Strings,
     /// `HUDDLE.FETCH`: the same, after the fan-out.
@@ -59,7 +60,7 @@ pub enum Shape {
     RefusedIfPresent(Box<(String, Reply)>),
 }
 
-impl Shape {
+impl ReplyFormat {
     /// Huddle's own reads report on their own keys, so they never share a query.
     pub fn is_own_query(&self) -> bool {
         matches!(self, Self::Fetch | Self::Cells)

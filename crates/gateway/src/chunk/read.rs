@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use huddle_client::{Client, Error, ItemError, ServerId, Value};
 
-use super::Round;
+use super::Chunk;
 use super::plan::Query;
 
 /// The end of a query.
@@ -31,16 +31,16 @@ pub enum Overflow {
     Gateway { value_bytes: usize },
 }
 
-/// `round_bytes` adds up the values of all the queries of a round.
+/// `chunk_bytes` adds up the values of all the queries of a chunk.
 pub async fn send(
-    round: &Round<'_>,
+    chunk: &Chunk<'_>,
     client: &Result<Client, Error>,
     Query { number, asked }: Query,
     value_bytes_max: usize,
-    round_bytes: &AtomicUsize,
+    chunk_bytes: &AtomicUsize,
 ) -> Answers {
     let (gateway, key_count, started) =
-        (&round.worker.gateway, asked.keys().count(), Instant::now());
+        (&chunk.worker.gateway, asked.keys().count(), Instant::now());
     gateway.sharing.observe_query(asked.keys(), huddle_net::clock::now());
     let failed = |error, servers, overflow| {
         let values = vec![None; key_count].into_iter();
@@ -50,7 +50,7 @@ pub async fn send(
         async { client.as_ref().map_err(Error::clone)?.query_each(asked, value_bytes_max).await }
             .await;
     let fanout = result.as_ref().map_or(0, |each| each.servers.len() as u32);
-    round.worker.observe_query(fanout, started.elapsed());
+    chunk.worker.observe_query(fanout, started.elapsed());
     let each = match result {
         Ok(each) if each.too_large => {
             return failed(Error::TooLarge { fanout }, each.servers, Some(Overflow::Query));
@@ -68,16 +68,16 @@ pub async fn send(
             _ => {}
         }
     }
-    let all_bytes = round_bytes.fetch_add(value_bytes, Relaxed) + value_bytes;
-    if !round.holding.try_raise_to(round.other_bytes + all_bytes) {
-        round_bytes.fetch_sub(value_bytes, Relaxed);
+    let all_bytes = chunk_bytes.fetch_add(value_bytes, Relaxed) + value_bytes;
+    if !chunk.reservation.try_raise_to(chunk.other_bytes + all_bytes) {
+        chunk_bytes.fetch_sub(value_bytes, Relaxed);
         return failed(
             Error::TooLarge { fanout },
             each.servers,
             Some(Overflow::Gateway { value_bytes }),
         );
     }
-    round.worker.tally().count_lookups(key_count as u64 - misses, misses);
+    chunk.worker.counters().count_lookups(key_count as u64 - misses, misses);
     Answers {
         number,
         servers: each.servers,
