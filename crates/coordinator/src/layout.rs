@@ -55,7 +55,8 @@ impl Layout {
         settings: Settings,
     ) -> Self {
         let trios = seat_assignment::form_trios(&servers[..founders]);
-        let homes = Homes::even(u16::try_from(trios.len()).expect("the roster is bounded"));
+        let homes =
+            Homes::even(u16::try_from(trios.len()).expect("the number of servers is bounded"));
         let cells = trios.into_iter().zip(homes.runs()).map(|(servers, (slots, _))| CellEntry {
             seats: Seats { generation: 0, servers },
             stage: CellStage::New,

@@ -251,7 +251,7 @@ impl Leader {
 
     pub fn step_down(self, successor: Option<ServerId>, outputs: &mut VecDeque<Output>) {
         if self.in_flight.is_some() {
-            probe::hit("coordinator: deposed with a round in flight");
+            probe::hit("coordinator: deposed with an entry in flight");
         }
         self.pending_orders.abandon(successor, outputs);
     }

@@ -81,8 +81,8 @@ impl Exclusions {
         now - self.peers[peer].expected_since >= self.timing.exclude_after
     }
 
-    /// Whether this replica hears `partner`, and misses the third. One that hears neither may itself
-    /// have been paused, and would otherwise have each of its followers exclude the other.
+    /// Whether this replica hears `partner`, and misses the third. One that hears neither may
+    /// itself have been paused, and would otherwise have each of its followers exclude the other.
     pub fn misses_only_third(&self, now: Time, me: Seat, partner: Seat) -> bool {
         self.is_heard(now, partner) && self.is_missing(now, third_seat(me, partner))
     }
@@ -111,10 +111,11 @@ impl Exclusions {
         is_later
     }
 
-    /// The seat's record as it will be at this stage. Being included begins a new round.
+    /// The seat's record as it will be at this stage. Being included counts as a readmission.
     pub fn record_at(&self, seat: Seat, stage: Stage) -> Exclusion {
-        let round = self.records[seat].round.saturating_add(u64::from(stage == Stage::Included));
-        Exclusion { round, stage }
+        let readmissions =
+            self.records[seat].readmissions.saturating_add(u64::from(stage == Stage::Included));
+        Exclusion { readmissions, stage }
     }
 
     /// The stage to which this replica, in the seat `me`, may now move a peer's record.
@@ -124,7 +125,8 @@ impl Exclusions {
         let both_saved =
             self.peers[partner].saved == self.records && disks.synced_records == Some(self.records);
         // The partner was in this leader's term after it had stopped counting the seat, so no later
-        // term has had a quorum. Entries of earlier terms precede this leader's first committed one.
+        // term has had a quorum. Entries of earlier terms precede this leader's first committed
+        // one.
         let both_hold_commits = disks.term_fully_on_both == Some(self.peers[partner].term)
             && [me, partner].into_iter().all(|seat| self.stage(seat) == Stage::Included);
         match self.stage(seat) {

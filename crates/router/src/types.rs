@@ -181,7 +181,7 @@ pub struct Counters {
     pub retries: u64,
     /// Reads repeated at a second server because the first was slow, or had been lately.
     pub hedges: u64,
-    /// Queries that sent sampling first.
+    /// Queries that sampled one home first, because the hints were incomplete.
     pub pilots: u64,
     /// Keys answered from a copy.
     pub copy_hits: u64,

@@ -23,7 +23,8 @@ pub struct Position {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
 
-/// A fencing token, which a replica requires on one peer's messages. It changes when either restarts.
+/// A fencing token, which a replica requires on one peer's messages. It changes when either
+/// restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Token(pub u64);
 
@@ -31,7 +32,8 @@ pub struct Token(pub u64);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum ReplicaMessage {
-    /// Asks the receiver to fence the sender's former incarnations, and to send `token` from now on.
+    /// Asks the receiver to fence the sender's former incarnations, and to send `token` from now
+    /// on.
     Hello { incarnation: Incarnation, token: Token, seats: Seats },
     /// Answers the hello that carried `incarnation`. The former incarnations are fenced.
     Welcome {
@@ -70,12 +72,12 @@ pub struct ReplicaStatus {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Exclusion {
     /// How often the seat has been readmitted.
-    pub round: u64,
-    /// How far this round has got.
+    pub readmissions: u64,
+    /// How far its present exclusion has got.
     pub stage: ExclusionStage,
 }
 
-/// The stages of one round of exclusion, in order. Only an `Included` seat counts toward a quorum.
+/// The stages of one exclusion, in order. Only an `Included` seat counts toward a quorum.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ExclusionStage {
     /// The usual state.

@@ -115,7 +115,7 @@ impl Replica {
         let mut replica = Self::new(config, disk, now);
         replica.state.trusted = true;
         // An exclusion on a former disk says nothing about the quorums of this group.
-        let records = [Exclusion { round: position.term, ..Exclusion::default() }; 3];
+        let records = [Exclusion { readmissions: position.term, ..Exclusion::default() }; 3];
         replica.exclusions = Exclusions::new(now, replica.config.timing, records);
         replica.checkpoints.start(now, &mut *replica.table, replica.applied);
         replica

@@ -5,7 +5,10 @@
 
 use huddle_wire::CellId;
 
+/// Derived: a full page then has 256 entries in each bucket.
 pub(super) const BUCKET_BITS: u32 = 3;
+/// Derived: what is left of 32 bits. With 256 entries in a bucket, one key in 8,000 matches
+/// falsely.
 pub(super) const FINGERPRINT_BITS: u32 = 21;
 const BUCKETS: usize = 1 << BUCKET_BITS;
 const CELL_BITS: u32 = 10;

@@ -11,6 +11,12 @@ use crate::in_flight::{Purpose, SentRequest};
 use crate::shared::Shared;
 use crate::{Output, Ticket};
 
+/// An operation ends one part in this many before its deadline, so that its error reaches the
+/// client in time. Guessed.
+const DEADLINE_MARGIN_DIVISOR: u32 = 50;
+/// Derived: the hinted cell, the home, and the hinted cell again each get one part of the deadline.
+const FALLBACK_DIVISOR: u32 = 3;
+
 /// Some keys that are ready for one cell, and the server that will be asked.
 pub(super) struct SubRequest {
     pub cell: CellId,
@@ -67,8 +73,8 @@ impl Search {
         shared: &Shared,
     ) -> Self {
         let span = shared.options.deadline;
-        // It gives up a little early, so that the error reaches the client within the deadline.
-        let (deadline, fall_back_at) = (now + (span - span / 50), now + span / 3);
+        let (deadline, fall_back_at) =
+            (now + (span - span / DEADLINE_MARGIN_DIVISOR), now + span / FALLBACK_DIVISOR);
         Self { ticket, per_key, deadline, fall_back_at, contacted: Vec::new() }
     }
 
@@ -103,7 +109,7 @@ impl Search {
         shared: &mut Shared,
     ) {
         if self.fall_back_at <= now {
-            self.fall_back_at = now + shared.options.deadline / 3;
+            self.fall_back_at = now + shared.options.deadline / FALLBACK_DIVISOR;
             let stuck = self.per_key.iter_mut().filter(|key_search| may_leave(key_search));
             stuck.for_each(|key_search| key_search.fall_back(shared));
         }
