@@ -150,7 +150,8 @@ the mean to 3. The second worst brought back a rule that we had dropped (below),
   to 31: the new default read limit cost 7, and anchors that changed while a set gathered cost 2.
 - That a busy cell need not hold a quarter of a query to be its anchor. Dropping that rule gained 0.6 on
   `bazaar`, whose loud sets made their own cell busy. But a drawn workload on a nearly full cluster then went
-  from 3.4 to 4.8, with twice the hot spot. The rule is back (`K_CONG=2`), and now costs `bazaar` 0.1.
+  from 3.4 to 4.8, with twice the hot spot. The rule is back (`K_CONG=2`), and costs `bazaar` 0.1. Without
+  copies it costs 0.5, and 1.9 at a budget of 750.
 - That an anchor should count only if it also has the most rent. It took `drift` from 1.26 to 1.29, and gained
   nothing elsewhere (`K_LEAD=0` removes it).
 - That allowing for a move's delay would matter at speed. It saves a tenth of the moves on 48 servers, and
