@@ -10,12 +10,12 @@ from record import Client
 
 
 @contextlib.contextmanager
-def beside(run, *steps):
+def beside(run, *steps, client_type=Client):
     """Repeats each `step(client, gateway, rng)` on a thread of its own."""
     stopping, finished = threading.Event(), []
 
     def repeat(step, name):
-        client, rng = Client(run.record, name), random.Random(f"{run.options.seed} {name}")
+        client, rng = client_type(run.record, name), random.Random(f"{run.options.seed} {name}")
         while not stopping.is_set():
             step(client, lambda: rng.choice(run.cluster.gateways).address, rng)
         finished.append(name)

@@ -161,7 +161,7 @@ class Audit:
                     self.sightings[key].append((line["start"], line["end"], cell))
 
     def latest_values(self):
-        with multiprocessing.Pool(6) as pool:
+        with multiprocessing.Pool(2) as pool:
             reasons = pool.map(first_impossible, self.steps.values(), chunksize=8)
         self.counts["keys"] = len(self.steps)
         self.counts["steps checked"] = sum(map(len, self.steps.values()))
@@ -182,10 +182,10 @@ class Audit:
                 sizes[min(self.last_owners[key])].append(size)
         return sizes
 
-    def one_owner(self):
+    def one_owner(self, census=True):
         """At rest, gateways agree on each owner, and no cell counts an item that isn't its own."""
         breaches = [f"{key} is at {cells}" for key, cells in self.last_owners.items() if len(cells) > 1]
-        if self.counted != self.located or self.located.total() != len(self.steps):
+        if census and (self.counted != self.located or self.located.total() != len(self.steps)):
             breaches.append(f"of {len(self.steps)} keys, cells count {self.counted} but own {self.located}")
         return breaches
 
@@ -228,12 +228,12 @@ class Audit:
         self.counts["moves reported"] = max((line["reply"]["moves"] for line in self.statuses), default=0)
         return breaches
 
-    def verdicts(self):
+    def verdicts(self, census=True):
         return {
             "each key is linearizable, and refused writes do nothing (1, 2, 6)": self.latest_values(),
             "every key is read back at the end (1, 6)": self.read_back(),
             "a reply holds every key, or an error names it (2)": self.malformed,
-            "each item has one owner (3)": self.one_owner(),
+            "each item has one owner (3)": self.one_owner(census),
             "no server exceeds its capacity (4)": self.capacity(),
             "no minute exceeds the budget (4)": self.budget(),
         }

@@ -12,6 +12,8 @@ from pathlib import Path
 
 from record import Connection, GatewayError, credentials
 
+COMEBACK_SECONDS = 60
+
 
 def wait_for(condition, seconds):
     end = time.monotonic() + seconds

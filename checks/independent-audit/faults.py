@@ -1,7 +1,10 @@
 """Faults within what Huddle promises to survive. Each mends what it broke before it returns."""
 
+import os
 import signal
+import subprocess
 import time
+from pathlib import Path
 
 
 def any_cell(cluster, rng):
@@ -13,11 +16,15 @@ def any_server(cluster, rng):
     return any_cell(cluster, rng)[rng.choice([0, 0, 1, 2])]
 
 
-def restart(processes, seconds, meanwhile=lambda: None):
+def stop_all(processes):
     for process in processes:
         process.send(signal.SIGKILL)
     for process in processes:
         process.stop()
+
+
+def restart(processes, seconds, meanwhile=lambda: None):
+    stop_all(processes)
     meanwhile()
     time.sleep(seconds)
     for process in processes:
@@ -130,6 +137,70 @@ def wipe_coordinator(cluster, rng):
 
 def roll_back_coordinator(cluster, rng):
     roll_back(cluster, rng, rng.choice(cluster.coordinators()))
+
+
+def damage_one_file(how):
+    """`how(path, old_path)` changes one file or folder of a stopped server, which has an older copy beside it."""
+
+    def fault(cluster, rng):
+        server = any_server(cluster, rng)
+        server.back_up()
+        time.sleep(1.5)
+        server.stop()
+        paths = sorted(path for path in Path(server.dir).rglob("*") if not path.name.lower().endswith("lock"))
+        path = rng.choice(paths)
+        print(f"{how.__name__} {path} at {time.time()}", flush=True)
+        how(path, Path(server.dir + ".old") / path.relative_to(server.dir))
+        server.start()
+
+    fault.__name__ = how.__name__
+    return fault
+
+
+@damage_one_file
+def lose_file(path, _old_path):
+    subprocess.run(["rm", "-r", path], check=True)
+
+
+@damage_one_file
+def empty_file(path, _old_path):
+    subprocess.run(["find", path, "-type", "f", "-exec", "truncate", "-s", "0", "{}", "+"], check=True)
+
+
+@damage_one_file
+def halve_file(path, _old_path):
+    if path.is_file():
+        os.truncate(path, len(path.read_bytes().rstrip(b"\0")) // 2)
+
+
+@damage_one_file
+def roll_back_file(path, old_path):
+    if old_path.exists():
+        subprocess.run(["rm", "-r", path], check=True)
+        old_path.rename(path)
+
+
+def kill_while_starting(cluster, rng):
+    """An emptied or damaged server is killed several times as it starts and catches up."""
+    server = any_server(cluster, rng)
+    restart([server], 0, rng.choice([server.wipe, lambda: server.flip_bits(rng)]))
+    for _ in range(6):
+        time.sleep(rng.choice([0.005, 0.02, 0.05, 0.3, 1]) * rng.uniform(0.5, 1.5))
+        restart([server], 0)
+
+
+def live_flips(run):
+    def flip_while_running(cluster, rng):
+        server = any_server(cluster, rng)
+        server.send(signal.SIGSTOP)
+        time.sleep(0.05)
+        server.flip_bits(rng)
+        server.send(signal.SIGCONT)
+        time.sleep(4)
+        run.expect("damage makes a server restart by itself", server.is_running(), f"{server.name} died")
+        restart([server], 0)  # finds what is left, so that only one disk is ever bad
+
+    return flip_while_running
 
 
 ALL = [

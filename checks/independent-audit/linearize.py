@@ -31,9 +31,7 @@ def settle_unknown(steps):
         if step.test == IS and step.operand is not None and step.end is not None:
             seen[step.operand] = min(step.end, seen.get(step.operand, step.end))
     return [
-        step._replace(end=max(step.start, seen[step.result]))
-        if step.end is None and step.result in seen
-        else step
+        step._replace(end=max(step.start, seen[step.result])) if step.end is None and step.result in seen else step
         for step in steps
     ]
 
@@ -91,9 +89,7 @@ def first_impossible(steps):
             pool[None if step.result is None else UNSEEN] += 1
         elif not is_reply:
             states = [
-                state
-                if step.result == KEEP and passes(step, state[0])
-                else (state[0], state[1] | {n}, *state[2:])
+                state if step.result == KEEP and passes(step, state[0]) else (state[0], state[1] | {n}, *state[2:])
                 for state in states
             ]
         elif any(n in state[1] for state in states):

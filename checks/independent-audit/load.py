@@ -167,7 +167,8 @@ def read_back(options):
                     return
     time.sleep(2)
     insist(client, first, "HUDDLE.STATUS", final=True)
-    take_census(first, options.record)
+    if not options.no_census:
+        take_census(first, options.record)
 
 
 def main():
@@ -181,6 +182,7 @@ def main():
     parser.add_argument("--think", type=float, default=0.01, help="a client's rest between steps")
     parser.add_argument("--write-once", type=float, default=0.1, help="share of writes to new keys")
     parser.add_argument("--sizes", type=int, nargs="+", default=[40, 200, 600, 2000], help="of values")
+    parser.add_argument("--no-census", action="store_true", help="the cluster has other keys too")
     parser.add_argument("--seed", default="1")
     options = parser.parse_args()
     options.record.mkdir(parents=True, exist_ok=True)
@@ -196,8 +198,7 @@ def main():
     steps = [reader, writer] * options.clients + [single_reader] * 4 + [mover, mover, watcher, locator]
     steps += [pipeliner] * options.pipeliners
     clients = [
-        multiprocessing.Process(target=run_client, args=(step, number, options))
-        for number, step in enumerate(steps)
+        multiprocessing.Process(target=run_client, args=(step, number, options)) for number, step in enumerate(steps)
     ]
     for process in clients:
         process.start()

@@ -81,12 +81,18 @@ class Connection:
     def send_all(self, commands):
         self.socket.sendall(b"".join(map(encode, commands)))
 
-    def read(self):
+    def read_keeping_errors(self):
+        """An error, also one inside an array, is returned as {"error": text}."""
+        return self.read(keep_errors=True)
+
+    def read(self, keep_errors=False):
         line = self.input.readline()
         if not line.endswith(b"\r\n"):
             raise ConnectionError("closed")
         kind, rest = line[:1], line[1:-2].decode("latin-1")
         if kind == b"-":
+            if keep_errors:
+                return {"error": rest}
             raise GatewayError(rest)
         if kind == b"+":
             return rest
@@ -96,7 +102,7 @@ class Connection:
         if number < 0:
             return None
         if kind == b"*":
-            return [self.read() for _ in range(number)]
+            return [self.read(keep_errors) for _ in range(number)]
         data = self.input.read(number + 2)
         if len(data) < number + 2:
             raise ConnectionError("closed")

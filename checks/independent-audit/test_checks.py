@@ -6,11 +6,11 @@ import random
 import unittest
 
 from bounds import busiest_window
-from changing import misreported_moves
 from check import Audit, out_of_order
-from fanout import compare
 from linearize import ANY, IS, IS_NOT, KEEP, Step, first_impossible, passes
+from observer import compare
 from record import name_of, value_of
+from scenarios.move_orders import misreported_moves
 
 
 def history(*lines):
@@ -141,7 +141,9 @@ class Checks(unittest.TestCase):
     def test_lowered_capacity(self):
         first, held = (0, 1, "HUDDLE.STATUS", status()), (2, 3, "HELD 0", 90)
         for reply, is_breach in ("OK", True), ("-ERR no", False), ("-UNKNOWN", False):
-            self.assertEqual(bool(history(first, held, (4, 5, "HUDDLE.ADMIN CAPACITY 80", reply)).capacity()), is_breach)
+            self.assertEqual(
+                bool(history(first, held, (4, 5, "HUDDLE.ADMIN CAPACITY 80", reply)).capacity()), is_breach
+            )
         lower, higher = (1, 1.5, "HUDDLE.ADMIN CAPACITY 80", "OK"), (2.5, 9, "HUDDLE.ADMIN CAPACITY 95", "OK")
         self.assertTrue(history(first, lower, held).capacity())
         self.assertFalse(history(first, lower, higher, held).capacity())

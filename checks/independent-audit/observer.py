@@ -119,6 +119,17 @@ class Observer:
         return self.breaches + compare(self.commands, (p for p in packets(self.path) if p[1] in self.ports))
 
 
+class PipelineObserver(Observer):
+    """Reads each key with a command of its own, all sent together."""
+
+    def read(self, gateway, _verb, keys):
+        lines = self.client.pipeline(gateway, [["GET", key] for key in keys])
+        if not lines or "broken" in lines[-1]:
+            return None
+        self.counts["fan-out probes, pipelined"] += 1
+        return self.client.call(gateway, "HUDDLE.LAST").get("reply")
+
+
 class CopyObserver(Observer):
     """Reads sets that share keys. It is the only client, so all its keys can be of one group."""
 
@@ -126,7 +137,9 @@ class CopyObserver(Observer):
         rng, shared = random.Random(1), [f"fan:0:shared:{n}" for n in range(3)]
         sets = [[f"fan:0:{first}:{n}" for n in range(16)] for first in range(12)]
         for number, keys in enumerate(sets):
-            self.client.call(self.gateways[0], "MSET", *[w for key in keys + shared for w in (key, self.client.fresh(40))])
+            self.client.call(
+                self.gateways[0], "MSET", *[w for key in keys + shared for w in (key, self.client.fresh(40))]
+            )
             self.client.call(self.gateways[0], "HUDDLE.MOVE", number % self.cells, *keys)
         while not self.stopping.wait(0.003):
             gateway, start, said, dice = rng.choice(self.gateways[:2]), time.time(), None, rng.random()

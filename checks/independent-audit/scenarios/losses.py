@@ -1,0 +1,133 @@
+"""Scenarios that follow the guide after a whole cell, or the coordinator, is lost."""
+
+import json
+import signal
+import time
+
+import faults
+from catalogue import DATABASES, Catalogue, entries_of
+from cluster import wait_for
+from expectations import admin
+from load import CONTENDED, ITEMS, SHARED
+from structures import is_error
+
+KEYS = ITEMS + SHARED + CONTENDED
+
+
+def allow_loss(run):
+    """Lets each key of the load be lost once, as if by a delete of unknown outcome. The catalogue is checked exactly."""
+    with open(run.record / "loss.jsonl", "a") as log:
+        for key in KEYS:
+            now = time.monotonic()
+            print(json.dumps({"start": now, "end": now, "command": ["DEL", key], "broken": "made up"}), file=log)
+
+
+def lose_cell(run, catalogue, number, path, with_coordinator):
+    """Follows the guide. Items move until the cell is lost, except for the catalogue's."""
+    cluster, session, owners = run.cluster, catalogue.session, catalogue.owners()
+    lost, victims = {place for place, cell in owners.items() if cell == number}, cluster.cells()[number]
+    hosts = [host for host in cluster.coordinators() if host not in victims] if with_coordinator else []
+    refused = run.huddle("admin", "--gateway", run.any_gateway(), "write-off", number, "--accept-data-loss")
+    run.expect("a running cell can't be written off", refused.returncode, refused.stdout)
+    allow_loss(run)
+    faults.stop_all(victims + hosts)
+    for server in victims + hosts:
+        server.wipe()
+    for host in hosts:
+        host.start()
+    time.sleep(1.5)
+    database, key = min(lost)
+    [reply] = session.send(run.any_gateway(), database, [["EXISTS", key]])
+    run.expect("a lost cell's keys are unavailable, not absent", is_error(reply), f"{key}: {reply}")
+    before = path.read_bytes()
+    result = run.huddle("backup", "--gateway", run.any_gateway(), "--to", path, "--retry-for", 2)
+    run.expect(
+        "a backup that can't read a cell fails", result.returncode and path.read_bytes() == before, result.stdout
+    )
+    if with_coordinator:
+        admin(run, "rebuild-coordinator")
+    admin(run, "write-off", number, "--accept-data-loss")
+    for fault in run.rng.sample([faults.kill_leader, faults.stutter, faults.kill_coordinators, faults.kill_gateway], 2):
+        fault(cluster, run.rng)
+    recovered = wait_for(lambda: not cluster.status()["recovery"] and number not in cluster.cells(), 90)
+    run.expect("a recovery ends", recovered, str(cluster.status()["recovery"]))
+    catalogue.expect("a write-off loses exactly the items that the cell owned", without=lost)
+    report = json.loads(run.huddle("backup", "--gateway", run.any_gateway(), "--to", path, "--json").stdout)
+    kept = report["earlier_backup_kept_as"]
+    run.expect("a backup from before a write-off is kept", kept, str(report))
+    catalogue.expect("a backup has every lasting item", dict(entries_of(path)), without=lost)
+    for server in victims:
+        server.start()
+    admin(run, "add-cell")
+    run.await_everyone("a write-off")
+    return kept
+
+
+def lost_cells(run, with_coordinator=False):
+    """A cell loses all three disks in the middle of moves. It is written off under faults, replaced and refilled."""
+    run.start("--servers", 12, "--server-arg=--replace-after=0", "--placement", "hash")
+    catalogue, path = Catalogue(run, 1200), run.folder / "shop.backup"
+    catalogue.scatter(range(4))
+    run.huddle("backup", "--gateway", run.any_gateway(), "--to", path)
+    newer = [place for place, (value, expiry) in catalogue.items.items() if isinstance(value, str) and expiry < 0]
+    run.start_load("--clients", "4", "--write-once", "0", "--cells", "5", census=False)
+    number, owners = run.rng.randrange(4), catalogue.owners()
+    for database, key in [place for place in newer if owners[place] != number][:50]:
+        catalogue.session.insist(run.any_gateway, database, [["SET", key, "newer"]])
+        catalogue.items[database, key] = "newer", -1
+    run.count("faults", 3)
+    kept = lose_cell(run, catalogue, number, path, with_coordinator)
+    run.huddle("restore", "--gateway", run.any_gateway(), "--from", kept, "--only-missing")
+    catalogue.expect("--only-missing refills the lost items, and keeps newer values")
+    run.inflict(faults.kill_everything)
+    catalogue.expect("--only-missing refills the lost items, and keeps newer values")
+    for database in DATABASES:
+        [size] = catalogue.session.insist(run.any_gateway, database, [["DBSIZE"]])
+        run.expect("after a recovery each key is counted once", size == 600, f"{size} in database {database}")
+
+
+def lost_cell_and_coordinator(run):
+    """As `lost_cells`, but the coordinator's three disks are lost at the same moment."""
+    lost_cells(run, with_coordinator=True)
+
+
+def written_off_returns(run):
+    """A written-off cell's servers start again on their folders, just as a gateway wakes that has missed it all."""
+    run.start("--servers", 12, "--server-arg=--replace-after=0", "--placement", "hash")
+    cluster, catalogue = run.cluster, Catalogue(run, 600)
+    catalogue.scatter(range(4))
+    run.start_load("--clients", "4", "--write-once", "0", census=False)
+    lost, victims = {place for place, cell in catalogue.owners().items() if cell == 3}, cluster.cells()[3]
+    allow_loss(run)
+    faults.stop_all(victims)
+    time.sleep(9)
+    sleeper, gateway = cluster.gateways[1], cluster.gateways[0].address
+    sleeper.send(signal.SIGSTOP)
+    while run.huddle("admin", "--gateway", gateway, "write-off", 3, "--accept-data-loss").returncode:
+        time.sleep(0.2)
+    run.expect("a recovery ends", wait_for(lambda: not cluster.status()["recovery"], 60), "no")
+    run.inflict(lambda *_: (faults.restart(victims, 0), time.sleep(run.rng.random()), sleeper.send(signal.SIGCONT)))
+    for fault in faults.kill_everything, faults.kill_coordinators, faults.kill_gateway:
+        catalogue.expect("a write-off loses exactly the items that the cell owned", without=lost)
+        run.inflict(fault)
+
+
+def old_coordinator_returns(run):
+    """The coordinator's hosts are stopped and it is rebuilt. They return with their disks, and cells come and go."""
+    run.start("--servers", 12, "--server-arg=--replace-after=0")
+    run.start_load("--clients", "4", "--write-once", "0.02", "--cells", "8")
+
+    def rebuild(cluster, rng):
+        hosts = cluster.coordinators()
+        cluster.call("HUDDLE.ADMIN", "DRAIN", rng.choice(list(cluster.cells())))
+        faults.restart(hosts, 0, lambda: admin(run, "rebuild-coordinator"))
+
+    run.inflict(rebuild)
+    run.inflict_all()
+    ended = wait_for(
+        lambda: [cell["stage"] for cell in run.cluster.status()["cells"] if cell["servers"]] == ["active"] * 3, 120
+    )
+    run.expect("drains end", ended, str(run.cluster.status()["cells"]))
+
+
+ALL = [lost_cells, lost_cell_and_coordinator, written_off_returns, old_coordinator_returns]
