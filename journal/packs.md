@@ -83,6 +83,12 @@ On `steady`, eviction fell behind the packs, which so had a third of their data 
 `tallow` too, but less for the packs than for their rival. The index alone is *worse* than 0.2 when nearly
 every value misses: it pays for checks and hand-overs, and saves no read.
 
+So the aim on `steady`, 3 times 0.2's hashing and 10 disk reads a query, is **not yet shown**. The script now
+evicts from separate processes. Its limit has held for packs on `steady` only on a busy machine, whose count of disk reads includes other
+programs' (`--servers 3 --clients 8`). With the cache at its limit, successive runs there made 72, 25, 17, 9.7 and
+5.6 reads a query as the packs were learned. Another series, starved to under 600 queries a second, had come
+to only 25 when it ended. A set needs about ten reads at each replica.
+
 **At 399 servers,** `steady` in memory ran at 1.06 of Redis placed by hand in a closed loop (worst run 1.04), and at
 0.87 at the peak (worst 0.81). 0.2 had 0.95 and 0.78, and we wanted 1.15. The router changed too.
 
