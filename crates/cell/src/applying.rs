@@ -98,10 +98,10 @@ impl Cell {
                 }
             }
             self.meter.work.items_arrived += arrived.len() as u64;
-            for (hash, mark) in arrived.drain(..) {
+            for (hash, tag) in arrived.drain(..) {
                 self.feed.record(entry.index, hash);
                 if let Some(leader) = &mut self.leader {
-                    leader.ledger.arrived(now, hash, mark);
+                    leader.ledger.arrived(now, hash, tag);
                 }
             }
             self.conclude(now, entry.term, entry.index, applied);

@@ -100,7 +100,7 @@ impl Layout {
             handover_counts: HandoverCounts::default(),
             map,
         };
-        layout.handover_counts.set(ALL_SLOTS, layout.map.losses.hands);
+        layout.handover_counts.set(ALL_SLOTS, layout.map.losses.handover_count);
         let members = layout.members();
         let even: Vec<_> = members.iter().map(|&cell| (cell, 0)).collect();
         let homes: BTreeSet<_> = layout.goal.runs().map(|(_, home)| home).collect();
@@ -203,7 +203,7 @@ impl Layout {
         let count = self.handover_counts.highest().saturating_add(UNREPORTED_HANDOVERS_MAX);
         self.handover_counts.set(ALL_SLOTS, count);
         let map = self.map_mut();
-        (map.homes, map.losses.hands) = (homes, count);
+        (map.homes, map.losses.handover_count) = (homes, count);
     }
 
     /// The cells that should be homes.

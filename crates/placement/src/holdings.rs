@@ -1,6 +1,6 @@
 //! What a ledger may ask about the cell that it serves, and how full that cell may get.
 
-use huddle_wire::policy::{Mark, Reason};
+use huddle_wire::policy::{PlacementTag, Reason};
 use huddle_wire::{CellId, KeyHash};
 
 /// A cell's items, as its ledger sees them. None of this is asked while a read is served.
@@ -27,7 +27,7 @@ pub struct Held {
     /// What it counts toward capacity.
     pub bytes: u64,
     /// What placement remembers of it.
-    pub mark: Mark,
+    pub tag: PlacementTag,
     /// Its home.
     pub home: CellId,
 }

@@ -1,6 +1,6 @@
-//! What an item's [`Mark`] holds: when and why it last moved, in 32 bits.
+//! What an item's [`PlacementTag`] holds: when and why it last moved, in 32 bits.
 
-use huddle_wire::policy::Mark;
+use huddle_wire::policy::PlacementTag;
 
 use crate::forecast::{QueryKind, READ_STEPS};
 
@@ -28,7 +28,7 @@ pub(crate) enum Motive {
     },
 }
 
-/// A mark, unpacked. Its numbers are rounded to within a fifth or so.
+/// A tag, unpacked. Its numbers are rounded to within a fifth or so.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct MoveHistory {
     /// When it moved, on the coordinator's clock.
@@ -42,8 +42,9 @@ pub(crate) struct MoveHistory {
 }
 
 impl MoveHistory {
-    /// From the top: clock (11 bits), recent moves (3), motive (3), step (5), rate (7), straggling (3).
-    pub fn pack(self) -> Mark {
+    /// From the top: clock (11 bits), recent moves (3), motive (3), step (5), rate (7), straggling
+    /// (3).
+    pub fn pack(self) -> PlacementTag {
         let clock = (self.moved_at_seconds / CLOCK_UNIT_SECONDS) & CLOCK_MASK;
         let moves = u32::from(self.recent_moves.min(RECENT_MOVES_MAX));
         let (motive, step) = match self.motive {
@@ -53,10 +54,10 @@ impl MoveHistory {
         };
         let rate = (((self.reads_per_second.log2() + 16.0) * 3.0).round() as u32).min(127);
         let straggling = ((self.straggling * 7.0).round() as u32).min(7);
-        Mark(clock << 21 | moves << 18 | motive << 15 | step << 10 | rate << 3 | straggling)
+        PlacementTag(clock << 21 | moves << 18 | motive << 15 | step << 10 | rate << 3 | straggling)
     }
 
-    pub fn of(Mark(bits): Mark) -> Self {
+    pub fn of(PlacementTag(bits): PlacementTag) -> Self {
         let motive = match (bits >> 15 & 7) as u8 {
             0 => Motive::Unanchored,
             1 => Motive::Anchored,
@@ -81,7 +82,7 @@ impl MoveHistory {
 
     /// Whether the item was being read at all. No reads are packed as the lowest rate.
     pub fn is_read(self) -> bool {
-        self.reads_per_second > Self::of(Mark::default()).reads_per_second
+        self.reads_per_second > Self::of(PlacementTag::default()).reads_per_second
     }
 
     /// The moves that still count as recent. Each doubles what the next move must save.
@@ -89,7 +90,7 @@ impl MoveHistory {
         let units =
             (seconds / CLOCK_UNIT_SECONDS).wrapping_sub(self.moved_at_seconds / CLOCK_UNIT_SECONDS);
         let stayed_seconds = (units & CLOCK_MASK) * CLOCK_UNIT_SECONDS;
-        // Cells hear of the clock at different times, so a new mark may be one unit in the future.
+        // Cells hear of the clock at different times, so a new tag may be one unit in the future.
         let is_in_future = units & CLOCK_MASK == CLOCK_MASK;
         let recent_seconds = match self.motive {
             Motive::Unanchored => RECENT_UNANCHORED_SECONDS,

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::policy::{Mark, Reason};
+use crate::policy::{PlacementTag, Reason};
 use crate::recovery::RecoveryMessage;
 use crate::{CellId, KeyHash, MoveId, SlotRange};
 
@@ -23,8 +23,8 @@ pub enum MoveMessage {
     Offer { offer: OfferId, reason: Reason, rent_per_second: f32, payload: Payload },
     /// Target to source: nothing is staged.
     Declined { offer: OfferId },
-    /// Target to source: `claim` is staged. Please release it, and give the decision.
-    Staged { request: Request, claim: Claim },
+    /// Target to source: `contents` is staged. Please release it, and give the decision.
+    Staged { request: Request, contents: StagedContents },
     /// Source to target: the committed decision on the target's move with this number.
     Settle { number: u64, decision: Decision },
     /// Target to source: the decision is committed here too.
@@ -44,9 +44,8 @@ impl MoveMessage {
     pub fn rough_bytes(&self) -> usize {
         match self {
             Self::Offer { payload, .. } => payload.rough_bytes(),
-            Self::Staged { claim: Claim::Items(keys), .. } | Self::Repointed { keys } => {
-                keys_bytes(keys)
-            }
+            Self::Staged { contents: StagedContents::Items(keys), .. }
+            | Self::Repointed { keys } => keys_bytes(keys),
             Self::Settle { decision: Decision::Slots(directory), .. } => {
                 keys_bytes(&directory.pointers)
             }
@@ -92,7 +91,7 @@ pub struct Request {
 
 /// What a target has staged, and wants released.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Claim {
+pub enum StagedContents {
     /// These keys, if they still have these versions.
     Items(Vec<(Bytes, u64)>),
     /// The role of home for some slots.
@@ -150,13 +149,13 @@ pub struct OfferedItem {
     /// The epoch that it will have at the target.
     pub epoch: u64,
     /// What placement remembers of it.
-    pub mark: Mark,
+    pub tag: PlacementTag,
 }
 
 /// How a move ended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Decision {
-    /// The items at these positions of the claim now belong to the target.
+    /// The items at these positions of the staged contents now belong to the target.
     Items(Vec<u32>),
     /// The target is now home to these slots.
     Slots(Directory),
@@ -172,8 +171,8 @@ impl Decision {
 pub struct Directory {
     /// The slots.
     pub slots: SlotRange,
-    /// How often they will have changed hands.
-    pub hands: u32,
+    /// How often they will have had a new home, counting this handover.
+    pub handover_count: u32,
     /// No dropped key of theirs had a higher epoch.
     pub epoch_floor: u64,
     /// Where each of their keys is.

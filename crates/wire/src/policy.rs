@@ -189,7 +189,7 @@ impl CellPrices {
 
 /// What placement remembers of an item. It is stored with the item and travels with it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark(pub u32);
+pub struct PlacementTag(pub u32);
 
 /// Why items move.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -15,7 +15,7 @@ pub struct Losses {
     /// The step that every cell is to take now; none once all have taken the last.
     pub step: Option<RecoveryStep>,
     /// The handover count that every slot gets, once its directory is rebuilt.
-    pub hands: u32,
+    pub handover_count: u32,
 }
 
 impl Losses {

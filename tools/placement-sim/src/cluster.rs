@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use huddle_placement::{Held, Holdings, Kind, room_bytes};
 use huddle_wire::limits::RECORD_OVERHEAD_BYTES;
-use huddle_wire::policy::{Mark, Reason};
+use huddle_wire::policy::{PlacementTag, Reason};
 use huddle_wire::{CellId, Homes, KeyHash, ReadLimit, Settings, Time};
 use huddle_workload::{Item, Trace};
 use rustc_hash::FxHashMap;
@@ -41,18 +41,18 @@ enum Transit {
 /// The rest of what is known of one item.
 #[derive(Clone, Copy, Debug, Default)]
 struct History {
-    mark: Mark,
+    tag: PlacementTag,
     moves: u32,
     pointer_bytes: u32,
 }
 
-/// Items on their way from one cell to another, each with its mark and its permit.
+/// Items on their way from one cell to another, each with its tag and its permit.
 #[derive(Clone, Debug)]
 pub struct Move {
     pub source: CellId,
     pub target: CellId,
     pub reason: Reason,
-    pub items: Vec<(Item, Mark)>,
+    pub items: Vec<(Item, PlacementTag)>,
 }
 
 /// A move that has ended. The policy has the permits of the items that stayed.
@@ -205,20 +205,20 @@ impl Cluster {
     pub fn poll_ended(&mut self, now: Time) -> Option<Ended> {
         let (_, mut released) = self.under_way.pop_front_if(|(ends_at, _)| *ends_at <= now)?;
         let (target, mut stayed) = (released.target, Vec::new());
-        released.items.retain(|&(item, mark)| {
+        released.items.retain(|&(item, tag)| {
             let transit = &mut self.places[item as usize].transit;
             if std::mem::replace(transit, Transit::Still) == Transit::Changed {
                 self.cells[usize::from(target.0)].bytes -= self.item_bytes(item);
                 stayed.push(item);
                 return false;
             }
-            self.release(now, item, target, mark);
+            self.release(now, item, target, tag);
             true
         });
         Some(Ended { released, stayed })
     }
 
-    fn release(&mut self, now: Time, item: Item, target: CellId, mark: Mark) {
+    fn release(&mut self, now: Time, item: Item, target: CellId, tag: PlacementTag) {
         let item_bytes = self.item_bytes(item);
         let (place, history) =
             (&mut self.places[item as usize], &mut self.histories[item as usize]);
@@ -232,7 +232,7 @@ impl Cluster {
             self.cells[usize::from(target.0)].guests.insert(place.hash, item);
         }
         (place.former, place.owner) = (place.owner, target);
-        history.mark = mark;
+        history.tag = tag;
         history.moves += 1;
         self.moves += 1;
         self.budget.spend(now);
@@ -280,8 +280,8 @@ pub struct CellHoldings<'a> {
 impl CellHoldings<'_> {
     fn held(&self, item: Item) -> Option<Held> {
         let Place { hash, owner, home, transit, .. } = self.cluster.place(item);
-        let mark = self.cluster.histories[item as usize].mark;
-        let held = Held { hash, bytes: self.cluster.item_bytes(item), mark, home };
+        let tag = self.cluster.histories[item as usize].tag;
+        let held = Held { hash, bytes: self.cluster.item_bytes(item), tag, home };
         (owner == self.cell && transit == Transit::Still).then_some(held)
     }
 }

@@ -181,7 +181,7 @@ impl Leader {
                 moves
                     .entry(target)
                     .or_default()
-                    .push((Bytes::copy_from_slice(key.bytes), item.mark));
+                    .push((Bytes::copy_from_slice(key.bytes), item.tag));
             }
             true
         });

@@ -137,8 +137,8 @@ impl Leader {
                 );
             }
             MoveMessage::Declined { offer } => self.declined(now, from, offer),
-            MoveMessage::Staged { request, claim } if request.id.target == from => {
-                self.decide(now, context, request, claim)
+            MoveMessage::Staged { request, contents } if request.id.target == from => {
+                self.decide(now, context, request, contents)
             }
             MoveMessage::Staged { .. } => {}
             MoveMessage::Settle { number, decision } => {

@@ -102,7 +102,7 @@ impl Leader {
                             && allowance.take(charge_bytes(&key, item.value)) =>
                     {
                         order.offered_bytes += charge_bytes(&key, item.value);
-                        items.push((key, item.mark));
+                        items.push((key, item.tag));
                     }
                     Some(_) => order.waiting.push(key),
                 }

@@ -28,8 +28,7 @@ struct View<'a> {
 impl View<'_> {
     fn held(&self, key: ItemKey<'_>, item: ItemHeader) -> Option<Held> {
         let bytes = charge_bytes(key.bytes, None) + item.value_bytes? as u64;
-        let held =
-            Held { hash: key.hash, bytes, mark: item.mark, home: self.context.home(key.hash) };
+        let held = Held { hash: key.hash, bytes, tag: item.tag, home: self.context.home(key.hash) };
         (!self.in_flight.contains(key.hash)).then_some(held)
     }
 }
@@ -79,7 +78,7 @@ impl Leader {
                 let copy = |key: ItemKey<'_>, _: ItemHeader| Bytes::copy_from_slice(key.bytes);
                 State::with_owned(context.replica.table(), hash, copy)
             };
-            let items = plan.items.iter().filter_map(|&(hash, mark)| Some((key_of(hash)?, mark)));
+            let items = plan.items.iter().filter_map(|&(hash, tag)| Some((key_of(hash)?, tag)));
             let items = items.collect();
             let (target, reason, rent_per_second) =
                 (plan.target, plan.reason, plan.gain_visits_per_second);
@@ -97,7 +96,7 @@ impl Leader {
         reason: Reason,
         offered_items: &[OfferedItem],
     ) -> bool {
-        let marks: Vec<_> = offered_items.iter().map(|offered| offered.mark).collect();
-        self.ledger.admits(now, reason, &marks)
+        let tags: Vec<_> = offered_items.iter().map(|offered| offered.tag).collect();
+        self.ledger.admits(now, reason, &tags)
     }
 }

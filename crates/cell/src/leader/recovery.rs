@@ -130,7 +130,11 @@ impl Recovering {
             RecoveryStep::Announce | RecoveryStep::Rebuild => Some(match unrebuilt(context) {
                 Some(slots) => {
                     let slots = plan_rebuild(context.replica.table(), slots);
-                    RecoveryCommand::Rebuild { serial, slots, hands: losses.hands }
+                    RecoveryCommand::Rebuild {
+                        serial,
+                        slots,
+                        handover_count: losses.handover_count,
+                    }
                 }
                 None => finish(RecoveryStep::Rebuild),
             }),

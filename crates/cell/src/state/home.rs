@@ -112,7 +112,9 @@ impl Applier<'_> {
         let Handover { slots, reserve_bytes } = handover;
         self.decide(request, |applier| {
             let pointers = applier.directory(slots, reserve_bytes);
-            let Some((hands, pointers)) = applier.state.slots.hands(slots).zip(pointers) else {
+            let Some((handover_count, pointers)) =
+                applier.state.slots.handover_count(slots).zip(pointers)
+            else {
                 probe::hit("cell: a handover was cancelled at its Release");
                 return Outgoing::CANCELLED;
             };
@@ -121,7 +123,8 @@ impl Applier<'_> {
                 applier.stop_being_home(ItemKey::new(key));
             }
             let epoch_floor = applier.state.totals.epoch_floor;
-            let directory = Directory { slots, hands: hands + 1, epoch_floor, pointers };
+            let directory =
+                Directory { slots, handover_count: handover_count + 1, epoch_floor, pointers };
             Outgoing { decision: Decision::Slots(directory), released: Vec::new() }
         })
     }
@@ -141,7 +144,7 @@ impl Applier<'_> {
         probe::hit("cell: slots changed hands");
         let totals = &mut self.state.totals;
         totals.epoch_floor = totals.epoch_floor.max(directory.epoch_floor);
-        self.set_role(directory.slots, SlotRole::Home { hands: directory.hands });
+        self.set_role(directory.slots, SlotRole::Home { handover_count: directory.handover_count });
         let known: BTreeSet<_> = directory.pointers.iter().map(|(key, _)| key).collect();
         // Its records are of the directory's keys, or are pointers kept for its own open moves.
         for (key, _) in self.directory(directory.slots, u64::MAX).expect("there is no limit") {
@@ -160,7 +163,7 @@ impl Applier<'_> {
                     let tombstone = item.value_bytes.is_none().then_some(layout::Item {
                         epoch: item.epoch,
                         version: item.version,
-                        mark: item.mark,
+                        tag: item.tag,
                         value: None,
                     });
                     self.set_displaced(key, false);

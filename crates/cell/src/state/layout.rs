@@ -9,7 +9,7 @@ use bytes::{Buf, Bytes};
 use huddle_store::{Fetch, HEADS_ONLY, Head, Lookup, Table};
 use huddle_wire::limits::{QUALIFIED_KEY_BYTES_MAX, RECORD_OVERHEAD_BYTES};
 use huddle_wire::moves::{OfferedItem, Pointer};
-use huddle_wire::policy::Mark;
+use huddle_wire::policy::PlacementTag;
 use huddle_wire::{KeyHash, UnixMillis};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -79,16 +79,16 @@ pub(crate) struct Item<'a> {
     pub epoch: u64,
     /// The index of the entry that last wrote or adopted it.
     pub version: u64,
-    pub mark: Mark,
+    pub tag: PlacementTag,
     /// Its type, expiry and contents, as `item::Stored` encodes them. None for a tombstone.
     pub value: Option<&'a [u8]>,
 }
 
 impl Item<'_> {
-    /// The item as it is offered to another cell, where it is to have `mark`.
-    pub fn into_offered(self, key: Bytes, mark: Mark) -> OfferedItem {
+    /// The item as it is offered to another cell, where it is to have `tag`.
+    pub fn into_offered(self, key: Bytes, tag: PlacementTag) -> OfferedItem {
         let value = self.value.map(Bytes::copy_from_slice);
-        OfferedItem { key, value, version: self.version, epoch: self.epoch + 1, mark }
+        OfferedItem { key, value, version: self.version, epoch: self.epoch + 1, tag }
     }
 }
 
@@ -109,7 +109,7 @@ impl<'a> Record<'a> {
         Self::Owned(Item {
             epoch: u64::from_le_bytes(header[1..9].try_into().expect(whole)),
             version: u64::from_le_bytes(header[9..17].try_into().expect(whole)),
-            mark: Mark(u32::from_le_bytes(header[17..].try_into().expect(whole))),
+            tag: PlacementTag(u32::from_le_bytes(header[17..].try_into().expect(whole))),
             value: (header[0] == TAG_VALUE).then_some(value),
         })
     }
@@ -136,7 +136,7 @@ impl<'a> Record<'a> {
                 &[if item.value.is_some() { TAG_VALUE } else { TAG_TOMBSTONE }][..],
                 &item.epoch.to_le_bytes(),
                 &item.version.to_le_bytes(),
-                &item.mark.0.to_le_bytes(),
+                &item.tag.0.to_le_bytes(),
                 item.value.unwrap_or_default(),
             ]
             .concat(),
@@ -168,7 +168,7 @@ pub(crate) enum Header {
 pub(crate) struct ItemHeader {
     pub epoch: u64,
     pub version: u64,
-    pub mark: Mark,
+    pub tag: PlacementTag,
     /// None for a tombstone.
     pub value_bytes: Option<usize>,
     /// Whether the key exists: this is neither a tombstone nor a placeholder.
@@ -182,11 +182,11 @@ impl From<Record<'_>> for Header {
     fn from(record: Record<'_>) -> Self {
         match record {
             Record::Pointer(pointer) => Self::Pointer(pointer),
-            Record::Owned(Item { epoch, version, mark, value }) => {
+            Record::Owned(Item { epoch, version, tag, value }) => {
                 let value_bytes = value.map(<[u8]>::len);
                 let exists = value.is_some_and(|value| !is_placeholder(value));
                 let expires_at = value.and_then(|value| Stored::parse(value).expires_at);
-                Self::Owned(ItemHeader { epoch, version, mark, value_bytes, exists, expires_at })
+                Self::Owned(ItemHeader { epoch, version, tag, value_bytes, exists, expires_at })
             }
         }
     }
@@ -226,7 +226,8 @@ pub(crate) fn charge_bytes(key: &[u8], value: Option<&[u8]>) -> u64 {
 }
 
 /// What an item section holds under each of the keys, as far as [`Lookup::lend`] goes. With
-/// [`HEADS_ONLY`] it is the start of each record: a whole pointer, or up to an item's type and expiry.
+/// [`HEADS_ONLY`] it is the start of each record: a whole pointer, or up to an item's type and
+/// expiry.
 pub(crate) fn lend_all(
     table: &dyn Lookup,
     section: Section,

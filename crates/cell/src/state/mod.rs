@@ -4,8 +4,8 @@
 //! *applied*, because other entries may have landed since it was proposed. Every command may be
 //! applied twice, or late, without harm.
 //!
-//! Invariants: `bytes` never has exceeded the capacity; a key of a slot that this cell is home to has a
-//! record here if it exists anywhere; permits spent and returned never exceed those granted.
+//! Invariants: `bytes` never has exceeded the capacity; a key of a slot that this cell is home to
+//! has a record here if it exists anywhere; permits spent and returned never exceed those granted.
 //!
 //! All of it lives in the table. [`State`] only caches the small parts. Nothing here knows about
 //! time, leadership or other servers.
@@ -27,7 +27,7 @@ use std::collections::BTreeMap;
 
 use huddle_store::Table;
 use huddle_wire::keyspace::{DATABASES, KeyCount};
-use huddle_wire::policy::Mark;
+use huddle_wire::policy::PlacementTag;
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
 use serde::{Deserialize, Serialize};
 
@@ -139,7 +139,7 @@ impl State {
         table: &mut dyn Table,
         index: u64,
         command: Command,
-        arrived: &mut Vec<(KeyHash, Mark)>,
+        arrived: &mut Vec<(KeyHash, PlacementTag)>,
     ) -> Applied {
         let before = self.totals.clone();
         let applied = Applier { state: self, table, index, arrived }.run(command);
@@ -165,7 +165,7 @@ struct Applier<'a> {
     state: &'a mut State,
     table: &'a mut dyn Table,
     index: u64,
-    arrived: &'a mut Vec<(KeyHash, Mark)>,
+    arrived: &'a mut Vec<(KeyHash, PlacementTag)>,
 }
 
 impl Applier<'_> {
@@ -216,7 +216,7 @@ impl Applier<'_> {
         totals.phase = Phase::Founded;
         (totals.capacity_serial, totals.capacity_bytes) = (capacity.serial, capacity.bytes);
         if let Some(slots) = slots {
-            self.set_role(slots, SlotRole::Home { hands: 0 });
+            self.set_role(slots, SlotRole::Home { handover_count: 0 });
         }
     }
 

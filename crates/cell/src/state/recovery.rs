@@ -60,7 +60,7 @@ pub(crate) enum RecoveryCommand {
     /// Keeps another cell's announcement.
     Note { serial: u32, owner: CellId, keys: Vec<(Bytes, u64)> },
     /// Becomes or stays the home of `slots`, with the directory that was announced.
-    Rebuild { serial: u32, slots: SlotRange, hands: u32 },
+    Rebuild { serial: u32, slots: SlotRange, handover_count: u32 },
     /// Lets moves go on.
     Resume { serial: u32 },
 }
@@ -118,11 +118,11 @@ impl Applier<'_> {
                     ItemKey::new(&key).within(Section::Announced, |at| self.table.put(at, stored));
                 }
             }
-            RecoveryCommand::Rebuild { serial, slots, hands }
+            RecoveryCommand::Rebuild { serial, slots, handover_count }
                 if recovery.has_finished_exactly(serial, RecoveryStep::Announce)
                     && recovery.rebuilt_through < Some(slots.first) =>
             {
-                self.rebuild(serial, slots, hands);
+                self.rebuild(serial, slots, handover_count);
             }
             RecoveryCommand::Resume { serial } if serial == recovery.serial => {
                 self.state.totals.recovery.progress = None;
@@ -138,7 +138,7 @@ impl Applier<'_> {
         lost.iter().for_each(|&cell| self.write_off(cell));
     }
 
-    fn rebuild(&mut self, serial: u32, slots: SlotRange, hands: u32) {
+    fn rebuild(&mut self, serial: u32, slots: SlotRange, handover_count: u32) {
         let announced = self.announcements(slots);
         let mut pointers = self.owned_within(slots);
         let mut new_bytes = 0;
@@ -155,7 +155,7 @@ impl Applier<'_> {
         }
         probe::hit("cell: rebuilt a directory");
         let epoch_floor = u64::from(serial) << EPOCH_BITS_PER_RECOVERY;
-        self.install(Directory { slots, hands, epoch_floor, pointers });
+        self.install(Directory { slots, handover_count, epoch_floor, pointers });
         for (key, _) in &announced {
             ItemKey::new(key).within(Section::Announced, |name| self.table.delete(name));
         }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum SlotRole {
     /// It is the home. The slot has been handed over this many times.
-    Home { hands: u32 },
+    Home { handover_count: u32 },
     /// It was the home, and handed the slot to this cell.
     GoneTo(CellId),
 }
@@ -34,15 +34,15 @@ impl Slots {
     /// The runs that this cell is home to, with how often each has changed hands.
     pub fn held(&self) -> impl Iterator<Item = (SlotRange, u32)> {
         self.runs.iter().filter_map(|&(run, role)| match role {
-            SlotRole::Home { hands } => Some((run, hands)),
+            SlotRole::Home { handover_count } => Some((run, handover_count)),
             SlotRole::GoneTo(_) => None,
         })
     }
 
     /// How often `slots` have changed hands, if they lie within one run that this cell is home to.
-    pub fn hands(&self, slots: SlotRange) -> Option<u32> {
+    pub fn handover_count(&self, slots: SlotRange) -> Option<u32> {
         let within = |run: SlotRange| run.contains(slots.first) && run.contains(slots.last);
-        self.held().find(|&(run, _)| within(run)).map(|(_, hands)| hands)
+        self.held().find(|&(run, _)| within(run)).map(|(_, handover_count)| handover_count)
     }
 
     pub(super) fn set(&mut self, slots: SlotRange, role: SlotRole) {

@@ -8,7 +8,9 @@
 //! An offer that arrives twice may be staged twice, as two moves. At most one of them is released,
 //! because the Release changes what the other is conditional on.
 
-use huddle_wire::moves::{Claim, Decision, Handover, OfferId, OfferedItem, Payload, Request};
+use huddle_wire::moves::{
+    Decision, Handover, OfferId, OfferedItem, Payload, Request, StagedContents,
+};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{CellId, MoveId, probe};
 use serde::{Deserialize, Serialize};
@@ -64,25 +66,25 @@ impl State {
             .map(|offered| as_item(offered, 0))
     }
 
-    /// What to ask of the source of a staged move. Gaps shift the claim's positions, but there are
-    /// none until the source has decided, and after that it ignores the claim.
-    pub fn release_request(&self, number: u64) -> (Request, Claim) {
+    /// What to ask of the source of a staged move. Gaps shift the items' positions, but there are
+    /// none until the source has decided, and after that it ignores the list.
+    pub fn release_request(&self, number: u64) -> (Request, StagedContents) {
         let incoming = &self.incoming[&number];
         let mut same_source = self.incoming.iter().filter(|(_, it)| it.source == incoming.source);
         let oldest_open = same_source.next().map_or(number, |(&oldest, _)| oldest);
-        let claim = match incoming.staged {
-            Staged::Items(_) => Claim::Items(
+        let contents = match incoming.staged {
+            Staged::Items(_) => StagedContents::Items(
                 incoming.offered_items().map(|it| (it.key.clone(), it.version)).collect(),
             ),
-            Staged::Slots(handover) => Claim::Slots(handover),
+            Staged::Slots(handover) => StagedContents::Slots(handover),
         };
         let id = MoveId { target: self.id, number };
-        (Request { id, offer: incoming.offer, oldest_open }, claim)
+        (Request { id, offer: incoming.offer, oldest_open }, contents)
     }
 }
 
 fn as_item(offered: &OfferedItem, version: u64) -> Item<'_> {
-    Item { epoch: offered.epoch, version, mark: offered.mark, value: offered.value.as_deref() }
+    Item { epoch: offered.epoch, version, tag: offered.tag, value: offered.value.as_deref() }
 }
 
 impl Applier<'_> {
@@ -147,7 +149,8 @@ impl Applier<'_> {
         Applied::Settled(number)
     }
 
-    /// Adopts one staged item ahead of its move's Settle, because a writer has proof of its Release.
+    /// Adopts one staged item ahead of its move's Settle, because a writer has proof of its
+    /// Release.
     pub(super) fn adopt(&mut self, id: MoveId, key: ItemKey<'_>) {
         let incoming = self.state.incoming.get_mut(&id.number).expect("the item is staged");
         let Staged::Items(offered_items) = &mut incoming.staged else {
@@ -163,6 +166,6 @@ impl Applier<'_> {
     fn own(&mut self, offered: &OfferedItem) {
         let key = ItemKey::new(&offered.key);
         self.replace(key, Some(Record::Owned(as_item(offered, self.index))));
-        self.arrived.push((key.hash, offered.mark));
+        self.arrived.push((key.hash, offered.tag));
     }
 }

@@ -3,13 +3,13 @@
 //! The time of day comes from the entry, so every replica does the same. A write first deletes its
 //! item if the expiry has passed: that is the only way in which an item ever expires.
 //!
-//! Invariant: one entry's work and results are bounded. The writes that are left once it has handled
-//! [`ENTRY_WORK_BYTES_MAX`] do nothing, and their router sends them again.
+//! Invariant: one entry's work and results are bounded. The writes that are left once it has
+//! handled [`ENTRY_WORK_BYTES_MAX`] do nothing, and their router sends them again.
 
 use huddle_wire::data::{Condition, Edit, Outcome, Write};
 use huddle_wire::item::{Expiry, Operation, Value};
 use huddle_wire::limits::REPLY_BYTES_MAX;
-use huddle_wire::policy::Mark;
+use huddle_wire::policy::PlacementTag;
 use huddle_wire::{UnixMillis, probe};
 
 use super::items::Location;
@@ -60,11 +60,11 @@ impl Applier<'_> {
             }
             _ => {}
         }
-        let (epoch, mark) = match old {
-            Some(item) => (item.epoch, item.mark),
-            None => (self.state.totals.epoch_floor + 1, Mark::default()),
+        let (epoch, tag) = match old {
+            Some(item) => (item.epoch, item.tag),
+            None => (self.state.totals.epoch_floor + 1, PlacementTag::default()),
         };
-        let tombstone = Item { epoch, version: self.index, mark, value: None };
+        let tombstone = Item { epoch, version: self.index, tag, value: None };
         let exists = old.is_some_and(|item| item.exists);
         if old.and_then(|item| item.expires_at).is_some_and(|at| at < wall_time) {
             probe::hit(if exists {

@@ -1,6 +1,6 @@
 //! The load limit in force at this cell, and whether an incoming move fits under it.
 
-use huddle_wire::policy::{Mark, Reason};
+use huddle_wire::policy::{PlacementTag, Reason};
 use huddle_wire::{ReadLimit, Time};
 
 use super::Ledger;
@@ -8,10 +8,10 @@ use super::load::{self, Weights};
 use crate::move_history::MoveHistory;
 
 impl Ledger {
-    /// Whether the cell has enough spare load to stage the items of a move, given their marks. The
+    /// Whether the cell has enough spare load to stage the items of a move, given their tags. The
     /// cell checks [`crate::room_bytes`] and its inbound rate by itself.
-    pub fn admits(&mut self, now: Time, reason: Reason, marks: &[Mark]) -> bool {
-        let histories = marks.iter().map(|&mark| MoveHistory::of(mark));
+    pub fn admits(&mut self, now: Time, reason: Reason, tags: &[PlacementTag]) -> bool {
+        let histories = tags.iter().map(|&tag| MoveHistory::of(tag));
         let reads_per_second: f32 = histories.clone().map(|it| it.reads_per_second).sum();
         let ceiling = match reason {
             Reason::Gather
@@ -28,7 +28,7 @@ impl Ledger {
         let fits = self.load.with_admitted() + reads_per_second <= ceiling * self.load.limit;
         if fits {
             self.load.admit(reads_per_second);
-            self.room.owed_items += marks.len() as u64;
+            self.room.owed_items += tags.len() as u64;
         }
         fits
     }

@@ -47,7 +47,7 @@ const SHARED_VISITS: f32 = 2.0;
 /// Guessed: four writes in a row end the advice to copy.
 const UNCLAIMED_MAX_VISITS: f32 = 8.0;
 
-/// What an item's mark says about its next move.
+/// What an item's tag says about its next move.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Past {
     pub recent_moves: u8,
@@ -79,7 +79,7 @@ pub(super) struct Entry {
     is_hot: bool,
     /// By how much its best cell has fallen short of saving half of what it paid, in visits.
     unclaimed: SmallVisits,
-    /// None until the item's mark has been looked up, which is never done while serving a read.
+    /// None until the item's tag has been looked up, which is never done while serving a read.
     pub past: Option<Past>,
     pub stage: Stage,
 }
@@ -147,8 +147,9 @@ impl Entry {
         if leading_rent > visit.rent_max * self.price_factor() {
             self.counters.iter_mut().for_each(RentCounter::halve);
         }
-        // A read at the item's own anchor is claimed by this cell, except for the rent that it takes
-        // from the leading counter: an item that sets on two cells pull both ways belongs to neither.
+        // A read at the item's own anchor is claimed by this cell, except for the rent that it
+        // takes from the leading counter: an item that sets on two cells pull both ways belongs to
+        // neither.
         let rent_lost = (-leading_gain).clamp(0.0, leading_rent);
         let claimed =
             if visit.is_at_anchor { visit.cost - rent_lost } else { leading_gain.max(0.0) };
@@ -275,8 +276,8 @@ impl Entry {
         self.unclaimed.get() >= SHARED_VISITS
     }
 
-    /// A copy hides the item's reads from the ledger. So one whose queries have begun to agree on an
-    /// anchor gets none, unless its set is too hot to be worth gathering.
+    /// A copy hides the item's reads from the ledger. So one whose queries have begun to agree on
+    /// an anchor gets none, unless its set is too hot to be worth gathering.
     pub fn deserves_copies(&self) -> bool {
         self.is_hot || (self.is_shared() && self.streak < STREAK)
     }

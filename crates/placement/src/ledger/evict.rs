@@ -42,7 +42,7 @@ impl Evictions {
         for (hash, (target, reads_per_second)) in chosen {
             let Some(held) = holdings.item(hash) else { continue };
             self.leaving.insert(hash, reads_per_second);
-            let before = MoveHistory::of(held.mark);
+            let before = MoveHistory::of(held.tag);
             let added = if reads_per_second > 0.0 { SHED_MOVES } else { 0 };
             let recent_moves = before.recent_moves_at(seconds) + added;
             let history = MoveHistory {

@@ -125,7 +125,7 @@ impl Ledger {
         candidates
     }
 
-    /// The item's entry, if a move would pay now that its mark is known, and it is still read.
+    /// The item's entry, if a move would pay now that its tag is known, and it is still read.
     fn still_due(
         &mut self,
         now: Time,
@@ -135,7 +135,7 @@ impl Ledger {
     ) -> Option<Entry> {
         let entry = self.table.at(index);
         if entry.past.is_none() {
-            let history = MoveHistory::of(holdings.item(hash)?.mark);
+            let history = MoveHistory::of(holdings.item(hash)?.tag);
             entry.past = Some(Past {
                 recent_moves: history.recent_moves_at(self.prices.seconds),
                 was_unanchored: history.recent_moves > 0 && history.motive == Motive::Unanchored,

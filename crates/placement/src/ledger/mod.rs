@@ -1,13 +1,13 @@
 //! A cell leader's part: counting rent, and deciding on moves.
 //!
 //! `observe` takes evidence in: each `visit` adds rent to the `entry` of each of its items, in a
-//! `table` of fixed size. `gather` turns rent into bids and plans. `room` and `shed` choose items to
-//! `evict`, and `admission` accepts other cells' moves. `survival` and `holdout` measure how well
-//! rent predicts what a move saves.
+//! `table` of fixed size. `gather` turns rent into bids and plans. `room` and `shed` choose items
+//! to `evict`, and `admission` accepts other cells' moves. `survival` and `holdout` measure how
+//! well rent predicts what a move saves.
 //!
 //! Invariants: serving a read never asks the store. It allocates nothing, and memory stays within
-//! `evidence_bytes`, but for the one `group` that an overloaded cell is about to shed, and the items
-//! that have just arrived and are in their `cooldown`.
+//! `evidence_bytes`, but for the one `group` that an overloaded cell is about to shed, and the
+//! items that have just arrived and are in their `cooldown`.
 
 mod admission;
 mod cooldown;
@@ -32,7 +32,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_wire::policy::{CellPrices, ClusterPrices, Demand, Gain, Mark, Reason, Traffic};
+use huddle_wire::policy::{CellPrices, ClusterPrices, Demand, Gain, PlacementTag, Reason, Traffic};
 use huddle_wire::{CellId, KeyHash, Placement, ReadLimit, Settings, Time};
 
 use self::cooldown::Cooldowns;
@@ -51,8 +51,8 @@ use crate::move_history::{Motive, MoveHistory};
 use crate::price::{GAIN_OF_EVICTION, MoveThreshold};
 use crate::{Holdings, forecast};
 
-/// A cell that declined a move is not asked again for this long. Derived: by then a new list of prices
-/// shows why.
+/// A cell that declined a move is not asked again for this long. Derived: by then a new list of
+/// prices shows why.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const EVIDENCE_BYTES_MAX: u64 = 1 << 30;
 /// The recency filter and the survival sample get one part in this many of the memory. Guessed.
@@ -66,8 +66,8 @@ pub struct Plan {
     pub target: CellId,
     /// Why.
     pub reason: Reason,
-    /// The items, each with the mark that it is to have there.
-    pub items: Vec<(KeyHash, Mark)>,
+    /// The items, each with the tag that it is to have there.
+    pub items: Vec<(KeyHash, PlacementTag)>,
     /// What the items together are expected to save once they have moved; zero for evictions.
     pub gain_visits_per_second: f32,
 }
@@ -204,10 +204,10 @@ impl Ledger {
     }
 
     /// An item was adopted.
-    pub fn arrived(&mut self, now: Time, hash: KeyHash, mark: Mark) {
+    pub fn arrived(&mut self, now: Time, hash: KeyHash, tag: PlacementTag) {
         self.load.uncounted.moves += 1;
         self.recency.touch(hash);
-        let history = MoveHistory::of(mark);
+        let history = MoveHistory::of(tag);
         self.cooldowns.begin(now, hash, history.recent_moves);
         if let Motive::Watched { kind, read_step } = history.motive {
             let reads = forecast::start_of(read_step);

@@ -20,7 +20,8 @@ const SURVEY_ITEMS: usize = 32;
 /// While it has room for this many more, it looks less often.
 const ROOMY_ITEMS: i64 = 1024;
 const ROOMY_SURVEY_INTERVAL: Duration = Duration::from_secs(60);
-/// A cell keeps room for this many items to come, or for one part in so many of its capacity if less.
+/// A cell keeps room for this many items to come, or for one part in so many of its capacity if
+/// less.
 const HEADROOM_ITEMS: u64 = 256;
 const HEADROOM_PART: u64 = 100;
 const BATCH_ITEMS_MAX: u64 = 256;
@@ -109,7 +110,7 @@ impl Ledger {
     /// An item that was gathered here is not cold until its move has stopped counting as recent,
     /// and it has missed several reads.
     fn is_cold(&self, now: Time, held: &Held) -> bool {
-        let history = MoveHistory::of(held.mark);
+        let history = MoveHistory::of(held.tag);
         let missed_reads = history.reads_per_second * self.recency.memory(now).as_secs_f32();
         let is_awaited =
             history.recent_moves_at(self.prices.seconds) > 0 || missed_reads < MISSED_READS_MIN;

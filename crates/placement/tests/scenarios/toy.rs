@@ -7,7 +7,7 @@ use huddle_placement::{
     Bid, FORECAST_BINS, Held, Holdings, Kind, Ledger, MOVE_PRICE_DEFAULT_VISITS, Market, Plan,
     Planner, Supply, room_bytes,
 };
-use huddle_wire::policy::{ClusterPrices, Gain, Mark};
+use huddle_wire::policy::{ClusterPrices, Gain, PlacementTag};
 use huddle_wire::{CellId, KeyHash, Settings, Time};
 
 const ITEM_BYTES: u64 = 100;
@@ -42,7 +42,7 @@ impl Toy {
         let settings = Settings { evidence_bytes: 1 << 15, ..Settings::default() };
         let item = |(item, home)| {
             let home = CellId(home);
-            (Held { hash: hash(item), bytes: ITEM_BYTES, mark: Mark::default(), home }, home)
+            (Held { hash: hash(item), bytes: ITEM_BYTES, tag: PlacementTag::default(), home }, home)
         };
         let ledger = |cell| Ledger::new(CellId(cell), &settings, Time::ZERO);
         Self {
@@ -157,9 +157,9 @@ impl Toy {
     }
 
     fn carry_out(&mut self, source: CellId, Plan { target, reason, items, .. }: Plan) {
-        let marks: Vec<_> = items.iter().map(|&(_, mark)| mark).collect();
-        let is_admitted = self.ledgers[usize::from(target.0)].admits(self.now, reason, &marks);
-        for (hash, mark) in items {
+        let tags: Vec<_> = items.iter().map(|&(_, tag)| tag).collect();
+        let is_admitted = self.ledgers[usize::from(target.0)].admits(self.now, reason, &tags);
+        for (hash, tag) in items {
             let bytes = View(&self.items, target, &self.settings).bytes() + ITEM_BYTES;
             if !is_admitted || bytes > room_bytes(self.settings.capacity_bytes, Some(reason)) {
                 self.ledgers[usize::from(source.0)].move_failed(self.now, target, &[hash]);
@@ -167,10 +167,10 @@ impl Toy {
             }
             let (held, owner) = self.items.iter_mut().find(|it| it.0.hash == hash).unwrap();
             assert_eq!(*owner, source);
-            (held.mark, *owner) = (mark, target);
+            (held.tag, *owner) = (tag, target);
             self.moves += 1;
             self.ledgers[usize::from(source.0)].departed(hash);
-            self.ledgers[usize::from(target.0)].arrived(self.now, hash, mark);
+            self.ledgers[usize::from(target.0)].arrived(self.now, hash, tag);
         }
     }
 }

@@ -93,9 +93,9 @@ impl Adaptive {
     ) -> Vec<KeyHash> {
         let Plan { target, reason, .. } = *plan;
         let item = |hash| cluster.item_of(hash).expect("a ledger plans only items that it holds");
-        let items: Vec<_> = plan.items.iter().map(|&(hash, mark)| (item(hash), mark)).collect();
-        let marks: Vec<_> = items.iter().map(|&(_, mark)| mark).collect();
-        if !self.leader(target).ledger.admits(now, reason, &marks) {
+        let items: Vec<_> = plan.items.iter().map(|&(hash, tag)| (item(hash), tag)).collect();
+        let tags: Vec<_> = items.iter().map(|&(_, tag)| tag).collect();
+        if !self.leader(target).ledger.admits(now, reason, &tags) {
             return plan.items.iter().map(|&(hash, _)| hash).collect();
         }
         let declined = cluster.begin(now, Move { source, target, reason, items });
@@ -178,10 +178,10 @@ impl Policy for Adaptive {
 
     fn ended(&mut self, now: Time, ended: &Ended, cluster: &mut Cluster) {
         let Move { source, target, ref items, .. } = ended.released;
-        for &(item, mark) in items {
+        for &(item, tag) in items {
             let hash = cluster.place(item).hash;
             self.leader(source).ledger.departed(hash);
-            self.leader(target).ledger.arrived(now, hash, mark);
+            self.leader(target).ledger.arrived(now, hash, tag);
         }
         if !ended.stayed.is_empty() {
             let stayed: Vec<_> =

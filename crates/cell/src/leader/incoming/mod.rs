@@ -149,10 +149,10 @@ impl Arrivals {
 }
 
 fn ask_for_release(now: Time, context: &mut Context, number: u64, retry: &mut Retry) {
-    let (request, claim) = context.state.release_request(number);
+    let (request, contents) = context.state.release_request(number);
     context
         .outbox
-        .send(context.state.incoming[&number].source, MoveMessage::Staged { request, claim });
+        .send(context.state.incoming[&number].source, MoveMessage::Staged { request, contents });
     retry.note_sent(now);
 }
 
@@ -162,7 +162,7 @@ fn is_well_formed(decision: &Decision) -> bool {
         key.len() <= QUALIFIED_KEY_BYTES_MAX && directory.slots.contains(KeyHash::of(key).slot())
     };
     let is_run = directory.slots.first <= directory.slots.last;
-    let can_rise = directory.epoch_floor <= EPOCH_MAX && directory.hands <= u32::MAX / 2;
+    let can_rise = directory.epoch_floor <= EPOCH_MAX && directory.handover_count <= u32::MAX / 2;
     is_run && can_rise && directory.pointers.iter().all(|(key, _)| belongs(key))
 }
 

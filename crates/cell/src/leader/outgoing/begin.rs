@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_wire::moves::{Handover, OfferId, Size};
-use huddle_wire::policy::{Mark, Reason};
+use huddle_wire::policy::{PlacementTag, Reason};
 use huddle_wire::{CellId, KeyHash, Time, probe};
 
 use super::offers::{Contents, Offer};
@@ -92,7 +92,7 @@ impl Leader {
         now: Time,
         context: &mut Context,
         route: Route,
-        items: Vec<(Bytes, Mark)>,
+        items: Vec<(Bytes, PlacementTag)>,
     ) -> u32 {
         let blocks_writes =
             route.reason == Reason::Homing && context.is_draining() && self.homing.has_failed();
@@ -184,18 +184,18 @@ pub(in crate::leader) fn may_begin(leader: &Leader, context: &Context) -> bool {
         && context.may_add_steps()
 }
 
-fn hashes(items: &[(Bytes, Mark)]) -> Vec<KeyHash> {
+fn hashes(items: &[(Bytes, PlacementTag)]) -> Vec<KeyHash> {
     items.iter().map(|(key, _)| KeyHash::of(key)).collect()
 }
 
 /// The items of one move, and what each counts toward capacity.
-type Slice = (Vec<(Bytes, Mark)>, Vec<u64>);
+type Slice = (Vec<(Bytes, PlacementTag)>, Vec<u64>);
 
 /// Cuts items into moves of bounded size.
-fn split(context: &Context, items: Vec<(Bytes, Mark)>) -> Vec<Slice> {
+fn split(context: &Context, items: Vec<(Bytes, PlacementTag)>) -> Vec<Slice> {
     let mut moves: Vec<Slice> = Vec::new();
     let mut bytes = 0;
-    for (key, mark) in items {
+    for (key, tag) in items {
         if bytes >= MOVE_BYTES || moves.last().is_none_or(|(last, _)| last.len() >= MOVE_ITEMS_MAX)
         {
             moves.push(Slice::default());
@@ -205,7 +205,7 @@ fn split(context: &Context, items: Vec<(Bytes, Mark)>) -> Vec<Slice> {
         let header = State::header(context.replica.table(), ItemKey::new(&key));
         let item_bytes = header.map_or(0, |header| header.charge_bytes(&key));
         bytes += item_bytes;
-        items.push((key, mark));
+        items.push((key, tag));
         sizes.push(item_bytes);
     }
     moves

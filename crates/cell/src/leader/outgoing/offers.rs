@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_store::Table;
 use huddle_wire::moves::{Handover, MoveMessage, OfferId, OfferedItem, Payload, Size};
-use huddle_wire::policy::Mark;
+use huddle_wire::policy::PlacementTag;
 use huddle_wire::{CellId, CellStage, Time, probe};
 
 use super::Route;
@@ -55,8 +55,8 @@ pub(super) struct Offer {
 
 #[derive(Debug)]
 pub(super) enum Contents {
-    /// Each key with the mark that it is to have at the target.
-    Items(Vec<(Bytes, Mark)>),
+    /// Each key with the tag that it is to have at the target.
+    Items(Vec<(Bytes, PlacementTag)>),
     Slots(Handover),
 }
 
@@ -67,7 +67,7 @@ struct Progress {
 }
 
 impl Offer {
-    pub fn items(&self) -> &[(Bytes, Mark)] {
+    pub fn items(&self) -> &[(Bytes, PlacementTag)] {
         match &self.contents {
             Contents::Items(items) => items,
             Contents::Slots(_) => &[],
@@ -86,16 +86,16 @@ impl Offer {
 
 /// Those of the items that are still owned, as they are now. They may have grown since the move was
 /// cut to size, so it is cut again by the same rule, and the rest stay.
-fn offered_items(table: &dyn Table, items: &[(Bytes, Mark)]) -> Vec<OfferedItem> {
+fn offered_items(table: &dyn Table, items: &[(Bytes, PlacementTag)]) -> Vec<OfferedItem> {
     let (mut offered, mut bytes) = (Vec::with_capacity(items.len()), 0);
-    for (key, mark) in items {
+    for (key, tag) in items {
         if bytes >= MOVE_BYTES {
             probe::hit("cell: an offer had outgrown its move");
             break;
         }
         if let Some(item) = State::record(table, ItemKey::new(key)).and_then(Record::owned) {
             bytes += charge_bytes(key, item.value);
-            offered.push(item.into_offered(key.clone(), *mark));
+            offered.push(item.into_offered(key.clone(), *tag));
         }
     }
     offered

@@ -1,13 +1,13 @@
 //! Answers a target that has staged an offer and asks for its Release.
 //!
-//! The answer is always a decision from applied state, so it survives this leader's crash. A request
-//! for an offer that this leader isn't making, because it gave up or another leader made it, is
-//! cancelled through the log like any other decision.
+//! The answer is always a decision from applied state, so it survives this leader's crash. A
+//! request for an offer that this leader isn't making, because it gave up or another leader made
+//! it, is cancelled through the log like any other decision.
 
 use std::collections::BTreeMap;
 
 use huddle_wire::limits::QUALIFIED_KEY_BYTES_MAX;
-use huddle_wire::moves::{Claim, Decision, MoveMessage, Request};
+use huddle_wire::moves::{Decision, MoveMessage, Request, StagedContents};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{MoveId, Time, probe};
 
@@ -34,7 +34,7 @@ impl Leader {
         now: Time,
         context: &mut Context,
         request: Request,
-        claim: Claim,
+        contents: StagedContents,
     ) {
         let id = request.id;
         if let Some(decision) = context.state.decision(id) {
@@ -51,8 +51,8 @@ impl Leader {
         }
         let offer = self.offers.take(id.target, request.offer);
         let pace = offer.as_ref().map_or(Pace::Ordered, |offer| offer.route.pace());
-        let items = match (offer.as_ref().map(|offer| &offer.contents), claim) {
-            (Some(Contents::Slots(offered)), Claim::Slots(handover))
+        let items = match (offer.as_ref().map(|offer| &offer.contents), contents) {
+            (Some(Contents::Slots(offered)), StagedContents::Slots(handover))
                 if *offered == handover
                     && context
                         .propose(&Command::ReleaseSlots { request, handover }, Purpose::Moves)
@@ -61,7 +61,7 @@ impl Leader {
                 self.deciding.0.insert(id, offer);
                 return;
             }
-            (Some(Contents::Items(offered)), Claim::Items(items))
+            (Some(Contents::Items(offered)), StagedContents::Items(items))
                 if items.len() <= offered.len()
                     && items.iter().all(|(key, _)| key.len() <= QUALIFIED_KEY_BYTES_MAX) =>
             {

@@ -13,9 +13,9 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use huddle_wire::data::{Condition, Edit, Outcome, Redirect, Write};
 use huddle_wire::item::{Deadline, Expiry, Operation};
-use huddle_wire::moves::{Claim, Decision, Handover, OfferId, Payload};
+use huddle_wire::moves::{Decision, Handover, OfferId, Payload, StagedContents};
 use huddle_wire::planted::{self, Bug};
-use huddle_wire::policy::Mark;
+use huddle_wire::policy::PlacementTag;
 use huddle_wire::{CellId, MoveId, Slot, SlotRange, UnixMillis};
 use stateright::{Checker, Model, Property};
 
@@ -123,7 +123,9 @@ impl Cluster {
         } else {
             self.moves += 1;
             let item = State::record(self.state(source).1, ItemKey::new(KEY))?.owned()?;
-            Payload::Items(vec![item.into_offered(Bytes::from_static(KEY), Mark::default())])
+            Payload::Items(vec![
+                item.into_offered(Bytes::from_static(KEY), PlacementTag::default()),
+            ])
         };
         let stage = Step::Stage { source, offer: OfferId(0), payload, room_bytes: ROOM_BYTES };
         self.may_propose(target, stage);
@@ -132,12 +134,12 @@ impl Cluster {
 
     /// The source's leader may grant the request, or cancel the move.
     fn ask_for_release(&mut self, source: CellId, id: MoveId) {
-        let (request, claim) = self.state(id.target).0.release_request(id.number);
+        let (request, contents) = self.state(id.target).0.release_request(id.number);
         let release = |items| Step::Release { request, items, granted_total: 9 };
         self.may_propose(source, release(Vec::new()));
-        match claim {
-            Claim::Items(items) => self.may_propose(source, release(items)),
-            Claim::Slots(handover) => {
+        match contents {
+            StagedContents::Items(items) => self.may_propose(source, release(items)),
+            StagedContents::Slots(handover) => {
                 self.proposals
                     .insert((source, Command::ReleaseSlots { request, handover }.encode()));
             }

@@ -4,7 +4,7 @@
 //! so a short budget goes to what is being read.
 
 use huddle_placement::{Holdings, Kind, room_bytes};
-use huddle_wire::policy::{Mark, Reason};
+use huddle_wire::policy::{PlacementTag, Reason};
 use huddle_wire::{CellId, KeyHash, Time};
 use huddle_workload::Item;
 
@@ -206,7 +206,7 @@ impl Mover {
         cluster: &mut Cluster,
     ) -> bool {
         let source = cluster.place(item).owner;
-        let offer = Move { source, target, reason, items: vec![(item, Mark::default())] };
+        let offer = Move { source, target, reason, items: vec![(item, PlacementTag::default())] };
         if !cluster.begin(now, offer).is_empty() {
             return false;
         }
