@@ -13,7 +13,7 @@ impl ChangedKeys {
         }
     }
 
-    pub fn take(&mut self, goes_on: bool) -> Vec<(Bytes, usize)> {
-        std::mem::replace(&mut self.0, goes_on.then(Vec::new)).unwrap_or_default()
+    pub fn take(&mut self, keep_tracking: bool) -> Vec<(Bytes, usize)> {
+        std::mem::replace(&mut self.0, keep_tracking.then(Vec::new)).unwrap_or_default()
     }
 }

@@ -34,7 +34,7 @@ pub(crate) struct Context {
     pub current: PathBuf,
     /// The size at which the log begins a new file.
     pub log_file_bytes: u64,
-    /// How many commits each has made durable, over all lives.
+    /// How many commits each has made durable, over all incarnations.
     pub log_commits: AtomicU64,
     pub table_commits: AtomicU64,
     _lock: File,
@@ -67,7 +67,7 @@ impl Context {
         }
     }
 
-    /// Tells the owner that the open disk is of no more use.
+    /// Reports through [`Options::on_failure`] that the open disk can no longer be used.
     pub fn report(&self, error: DiskError) {
         if let DiskError::Damaged(reason) = &error {
             // Without the note, the next open still finds any damage that has reached the disk.

@@ -36,7 +36,9 @@ pub(crate) const DRAFT: &str = "draft";
 pub(crate) const KEPT: &str = "kept";
 const REPLACED: &str = "replaced";
 const ABANDONED: &str = "abandoned";
+/// How often a held lock is tried. Guessed: with the pause, that is two seconds.
 const LOCK_TRIES: u32 = 100;
+/// The wait between those tries. Guessed.
 const LOCK_PAUSE: Duration = Duration::from_millis(20);
 
 /// Opens or creates a disk, and checks all of it. Call it on the thread that will use the disk.
@@ -125,7 +127,8 @@ pub fn note_caught_up(folder: &Path) -> Result<(), DiskError> {
     Ok(())
 }
 
-/// Deletes a disk that its group no longer needs. A kept disk stays, since nobody knows what it holds.
+/// Deletes a disk that its group no longer needs. A kept disk stays, since it may be the last copy
+/// of some data.
 pub fn delete(folder: &Path) -> Result<(), DiskError> {
     let _lock = lock(folder)?;
     if folder.join(CURRENT).try_exists()? {
@@ -164,8 +167,8 @@ pub(crate) fn remove_if_present(folder: &Path) -> Result<(), DiskError> {
     }
 }
 
-/// Also syncs the folder's names. An earlier life may have changed them and died before it could, and
-/// a power loss must not undo a rename that this life has acted on.
+/// Also syncs the folder's names. An earlier incarnation may have changed them and died before it
+/// could, and a power loss must not undo a rename that this incarnation has acted on.
 pub(crate) fn lock(folder: &Path) -> Result<File, DiskError> {
     fs::create_dir_all(folder)?;
     let file = File::create(folder.join("lock"))?;

@@ -3,6 +3,16 @@
 //! Protocol logic sees only these traits, so the same code runs on real engines and on a simulated
 //! disk. No call waits for a sync: a write returns a [`Ticket`], and the caller later asks how far
 //! the disk has got. A disk that fails never reaches the ticket, so nothing is acknowledged.
+//!
+//! # The two implementations
+//!
+//! [`open`] gives the real disk: a log on raft-engine (`log`), and a table on LMDB (`table`), in a
+//! folder (`folder`). [`memory::MemoryDisk`] is the simulated one. An *incarnation* is one run of
+//! the process, from opening a disk to a crash or a close.
+//!
+//! Invariants: writes become durable in the order of their tickets; a crash leaves a prefix of the
+//! log's writes and exactly one checkpoint of the table; and damaged data is never returned. The
+//! crate knows nothing of Raft or of items: keys, values and commands are only bytes here.
 
 mod changed_keys;
 mod context;
@@ -100,7 +110,7 @@ impl LogContents {
     }
 }
 
-/// A durable log, written behind the caller's back and read only at start.
+/// A durable log, written asynchronously and read only at start.
 pub trait Log {
     /// Hands over what the log held when it was opened, all of it synced. Called once.
     fn recover(&mut self) -> LogContents;
@@ -220,9 +230,9 @@ pub trait Table: Lookup {
 
     /// Freezes a view of the table as it is now.
     fn snapshot(&mut self) -> Box<dyn Snapshot>;
-    /// The keys that were set or deleted since the last call, if that said `goes_on`, each with the
-    /// length of its new value.
-    fn take_changed_keys(&mut self, goes_on: bool) -> Vec<(Bytes, usize)>;
+    /// The keys that were set or deleted since the last call, if that call had `keep_tracking`,
+    /// each with the length of its new value.
+    fn take_changed_keys(&mut self, keep_tracking: bool) -> Vec<(Bytes, usize)>;
     /// Starts building a replacement for the table, and drops any unfinished one.
     fn begin_replacement(&mut self);
     /// Sets keys of the replacement, or deletes those without a value. Key order is quickest.

@@ -24,7 +24,9 @@ pub(crate) const LOG_FOLDER: &str = "log";
 /// The engine can hold many Raft groups. We use one.
 const GROUP: u64 = 1;
 const SUMMARY_KEY: &[u8] = b"summary";
-/// A purge copies what is live out of the oldest 70% of the files. At this ratio that is nothing.
+/// A purge copies what is live out of the oldest 70% of the files. It runs when the files are this
+/// many times the live bytes. Derived: the live entries then lie in the newest quarter, so nothing
+/// is copied.
 const PURGE_AT_TIMES_LIVE: u64 = 4;
 
 pub(crate) struct FileLog {

@@ -67,8 +67,8 @@ pub(crate) fn overwrite_headers(folder: &Path) -> Result<(), DiskError> {
 /// Makes durable what the engine has just read or created. After a kill, the newest files and their
 /// names may be only in the kernel's cache, and the engine doesn't sync the first file of a queue.
 ///
-/// The bytes are written again first. If the last life stopped at a failed sync, Linux has marked its
-/// pages as clean: they can be read, but no later sync would save them.
+/// The bytes are written again first. If the last incarnation stopped at a failed sync, Linux has
+/// marked its pages as clean: they can be read, but no later sync would save them.
 pub(crate) fn sync(folder: &Path) -> Result<(), DiskError> {
     for queue in QUEUES {
         if let Some(newest) = files_of(folder, queue)?.last() {

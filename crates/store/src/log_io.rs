@@ -1,4 +1,4 @@
-//! How raft-engine reaches its files, and how its failures reach the disk's owner.
+//! How raft-engine reaches its files, and how its failures are reported.
 //!
 //! The engine's own file layer drops the operating system's reason for an error, and answers a full
 //! disk by creating more files. Ours keeps the reason, and the first failure is final.

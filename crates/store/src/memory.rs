@@ -1,8 +1,8 @@
 //! A simulated disk: deterministic, in memory, and under a test's control.
 //!
-//! A [`MemoryDisk`] is the hardware, and outlives the process. [`MemoryDisk::open`] starts a life
-//! of that process. Writes become durable in order, and only when the test says so. Whatever an
-//! earlier life still writes is ignored.
+//! A [`MemoryDisk`] is the hardware, and outlives the process. [`MemoryDisk::open`] starts an
+//! incarnation of that process. Writes become durable in order, and only when the test says so.
+//! Whatever an earlier incarnation still writes is ignored.
 //!
 //! It leaves out torn and corrupt data: the real disk turns those into an empty or an old disk.
 
@@ -51,7 +51,7 @@ struct Hardware {
     log_synced: Ticket,
     table_synced: Ticket,
     syncs_at_once: bool,
-    life: u64,
+    incarnation: u64,
     value_bytes_read: u64,
 }
 
@@ -80,11 +80,12 @@ impl MemoryDisk {
         hardware.sync_if_instant();
     }
 
-    /// Starts a new life on what is durable. An earlier life ends, losing its unsynced writes.
+    /// Starts a new incarnation on what is durable. An earlier incarnation ends, losing its
+    /// unsynced writes.
     pub fn open(&self) -> Disk {
         self.crash(Writes::default());
         let hardware = self.0.borrow();
-        let link = Link { disk: self.clone(), life: hardware.life };
+        let link = Link { disk: self.clone(), incarnation: hardware.incarnation };
         let log = MemoryLog {
             link: link.clone(),
             recovered: hardware.durable.log.clone(),
@@ -129,7 +130,7 @@ impl MemoryDisk {
         hardware.table_queue.clear();
         hardware.log_synced = Ticket(0);
         hardware.table_synced = Ticket(0);
-        hardware.life += 1;
+        hardware.incarnation += 1;
     }
 
     /// The index of the last durable log entry; zero if there is none.
@@ -210,16 +211,16 @@ impl TableWrite {
     }
 }
 
-/// One life's connection to the hardware.
+/// One incarnation's connection to the hardware.
 #[derive(Clone)]
 struct Link {
     disk: MemoryDisk,
-    life: u64,
+    incarnation: u64,
 }
 
 impl Link {
     fn hardware(&self) -> Option<RefMut<'_, Hardware>> {
-        Some(self.disk.0.borrow_mut()).filter(|hardware| hardware.life == self.life)
+        Some(self.disk.0.borrow_mut()).filter(|hardware| hardware.incarnation == self.incarnation)
     }
 }
 
@@ -357,8 +358,8 @@ impl Table for MemoryTable {
         Box::new(self.pairs.clone())
     }
 
-    fn take_changed_keys(&mut self, goes_on: bool) -> Vec<(Bytes, usize)> {
-        self.changed_keys.take(goes_on)
+    fn take_changed_keys(&mut self, keep_tracking: bool) -> Vec<(Bytes, usize)> {
+        self.changed_keys.take(keep_tracking)
     }
 
     fn begin_replacement(&mut self) {

@@ -1,4 +1,4 @@
-//! Rebuilds a disk from one that was given up, for the operator's override.
+//! Rebuilds a disk from one that was given up, for the server's `--trust-own-disk`.
 //!
 //! It works on a copy, so the kept disk stays exactly as it is. The table must pass every check: one
 //! that lacked items would call them absent. Everything else may be damaged or missing. Of the log,

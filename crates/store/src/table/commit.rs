@@ -12,8 +12,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::format::{
     Entry, Frame, Kind, LEAF_VALUE_BYTES_MAX, Locator, Space, TRAILER_BYTES, checksum, trailer,
 };
-use super::index::Index;
-use super::inspect::PAGE_HEADER_BYTES;
+use super::lmdb_format::PAGE_HEADER_BYTES;
+use super::location_cache::LocationCache;
 use super::packs::Packs;
 use super::pages::read_ahead;
 use crate::context::{Commits, encode_numbers};
@@ -25,7 +25,7 @@ const PACK_BYTES_MAX: usize = (64 << 10) - PAGE_HEADER_BYTES - TRAILER_BYTES;
 /// A longer frame gets a pack of its own. Derived: so every full pack is three quarters full.
 const SHARED_FRAME_BYTES_MAX: usize = PACK_BYTES_MAX / 4;
 /// A commit cleans packs of this many bytes, and four for each byte of holes that it has made.
-/// Derived: a pack that is cleaned is a quarter holes or so at least, so cleaning keeps up.
+/// Derived: about a quarter or more of a pack that is cleaned is holes, so cleaning keeps up.
 const CLEANING_BYTES_MIN: usize = 1 << 20;
 
 pub(super) type HashedKeys = Vec<(u64, Box<[u8]>)>;
@@ -45,8 +45,8 @@ pub(super) struct Commit<'f> {
     /// The number and the frames of the pack that is being filled.
     filling: Option<(u64, Vec<u8>)>,
     hole_bytes: usize,
-    index: &'f Index,
-    /// The keys whose frames in packs are no longer theirs.
+    location_cache: &'f LocationCache,
+    /// The keys whose old frames in packs have become holes.
     outdated: HashedKeys,
 }
 
@@ -55,7 +55,7 @@ impl<'f> Commit<'f> {
         transaction: RwTxn<'f>,
         tree: Database<Raw, Raw>,
         contents: &'f mut Contents,
-        index: &'f Index,
+        location_cache: &'f LocationCache,
     ) -> Self {
         Self {
             transaction,
@@ -63,7 +63,7 @@ impl<'f> Commit<'f> {
             contents,
             filling: None,
             hole_bytes: 0,
-            index,
+            location_cache,
             outdated: Vec::new(),
         }
     }
@@ -79,7 +79,7 @@ impl<'f> Commit<'f> {
         self.replace(key, Some(value), true)
     }
 
-    /// Returns once the changes are durable, with the keys that the index has had to drop.
+    /// Returns once the changes are durable, with the keys that the location cache has had to drop.
     pub fn finish(mut self, commits: Commits) -> Result<HashedKeys, DiskError> {
         self.clean()?;
         self.store_filling()?;
@@ -89,7 +89,7 @@ impl<'f> Commit<'f> {
             encode_numbers(&[commits.log, commits.table, transaction, self.contents.digest]);
         self.store(Space::Summary, &[], Kind::Plain, &summary)?;
         self.transaction.commit()?;
-        self.index.advance(transaction, &mut self.outdated);
+        self.location_cache.advance(transaction, &mut self.outdated);
         Ok(self.outdated)
     }
 

@@ -15,8 +15,8 @@ use heed::types::Bytes as Raw;
 use heed::{Database, Env, EnvFlags, EnvOpenOptions, MdbError, WithoutTls};
 
 use super::commit::{Commit, Contents};
-use super::index::Index;
 use super::inspect::inspect;
+use super::location_cache::LocationCache;
 use super::pages::Pages;
 use super::view::View;
 use crate::DiskError;
@@ -25,10 +25,12 @@ use crate::error::{damaged, require};
 use crate::manifest::Manifest;
 
 /// Snapshots, reads under way, and commits that the caller has not yet noticed each hold a view.
+/// This bounds them. Guessed.
 const VIEWS_MAX: u32 = 2000;
 /// Derived: LMDB's list of readers has a header, and then one cache line for each.
 const READER_LIST_BYTES: usize = (VIEWS_MAX as usize + 4) * 64;
-/// As long as the wait for the folder's lock.
+/// How long opening waits for the file's previous user to close it. Guessed, like the wait for the
+/// folder's lock.
 const CLOSING_WAIT: Duration = Duration::from_secs(2);
 
 pub(super) struct TableFile {
@@ -37,7 +39,7 @@ pub(super) struct TableFile {
     tree: Database<Raw, Raw>,
     contents: Contents,
     file: File,
-    index: Arc<Index>,
+    location_cache: Arc<LocationCache>,
 }
 
 impl TableFile {
@@ -70,7 +72,7 @@ impl TableFile {
         let path = manifest.table_path(&context.current);
         // LMDB would make this file sparse and map it, which on a full disk ends in SIGBUS.
         fs::write(format!("{}-lock", path.display()), vec![0; READER_LIST_BYTES])?;
-        // Another thread may still be sending a value from this file's last life.
+        // Another thread may still be sending a value from an earlier opening of this file.
         if let Some(closing) = path.canonicalize().ok().and_then(heed::env_closing_event) {
             closing.wait_timeout(CLOSING_WAIT);
         }
@@ -85,18 +87,23 @@ impl TableFile {
             .ok_or_else(|| damaged("the table has no tree"))?;
         transaction.commit()?;
         let file = File::open(path)?;
-        let index = Arc::new(Index::new(environment.info().last_txn_id as u64));
-        Ok(Self { manifest, environment, tree, contents, file, index })
+        let location_cache = Arc::new(LocationCache::new(environment.info().last_txn_id as u64));
+        Ok(Self { manifest, environment, tree, contents, file, location_cache })
     }
 
     pub fn begin(&mut self) -> Result<Commit<'_>, DiskError> {
-        Ok(Commit::new(self.environment.write_txn()?, self.tree, &mut self.contents, &self.index))
+        Ok(Commit::new(
+            self.environment.write_txn()?,
+            self.tree,
+            &mut self.contents,
+            &self.location_cache,
+        ))
     }
 
     /// The last commit. Another needs `&mut self`, so none comes between the header and the pin.
     pub fn view(&self) -> Result<View, DiskError> {
         let pages = Pages::of_last_commit(&self.environment, self.tree, &self.file)?;
-        Ok(View { pages: Arc::new(pages), index: self.index.clone() })
+        Ok(View { pages: Arc::new(pages), location_cache: self.location_cache.clone() })
     }
 
     /// Views of the file go on working. Its space is freed with the last of them.

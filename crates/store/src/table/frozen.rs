@@ -1,4 +1,8 @@
 //! States of the table that no later change affects: for other threads to read.
+//!
+//! A frozen table is a view of the file plus the changes that were not yet in it. It keeps that
+//! commit's pages from being reused, so it should be replaced soon. It offers no scans: `snapshot`
+//! does.
 
 use std::sync::Arc;
 

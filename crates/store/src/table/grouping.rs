@@ -1,13 +1,14 @@
 //! Learns from reads which values to pack together.
 //!
-//! A *stray* is a value that a read had to fetch from a place of its own. A read's strays are
-//! sampled by their lowest hashes (a bottom-k sketch). If most of the sample were last seen in one
-//! earlier read, both reads are of one *set*. Each such repeat pays rent, and once that covers the
-//! price of rewriting them, the set's strays become a *group*, which the next commit packs.
+//! A value is *scattered* if a read found it far from the others that it wanted. A read's scattered
+//! values are sampled by their lowest hashes (a bottom-k sketch). If most of the sample were last
+//! seen in one earlier read, both reads are of one *set*. Each such repeat pays rent, and once that
+//! covers the price of rewriting them, the set's scattered values become a *group*, which the next
+//! commit packs.
 //!
-//! Say that a set of 140 values is read three quarters at a time. Its 17th read from memory, or
-//! its 3rd from the disk, makes a group of 105, and the next few reads add the rest. Later
-//! overwrites make new strays, which are packed in turn. The price doubles each time, which bounds
+//! Say that a set of 140 values is read three quarters at a time. Its 17th read from memory, or its
+//! 3rd from the disk, makes a group of 105, and the next few reads add the rest. Later overwrites
+//! make new scattered values, which are packed in turn. The price doubles each time, which bounds
 //! the waste on sets that no layout suits.
 //!
 //! Nothing here is durable, and each replica learns for itself. A bad group costs only a rewrite.
@@ -17,22 +18,27 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-/// Fewer strays than this aren't worth a look. Guessed.
-pub(super) const STRAYS_MIN: usize = 4;
+/// Fewer scattered values than this are ignored. Guessed.
+pub(super) const SCATTERED_MIN: usize = 4;
+/// The k of the sketch. Guessed.
 const SAMPLE_KEYS: usize = 8;
-/// Measured roughly: rewriting a value costs as much as reading it as a stray this often.
+/// Rewriting a value is taken to cost as much as reading it this often while it is scattered.
+/// Guessed.
 const FIRST_PRICE: u32 = 16;
+/// The price stops doubling here. Guessed.
 const PRICE_MAX: u32 = FIRST_PRICE << 4;
-/// The reads after a purchase that may add to its group.
+/// How many reads may add to a group, once its rent has reached the price. Guessed.
 const GROUP_READS_MAX: u32 = 8;
 /// Guessed: 2 MB and as much again, for 14,000 sets. All is forgotten when they are full.
-const SIGHTINGS_MAX: usize = 112_000;
+const SAMPLED_KEYS_MAX: usize = 112_000;
 /// What one commit may rewrite. Guessed: a tenth of a second's work or so.
 const WAITING_BYTES_MAX: usize = 32 << 20;
-/// A stray counts as at least this long, since rewriting it costs a leaf. It bounds the keys kept.
-const STRAY_BYTES_MIN: usize = 2048;
+/// A scattered value counts as at least this long, since rewriting it costs a leaf. It bounds the
+/// keys kept.
+const SCATTERED_BYTES_MIN: usize = 2048;
 
-/// Where most of a read's strays came from. Each stands for the rent that a repeat pays.
+/// Where most of a read's scattered values came from. Each variant's number, which is guessed, is
+/// the rent that a repeat pays.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Source {
     Cache = 1,
@@ -41,7 +47,7 @@ pub(super) enum Source {
     RecentChanges = 16,
 }
 
-pub(super) struct Stray<'a> {
+pub(super) struct ScatteredValue<'a> {
     pub key: &'a [u8],
     pub key_hash: u64,
     pub value_bytes: usize,
@@ -61,7 +67,7 @@ pub(super) struct Grouping {
 #[derive(Default)]
 struct Sets {
     /// By key hash: the set in whose sample the key was last.
-    sightings: FxHashMap<u64, u32>,
+    last_set_of: FxHashMap<u64, u32>,
     /// Only for sets that have been read twice.
     accounts: FxHashMap<u32, Account>,
     last_number: u32,
@@ -76,13 +82,13 @@ struct Account {
 }
 
 impl Grouping {
-    /// Takes note of one read. It never waits: a read that finds another at work is left out.
-    pub fn note(&self, strays: &[Stray], source: Source) {
-        let sample = lowest_hashes(strays);
+    /// Takes note of one read. It never waits: a read is skipped if another thread holds the lock.
+    pub fn note(&self, scattered: &[ScatteredValue], source: Source) {
+        let sample = lowest_hashes(scattered);
         let Ok(mut sets) = self.sets.try_lock() else { return };
         let Some(set) = sets.recognise(&sample) else { return };
         if !self.is_full() && (sets.groups.contains_key(&set) || sets.pay(set, source)) {
-            self.waiting_bytes.fetch_add(sets.extend_group(set, strays), Ordering::Relaxed);
+            self.waiting_bytes.fetch_add(sets.extend_group(set, scattered), Ordering::Relaxed);
         }
     }
 
@@ -107,16 +113,16 @@ impl Sets {
     /// Returns the set if it has been seen before.
     fn recognise(&mut self, sample: &[u64]) -> Option<u32> {
         let seen: Vec<u32> =
-            sample.iter().filter_map(|hash| self.sightings.get(hash)).copied().collect();
+            sample.iter().filter_map(|hash| self.last_set_of.get(hash)).copied().collect();
         let votes = |set: u32| seen.iter().filter(|&&other| other == set).count();
         let known = seen.iter().copied().find(|&set| votes(set) >= (sample.len() / 2).max(3));
-        if self.sightings.len() >= SIGHTINGS_MAX || self.accounts.len() >= SIGHTINGS_MAX {
-            self.sightings.clear();
+        if self.last_set_of.len() >= SAMPLED_KEYS_MAX || self.accounts.len() >= SAMPLED_KEYS_MAX {
+            self.last_set_of.clear();
             self.accounts.clear();
         }
         self.last_number = self.last_number.wrapping_add(1);
         let set = known.unwrap_or(self.last_number);
-        self.sightings.extend(sample.iter().map(|&hash| (hash, set)));
+        self.last_set_of.extend(sample.iter().map(|&hash| (hash, set)));
         known
     }
 
@@ -132,24 +138,24 @@ impl Sets {
     }
 
     /// Returns the bytes added.
-    fn extend_group(&mut self, set: u32, strays: &[Stray]) -> usize {
+    fn extend_group(&mut self, set: u32, scattered: &[ScatteredValue]) -> usize {
         let (group, reads) = self.groups.entry(set).or_default();
         if *reads >= GROUP_READS_MAX {
             return 0;
         }
         *reads += 1;
         let mut bytes = 0;
-        for stray in strays.iter().filter(|stray| self.grouped.insert(stray.key_hash)) {
-            group.push(stray.key.into());
-            bytes += stray.value_bytes.max(STRAY_BYTES_MIN);
+        for value in scattered.iter().filter(|value| self.grouped.insert(value.key_hash)) {
+            group.push(value.key.into());
+            bytes += value.value_bytes.max(SCATTERED_BYTES_MIN);
         }
         // An empty group counts too, so that their number is bounded.
-        bytes.max(STRAY_BYTES_MIN)
+        bytes.max(SCATTERED_BYTES_MIN)
     }
 }
 
-fn lowest_hashes(strays: &[Stray]) -> Vec<u64> {
-    let mut hashes: Vec<_> = strays.iter().map(|stray| stray.key_hash).collect();
+fn lowest_hashes(scattered: &[ScatteredValue]) -> Vec<u64> {
+    let mut hashes: Vec<_> = scattered.iter().map(|value| value.key_hash).collect();
     if hashes.len() > SAMPLE_KEYS {
         hashes.select_nth_unstable(SAMPLE_KEYS);
         hashes.truncate(SAMPLE_KEYS);
@@ -166,11 +172,11 @@ mod tests {
 
     fn read(grouping: &Grouping, items: impl Iterator<Item = u32>, source: Source) {
         let keys: Vec<_> = items.map(u32::to_be_bytes).collect();
-        let strays = keys.iter().map(|key| {
+        let scattered = keys.iter().map(|key| {
             let key_hash = xxhash_rust::xxh3::xxh3_64(key);
-            Stray { key, key_hash, value_bytes: 2000 }
+            ScatteredValue { key, key_hash, value_bytes: 2000 }
         });
-        grouping.note(&strays.collect::<Vec<_>>(), source);
+        grouping.note(&scattered.collect::<Vec<_>>(), source);
     }
 
     #[test]

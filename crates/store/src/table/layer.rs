@@ -1,4 +1,5 @@
-//! A set of changes that the table's file doesn't hold yet, and scans that see through them.
+//! A set of changes that the table's file doesn't hold yet, and scans that merge such layers with
+//! the file.
 
 use std::collections::{BTreeMap, btree_map, hash_map};
 use std::ops::Bound;
@@ -11,6 +12,7 @@ use super::format::Entry;
 use super::view::View;
 use crate::{DiskError, Head, Visitor};
 
+/// How many changes of a retired layer are freed in one call. Guessed.
 const FREED_AT_ONCE: usize = 64;
 
 /// A key and its new value; none if it was deleted.
@@ -25,12 +27,12 @@ pub(super) struct Layer {
 }
 
 /// A layer that is freed a little at a time. All at once takes milliseconds, which reads wait for.
-pub(super) struct Remains {
+pub(super) struct RetiredLayer {
     changes: btree_map::IntoIter<Bytes, Option<Bytes>>,
     by_hash: hash_map::IntoValues<u64, (Bytes, Option<Bytes>)>,
 }
 
-impl Remains {
+impl RetiredLayer {
     /// Says whether any may be left.
     pub fn free_some(&mut self) -> bool {
         self.by_hash.by_ref().chain(&mut self.changes).nth(FREED_AT_ONCE).is_some()
@@ -38,8 +40,8 @@ impl Remains {
 }
 
 impl Layer {
-    pub fn into_remains(self) -> Remains {
-        Remains { changes: self.changes.into_iter(), by_hash: self.by_hash.into_values() }
+    pub fn into_retired(self) -> RetiredLayer {
+        RetiredLayer { changes: self.changes.into_iter(), by_hash: self.by_hash.into_values() }
     }
 
     pub fn set(&mut self, key: Bytes, value: Option<Bytes>) {

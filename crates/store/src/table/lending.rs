@@ -1,8 +1,8 @@
 //! Reading many values at once, without copying any.
 //!
 //! Reading one value after another would spend most of the time waiting for memory. So all are
-//! located first, by the index if it knows them and else by the tree. Then they are checked in the
-//! order in which they lie in the file, each while later ones are being fetched.
+//! located first, by the location cache if it knows them and else by the tree. Then they are
+//! checked in the order in which they lie in the file, each while later ones are being fetched.
 
 #![allow(unsafe_code, reason = "prefetching is a processor intrinsic")]
 
@@ -12,27 +12,29 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::format::{Entry, Frame};
-use super::grouping::{Grouping, STRAYS_MIN, Source, Stray};
+use super::grouping::{Grouping, SCATTERED_MIN, ScatteredValue, Source};
 use super::pages::Span;
 use super::residency::{self, Residency};
 use super::view::View;
 use crate::context::Context;
 use crate::{DiskError, Fetch, Head, LazyKeys};
 
-/// How many values ahead of the one being checked the next is fetched. Measured.
+/// How many values ahead of the one being checked the next is prefetched. The distance is guessed;
+/// the gain from prefetching is measured (journal/speed.md).
 const FETCH_AHEAD_VALUES: usize = 2;
-/// Past this, the processor sees the pattern by itself.
+/// Past this many bytes of a value, the processor's own prefetcher takes over. Guessed.
 const FETCH_AHEAD_BYTES_MAX: usize = 4096;
 const CACHE_LINE_BYTES: usize = 64;
 /// LMDB's pages are this size, or a multiple of it.
 const PAGE_BYTES_MIN: u64 = 4096;
-/// Values lie together if no more than this many of their length would fit between them.
+/// Values lie together if no more than this many of their length would fit between them. Guessed.
 const GAP_VALUES_MAX: u64 = 4;
-/// This many values that lie together aren't strays, and nor are fewer with this many bytes.
+/// This many values that lie together aren't scattered, and nor are fewer with this many bytes.
+/// Both are guessed.
 const CLUSTER_VALUES_MIN: usize = 4;
 const CLUSTER_BYTES_MIN: u64 = 32 << 10;
-/// A read with fewer strays than one in so many keys is as good as packed. Guessed.
-const KEYS_PER_STRAY: usize = 20;
+/// A read with fewer scattered values than one in so many keys is as good as packed. Guessed.
+const KEYS_PER_SCATTERED_VALUE: usize = 20;
 
 /// What recent changes have done to a key: nothing, or deleted it, or given it a value.
 pub(super) type Changed<'a> = Option<Option<&'a Bytes>>;
@@ -89,7 +91,7 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
 
     pub fn lend(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
         let values = self.locate(keys, bytes_max).and_then(|mut located| {
-            self.note_strays(keys, &located, Source::Cache);
+            self.note_scattered(keys, &located, Source::Cache);
             check_all(self.view, keys, &located.stored, &mut located.values)?;
             Ok(located.values)
         });
@@ -118,7 +120,7 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
             let keys: Vec<&[u8]> = keys.iter().map(|key| &**key).collect();
             let lender = Lender { shared, view, changes: |_: &[u8], _| None };
             let located = shared.context.or_stop(lender.locate(&keys, bytes_max));
-            lender.note_strays(&keys, &located, Source::Disk);
+            lender.note_scattered(&keys, &located, Source::Disk);
         });
         Some(Fetch { work, learning: Some(learning) })
     }
@@ -126,7 +128,7 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
     /// Stops after the value with which `bytes_max` is reached.
     fn locate(&self, keys: &[&[u8]], bytes_max: usize) -> Result<Located, DiskError> {
         let key_hashes: Vec<_> = keys.iter().map(|key| xxh3_64(key)).collect();
-        let indexed = self.view.indexed(&key_hashes);
+        let cached_locations = self.view.cached_locations(&key_hashes);
         let (mut values, mut stored) =
             (Vec::with_capacity(keys.len()), Vec::with_capacity(keys.len()));
         let (mut changed, mut searched, mut bytes) = (Vec::new(), Vec::new(), 0);
@@ -145,7 +147,7 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
                 }));
                 continue;
             }
-            let frame = match indexed[position] {
+            let frame = match cached_locations[position] {
                 Some(frame) => frame,
                 None => {
                     let Some(place) = self.view.locate(key, key_hash)? else { continue };
@@ -161,7 +163,7 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
         Ok(Located { values, changed, stored })
     }
 
-    fn note_strays(&self, keys: &[&[u8]], located: &Located, source: Source) {
+    fn note_scattered(&self, keys: &[&[u8]], located: &Located, source: Source) {
         let Located { values, changed, stored } = located;
         let clusters = stored.chunk_by(|left, right| {
             right.frame.start <= left.frame.end + GAP_VALUES_MAX * left.frame.bytes() as u64
@@ -170,17 +172,18 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
             let bytes = cluster.iter().map(|wanted| wanted.frame.bytes() as u64);
             cluster.len() < CLUSTER_VALUES_MIN && bytes.sum::<u64>() < CLUSTER_BYTES_MIN
         };
-        let strays = clusters.filter(is_small).flatten().chain(changed);
-        let count = strays.clone().count();
-        if count < STRAYS_MIN.max(keys.len() / KEYS_PER_STRAY) || !super::PACKS_VALUES {
+        let scattered = clusters.filter(is_small).flatten().chain(changed);
+        let count = scattered.clone().count();
+        if count < SCATTERED_MIN.max(keys.len() / KEYS_PER_SCATTERED_VALUE) || !super::PACKS_VALUES
+        {
             return;
         }
-        let strays = strays.map(|&Wanted { frame, key_hash, position }| {
+        let scattered = scattered.map(|&Wanted { frame, key_hash, position }| {
             let value_bytes = values[position].as_ref().map_or(frame.bytes(), Bytes::len);
-            Stray { key: keys[position], key_hash, value_bytes }
+            ScatteredValue { key: keys[position], key_hash, value_bytes }
         });
         let source = if changed.len() * 2 > count { Source::RecentChanges } else { source };
-        self.shared.grouping.note(&strays.collect::<Vec<_>>(), source);
+        self.shared.grouping.note(&scattered.collect::<Vec<_>>(), source);
     }
 }
 

@@ -7,23 +7,26 @@
 //! | module | what it does |
 //! |---|---|
 //! | `format` | what is stored in LMDB: small values, packs of other values, and locators |
-//! | `file`, `inspect` | open the file, after checking all of it |
+//! | `file`, `inspect`, `lmdb_format` | open the file, after checking all of it |
 //! | `writer`, `commit`, `packs` | write it, and reclaim the holes in packs |
 //! | `pages`, `tree`, `view` | read one commit through a memory map: bytes, nodes, checked pairs |
-//! | `lending`, `index` | read a batch without copying it, and mostly without the tree |
+//! | `lending`, `location_cache` | read a batch without copying it, and mostly without the tree |
 //! | `grouping` | learn from those batches which values to pack together |
 //! | `residency` | tell whether a batch would wait for the disk |
-//! | `frozen` | the table at one instant, for other threads and for snapshots |
+//! | `frozen` | the table at one instant, for other threads |
+//! | `snapshot` | the same, for a peer that is catching up |
+//! | `layer` | changes that the file does not hold yet |
 
 mod commit;
 mod file;
 mod format;
 mod frozen;
 mod grouping;
-mod index;
 mod inspect;
 mod layer;
 mod lending;
+mod lmdb_format;
+mod location_cache;
 mod packs;
 mod pages;
 mod residency;
@@ -41,7 +44,7 @@ use bytes::Bytes;
 use self::file::TableFile;
 use self::frozen::{Frozen, OpenChanges, no_changes};
 pub use self::inspect::check_table_file;
-use self::layer::{Layer, Remains};
+use self::layer::{Layer, RetiredLayer};
 use self::lending::{Changed, Lender, Shared};
 use self::snapshot::FileSnapshot;
 use self::view::View;
@@ -55,6 +58,7 @@ use crate::{
     Visitor,
 };
 
+/// False only in builds that measure the table without packs (journal/packs.md).
 const PACKS_VALUES: bool = !cfg!(feature = "index-alone");
 /// Groups wait this long for others to share their syncs, if no checkpoint is coming. Guessed.
 const REPACK_WAIT: Duration = Duration::from_secs(1);
@@ -72,7 +76,7 @@ pub(crate) struct FileTable {
     /// The last layer that was dropped, which a frozen table may still share.
     dropped: Option<Arc<Layer>>,
     /// What is left of the one before.
-    remains: Option<Remains>,
+    retired: Option<RetiredLayer>,
     repacking: Repacking,
     /// Bytes of a replacement that the writer has yet to store.
     replacement_bytes: usize,
@@ -83,7 +87,7 @@ pub(crate) struct FileTable {
     worker: Worker<Job>,
 }
 
-/// Commits that only pack groups. Most groups ride with a checkpoint instead.
+/// Commits that only pack groups. Most groups are packed as part of a checkpoint instead.
 #[derive(Clone, Copy)]
 enum Repacking {
     Idle,
@@ -94,7 +98,7 @@ enum Repacking {
         since: Instant,
     },
     /// For as long as the last one took, so that they take half of the writer's time at most.
-    Resting {
+    Paused {
         until: Instant,
     },
 }
@@ -126,7 +130,7 @@ impl FileTable {
             open_changes: None,
             frozen: None,
             dropped: None,
-            remains: None,
+            retired: None,
             repacking: Repacking::Idle,
             replacement_bytes: 0,
             changed_keys: ChangedKeys::default(),
@@ -185,9 +189,9 @@ impl FileTable {
 
     fn free_some(&mut self) {
         if let Some(layer) = self.dropped.take() {
-            self.remains = Arc::into_inner(layer).map(Layer::into_remains);
+            self.retired = Arc::into_inner(layer).map(Layer::into_retired);
         }
-        self.remains.take_if(|remains| !remains.free_some());
+        self.retired.take_if(|retired| !retired.free_some());
     }
 
     fn repack_if_due(&mut self) {
@@ -205,7 +209,7 @@ impl FileTable {
                 self.worker.send(Job::Repack);
                 Repacking::Running { since: Instant::now() }
             }
-            Repacking::Resting { until } if Instant::now() >= until => Repacking::Idle,
+            Repacking::Paused { until } if Instant::now() >= until => Repacking::Idle,
             unchanged => unchanged,
         };
     }
@@ -278,7 +282,7 @@ impl Table for FileTable {
                     self.view = view;
                     if let Repacking::Running { since } = self.repacking {
                         let until = Instant::now() + since.elapsed();
-                        self.repacking = Repacking::Resting { until };
+                        self.repacking = Repacking::Paused { until };
                     }
                 }
             }
@@ -300,8 +304,8 @@ impl Table for FileTable {
         Box::new(FileSnapshot::new(self.shared.context.clone(), self.view.clone(), layers))
     }
 
-    fn take_changed_keys(&mut self, goes_on: bool) -> Vec<(Bytes, usize)> {
-        self.changed_keys.take(goes_on)
+    fn take_changed_keys(&mut self, keep_tracking: bool) -> Vec<(Bytes, usize)> {
+        self.changed_keys.take(keep_tracking)
     }
 
     fn begin_replacement(&mut self) {

@@ -17,7 +17,7 @@ use heed::{Database, Env, RoTxn, WithoutTls};
 use rustix::mm::{Advice, madvise};
 
 use super::format::Space;
-use super::inspect::{Meta, newest_meta, summary_offset};
+use super::lmdb_format::{Meta, newest_meta, summary_offset};
 use crate::DiskError;
 use crate::error::{damaged, require};
 
@@ -95,7 +95,7 @@ impl Pages {
         std::ptr::with_exposed_provenance_mut(self.map_start.wrapping_add(offset))
     }
 
-    /// Shares a span beyond the life of this reference, without copying it.
+    /// Shares a span beyond the lifetime of this reference, without copying it.
     pub fn lend(self: &Arc<Self>, span: Span) -> Result<Bytes, DiskError> {
         self.read(span)?;
         Ok(Bytes::from_owner(Loan { pages: self.clone(), span }))

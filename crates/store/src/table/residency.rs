@@ -23,8 +23,9 @@ const SAMPLE_INTERVAL_KEYS: u64 = 32;
 const CHECKED_KEYS_AFTER_A_MISS: u64 = 1 << 16;
 /// Values this close are asked for in one piece. Guessed: a disk reads this in the time of a seek.
 const GAP_BYTES_MAX: u64 = 32 << 10;
-/// Each round loads one more level of two searches, for a pair and for its pack, and then values.
-const FETCH_ROUNDS_MAX: usize = 12;
+/// Each pass loads one more level of two searches, for a pair and for its pack, and then values.
+/// Guessed: enough for a tree of five levels.
+const FETCH_PASSES_MAX: usize = 12;
 
 /// Decides which keys to check.
 #[derive(Default)]
@@ -62,7 +63,7 @@ impl Residency {
 /// Returns once what a read of these keys needs is in the cache. It asks for all that it can at
 /// once, so that the disk works on them together.
 pub(super) fn fetch(view: &View, keys: &[&[u8]], bytes_max: usize) -> Result<(), DiskError> {
-    for _ in 0..FETCH_ROUNDS_MAX {
+    for _ in 0..FETCH_PASSES_MAX {
         let spans = uncached(view, keys.iter().copied(), bytes_max)?;
         if spans.is_empty() {
             break;
@@ -115,7 +116,8 @@ fn locate_if_cached<'k>(
         }
         return Ok((frames, pages));
     }
-    for ((key, &key_hash), mut frame) in keys.iter().zip(&key_hashes).zip(view.indexed(&key_hashes))
+    for ((key, &key_hash), mut frame) in
+        keys.iter().zip(&key_hashes).zip(view.cached_locations(&key_hashes))
     {
         if frame.is_none()
             && view.is_search_cached(key, key_hash, &mut is_cached)?

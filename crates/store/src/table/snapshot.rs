@@ -1,7 +1,7 @@
 //! A frozen view of the real table, and the thread that reads it for a peer that is being rebuilt.
 //!
-//! The thread rests for as long as each read took. So it uses at most half of one core or of the
-//! disk's time, and less of the disk the busier that is.
+//! After each read the thread pauses for as long as that read took. So it uses at most half of one
+//! core or of the disk's time, and less of the disk the busier that is.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,8 +14,9 @@ use crate::context::Context;
 use crate::worker::Worker;
 use crate::{Snapshot, SnapshotRead, Visitor};
 
-/// Derived: with a read as long, it is within the 100 ms after which a peer asks again.
-const REST_MAX: Duration = Duration::from_millis(40);
+/// The longest such pause. Derived: with a read as long, it is within the 100 ms after which a peer
+/// asks again.
+const PAUSE_MAX: Duration = Duration::from_millis(40);
 
 pub(super) struct FileSnapshot {
     context: Arc<Context>,
@@ -33,13 +34,13 @@ impl FileSnapshot {
 
     fn start_worker(&self) -> Worker<SnapshotRead> {
         let snapshot = Self::new(self.context.clone(), self.view.clone(), self.layers.clone());
-        let mut rests_until = Instant::now();
+        let mut paused_until = Instant::now();
         let work = move |reads: Vec<SnapshotRead>| {
             for read in reads {
-                std::thread::sleep(rests_until.saturating_duration_since(Instant::now()));
+                std::thread::sleep(paused_until.saturating_duration_since(Instant::now()));
                 let began = Instant::now();
                 read(&snapshot);
-                rests_until = Instant::now() + began.elapsed().min(REST_MAX);
+                paused_until = Instant::now() + began.elapsed().min(PAUSE_MAX);
                 (snapshot.context.options.on_progress)();
             }
             Ok(())

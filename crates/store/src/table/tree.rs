@@ -4,12 +4,12 @@
 //! for the disk. They also trust their pages, and each belongs to one thread. This one checks every
 //! bound, so a bad page is reported as damage. It compares no checksums: `view` does.
 //!
-//! Like `inspect`, it knows version 1 of LMDB's format, without duplicates or named trees.
+//! Like `lmdb_format`, it knows version 1 of LMDB's format, without duplicates or named trees.
 
 use std::cmp::Ordering;
 
 use super::format::{NODE_HEADER_BYTES, NodeHeader, Space};
-use super::inspect::{BRANCH_PAGE, DEPTH_MAX, LEAF_PAGE, PAGE_HEADER_BYTES};
+use super::lmdb_format::{BRANCH_PAGE, DEPTH_MAX, LEAF_PAGE, PAGE_HEADER_BYTES};
 use super::pages::{Pages, Span};
 use crate::DiskError;
 use crate::error::{damaged, require};

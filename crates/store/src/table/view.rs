@@ -12,7 +12,7 @@ use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::format::{Entry, Frame, Locator, Space};
-use super::index::Index;
+use super::location_cache::LocationCache;
 use super::pages::{Pages, Span};
 use super::tree::{self, Cursor, Node};
 use crate::error::require;
@@ -22,7 +22,7 @@ use crate::{DiskError, Head};
 #[derive(Clone)]
 pub(super) struct View {
     pub pages: Arc<Pages>,
-    pub index: Arc<Index>,
+    pub location_cache: Arc<LocationCache>,
 }
 
 /// Where the frame of a pair is.
@@ -60,17 +60,17 @@ impl View {
         self.find(key, key_hash)?.map(place).transpose()
     }
 
-    /// The frame that the index has under each hash. It may be that of another key.
-    pub fn indexed(&self, key_hashes: &[u64]) -> Vec<Option<Span>> {
-        match self.index.of_commit(self.pages.meta.transaction) {
+    /// The frame that the location cache has under each hash. It may be that of another key.
+    pub fn cached_locations(&self, key_hashes: &[u64]) -> Vec<Option<Span>> {
+        match self.location_cache.of_commit(self.pages.meta.transaction) {
             Some(places) => key_hashes.iter().map(|&key_hash| places.get(key_hash)).collect(),
             None => vec![None; key_hashes.len()],
         }
     }
 
-    /// Tells the index what [`View::locate`] has found for keys with these hashes.
+    /// Tells the location cache what [`View::locate`] has found for keys with these hashes.
     pub fn remember(&self, found: &[(u64, Place)]) {
-        self.index.insert(self.pages.meta.transaction, found);
+        self.location_cache.insert(self.pages.meta.transaction, found);
     }
 
     /// Whether `is_cached` holds for the pages that [`View::locate`] would read.

@@ -1,6 +1,7 @@
 //! The table's background thread: commits checkpoints, and builds a replacement in a second file.
 //!
-//! A replacement counts from the instant that the manifest names it. Any other table file is litter.
+//! A replacement counts from the instant that the manifest names it. Any other table file is left
+//! over from a crash, and is deleted at the next open.
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
@@ -18,8 +19,8 @@ use crate::context::{Commits, Context};
 use crate::manifest::Manifest;
 use crate::{DiskError, Ticket};
 
-/// Readers wait while the index takes these in. Guessed: about as long as a query.
-const INDEXED_AT_ONCE: usize = 256;
+/// Readers wait while the location cache takes these in. Guessed: about as long as a query.
+const LOCATIONS_PER_INSERT: usize = 256;
 
 pub(super) enum Job {
     /// The layers since the last checkpoint, oldest first.
@@ -77,7 +78,8 @@ impl Writer {
                         layers.extend(more);
                     }
                     self.commit(&layers)?;
-                    // So that the reader has the last of each, and frees it at its own pace.
+                    // The table's own thread then holds the last reference to each layer, and frees
+                    // it a little at a time.
                     drop(layers);
                     self.reach(ticket)?;
                 }
@@ -133,7 +135,7 @@ impl Writer {
         let dropped = commit.finish(commits)?;
         // Their leaves are in the cache now, and may not be when they are next read.
         let after = self.file.view()?;
-        for keys in dropped.chunks(INDEXED_AT_ONCE) {
+        for keys in dropped.chunks(LOCATIONS_PER_INSERT) {
             let mut places = Vec::new();
             for (key_hash, key) in keys {
                 places.extend(after.locate(key, *key_hash)?.map(|place| (*key_hash, place)));

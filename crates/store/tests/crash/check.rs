@@ -11,7 +11,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
-use crate::life::{Allowed, Shared, Step, live};
+use crate::incarnation::{Allowed, Shared, Step, run_incarnation};
 
 const BETWEEN_RESTARTS: &[Step] = &[Step::Append(300), Step::Checkpoint(3), Step::Append(300)];
 
@@ -22,7 +22,7 @@ pub struct Moment {
     allowed: Allowed,
 }
 
-/// What became of one life.
+/// What became of one incarnation.
 struct Run {
     /// Each operation, and the moment before it.
     operations: Vec<(Operation, Moment)>,
@@ -46,7 +46,7 @@ pub struct Checker {
     bug: Option<Bug>,
     /// Hashes of the crashes so far. Many crashes leave the same files.
     checked: HashSet<u64, Xxh3DefaultBuilder>,
-    /// How many lives have begun by checking what they recovered.
+    /// How many incarnations have begun by checking what they recovered.
     pub restarts: usize,
 }
 
@@ -150,7 +150,8 @@ impl Checker {
         })
     }
 
-    /// The second life loses power once at its end, and once at a random operation, such as a repair.
+    /// The second incarnation loses power once at its end, and once at a random operation, such as
+    /// a repair.
     fn restart_twice(&mut self, crashed: &Moment) -> Checked {
         let seed = self.random.random();
         let second = self.run_sound(crashed, BETWEEN_RESTARTS, seed, Fate::Perform);
@@ -173,7 +174,7 @@ impl Checker {
         self.restarts += 1;
         let shared = Shared::expecting(allowed);
         planted::plant(self.bug);
-        run_unrecorded(files, |root| live(root, &shared, &[], 0)).map_err(describe)?;
+        run_unrecorded(files, |root| run_incarnation(root, &shared, &[], 0)).map_err(describe)?;
         shared.failure().map_or(Ok(()), |error| Err(error.to_string()))
     }
 
@@ -198,7 +199,7 @@ impl Checker {
         let (mut operations, mut stopped, bug) = (Vec::new(), None, self.bug);
         let work = |root: &_| {
             planted::plant(bug);
-            live(root, &shared, steps, seed)
+            run_incarnation(root, &shared, steps, seed)
         };
         let recording = record(&start.files, work, |operation, files| {
             if shared.failure().is_some() {

@@ -11,12 +11,12 @@
 #![cfg(target_os = "linux")]
 
 mod check;
-mod life;
+mod incarnation;
 
 use huddle_crash::Kind::{self, Create, Delete, Rename, Resize, Sync, Write};
 
 use crate::check::Checker;
-use crate::life::Step::{self, *};
+use crate::incarnation::Step::{self, *};
 
 /// Checks `steps`, on the disk that `before` leaves. They must reach the `expected` operations, each
 /// given by its kind and the end of its path, so that a script can't quietly stop testing them.

@@ -109,7 +109,7 @@ fn the_real_disk_answers_like_the_simulated_one() {
     for seed in 0..2 {
         let (folder, simulated) = (tempfile::tempdir().unwrap(), MemoryDisk::instant());
         let (mut random, mut span) = (SmallRng::seed_from_u64(seed), (1, 1));
-        for _life in 0..20 {
+        for _incarnation in 0..20 {
             let disks = [open(folder.path()).unwrap(), simulated.open()];
             let mut twins = Twins { disks, snapshots: None, random, span };
             twins.both(|disk| (disk.log.recover(), all_pairs(disk)));

@@ -85,10 +85,10 @@ fn a_write_that_finds_no_room_is_reported_and_never_confirmed() {
 fn a_kill_loses_nothing_that_was_confirmed() {
     for part in ["log", "table"] {
         let folder = tempfile::tempdir().unwrap();
-        for life in 0..10 {
+        for incarnation in 0..10 {
             let (mut child, lines) = start_writer(folder.path(), part, "unlimited");
             let mut rounds = lines.filter_map(|line| line.parse::<u64>().ok());
-            let seen = rounds.nth(life * 3).unwrap();
+            let seen = rounds.nth(incarnation * 3).unwrap();
             child.kill().and_then(|()| child.wait()).unwrap();
             let confirmed = rounds.last().unwrap_or(seen);
             assert!(last_round(&mut open(folder.path()).unwrap(), part) >= confirmed);

@@ -59,9 +59,9 @@ fn a_lent_value_outlives_overwrites_a_replacement_and_the_disk() {
     }
 }
 
-/// The disk's lock would stop a second life from opening it under a reader of the first.
+/// The disk's lock would stop a second incarnation from opening it under a reader of the first.
 #[test]
-fn a_disk_opens_again_once_the_last_reader_of_its_former_life_has_ended() {
+fn a_disk_opens_again_once_the_last_reader_of_its_previous_incarnation_has_ended() {
     let folder = tempfile::tempdir().unwrap();
     let mut disk = open(folder.path()).unwrap();
     fill(&mut disk, 0);

@@ -115,7 +115,7 @@ fn values_that_are_copied_out_together_stay_where_they_are() {
     assert_eq!(pieces(&lend(&*disk.table, &set)), set.len());
 }
 
-/// The index, groups, cleaning and frozen tables all at once, against a plain map.
+/// The location cache, groups, cleaning and frozen tables all at once, against a plain map.
 #[test]
 fn batches_and_frozen_tables_stay_right_while_sets_are_changed_and_packed() {
     let (folder, mut random) = (scratch(), SmallRng::seed_from_u64(2));

@@ -1,8 +1,9 @@
 //! A cache of where the values that were read lately lie in the file, so that reading them again
 //! needs no search of the tree.
 //!
-//! Invariant: the index describes exactly one commit, and serves only views of that commit. The
-//! writer carries it over to the next one by dropping what that commit changed or moved.
+//! Invariant: the location cache describes exactly one commit, and serves only views of that
+//! commit. The writer carries it over to the next one by dropping what that commit changed or
+//! moved.
 //!
 //! It knows a key only by its hash, so the reader must compare the key in the frame. It leaves out
 //! absent keys, and values so long that a search is nothing beside reading them.
@@ -15,7 +16,7 @@ use rustc_hash::FxHashMap;
 use super::pages::Span;
 use super::view::Place;
 
-/// Each shard is small enough to grow or be thinned between two reads.
+/// Each shard is small enough to grow or be thinned between two reads. Guessed.
 const SHARDS: usize = 64;
 /// Derived: it fills a map of 32,768 slots. All shards hold 1.8 million places in 36 MB, which is
 /// four times the items in sets on a server of the shop in docs/sizing.md.
@@ -27,8 +28,9 @@ const LENGTH_BITS: u32 = 18;
 const NO_COMMIT: u64 = u64::MAX;
 
 /// Shared by all that read or write one file.
-pub(super) struct Index {
-    /// The same as in `places`, so that a reader needn't wait for the lock to learn that it is late.
+pub(super) struct LocationCache {
+    /// The same as in `places`, so that a reader needn't wait for the lock to learn that its view
+    /// is of another commit.
     commit: AtomicU64,
     places: RwLock<Places>,
 }
@@ -58,7 +60,8 @@ impl Places {
             false => (&mut self.in_leaves, LEAF_PLACES_MAX),
         };
         if places.len() >= places_max {
-            // A random half goes. A hot item is back after one search.
+            // A random half is evicted. A value that is read often is cached again after one
+            // search.
             let is_kept = |hash: u64| hash.wrapping_mul(key_hash | 1) >> 63 == 0;
             let kept: Vec<_> = places.drain().filter(|&(hash, _)| is_kept(hash)).collect();
             places.extend(kept.into_iter().take(places_max * 3 / 4));
@@ -67,8 +70,8 @@ impl Places {
     }
 }
 
-impl Index {
-    /// An empty index of this commit.
+impl LocationCache {
+    /// An empty location cache of this commit.
     pub fn new(commit: u64) -> Self {
         let in_packs = std::array::from_fn(|_| FxHashMap::default());
         let places = Places { commit, in_packs, in_leaves: FxHashMap::default() };
@@ -95,7 +98,7 @@ impl Index {
     }
 
     /// Moves on to `commit`. `changed` has the hash of each key changed or moved since the last.
-    /// Only those that the index knew are left in it.
+    /// Only those that the location cache knew are left in it.
     pub fn advance<Key>(&self, commit: u64, changed: &mut Vec<(u64, Key)>) {
         self.commit.store(NO_COMMIT, Ordering::Relaxed);
         let Ok(mut places) = self.places.write() else { return };
@@ -118,22 +121,24 @@ mod tests {
 
     #[test]
     fn a_commit_keeps_only_the_packed_values_that_it_left_alone() {
-        let (index, found) = (Index::new(7), [place(1, true), place(2, true), place(3, false)]);
-        index.insert(7, &found);
-        index.advance(8, &mut vec![(found[1].0, ())]);
-        index.insert(7, &found);
+        let (location_cache, found) =
+            (LocationCache::new(7), [place(1, true), place(2, true), place(3, false)]);
+        location_cache.insert(7, &found);
+        location_cache.advance(8, &mut vec![(found[1].0, ())]);
+        location_cache.insert(7, &found);
 
-        assert!(index.of_commit(7).is_none());
-        let places = index.of_commit(8).unwrap();
+        assert!(location_cache.of_commit(7).is_none());
+        let places = location_cache.of_commit(8).unwrap();
         assert_eq!(found.map(|(hash, _)| places.get(hash)), [Some(found[0].1.frame), None, None]);
     }
 
     #[test]
     fn a_scan_of_a_huge_table_leaves_the_index_within_its_bounds() {
-        let index = Index::new(1);
-        (0..3_000_000).for_each(|number| index.insert(1, &[place(number, number % 8 != 0)]));
+        let location_cache = LocationCache::new(1);
+        (0..3_000_000)
+            .for_each(|number| location_cache.insert(1, &[place(number, number % 8 != 0)]));
 
-        let places = index.of_commit(1).unwrap();
+        let places = location_cache.of_commit(1).unwrap();
         assert!(places.in_packs.iter().all(|shard| shard.capacity() < 32_768));
         assert!(places.in_leaves.len() <= LEAF_PLACES_MAX);
     }

@@ -73,7 +73,7 @@ pub enum Step {
     DeleteDisk,
 }
 
-pub struct Life {
+pub struct Incarnation {
     options: Options,
     shared: Arc<Shared>,
     disk: Option<Disk>,
@@ -85,7 +85,7 @@ pub struct Life {
 type Outcome = Result<(), DiskError>;
 
 /// Opens the disk, checks what it holds, and takes the steps. Panics if the check fails.
-pub fn live(root: &Path, shared: &Arc<Shared>, steps: &[Step], seed: u64) {
+pub fn run_incarnation(root: &Path, shared: &Arc<Shared>, steps: &[Step], seed: u64) {
     let (reporter, waiting) = (shared.clone(), thread::current());
     let options = Options {
         folder: root.join("cell"),
@@ -93,7 +93,7 @@ pub fn live(root: &Path, shared: &Arc<Shared>, steps: &[Step], seed: u64) {
         on_progress: Arc::new(move || waiting.unpark()),
         on_failure: Arc::new(move |error| reporter.fail(error)),
     };
-    let mut life = Life {
+    let mut incarnation = Incarnation {
         options,
         shared: shared.clone(),
         disk: None,
@@ -101,11 +101,12 @@ pub fn live(root: &Path, shared: &Arc<Shared>, steps: &[Step], seed: u64) {
         table: Pairs::new(),
         random: SmallRng::seed_from_u64(seed),
     };
-    let outcome = life.open().and_then(|()| steps.iter().try_for_each(|step| life.take(*step)));
+    let outcome =
+        incarnation.open().and_then(|()| steps.iter().try_for_each(|step| incarnation.take(*step)));
     outcome.unwrap_or_else(|error| shared.fail(error));
 }
 
-impl Life {
+impl Incarnation {
     /// Always as with the override, so that a disk that was given up must have lost nothing either.
     fn open(&mut self) -> Outcome {
         let open = || huddle_store::open_with_log_files_of(LOG_FILE_BYTES, self.options.clone());
@@ -143,7 +144,7 @@ impl Life {
             }
             Step::Checkpoint(changes) => self.checkpoint(changes, |_| Ok(())),
             Step::CheckpointBesideAppend(changes) => {
-                self.checkpoint(changes, |life| life.write_entry(end, 5000, false))
+                self.checkpoint(changes, |incarnation| incarnation.write_entry(end, 5000, false))
             }
             Step::ReplaceTable => self.replace_table(),
             Step::GiveUpAndOverride => {
