@@ -5,7 +5,7 @@ Every parser that faces a socket or a file has a `fuzz_*` test beside it. `cargo
 
     HUDDLE_FUZZ_INPUTS=10000000 cargo test --workspace fuzz_ -- --nocapture
 
-They share a small seeded mutator (`checks/fuzz`). We chose it over `cargo fuzz` because it runs in
+They share a small seeded mutator (`checks/fuzz`). We keep it beside `cargo fuzz` (below) because it runs in
 every `cargo test` on a stable compiler, reaches private code, and can mutate a live cluster's own
 traffic. It has no coverage feedback, so it starts from valid inputs and reports how many mutants a
 parser accepted. Arithmetic overflow counts as a failure.
@@ -43,6 +43,35 @@ The parsers themselves held. All three findings were behind them, and `bugs.md` 
 - A damaged peer frame could put nonsense in a replica's log for good.
 - A damaged header of a log file made the log engine ask for a terabyte.
 - Two forged move messages could stop a cell.
+
+## With coverage feedback
+
+A mutator without feedback can't find an input that needs several right bytes in a row. So 0.3 adds libFuzzer,
+through `cargo-fuzz`, for the parsers that matter most. The targets are in `checks/fuzz-targets`.
+
+    cargo xtask fuzz --seconds 240
+
+Each ran for four minutes in two processes, on a busy machine. The first three began with an empty corpus.
+
+| target | inputs | checked, beside not panicking | findings |
+|---|---|---|---|
+| `resp` | 3.0 million | the same however the stream is cut; agrees with `redis-protocol`; no large allocation | none |
+| `frames` | 13 million | every message that decodes survives a round trip; frames are cut exactly; no large allocation | none |
+| `table` | 1.3 million | the check of a damaged table file ends, with no large allocation | none |
+| `store` | 89,000 | a store with that file refuses to open, or returns every value and takes a write | one, in the target |
+
+We first had only `store`. At 200 inputs a second it found new branches slowly, so `table` now runs just the
+check of the file, some twenty times as fast, and `store` starts from its corpus.
+
+**The finding.** One byte lowers the last commit's number in LMDB's header, which has no checksum. The commit before
+then counts as the newest. It is whole, so it passes every check of the file, and the target read old values. But the
+target was wrong: it never wrote the log. Each log write records how many commits the table has made, and a table with
+fewer is refused. Until that write, the log has discarded nothing that the lost commit applied, so a replica replays it.
+The target now writes the log, and the input is a test.
+
+**A few minutes prove little.** We deleted the check that no page is used twice, and four minutes of `store` did not
+notice. The frames' coverage was also still growing when its run ended. There is no sanitizer, since that needs a
+nightly compiler, and LMDB's C code gives no feedback. The handshake's greetings are left to the seeded tests.
 
 ## What it leaves out
 
