@@ -418,3 +418,15 @@ Matching takes the pattern's length times the text's, and a pattern could be 32 
 
 Only routers checked the limit, so any other caller could have a server build a reply of hundreds of MB.
 Shown by `a_read_with_more_projections_than_a_router_may_send_is_refused`.
+
+## A map or a cell's disk from another cluster was believed
+
+Found by the independent audit, and shown by `a_disk_or_a_map_from_another_cluster_is_never_used`. Only a
+folder's `identity` file had the cluster's id. Beside it, another cluster's `map` was adopted by every server,
+and its `cell-N` folder stopped the whole cell. The map and each disk's manifest now carry the id. Such a map
+is ignored. A server refuses to run on such a disk, since it can't know which of its files are the right ones.
+
+## The status showed the budget as passed after a coordinator was rebuilt
+
+Found by the independent audit. A new coordinator takes the last minute's budget as spent, and showed that as
+moves. It now shows only what cells have reported.

@@ -82,6 +82,6 @@ has grown from three depends on the listening, so later starts in the simulation
   would serve that cell's old values to such a gateway.
 - Two runs of `init` at once, with the first host emptied between them, could leave two ids. `init`
   then says which folders differ. They hold nothing yet. No seed has reached this.
-- The id is on the folder, not in each file. A `cell-N` subfolder copied in from another cluster counts
-  as an old disk of this one.
+- At first the id was only on the folder. The independent audit then stopped a cell with a foreign `cell-N`
+  subfolder, so each disk and the map now carry it too. A cluster that is cloned whole still has the same id.
 - A cluster that is cloned by copying its folders has the same id. Keep clones on another network.

@@ -98,6 +98,7 @@ fn assert_holds_every_pair(disk: &Disk) {
 fn open(folder: &Path) -> Result<Disk, DiskError> {
     huddle_store::open(Options {
         folder: folder.into(),
+        owner: 0,
         table_bytes_max: 1 << 20,
         on_progress: Arc::new(|| {}),
         on_failure: Arc::new(|error| panic!("the store opened, and then failed: {error}")),

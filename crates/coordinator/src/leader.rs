@@ -120,7 +120,7 @@ impl Leader {
         let silent = state.map().map(|map| self.liveness.silent(now, map, SILENCE));
         Overview {
             moved_total: state.permits.moved_total(),
-            moved_last_minute: state.permits.cooling(self.clock(now)),
+            moved_last_minute: state.permits.moved_lately(self.clock(now)),
             permits_outstanding: state.permits.outstanding(),
             accounts: state.map().map(|map| self.bids.accounts(map)).unwrap_or_default(),
             reports: self.bids.reports().cloned().collect(),

@@ -73,6 +73,8 @@ pub(crate) struct Permits {
     accounts: BTreeMap<CellId, Account>,
     /// Batches of spent permits, each with the clock reading at which it is free again.
     cooling: VecDeque<(Time, u64)>,
+    /// The one of those batches that no cell reported, if the coordinator was rebuilt.
+    presumed: Option<(Time, u64)>,
 }
 
 impl Permits {
@@ -80,6 +82,7 @@ impl Permits {
     pub fn all_spent(budget: u64) -> Self {
         let mut permits = Self::default();
         permits.cool(budget);
+        permits.presumed = permits.cooling.back().copied();
         permits
     }
 
@@ -107,6 +110,12 @@ impl Permits {
     pub fn cooling(&self, clock: Time) -> u64 {
         let batches = self.cooling.iter().filter(|&&(free_at, _)| free_at > clock);
         batches.fold(0, |total, &(_, count)| total.saturating_add(count))
+    }
+
+    /// The moves that cells have reported in about the last minute.
+    pub fn moved_lately(&self, clock: Time) -> u64 {
+        let presumed = self.presumed.filter(|&(free_at, _)| free_at > clock);
+        self.cooling(clock).saturating_sub(presumed.map_or(0, |(_, count)| count))
     }
 
     /// How many permits may be granted at the last committed reading of the clock.

@@ -117,6 +117,7 @@ impl Storage for Disks {
         let (wake, path) = (self.wake.clone(), self.folder.disk_path(group));
         let options = Options {
             folder: path.clone(),
+            owner: self.folder.disk_owner(group),
             table_bytes_max: self.capacity_bytes.max(TABLE_BYTES_MIN),
             on_progress: Arc::new(move || wake.notify_one()),
             on_failure: Arc::new(move |error| match error {

@@ -7,6 +7,8 @@
 //! coordinator/   likewise
 //! ```
 //!
+//! The map and each disk carry the cluster's id too, since a folder may be restored piece by piece.
+//!
 //! The folder is locked while a server uses it. One that is refused is left exactly as it was.
 
 use std::fs::{self, File, TryLockError};
@@ -119,6 +121,15 @@ impl Folder {
         self.path.join(disk_name(group))
     }
 
+    /// What marks a group's disk as that group's, in this cluster.
+    pub fn disk_owner(&self, group: Group) -> u64 {
+        xxh3_64(&[&self.cluster_mark()[..], disk_name(group).as_bytes()].concat())
+    }
+
+    fn cluster_mark(&self) -> [u8; 8] {
+        self.affiliation().cluster_id().map_or(0, |id| id.0).to_le_bytes()
+    }
+
     /// The groups that have a disk here.
     pub fn groups(&self) -> io::Result<Vec<Group>> {
         let mut groups = Vec::new();
@@ -133,14 +144,15 @@ impl Folder {
         Ok(groups)
     }
 
-    /// The saved map, unless it is missing, damaged or of another version.
+    /// The saved map, unless it is missing, damaged, another cluster's or of another version.
     pub fn load_map(&self) -> Option<Map> {
-        decode_stored(&self.read(MAP_FILE).ok()??).ok()
+        decode_stored(self.read(MAP_FILE).ok()??.strip_prefix(&self.cluster_mark())?).ok()
     }
 
     /// Saves the map, without waiting for a sync.
     pub fn save_map(&self, map: &Map) -> anyhow::Result<()> {
-        self.write(MAP_FILE, &encode_stored(map.format_version, map))?;
+        let stored = encode_stored(map.format_version, map);
+        self.write(MAP_FILE, &[&self.cluster_mark()[..], &stored].concat())?;
         Ok(())
     }
 

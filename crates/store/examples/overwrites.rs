@@ -24,6 +24,7 @@ fn main() -> anyhow::Result<()> {
     let folder = tempfile::tempdir_in(folder)?;
     let mut disk = huddle_store::open(Options {
         folder: folder.path().into(),
+        owner: 0,
         table_bytes_max: 1 << 36,
         on_progress: Arc::new(|| {}),
         on_failure: Arc::new(|error| panic!("{error}")),

@@ -17,6 +17,8 @@ pub(crate) const LOG_FILE_BYTES: u64 = 2 << 20;
 pub struct Options {
     /// A folder for the store alone. It is created if need be.
     pub folder: PathBuf,
+    /// Names whose disk this is. A disk that was made for another owner is refused, and left as it is.
+    pub owner: u64,
     /// The most bytes of keys and values that the table will hold. It only sizes address space.
     pub table_bytes_max: u64,
     /// Called from a background thread whenever a ticket is reached.

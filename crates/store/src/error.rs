@@ -14,6 +14,11 @@ pub enum DiskError {
     /// The files are in a format that this version doesn't know. They must be left alone.
     #[error("the files are in format {0}, which this version can't read")]
     UnknownFormat(u32),
+    /// The files were made for another owner. They must be left alone.
+    #[error(
+        "these files belong to another cluster or another cell, and were left as they are: move them away"
+    )]
+    Foreign,
 }
 
 impl From<io::Error> for DiskError {

@@ -58,6 +58,9 @@ pub fn open_with_log_files_of(bytes: u64, options: Options) -> Result<Disk, Disk
     let context = Arc::new(context);
 
     let manifest = Manifest::read(&context.current)?;
+    if manifest.owner != context.options.owner {
+        return Err(DiskError::Foreign);
+    }
     if let Ok(note) = fs::read(context.current.join(DAMAGE_NOTE)) {
         return Err(DiskError::Damaged(String::from_utf8_lossy(&note).into_owned()));
     }
@@ -72,7 +75,7 @@ pub fn open_with_log_files_of(bytes: u64, options: Options) -> Result<Disk, Disk
 fn create(options: &Options, lock: &File) -> Result<(), DiskError> {
     let draft = empty_draft(&options.folder)?;
     let context = Arc::new(Context::new(options.clone(), draft, lock.try_clone()?));
-    let manifest = Manifest { table_generation: 1 };
+    let manifest = Manifest { table_generation: 1, owner: options.owner };
     FileTable::create(context.clone(), manifest)?;
     FileLog::create(context.clone(), LogWrite::default())?;
     manifest.write(&context.current)?;
@@ -191,6 +194,7 @@ mod tests {
     fn context_in(folder: &Path) -> Arc<Context> {
         let options = Options {
             folder: folder.into(),
+            owner: 0,
             table_bytes_max: 0,
             on_progress: Arc::new(|| {}),
             on_failure: Arc::new(|error| panic!("{error}")),

@@ -1,4 +1,4 @@
-//! The one line that says what a folder holds: `huddle-store FORMAT TABLE CHECKSUM`.
+//! The one line that says what a folder holds: `huddle-store FORMAT TABLE OWNER CHECKSUM`.
 //!
 //! Every format must keep the first two words and the last, so that a newer format is told from a
 //! damaged one, and is refused instead of discarded.
@@ -20,6 +20,8 @@ const FILE: &str = "manifest";
 pub(crate) struct Manifest {
     /// Counts the tables that this disk has begun. Only this one is whole.
     pub table_generation: u64,
+    /// The [`Options::owner`](crate::Options::owner) that made the disk.
+    pub owner: u64,
 }
 
 impl Manifest {
@@ -33,7 +35,10 @@ impl Manifest {
         let (body, _checksum) = line.rsplit_once(' ').filter(|(body, _)| seal(body) == line)?;
         let mut words = body.strip_prefix("huddle-store ")?.split(' ');
         match words.next()?.parse().ok()? {
-            FORMAT => Some(Ok(Self { table_generation: words.next()?.parse().ok()? })),
+            FORMAT => Some(Ok(Self {
+                table_generation: words.next()?.parse().ok()?,
+                owner: words.next()?.parse().ok()?,
+            })),
             other => Some(Err(DiskError::UnknownFormat(other))),
         }
     }
@@ -43,7 +48,8 @@ impl Manifest {
         let draft = folder.join("manifest-draft");
         let mut file = File::create(&draft)?;
         file.write_all(
-            seal(&format!("huddle-store {FORMAT} {}", self.table_generation)).as_bytes(),
+            seal(&format!("huddle-store {FORMAT} {} {}", self.table_generation, self.owner))
+                .as_bytes(),
         )?;
         file.sync_all()?;
         sync_folder(folder)?;
@@ -68,7 +74,7 @@ mod tests {
     fn a_newer_format_is_refused_but_a_changed_digit_is_damage() {
         let newer = seal("huddle-store 3 more words");
         assert_eq!(Manifest::parse(newer.as_bytes()), Some(Err(DiskError::UnknownFormat(3))));
-        let changed = seal("huddle-store 2 7").replace("store 2", "store 3");
+        let changed = seal("huddle-store 2 7 9").replace("store 2", "store 3");
         assert_eq!(Manifest::parse(changed.as_bytes()), None);
     }
 
@@ -76,7 +82,7 @@ mod tests {
     fn fuzz_manifests() {
         huddle_fuzz::fuzz(
             "store manifests",
-            &["huddle-store 2 7", &seal("huddle-store 2 7")],
+            &["huddle-store 2 7 9", &seal("huddle-store 2 7 9")],
             |bytes| {
                 // Sealing a mutant takes it past the checksum.
                 let sealed = seal(&String::from_utf8_lossy(bytes));

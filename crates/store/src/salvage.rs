@@ -45,10 +45,12 @@ fn rebuild(
     context: Arc<Context>,
     applied: fn(&dyn Table) -> Applied,
 ) -> Result<(), DiskError> {
-    let manifest = match Manifest::read(kept) {
+    let table_generation = match Manifest::read(kept) {
         Err(DiskError::Damaged(_)) => oldest_table(kept)?,
-        manifest => manifest?,
+        manifest => manifest?.table_generation,
     };
+    // The operator vouches for the disk, and a cluster that lost every identity has a new id.
+    let manifest = Manifest { table_generation, owner: context.options.owner };
     fs::copy(manifest.table_path(kept), manifest.table_path(&context.current))?;
     let (table, by_table) = FileTable::open(context.clone(), manifest)?;
     let LogContents { state, entries } = read_log(kept, &context, applied(&table))?;
@@ -59,15 +61,14 @@ fn rebuild(
 }
 
 /// Any later table may be an unfinished replacement.
-fn oldest_table(kept: &Path) -> Result<Manifest, DiskError> {
+fn oldest_table(kept: &Path) -> Result<u64, DiskError> {
     let mut generations = Vec::new();
     for entry in fs::read_dir(kept)? {
         let name = entry?.file_name();
         let generation = name.to_str().and_then(|name| name.strip_prefix("table-")?.parse().ok());
         generations.extend::<Option<u64>>(generation);
     }
-    let oldest = generations.into_iter().min().ok_or_else(|| damaged("it has no table"))?;
-    Ok(Manifest { table_generation: oldest })
+    generations.into_iter().min().ok_or_else(|| damaged("it has no table"))
 }
 
 fn read_log(

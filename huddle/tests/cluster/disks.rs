@@ -218,3 +218,41 @@ fn reads_writes_and_moves_go_on_while_the_tables_keep_leaving_the_cache() {
         assert!(part.iter().map(|key| value(key, round_of(key))).eq(values));
     }
 }
+
+#[test]
+fn a_disk_or_a_map_from_another_cluster_is_never_used() {
+    let other = tempfile::tempdir().unwrap();
+    {
+        let mut cluster = TestCluster::start(3);
+        // Its map gets the higher version.
+        for budget in 70_000..70_010 {
+            succeeds(cluster.command(&format!("admin budget {budget}")));
+        }
+        cluster.kill(Process::Server(2));
+        fs::rename(&cluster.manifest.servers[2].dir, other.path().join("server")).unwrap();
+    }
+    let mut cluster = TestCluster::start(3);
+    let (keys, budget) = (keys("item", 50), cluster.status()["move_budget"].clone());
+    fill(&mut cluster.redis(), &keys);
+    cluster.kill(Process::Server(2));
+    let dir = cluster.manifest.servers[2].dir.clone();
+    fs::remove_dir_all(dir.join("cell-0")).unwrap();
+    for part in ["cell-0", "map"] {
+        fs::rename(other.path().join("server").join(part), dir.join(part)).unwrap();
+    }
+
+    let before = contents(&dir.join("cell-0"));
+    cluster.restart(Process::Server(2)).unwrap();
+    let log = cluster.log_path(Process::Server(2));
+    wait_until("it refuses the disk", || {
+        fs::read_to_string(&log).unwrap().contains("belong to another cluster")
+    });
+    assert!(contents(&dir.join("cell-0")) == before, "the disk was changed");
+
+    cluster.kill(Process::Server(2));
+    fs::remove_dir_all(dir.join("cell-0")).unwrap();
+    cluster.restart(Process::Server(2)).unwrap();
+    cluster.wait_ready().unwrap();
+    assert_eq!(cluster.status()["move_budget"], budget);
+    wait_until("the items can be read", || try_fetch(&mut cluster.redis(), &keys).is_ok());
+}

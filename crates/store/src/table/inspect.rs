@@ -282,6 +282,7 @@ mod tests {
     fn write_table(folder: &Path) -> std::path::PathBuf {
         let mut disk = crate::open(crate::Options {
             folder: folder.into(),
+            owner: 0,
             table_bytes_max: 1 << 20,
             on_progress: std::sync::Arc::new(|| {}),
             on_failure: std::sync::Arc::new(|error| panic!("{error}")),

@@ -155,7 +155,7 @@ impl Writer {
                 self.last_generation += 1;
                 TableFile::create(
                     &self.context,
-                    Manifest { table_generation: self.last_generation },
+                    Manifest { table_generation: self.last_generation, ..self.file.manifest },
                 )?
             }
         };

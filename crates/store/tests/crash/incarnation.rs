@@ -89,6 +89,7 @@ pub fn run_incarnation(root: &Path, shared: &Arc<Shared>, steps: &[Step], seed: 
     let (reporter, waiting) = (shared.clone(), thread::current());
     let options = Options {
         folder: root.join("cell"),
+        owner: 0,
         table_bytes_max: 0,
         on_progress: Arc::new(move || waiting.unpark()),
         on_failure: Arc::new(move |error| reporter.fail(error)),

@@ -20,6 +20,7 @@ type Failures = Arc<Mutex<Vec<DiskError>>>;
 fn options(folder: &Path, failures: Failures) -> Options {
     Options {
         folder: folder.to_owned(),
+        owner: 0,
         table_bytes_max: 1 << 30,
         on_progress: Arc::new(|| {}),
         on_failure: Arc::new(move |error| failures.lock().unwrap().push(error)),
