@@ -430,3 +430,10 @@ is ignored. A server refuses to run on such a disk, since it can't know which of
 
 Found by the independent audit. A new coordinator takes the last minute's budget as spent, and showed that as
 moves. It now shows only what cells have reported.
+
+## Hosts that had moved never met after a restart
+
+Found by the independent audit, and shown by
+`a_cluster_restarts_though_its_hosts_have_left_the_addresses_that_it_was_given`. The addresses of
+`--coordinators` outranked the saved map until the coordinator answered, which it then never could. Either
+may be out of date, so a server now tries them in turn.

@@ -23,6 +23,9 @@ const SEARCH_INTERVAL: Duration = Duration::from_millis(250);
 /// How often a server checks that its heartbeats still reach the leader. A new leader announces
 /// itself, so this is only for when that is lost. Guessed.
 const REPLY_INTERVAL: Duration = Duration::from_secs(4);
+/// Each of a host's two possible addresses is tried for this many heartbeats. Derived: long enough
+/// to open a connection.
+const HEARTBEATS_PER_ADDRESS: u32 = 3;
 /// The most addresses kept beside the map's. Derived: the most servers that a map lists.
 const ADDRESSES_MAX: usize = 16_384;
 
@@ -35,6 +38,10 @@ pub(crate) struct Membership {
     /// Peer addresses that the map lacks or may have wrong, until a map comes from a running
     /// coordinator.
     addresses: BTreeMap<ServerId, String>,
+    /// Where the command line says that the coordinator's hosts are, until each has been heard from.
+    /// Either that or the saved map may be out of date, so they are tried in turn.
+    configured: BTreeMap<ServerId, String>,
+    heartbeats_sent: u32,
     /// The coordinator's leader, unless it has left a heartbeat without the reply that it wanted.
     leader: Option<ServerId>,
     awaiting_reply: bool,
@@ -63,7 +70,9 @@ impl Membership {
             incarnation,
             map: map.map(Arc::new),
             founding_hosts: Seats { generation: 0, servers: hosts.each_ref().map(|host| host.id) },
-            addresses: hosts.iter().map(|host| (host.id, host.peer_address.clone())).collect(),
+            addresses: BTreeMap::new(),
+            heartbeats_sent: 0,
+            configured: hosts.iter().map(|host| (host.id, host.peer_address.clone())).collect(),
             leader: None,
             awaiting_reply: false,
             replied_at: now,
@@ -108,7 +117,16 @@ impl Membership {
     }
 
     pub fn peer_address(&self, server: ServerId) -> Option<&str> {
-        self.addresses.get(&server).map(String::as_str).or_else(|| self.mapped_address(server))
+        let mapped = self.mapped_address(server);
+        let prefers_map =
+            self.is_map_confirmed() || (self.heartbeats_sent / HEARTBEATS_PER_ADDRESS) % 2 == 1;
+        let configured = self.configured.get(&server).filter(|_| mapped.is_none() || !prefers_map);
+        self.addresses.get(&server).or(configured).map(String::as_str).or(mapped)
+    }
+
+    /// Whether the map is as late as one that the coordinator's leader has confirmed.
+    fn is_map_confirmed(&self) -> bool {
+        self.confirmed_version.is_some_and(|version| version <= self.map_version())
     }
 
     fn mapped_address(&self, server: ServerId) -> Option<&str> {
@@ -116,6 +134,7 @@ impl Membership {
     }
 
     pub fn note_address(&mut self, server: &ServerEntry) {
+        self.configured.remove(&server.id);
         if self.mapped_address(server.id) == Some(&server.peer_address) {
             self.addresses.remove(&server.id);
         } else if self.addresses.len() < ADDRESSES_MAX {
@@ -140,9 +159,8 @@ impl Membership {
     /// long held data, so the map must be at least as late as one that the coordinator's leader
     /// confirmed in this incarnation. That suffices because a cell never becomes new again.
     pub fn may_bootstrap(&self, cell: CellId) -> bool {
-        let confirmed = self.confirmed_version.is_some_and(|version| version <= self.map_version());
         let entry = self.map.as_ref().and_then(|map| map.cell(cell));
-        confirmed && entry.is_some_and(|entry| entry.stage == CellStage::New)
+        self.is_map_confirmed() && entry.is_some_and(|entry| entry.stage == CellStage::New)
     }
 
     pub fn leader(&self) -> Option<ServerId> {
@@ -207,6 +225,7 @@ impl Membership {
         self.awaiting_reply = !is_settled || now - self.replied_at >= REPLY_INTERVAL;
         let searching = self.map.is_none() && self.leader.is_none();
         self.last_heartbeat = now;
+        self.heartbeats_sent = self.heartbeats_sent.wrapping_add(1);
         self.next_heartbeat = now + if searching { SEARCH_INTERVAL } else { HEARTBEAT_INTERVAL };
         true
     }

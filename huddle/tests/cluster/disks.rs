@@ -226,7 +226,7 @@ fn a_disk_or_a_map_from_another_cluster_is_never_used() {
         let mut cluster = TestCluster::start(3);
         // Its map gets the higher version.
         for budget in 70_000..70_010 {
-            succeeds(cluster.command(&format!("admin budget {budget}")));
+            succeeds(cluster.command(&format!("admin move-budget {budget}")));
         }
         cluster.kill(Process::Server(2));
         fs::rename(&cluster.manifest.servers[2].dir, other.path().join("server")).unwrap();

@@ -119,6 +119,8 @@ pub struct Cluster {
     pub deaf_to_router: Vec<ServerId>,
     /// Makes every request count as one that has waited long.
     pub servers_are_behind: bool,
+    /// Starts servers with the coordinator's hosts at addresses where nobody listens any more.
+    pub hosts_have_moved: bool,
     connections: BTreeMap<ConnectionId, (ServerId, Port)>,
     /// Numbers incarnations and connections.
     counter: u64,
@@ -170,6 +172,7 @@ impl Cluster {
             cut_from_router: Vec::new(),
             deaf_to_router: Vec::new(),
             servers_are_behind: false,
+            hosts_have_moved: false,
             connections: BTreeMap::new(),
             counter: 0,
         };
@@ -195,6 +198,9 @@ impl Cluster {
         let entry = ServerEntry { id, address, peer_address, domain: String::new() };
         let mut config = Config::new(entry, [0, 1, 2].map(host), self.founders, self.counter);
         config.settings = self.settings.clone();
+        for host in config.coordinators.iter_mut().filter(|_| self.hosts_have_moved) {
+            host.peer_address = format!("host{}:2", host.id.0 + 1000);
+        }
         config.replace_after = Some(REPLACE_AFTER);
         let server = &mut self.servers[server as usize];
         config.trust_own_disk = server.trusts_own_disk;

@@ -172,3 +172,13 @@ fn a_server_on_the_folder_of_another_clusters_spare_is_not_ready() {
     let now = shop.now;
     assert!(!shop.node(5).is_ready(now), "a rolling restart would go on to the cell's next server");
 }
+
+#[test]
+fn a_cluster_restarts_though_its_hosts_have_left_the_addresses_that_it_was_given() {
+    let mut shop = Shop::open(6, 6);
+    (0..6).for_each(|server| shop.kill(server));
+    shop.hosts_have_moved = true;
+    (0..6).for_each(|server| shop.start(server));
+    shop.wait_until_ready();
+    shop.order(Order::SetMoveBudget(70_000)).unwrap();
+}
