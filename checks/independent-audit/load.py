@@ -15,6 +15,7 @@ from pathlib import Path
 from record import Client, keys_of, lines_of
 
 SETS, SET_SIZE, QUERY_SIZE = 40, 30, 24
+READ_BACK_BATCH = 40  # keys; derived: one command's values must fit a gateway thread's 4 MiB in `overload`
 ITEMS = [f"item:{n}" for n in range(SETS * SET_SIZE)]
 SHARED = [f"shared:{n}" for n in range(6)]  # in most queries and seldom written: worth copying
 CONTENDED = [f"contended:{n}" for n in range(8)]  # written, deleted and moved all the time
@@ -140,8 +141,8 @@ def take_census(gateway, record):
     client, keys = Client(record, "census"), keys_written(record)
     insist(client, gateway, "HUDDLE.ADMIN", "CAPACITY", 1 << 32)
     time.sleep(3)
-    for at in range(0, len(keys), 200):
-        batch = keys[at : at + 200]
+    for at in range(0, len(keys), READ_BACK_BATCH):
+        batch = keys[at : at + READ_BACK_BATCH]
         for key, name in zip(batch, insist(client, gateway, "MGET", *batch)["reply"]):
             if name is None:
                 insist(client, gateway, "SET", key, client.fresh(40), "NX")
@@ -161,9 +162,9 @@ def read_back(options):
         if not any(server["up"] and server["open_moves"] for server in servers):
             break
     for gateway in options.gateways:
-        for at in range(0, len(keys), 200):
+        for at in range(0, len(keys), READ_BACK_BATCH):
             for verb in ("MGET", "HUDDLE.LOCATE"):
-                if "reply" not in insist(client, gateway, verb, *keys[at : at + 200], final=True):
+                if "reply" not in insist(client, gateway, verb, *keys[at : at + READ_BACK_BATCH], final=True):
                     return
     time.sleep(2)
     insist(client, first, "HUDDLE.STATUS", final=True)
