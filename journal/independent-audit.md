@@ -4,14 +4,109 @@ This audit was written from the documents and the built program alone, without r
 It shares no code with `huddle audit`. Its clients record what they send and get back while the
 cluster is broken under load, and its own checker judges the record.
 
-    checks/independent-audit/run.py target/release/huddle    # 31 scenarios, about 80 minutes
-    checks/independent-audit/test_checks.py                  # the checks, on known-bad histories
+    sudo checks/independent-audit/run.py target/release/huddle    # every scenario, side by side
+    python3 -m unittest discover -s checks/independent-audit      # the checks, on known-bad records
 
-On other machines, run `load.py --gateways A,B,C --record DIR` against a new cluster, break it by
-any means, and then run `check.py DIR`. `costs.py` shows what each fault cost.
+`--only NAME` runs one scenario; they are in `scenarios/`, one file a subject. On other machines, run
+`load.py --gateways A,B,C --record DIR` against a new cluster, break it by any means, and then run
+`check.py DIR`. `costs.py` shows what each fault cost. The audits of [0.1](#release-01) and
+[0.2](#release-02) follow that of 0.3.
 
-[The release](#the-release) was audited again. In the first audit, **no promise was found broken.** See [other findings](#other-findings) and
-[what wasn't covered](#not-covered).
+# Release 0.3
+
+## What was run
+
+Clients read overlapping, drifting sets, and write unique values, while items move by themselves and by
+force. Each command picks one of three gateways: two have the default options, and one makes quorum reads.
+Servers have three reading threads (one in `large_values`), and default options unless a scenario is about
+one. At the end every key is read back through each gateway. It all ran on one machine with 32 cores, with
+data in memory, and a load average of up to 110 from other work.
+
+| commit | scenarios | seed | `--seconds` | faults | reads | writes | items moved | failed |
+|---|---|---|---|---|---|---|---|---|
+| `af00092` | all but `thousand`, `power_cuts` and `sabotaged_syncs`, as they were written | 1 | 30 to 50 | 553 | 1,954,888 | 816,489 | 195,721 | 6, [below](#what-was-broken); and [two by mistake](#mistakes-in-the-audit) |
+| `af00092` | `single_files`, `racing_inits`, `dead_and_restarted`, `drains`, `replace_orders`, `commands_drains`, `backups` | 2 | 150 | 211 | 531,075 | 180,489 | 78,126 | none |
+| `60ab494` | the six that had failed, `power_cuts` and `sabotaged_syncs` | 1 | 30 to 45 | 64 | 197,667 | 70,692 | 14,620 | none |
+
+## What was broken
+
+The first pass found four faults in `af00092`. None gave a wrong answer or lost a write. The system was fixed,
+and no scenario that had shown one was eased.
+
+| what happened | shown by | fixed in |
+|---|---|---|
+| One server had its own identity, but the `cell-N` folder of another cluster of the same name. Its whole cell stopped serving, although two disks were sound. | `foreign_groups` | `684e6c5` |
+| One server had that cluster's `map` file. Every process adopted the map and its settings, and the coordinator stayed down even after that server was emptied. | `foreign_map` | `684e6c5` |
+| Two of the coordinator's hosts moved to new addresses, one at a time, as the guide allows. After a restart they called each other only at the old ones, and the coordinator stayed down. | `new_addresses` | `e16ab52` |
+| For a minute after `rebuild-coordinator`, the status showed more moves than the budget: 62,696 of 60,000, when about 2,700 had happened. | `init_again`, `lost_cell_and_coordinator`, `old_coordinator_returns` | `684e6c5` |
+
+The guide also said that nothing moves for a minute after a rebuild, but cells spend the permits that they hold.
+The three `foreign_` scenarios began as one, which failed on the `map` file, and was split to tell the causes apart.
+
+## The promises
+
+Apart from those four faults, every promise below was kept. The pass on the round's last build is still to come.
+
+| promise | scenarios | how it is judged |
+|---|---|---|
+| 1. Acknowledged writes survive crashes, also in the middle of a move | `chaos`, `pipelines`, `large_values`, `mixed_sizes`, `every_size`, `storm` | linearizability of each key, and reading all back |
+| 1. They survive a power cut to one server, a cell or all | `power_cuts` | the same, on ext4 images that are shut down without a flush |
+| 1. A lone server, or a full disk, acknowledges nothing | `two_down`, `full_disks` | the same; a full disk's server exits with code 1 |
+| 2. Reads return the latest value; each key is returned or named; "absent" is true | all with load; `cut_off`, `overload`, `saturation` | the same; every byte is compared |
+| `UNAVAILABLE` and `FULL` change nothing; `UNKNOWN` applies at most once | all with load | part of linearizability |
+| 3. One owner; a move's reply is true | all with load; `move_orders` | a census at rest; mid-move, only through linearizability |
+| 4. Capacity, budget and inbound rate, also while they are changed | `tight`, `steering`, `capacities`, `ebb`, `budgets`, `storm` | statuses, servers' metrics, and changes of owner seen from outside |
+| 5. Fan-out is what an observer counts | `fanout`, `fanout_with_copies`, `fanout_of_pipelines`, `cold_gateways`, `overload` | a packet capture |
+| 6. Old, empty and damaged disks heal by themselves | `chaos`, `live_damage`, `single_files` | every process is ready again, and no answer is wrong |
+| 6. Foreign and strange folders are refused and kept | `foreign_folders`, `foreign_map`, `foreign_groups`, `strange_folders` | fixed items and settings are unchanged |
+| Only `init` founds, once; a gateway stays with its cluster | `racing_inits`, `init_again`, the three `foreign_` ones | the ids printed; errors rather than nil |
+| Two empty disks make a cell wait; the override uses a kept disk | `empty_disks`, `two_down`, `kept_disk` | fixed items |
+| One server down: served within 2 s. Two down: their keys fail within 3 s | `one_down`, `two_down` | timed probes |
+| One dead and one restarted: the cell serves | `dead_and_restarted` | also with disks from before, and from during, an exclusion |
+| Drains end, and can be cancelled; drained servers host nothing | `growth`, `growth_with_copies`, `drains` | down to one cell, with the rest switched off |
+| Spares, `REPLACE`, a second machine with one id, new addresses | `replacement`, `replace_orders`, `new_addresses` | linearizability; everything is ready again |
+| A write-off loses only that cell's items; a rebuilt coordinator loses none | `lost_cells`, `lost_cell_and_coordinator`, `written_off_returns`, `old_coordinator_returns` | fixed items, by their owners before the loss |
+| An increment counts at most once; `MULTI` is atomic for each key | the four `commands_` ones | each addition has a token, or a unique result |
+| A key expires on time and never comes back | the same | reads around each expiry, which `PERSIST` and `PEXPIREAT` race |
+| `SCAN`, `KEYS`, `DBSIZE` and `FLUSHDB` | the same | fixed keys that keep moving; each page from any gateway |
+| Pipelines, transactions, hashes and databases behave as in Redis | the same; `pipelines` | the record is replayed on a real Redis |
+| A backup has each lasting key once, with a value that it had; a restore brings all back | `backups`, `restores` | the file is parsed, and joins the record as one long read |
+| A rolling restart or a change of certificates fails no read or write | `rolling`, `new_certificates` | no error in the record |
+| Strangers are kept out; the gateway's limits | `secured`, `limits` | refusals |
+
+**The checks can fail.** `sabotage` rolls back every disk of a real cluster at once, and writes one key
+unrecorded. The checks of linearizability, counters, scans and the replay on Redis must all object.
+`sabotaged_syncs` makes `fsync` do nothing: one power cut then broke 1,271 of 1,484 keys. Each check
+also has known-bad records in the two test files, and the linearizability checker agrees with a brute-force
+search on 3,000 random histories.
+
+## Mistakes in the audit
+
+- `sabotage` first showed that the replay on Redis missed a rollback: a client gave up *all* its keys after one
+  unknown outcome, which is just when it matters. It now gives up only the keys of that batch.
+- `overload` first failed to read back: it asked for 10 MB at once from a gateway whose threads had 4 MiB each,
+  and was refused as documented. Every scenario now reads back 40 keys at a time, and still reads them all.
+- `limits` expected `SET ... EX` and `MULTI` to be refused, as in 0.2. It now tries `MSETNX`, `WATCH`, and an
+  `APPEND` and a hash beyond 1 MiB.
+
+## Not covered
+
+- Real disks. A power cut here drops what the kernel hadn't written, but tears no sector. Syncs that hang
+  weren't tried, and failed ones only in the moment before a power cut.
+- Separate machines; clocks that differ, jump or stop; more than 18 servers (`thousand` wasn't run, and only runs
+  if it is named); tables beyond some tens of megabytes.
+- Upgrades between releases, `import`, RESP3, `--strict-multi`, `--domain`, the operator's own password, and the
+  client library except through `huddle bench`. Whether the measured price and the automatic read limit are
+  *good*: they were on, and only answers were judged.
+- The default of 150 s of faults for every scenario. On an idle machine with 32 cores that should take about
+  ten minutes, which is an estimate.
+- In the three scenarios with a write-off, each key of the load may be lost once; only the fixed items are held
+  to "exactly that cell's". Counts of moves from outside are lower bounds. Two owners at one instant, or an
+  excess of capacity between two samples, can't be seen unless an answer goes wrong.
+
+# Release 0.1
+
+No promise was found broken. The files named here and under 0.2 have since been arranged by subject.
 
 ## What was run
 
@@ -95,10 +190,10 @@ the capacity. More than four cells, or saturating load: it was 1,000 to 3,000 co
 The fan-out of queries served from copies wasn't aimed at. Two owners at one instant, or an excess
 of capacity between two samples, can't be seen from outside unless an answer goes wrong.
 
-# The release
+# Release 0.2
 
-A second auditor checked `4167404`, and added `harder.py`. A third checked release 0.2, and added
-`changing.py`, `heavy.py` and `network.py`. Neither read the source. This part supersedes the list above.
+A second auditor checked `4167404`, and added scenarios. A third checked release 0.2, and added
+more. Neither read the source. This part supersedes the list above.
 
 **On the release, `9d25702`, no promise was found broken,** nor on `0b89cd0` just before it. Each
 scenario was run once on each.

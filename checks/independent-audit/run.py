@@ -3,7 +3,8 @@
 
 Each scenario starts a cluster, loads it with recording clients, breaks it, and checks the record. Scenarios run
 side by side, each in network, mount and process namespaces of its own, and each keeps about two cores busy.
-It needs Linux, root, nft, tcpdump and redis-server. `thousand` runs only if it is named, and needs 8 GB of memory.
+It needs Linux, root, loop devices, nft, tcpdump, mkfs.ext4, cc and redis-server.
+`thousand` runs only if it is named, and needs 8 GB of memory.
 """
 
 import argparse
