@@ -5,7 +5,7 @@ use huddle_wire::{CellStage, Group, ServerId, probe};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::checks::{Checked, MoveEvent};
+use crate::checks::{Checked, LostDisk, MoveEvent};
 use crate::folder::{Backup, Folder};
 use crate::network::Process;
 use crate::scenario::pick;
@@ -182,14 +182,20 @@ impl World {
 
     /// A seat of the coordinator that leaves a draining cell starts on an empty disk. If another
     /// host's disk is replaced just then, the coordinator waits for an operator
-    /// (journal/drains.md).
+    /// (journal/drains.md). This is true only if those very two disks have yet to catch up, and the
+    /// third is current.
     pub fn coordinator_lost_two_disks(&self) -> bool {
-        let Some(map) = self.newest_map() else { return false };
-        let is_sound = |host: &&ServerId| {
-            self.checks.current_disks.contains(&(host.0 as usize, Group::Coordinator))
+        let (Some(map), Some(lost)) = (self.newest_map(), self.checks.disk_lost_in_seat_move)
+        else {
+            return false;
         };
-        self.lost_disk_during_seat_move
-            && map.coordinator.servers.iter().filter(is_sound).count() < 2
+        let is_behind = |host: &ServerId| {
+            !self.checks.current_disks.contains(&(host.0 as usize, Group::Coordinator))
+        };
+        let behind = Vec::from_iter(map.coordinator.servers.into_iter().filter(is_behind));
+        behind.len() == 2
+            && behind.contains(&lost.server)
+            && behind.iter().any(|host| !lost.hosts.contains(host))
     }
 
     /// Replaces a server's folder, if its groups' other disks are sound, and returns the old one.
@@ -219,7 +225,7 @@ impl World {
         let hosts = map.coordinator.servers;
         if hosts.contains(&me) && hosts.iter().any(|it| *it != me && is_leaving(it)) {
             probe::hit("sim: a host's disk was spoilt while another's seat was to move");
-            self.lost_disk_during_seat_move = true;
+            self.checks.disk_lost_in_seat_move = Some(LostDisk { server: me, hosts });
         }
         self.checks.current_disks.retain(|&(at, _)| at != server);
         self.crash_server(server, down_for);

@@ -104,7 +104,6 @@ pub(crate) struct World {
     pub is_fault_phase: bool,
     pub has_reading_threads: bool,
     pub is_injecting_founding_faults: bool,
-    pub lost_disk_during_seat_move: bool,
     pub foreign_folders: Rc<[Backup]>,
     pub foreign_server: Option<ForeignServer>,
     queue: BTreeMap<(Micros, u64), Event>,
@@ -136,7 +135,6 @@ impl World {
             is_fault_phase: true,
             has_reading_threads: false,
             is_injecting_founding_faults: false,
-            lost_disk_during_seat_move: false,
             foreign_folders: Rc::default(),
             foreign_server: None,
             queue: BTreeMap::new(),
@@ -162,16 +160,10 @@ impl World {
     pub fn run(&mut self) -> Checked {
         self.run_fault_phase()?;
         self.end_fault_phase();
-        match self.await_quiescence() {
-            // The cells must still answer for every key, and rightly.
-            Err(Violation { promise: Promise::Rest, .. }) if self.coordinator_lost_two_disks() => {
-                probe::hit("sim: the coordinator lost two disks, and waits for an operator");
-            }
-            quiescent => {
-                quiescent?;
-                self.await_drains()?;
-                self.await_quiescence()?;
-            }
+        self.await_quiescence()?;
+        if !self.coordinator_lost_two_disks() {
+            self.await_drains()?;
+            self.await_quiescence()?;
         }
         if self.commands.is_some() {
             return self.conclude_commands();
@@ -189,8 +181,13 @@ impl World {
             self.run_for(130 * MILLISECOND)?;
             match self.why_not_quiescent() {
                 None => return Ok(()),
-                Some(why) if self.now > deadline => return Err(Violation::new(Promise::Rest, why)),
-                Some(_) => {}
+                Some(_) if self.now <= deadline => {}
+                Some(_) if self.coordinator_lost_two_disks() => {
+                    probe::hit("sim: the coordinator lost two disks, and waits for an operator");
+                    let why = self.why_cells_are_not_quiescent();
+                    return why.map_or(Ok(()), |why| Err(Violation::new(Promise::Rest, why)));
+                }
+                Some(why) => return Err(Violation::new(Promise::Rest, why)),
             }
         }
     }

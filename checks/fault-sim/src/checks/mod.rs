@@ -14,7 +14,7 @@ mod quiescence;
 use std::collections::BTreeSet;
 use std::fmt;
 
-use huddle_wire::Group;
+use huddle_wire::{Group, ServerId};
 
 use crate::scenario::Scenario;
 use crate::world::{Micros, SECOND, World};
@@ -81,12 +81,22 @@ pub(crate) fn ensure(holds: bool, promise: Promise, detail: impl FnOnce() -> Str
     if holds { Ok(()) } else { Err(Violation::new(promise, detail())) }
 }
 
+/// A disk of the coordinator that was replaced while another host's seat was waiting to move.
+#[derive(Clone, Copy)]
+pub(crate) struct LostDisk {
+    pub server: ServerId,
+    /// The coordinator's hosts at that time.
+    pub hosts: [ServerId; 3],
+}
+
 pub(crate) struct Checks {
     pub durability: durability::Durability,
     pub fanout: fanout::Observer,
     pub identity: identity::Identity,
     /// The replicas that have caught up since their disk was last replaced.
     pub current_disks: BTreeSet<(usize, Group)>,
+    /// Forgotten as soon as that server has caught up.
+    pub disk_lost_in_seat_move: Option<LostDisk>,
     ownership: ownership::Ownership,
     limits: limits::Limits,
 }
@@ -98,6 +108,7 @@ impl Checks {
             fanout: fanout::Observer::default(),
             identity: identity::Identity::default(),
             current_disks: BTreeSet::new(),
+            disk_lost_in_seat_move: None,
             ownership: ownership::Ownership::default(),
             limits: limits::Limits::new((&scenario.settings).into()),
         }
@@ -120,6 +131,7 @@ impl World {
         }
         if node.coordinator().is_some_and(|coordinator| coordinator.replica().joined()) {
             checks.current_disks.insert((server, Group::Coordinator));
+            checks.disk_lost_in_seat_move.take_if(|lost| lost.server.0 as usize == server);
         } else if node.coordinator().is_none() {
             // If it gets a seat again, its disk is old or gone.
             checks.current_disks.remove(&(server, Group::Coordinator));

@@ -2,12 +2,14 @@
 //! nothing is staged, expired items are gone unread, and the coordinator has every permit back or
 //! counted as spent.
 
+use huddle_wire::CellStage;
+
 use crate::commands::Commands;
 use crate::world::World;
 
 impl World {
-    /// Why the cluster isn't quiescent, if it isn't.
-    pub fn why_not_quiescent(&self) -> Option<String> {
+    /// The part of quiescence that needs no coordinator.
+    pub fn why_cells_are_not_quiescent(&self) -> Option<String> {
         let processes_awake = self.processes().iter().all(|&it| self.paused_until(it) <= self.now);
         let routers_up = self.routers.iter().all(|host| host.router.is_some());
         let is_idle =
@@ -21,7 +23,27 @@ impl World {
         if !self.checks.identity.init_has_succeeded() || self.foreign_server.is_some() {
             return Some("init hasn't succeeded, or a server has a foreign folder".into());
         }
-        if let Some(why) = self.unfinished_upgrade() {
+        self.servers.iter().enumerate().find_map(|(server, host)| {
+            let now = host.clock.read(self.now);
+            let Some(node) = host.node.as_ref().filter(|_| !host.is_stopping) else {
+                return Some(format!("server {server} is down, or still stopping"));
+            };
+            let cell = node.cell()?;
+            let status = cell.status(now);
+            let is_moving = status.open_moves > 0 || cell.staged_moves().next().is_some();
+            // A new cell begins to serve only on the coordinator's word.
+            let entry = node.map().and_then(|map| map.cell(status.id));
+            let is_new = entry.is_some_and(|entry| entry.stage == CellStage::New);
+            (!(status.ready || is_new) || is_moving || status.staged_bytes > 0).then(|| {
+                format!("server {server}'s cell isn't ready, or has a move open: {status:?}")
+            })
+        })
+    }
+
+    /// Why the cluster isn't quiescent, if it isn't.
+    pub fn why_not_quiescent(&self) -> Option<String> {
+        if let Some(why) = self.why_cells_are_not_quiescent().or_else(|| self.unfinished_upgrade())
+        {
             return Some(why);
         }
         let map = self.newest_map();
@@ -30,19 +52,11 @@ impl World {
         }
         let version = map.map(|map| map.version);
         let mut overview = None;
-        for (server, host) in self.servers.iter().enumerate() {
-            let now = host.clock.read(self.now);
-            let Some(node) = host.node.as_ref().filter(|_| !host.is_stopping) else {
-                return Some(format!("server {server} is down, or still stopping"));
-            };
+        for (server, node) in self.nodes() {
+            let now = self.servers[server].clock.read(self.now);
             let status = node.status(now);
-            let is_moving = node.cell().is_some_and(|cell| {
-                cell.status(now).open_moves > 0 || cell.staged_moves().next().is_some()
-            });
-            let is_holding = status.cell.as_ref().is_some_and(|cell| cell.staged_bytes > 0);
-            if !node.is_ready(now) || Some(status.map_version) != version || is_moving || is_holding
-            {
-                return Some(format!("a server isn't ready, or has a move open: {status:?}"));
+            if !node.is_ready(now) || Some(status.map_version) != version {
+                return Some(format!("a server isn't ready, or has an old map: {status:?}"));
             }
             overview = overview.or(node.coordinator().and_then(|it| it.overview(now)));
         }
