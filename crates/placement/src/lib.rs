@@ -2,11 +2,12 @@
 //!
 //! # The problem
 //!
-//! A query reads many items, and pays one *visit* for each cell that it touches. Moving items that
-//! are read together onto one cell saves visits, but moving one item has a *price*, also counted in
-//! visits, and there is a budget of moves a minute. Nobody says which items form a set, or for how
-//! long a set will go on being read. The aim is the least `visits + price x moves`, with no cell
-//! overloaded or overfull.
+//! A query reads many items, and pays one *visit* for each *cell* (three servers that hold the same
+//! items) that it touches. Moving a *set* of items that are read together onto one cell saves
+//! visits. But moving one item has a *price*, also counted in visits, and takes a *permit*, of which
+//! there are only so many a minute. Nobody says which items form a set, or for how long a set will
+//! go on being read. The aim is the least `visits + price x moves`, with no cell overloaded or
+//! overfull.
 //!
 //! For one item this is the *ski rental* problem: pay rent for each read, or buy once. The known
 //! techniques used here are ski rental with predictions (Purohit, Svitkina and Kumar, 2018), survival
@@ -17,9 +18,9 @@
 //! - A router's [`Planner`] sends a summary of each query with its requests. The summary names the
 //!   *anchor*: the cell where the query should gather. Its [`CopyChooser`] picks items to copy.
 //! - A cell leader's [`Ledger`] turns summaries into rent, rent into bids, and permits into [`Plan`]s.
-//! - The coordinator's [`Market`] sells permits to the highest bids. It publishes the *prices*: the
-//!   price, a forecast of how long sets last, and each cell's load and room. Its [`Costs`] measure
-//!   the price from the CPU that servers use.
+//! - The coordinator's [`Market`] sells permits to the highest bids. It also tells every cell the
+//!   price, a forecast of how long sets last, and each cell's load and room (`ClusterPrices`). Its
+//!   [`Costs`] measure the price from the CPU that servers use.
 //!
 //! # When an item moves
 //!
@@ -28,9 +29,9 @@
 //! is added to the item's *rent* toward that cell. It can be negative, and rent stops at zero.
 //!
 //! **The forecast.** Ledgers watch a sample of items, and count how often a set is read again and how
-//! often it ends. They count separately by the kind of query, the time between reads, and the reads
-//! so far. From that the market works out how many more reads a move may count on in each class:
-//! roughly, the reads seen for each end (`market/survival.rs`).
+//! often it ends. They count separately for each *class*: the kind of query, the time between
+//! reads, and the reads so far. From that the market works out how many more reads a move may count
+//! on in each class: roughly, the reads seen for each end (`market/survival.rs`).
 //!
 //! **The decision.** With `r` the item's rent toward a cell, gathered over `k` reads:
 //!
@@ -40,17 +41,19 @@
 //! ```
 //!
 //! So it moves at a rent between an eighth of the price and eight times the price, however wrong the
-//! forecast is, and one such bet costs at most nine times what hindsight would have paid
-//! ([`FORECAST_TRUST`]). Three rules guard against rent that means nothing:
+//! forecast is, and one such bet costs at most about nine times what hindsight would have paid
+//! ([`FORECAST_TRUST`]). One read is never enough. Three rules guard against chance rent:
 //!
 //! - The latest queries must agree on that cell as their anchor. Otherwise the rent must itself reach
 //!   the price and be statistically significant, by a margin that holdout tests calibrate.
-//! - Each recent move of the item doubles its price, so it doesn't go back and forth.
+//! - Each recent move of the item doubles its price, so it doesn't go back and forth. After two in
+//!   a row it must also stay for a while (`ledger/cooldown.rs`).
 //! - Moves are paid for out of what earlier moves have saved (`market/savings.rs`). So on any traffic
 //!   the total cost is at most that of hashing, plus [`EXPLORATION_SHARE`] and [`ALLOWANCE_VISITS`].
 //!
-//! **The budget.** The item bids its expected gain. Permits are sold at an even pace to the highest
-//! bids of all cells. While they are short, the lowest winning bid is in effect the price.
+//! **The budget.** The item bids its expected gain, less a margin if it has been read only a few
+//! times. Permits are sold at an even pace to the highest bids of all cells. While they are short,
+//! the lowest winning bid is in effect the price. `huddle-cell` then carries the move out.
 //!
 //! # An example
 //!
@@ -63,8 +66,8 @@
 //! 2. The second query has the same anchor. The rent is 2, which is over `10 / 8`. But most sets like
 //!    this one have ended soon, and the forecast is 6 more reads. The expected gain is 6, so it stays.
 //! 3. After 6 reads the forecast is 25. The expected gain of 25 is over the price, so the ledger
-//!    bids. If permits are plentiful it gets one within a round. If the lowest winning bid is 60, the
-//!    item waits until its set has lasted long enough to be forecast that much.
+//!    bids. If permits are plentiful it gets one at the next sale. If the lowest winning bid is 60,
+//!    the item waits until its set has lasted long enough to be forecast that much.
 //! 4. The ledger plans the move, and cell 42 admits it if it has the room and the spare load. The
 //!    set's other lone items move at the same read. Two items that share a cell pay half a visit
 //!    each, so they wait for a forecast twice as high.
@@ -74,8 +77,9 @@
 //!
 //! New sets are steered to quiet cells. A cell above its load limit sends whole sets to quieter cells,
 //! and splits a set only if no cell can serve it (`ledger/shed.rs`, `market/balance.rs`). A full cell
-//! evicts items that nobody reads. If it has none, the price of its space rises until the item that
-//! gains least by staying leaves (`ledger/room.rs`, `market/space.rs`).
+//! *evicts* items that nobody reads: it moves them to other cells, and never drops them. If it has
+//! none, the price of its space rises until the item that gains least by staying leaves
+//! (`ledger/room.rs`, `market/space.rs`).
 //!
 //! An item that many sets share gains nothing by moving, and a very hot set overloads any one cell.
 //! For both, the ledger advises routers to keep leased copies.

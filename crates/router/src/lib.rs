@@ -6,7 +6,7 @@
 //! it contacts. A key hashes to a *home* cell, but placement moves items that are read together to
 //! one cell, their *owner*. That only helps if the router knows the owners without asking, since
 //! asking each home would cost the whole fan-out again. It may spend about five bytes an item on
-//! that.
+//! that. (A *cell* is three servers that hold the same items, of which a read needs any one.)
 //!
 //! # Finding an item: a location cache over forwarding pointers
 //!
@@ -50,7 +50,7 @@
 //! | step | what happens | fan-out |
 //! |---|---|---|
 //! | 1 | `a` is answered from its copy. | 0 |
-//! | 2 | One replica of cell 7 is asked for `b`, `c` and `d`. The request carries a summary of the query, from which the cell's ledger computes rent. | 1 |
+//! | 2 | One replica of cell 7 is asked for `b`, `c` and `d`. The request carries a summary of the query, from which the cell learns what to move (`huddle-placement`). | 1 |
 //! | 3 | It returns `b` and `c`, and sends the router to cell 4 for `d`. | 1 |
 //! | 4 | Cell 4 returns `d`, and the router corrects its hint. The next such query asks both cells at once. | 2 |
 //!
