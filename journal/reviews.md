@@ -106,3 +106,68 @@ fault is back, under every check of safety. Only a run in which the coordinator 
 rest, and its cells must still answer rightly for every key. The limit itself remains. At `e15c44f`,
 `cargo run --profile checked -p huddle-fault-sim -- --first 8000 --seeds 16000 --probes` injected the fault 42 times. Two runs
 ended with the coordinator waiting, and none broke a promise.
+
+### The excuse for two bad coordinator disks
+
+The review that restored that fault (`b7024d5`) also wrote its excuse, so another independent review judged it.
+**It hid no wrong answer,** since every check of safety and the last read of every key still ran. **But it was wider than
+the assumption that it stands for,** in two ways, and both are now closed.
+
+| it excused | it could have hidden | now |
+|---|---|---|
+| any run that had *once* lost a disk while a seat was to move, and ended with fewer than two hosts caught up | a later, unrelated failure of two or three hosts to catch up | that very disk must never have caught up since, the second must be a host that was seated afterwards, and the third must be current |
+| every reason for not coming to rest | a move left open, staged bytes, a dead server, an unready replica of a cell, an unanswered operation, or an expired item left behind | only what needs the coordinator is excused: its hosts' readiness, the map's version, permits, upgrades, a lower capacity, drains, and the start of a new cell |
+
+An excused run therefore has an old or empty disk and a new holder's empty one at the same time, which
+[the promises](../docs/promises.md#what-the-promises-assume) rule out. The excuse still doesn't ask whether the coordinator
+*should* have moved the seat, because a change that was rightly proposed can commit much later. A scripted test does:
+with the check of the other hosts' answers taken out, `a_drain_moves_the_seat_of_a_dead_host_of_the_coordinator_first` fails.
+
+The case is rare, so the review also tried 2,000 seeds with an uncommitted change that wipes a host at once whenever a seat is
+to move. The coordinator ended with two bad disks in 19, and 17 of those passed the narrower excuse and the last read. The other
+two are *not* excused, before this change or after it: the coordinator stopped within seconds of the founding, before one of
+the first cells had been told to start, so that cell's keys stayed unreachable. That is the same limit, and no answer was wrong.
+
+## Can a stranger find their way?
+
+An independent review began with only the README, the architecture, and the openings of `placement`, `replica`, `cell`
+and `router`. It gave two accounts from those, and then compared them with the code.
+
+**How an item comes to move.** Each query names a cell where it should gather. The leader of each cell that it touches adds up,
+for each item, the visits that the item would have saved elsewhere. When the saving for each read, times the reads still
+expected, passes the price of a move, the item bids for a permit. With one, its owner offers it, the target stores it unserved,
+and the owner gives it up in its own log if nobody has written it since. The target and the home are told afterwards.
+
+*That was right, but incomplete.* The openings didn't say that a bid is lowered while an item has had few reads, that one read
+is never enough, or that an item which keeps moving must wait. "Evicts" read as "deletes", and means "moves away".
+
+**Why a follower's read is safe.** Its lease ends no later than the leader's, and no other leader can be elected until then.
+The leader applies no write until every follower with a lease holds it. So such a follower knows of every write that anybody can
+have seen. It sends readers of those that it hasn't applied to the leader, and answers for the other keys.
+
+*That was right but for one detail.* An entry turns readers away only once the follower has acknowledged it, and not while it is
+being synced. The review also had to guess which crate does that, since `replica` knows no keys.
+
+**Five changes.** For each, it named a file from the documents and the folders' listings, before any search.
+
+| change | the file that it named | right at |
+|---|---|---|
+| add `GETBIT` | `crates/gateway/src/command/table.rs`, with `strings.rs` | the first try, from the listing alone |
+| how long move steps wait for the log | `crates/cell/src/round.rs` | the first try |
+| when a router avoids a slow server | `crates/router/src/slowness.rs` | the first try |
+| the bounds on the measured price | `crates/placement/src/costs/mod.rs` | the first try, with doubt: `price.rs` and `crates/wire/src/move_price.rs` each bound the price in force, with the same two numbers |
+| one more check of the data folder at start | `crates/server/src/folder.rs` | the first try, with doubt: `crates/store/src/folder.rs` checks each replica's disk inside it |
+
+It only found the places, and made none of the five changes.
+
+**What it mended.**
+
+- The architecture used home, hint, anchor, ledger, report, source and target before it defined them. Its glossary lacked
+  set, price, budget, table, domain and drain, and now gives the standard term beside each word.
+- It gave the limit on open moves as 1,024, which is 8,192. It put `sampling.rs` in the wrong folder, had the router sample
+  "a few keys" where it samples one home, and left `xtask` and the independent audit out of its table.
+- "Set" meant both items that are read together and Redis's type, on one page of the README. "The prices" meant more than the price.
+- The user documents spoke of cells, seats, homes, permits and hints without defining them. Each but `docs/sizing.md` now defines its own.
+- The guide explained the automatic read limit twice.
+
+[The journal's index](README.md) listed every entry.

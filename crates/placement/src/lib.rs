@@ -4,10 +4,10 @@
 //!
 //! A query reads many items, and pays one *visit* for each *cell* (three servers that hold the same
 //! items) that it touches. Moving a *set* of items that are read together onto one cell saves
-//! visits. But moving one item has a *price*, also counted in visits, and takes a *permit*, of which
-//! there are only so many a minute. Nobody says which items form a set, or for how long a set will
-//! go on being read. The aim is the least `visits + price x moves`, with no cell overloaded or
-//! overfull.
+//! visits. But moving one item has a *price*, also counted in visits, and takes a *permit*, of
+//! which there are only so many a minute. Nobody says which items form a set, or for how long a set
+//! will go on being read. The aim is the least `visits + price x moves`, with no cell overloaded
+//! or overfull.
 //!
 //! For one item this is the *ski rental* problem: pay rent for each read, or buy once. The known
 //! techniques used here are ski rental with predictions (Purohit, Svitkina and Kumar, 2018), survival
@@ -75,7 +75,7 @@
 //!
 //! # Load and room
 //!
-//! New sets are steered to quiet cells. A cell above its load limit sends whole sets to quieter cells,
+//! New sets are steered to quiet cells. A cell above its read limit sends whole sets to quieter cells,
 //! and splits a set only if no cell can serve it (`ledger/shed.rs`, `market/balance.rs`). A full cell
 //! *evicts* items that nobody reads: it moves them to other cells, and never drops them. If it has
 //! none, the price of its space rises until the item that gains least by staying leaves

@@ -37,8 +37,8 @@
 //! it yet, and it can't tell whether the leader has. For the keys of the entries that it has
 //! acknowledged and not applied, it therefore sends the reader to the leader (`huddle-cell` does
 //! that, since this crate knows no keys). For all other keys its *table*, the state that it has
-//! applied, is up to date. Entries that were applied before its lease began didn't wait for it, so a
-//! grant names the last of them (the *floor*), and the follower must apply that before it reads.
+//! applied, is up to date. Entries that were applied before its lease began didn't wait for it, so
+//! a grant names the last of them (the *floor*), and the follower must apply that before it reads.
 //!
 //! ## An example
 //!
