@@ -74,11 +74,11 @@ def gateway(options, more):
 
 
 def client(options, more):
-    time.sleep(max(options.at - time.time(), 0))
+    start = ["--start-at", int(options.at)] if options.at else []
     target = ["--gateway", f"127.0.0.1:{options.port}"]
     if options.redis:
         target = ["--redis", ",".join(f"{host_of(options, id)}:{options.port + 4}" for id in range(options.servers))]
-    become(options, "bench", *target, "--part", options.part, "--json", *more)
+    become(options, "bench", *target, "--part", options.part, "--json", *start, *more)
 
 
 def redis(options, more):

@@ -99,6 +99,9 @@ pub struct Args {
     /// Load and play one share of the trace, so that several machines can play it together.
     #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
     pub part: Part,
+    /// Start to play at this time, in seconds since 1970, so that the parts start together.
+    #[arg(long, value_name = "UNIX_SECONDS")]
+    pub start_at: Option<u64>,
     /// At the end, read back every item that this run wrote.
     #[arg(long)]
     pub read_back: bool,

@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::ensure;
 use huddle_client::{Options, Reads};
@@ -62,6 +62,9 @@ pub fn measure(args: &Args) -> anyhow::Result<Option<Outcome>> {
     if args.load_only {
         return Ok(None);
     }
+    if let Some(unix_seconds) = args.start_at {
+        wait_until(unix_seconds)?;
+    }
     let mut run = Run { args, fleet, gateway };
     run.settle()?;
     let mover = run.gateway.as_ref().zip(args.force_moves);
@@ -80,6 +83,15 @@ pub fn measure(args: &Args) -> anyhow::Result<Option<Outcome>> {
     outcome.report.wrong_answers = run.fleet.wrong_answers();
     outcome.report.next_query = run.fleet.next_step;
     Ok(Some(outcome))
+}
+
+fn wait_until(unix_seconds: u64) -> anyhow::Result<()> {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH)?;
+    match Duration::from_secs(unix_seconds).checked_sub(now) {
+        Some(left) => std::thread::sleep(left),
+        None => eprintln!("starting {} s late", now.as_secs() - unix_seconds),
+    }
+    Ok(())
 }
 
 fn choose_target(args: &Args, trace: &Trace) -> anyhow::Result<Target> {
