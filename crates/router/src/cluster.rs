@@ -209,7 +209,9 @@ impl Cluster {
     /// advises which items to copy, and a copy only helps with the few keys that cost a query one
     /// more server.
     pub fn should_seek_advice(&mut self, cell: CellId, keys: usize, query_keys: usize) -> bool {
-        self.domain.is_some()
+        static ADVICE: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var("K_ADVICE").is_ok());
+        (self.domain.is_some() || *ADVICE)
             && keys <= STRAY_KEYS_MAX
             && keys < query_keys
             && self.leader(cell).is_some()

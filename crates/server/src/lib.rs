@@ -119,7 +119,10 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     if let Some(http_port) = http_port {
         spawn_local(metrics::serve(server.clone(), http_port, password));
     }
-    spawn_local(event_loop::drive(server.clone(), CpuMeter::new(threads)));
+    spawn_local(event_loop::drive(
+        server.clone(),
+        CpuMeter::new(threads, std::env::var("K_MACHINE").is_ok()),
+    ));
 
     let stop_gracefully = async {
         terminate.recv().await;
