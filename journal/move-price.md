@@ -68,7 +68,8 @@ which errs the other way. Time on the disk and the network's capacity are not co
 The [automatic read limit](balance.md) needs a share of CPU. It is the process's CPU time over the cores that it can
 use, or that of its one thread of logic if that is more. Time spent *waiting* for a core is left out. With
 399 servers on 32 cores every server waits, but moving load to a neighbour on the same cores gains nothing.
-So there a cell sheds only if its servers each fill most of a core.
+So there a cell sheds only if its servers each fill most of a core. On [separate machines](separate-machines.md)
+that missed four fifths of the load, so there the machine's CPU counts too.
 
 While every cell is under 30% busy there is no limit at all. At first there was one, scaled up from a few percent of
 CPU that went mostly to heartbeats. It was so low that one client's set counted as too hot, and was copied, not gathered.

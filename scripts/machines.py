@@ -14,7 +14,7 @@ To compare with hashing in a closed loop, on 48 servers and 16 machines of clien
 
     machines.py server --hosts 'db{}' --id I --servers 48 --dir DIR -- --move-budget 2000000
     machines.py init --hosts 'db{}'                                  # once; then a gateway on each client
-    machines.py client --part J/16 -- builtin:bazaar --load read --load-only
+    machines.py client --part J/16 -- builtin:bazaar --direct --clients 8 --load-only
     machines.py client --part J/16 --at T -- builtin:bazaar --direct --load none \\
         --clients 8 --warmup 20 --seconds 20 > client-J.json
     machines.py cpu --at T+30 --seconds 10 > cpu-I.json              # on each server meanwhile
@@ -87,18 +87,18 @@ def redis(options, more):
 
 
 def cpu(options, _):
-    """How many cores this machine's server uses, as it says itself."""
+    """How many cores this machine's server uses, and how busy it is with its machine's other work."""
 
     def read():
         with urllib.request.urlopen(f"http://127.0.0.1:{options.port + 3}/metrics") as page:
             metrics = dict(re.findall(r"^huddle_server_(\w+) (\d+)", page.read().decode(), re.MULTILINE))
-        return int(metrics["cpu_micros_total"]), int(metrics["usage_read_at_micros"])
+        return [int(metrics[name]) for name in ("cpu_micros_total", "busy_micros_total", "usage_read_at_micros")]
 
     time.sleep(max(options.at - time.time(), 0))
-    used, began = read()
+    before = read()
     time.sleep(options.seconds)
-    used_later, ended = read()
-    print(json.dumps({"server_cores": (used_later - used) / (ended - began)}))
+    used, busy, span = (later - earlier for earlier, later in zip(before, read()))
+    print(json.dumps({"server_cores": used / span, "server_busy": busy / span}))
 
 
 def ready(options, _):
@@ -124,6 +124,8 @@ def merge(options, files):
     if cores := [run["server_cores"] for run in runs if "server_cores" in run]:
         mean = statistics.mean(cores)
         print(f"{len(cores)} servers used {mean:.2f} cores each; the busiest {max(cores) / mean:.2f} times that")
+        busy = [run["server_busy"] for run in runs if "server_busy" in run]
+        print(f"with their machines' other work they were {statistics.mean(busy):.0%} busy; the busiest {max(busy):.0%}")
     runs = [run for run in runs if "server_cores" not in run]
     print(f"the clients played {sum(run['next_query'] for run in runs)} queries; a trace with fewer was repeated")
     total = {name: round(sum(run[name] for run in runs)) for name in ("queries_per_second", "wrong_answers")}

@@ -80,9 +80,7 @@ impl Feed {
 
     pub fn poll_timeout(&self) -> Time {
         match (self.has_news, self.subscribers.is_empty()) {
-            (true, _) => {
-                self.sent_at + BATCH_INTERVAL.max(*PER_SUBSCRIBER * self.subscribers.len() as u32)
-            }
+            (true, _) => self.sent_at + BATCH_INTERVAL,
             (false, false) => self.sent_at + IDLE_INTERVAL,
             (false, true) => Time::NEVER,
         }
@@ -102,7 +100,3 @@ impl Feed {
         }
     }
 }
-
-static PER_SUBSCRIBER: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-    Duration::from_micros(std::env::var("K_FEED").map_or(0, |v| v.parse().unwrap()))
-});

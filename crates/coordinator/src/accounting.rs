@@ -65,11 +65,6 @@ impl Accounting {
                 usage.cpu.process_micros.checked_sub(earlier.cpu.process_micros)
             && usage.leads == earlier.leads
         {
-            let cpu_micros = if std::env::var("K_PRICE").is_ok() {
-                cpu_micros.max(busy_micros)
-            } else {
-                cpu_micros
-            };
             let (seconds, leads) = (span.as_secs_f64(), usage.leads);
             self.costs.record(&Sample { seconds, cpu_micros, work, leads });
         }

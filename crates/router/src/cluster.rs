@@ -209,9 +209,7 @@ impl Cluster {
     /// advises which items to copy, and a copy only helps with the few keys that cost a query one
     /// more server.
     pub fn should_seek_advice(&mut self, cell: CellId, keys: usize, query_keys: usize) -> bool {
-        static ADVICE: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var("K_ADVICE").is_ok());
-        (self.domain.is_some() || *ADVICE)
+        self.domain.is_some()
             && keys <= STRAY_KEYS_MAX
             && keys < query_keys
             && self.leader(cell).is_some()

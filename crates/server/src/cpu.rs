@@ -1,7 +1,10 @@
 //! Reads the process's CPU clocks, and works out for how long the server was fully busy.
 //!
-//! Time spent waiting for a core doesn't count. Where many servers share a machine's cores, none is
-//! busy unless it fills a core by itself, since moving its load to a neighbour would gain nothing.
+//! Sending a reply to another machine can cost more outside the process than inside it: in
+//! interrupts, a tunnel or a proxy. So a server is also as busy as its machine is, unless the whole
+//! cluster is on that machine. `journal/separate-machines.md` has the figures.
+//!
+//! The network's own capacity and the disk's are left out.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader};
@@ -19,6 +22,16 @@ const COUNT_OF_CORES_INTERVAL: Duration = Duration::from_secs(5);
 /// beside a busy program stays quiet. Measured: behind a tunnel in user space it was 4 to 6 times.
 const MACHINE_TIMES_OWN_MAX: u64 = 8;
 
+/// Whose use of the CPU makes a server busy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CpuScope {
+    /// Only its own. It listens on loopback, so all servers share this machine's cores, and moving
+    /// load to another would gain nothing unless this one fills a core by itself.
+    Process,
+    /// Its own or its whole machine's, whichever is more.
+    Machine,
+}
+
 /// It must be used on the node's thread.
 pub struct CpuMeter {
     threads: usize,
@@ -34,7 +47,7 @@ pub struct CpuMeter {
 
 impl CpuMeter {
     /// For a server that answers reads on so many threads.
-    pub fn new(threads: usize, counts_machine: bool) -> Self {
+    pub fn new(threads: usize, scope: CpuScope) -> Self {
         Self {
             threads,
             cores: 1,
@@ -42,7 +55,7 @@ impl CpuMeter {
             next_reading: Time::ZERO,
             node_thread_micros: 0,
             total: CpuTime::default(),
-            machine: counts_machine.then(MachineTicks::read).flatten(),
+            machine: (scope == CpuScope::Machine).then(MachineTicks::read).flatten(),
         }
     }
 
@@ -61,8 +74,8 @@ impl CpuMeter {
         let process_used = process_micros.saturating_sub(self.total.process_micros);
         let thread_used = thread_micros.saturating_sub(self.node_thread_micros);
         let own_micros = thread_used.max(process_used / self.cores);
-        let machine_micros = self.machine_busy_micros().min(own_micros * MACHINE_TIMES_OWN_MAX);
-        let busy_micros = self.total.busy_micros + own_micros.max(machine_micros);
+        let busy_micros =
+            self.total.busy_micros + combined_busy_micros(own_micros, self.machine_busy_micros());
         self.node_thread_micros = thread_micros;
         self.total = CpuTime { process_micros, busy_micros };
         Some(self.total)
@@ -74,6 +87,10 @@ impl CpuMeter {
         let Some(latest) = MachineTicks::read() else { return 0 };
         latest.busy_micros_since(&std::mem::replace(earlier, latest))
     }
+}
+
+fn combined_busy_micros(own_micros: u64, machine_micros: u64) -> u64 {
+    machine_micros.clamp(own_micros, own_micros * MACHINE_TIMES_OWN_MAX)
 }
 
 /// The time of all the machine's cores since it started, in the kernel's ticks.
@@ -104,5 +121,27 @@ impl MachineTicks {
         let all = self.all.saturating_sub(earlier.all).max(1);
         let busy = self.busy.saturating_sub(earlier.busy).min(all);
         (self.at - earlier.at).as_micros() as u64 * busy / all
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_kernels_work_and_stolen_time_are_busy_but_low_priority_work_and_disk_waits_are_not() {
+        let earlier = MachineTicks::parse(Time::ZERO, "cpu  5 5 5 5 5 5 5 5 0 0").unwrap();
+        let second_later = Time::ZERO + Duration::from_secs(1);
+        let latest = MachineTicks::parse(second_later, "cpu  15 25 35 20 10 7 18 10 0 0").unwrap();
+        assert_eq!(latest.busy_micros_since(&earlier), 600_000);
+        assert_eq!(earlier.busy_micros_since(&earlier), 0);
+        assert!(MachineTicks::parse(Time::ZERO, "cpu  1 2 3").is_none());
+    }
+
+    #[test]
+    fn a_server_is_as_busy_as_its_machine_unless_it_does_hardly_any_of_the_work() {
+        assert_eq!(combined_busy_micros(200, 970), 970);
+        assert_eq!(combined_busy_micros(900, 250), 900);
+        assert!(combined_busy_micros(3, 1000) < 100);
     }
 }

@@ -36,7 +36,7 @@ use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
-use crate::cpu::CpuMeter;
+use crate::cpu::{CpuMeter, CpuScope};
 use crate::disks::Disks;
 use crate::event_loop::{Server, Shared};
 use crate::folder::{Folder, Locked};
@@ -76,6 +76,8 @@ fn runtime() -> tokio::runtime::Builder {
 async fn serve(args: Args) -> anyhow::Result<()> {
     let seed = getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?;
     let config = args.config(seed)?;
+    let is_local = huddle_net::is_loopback(&args.listen)?;
+    let scope = if is_local { CpuScope::Process } else { CpuScope::Machine };
     let security = Security::load(args.certs.as_deref())?;
     let password = args.password_file.as_deref().map(Password::load).transpose()?;
 
@@ -119,10 +121,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     if let Some(http_port) = http_port {
         spawn_local(metrics::serve(server.clone(), http_port, password));
     }
-    spawn_local(event_loop::drive(
-        server.clone(),
-        CpuMeter::new(threads, std::env::var("K_MACHINE").is_ok()),
-    ));
+    spawn_local(event_loop::drive(server.clone(), CpuMeter::new(threads, scope)));
 
     let stop_gracefully = async {
         terminate.recv().await;

@@ -12,8 +12,9 @@ use crate::Time;
 pub struct CpuTime {
     /// What all threads of the process have used, the kernel's work for them included.
     pub process_micros: u64,
-    /// For how long the server was fully busy: its CPU time over the cores that it can use, or that
-    /// of its one thread of logic if that was more. It rises by at most a second each second.
+    /// For how long the server was fully busy: its CPU time over the cores that it can use, that of
+    /// its one thread of logic, or that of its machine's average core, whichever counted for most.
+    /// It rises by at most a second each second.
     pub busy_micros: u64,
 }
 

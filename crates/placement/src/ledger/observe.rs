@@ -18,8 +18,7 @@ const NOMINATE_CHEAPEST_ODDS: f32 = 0.25;
 const RECENT_ITEM_ADMISSION_FACTOR: f32 = 4.0;
 /// A set that would take this part of a cell's load limit is better served from routers' copies.
 /// Measured: `journal/balance.md`.
-static HOT_PART_OF_LIMIT: std::sync::LazyLock<f32> =
-    std::sync::LazyLock::new(|| std::env::var("K_HOT").map_or(0.25, |v| v.parse().unwrap()));
+const HOT_PART_OF_LIMIT: f32 = 0.25;
 
 impl Ledger {
     /// Records one query's visit, with those of its items that this cell owned and served.
@@ -42,7 +41,7 @@ impl Ledger {
             random,
             space_price: visit::space_price(&self.prices, self.me),
             hot_gap_millis: 1000.0 * f32::from(summary.items)
-                / (*HOT_PART_OF_LIMIT * self.load.limit),
+                / (HOT_PART_OF_LIMIT * self.load.limit),
             rent_max: self.threshold.rent_max,
             summary,
             prices: &self.prices,
