@@ -437,3 +437,11 @@ Found by the independent audit, and shown by
 `a_cluster_restarts_though_its_hosts_have_left_the_addresses_that_it_was_given`. The addresses of
 `--coordinators` outranked the saved map until the coordinator answered, which it then never could. Either
 may be out of date, so a server now tries them in turn.
+
+## The log's folder grew without limit
+
+Found in a [large cell](separate-machines.md), whose logs had up to 740 MB of files for a few MB of entries, and shown by
+`entries_that_a_purge_copied_leave_the_disk_once_they_are_discarded`. 0.2 purged in the same way. A purge copies live
+entries to a second sequence of files, which raft-engine purges once it has counted 60% of them as discarded. Opened with that
+sequence empty, it counts in the wrong place, and never does. Once those files alone were enough to cause a purge, much
+of the log was copied, and kept until a restart. The store now orders that purge by its own count.

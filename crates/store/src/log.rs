@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use raft_engine::internals::LogQueue;
 use raft_engine::{Config, Engine, LogBatch, ReadableSize, RecoveryMode};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -28,6 +29,9 @@ const SUMMARY_KEY: &[u8] = b"summary";
 /// many times the live bytes. Derived: the live entries then lie in the newest quarter, so nothing
 /// is copied.
 const PURGE_AT_TIMES_LIVE: u64 = 4;
+/// The files of copies are purged when they are this many times the live bytes. Derived: half of
+/// the above, so that they alone never cause a purge.
+const PURGE_COPIES_AT_TIMES_LIVE: u64 = PURGE_AT_TIMES_LIVE / 2;
 
 pub(crate) struct FileLog {
     recovered: LogContents,
@@ -265,10 +269,17 @@ impl Writer {
     }
 
     fn purge(&mut self) -> Result<(), DiskError> {
-        if self.engine.get_used_size() as u64
-            > PURGE_AT_TIMES_LIVE * (self.live_bytes + self.context.log_file_bytes)
-        {
-            self.engine.purge_expired_files()?;
+        let needed_bytes = self.live_bytes + self.context.log_file_bytes;
+        if self.engine.get_used_size() as u64 <= PURGE_AT_TIMES_LIVE * needed_bytes {
+            return Ok(());
+        }
+        self.engine.purge_expired_files()?;
+        // The engine should do this itself. But if it was opened before it had copied anything, it
+        // counts discarded copies in statistics that it never reads (raft-engine 0.4.2).
+        let (first, last) = self.engine.file_span(LogQueue::Rewrite);
+        let copies_bytes = (last - first + 1) * self.context.log_file_bytes;
+        if copies_bytes > PURGE_COPIES_AT_TIMES_LIVE * needed_bytes {
+            self.engine.purge_manager().must_rewrite_rewrite_queue();
         }
         Ok(())
     }

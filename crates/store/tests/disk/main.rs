@@ -5,6 +5,7 @@ mod damage;
 mod failure;
 mod lending;
 mod packing;
+mod purging;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex};
