@@ -123,6 +123,9 @@ An excused run therefore has an old or empty disk and a new holder's empty one a
 *should* have moved the seat, because a change that was rightly proposed can commit much later. A scripted test does:
 with the check of the other hosts' answers taken out, `a_drain_moves_the_seat_of_a_dead_host_of_the_coordinator_first` fails.
 
+With the narrower excuse (`d92ce3a`), the same command for 16,000 seeds injected the fault 43 times. Two runs ended with the
+coordinator waiting, and none broke a promise.
+
 The case is rare, so the review also tried 2,000 seeds with an uncommitted change that wipes a host at once whenever a seat is
 to move. The coordinator ended with two bad disks in 19, and 17 of those passed the narrower excuse and the last read. The other
 two are *not* excused, before this change or after it: the coordinator stopped within seconds of the founding, before one of
