@@ -28,7 +28,7 @@ Several busy servers on one machine all report its load; we didn't measure that 
 
 ## What was tried
 
-The commit "Try five changes for separate machines" has the options behind environment variables. Each row is one run, of 12 s after 15 s. **The machines slowed
+Commit `16c20e1` has the options behind environment variables. Each row is one run, of 12 s after 15 s. **The machines slowed
 by a fifth while we worked:** hashed `bazaar` went from 9,620 to between 7,000 and 7,700, with or without the change. So
 compare only neighbouring rows, which are in the order of time. All but the first have `K_MACHINE=1`, the chosen change.
 
