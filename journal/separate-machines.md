@@ -26,10 +26,14 @@ from doing harm. A server that listens on loopback counts only itself, so a clus
 And the machine counts for at most 8 times the server's own use, so an idle server beside a busy program stays idle.
 Several busy servers on one machine all report its load; we didn't measure that case.
 
+In alternating runs `tallow` then gained 1.6x, and `bazaar` 1.1x. A last run of `tallow` without the change was level with
+hashing again. Routers choose among replicas by the same figure, and hashed `bazaar` was 4% slower with it, in each of
+three pairs. We don't know why: the machine's figure may be noisier, or may count work that reads don't cause.
+
 ## What was tried
 
 Commit `16c20e1` has the options behind environment variables. Each row is one run, of 12 s after 15 s. **The machines slowed
-by a fifth while we worked:** hashed `bazaar` went from 9,620 to between 7,000 and 7,700, with or without the change. So
+by a fifth while we worked:** hashed `bazaar` went from 9,620 to about 7,400, without the change. So
 compare only neighbouring rows, which are in the order of time. All but the first have `K_MACHINE=1`, the chosen change.
 
 | | `bazaar`: queries a second; p99; fan-out | `tallow` |
@@ -48,7 +52,7 @@ compare only neighbouring rows, which are in the order of time. All but the firs
 | no set is copied for being hot (`K_HOT=10`) | 8,130; 80; 8.3 | |
 
 Only the first change is clearly outside the noise, so only it was kept. A higher price and seeking advice deserve
-more runs: the first had the best p99, in runs whose hashing we didn't measure until just after.
+more runs: the first had the best p99, and 1.27 times the rate of the hashing that ran next, but on machines that were slowing.
 
 ## What limits the gain now
 
@@ -68,5 +72,5 @@ more runs: the first had the best p99, in runs whose hashing we didn't measure u
   slower feed to help. It made no difference.
 - We expected a price from the machine's CPU to be higher. A visit went from 30 to 190 µs and a move from 400 to
   1,640, so it was lower.
-- In the large cell, `/proc/PID/io` said that each server wrote about 500 MB a second. The device wrote 13 to 44.
+- In the large cell, `/proc/PID/io` said that each server wrote up to 550 MB a second. The device wrote 13 to 44.
   While looking into that, we found that [the log's folder grew without limit](bugs.md#the-logs-folder-grew-without-limit).

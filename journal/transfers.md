@@ -38,7 +38,7 @@ One cell with a cold cache, 400 reads a second at the leader, and 4 MB/s of over
 
 **This shows the cost, and hardly the gain.** The rests make a rebuild a third longer. We had expected 0.2 to
 do badly here, but 800 MB on a quick disk is too little to hurt it: the 1.2 s came from 5 million items at
-full load, with more data than memory. We have not repeated that run.
+full load, with more data than memory. At 9 million items it is [now 12.6 ms](../docs/sizing.md#large-cells).
 
 The growth above is mostly the log, and the holes that overwrites leave in any case. What a rebuild adds
 depends on how long it takes, so here the new replica runs 1% of the time for a minute. One run each, in

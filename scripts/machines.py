@@ -15,7 +15,7 @@ To compare with hashing in a closed loop, on 48 servers and 16 machines of clien
     machines.py server --hosts 'db{}' --id I --servers 48 --dir DIR -- --move-budget 2000000
     machines.py init --hosts 'db{}'                                  # once; then a gateway on each client
     machines.py client --part J/16 -- builtin:bazaar --direct --clients 8 --load-only
-    machines.py client --part J/16 --at T -- builtin:bazaar --direct --load none \\
+    machines.py client --part J/16 --at T -- builtin:bazaar,hours=1 --direct --load none \\
         --clients 8 --warmup 20 --seconds 20 > client-J.json
     machines.py cpu --at T+30 --seconds 10 > cpu-I.json              # on each server meanwhile
     machines.py merge client-*.json cpu-*.json
