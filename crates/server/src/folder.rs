@@ -146,13 +146,13 @@ impl Folder {
 
     /// The saved map, unless it is missing, damaged, another cluster's or of another version.
     pub fn load_map(&self) -> Option<Map> {
-        decode_stored(self.read(MAP_FILE).ok()??.strip_prefix(&self.cluster_mark())?).ok()
+        decode_stored(self.read(MAP_FILE).ok()??.strip_suffix(&self.cluster_mark())?).ok()
     }
 
     /// Saves the map, without waiting for a sync.
     pub fn save_map(&self, map: &Map) -> anyhow::Result<()> {
         let stored = encode_stored(map.format_version, map);
-        self.write(MAP_FILE, &[&self.cluster_mark()[..], &stored].concat())?;
+        self.write(MAP_FILE, &[&stored[..], &self.cluster_mark()].concat())?;
         Ok(())
     }
 
