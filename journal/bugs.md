@@ -445,3 +445,8 @@ Found in a [large cell](separate-machines.md), whose logs had up to 740 MB of fi
 entries to a second sequence of files, which raft-engine purges once it has counted 60% of them as discarded. Opened with that
 sequence empty, it counts in the wrong place, and never does. Once those files alone were enough to cause a purge, much
 of the log was copied, and kept until a restart. The store now orders that purge by its own count.
+
+## A backup gave up if its gateway was restarting as it began
+
+Found by the independent audit, and shown by `a_backup_that_begins_while_its_gateway_restarts_succeeds`.
+Every exchange was tried again but the first, so that a wrong address failed at once. It is now tried for 8 s.

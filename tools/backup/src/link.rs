@@ -15,6 +15,9 @@ use crate::connection::{Connection, convert, error_code};
 
 /// The wait before another try. Guessed: well under an election.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// How long the first connection is tried. Guessed: longer than a gateway takes to restart, and
+/// short enough for a mistyped address.
+const FIRST_CONTACT_WAIT: Duration = Duration::from_secs(8);
 /// An error is cut to this many characters, since it may name a thousand keys.
 const ERROR_CHARACTERS_MAX: usize = 200;
 
@@ -48,9 +51,19 @@ struct Identity {
 }
 
 impl<'a> Cluster<'a> {
-    /// It fails at once if the address, the password or the certificate is wrong.
+    /// It fails at once if the password is wrong, and soon if the address or the certificate is.
     pub fn find(options: &'a Options) -> anyhow::Result<Self> {
-        let (_, id) = connect(options)?;
+        let wait = FIRST_CONTACT_WAIT.min(Duration::from_secs(options.retry_for.into()));
+        let deadline = Instant::now() + wait;
+        let id = loop {
+            match connect(options) {
+                Ok((_, id)) => break id,
+                Err(error) if is_login_refused(&error) || Instant::now() >= deadline => {
+                    return Err(error);
+                }
+                Err(_) => std::thread::sleep(RETRY_PAUSE),
+            }
+        };
         Ok(Self { options, id, is_abandoned: AtomicBool::new(false) })
     }
 
@@ -74,6 +87,10 @@ impl<'a> Cluster<'a> {
             threads.into_iter().filter_map(|it| it.join().expect("no thread panics")).collect()
         })
     }
+}
+
+fn is_login_refused(error: &anyhow::Error) -> bool {
+    ["WRONGPASS", "NOAUTH"].iter().any(|code| error.to_string().starts_with(code))
 }
 
 fn connect(options: &Options) -> anyhow::Result<(Connection, String)> {

@@ -259,3 +259,14 @@ fn a_restore_that_fails_or_is_killed_can_be_run_again_and_outlasts_failures() {
     cluster.wait_ready().unwrap();
     wait_until("all is there", || try_fetch(&mut cluster.redis(), &keys).is_ok());
 }
+
+#[test]
+fn a_backup_that_begins_while_its_gateway_restarts_succeeds() {
+    let mut cluster = TestCluster::start(3);
+    let path = cluster.scratch.path().join("backup");
+    cluster.kill(Process::Gateway(0));
+    let mut backup = begin(cluster.address(), "backup --to", &path);
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    cluster.restart(Process::Gateway(0)).unwrap();
+    assert!(backup.wait().unwrap().success());
+}
