@@ -450,3 +450,8 @@ of the log was copied, and kept until a restart. The store now orders that purge
 
 Found by the independent audit, and shown by `a_backup_that_begins_while_its_gateway_restarts_succeeds`.
 Every exchange was tried again but the first, so that a wrong address failed at once. It is now tried for 8 s.
+## Another cluster's disk was deleted by a server that had no seat for it
+
+Found by an independent review, and shown by `a_disk_from_another_cluster_is_kept_by_a_server_that_has_no_use_for_it`.
+A disk's owner was checked only when it was opened. One in the folder of a server without that seat was never opened, and
+the coordinator had it deleted as a leftover. It is now kept, with a warning.

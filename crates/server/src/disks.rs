@@ -143,9 +143,15 @@ impl Storage for Disks {
 
     fn discard(&mut self, group: Group) {
         self.published.store(None);
+        let path = self.folder.disk_path(group);
+        // The coordinator knows only that this cluster has no need of it.
+        if huddle_store::is_foreign(&path, self.folder.disk_owner(group)) {
+            tracing::warn!(?group, "keeping a disk of another cluster or cell: move it away");
+            return;
+        }
         tracing::info!(?group, "deleting the disk of a seat that this server no longer has");
         self.deleted.insert(group);
-        huddle_store::delete(&self.folder.disk_path(group)).unwrap_or_else(|error| stop(error));
+        huddle_store::delete(&path).unwrap_or_else(|error| stop(error));
     }
 
     fn load_map(&mut self) -> Option<Map> {

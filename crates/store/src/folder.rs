@@ -120,6 +120,11 @@ pub fn has_kept_disk(folder: &Path) -> Result<bool, DiskError> {
     Ok(folder.join(KEPT).try_exists()?)
 }
 
+/// Whether the disk here was made for another owner. One without a readable manifest is nobody's.
+pub fn is_foreign(folder: &Path, owner: u64) -> bool {
+    Manifest::read(&folder.join(CURRENT)).is_ok_and(|manifest| manifest.owner != owner)
+}
+
 /// Notes that the open disk has caught up, so that the kept one is no longer the better of the two.
 pub fn note_caught_up(folder: &Path) -> Result<(), DiskError> {
     if has_kept_disk(folder)? {

@@ -256,3 +256,21 @@ fn a_disk_or_a_map_from_another_cluster_is_never_used() {
     assert_eq!(cluster.status()["move_budget"], budget);
     wait_until("the items can be read", || try_fetch(&mut cluster.redis(), &keys).is_ok());
 }
+
+#[test]
+fn a_disk_from_another_cluster_is_kept_by_a_server_that_has_no_use_for_it() {
+    let mut other = TestCluster::start(3);
+    other.kill(Process::Server(2));
+    let mut cluster = TestCluster::start(6);
+    cluster.kill(Process::Server(5));
+    let disk = cluster.manifest.servers[5].dir.join("coordinator");
+    fs::rename(other.manifest.servers[2].dir.join("coordinator"), &disk).unwrap();
+
+    let before = contents(&disk);
+    cluster.restart(Process::Server(5)).unwrap();
+    let log = cluster.log_path(Process::Server(5));
+    wait_until("it is told that the disk isn't needed", || {
+        fs::read_to_string(&log).unwrap().contains("keeping a disk") || !disk.exists()
+    });
+    assert!(disk.exists() && contents(&disk) == before, "the disk was deleted or changed");
+}
