@@ -62,8 +62,9 @@ fn sets_that_sleep_stay_gathered() {
 
 #[test]
 fn a_set_larger_than_the_slack_makes_room() {
-    // At the default price, so seldom read a set is still gathering when the trace ends.
     run("giant", "--read-limit off --move-price 4").touches_at_most(2.0);
+    // At the default price, a set that is read so seldom takes over an hour to gather.
+    run("giant,hours=3", "--read-limit off").touches_at_most(1.1);
 }
 
 #[test]
