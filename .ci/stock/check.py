@@ -19,11 +19,6 @@ from support import HERE, PASSWORD, PROGRAM, ClusterTest, run
 
 
 class Clients(ClusterTest):
-    @classmethod
-    def options(cls):
-        """A set that is read without pause is copied instead of moved, and these check that it moves."""
-        return ["--copies", 0]
-
     def test_redis_cli(self):
         for protocol in [], ["-3"]:
             cli = ["redis-cli", "-p", self.port, *protocol]
@@ -133,6 +128,16 @@ class Clients(ClusterTest):
             metrics = self.get(f"http://{process['http']}/metrics")
             self.assertEqual(run("promtool", "check", "metrics", text=metrics), "")
             self.assertTrue(all(line.startswith(("#", "huddle_")) for line in metrics.splitlines()))
+
+
+class ClientsWithoutCopies(ClusterTest):
+    """By default, the small set that ioredis reads without pause is copied. Here it must move."""
+
+    @classmethod
+    def options(cls):
+        return ["--copies", 0]
+
+    test_ioredis = Clients.test_ioredis
 
 
 class Applications(ClusterTest):
