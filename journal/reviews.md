@@ -131,6 +131,25 @@ to move. The coordinator ended with two bad disks in 19, and 17 of those passed 
 two are *not* excused, before this change or after it: the coordinator stopped within seconds of the founding, before one of
 the first cells had been told to start, so that cell's keys stayed unreachable. That is the same limit, and no answer was wrong.
 
+## The last changes to tests, and the last two fixes
+
+An independent review judged each test that was changed late in 0.3: was the old one wrong, and is the new one as strict?
+
+| change | judgement |
+|---|---|
+| `b7024d5`, `d92ce3a`: the excuse for two bad coordinator disks | Sound. It needs exactly those two disks to be behind, and applies only after the whole wait. Every check of safety and the last read still run, and no check of an ordinary run was lost. An excused run skips the wait for drains, and the limit itself remains. |
+| `782770f`: the fuzzer's store writes its log once more | Sound. The old target demanded the last commit of a table while ignoring the log, which still covers it. The assertions are the same, and the failing input is a test. No target covers that fall-back followed by a replay of the log. |
+| `abaa3d8`: the audit reads back 40 keys at a time, not 200 | Sound. Values of 70,000 bytes passed a limit that `docs/gateway.md` already gave. Every key is still read through every gateway, and an unread key is still a breach. The load and the faults are unchanged. |
+| `bb91918`: stock clients ran with `--copies 0` | **Weaker, and restored** to default options, with which `.ci/stock/run PROGRAM Clients` passes since `64f3d78`. The check for ioredis also stopped asking that the keys lie in one cell. With that put back it failed in three runs of three: nothing moved in 20 s, and a query touched 0.33 servers, which only copies allow. So ioredis now runs twice: by default for at most one server a query, and without copies, where that takes moves. |
+| `910a988`: giant sets are tested at a price of 4 | **Weaker, and partly restored.** The test was right: at the default price they gather more slowly than in 0.2, [as journalled](remaining-gain.md), and that remains. Nothing then tested that they gather at all at that price. A trace of three hours, not two, now must reach 1.1. |
+
+It also read the last two fixes.
+
+- `684e6c5`, the cluster's id in each disk and the map, **had a gap**: a foreign disk that the server had no seat for was
+  deleted. That is [fixed](bugs.md). `--trust-own-disk` still adopts a kept disk whoever made it, on purpose.
+- `e16ab52`, trying two addresses in turn, had no mistake that the review could find. Its test covers only old configured
+  addresses beside a good map.
+
 ## Can a stranger find their way?
 
 An independent review began with only the README, the architecture, and the openings of `placement`, `replica`, `cell`
