@@ -455,3 +455,25 @@ Every exchange was tried again but the first, so that a wrong address failed at 
 Found by an independent review, and shown by `a_disk_from_another_cluster_is_kept_by_a_server_that_has_no_use_for_it`.
 A disk's owner was checked only when it was opened. One in the folder of a server without that seat was never opened, and
 the coordinator had it deleted as a leftover. It is now kept, with a warning.
+
+## A drain waited for minutes with an item that one cell had the capacity for
+
+Found by seeds 1101997 and 1175254 (the second with `--reading-threads`), and shown by
+`an_item_that_only_one_cell_has_the_capacity_for_goes_there_promptly`. When an item would take every cell past the 90% that a
+drain aims at, it was offered in turn to its home and to a cell drawn at random, with up to 25 s between tries. So with
+three other cells, one try in six reached the one that could take it. After a refusal it is now offered to the cell with the
+most room. Every third try is still drawn at random, since that cell may be down.
+
+## Open
+
+### A host's disk is lost between a drain's order and its commit
+
+`cargo run --profile checked -p huddle-fault-sim -- --first 1160682 --seeds 1 --reading-threads` fails with "a server isn't
+ready". Cell 0, which has a host of the coordinator, is ordered to drain at 6.720 s. Server 3, another host, acknowledges that
+entry, and is wiped at 6.736 s. The acknowledgement arrives at 6.743 s, so at 6.823 s the leader takes server 3 to be caught up,
+and gives server 0's seat to server 4. Two of the three disks are then empty, and the coordinator waits for an operator.
+
+This is the [known limit](drains.md) of moving a seat to an empty disk. The simulation excuses it only if the map already shows the
+drain when the disk is lost, and here the drain was a few milliseconds from being committed. The excuse is unchanged.
+Asking the hosts for a later answer would pass this seed, but would only move the window, not shorten it. To close it, the new
+holder must copy the data before it takes the seat.

@@ -33,6 +33,8 @@ const PASS_BYTES_MAX: u64 = 2 << 20;
 const BACKOFF_FIRST: Duration = Duration::from_millis(200);
 /// The wait after many failures. Guessed.
 const BACKOFF_MAX: Duration = Duration::from_secs(25);
+/// While no cell has room, one try in this many goes to any cell rather than the roomiest. Guessed.
+const TRIES_PER_DRAW: u32 = 3;
 
 #[derive(Debug)]
 pub(super) struct Homing {
@@ -134,11 +136,23 @@ impl Homing {
         }
         let roomy: Vec<_> = roomy.collect();
         let drawn = roomy.choose_weighted(&mut self.random, |(_, room)| *room as f64);
-        drawn.ok().map(|(cell, _)| *cell).or(preferred).or_else(|| {
-            // Every cell is past the fill that a drain aims at, but some may still take this.
-            let cells = context.map.live_cells().map(|(cell, _)| cell);
-            cells.filter(|&cell| is_open(context, cell)).choose(&mut self.random)
-        })
+        let drawn = drawn.ok().map(|(cell, _)| *cell);
+        drawn
+            .or(preferred.filter(|_| failures == 0))
+            .or_else(|| self.last_resort(context, failures))
+    }
+
+    /// Every cell would go past the fill that a drain aims at, but some may still have the capacity.
+    /// If any has, the one with the most room has. It may be down, so now and then any is drawn.
+    fn last_resort(&mut self, context: &Context, failures: u32) -> Option<CellId> {
+        let open = self.drain.rooms.iter().filter(|(cell, _)| is_open(context, *cell));
+        let most_bytes = open.clone().map(|&(_, room_bytes)| room_bytes).max();
+        if most_bytes.is_some() && !(failures + 1).is_multiple_of(TRIES_PER_DRAW) {
+            let roomiest = open.filter(|&&(_, room_bytes)| Some(room_bytes) == most_bytes);
+            return roomiest.map(|&(cell, _)| cell).choose(&mut self.random);
+        }
+        let cells = context.map.live_cells().map(|(cell, _)| cell);
+        cells.filter(|&cell| is_open(context, cell)).choose(&mut self.random)
     }
 
     /// The part of `wanted` that lies after the last slot that had too many keys. Each plan may

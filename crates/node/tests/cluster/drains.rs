@@ -94,6 +94,26 @@ fn a_drain_ends_though_a_cell_fills_up_after_it_was_given_slots() {
 }
 
 #[test]
+fn an_item_that_only_one_cell_has_the_capacity_for_goes_there_promptly() {
+    for roomiest in [0, 2, 3, 4].map(CellId) {
+        let mut shop = Shop::open_with(15, 15, Settings { capacity_bytes: 1 << 20, ..hashed() });
+        // The item takes even the roomiest cell past the fill that a drain aims at.
+        let keys = fill(&mut shop, CellId(1), 1, 500_000);
+        for cell in [0, 2, 3, 4].map(CellId) {
+            fill(&mut shop, cell, 1, if cell == roomiest { 470_000 } else { 600_000 });
+        }
+        shop.run(seconds(2));
+
+        shop.order(Order::DrainCell(CellId(1))).unwrap();
+        shop.wait_until("its slots have gone", |cluster| !is_home_to_any(cluster, CellId(1)));
+        shop.run(seconds(2));
+
+        assert!(shop.status_of(roomiest).bytes > 970_000, "it isn't in cell {roomiest}");
+        assert_present(&mut shop, keys);
+    }
+}
+
+#[test]
 fn a_cancelled_drain_gives_the_cell_its_own_slots_back() {
     let mut shop = Shop::open_with(9, 9, Settings { move_budget: 10, ..hashed() });
     let homes = shop.map().homes.clone();
