@@ -86,6 +86,58 @@ news at a bounded rate. The price is that a cell fills more slowly while it is b
 | a quarter, and rounds of 8 items | 0.25, 0.37 | 0.25 |
 | a sixteenth | 1.03, 0.52 | 0.06 |
 
+## On a quiet machine: half, not a third
+
+The aim was a third of 0.2's CPU for each item. These are from 32 quiet cores, with the policy of 0.2 throughout. Each commit
+alternated with 0.2 (`2435b44`) three times. *Second attempt* is `94b48a4` with `c8bbfdb`, `ef5c634`, `da413e2`, `ff9aa29`,
+`538fa2a` and `fd4c04d` cherry-picked. It also has the new read path, so it is not the change to moves alone.
+
+    TMPDIR=/dev/shm scripts/move_cost.py bazaar.trace --seconds 8 --warmup 6 --servers 48 --rate 12000 --program PROGRAM
+    scripts/move_cost.py bazaar.trace --seconds 8 --warmup 6 --servers 399 --rate 4000 --program PROGRAM
+
+| `bazaar`, for each item | CPU, µs | of 0.2's | entries | messages | log writes | fan-out |
+|---|---|---|---|---|---|---|
+| *48 servers in memory* | | | | | | |
+| 0.2 | 630; 701; 633 | | 1.46 | 5.0 | 1.8 | 8.5; 8.7; 8.2 |
+| the target gathers (`f7dc5fd`) | 287; 309; 318 | 0.49 | 0.06 | 1.04 | 0.14 | 10.9; 11.0; 11.0 |
+| 0.2 | 656; 644; 610 | | 1.50 | 5.2 | 1.85 | 8.4; 8.1; 8.0 |
+| second attempt | 468; 403; 404 | **0.63** | 0.06 | 1.16 | 0.16 | 10.1; 10.1; 10.2 |
+| *399 servers on disk* | | | | | | |
+| 0.2 | 4,015; 3,396; 3,440 | | 4.1 | 14.9 | 8.5 | 19.0; 12.4; 13.4 |
+| the target gathers (`f7dc5fd`) | 1,513; 1,514; 1,844 | 0.44 | 0.35 | 5.1 | 1.24 | 15.9; 15.7; 16.2 |
+| 0.2 | 3,218; 2,984; 3,260 | | 4.1 | 16.2 | 9.9 | 11.6; 10.0; 9.8 |
+| second attempt | 1,383; 1,519; 1,555 | **0.47** | 0.36 | 5.2 | 1.28 | 14.4; 14.4; 14.2 |
+
+At 399 servers the scattered phase saturated the machine, so the cost of a visit, which is subtracted, is rough.
+
+**The second attempt.** After rounds, most of what remained was redirected requests between a Release and the feed's news
+of it, about five for each item. `538fa2a` makes a query's redirects share a request, and `fd4c04d` keeps a redirect's proof.
+That left 1.0 extra request an item at 48 servers, and 1.4 to 1.9 at 399. **The CPU for an item did not fall, and at 48 servers it rose.**
+We don't know why. The method is one suspect: a redirect that raises the fan-out is charged to visits, not to moves.
+
+It also hides the cost of waiting, which is fan-out. Counting everything, a query while moving cost the servers 1,111 µs
+against 0.2's 1,093 at 48 servers, **no gain**, and 2,553 against 3,208 at 399.
+
+| the other aims, at 399 servers | aim | reached | |
+|---|---|---|---|
+| `tallow`'s peak over 0.2's | 1.4x | 20,705; 15,877; 21,551 over 17,437; 18,094; 14,407: 1.19; 0.88; 1.50 | **missed** |
+| `tallow`'s fan-out at 8,000 a second | within 10% | 2.23; 2.51; 2.20 against 2.38; 2.43; 2.42 | met |
+| `drift`'s | within 10% | 1.32; 1.33; 1.33 against 1.19; 1.24; 1.16: 10, 8 and 14% more | **just missed** |
+| scattered items of 16 bytes a second | 50,000 | 56,520, in one run of 15 s | met |
+| the p99 of reads beside scattered moves | 1.25x | 2.25; 2.27; 2.19 ms over 1.21; 1.18; 1.46: 1.86; 1.93; 1.50 | **missed** |
+
+The first three are the second attempt against 0.2, on disk. `drift` had no copies, and no search for a peak.
+
+    huddle up --servers 399 --dir data --port 7000 --copies 2000 --move-budget 600000
+    bench="huddle bench builtin:tallow,seed=73,hours=2 --gateway 127.0.0.1:7000 --direct"
+    $bench --load read --settle 6 --rate 8000 --warmup 3 --seconds 4
+    $bench --load none --from NEXT_QUERY --settle 2 --warmup 1 --seconds 3 --find-peak
+    # at 64f3d78
+    TMPDIR=/dev/shm scripts/moves.py rate --servers 399 --scattered --value-bytes 16 --items 2000000 \
+        --movers 512 --gateways 9 --seconds 15
+    # at 5ac94b7
+    TMPDIR=/dev/shm scripts/moves.py beside --servers 399 --value-bytes 16
+
 ## Why it is still safe
 
 - The target drops a staged item only on a verdict, as before. A source gives each numbered move one

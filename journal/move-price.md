@@ -91,3 +91,23 @@ On `random` with 12 servers nothing can be gained. In a profile of servers and c
 took 3% of the CPU, and carrying the evidence to it up to 2% more. Followers now encode evidence into one buffer, and the
 ledger prefetches its table. Each gain is within the noise of our profiles. Sampling queries while nothing moves was
 rejected on paper: a new set would take as many times longer to be noticed.
+
+## What it gave, live
+
+[Placement](../docs/placement.md#on-a-live-cluster) has the runs, their commits and their commands.
+
+| on one quiet machine | aim | reached | |
+|---|---|---|---|
+| `bazaar`, 399 servers, over hashing | 1.8x | 1.56; 1.90; 1.99 | met in two runs of three |
+| the same, over hashed Redis | 1.3x | 1.00; 1.27; 1.27 | **missed** |
+| every workload at 12 and 48 servers, over hashing | 0.95x | `random` at 48: 0.87; the 15 others: 0.96 or more | **missed**; 8 workloads of 29, one run each |
+| the busiest of 12 pinned servers, over the mean CPU | 1.3 | `tallow` 1.30, `bazaar` 1.27, `flash` 1.08 | just met; one run each |
+
+- On `bazaar` at 399 servers the cluster measured 68 to 76 us for a visit and 810 to 960 for an item, so a price of 7.7 to 8.4.
+  In the first run the host kept the machine's cores waiting ten times as long as in the others. It is counted all the same.
+- The p99 of writes there was 50, 318 and 259 ms, against 30 to 39 when hashed. We didn't find out why. The price leaves out
+  time on the disk, and all 399 servers share one.
+- `random` moved next to nothing, so its loss is not a wrong price. It is the cost of gathering evidence, or noise: at 12 servers
+  the same comparison gave 1.07. One run of 4 s can't tell them apart.
+- `bazaar` at 48 servers cut its fan-out from 15.9 to 10.5 with 0.35 moves a query, at a price of 4.8, and gained nothing.
+  It was measured from 5 s after a cold start, while it may still have been paying for later gains.
