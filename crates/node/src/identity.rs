@@ -10,7 +10,7 @@
 //! - Only servers with the same id exchange Raft messages, moves or maps.
 //! - A coordinator starts from three empty disks only in an incarnation in which `init` asked for
 //!   that, and never on a server that knows its cluster to be founded.
-//! - A server that has heard from no other member since it started invites nobody, and gives no
+//! - A server that no other member has answered since it started invites nobody, and gives no
 //!   router its map. So one folder from another cluster can't spread its id.
 //!
 //! It can't tell which of two *running* clusters an empty server was meant for, if both have the
@@ -55,8 +55,8 @@ pub(crate) struct Identity {
     versions: Versions,
     started_with_disks: bool,
     trusts_own_disk: bool,
-    /// Whether another server with the same id has been heard in this incarnation.
-    has_heard_member: bool,
+    /// Whether another server with the same id has answered this incarnation.
+    was_answered: bool,
     /// Whether `init` has asked, in this incarnation, for the cluster to be founded.
     was_asked_to_found: bool,
     /// The servers heard before the founding, this one included. At most `founders` of them.
@@ -79,7 +79,7 @@ impl Identity {
             started_with_disks: !storage.groups().is_empty(),
             trusts_own_disk: config.trust_own_disk,
             // With the override, the operator says that this disk is right, even if it is the last.
-            has_heard_member: config.trust_own_disk,
+            was_answered: config.trust_own_disk,
             was_asked_to_found: false,
             servers_heard: BTreeSet::from([config.server.id]),
             last_call: None,
@@ -110,7 +110,7 @@ impl Identity {
 
     /// Whether it may pass its cluster's id on to empty servers and new routers.
     pub fn may_invite(&self) -> bool {
-        self.is_member() && self.has_heard_member
+        self.is_member() && self.was_answered
     }
 
     /// Whether the coordinator may start from three empty disks.
@@ -137,7 +137,6 @@ impl Identity {
         let Some(theirs) = sender.cluster_id else { return Relation::SenderIsEmpty };
         let ours = self.affiliation.cluster_id();
         if ours == Some(theirs) || (ours.is_some() && planted::is_on(Bug::IgnoreClusterId)) {
-            self.has_heard_member |= sender.server != self.me;
             sender.versions.active.into_iter().for_each(|it| self.raise_version(it, storage));
             // Only hosts have the id before the cluster is founded.
             if !is_host {
@@ -155,6 +154,12 @@ impl Identity {
         Relation::Foreign
     }
 
+    /// Notes that a member has answered a message of this incarnation. Any other message may be a
+    /// late one, from a server that stopped before this one started.
+    pub fn note_answer(&mut self, from: ServerId) {
+        self.was_answered |= from != self.me;
+    }
+
     /// Whether this empty server may join the cluster of `member` now.
     pub fn may_join(&self, now: Time, member: &ServerEntry) -> bool {
         let is_named =
@@ -166,7 +171,7 @@ impl Identity {
     pub fn join(&mut self, cluster_id: ClusterId, storage: &mut dyn Storage) {
         assert_eq!(self.affiliation, Affiliation::Empty, "a folder's id never changes");
         probe::hit("node: an empty server was invited");
-        self.has_heard_member = true;
+        self.was_answered = true;
         self.save(Affiliation::Member(cluster_id), storage);
     }
 

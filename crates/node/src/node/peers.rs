@@ -63,11 +63,17 @@ impl Node {
             PeerMessage::Cell { cell, message } => {
                 if let Some(seat) = self.replicas.seat.as_mut().filter(|seat| seat.id == cell) {
                     seat.cell.handle_message(now, from, message);
+                    if seat.cell.replica().was_welcomed() {
+                        self.membership.identity.note_answer(from);
+                    }
                 }
             }
             PeerMessage::CoordinatorReplica(message) => {
                 if let Some(coordinator) = &mut self.replicas.coordinator {
                     coordinator.handle_message(now, from, message);
+                    if coordinator.replica().was_welcomed() {
+                        self.membership.identity.note_answer(from);
+                    }
                 }
             }
             PeerMessage::Report(report) => {
@@ -100,6 +106,7 @@ impl Node {
         if !self.membership.handle_heartbeat_reply(now, from, &reply) {
             return;
         }
+        self.membership.identity.note_answer(from);
         self.replicas.update_bootstrap(&self.membership);
         // The rest of the reply is about seats, which may differ under another map.
         if reply.map_version == self.membership.map_version() {

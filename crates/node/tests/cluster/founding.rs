@@ -7,6 +7,7 @@ use huddle_router::{Found, Want};
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::founding::{Affiliation, ClusterId};
+use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, CellStage, ServerId};
 
 use crate::harness::{Cluster, Folder, Packet};
@@ -242,4 +243,19 @@ fn an_empty_server_takes_no_id_from_a_folder_of_another_cluster() {
     shop.tell(2, Control::GetMap { known_version: 0 });
     shop.run(seconds(1));
     assert_eq!(shop.notices, [], "nor does a router that is starting");
+}
+
+#[test]
+fn a_late_message_from_its_former_cluster_does_not_vouch_for_a_foreign_folder() {
+    let ([first, second], mut shop) = ([1, 2].map(|it| foreign_folder(6, it)), Shop::open(6, 6));
+    assert_eq!(first.affiliation, second.affiliation);
+    shop.kill(1);
+    shop.servers[1].folder.replace(first);
+    restart_on(&mut shop, 2, second);
+
+    // Server 1 sent this before it stopped.
+    let message = PeerMessage::CoordinatorLeads;
+    shop.deliver(Packet::Peer { from: ServerId(1), to: ServerId(2), message });
+    shop.run(seconds(1));
+    assert!(shop.node(2).map_for_routers().is_none());
 }

@@ -54,6 +54,7 @@ pub struct Replica {
     writer: LogWriter,
     /// The highest index that this process has synced, or named in a pong. It never falls.
     vouched_index: u64,
+    was_welcomed: bool,
     table: Box<dyn Table>,
     /// About how much the table holds, as the caller says.
     table_bytes: u64,
@@ -86,6 +87,7 @@ impl Replica {
             fencing: Fencing::new(&mut random),
             exclusions: Exclusions::new(now, config.timing, recovered.state.exclusions),
             vouched_index: recovered.log.last().index,
+            was_welcomed: false,
             consensus: Consensus::new(&config, 0, recovered.log),
             writer: LogWriter::new(disk.log, recovered.state_on_disk),
             table: disk.table,

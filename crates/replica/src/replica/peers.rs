@@ -60,6 +60,7 @@ impl Replica {
                     incarnation == self.fencing.incarnation() && seats == self.state.seats;
                 if is_sound && is_current {
                     self.fencing.note_welcome(peer, token);
+                    self.was_welcomed = true;
                     self.adopt_exclusions(exclusions);
                     if let Phase::Asking(answers) = &mut self.phase {
                         answers.note(peer, status);

@@ -75,6 +75,11 @@ impl Replica {
         self.log().bytes_after(0)
     }
 
+    /// Whether a peer has answered a hello that this replica sent since it started.
+    pub fn was_welcomed(&self) -> bool {
+        self.was_welcomed
+    }
+
     /// Whether this replica has rejoined since it started, and so votes and acknowledges.
     pub fn joined(&self) -> bool {
         matches!(self.phase, Phase::Joined)
