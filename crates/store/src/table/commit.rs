@@ -46,7 +46,7 @@ pub(super) struct Commit<'f> {
     filling: Option<(u64, Vec<u8>)>,
     hole_bytes: usize,
     location_cache: &'f LocationCache,
-    /// The keys whose old frames in packs have become holes.
+    /// The keys whose old frames in packs have become holes, and those that the tree lacked.
     outdated: HashedKeys,
 }
 
@@ -101,6 +101,9 @@ impl<'f> Commit<'f> {
             if let Entry::Locator(Locator { pack, head: Head { value_bytes, .. }, .. }) = old {
                 self.drop_frame(key, key_hash, pack, value_bytes)?;
             }
+        } else {
+            // Damage may hide the old pair from the tree, while the cache still knows its frame.
+            self.outdated.push((key_hash, key.into()));
         }
         let checksum = match value {
             None => return Ok(self.tree.delete(&mut self.transaction, &name).map(drop)?),

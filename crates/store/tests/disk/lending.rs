@@ -107,3 +107,32 @@ fn major_faults() -> u64 {
     let status = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
     status.rsplit_once(')').unwrap().1.split_whitespace().nth(9).unwrap().parse().unwrap()
 }
+
+#[test]
+fn a_value_whose_key_rotted_in_the_tree_is_not_lent_after_an_overwrite() {
+    use std::os::unix::fs::FileExt;
+
+    let folder = tempfile::tempdir().unwrap();
+    let mut disk = open(folder.path()).unwrap();
+    for number in 1..=9 {
+        disk.table.put(format!("the key {number}0").as_bytes(), vec![1; 5000]);
+    }
+    checkpoint(&mut disk);
+    let key: &[u8] = b"the key 30";
+    assert_eq!(disk.table.lend(&[key], usize::MAX), [Some(vec![1; 5000].into())]);
+
+    // The copy of the key that lies beside the value is spared.
+    let path = folder.path().join("current/table-1");
+    let bytes = std::fs::read(&path).unwrap();
+    let is_in_tree = |&at: &usize| {
+        bytes[at..].starts_with(key) && !bytes[at + key.len()..].starts_with(&[1; 100])
+    };
+    let at = (0..bytes.len()).find(is_in_tree).expect("the tree has the key");
+    let file = std::fs::OpenOptions::new().write(true).open(path).unwrap();
+    file.write_all_at(b"1", (at + key.len() - 1) as u64).unwrap();
+
+    disk.table.put(key, vec![2; 5000]);
+    checkpoint(&mut disk);
+    let lent = disk.table.lend(&[key], usize::MAX);
+    assert_eq!(lent[0].as_ref().map(|value| value[0]), Some(2));
+}
