@@ -27,8 +27,22 @@ data in memory, and a load average of up to 110 from other work.
 | `af00092` | all but `thousand`, `power_cuts` and `sabotaged_syncs`, as they were written | 1 | 30 to 50 | 553 | 1,954,888 | 816,489 | 195,721 | 6, [below](#what-was-broken); and [two by mistake](#mistakes-in-the-audit) |
 | `af00092` | `single_files`, `racing_inits`, `dead_and_restarted`, `drains`, `replace_orders`, `commands_drains`, `backups` | 2 | 150 | 211 | 531,075 | 180,489 | 78,126 | none |
 | `60ab494` | the six that had failed, `power_cuts` and `sabotaged_syncs` | 1 | 30 to 45 | 64 | 197,667 | 70,692 | 14,620 | none |
+| `60ab494` | `power_cuts`, `single_files`, `commands_crashes`, `commands_cuts`, `full_disks`, `restores`, `kept_disk`, `new_addresses`, and the three with a write-off | 3 | 150 | 229 | 452,427 | 133,367 | 67,464 | `restores` |
+| **`41160c2`** | **all but `thousand`: 56, once each** | 4 | 60 | 717 | 2,616,522 | 1,153,977 | 243,303 | **`live_damage`** |
 
 ## What was broken
+
+**One wrong answer is not fixed: stale reads from a leader whose files were damaged while it ran.** On `41160c2`,
+`live_damage` flipped a few bits in the files of a cell's leader, 0.1 s after a write to one key was acknowledged.
+From 3.2 s later, six quorum reads in a row returned that key's *previous* value. Reads through the other two gateways
+were right. The server logged nothing. It ended after a second, when the scenario restarted that server and its
+check at start found the damage. No write was lost. It happened in one of 20 such faults, and the scenario wasn't run again.
+
+It may be the exception that [the promises](../docs/promises.md#what-the-promises-assume) make for damage that
+rewinds whole records, but the cause wasn't established: the table's newest record for that key was the right one, and
+the old value was still elsewhere in the file. If it is that exception, random bit flips are enough to cause it.
+
+    sudo checks/independent-audit/run.py target/release/huddle --only live_damage --seconds 60 --seed 4   # not deterministic
 
 The first pass found four faults in `af00092`. None gave a wrong answer or lost a write. The system was fixed,
 and no scenario that had shown one was eased.
@@ -40,12 +54,17 @@ and no scenario that had shown one was eased.
 | Two of the coordinator's hosts moved to new addresses, one at a time, as the guide allows. After a restart they called each other only at the old ones, and the coordinator stayed down. | `new_addresses` | `e16ab52` |
 | For a minute after `rebuild-coordinator`, the status showed more moves than the budget: 62,696 of 60,000, when about 2,700 had happened. | `init_again`, `lost_cell_and_coordinator`, `old_coordinator_returns` | `684e6c5` |
 
+On `60ab494`, `restores` found that a backup or restore gave up if the gateway restarted just as it began. `41160c2`
+fixed that.
+
 The guide also said that nothing moves for a minute after a rebuild, but cells spend the permits that they hold.
 The three `foreign_` scenarios began as one, which failed on the `map` file, and was split to tell the causes apart.
 
 ## The promises
 
-Apart from those four faults, every promise below was kept. The pass on the round's last build is still to come.
+On `41160c2` every promise below was kept, except for promise 2 in `live_damage`. A cell served again at most 0.80 s
+after losing a server, and with two down its keys failed within 2.95 s. The reported fan-out of 17,431 queries equalled the capture's.
+The audit's own timer was never over 0.2 s late, so the machine's load explains no verdict.
 
 | promise | scenarios | how it is judged |
 |---|---|---|
@@ -94,7 +113,7 @@ search on 3,000 random histories.
 - Real disks. A power cut here drops what the kernel hadn't written, but tears no sector. Syncs that hang
   weren't tried, and failed ones only in the moment before a power cut.
 - Separate machines; clocks that differ, jump or stop; more than 18 servers (`thousand` wasn't run, and only runs
-  if it is named); tables beyond some tens of megabytes.
+  if it is named); tables beyond some tens of megabytes; how much disk or memory a server uses.
 - Upgrades between releases, `import`, RESP3, `--strict-multi`, `--domain`, the operator's own password, and the
   client library except through `huddle bench`. Whether the measured price and the automatic read limit are
   *good*: they were on, and only answers were judged.
