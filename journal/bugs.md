@@ -464,11 +464,30 @@ drain aims at, it was offered in turn to its home and to a cell drawn at random,
 three other cells, one try in six reached the one that could take it. After a refusal it is now offered to the cell with the
 most room. Every third try is still drawn at random, since that cell may be down.
 
+## A late message vouched for a folder of another cluster
+
+Found by seeds 1029094, 1059142 and 1071112 and three more at `41160c2`, and shown by
+`a_late_message_from_its_former_cluster_does_not_vouch_for_a_foreign_folder`. A server passed its cluster's id on once it had
+*heard* any other server with that id. One server ran on a folder of an earlier cluster and was stopped, and then another started
+on a folder of the same cluster. A late message from the first reached the second, which then recruited an empty server, gave a
+new router its map, or told `init` that it was done. Only an *answer* to this incarnation counts now: a replica's welcome, or
+the coordinator's reply to a heartbeat. The cost: a spare that restarts while the coordinator is down gives routers no map until
+it is back.
+
+## A flipped bit in a running server's table gave stale reads
+
+Found by the independent audit (`live_damage`, six reads of one key), and shown by
+`a_value_whose_key_rotted_in_the_tree_is_not_lent_after_an_overwrite`. An overwrite didn't find the old pair, whose key was
+damaged, so it left the old value's place in the location cache. That value still matched its checksum, and was served. A key that a
+commit doesn't find is now dropped from the cache too. We found this cause by reading the source, and it gives what the audit
+saw; we didn't trace it in the audit's own file. Our first guess, that the tree still led to the old pair, didn't fit that file.
+The commit still doesn't notice the damage: a read of a neighbour or the next start does.
+
 ## Open
 
 ### A host's disk is lost between a drain's order and its commit
 
-`cargo run --profile checked -p huddle-fault-sim -- --first 1160682 --seeds 1 --reading-threads` fails with "a server isn't
+At `1a6d0eb`, `cargo run --profile checked -p huddle-fault-sim -- --first 1160682 --seeds 1 --reading-threads` fails with "a server isn't
 ready". Cell 0, which has a host of the coordinator, is ordered to drain at 6.720 s. Server 3, another host, acknowledges that
 entry, and is wiped at 6.736 s. The acknowledgement arrives at 6.743 s, so at 6.823 s the leader takes server 3 to be caught up,
 and gives server 0's seat to server 4. Two of the three disks are then empty, and the coordinator waits for an operator.
@@ -476,4 +495,4 @@ and gives server 0's seat to server 4. Two of the three disks are then empty, an
 This is the [known limit](drains.md) of moving a seat to an empty disk. The simulation excuses it only if the map already shows the
 drain when the disk is lost, and here the drain was a few milliseconds from being committed. The excuse is unchanged.
 Asking the hosts for a later answer would pass this seed, but would only move the window, not shorten it. To close it, the new
-holder must copy the data before it takes the seat.
+holder must copy the data before it takes the seat. The seed passes from `6794077` on, but only because that change shifts its timing.

@@ -58,6 +58,19 @@ operations, and none broke a promise. Nor did 200,000 others at `0b89cd0` (`--fi
 It leaves out sockets, TLS, the storage engines, the gateway, values over 120 bytes, and more than
 40 keys. [The audit](audit.md) covers those.
 
+## The long run for 0.3
+
+    sim="cargo run --profile checked -p huddle-fault-sim --"
+    $sim --first 1000000 --seeds 140000
+    $sim --first 1140000 --seeds 60000 --reading-threads
+    $sim --first 2100000 --seeds 25000 --workload commands
+    $sim --first 2125000 --seeds 25000 --workload commands --reading-threads
+
+At `41160c2`, nine of these 250,000 seeds failed, from three causes that the 2,500 seeds of `cargo test` don't reach.
+Two causes are fixed, and one is [open](bugs.md#open): it can make the coordinator wait for an operator.
+With the code of `6794077`, the same seeds and the same checks, none fails: 3,765,498 faults, 358,421,808 operations checked and
+4,967,665 items moved. The open cause is missed there by luck.
+
 ## A search that ran out of time
 
 The search for a linear order has a limit of 30 s on the wall clock. At `af00092`, on a machine with four
