@@ -29,18 +29,21 @@ data in memory, and a load average of up to 110 from other work.
 | `60ab494` | the six that had failed, `power_cuts` and `sabotaged_syncs` | 1 | 30 to 45 | 64 | 197,667 | 70,692 | 14,620 | none |
 | `60ab494` | `power_cuts`, `single_files`, `commands_crashes`, `commands_cuts`, `full_disks`, `restores`, `kept_disk`, `new_addresses`, and the three with a write-off | 3 | 150 | 229 | 452,427 | 133,367 | 67,464 | `restores` |
 | **`41160c2`** | **all but `thousand`: 56, once each** | 4 | 60 | 717 | 2,616,522 | 1,153,977 | 243,303 | **`live_damage`** |
+| `05ab81f` | `racing_inits`, `chaos`, `init_again`, `new_addresses`, `foreign_map`; stopped when a later build came | 4 | 30 | 41 | | | | none |
+| **`2273f36`**, the last build | `live_damage`, exactly as it had failed | 4 | 60 | 11 | 77,674 | 38,653 | 6,566 | none |
+| **`2273f36`** | 36 of the other 55 so far, with all those on founding, foreign disks and drains | 4 | 30 | | | | | none |
 
 ## What was broken
 
-**One wrong answer is not fixed: stale reads from a leader whose files were damaged while it ran.** On `41160c2`,
+**One wrong answer: stale reads from a leader whose files were damaged while it ran.** On `41160c2`,
 `live_damage` flipped a few bits in the files of a cell's leader, 0.1 s after a write to one key was acknowledged.
 From 3.2 s later, six quorum reads in a row returned that key's *previous* value. Reads through the other two gateways
 were right. The server logged nothing. It ended after a second, when the scenario restarted that server and its
-check at start found the damage. No write was lost. It happened in one of 20 such faults, and the scenario wasn't run again.
+check at start found the damage. No write was lost. It happened in one of 20 such faults.
 
-It may be the exception that [the promises](../docs/promises.md#what-the-promises-assume) make for damage that
-rewinds whole records, but the cause wasn't established: the table's newest record for that key was the right one, and
-the old value was still elsewhere in the file. If it is that exception, random bit flips are enough to cause it.
+The developers traced it to a flipped key, which hid the old record from the overwrite, so that the server's cache
+kept the old value's location. `2273f36` fixes that, with a test that reproduces it. This scenario then passed, which
+shows little by itself, since the fault is rare.
 
     sudo checks/independent-audit/run.py target/release/huddle --only live_damage --seconds 60 --seed 4   # not deterministic
 
@@ -62,7 +65,8 @@ The three `foreign_` scenarios began as one, which failed on the `map` file, and
 
 ## The promises
 
-On `41160c2` every promise below was kept, except for promise 2 in `live_damage`. A cell served again at most 0.80 s
+On `2273f36` no promise was found broken. On `41160c2`, whose runs were twice as long, every promise below was kept
+except for promise 2 in `live_damage`. There, a cell served again at most 0.80 s
 after losing a server, and with two down its keys failed within 2.95 s. The reported fan-out of 17,431 queries equalled the capture's.
 The audit's own timer was never over 0.2 s late, so the machine's load explains no verdict.
 
