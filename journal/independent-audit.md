@@ -31,7 +31,7 @@ data in memory, and a load average of up to 110 from other work.
 | **`41160c2`** | **all but `thousand`: 56, once each** | 4 | 60 | 717 | 2,616,522 | 1,153,977 | 243,303 | **`live_damage`** |
 | `05ab81f` | `racing_inits`, `chaos`, `init_again`, `new_addresses`, `foreign_map`; stopped when a later build came | 4 | 30 | 41 | | | | none |
 | **`2273f36`**, the last build | `live_damage`, exactly as it had failed | 4 | 60 | 11 | 77,674 | 38,653 | 6,566 | none |
-| **`2273f36`** | 36 of the other 55 so far, with all those on founding, foreign disks and drains | 4 | 30 | | | | | none |
+| **`2273f36`** | the other 55, once each | 4 | 30 | 451 | 1,889,311 | 863,504 | 168,640 | none |
 
 ## What was broken
 
