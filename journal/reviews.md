@@ -193,3 +193,15 @@ It only found the places, and made none of the five changes.
 - The guide explained the automatic read limit twice.
 
 [The journal's index](README.md) listed every entry.
+
+## The changes to the independent audit's own scenarios
+
+A reviewer who hadn't written them read `abaa3d8` and `56a72c1`, briefly and without running them. The smaller read-back and the
+new refusals in `limits` are as strict as before, and `cut_off` is broader. Six scenarios had lost the low read limit that makes cells
+shed sets. It is back, and on `2273f36` they pass with it:
+
+    sudo checks/independent-audit/run.py target/release/huddle --seconds 30 \
+        --only capacities saturation steering overload mixed_sizes cold_gateways
+
+Two changes remain that weren't shown to be as strict: gateways have the default copies instead of `--copies 200`, and
+`thousand` runs only if it is named.

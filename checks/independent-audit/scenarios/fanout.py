@@ -3,7 +3,7 @@
 import time
 
 import faults
-from expectations import check_pipelines, copies_in_use
+from expectations import READ_LIMIT, check_pipelines, copies_in_use
 from observer import CopyObserver, Observer, PipelineObserver
 
 
@@ -32,7 +32,7 @@ def fanout_with_copies(run):
 
 def cold_gateways(run):
     """Gateways restart all the time, one with almost no room for hints, while fan-out is counted and servers fail."""
-    run.start("--servers", 12)
+    run.start("--servers", 12, "--read-limit", READ_LIMIT)
     run.cluster.gateways[1].command += ["--hint-bytes", "1024"]
     run.start_load("--pipeliners", "1")
 

@@ -8,6 +8,7 @@ import faults
 from beside import beside, gauges, write_all
 from bounds import busiest_window
 from cluster import wait_for
+from expectations import READ_LIMIT
 from load import ITEMS, insist
 from record import Client, lines_of
 
@@ -68,7 +69,7 @@ def tight(run):
 
 def steering(run):
     """Every kind of fault, while an operator squeezes the capacity, and pauses and resumes moves."""
-    run.start("--servers", 12)
+    run.start("--servers", 12, "--read-limit", READ_LIMIT)
     run.start_load("--write-once", "0.02")
     cluster, operator = run.cluster, Client(run.record, "operator")
 
@@ -86,7 +87,7 @@ def steering(run):
 
 def capacities(run):
     """Every kind of fault, while the data grows, and the capacity is raised and then lowered onto it."""
-    run.start("--servers", 12)
+    run.start("--servers", 12, "--read-limit", READ_LIMIT)
     run.start_load("--write-once", "0.02")
     peak, ordered = [0], set()
 

@@ -6,7 +6,7 @@ import subprocess
 import time
 
 from beside import beside, write_all
-from expectations import check_pipelines
+from expectations import READ_LIMIT, check_pipelines
 from observer import Observer
 from record import Client, Connection
 
@@ -26,7 +26,7 @@ def flood(run, name, *arguments):
 
 def saturation(run):
     """Every kind of fault, with all 12 servers on three cores, and 320 more clients that never rest."""
-    run.start("--servers", 12)
+    run.start("--servers", 12, "--read-limit", READ_LIMIT)
     cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[-3:]))
     for server in run.cluster.servers:
         subprocess.run(["taskset", "-a", "-p", "-c", cores, str(server.pid)], check=True, capture_output=True)
@@ -57,7 +57,7 @@ def saturation(run):
 def overload(run):
     """Every kind of fault, with servers on two cores, and short deadlines and small buffers in the gateways."""
     pinches = "--gateway-arg=--deadline-ms=250", f"--gateway-arg=--buffer-bytes={16 << 20}"
-    run.start("--servers", 12, *pinches)
+    run.start("--servers", 12, "--read-limit", READ_LIMIT, *pinches)
     cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:2]))
     run.start_load("--pipeliners", "4", "--write-once", "0.02")
     keys = [f"bulk:{n}" for n in range(150)]

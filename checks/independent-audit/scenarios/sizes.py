@@ -1,7 +1,7 @@
 """Scenarios with keys and values of every size."""
 
 import faults
-from expectations import check_pipelines, refusal
+from expectations import READ_LIMIT, check_pipelines, refusal
 from faults import live_flips
 from record import Connection, GatewayError
 
@@ -18,7 +18,7 @@ def large_values(run):
 
 def mixed_sizes(run):
     """Every kind of fault, and more damage, while values change between sizes around a page, and up to 1 MiB."""
-    run.start("--servers", 12)
+    run.start("--servers", 12, "--read-limit", READ_LIMIT)
     sizes = [*range(900, 5200, 7), *EDGES, *[40] * 60, *range(9000, 40_000, 1500), LARGEST - 1, LARGEST]
     run.start_load("--pipeliners", "1", "--sizes", *map(str, sizes))
     run.inflict_all(faults.ALL + [faults.corrupt, faults.cut_logs] * 2 + [live_flips(run)] * 6)
