@@ -17,8 +17,8 @@ To compare with hashing in a closed loop, on 48 servers and 16 machines of clien
     machines.py client --part J/16 -- builtin:bazaar --direct --clients 8 --load-only
     machines.py client --part J/16 --at T -- builtin:bazaar,hours=1 --direct --load none \\
         --clients 8 --warmup 20 --seconds 20 > client-J.json
-    machines.py cpu --at T+30 --seconds 10 > cpu-I.json              # on each server meanwhile
-    machines.py merge client-*.json cpu-*.json
+    machines.py record --at T --seconds 40 > server-I.json           # on each server meanwhile
+    machines.py merge --warmup 20 client-*.json server-*.json
 
 For hashing, add --placement hash to the servers. For Redis, start `machines.py redis` on each
 server's machine, and give the clients --redis --hosts 'db{}' --servers 48, without --direct.
@@ -31,12 +31,14 @@ import contextlib
 import json
 import os
 import re
-import statistics
 import sys
+import tempfile
 import time
 import urllib.request
+from pathlib import Path
 
 import lab
+from machines_report import merge
 
 
 def host_of(options, server):
@@ -58,6 +60,7 @@ def server(options, more):
     words = ["--id", options.id, "--dir", options.dir, "--founders", options.servers, "--coordinators", hosts]
     words += ["--listen", f"0.0.0.0:{data}", "--advertise", f"{host}:{data}", "--insecure"]
     words += ["--peer-listen", f"0.0.0.0:{peer}", "--peer-advertise", f"{host}:{peer}"]
+    pid_file(options).write_text(str(os.getpid()))
     become(options, "server", *words, "--http", f"127.0.0.1:{options.port + 3}", *more)
 
 
@@ -70,15 +73,16 @@ def init(options, more):
 
 
 def gateway(options, more):
-    become(options, "gateway", "--seeds", seeds(options), "--listen", f"127.0.0.1:{options.port}", "--threads", 1, *more)
+    listen = ["--listen", f"0.0.0.0:{options.port}", "--insecure"]
+    become(options, "gateway", "--seeds", seeds(options), *listen, "--threads", 1, *more)
 
 
 def client(options, more):
     start = ["--start-at", int(options.at)] if options.at else []
-    target = ["--gateway", f"127.0.0.1:{options.port}"]
+    target = ["--gateway", f"{options.gateway}:{options.port}"]
     if options.redis:
         target = ["--redis", ",".join(f"{host_of(options, id)}:{options.port + 4}" for id in range(options.servers))]
-    become(options, "bench", *target, "--part", options.part, "--json", *start, *more)
+    become(options, "bench", *target, "--part", options.part, "--json", "--histograms", *start, *more)
 
 
 def redis(options, more):
@@ -86,19 +90,30 @@ def redis(options, more):
     os.execvp("redis-server", ["redis-server", *words, *more])
 
 
-def cpu(options, _):
-    """How many cores this machine's server uses, and how busy it is with its machine's other work."""
+def record(options, _):
+    """Samples this machine's server every --step seconds, from --at for --seconds."""
+    samples = []
+    for turn in range(int(options.seconds // options.step) + 1):
+        time.sleep(max(options.at + turn * options.step - time.time(), 0))
+        with contextlib.suppress(OSError):
+            samples.append(sample(options))
+    print(json.dumps({"samples": samples}))
 
-    def read():
-        with urllib.request.urlopen(f"http://127.0.0.1:{options.port + 3}/metrics") as page:
-            metrics = dict(re.findall(r"^huddle_server_(\w+) (\d+)", page.read().decode(), re.MULTILINE))
-        return [int(metrics[name]) for name in ("cpu_micros_total", "busy_micros_total", "usage_read_at_micros")]
 
-    time.sleep(max(options.at - time.time(), 0))
-    before = read()
-    time.sleep(options.seconds)
-    used, busy, span = (later - earlier for earlier, later in zip(before, read()))
-    print(json.dumps({"server_cores": used / span, "server_busy": busy / span}))
+def sample(options):
+    with urllib.request.urlopen(f"http://127.0.0.1:{options.port + 3}/metrics", timeout=3) as page:
+        metrics = re.findall(r"^huddle_server_(\w+?)(?:_total)? (\d+)$", page.read().decode(), re.MULTILINE)
+    user, nice, system, _idle, _waiting, *interrupts = map(int, Path("/proc/stat").read_text().split()[1:8])
+    status = Path(f"/proc/{pid_file(options).read_text()}/status").read_text()
+    return {name: int(value) for name, value in metrics} | {
+        "time": time.time(),
+        "machine_micros": (user + nice + system + sum(interrupts)) * 10**6 // os.sysconf("SC_CLK_TCK"),
+        "own_bytes": int(re.search(r"RssAnon:\s+(\d+)", status)[1]) * 1024,
+    }
+
+
+def pid_file(options):
+    return Path(tempfile.gettempdir(), f"huddle-server-{options.port}.pid")
 
 
 def ready(options, _):
@@ -118,43 +133,8 @@ def become(options, *words):
     os.execv(options.program, [options.program, *map(str, words)])
 
 
-def merge(options, files):
-    """Percentiles don't add up, so it gives the median client's p99 and the worst client's."""
-    runs = [json.load(open(file)) for file in files]
-    if cores := [run["server_cores"] for run in runs if "server_cores" in run]:
-        mean = statistics.mean(cores)
-        print(f"{len(cores)} servers used {mean:.2f} cores each; the busiest {max(cores) / mean:.2f} times that")
-        busy = [run["server_busy"] for run in runs if "server_busy" in run]
-        print(f"with their machines' other work they were {statistics.mean(busy):.0%} busy; the busiest {max(busy):.0%}")
-    runs = [run for run in runs if "server_cores" not in run]
-    print(f"the clients played {sum(run['next_query'] for run in runs)} queries; a trace with fewer was repeated")
-    total = {name: round(sum(run[name] for run in runs)) for name in ("queries_per_second", "wrong_answers")}
-    moves = [run["moves_per_query"] * run["queries"] / run["seconds"] for run in runs if run["moves_per_query"]]
-    total["read_back_errors"] = sum(run["read_back_errors"] or 0 for run in runs)
-    print(total, f"moves/s {statistics.median(moves or [0]):.0f}", describe(runs))
-    began = min(run["started_unix_seconds"] for run in runs)
-    steps = {}
-    for run in runs:
-        for position, second in enumerate(run["timeline"]):
-            steps.setdefault(int(run["started_unix_seconds"] - began + position) // options.step, []).append(second)
-    print(f"from {began:.0f}; below, a p99 is of one client in one second")
-    for step, seconds in sorted(steps.items()):
-        print(f"{step * options.step:4} s", describe(seconds))
-
-
-def describe(spans):
-    queries = sum(span["queries"] for span in spans)
-    fanout = sum(span["fanout"] * span["queries"] for span in spans) / max(queries, 1)
-    p50, p99 = ([span[name] for span in spans] for name in ("p50_ms", "p99_ms"))
-    failed = " + ".join(str(sum(span[name] for span in spans)) for name in ("read_errors", "write_errors"))
-    return (
-        f"{queries:8} queries, fan-out {fanout:5.2f}, p50 {statistics.median(p50):.1f} ms, "
-        f"p99 {statistics.median(p99):.1f} (worst {max(p99):.0f}) ms, failed reads + writes {failed}"
-    )
-
-
 def main():
-    parts = {part.__name__: part for part in (server, init, ready, gateway, redis, client, cpu, merge)}
+    parts = {part.__name__: part for part in (server, init, ready, gateway, redis, client, record, merge)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("role", choices=parts)
     parser.add_argument("--hosts", help="a host's name, with {} for its number")
@@ -163,11 +143,13 @@ def main():
     parser.add_argument("--servers", type=int, default=3)
     parser.add_argument("--dir")
     parser.add_argument("--port", type=int, default=7000)
+    parser.add_argument("--gateway", default="127.0.0.1", help="the host of a client's gateway")
     parser.add_argument("--part", default="0/1")
-    parser.add_argument("--at", type=float, default=0, help="when a client, or a reading of CPU, starts")
-    parser.add_argument("--seconds", type=float, default=10, help="how long that reading takes")
+    parser.add_argument("--at", type=float, default=0, help="when a client, or a record, starts")
+    parser.add_argument("--seconds", type=float, default=10, help="how long a record is")
     parser.add_argument("--redis", action="store_true", help="a client measures Redis on the servers' machines")
     parser.add_argument("--step", type=int, default=10, help="seconds in each merged line")
+    parser.add_argument("--warmup", type=int, default=0, help="seconds that the last merged line leaves out")
     parser.add_argument("--program", default=lab.PROGRAM)
     words = sys.argv[1:]
     split = words.index("--") if "--" in words else len(words)

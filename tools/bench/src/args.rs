@@ -61,6 +61,9 @@ pub struct Args {
     /// Queries a second, with waits counted from the scheduled send [default: a closed loop].
     #[arg(long, value_name = "N", value_parser = positive)]
     pub rate: Option<f64>,
+    /// Raise the rate evenly from nothing during the first S seconds, warm-up or not.
+    #[arg(long, value_name = "S", default_value = "0", value_parser = seconds, requires = "rate")]
+    pub ramp: Duration,
     /// Seconds of load before measuring.
     #[arg(long, value_name = "S", default_value = "5", value_parser = seconds)]
     pub warmup: Duration,
@@ -99,6 +102,9 @@ pub struct Args {
     /// Load and play one share of the trace, so that several machines can play it together.
     #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
     pub part: Part,
+    /// Draw only this part's queries, for a built-in workload that is too long for one machine.
+    #[arg(long, requires = "part", conflicts_with = "redis")]
+    pub draw_part: bool,
     /// Start to play at this time, in seconds since 1970, so that the parts start together.
     #[arg(long, value_name = "UNIX_SECONDS")]
     pub start_at: Option<u64>,
@@ -112,6 +118,12 @@ pub struct Args {
     /// Order this many items a second to move, as whole sets, while the clients run.
     #[arg(long, value_name = "N", value_parser = positive, conflicts_with_all = ["redis", "bare_socket"])]
     pub force_moves: Option<f64>,
+    /// Order those moves for items drawn from the whole catalogue, instead of for sets.
+    #[arg(long, requires = "force_moves")]
+    pub scattered: bool,
+    /// Give each second's histograms in the JSON, so that several parts' can be added up.
+    #[arg(long, requires = "json")]
+    pub histograms: bool,
     /// Print one JSON object.
     #[arg(long)]
     pub json: bool,

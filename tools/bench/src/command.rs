@@ -4,9 +4,9 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use huddle_client::{Options, Reads};
-use huddle_workload::Trace;
+use huddle_workload::{Trace, Workload};
 use serde::Serialize;
 
 use crate::args::{Load, ReadsFrom};
@@ -50,10 +50,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// Does what the options say. There is no outcome if they say only to load.
 pub fn measure(args: &Args) -> anyhow::Result<Option<Outcome>> {
-    let mut trace = Trace::open(&args.trace)?;
-    trace.truncate(args.queries.unwrap_or(usize::MAX));
-    let target = choose_target(args, &trace)?;
-    let script = Arc::new(Script::new(trace, args.part));
+    let script = Arc::new(open_script(args)?);
+    let target = choose_target(args, script.trace())?;
     let gateway = target.gateway().cloned();
     let mut fleet = Fleet::connect(Arc::clone(&script), target, args.clients, args.value_bytes)?;
     fleet.next_step = args.from as u64;
@@ -68,7 +66,8 @@ pub fn measure(args: &Args) -> anyhow::Result<Option<Outcome>> {
     let mut run = Run { args, fleet, gateway };
     run.settle()?;
     let mover = run.gateway.as_ref().zip(args.force_moves);
-    let mover = mover.map(|(gateway, rate)| Mover::start(gateway, script, rate)).transpose()?;
+    let start_mover = |(gateway, rate)| Mover::start(gateway, script, rate, args.scattered);
+    let mover = mover.map(start_mover).transpose()?;
     let mut outcome = Outcome {
         report: run.main_phase()?,
         peak: None,
@@ -83,6 +82,20 @@ pub fn measure(args: &Args) -> anyhow::Result<Option<Outcome>> {
     outcome.report.wrong_answers = run.fleet.wrong_answers();
     outcome.report.next_query = run.fleet.next_step;
     Ok(Some(outcome))
+}
+
+fn open_script(args: &Args) -> anyhow::Result<Script> {
+    let mut trace = if args.draw_part { draw_part(args)? } else { Trace::open(&args.trace)? };
+    trace.truncate(args.queries.unwrap_or(usize::MAX));
+    let script = if args.draw_part { Script::of_share } else { Script::new };
+    Ok(script(trace, args.part))
+}
+
+fn draw_part(args: &Args) -> anyhow::Result<Trace> {
+    let name = args.trace.to_str().and_then(|text| text.strip_prefix("builtin:"));
+    let workload = name.map(str::parse::<Workload>).transpose().map_err(anyhow::Error::msg)?;
+    let trace = workload.and_then(|workload| args.part.draw(&workload));
+    trace.context("--draw-part needs builtin:steady, drift, popular, tallow or random")
 }
 
 fn wait_until(unix_seconds: u64) -> anyhow::Result<()> {
@@ -172,7 +185,16 @@ impl Run<'_> {
             self.fit_budget_to(rate)?;
         }
         let pace = self.args.rate.map_or(Pace::Closed, Pace::Open);
-        self.fleet.play(Phase { warmup: self.args.warmup, ..Phase::new(pace, self.args.seconds) })
+        let Args { warmup, ramp, seconds, .. } = *self.args;
+        let report = self.fleet.play(Phase { warmup, ramp, ..Phase::new(pace, seconds) })?;
+        Ok(self.with_histograms_if_asked(report))
+    }
+
+    fn with_histograms_if_asked(&self, mut report: Report) -> Report {
+        if !self.args.histograms {
+            report.timeline.iter_mut().for_each(|second| second.histograms = None);
+        }
+        report
     }
 
     fn find_peak(&mut self, outcome: &mut Outcome) -> anyhow::Result<()> {
@@ -192,7 +214,7 @@ impl Run<'_> {
             search.record(rate, passed);
             outcome.probes.push(Report { timeline: Vec::new(), ..probe.clone() });
             if passed {
-                outcome.peak = Some(probe);
+                outcome.peak = Some(self.with_histograms_if_asked(probe));
             }
         }
         Ok(())

@@ -46,6 +46,8 @@ pub enum Pace {
 pub struct Phase {
     /// When queries are sent.
     pub pace: Pace,
+    /// An open loop's rate rises evenly from nothing during this time.
+    pub ramp: Duration,
     /// The first part, which only the timeline shows.
     pub warmup: Duration,
     /// The rest.
@@ -57,11 +59,21 @@ pub struct Phase {
 impl Phase {
     /// A phase that is measured from start to end.
     pub fn new(pace: Pace, measured: Duration) -> Self {
-        Self { pace, warmup: Duration::ZERO, measured, p99_limit: None }
+        Self { pace, ramp: Duration::ZERO, warmup: Duration::ZERO, measured, p99_limit: None }
     }
 
     pub(crate) fn length(&self) -> Duration {
         self.warmup + self.measured
+    }
+
+    /// When an open loop's step is due. The ramp holds half as many steps as the full rate would.
+    fn due(&self, rate: f64, step: u64) -> Duration {
+        let (ramp, at_full_rate) = (self.ramp.as_secs_f64(), step as f64 / rate);
+        Duration::from_secs_f64(if at_full_rate < ramp / 2.0 {
+            (2.0 * at_full_rate * ramp).sqrt()
+        } else {
+            at_full_rate + ramp / 2.0
+        })
     }
 }
 
@@ -101,14 +113,16 @@ impl Driver {
     }
 
     async fn play_open(&self, cue: &Cue, rate: f64, books: &Rc<Books>) {
-        let steps = (rate * cue.phase.length().as_secs_f64()).ceil() as u64;
         let late_max = cue.phase.p99_limit.map(|_| rate * cue.phase.measured.as_secs_f64() / 100.0);
         let mut burst = 0;
-        for step in (self.index as u64..steps).step_by(self.client_count) {
+        for step in (self.index as u64..).step_by(self.client_count) {
             if late_max.is_some_and(|max| cue.progress.late.load(Ordering::Relaxed) as f64 > max) {
                 return;
             }
-            let due = Duration::from_secs_f64(step as f64 / rate);
+            let due = cue.phase.due(rate, step);
+            if due >= cue.phase.length() {
+                return;
+            }
             let now = cue.start.elapsed();
             if now < due {
                 burst = 0;

@@ -1,16 +1,19 @@
 //! Forces moves at a steady rate, to show what moving costs the reads beside it.
 //!
 //! It sends the trace's own sets, whole and in turn, to other cells. So the items that move are
-//! being read, and a gathered cluster stays gathered. The cluster's budget still applies.
+//! being read, and a gathered cluster stays gathered. Or it sends scattered items, drawn from the
+//! whole catalogue, which is the dearest kind of move. The cluster's budget still applies.
 
 use std::collections::BTreeSet;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use xxhash_rust::xxh3::xxh3_64;
+use huddle_workload::Item;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::control::call;
 use crate::sets::{self, Set};
@@ -18,13 +21,16 @@ use crate::{Endpoint, Script};
 
 /// A move takes several synced writes, so it needs many at once to reach a high rate.
 const MOVES_AT_ONCE: usize = 32;
+/// As many as a typical set has.
+const SCATTERED_ITEMS: usize = 100;
 
 struct Plan {
     script: Arc<Script>,
-    sets: Vec<Set>,
+    /// None for scattered items.
+    sets: Option<Vec<Set>>,
     cells: Vec<u16>,
     /// Differs from run to run, or a second run would send the sets to where they already are.
-    salt: usize,
+    salt: u64,
     turn_interval: Duration,
     start: Instant,
     next_turn: AtomicUsize,
@@ -42,17 +48,20 @@ impl Mover {
         gateway: &Endpoint,
         script: Arc<Script>,
         items_per_second: f64,
+        is_scattered: bool,
     ) -> anyhow::Result<Self> {
         let servers = gateway.status()?.servers;
         let cells: BTreeSet<_> = servers.iter().filter_map(|server| server.cell).collect();
         ensure!(cells.len() > 1, "moves need at least two cells");
-        let sets = sets::find(script.trace());
-        let mean_items = sets.iter().map(|set| set.items.len()).sum::<usize>() / sets.len();
+        let sets = (!is_scattered).then(|| sets::find(script.trace()));
+        let mean_items = sets.as_ref().map_or(SCATTERED_ITEMS, |sets| {
+            sets.iter().map(|set| set.items.len()).sum::<usize>() / sets.len()
+        });
         let plan = Arc::new(Plan {
             script,
             sets,
             cells: cells.into_iter().collect(),
-            salt: std::process::id() as usize,
+            salt: RandomState::new().hash_one(()),
             turn_interval: Duration::from_secs_f64(mean_items as f64 / items_per_second),
             start: Instant::now(),
             next_turn: AtomicUsize::new(0),
@@ -79,18 +88,28 @@ impl Plan {
         let due = self.start + self.turn_interval.mul_f64(turn as f64);
         while !self.is_stopped.load(Ordering::Acquire) {
             let Some(left) = due.checked_duration_since(Instant::now()) else {
-                // Each lap sends a set one cell further, so that only its first move can be idle.
-                let (lap, index) = (turn / self.sets.len(), turn % self.sets.len());
-                let first_cell =
-                    xxh3_64(&(index ^ (self.salt << 8)).to_le_bytes()) as usize % self.cells.len();
-                let cell = self.cells[(first_cell + lap) % self.cells.len()];
-                let catalogue = self.script.trace().catalogue();
-                let keys = self.sets[index].items.iter().map(|&item| catalogue.key(item));
-                return Some((cell.to_string(), keys.collect()));
+                return Some(self.order(turn));
             };
             thread::park_timeout(left);
         }
         None
+    }
+
+    /// A cell, and the keys to send there.
+    fn order(&self, turn: usize) -> (String, Vec<&[u8]>) {
+        let random = |seed: usize| xxh3_64_with_seed(&seed.to_le_bytes(), self.salt) as usize;
+        let catalogue = self.script.trace().catalogue();
+        let (cell, keys) = if let Some(sets) = &self.sets {
+            // Each lap sends a set one cell further, so that only its first move can be idle.
+            let (lap, index) = (turn / sets.len(), turn % sets.len());
+            let keys = sets[index].items.iter().map(|&item| catalogue.key(item));
+            (random(index) % self.cells.len() + lap, keys.collect())
+        } else {
+            let seeds = turn * SCATTERED_ITEMS..(turn + 1) * SCATTERED_ITEMS;
+            let keys = seeds.map(|seed| catalogue.key((random(seed) % catalogue.len()) as Item));
+            (random(!turn), keys.collect())
+        };
+        (self.cells[cell % self.cells.len()].to_string(), keys)
     }
 }
 

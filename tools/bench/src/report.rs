@@ -78,6 +78,15 @@ pub struct Second {
     pub read_errors: u64,
     pub write_errors: u64,
     pub write_max_ms: f64,
+    #[serde(flatten)]
+    pub histograms: Option<Histograms>,
+}
+
+/// Pairs of a wait in microseconds and a count.
+#[derive(Clone, Debug, Serialize)]
+pub struct Histograms {
+    read_waits: Vec<(u64, u64)>,
+    write_waits: Vec<(u64, u64)>,
 }
 
 impl Second {
@@ -91,6 +100,10 @@ impl Second {
             read_errors: span.queries.failed(),
             write_errors: span.writes.failed(),
             write_max_ms: span.writes.quantile_ms(1.0),
+            histograms: Some(Histograms {
+                read_waits: span.queries.buckets(),
+                write_waits: span.writes.buckets(),
+            }),
         }
     }
 }

@@ -5,7 +5,7 @@
 
 use std::str::FromStr;
 
-use huddle_workload::{Item, Operation, Trace};
+use huddle_workload::{Item, Operation, Trace, Workload};
 
 /// One of several equal shares of a trace. As text: `INDEX/COUNT`, counted from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,6 +17,11 @@ pub struct Part {
 impl Part {
     /// The whole trace.
     pub const WHOLE: Self = Self { index: 0, count: 1 };
+
+    /// Draws only this part of a built-in workload, for [`Script::of_share`].
+    pub(crate) fn draw(self, workload: &Workload) -> Option<Trace> {
+        workload.share(self.index, self.count)
+    }
 
     fn writes(self, item: Item) -> bool {
         item as usize % self.count == self.index
@@ -40,6 +45,9 @@ pub struct Script {
     trace: Trace,
     /// Where each query is among the trace's operations.
     query_positions: Vec<usize>,
+    /// Which of the trace's queries are played.
+    played: Part,
+    /// Which items are loaded and written.
     part: Part,
 }
 
@@ -48,7 +56,13 @@ impl Script {
     pub fn new(trace: Trace, part: Part) -> Self {
         assert!(trace.query_count() > 0);
         let is_query = |&position: &usize| matches!(trace.operation(position), Operation::Query(_));
-        Self { query_positions: (0..trace.len()).filter(is_query).collect(), trace, part }
+        let query_positions = (0..trace.len()).filter(is_query).collect();
+        Self { query_positions, trace, played: part, part }
+    }
+
+    /// For a trace that holds only this part's queries.
+    pub(crate) fn of_share(trace: Trace, part: Part) -> Self {
+        Self { played: Part::WHOLE, ..Self::new(trace, part) }
     }
 
     pub(crate) fn trace(&self) -> &Trace {
@@ -56,7 +70,9 @@ impl Script {
     }
 
     pub(crate) fn query(&self, step: u64) -> &[Item] {
-        match self.trace.operation(self.position(step as usize * self.part.count + self.part.index))
+        match self
+            .trace
+            .operation(self.position(step as usize * self.played.count + self.played.index))
         {
             Operation::Query(items) => items,
             Operation::Write(_) => unreachable!("only queries' positions are listed"),
@@ -64,8 +80,8 @@ impl Script {
     }
 
     pub(crate) fn writes(&self, step: u64) -> impl Iterator<Item = Item> {
-        let first = step as usize * self.part.count;
-        let writes = (first..first + self.part.count).flat_map(|query| {
+        let first = step as usize * self.played.count;
+        let writes = (first..first + self.played.count).flat_map(|query| {
             (self.position(query) + 1..).map_while(|position| {
                 match self.trace.operation(position % self.trace.len()) {
                     Operation::Write(item) => Some(item),
@@ -78,7 +94,7 @@ impl Script {
 
     /// How many times `steps` steps go through the trace.
     pub(crate) fn passes(&self, steps: u64) -> f64 {
-        steps as f64 * self.part.count as f64 / self.query_positions.len() as f64
+        steps as f64 * self.played.count as f64 / self.query_positions.len() as f64
     }
 
     /// This part's share of the catalogue.

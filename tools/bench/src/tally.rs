@@ -10,6 +10,9 @@ use hdrhistogram::Histogram;
 /// How long a phase waits for its last answers, and the wait that is charged for a failure.
 pub const PATIENCE: Duration = Duration::from_secs(5);
 
+const FIRST_BUCKET_MICROS: u64 = 256;
+const BUCKET_RATIO: f64 = 1.06;
+
 /// The waits of one kind of work.
 #[derive(Clone)]
 pub struct Waits {
@@ -43,6 +46,14 @@ impl Waits {
             self.microseconds.value_at_quantile(rank / self.answered().max(1) as f64)
         };
         microseconds as f64 / 1000.0
+    }
+
+    /// The answered work, as pairs of a wait in microseconds and a count. A wait is rounded up,
+    /// by at most [`BUCKET_RATIO`].
+    pub fn buckets(&self) -> Vec<(u64, u64)> {
+        let buckets = self.microseconds.iter_log(FIRST_BUCKET_MICROS, BUCKET_RATIO);
+        let buckets = buckets.map(|it| (it.value_iterated_to(), it.count_since_last_iteration()));
+        buckets.filter(|&(_, count)| count > 0).collect()
     }
 
     fn add(&mut self, other: &Self) {

@@ -5,21 +5,23 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::draw::{Ranking, add_once, keep_some};
-use crate::{Item, Mix, Operation, Workload};
+use crate::{Item, Mix, Operation, Trace, Workload};
 
 const SETS: f64 = 600.0;
 const BEST_SELLERS: f64 = 1_000.0;
 const SET_ITEMS_MAX: usize = 240;
 const PIECE_ITEMS: usize = 10;
+const BEST_SELLERS_IN_A_QUERY_MAX: i32 = 6;
+/// These two are for each query of `tallow`.
+const WRITE_ODDS: f64 = 0.1;
+const STRAY_ITEM_ODDS: f64 = 0.3;
 
 pub fn generate<E>(
     workload: &Workload,
     mut sink: impl FnMut(Operation<'_>) -> Result<(), E>,
 ) -> Result<(), E> {
     let mut shop = Shop::open(workload);
-    let queries_per_hour = workload.queries_per_hour();
-    let drifts = matches!(workload.mix, Mix::Drift | Mix::Tallow);
-    let death_odds = if drifts { shop.sets.len() as f64 / queries_per_hour as f64 } else { 0.0 };
+    let death_odds = shop.death_odds(workload);
     let mut query = Vec::new();
     for _ in 0..workload.query_count() {
         if shop.random.random_bool(death_odds) {
@@ -27,11 +29,41 @@ pub fn generate<E>(
         }
         shop.fill_query(workload.mix, &mut query);
         sink(Operation::Query(&query))?;
-        if workload.mix == Mix::Tallow && shop.random.random_bool(0.1) {
+        if workload.mix == Mix::Tallow && shop.random.random_bool(WRITE_ODDS) {
             sink(Operation::Write(query[shop.random.random_range(0..query.len())]))?;
         }
     }
     Ok(())
+}
+
+/// One of `count` shares of the traffic, drawn without drawing the others.
+///
+/// All shares have the same sets, which change in step. Each has queries of its own, and the
+/// writes to the items whose number is `index` modulo `count`.
+pub fn generate_share(workload: &Workload, index: usize, count: usize, trace: &mut Trace) {
+    let mut shop = Shop::open(workload);
+    let death_odds = shop.death_odds(workload);
+    let mut own_random = shop.random.clone();
+    (0..=index).for_each(|_| own_random.jump());
+    let mut query = Vec::new();
+    for _ in 0..workload.query_count().div_ceil(count) {
+        for _ in 0..count {
+            if shop.random.random_bool(death_odds) {
+                shop.replace_a_set();
+            }
+        }
+        // The shop's own generator must advance alike in every share.
+        std::mem::swap(&mut shop.random, &mut own_random);
+        shop.fill_query(workload.mix, &mut query);
+        trace.push(Operation::Query(&query));
+        for _ in 0..if workload.mix == Mix::Tallow { count } else { 0 } {
+            let item = shop.random.random_bool(WRITE_ODDS).then(|| shop.item_of_a_tallow_query());
+            if let Some(item) = item.filter(|&item| item as usize % count == index) {
+                trace.push(Operation::Write(item));
+            }
+        }
+        std::mem::swap(&mut shop.random, &mut own_random);
+    }
 }
 
 /// No item is in two living sets, or in a set and among the best-sellers.
@@ -67,6 +99,12 @@ impl Shop {
         shop
     }
 
+    /// The chance that some set ends with each query.
+    fn death_odds(&self, workload: &Workload) -> f64 {
+        let drifts = matches!(workload.mix, Mix::Drift | Mix::Tallow);
+        if drifts { self.sets.len() as f64 / workload.queries_per_hour() as f64 } else { 0.0 }
+    }
+
     /// Up to about half comes from the remains of dead sets.
     fn new_set(&mut self) -> Vec<Item> {
         let size = self.random.random_range(40..=SET_ITEMS_MAX);
@@ -92,6 +130,26 @@ impl Shop {
         self.remains.extend((0..pieces).map(|piece| dead[edge(piece)..edge(piece + 1)].to_vec()));
     }
 
+    fn size_of_a_read(&mut self, set_items: usize) -> usize {
+        ((set_items as f64 * self.random.random_range(0.5..1.0)) as usize).min(190)
+    }
+
+    /// A random item of a new query, without the cost of making that query.
+    fn item_of_a_tallow_query(&mut self) -> Item {
+        let set = self.set_ranking.draw(&mut self.random);
+        let from_set = self.size_of_a_read(self.sets[set].len());
+        let best_sellers = self.random.random_range(0..=BEST_SELLERS_IN_A_QUERY_MAX) as usize;
+        let strays = usize::from(self.random.random_bool(STRAY_ITEM_ODDS));
+        let position = self.random.random_range(0..from_set + best_sellers + strays);
+        if position < from_set {
+            self.sets[set][self.random.random_range(0..self.sets[set].len())]
+        } else if position < from_set + best_sellers {
+            self.best_sellers[self.best_seller_ranking.draw(&mut self.random)]
+        } else {
+            self.random.random_range(0..self.item_count)
+        }
+    }
+
     fn fill_query(&mut self, mix: Mix, query: &mut Vec<Item>) {
         query.clear();
         if mix == Mix::Random {
@@ -101,15 +159,44 @@ impl Shop {
             return;
         }
         query.extend_from_slice(&self.sets[self.set_ranking.draw(&mut self.random)]);
-        let size = ((query.len() as f64 * self.random.random_range(0.5..1.0)) as usize).min(190);
+        let size = self.size_of_a_read(query.len());
         keep_some(query, size, &mut self.random);
         if matches!(mix, Mix::Popular | Mix::Tallow) {
-            for _ in 0..self.random.random_range(0..=6) {
+            for _ in 0..self.random.random_range(0..=BEST_SELLERS_IN_A_QUERY_MAX) {
                 add_once(query, self.best_sellers[self.best_seller_ranking.draw(&mut self.random)]);
             }
         }
-        if mix == Mix::Tallow && self.random.random_bool(0.3) {
+        if mix == Mix::Tallow && self.random.random_bool(STRAY_ITEM_ODDS) {
             add_once(query, self.random.random_range(0..self.item_count));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn shares_read_the_same_sets_in_their_own_queries_and_write_their_own_items() {
+        let workload: Workload = "tallow,scale=0.02".parse().unwrap();
+        let shares = [0, 1].map(|index| workload.share(index, 2).unwrap());
+        assert_ne!(shares[0].queries().next(), shares[1].queries().next());
+        let read_last = shares.each_ref().map(|share| {
+            let queries = share.queries().skip(share.query_count() - 500);
+            queries.flatten().copied().collect::<HashSet<Item>>()
+        });
+        assert!(read_last[0].intersection(&read_last[1]).count() * 10 > read_last[0].len() * 8);
+        for (index, share) in shares.iter().enumerate() {
+            assert_eq!(share.query_count(), workload.query_count() / 2);
+            let writes = (0..share.len()).filter_map(|position| match share.operation(position) {
+                Operation::Write(item) => Some(item as usize % 2),
+                Operation::Query(_) => None,
+            });
+            let writes: Vec<_> = writes.collect();
+            assert!(writes.iter().all(|&owner| owner == index));
+            assert!((9..=11).contains(&(writes.len() * 100 / share.query_count())));
         }
     }
 }

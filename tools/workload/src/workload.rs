@@ -147,6 +147,19 @@ impl Workload {
         trace
     }
 
+    /// One of `count` shares of a trace with the same statistics, for traces too long to hold.
+    ///
+    /// The share writes only items whose number is `index` modulo `count`. Only the first five
+    /// mixes have shares.
+    pub fn share(&self, index: usize, count: usize) -> Option<Trace> {
+        use Mix::{Drift, Popular, Random, Steady, Tallow};
+        matches!(self.mix, Steady | Drift | Popular | Tallow | Random).then(|| {
+            let mut trace = Trace::new(Catalogue::numbered(self.item_count()));
+            shop::generate_share(self, index, count, &mut trace);
+            trace
+        })
+    }
+
     /// Hands each operation to `sink`, stopping at its first error.
     pub fn generate<E>(&self, sink: impl FnMut(Operation<'_>) -> Result<(), E>) -> Result<(), E> {
         use Mix::{Drift, Popular, Random, Steady, Tallow};
