@@ -483,6 +483,14 @@ commit doesn't find is now dropped from the cache too. We found this cause by re
 saw; we didn't trace it in the audit's own file. Our first guess, that the tree still led to the old pair, didn't fit that file.
 The commit still doesn't notice the damage: a read of a neighbour or the next start does.
 
+## A move was refused just after the cluster was ready
+
+Found by CI, where a test failed now and then with "there is no cell 1 that takes items". Every server was ready, but the
+gateway's map, which can be a second old, still called that cell new. The source's leader could have an old map too, and then
+answered that nothing had moved. The same could follow `add-cell` and `cancel-drain`. Making "ready" wait for every map would not
+have covered those. Now a client asks the servers for their newest map before it refuses, and a leader keeps the order until
+its own map has had time to arrive.
+
 ## Open
 
 ### A host's disk is lost between a drain's order and its commit

@@ -145,7 +145,7 @@ impl Client {
     /// absent or there already, if it is written meanwhile, or if the budget or the room runs out.
     /// After [`Error::Unknown`] some may have moved, or may yet; after any other error none has.
     pub async fn move_to(&self, target: CellId, keys: Vec<Bytes>) -> Result<u64, Error> {
-        if !self.map().cell(target).is_some_and(|cell| cell.stage == CellStage::Active) {
+        if !self.may_take_items(target).await {
             return Err(Error::Refused(format!("there is no cell {target} that takes items")));
         }
         let mut keys: Vec<Bytes> = BTreeSet::from_iter(keys).into_iter().collect();
@@ -174,6 +174,15 @@ impl Client {
             }
         }
         Ok(moved)
+    }
+
+    /// Whether a cell is active, or is starting. This client's map may be a second old, so only the
+    /// servers' newest map can say that it isn't.
+    async fn may_take_items(&self, cell: CellId) -> bool {
+        let is_open = |map: &Map| {
+            map.cell(cell).is_some_and(|it| matches!(it.stage, CellStage::New | CellStage::Active))
+        };
+        is_open(&self.map()) || is_open(&self.status().await.map)
     }
 
     /// The qualified keys of those that exist.

@@ -2,9 +2,9 @@
 
 use huddle_client::*;
 use huddle_launch::{Process, Signal};
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 
-use crate::support::{TestCluster, eventually, keys, wait_until};
+use crate::support::{TestCluster, eventually, keys, succeeds, wait_until};
 
 fn connect(cluster: &TestCluster, runtime: &Runtime, router: RouterOptions) -> Client {
     let seeds: Vec<_> =
@@ -48,6 +48,25 @@ fn every_way_of_reading_finds_what_another_client_moved() {
     let explained =
         eventually("it explains", || runtime.block_on(mover.explain(keys[0].clone())).ok());
     assert!(explained.exists && explained.cell == target);
+}
+
+#[test]
+fn a_move_is_not_refused_by_a_map_from_before_its_target_started() {
+    let (mut cluster, runtime) = (TestCluster::start(3), Runtime::new().unwrap());
+    // A client runs only while this runtime is blocked on, so its map stays as it is meanwhile.
+    let stalled = Builder::new_current_thread().enable_all().build().unwrap();
+    let client = connect(&cluster, &stalled, RouterOptions::default());
+    let keys =
+        fill(&connect(&cluster, &runtime, RouterOptions::default()), &runtime, 9, &"x".into());
+    (0..3).for_each(|_| _ = cluster.add_server().unwrap());
+    cluster.wait_ready().unwrap();
+    succeeds(cluster.command("admin add-cell"));
+    cluster.leader(1);
+    assert!(client.map().cell(CellId(1)).is_none());
+
+    stalled.block_on(client.move_to(CellId(1), keys.clone())).unwrap();
+    let refused = stalled.block_on(client.move_to(CellId(2), keys));
+    assert_eq!(refused, Err(Error::Refused("there is no cell 2 that takes items".into())));
 }
 
 #[test]

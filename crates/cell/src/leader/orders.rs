@@ -23,6 +23,9 @@ use crate::state::{ItemKey, Record, State, charge_bytes};
 /// How long an order waits for permits. Items whose move hasn't begun by then stay. Guessed: long
 /// enough for a few reports to the coordinator and its grants.
 const PERMIT_WAIT: Duration = Duration::from_millis(1200);
+/// How much longer an order waits if this server's map doesn't show its target as active. The
+/// operator may have seen a later map. Derived: a server gets that at its next heartbeat.
+const MAP_WAIT: Duration = Duration::from_millis(1500);
 /// A target that has declined gets no ordered move for this long. Derived: it fits twice in
 /// [`PERMIT_WAIT`].
 const REFUSAL_BACKOFF: Duration = Duration::from_millis(500);
@@ -58,8 +61,8 @@ impl Leader {
     ) {
         let (mut waiting, not_owned): (Vec<_>, _) =
             BTreeSet::from_iter(keys).into_iter().partition(|key| is_live(context, key));
-        let is_open =
-            target != context.state.id && context.stage_of(target) == Some(CellStage::Active);
+        let stage = context.stage_of(target);
+        let is_open = target != context.state.id && stage != Some(CellStage::Removed);
         if !is_open || context.map.settings.moves_paused || self.orders.queue.len() >= ORDERS_MAX {
             waiting.clear();
         }
@@ -69,11 +72,12 @@ impl Leader {
                 Notice::Moved { id: requester.id, count: 0, not_owned },
             );
         }
+        let map_wait = if stage == Some(CellStage::Active) { Duration::ZERO } else { MAP_WAIT };
         self.orders.queue.push_back(Order {
             requester,
             target,
             waiting,
-            until: now + PERMIT_WAIT,
+            until: now + map_wait + PERMIT_WAIT,
             open_moves: 0,
             offered_bytes: 0,
             moved: 0,
@@ -85,9 +89,11 @@ impl Leader {
         let share_bytes = share_bytes(context);
         self.orders.backoff_until.retain(|_, until| *until > now);
         for position in 0..self.orders.queue.len() {
-            let is_backing_off =
-                self.orders.backoff_until.contains_key(&self.orders.queue[position].target);
-            if is_backing_off || self.orders.bytes_ahead_of(position) > share_bytes {
+            let target = self.orders.queue[position].target;
+            if context.stage_of(target) != Some(CellStage::Active)
+                || self.orders.backoff_until.contains_key(&target)
+                || self.orders.bytes_ahead_of(position) > share_bytes
+            {
                 continue;
             }
             let mut allowance = self.allowance(context);
@@ -160,8 +166,8 @@ impl Orders {
     }
 
     pub fn poll_timeout(&self) -> Time {
-        let first_waiting = self.queue.iter().find(|order| !order.waiting.is_empty());
-        first_waiting.map_or(Time::NEVER, |order| order.until)
+        let waiting = self.queue.iter().filter(|order| !order.waiting.is_empty());
+        waiting.map(|order| order.until).min().unwrap_or(Time::NEVER)
     }
 }
 

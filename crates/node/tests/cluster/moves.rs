@@ -124,3 +124,19 @@ fn a_new_cell_begins_though_two_of_its_seats_change_hands_first() {
     shop.trade_until("it holds items", |shop| shop.locate(ITEMS).contains(&CellId(1)));
     shop.settle();
 }
+
+#[test]
+fn an_order_waits_until_its_leaders_map_shows_that_the_target_has_started() {
+    let mut shop = Shop::open(9, 6);
+    let (item, leader) = (shop.native_of(SOURCE), shop.leader_of(SOURCE).unwrap());
+    shop.loses = Box::new(
+        move |packet| matches!(packet, Packet::Peer { to, message: PeerMessage::Map(_), .. } if to.0 == leader),
+    );
+    shop.order(Order::AddCell).unwrap();
+    shop.wait_until("the target serves", |it| it.nodes().all(|(_, node)| node.is_ready(it.now)));
+    shop.run(seconds(2));
+    assert!(shop.node(leader).map().unwrap().cell(TARGET).is_none());
+
+    shop.loses = Box::new(|_| false);
+    assert_eq!(shop.gather(item..item + 1, TARGET), 1);
+}
