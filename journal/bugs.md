@@ -490,6 +490,32 @@ gateway's map, which can be a second old, still called that cell new. The source
 answered that nothing had moved. The same could follow `add-cell` and `cancel-drain`. Making "ready" wait for every map would not
 have covered those. Now a client asks the servers for their newest map before it refuses, and a leader keeps the order until
 its own map has had time to arrive.
+## `MGET` in a transaction showed an existing key as absent
+
+Found by a review (`a_multi_get_whose_results_are_too_large_fails_and_shows_no_key_as_absent`). A transaction's results for a key
+that it writes stop at 8 MiB, and later reads yield an error. `MGET` showed every error as nil, as it must for a hash. It now fails.
+
+## Unread replies kept other clients' buffers
+
+Found by a review (`small_unread_values_dont_keep_the_buffers_of_other_clients_large_replies`). A value waiting in a gateway's outbox
+was a slice of a receive buffer, which is sized for the router's largest recent replies. Beside reads of 240 KB, two clients that
+sent `GET`s of 1 KB and didn't read took 2.2 GB, while the budget counted 10 MB. What a socket doesn't take at once is now copied, as in a server.
+
+## Replies that need no server weren't counted
+
+Found by a review (`replies_that_need_no_server_stay_within_bounds`). `COMMAND`'s reply takes 50 KB as it waits, so a transaction of
+270 KB took 1.6 GB. Such replies now count toward the limits on a transaction and on a connection's queue.
+
+## A pipeline that read too much failed every time
+
+Found by a review (`a_pipeline_with_writes_that_read_too_much_succeeds_when_it_is_sent_again`). A chunk with writes can't be cut and
+sent again, so its reads fail if their values don't fit. The connection learned nothing from the dropped values, and made the same
+chunk at each retry. It now forgets its estimate. The first try still fails.
+
+## `RESET` closed the connection, and a transaction could guess passwords
+
+Found by a review (`an_old_connection_has_time_to_log_in_again_after_a_reset`). The time to log in was counted from connecting, also
+after `RESET`. And a transaction tried every `AUTH` in it, however many had been wrong.
 
 ## Open
 

@@ -146,6 +146,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
             }
             let _whatever_the_socket_takes =
                 poll_fn(|context| Poll::Ready(self.poll_write(context))).await?;
+            self.outbox.unshare();
             if !self.reservation.set(self.held_bytes()) {
                 self.worker.gateway.metrics.connections_refused.inc();
                 return Err(io::ErrorKind::OutOfMemory.into());
@@ -197,6 +198,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
 
     /// Turns the whole commands in the input into steps, for as long as the queue has room.
     fn parse_ahead(&mut self) {
+        let was_logged_in = !self.session.is_unauthenticated();
         let (mut commands, mut reads) = (0, 0);
         while !self.session.has_ended() && !self.queue.is_full() {
             match self.parser.next(&mut self.input, self.session.limits()) {
@@ -216,6 +218,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
                         .push(Step::Reply(Reply::Error(format!("ERR Protocol error: {error}"))), 0);
                 }
             }
+        }
+        // After `RESET`, it has as long to log in as a new connection.
+        if was_logged_in && self.session.is_unauthenticated() {
+            self.login_deadline = Instant::now() + LOGIN_TIMEOUT;
         }
         self.worker.counters().commands.fetch_add(commands, Relaxed);
         if reads > 0 {

@@ -76,6 +76,11 @@ pub enum Task {
 }
 
 impl Step {
+    /// The memory that its reply keeps, if that has been made already.
+    pub fn reply_bytes(&self) -> usize {
+        if let Self::Reply(reply) = self { reply.held_bytes() } else { 0 }
+    }
+
     /// Whether it is a read that forms one query with the reads sent along with it.
     pub fn is_pipelined_read(&self) -> bool {
         matches!(self, Self::Access(_, Access::Read { format, .. }) if !format.is_own_query())

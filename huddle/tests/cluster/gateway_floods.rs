@@ -149,6 +149,51 @@ fn a_pipeline_of_more_values_than_the_budget_is_answered_in_parts() {
 }
 
 #[test]
+fn a_pipeline_with_writes_that_read_too_much_succeeds_when_it_is_sent_again() {
+    let cluster = start("--buffer-bytes=32000000");
+    let (keys, value) = (keys("large", 60), vec![b'v'; MEBIBYTE]);
+    let mut redis = cluster.redis();
+    keys.iter().for_each(|key| redis::cmd("SET").arg(key).arg(&value).exec(&mut redis).unwrap());
+    // The connection learns that values are small.
+    redis::cmd("GET").arg("absent").exec(&mut redis).unwrap();
+    let mut pipeline = redis::pipe();
+    keys.iter().for_each(|key| _ = pipeline.get(key).expire(key, 1000).ignore());
+    let _it_may_fail = pipeline.exec(&mut redis);
+    let values: Vec<Vec<u8>> = pipeline.query(&mut redis).map_err(drop).unwrap();
+    assert!(values == vec![value; keys.len()]);
+}
+
+#[test]
+fn small_unread_values_dont_keep_the_buffers_of_other_clients_large_replies() {
+    let cluster = TestCluster::start(3);
+    let [mut stalled, mut busy] = [(); 2].map(|()| Talk::open(cluster.address()));
+    busy.script("SETRANGE small 1999 x -> :2000 \n SETRANGE large 299999 x -> :300000");
+    // This fills its socket, and leaves room in its outbox.
+    stalled.send("GET large\r\n".repeat(20));
+    stalled.0.get_ref().set_nodelay(true).unwrap();
+    for _ in 0..1000 {
+        assert!(busy.ask("GET large").starts_with("$300000"));
+        stalled.send("GET small\r\n");
+        // A round trip without values, so that the small one doesn't share a buffer with a large one.
+        busy.script("EXISTS small -> :1");
+    }
+    assert!(peak_bytes(&cluster) < 100 * MEBIBYTE, "{} MiB", peak_bytes(&cluster) / MEBIBYTE);
+    (0..20).for_each(|_| assert!(stalled.reply().starts_with("$300000")));
+    let small = format!("$2000 {}x", "\0".repeat(1999));
+    (0..1000).for_each(|_| assert!(stalled.reply() == small));
+}
+
+#[test]
+fn replies_that_need_no_server_stay_within_bounds() {
+    let cluster = TestCluster::start(3);
+    let mut talk = Talk::open(cluster.address());
+    talk.script(&format!("MULTI -> +OK \n {}", "COMMAND -> +QUEUED \n".repeat(5000)));
+    assert!(talk.ask("EXEC").starts_with("-EXECABORT"));
+    talk.script(&"COMMAND -> *... \n".repeat(4000));
+    assert!(peak_bytes(&cluster) < 150 * MEBIBYTE, "{} MiB", peak_bytes(&cluster) / MEBIBYTE);
+}
+
+#[test]
 fn clients_beyond_the_limit_are_told_so() {
     let cluster = start("--max-clients=50");
     let admit = || {
@@ -177,6 +222,24 @@ fn strangers_get_little_room_and_little_time() {
     assert_eq!(greedy.reply(), "-ERR Protocol error: a command may take at most 16384 bytes");
     assert_eq!(silent.reply(), "");
     member.script("PING -> +PONG");
+}
+
+#[test]
+fn an_old_connection_has_time_to_log_in_again_after_a_reset() {
+    let cluster = TestCluster::start_with(3, |options, scratch| {
+        std::fs::write(options.password_file.insert(scratch.join("password")), "secret").unwrap();
+    });
+    let mut member = Talk::open(cluster.address());
+    member.script("AUTH secret -> +OK");
+    // By the time that a later stranger is closed, the member's own time to log in has passed.
+    assert_eq!(Talk::open(cluster.address()).reply(), "");
+    member.script("RESET -> +RESET");
+    member.script("PING -> -NOAUTH...");
+    member.script("AUTH secret -> +OK");
+
+    let guesses = "AUTH guess -> +QUEUED \n".repeat(8);
+    member.script(&format!("MULTI -> +OK \n {guesses} AUTH secret -> +QUEUED"));
+    assert!(!member.ask("EXEC").contains("+OK"), "a transaction allows no more guesses");
 }
 
 #[test]

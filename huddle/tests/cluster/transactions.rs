@@ -43,6 +43,22 @@ fn a_transaction_replies_as_in_redis() {
 }
 
 #[test]
+fn a_multi_get_whose_results_are_too_large_fails_and_shows_no_key_as_absent() {
+    let cluster = TestCluster::start(3);
+    let multi_get = format!("MGET{}", " large".repeat(10));
+    Talk::open(cluster.address()).script(&format!(
+        "
+        SETRANGE large 1000000 x -> :1000001
+        MULTI           -> +OK
+        PERSIST large   -> +QUEUED
+        {multi_get}     -> +QUEUED
+        STRLEN large    -> +QUEUED
+        EXEC            -> *3 :0 -ERR the replies for one key exceed the maximum allowed size (8 MiB) :1000001
+        ",
+    ));
+}
+
+#[test]
 fn a_transaction_sent_along_with_its_watch_is_not_run() {
     let cluster = TestCluster::start(3);
     let mut talk = Talk::open(cluster.address());

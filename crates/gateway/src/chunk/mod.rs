@@ -109,6 +109,8 @@ impl Chunk<'_> {
             let results = self.send(&mut plan, &value_bytes).await;
             let Some(overflow) = results.overflow().filter(|_| !plan.has_writes) else {
                 self.size_next_chunk(history, plan.read_keys, value_bytes.load(Relaxed));
+                // Values that were dropped were not counted, so what was learned is wrong.
+                history.read_keys_max.take_if(|_| results.overflow().is_some());
                 return self.reply(queue, &plan, results, history, outbox);
             };
             for answers in results.answers() {

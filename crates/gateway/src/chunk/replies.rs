@@ -133,7 +133,7 @@ impl<'a> Replier<'a> {
         let sources = self.next_sources(access.key_count());
         let taken: Vec<_> = sources.iter().map(|&source| self.results.take(source)).collect();
         if !self.report_failures(access.keys(), &taken, sources) {
-            access.format().write(taken.into_iter().map(succeeded), 0, self.outbox);
+            self.write(access, taken.into_iter().map(succeeded).collect());
         }
     }
 
@@ -155,10 +155,18 @@ impl<'a> Replier<'a> {
             match member {
                 Member::Reply(reply) => reply.write(self.outbox),
                 Member::Access(access) => {
-                    access.format().write(values.by_ref().take(access.key_count()), 0, self.outbox);
+                    self.write(access, values.by_ref().take(access.key_count()).collect());
                 }
             }
         }
+    }
+
+    /// `MGET` shows any error as nil, which is right only for a key of another type.
+    fn write(&mut self, access: &Access, values: Vec<Value>) {
+        if values.contains(&Value::Error(ItemError::ResultsTooLarge)) {
+            return self.outbox.error(&ItemError::ResultsTooLarge.to_string());
+        }
+        access.format().write(values.into_iter(), 0, self.outbox);
     }
 
     /// Replies with an error if any of `keys` failed, and says whether it did.

@@ -1,7 +1,7 @@
 //! Replies waiting to be written to one connection.
 //!
 //! Framing and small values are copied into one buffer. Larger values stay where the router
-//! received them, and reach the socket through a vectored write.
+//! received them, and reach the socket through a vectored write, unless they have to wait.
 
 use std::collections::VecDeque;
 use std::io::IoSlice;
@@ -11,6 +11,9 @@ use huddle_wire::limits::REPLY_BYTES_MAX;
 
 /// A value of this size is cheaper to point at than to copy. Guessed.
 const SHARED_VALUE_BYTES_MIN: usize = 1024;
+/// A value of this size may wait where it is. Derived: it is half of the largest buffer that it can
+/// share with other connections' values.
+const WAITING_VALUE_BYTES_MIN: usize = 256 << 10;
 /// An empty outbox keeps no more memory than this for framing. Guessed.
 const KEPT_BYTES_MAX: usize = 16 << 10;
 /// An empty outbox keeps room for this many values. Guessed.
@@ -37,6 +40,8 @@ pub struct Outbox {
     text: BytesMut,
     /// Each shared value, after the number of bytes of `text` since the one before. None is empty.
     shared: VecDeque<(usize, Bytes)>,
+    /// How many of the last of those have been added since [`Outbox::unshare`].
+    new_shared: usize,
     /// The bytes of `text` that come before the last shared value.
     placed_text_bytes: usize,
     /// The bytes of all shared values.
@@ -114,10 +119,20 @@ impl Outbox {
             Some(value) => {
                 self.header(b'$', value.len());
                 self.shared_bytes += value.len();
+                self.new_shared += 1;
                 self.shared.push_back((self.text.len() - self.placed_text_bytes, value));
                 self.placed_text_bytes = self.text.len();
                 self.text.extend_from_slice(b"\r\n");
             }
+        }
+    }
+
+    /// Copies the values that are still unsent. Each would otherwise keep the whole buffer that it
+    /// was received in, which may be hundreds of times as large.
+    pub fn unshare(&mut self) {
+        let new = self.shared.iter_mut().rev().take(std::mem::take(&mut self.new_shared));
+        for (_, value) in new.filter(|(_, value)| value.len() < WAITING_VALUE_BYTES_MIN) {
+            *value = Bytes::copy_from_slice(value);
         }
     }
 

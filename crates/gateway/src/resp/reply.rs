@@ -39,6 +39,18 @@ impl Reply {
         Self::Bulk(text.into())
     }
 
+    /// About the memory that it keeps, apart from strings that it shares with its command.
+    pub fn held_bytes(&self) -> usize {
+        let element_bytes = |reply: &Self| size_of::<Self>() + reply.held_bytes();
+        match self {
+            Self::Error(text) | Self::Text(text) => text.len(),
+            Self::Array(replies) => replies.iter().map(element_bytes).sum(),
+            Self::Map(pairs) => pairs.iter().map(|(_, reply)| element_bytes(reply)).sum(),
+            Self::Switch(_, reply) => element_bytes(reply),
+            _ => 0,
+        }
+    }
+
     /// Adds the reply to `outbox`.
     pub fn write(&self, outbox: &mut Outbox) {
         match self {

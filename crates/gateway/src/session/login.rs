@@ -51,7 +51,9 @@ impl Session<'_> {
         if client.is_none() && operator.is_none() {
             return Err("ERR Client sent AUTH, but no password is set".into());
         }
-        if client.iter().chain(operator).any(|password| password.admits(offered)) {
+        // A transaction runs to its end, even after the session has ended.
+        let may_try = self.wrong_passwords < WRONG_PASSWORDS_MAX;
+        if may_try && client.iter().chain(operator).any(|password| password.admits(offered)) {
             self.right = self.gateway.passwords.right(|password| password.admits(offered));
             return Ok(());
         }

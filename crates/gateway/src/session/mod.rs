@@ -97,10 +97,9 @@ impl<'a> Session<'a> {
         let held_bytes = held_bytes_of(&arguments);
         let step = match self.admit(name, &arguments) {
             Ok(Spec { action: Action::Session(SessionCommand::Exec), .. }) => {
-                let queued_bytes = self.held_bytes();
-                self.execute().map(|(first_steps, last)| {
+                self.execute().map(|(first_steps, last, held_bytes)| {
                     first_steps.into_iter().for_each(|step| emit(step, 0));
-                    (last, queued_bytes)
+                    (last, held_bytes)
                 })
             }
             Ok(spec) if self.queued.is_some() => self.queue(spec, arguments).map(|step| (step, 0)),
@@ -109,7 +108,8 @@ impl<'a> Session<'a> {
         };
         let (step, held_bytes) =
             step.unwrap_or_else(|refusal| (Step::Reply(Reply::Error(refusal)), 0));
-        emit(step, held_bytes);
+        let reply_bytes = step.reply_bytes();
+        emit(step, held_bytes + reply_bytes);
     }
 
     fn admit(&mut self, name: &[u8], arguments: &[Bytes]) -> Result<&'static Spec, Refusal> {

@@ -82,9 +82,7 @@ impl Session<'_> {
         }
         if let Some(Queued::Commands { commands, held_bytes }) = &mut self.queued {
             *held_bytes += held_bytes_of(&arguments);
-            if *held_bytes > QUEUED_BYTES_MAX {
-                let refusal =
-                    format!("ERR a transaction may take at most {QUEUED_BYTES_MAX} bytes");
+            if let Err(refusal) = check_size(*held_bytes) {
                 return Err(self.abort_transaction(refusal));
             }
             commands.push((spec, arguments));
@@ -92,9 +90,9 @@ impl Session<'_> {
         Ok(Step::Reply(Reply::Simple("QUEUED")))
     }
 
-    /// The steps that together reply to `EXEC`: any first ones, and the last.
-    pub(super) fn execute(&mut self) -> Result<(Vec<Step>, Step), Refusal> {
-        let Queued::Commands { commands, .. } =
+    /// The steps that together reply to `EXEC`: any first ones, the last, and the memory that they keep.
+    pub(super) fn execute(&mut self) -> Result<(Vec<Step>, Step, usize), Refusal> {
+        let Queued::Commands { commands, mut held_bytes } =
             self.queued.take().ok_or("ERR EXEC without MULTI")?
         else {
             return Err("EXECABORT Transaction discarded because of previous errors.".into());
@@ -104,18 +102,31 @@ impl Session<'_> {
         let (count, mut steps) = (commands.len(), Vec::new());
         for (spec, arguments) in commands {
             let step = tentative.step(spec, arguments);
-            append(&mut steps, step.unwrap_or_else(|refusal| Step::Reply(Reply::Error(refusal))));
+            let step = step.unwrap_or_else(|refusal| Step::Reply(Reply::Error(refusal)));
+            held_bytes += step.reply_bytes();
+            check_size(held_bytes).map_err(aborted)?;
+            append(&mut steps, step);
         }
-        check(&steps, self.gateway.args.strict_multi)
-            .map_err(|reason| format!("EXECABORT Transaction discarded because of: {reason}"))?;
+        check(&steps, self.gateway.args.strict_multi).map_err(aborted)?;
         *self = tentative;
         match &mut steps[..] {
             [Step::Transaction(_, transaction)] => transaction.is_whole = true,
             _ => steps.insert(0, Step::Reply(Reply::ArrayStart(count))),
         }
         let last = steps.pop().expect("there is a transaction, or the start of an array");
-        Ok((steps, last))
+        Ok((steps, last, held_bytes))
     }
+}
+
+fn aborted(reason: Refusal) -> Refusal {
+    format!("EXECABORT Transaction discarded because of: {reason}")
+}
+
+fn check_size(held_bytes: usize) -> Result<(), Refusal> {
+    if held_bytes > QUEUED_BYTES_MAX {
+        return Err(format!("ERR a transaction may take at most {QUEUED_BYTES_MAX} bytes"));
+    }
+    Ok(())
 }
 
 /// Joins `step` to the transaction before it, unless it is a task or is for another database.
