@@ -7,15 +7,16 @@ use std::io::Write;
 
 use heed::types::Bytes as Raw;
 use heed::{Database, RwTxn};
+use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::format::{
     Entry, Frame, Kind, LEAF_VALUE_BYTES_MAX, Locator, Space, TRAILER_BYTES, checksum, trailer,
 };
 use super::lmdb_format::PAGE_HEADER_BYTES;
-use super::location_cache::LocationCache;
 use super::packs::Packs;
 use super::pages::read_ahead;
+use super::view::View;
 use crate::context::{Commits, encode_numbers};
 use crate::error::{damaged, require};
 use crate::{DiskError, Head};
@@ -45,8 +46,11 @@ pub(super) struct Commit<'f> {
     /// The number and the frames of the pack that is being filled.
     filling: Option<(u64, Vec<u8>)>,
     hole_bytes: usize,
-    location_cache: &'f LocationCache,
-    /// The keys whose old frames in packs have become holes, and those that the tree lacked.
+    /// The last commit, unless this is the file's first.
+    before: Option<&'f View>,
+    /// The hashes of the keys that this one has deleted.
+    deleted: FxHashSet<u64>,
+    /// The keys whose old frames in packs have become holes.
     outdated: HashedKeys,
 }
 
@@ -55,7 +59,7 @@ impl<'f> Commit<'f> {
         transaction: RwTxn<'f>,
         tree: Database<Raw, Raw>,
         contents: &'f mut Contents,
-        location_cache: &'f LocationCache,
+        before: Option<&'f View>,
     ) -> Self {
         Self {
             transaction,
@@ -63,7 +67,8 @@ impl<'f> Commit<'f> {
             contents,
             filling: None,
             hole_bytes: 0,
-            location_cache,
+            before,
+            deleted: FxHashSet::default(),
             outdated: Vec::new(),
         }
     }
@@ -79,7 +84,7 @@ impl<'f> Commit<'f> {
         self.replace(key, Some(value), true)
     }
 
-    /// Returns once the changes are durable, with the keys that the location cache has had to drop.
+    /// Returns once the changes are durable, with the keys that the location cache must drop.
     pub fn finish(mut self, commits: Commits) -> Result<HashedKeys, DiskError> {
         self.clean()?;
         self.store_filling()?;
@@ -89,7 +94,6 @@ impl<'f> Commit<'f> {
             encode_numbers(&[commits.log, commits.table, transaction, self.contents.digest]);
         self.store(Space::Summary, &[], Kind::Plain, &summary)?;
         self.transaction.commit()?;
-        self.location_cache.advance(transaction, &mut self.outdated);
         Ok(self.outdated)
     }
 
@@ -101,12 +105,15 @@ impl<'f> Commit<'f> {
             if let Entry::Locator(Locator { pack, head: Head { value_bytes, .. }, .. }) = old {
                 self.drop_frame(key, key_hash, pack, value_bytes)?;
             }
-        } else {
-            // Damage may hide the old pair from the tree, while the cache still knows its frame.
-            self.outdated.push((key_hash, key.into()));
+        } else if let Some(before) = self.before.filter(|_| !self.deleted.contains(&key_hash)) {
+            // LMDB's search checks nothing, so damage may hide a pair from it.
+            require(before.head(key, key_hash)?.is_none(), "the table's tree has lost a key")?;
         }
         let checksum = match value {
-            None => return Ok(self.tree.delete(&mut self.transaction, &name).map(drop)?),
+            None => {
+                self.deleted.insert(key_hash);
+                return Ok(self.tree.delete(&mut self.transaction, &name).map(drop)?);
+            }
             Some(value) if packs => {
                 let checksum = checksum(Kind::Plain, key_hash, value);
                 self.add_to_pack(key, value, checksum).map(|()| checksum)?

@@ -1,8 +1,8 @@
 //! One LMDB file: opening it, committing to it, and taking views of it.
 //!
 //! Each commit stores a digest of all pairs in a summary, which [`inspect`] compares with the file
-//! at open. A page that goes bad while the file is open may crash LMDB's writer, once: the next
-//! open finds it.
+//! at open, and `page_checksums` with the pages that the commit wrote. A page that goes bad while
+//! the file is open may crash LMDB's writer, once: the next open finds it.
 
 #![allow(unsafe_code, reason = "opening LMDB maps a file")]
 
@@ -14,9 +14,10 @@ use std::time::Duration;
 use heed::types::Bytes as Raw;
 use heed::{Database, Env, EnvFlags, EnvOpenOptions, MdbError, WithoutTls};
 
-use super::commit::{Commit, Contents};
+use super::commit::{Commit, Contents, HashedKeys};
 use super::inspect::inspect;
 use super::location_cache::LocationCache;
+use super::page_checksums::{self, Earlier};
 use super::pages::Pages;
 use super::view::View;
 use crate::DiskError;
@@ -40,12 +41,14 @@ pub(super) struct TableFile {
     contents: Contents,
     file: File,
     location_cache: Arc<LocationCache>,
+    /// The last commit. There is one once the file has been created or opened.
+    view: Option<View>,
 }
 
 impl TableFile {
     pub fn create(context: &Context, manifest: Manifest) -> Result<Self, DiskError> {
         let mut file = Self::map(context, manifest, Contents::default())?;
-        file.begin()?.finish(context.commits())?;
+        file.commit(context.commits(), |_| Ok(()))?;
         Ok(file)
     }
 
@@ -58,7 +61,10 @@ impl TableFile {
             "the table doesn't match its digest",
         )?;
         remove_other_table_files(&context.current, &path)?;
-        let file = Self::map(context, manifest, found.contents)?;
+        let mut file = Self::map(context, manifest, found.contents)?;
+        let pages = file.last_pages()?;
+        let earlier = Earlier { subtrees: found.leaves, height: 0, pages: &pages, digest };
+        file.view = Some(file.view_of(&pages, earlier)?);
         // After a kill, what was just read may be only in the kernel's cache.
         file.environment.force_sync()?;
         crate::context::sync_folder(&context.current)?;
@@ -88,22 +94,44 @@ impl TableFile {
         transaction.commit()?;
         let file = File::open(path)?;
         let location_cache = Arc::new(LocationCache::new(environment.info().last_txn_id as u64));
-        Ok(Self { manifest, environment, tree, contents, file, location_cache })
+        Ok(Self { manifest, environment, tree, contents, file, location_cache, view: None })
     }
 
-    pub fn begin(&mut self) -> Result<Commit<'_>, DiskError> {
-        Ok(Commit::new(
-            self.environment.write_txn()?,
-            self.tree,
-            &mut self.contents,
-            &self.location_cache,
-        ))
+    /// Returns once the changes are durable, with the keys that the location cache has had to drop.
+    pub fn commit(
+        &mut self,
+        commits: Commits,
+        make_changes: impl FnOnce(&mut Commit) -> Result<(), DiskError>,
+    ) -> Result<HashedKeys, DiskError> {
+        let (before, digest) = (self.view.as_ref(), self.contents.digest);
+        let transaction = self.environment.write_txn()?;
+        let mut commit = Commit::new(transaction, self.tree, &mut self.contents, before);
+        make_changes(&mut commit)?;
+        let mut outdated = commit.finish(commits)?;
+        let pages = self.last_pages()?;
+        let earlier = Earlier {
+            subtrees: before.iter().map(|view| view.root.clone()).collect(),
+            height: before.map_or(0, |view| view.pages.meta.pairs.depth as usize - 1),
+            pages: before.map_or(&pages, |view| &view.pages),
+            digest,
+        };
+        self.view = Some(self.view_of(&pages, earlier)?);
+        self.location_cache.advance(pages.meta.transaction, &mut outdated);
+        Ok(outdated)
     }
 
-    /// The last commit. Another needs `&mut self`, so none comes between the header and the pin.
-    pub fn view(&self) -> Result<View, DiskError> {
-        let pages = Pages::of_last_commit(&self.environment, self.tree, &self.file)?;
-        Ok(View { pages: Arc::new(pages), location_cache: self.location_cache.clone() })
+    /// The last commit.
+    pub fn view(&self) -> View {
+        self.view.clone().expect("creating and opening both make one")
+    }
+
+    fn last_pages(&self) -> Result<Arc<Pages>, DiskError> {
+        Pages::of_last_commit(&self.environment, self.tree, &self.file).map(Arc::new)
+    }
+
+    fn view_of(&self, pages: &Arc<Pages>, earlier: Earlier) -> Result<View, DiskError> {
+        let root = page_checksums::after_commit(pages, self.contents.digest, earlier)?;
+        Ok(View { pages: pages.clone(), root, location_cache: self.location_cache.clone() })
     }
 
     /// Views of the file go on working. Its space is freed with the last of them.

@@ -77,20 +77,19 @@ impl<'a> Entry<'a> {
     /// Checks what is stored under the key with this hash.
     #[inline]
     pub fn check(key_hash: u64, stored: &'a [u8]) -> Result<Self, DiskError> {
-        let (body, &[ref expected @ .., kind]) = (stored.split_last_chunk::<TRAILER_BYTES>())
-            .ok_or_else(|| damaged("a value has no checksum"))?;
-        let kind = match kind {
-            1 => Kind::Plain,
-            2 => Kind::Locator,
-            _ => return Err(damaged("a value is of an unknown kind")),
-        };
-        let checksum = checksum(kind, key_hash, body);
-        require(checksum == u64::from_le_bytes(*expected), "a value doesn't match its checksum")?;
+        let (kind, body, claimed) = split_trailer(stored)?;
+        require(checksum(kind, key_hash, body) == claimed, "a value doesn't match its checksum")?;
         match kind {
-            Kind::Plain => Ok(Self::Plain { value: body, checksum }),
-            Kind::Locator => {
-                Locator::decode(body).map(Self::Locator).ok_or_else(|| damaged("a bad locator"))
-            }
+            Kind::Plain => Ok(Self::Plain { value: body, checksum: claimed }),
+            Kind::Locator => Locator::decode(body).map(Self::Locator),
+        }
+    }
+
+    /// What [`Entry::value_checksum`] would give, without the cost of checking.
+    pub fn claimed_value_checksum(stored: &[u8]) -> Result<u64, DiskError> {
+        match split_trailer(stored)? {
+            (Kind::Plain, _, claimed) => Ok(claimed),
+            (Kind::Locator, body, _) => Ok(Locator::decode(body)?.checksum),
         }
     }
 
@@ -126,7 +125,11 @@ impl<'a> Locator<'a> {
         [&pack[..], &offset, &checksum, &value_bytes, self.head.bytes].concat()
     }
 
-    fn decode(body: &'a [u8]) -> Option<Self> {
+    fn decode(body: &'a [u8]) -> Result<Self, DiskError> {
+        Self::parse(body).ok_or_else(|| damaged("a bad locator"))
+    }
+
+    fn parse(body: &'a [u8]) -> Option<Self> {
         let (pack, rest) = body.split_first_chunk()?;
         let (offset, rest) = rest.split_first_chunk()?;
         let (checksum, rest) = rest.split_first_chunk()?;
@@ -210,6 +213,19 @@ impl NodeHeader {
         let (size, flags) = (u32::from_ne_bytes(*size), u16::from_ne_bytes(*flags));
         Some((Self { size, flags, name_bytes: u16::from_ne_bytes(*name_bytes).into() }, rest))
     }
+}
+
+/// The kind, the body, and the checksum that the trailer claims for it.
+#[inline]
+fn split_trailer(stored: &[u8]) -> Result<(Kind, &[u8], u64), DiskError> {
+    let (body, &[claimed @ .., kind]) = (stored.split_last_chunk::<TRAILER_BYTES>())
+        .ok_or_else(|| damaged("a value has no checksum"))?;
+    let kind = match kind {
+        1 => Kind::Plain,
+        2 => Kind::Locator,
+        _ => return Err(damaged("a value is of an unknown kind")),
+    };
+    Ok((kind, body, u64::from_le_bytes(claimed)))
 }
 
 pub(super) fn trailer(kind: Kind, checksum: u64) -> [u8; TRAILER_BYTES] {

@@ -19,6 +19,7 @@ use super::lmdb_format::{
     BRANCH_PAGE, DEPTH_MAX, LEAF_PAGE, Meta, Node, OVERFLOW_PAGE, PAGE_HEADER_BYTES, Tree, Value,
     newest_meta, nodes, number,
 };
+use super::page_checksums::ExpectedPage;
 use crate::DiskError;
 use crate::error::{damaged, require};
 
@@ -32,6 +33,7 @@ pub(super) struct Found {
     pub transaction: u64,
     pub contents: Contents,
     pub summary: Vec<u8>,
+    pub leaves: Vec<ExpectedPage>,
 }
 
 /// A page of a tree, and the keys that may be in it.
@@ -75,14 +77,15 @@ pub(super) fn inspect(path: &Path) -> Result<Found, DiskError> {
 
     let mut found = Found { transaction: meta.transaction, ..Found::default() };
     let mut large = Vec::new();
-    pages.walk(meta.pairs, |_, node| match (Space::split(&node.key)?, &node.value) {
-        ((space, key), Value::Inline(stored)) => found.count(space, key, stored),
-        ((Space::Packs, key), &Value::Overflow { page, bytes }) => {
-            large.push((page, bytes, pack_number(key)?));
-            Ok(())
-        }
-        _ => Err(damaged("a pair is outside its leaf")),
-    })?;
+    found.leaves =
+        pages.walk(meta.pairs, |_, node| match (Space::split(&node.key)?, &node.value) {
+            ((space, key), Value::Inline(stored)) => found.count(space, key, stored),
+            ((Space::Packs, key), &Value::Overflow { page, bytes }) => {
+                large.push((page, bytes, pack_number(key)?));
+                Ok(())
+            }
+            _ => Err(damaged("a pair is outside its leaf")),
+        })?;
     large.sort_unstable();
     for (page, bytes, pack) in large {
         let stored = &pages.overflow(page, bytes)?[PAGE_HEADER_BYTES..];
@@ -142,20 +145,22 @@ fn check_free_list(pages: &mut Pages, meta: &Meta) -> Result<(), DiskError> {
             pages.claim(page, 1)?;
         }
         Ok(())
-    })
+    })?;
+    Ok(())
 }
 
 impl Pages {
-    /// Checks the shape of a tree, and visits the nodes of its leaves.
+    /// Checks the shape of a tree, and visits the nodes of its leaves. Returns the leaves.
     fn walk(
         &mut self,
         tree: Tree,
         mut visit: impl FnMut(&mut Self, &Node) -> Result<(), DiskError>,
-    ) -> Result<(), DiskError> {
+    ) -> Result<Vec<ExpectedPage>, DiskError> {
         require(
             tree.depth <= DEPTH_MAX as u64 && (tree.depth == 0) == (tree.root == u64::MAX),
             "a tree has a bad root",
         )?;
+        let mut leaves = Vec::new();
         let mut level = vec![Subtree { page: tree.root, lowest: Vec::new(), below: None }];
         for height in (0..tree.depth).rev() {
             level.sort_unstable_by_key(|subtree| subtree.page);
@@ -173,12 +178,13 @@ impl Pages {
                 )?;
                 if height == 0 {
                     nodes.iter().try_for_each(|node| visit(self, node))?;
+                    leaves.push(ExpectedPage::leaf(subtree.page as u32, &page));
                 } else {
                     level.extend(subtree.children(&nodes));
                 }
             }
         }
-        Ok(())
+        Ok(leaves)
     }
 
     fn claim(&mut self, first: u64, count: u64) -> Result<(), DiskError> {

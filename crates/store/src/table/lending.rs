@@ -15,8 +15,9 @@ use super::format::{Entry, Frame};
 use super::grouping::{Grouping, SCATTERED_MIN, ScatteredValue, Source};
 use super::pages::Span;
 use super::residency::{self, Residency};
-use super::view::View;
+use super::view::{Place, View};
 use crate::context::Context;
+use crate::error::require;
 use crate::{DiskError, Fetch, Head, LazyKeys};
 
 /// How many values ahead of the one being checked the next is prefetched. The distance is guessed;
@@ -58,6 +59,8 @@ pub(super) struct Lender<'a, Changes> {
 struct Wanted {
     /// Where it is in the file; nowhere if it is among the recent changes.
     frame: Span,
+    /// The checksum that the frame must have.
+    checksum: u64,
     key_hash: u64,
     /// Its key's place in the batch.
     position: usize,
@@ -142,21 +145,22 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
                 bytes += value.map_or(0, Bytes::len);
                 changed.extend(value.map(|_| Wanted {
                     frame: Span::default(),
+                    checksum: 0,
                     key_hash,
                     position,
                 }));
                 continue;
             }
-            let frame = match cached_locations[position] {
-                Some(frame) => frame,
+            let Place { frame, checksum, .. } = match cached_locations[position] {
+                Some(place) => place,
                 None => {
                     let Some(place) = self.view.locate(key, key_hash)? else { continue };
                     searched.push((key_hash, place));
-                    place.frame
+                    place
                 }
             };
             bytes += frame.bytes().saturating_sub(Frame::bytes(key.len(), 0));
-            stored.push(Wanted { frame, key_hash, position });
+            stored.push(Wanted { frame, checksum, key_hash, position });
         }
         self.view.remember(&searched);
         stored.sort_unstable_by_key(|wanted| wanted.frame.start);
@@ -178,7 +182,7 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
         {
             return;
         }
-        let scattered = scattered.map(|&Wanted { frame, key_hash, position }| {
+        let scattered = scattered.map(|&Wanted { frame, key_hash, position, .. }| {
             let value_bytes = values[position].as_ref().map_or(frame.bytes(), Bytes::len);
             ScatteredValue { key: keys[position], key_hash, value_bytes }
         });
@@ -202,7 +206,7 @@ fn check_all(
     for run in wanted.chunk_by(|left, right| has_no_page_between(left.frame, right.frame)) {
         let span = Span { start: run[0].frame.start, end: run[run.len() - 1].frame.end };
         let loan = view.pages.lend(span)?;
-        for &Wanted { frame, key_hash, position } in run {
+        for &Wanted { frame, checksum, key_hash, position } in run {
             if let Some(later) = later.next() {
                 let bytes = view.pages.read(later.frame)?;
                 let bytes = &bytes[..bytes.len().min(FETCH_AHEAD_BYTES_MAX)];
@@ -210,7 +214,9 @@ fn check_all(
             }
             let frame = Frame::parse(&loan[(frame.start - span.start) as usize..])?;
             values[position] = if frame.is_of(keys[position]) {
-                Some(loan.slice_ref(Entry::check(key_hash, frame.stored)?.plain()?.0))
+                let (value, found) = Entry::check(key_hash, frame.stored)?.plain()?;
+                require(found == checksum, "an old value is in the place of a newer one")?;
+                Some(loan.slice_ref(value))
             } else {
                 // Two keys have one hash, or else the frame is damaged, which this finds too.
                 view.get(keys[position], key_hash)?.map(Bytes::copy_from_slice)

@@ -5,8 +5,8 @@
 //! commit. The writer carries it over to the next one by dropping what that commit changed or
 //! moved.
 //!
-//! It knows a key only by its hash, so the reader must compare the key in the frame. It leaves out
-//! absent keys, and values so long that a search is nothing beside reading them.
+//! It knows a key only by its hash, so the reader must compare the frame's key and checksum. It
+//! leaves out absent keys, and values so long that a search is nothing beside reading them.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{RwLock, RwLockReadGuard};
@@ -18,10 +18,10 @@ use super::view::Place;
 
 /// Each shard is small enough to grow or be thinned between two reads. Guessed.
 const SHARDS: usize = 64;
-/// Derived: it fills a map of 32,768 slots. All shards hold 1.8 million places in 36 MB, which is
+/// Derived: it fills a map of 32,768 slots. All shards hold 1.8 million places in 52 MB, which is
 /// four times the items in sets on a server of the shop in docs/sizing.md.
 const SHARD_PLACES_MAX: usize = 28_000;
-/// Guessed: 4 MB. These are dropped at every commit, and what is read in sets gets packed anyway.
+/// Guessed: 7 MB. These are dropped at every commit, and what is read in sets gets packed anyway.
 const LEAF_PLACES_MAX: usize = 200_000;
 /// A span is kept in one word: its start, and then this many bits for its length.
 const LENGTH_BITS: u32 = 18;
@@ -38,20 +38,27 @@ pub(super) struct LocationCache {
 pub(super) struct Places {
     commit: u64,
     /// By key hash: the frames that stay where they are until their own pair changes.
-    in_packs: [FxHashMap<u64, u64>; SHARDS],
+    in_packs: [FxHashMap<u64, CachedPlace>; SHARDS],
     /// Those that any commit may move.
-    in_leaves: FxHashMap<u64, u64>,
+    in_leaves: FxHashMap<u64, CachedPlace>,
+}
+
+#[derive(Clone, Copy)]
+struct CachedPlace {
+    span: u64,
+    checksum: u64,
 }
 
 impl Places {
     #[inline]
-    pub fn get(&self, key_hash: u64) -> Option<Span> {
+    pub fn get(&self, key_hash: u64) -> Option<Place> {
         let in_pack = self.in_packs[key_hash as usize % SHARDS].get(&key_hash);
-        let word = *in_pack.or_else(|| self.in_leaves.get(&key_hash))?;
-        Some(Span::at(word >> LENGTH_BITS, word as usize % (1 << LENGTH_BITS)))
+        let CachedPlace { span, checksum } = *in_pack.or_else(|| self.in_leaves.get(&key_hash))?;
+        let frame = Span::at(span >> LENGTH_BITS, span as usize % (1 << LENGTH_BITS));
+        Some(Place { frame, checksum, stays: in_pack.is_some() })
     }
 
-    fn insert(&mut self, key_hash: u64, Place { frame, stays }: Place) {
+    fn insert(&mut self, key_hash: u64, Place { frame, checksum, stays }: Place) {
         if frame.bytes() >= 1 << LENGTH_BITS {
             return;
         }
@@ -66,7 +73,8 @@ impl Places {
             let kept: Vec<_> = places.drain().filter(|&(hash, _)| is_kept(hash)).collect();
             places.extend(kept.into_iter().take(places_max * 3 / 4));
         }
-        places.insert(key_hash, frame.start << LENGTH_BITS | frame.bytes() as u64);
+        let span = frame.start << LENGTH_BITS | frame.bytes() as u64;
+        places.insert(key_hash, CachedPlace { span, checksum });
     }
 }
 
@@ -116,7 +124,7 @@ mod tests {
 
     fn place(number: u64, stays: bool) -> (u64, Place) {
         let key_hash = xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes());
-        (key_hash, Place { frame: Span::at(number * 100, 100), stays })
+        (key_hash, Place { frame: Span::at(number * 100, 100), checksum: number, stays })
     }
 
     #[test]
@@ -129,7 +137,7 @@ mod tests {
 
         assert!(location_cache.of_commit(7).is_none());
         let places = location_cache.of_commit(8).unwrap();
-        assert_eq!(found.map(|(hash, _)| places.get(hash)), [Some(found[0].1.frame), None, None]);
+        assert_eq!(found.map(|(hash, _)| places.get(hash)), [Some(found[0].1), None, None]);
     }
 
     #[test]

@@ -10,6 +10,7 @@
 //! | `file`, `inspect`, `lmdb_format` | open the file, after checking all of it |
 //! | `writer`, `commit`, `packs` | write it, and reclaim the holes in packs |
 //! | `pages`, `tree`, `view` | read one commit through a memory map: bytes, nodes, checked pairs |
+//! | `page_checksums` | what each page of that commit's tree must hold |
 //! | `lending`, `location_cache` | read a batch without copying it, and mostly without the tree |
 //! | `grouping` | learn from those batches which values to pack together |
 //! | `residency` | tell whether a batch would wait for the disk |
@@ -28,6 +29,7 @@ mod lending;
 mod lmdb_format;
 mod location_cache;
 mod packs;
+mod page_checksums;
 mod pages;
 mod residency;
 mod snapshot;
@@ -116,7 +118,7 @@ impl FileTable {
     }
 
     fn start(context: Arc<Context>, file: TableFile) -> Result<Self, DiskError> {
-        let view = file.view()?;
+        let view = file.view();
         let (sender, done) = mpsc::channel();
         let (grouping, residency) = Default::default();
         let shared = Arc::new(Shared { context: context.clone(), grouping, residency });

@@ -116,16 +116,17 @@ fn locate_if_cached<'k>(
         }
         return Ok((frames, pages));
     }
-    for ((key, &key_hash), mut frame) in
+    for ((key, &key_hash), mut place) in
         keys.iter().zip(&key_hashes).zip(view.cached_locations(&key_hashes))
     {
-        if frame.is_none()
+        if place.is_none()
             && view.is_search_cached(key, key_hash, &mut is_cached)?
-            && let Some(place) = view.locate(key, key_hash)?
+            && let Some(found) = view.locate(key, key_hash)?
         {
-            searched.push((key_hash, place));
-            frame = Some(place.frame);
+            searched.push((key_hash, found));
+            place = Some(found);
         }
+        let frame = place.map(|place| place.frame);
         frames.extend(frame);
         let value_bytes = frame.map_or(0, Span::bytes).saturating_sub(Frame::bytes(key.len(), 0));
         let Some(left) = bytes_max.checked_sub(value_bytes) else { break };

@@ -2,14 +2,16 @@
 //!
 //! LMDB's own cursors don't say which page they will touch next, so they can't be kept from waiting
 //! for the disk. They also trust their pages, and each belongs to one thread. This one checks every
-//! bound, so a bad page is reported as damage. It compares no checksums: `view` does.
+//! bound, so a bad page is reported as damage. It takes page numbers from `page_checksums`, and
+//! compares each leaf of pairs with its checksum there. `view` compares those of values.
 //!
 //! Like `lmdb_format`, it knows version 1 of LMDB's format, without duplicates or named trees.
 
 use std::cmp::Ordering;
 
-use super::format::{NODE_HEADER_BYTES, NodeHeader, Space};
+use super::format::{Entry, NODE_HEADER_BYTES, NodeHeader, Space};
 use super::lmdb_format::{BRANCH_PAGE, DEPTH_MAX, LEAF_PAGE, PAGE_HEADER_BYTES};
+use super::page_checksums::ExpectedPage;
 use super::pages::{Pages, Span};
 use crate::DiskError;
 use crate::error::{damaged, require};
@@ -19,8 +21,8 @@ const ON_OWN_PAGES: u16 = 1;
 
 /// A branch or a leaf: a header, and then the offsets of its nodes, in the order of their names.
 #[derive(Clone, Copy)]
-struct Page<'a> {
-    bytes: &'a [u8],
+pub(super) struct Page<'a> {
+    pub bytes: &'a [u8],
     start: u64,
     offsets: &'a [[u8; 2]],
 }
@@ -42,8 +44,9 @@ pub(super) struct Node<'a> {
 pub(super) struct Cursor<'a> {
     pages: &'a Pages,
     leaf: Page<'a>,
-    /// Each page from the root to the leaf, and the place taken in it.
-    path: [(u32, u16); DEPTH_MAX],
+    root: &'a ExpectedPage,
+    /// The place taken in each page from the root to the leaf.
+    path: [u16; DEPTH_MAX],
 }
 
 /// A name to search for.
@@ -72,16 +75,17 @@ impl<'a> Sought<'a> {
 }
 
 impl<'a> Page<'a> {
-    fn span(pages: &Pages, number: u64) -> Span {
-        Span::at(number.saturating_mul(pages.meta.page_bytes as u64), pages.meta.page_bytes)
+    fn span(pages: &Pages, number: u32) -> Span {
+        Span::at(u64::from(number) * pages.meta.page_bytes as u64, pages.meta.page_bytes)
     }
 
-    fn read(pages: &'a Pages, number: u64, kind: u16) -> Result<Self, DiskError> {
-        let span = Self::span(pages, number);
+    pub fn read(pages: &'a Pages, number: u32, is_leaf: bool) -> Result<Self, DiskError> {
+        let (span, kind) =
+            (Self::span(pages, number), if is_leaf { LEAF_PAGE } else { BRANCH_PAGE });
         let (bytes, start) = (pages.read(span)?, span.start);
         let field = |at: usize| u16::from_ne_bytes([bytes[at], bytes[at + 1]]);
         let offsets = bytes.get(PAGE_HEADER_BYTES..field(12).into()).unwrap_or(&[]).as_chunks().0;
-        let is_sound = bytes[..8] == number.to_ne_bytes() && field(10) == kind;
+        let is_sound = bytes[..8] == u64::from(number).to_ne_bytes() && field(10) == kind;
         require(is_sound && !offsets.is_empty(), "a page has a bad header")?;
         Ok(Self { bytes, start, offsets })
     }
@@ -118,65 +122,94 @@ impl<'a> Page<'a> {
         Ok(low)
     }
 
-    /// A branch's first name is empty, and stands for everything below its second.
-    fn child_place(&self, sought: &Sought) -> Result<usize, DiskError> {
-        Ok(self.search(1, sought, Ordering::is_le)? - 1)
+    pub fn node_count(&self) -> usize {
+        self.offsets.len()
     }
 
-    fn child(&self, place: usize) -> Result<u64, DiskError> {
-        let (header, ..) = self.parts(place)?;
-        Ok(u64::from(header.size) | u64::from(header.flags) << 32)
+    /// Adds the page numbers in a branch to `numbers`.
+    pub fn append_children(&self, numbers: &mut Vec<u32>) -> Result<(), DiskError> {
+        for place in 0..self.node_count() {
+            let (header, ..) = self.parts(place)?;
+            require(header.flags == 0, "the table points past its end")?;
+            numbers.push(header.size);
+        }
+        Ok(())
     }
+
+    /// The sum of the checksums that a leaf's pairs claim to have.
+    pub fn digest(&self) -> Result<u64, DiskError> {
+        (0..self.node_count()).try_fold(0, |sum: u64, place| {
+            let (header, name, rest) = self.parts(place)?;
+            if Space::split(name)?.0 != Space::Pairs {
+                return Ok(sum);
+            }
+            let stored = rest.get(..header.size as usize).filter(|_| header.flags == 0);
+            let stored = stored.ok_or_else(|| damaged("a node is corrupt"))?;
+            Ok(sum.wrapping_add(Entry::claimed_value_checksum(stored)?))
+        })
+    }
+}
+
+/// Which child of a branch a search goes to. A branch's first name is empty, and stands for
+/// everything below its second.
+fn child_place(pages: &Pages, branch: &ExpectedPage, sought: &Sought) -> Result<usize, DiskError> {
+    let page = Page::read(pages, branch.number, false)?;
+    require(page.node_count() == branch.children().len(), "a page has a bad header")?;
+    Ok(page.search(1, sought, Ordering::is_le)? - 1)
 }
 
 /// Whether `is_cached` holds for each page that a search would read, and for the leaf beside the
 /// last if the search ends at its edge. No page is touched before `is_cached` has accepted it.
 pub(super) fn is_search_cached(
     pages: &Pages,
+    root: &ExpectedPage,
     space: Space,
     key: &[u8],
     is_cached: &mut impl FnMut(Span) -> bool,
 ) -> Result<bool, DiskError> {
     let sought = Sought::new(space, key);
-    let (mut number, mut parent) = (pages.meta.pairs.root, None);
-    for _ in 1..pages.meta.pairs.depth.min(DEPTH_MAX as u64) {
-        if !is_cached(Page::span(pages, number)) {
+    let mut is_cached = |page: &ExpectedPage| is_cached(Page::span(pages, page.number));
+    let (mut page, mut siblings, mut place) = (root, &[][..], 0);
+    loop {
+        if !is_cached(page) {
             return Ok(false);
         }
-        let branch = Page::read(pages, number, BRANCH_PAGE)?;
-        let place = branch.child_place(&sought)?;
-        (number, parent) = (branch.child(place)?, Some((branch, place)));
+        if page.is_leaf() {
+            break;
+        }
+        (siblings, place) = (page.children(), child_place(pages, page, &sought)?);
+        page = &siblings[place];
     }
-    if !is_cached(Page::span(pages, number)) {
-        return Ok(false);
-    }
-    let (leaf, Some((branch, place))) = (Page::read(pages, number, LEAF_PAGE)?, parent) else {
-        return Ok(true);
-    };
+    let leaf = Page::read(pages, page.number, true)?;
     let beside = match leaf.search(0, &sought, Ordering::is_lt)? {
         0 if sought.order_of(leaf.parts(0)?.1).is_ne() => place.checked_sub(1),
-        end if end == leaf.offsets.len() => Some(place + 1).filter(|&it| it < branch.offsets.len()),
+        end if end == leaf.node_count() => Some(place + 1),
         _ => None,
     };
-    beside.map_or(Ok(true), |place| Ok(is_cached(Page::span(pages, branch.child(place)?))))
+    Ok(beside.and_then(|place| siblings.get(place)).is_none_or(is_cached))
 }
 
 impl<'a> Cursor<'a> {
     /// The place where a name is, or would be put.
-    pub fn seek(pages: &'a Pages, space: Space, key: &[u8]) -> Result<Self, DiskError> {
+    pub fn seek(
+        pages: &'a Pages,
+        root: &'a ExpectedPage,
+        space: Space,
+        key: &[u8],
+    ) -> Result<Self, DiskError> {
         let sought = Sought::new(space, key);
-        let (mut path, mut number) = ([(0, 0); DEPTH_MAX], pages.meta.pairs.root);
-        let depth = pages.meta.pairs.depth as usize;
-        require((1..=DEPTH_MAX).contains(&depth), "a tree has a bad root")?;
-        for step in &mut path[..depth - 1] {
-            let branch = Page::read(pages, number, BRANCH_PAGE)?;
-            let place = branch.child_place(&sought)?;
-            *step = (number as u32, place as u16);
-            number = branch.child(place)?;
+        let (mut path, mut page, mut level) = ([0; DEPTH_MAX], root, 0);
+        while !page.is_leaf() {
+            let place = child_place(pages, page, &sought)?;
+            (path[level], page, level) = (place as u16, &page.children()[place], level + 1);
         }
-        let leaf = Page::read(pages, number, LEAF_PAGE)?;
-        path[depth - 1] = (number as u32, leaf.search(0, &sought, Ordering::is_lt)? as u16);
-        Ok(Self { pages, leaf, path })
+        let leaf = match space {
+            // Whatever this leads to is compared with the checksum in a locator.
+            Space::Packs => Page::read(pages, page.number, true)?,
+            Space::Pairs | Space::Summary => page.read_checked(pages)?,
+        };
+        path[level] = leaf.search(0, &sought, Ordering::is_lt)? as u16;
+        Ok(Self { pages, leaf, root, path })
     }
 
     /// The node at this place, after moving on to the next leaf if this one has ended.
@@ -203,7 +236,7 @@ impl<'a> Cursor<'a> {
 
     /// Moves past the node that [`Cursor::node`] returned.
     pub fn step_forward(&mut self) {
-        self.path[self.leaf_level()].1 += 1;
+        self.path[self.leaf_level()] += 1;
     }
 
     /// Moves to the node before, and says whether there is one.
@@ -211,7 +244,7 @@ impl<'a> Cursor<'a> {
         if self.place() == 0 {
             return self.change_leaf(Ordering::Less);
         }
-        self.path[self.leaf_level()].1 -= 1;
+        self.path[self.leaf_level()] -= 1;
         Ok(true)
     }
 
@@ -220,30 +253,26 @@ impl<'a> Cursor<'a> {
     }
 
     fn place(&self) -> usize {
-        self.path[self.leaf_level()].1.into()
+        self.path[self.leaf_level()].into()
     }
 
-    fn page_at(&self, level: usize) -> Result<Page<'a>, DiskError> {
-        let kind = if level == self.leaf_level() { LEAF_PAGE } else { BRANCH_PAGE };
-        Page::read(self.pages, self.path[level].0.into(), kind)
+    fn page_at(&self, level: usize) -> &'a ExpectedPage {
+        self.path[..level].iter().fold(self.root, |page, &it| &page.children()[usize::from(it)])
     }
 
     /// Moves to the nearest node of the next leaf in a direction, and says whether there is one.
     fn change_leaf(&mut self, direction: Ordering) -> Result<bool, DiskError> {
+        let nearest = |count: usize| if direction.is_lt() { count as u16 - 1 } else { 0 };
         for turn in (0..self.leaf_level()).rev() {
-            let mut page = self.page_at(turn)?;
-            let place = self.path[turn].1.checked_add_signed(direction as i16);
-            let Some(place) = place.filter(|&it| usize::from(it) < page.offsets.len()) else {
-                continue;
-            };
-            self.path[turn].1 = place;
-            for level in turn + 1..=self.leaf_level() {
-                self.path[level].0 = page.child(self.path[level - 1].1.into())? as u32;
-                page = self.page_at(level)?;
-                let last = page.offsets.len() as u16 - 1;
-                self.path[level].1 = if direction.is_lt() { last } else { 0 };
+            let count = self.page_at(turn).children().len();
+            let place = self.path[turn].checked_add_signed(direction as i16);
+            let Some(place) = place.filter(|&it| usize::from(it) < count) else { continue };
+            self.path[turn] = place;
+            for level in turn + 1..self.leaf_level() {
+                self.path[level] = nearest(self.page_at(level).children().len());
             }
-            self.leaf = page;
+            self.leaf = self.page_at(self.leaf_level()).read_checked(self.pages)?;
+            self.path[self.leaf_level()] = nearest(self.leaf.node_count());
             return Ok(true);
         }
         Ok(false)

@@ -1,11 +1,11 @@
 //! The pairs of one commit, each checked as it is read.
 //!
-//! A key counts as absent only if its two neighbours in the tree are sound and lie on either side
-//! of it: a corrupt name that misleads a search is one of the two that the search ends between, or
-//! leaves it between the wrong two. A neighbour is a small value or a locator, so that is cheap.
+//! Every leaf is compared with the checksum that this commit gave it, and every packed value with
+//! the one in its locator. So a pair that is found is neither damaged nor old.
 //!
-//! While the file is open, damage that drops or rewinds whole pairs and spares their neighbours
-//! goes unseen until the next open.
+//! A key counts as absent only if its two neighbours in the tree are sound and lie on either side
+//! of it, since a damaged branch leaves a search between the wrong two. A neighbour is a small value
+//! or a locator, so that is cheap.
 
 use std::sync::Arc;
 
@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::format::{Entry, Frame, Locator, Space};
 use super::location_cache::LocationCache;
+use super::page_checksums::ExpectedPage;
 use super::pages::{Pages, Span};
 use super::tree::{self, Cursor, Node};
 use crate::error::require;
@@ -22,6 +23,7 @@ use crate::{DiskError, Head};
 #[derive(Clone)]
 pub(super) struct View {
     pub pages: Arc<Pages>,
+    pub root: ExpectedPage,
     pub location_cache: Arc<LocationCache>,
 }
 
@@ -29,6 +31,8 @@ pub(super) struct View {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Place {
     pub frame: Span,
+    /// The checksum that the frame must have. A lost write may leave an old, sound frame there.
+    pub checksum: u64,
     /// Whether later commits leave the frame there, as long as they don't change or move the pair.
     pub stays: bool,
 }
@@ -53,15 +57,16 @@ impl View {
     pub fn locate(&self, key: &[u8], key_hash: u64) -> Result<Option<Place>, DiskError> {
         let place = |(node, entry): (Node, Entry)| match entry {
             Entry::Locator(locator) => self.place_in_pack(key, &locator),
-            Entry::Plain { .. } => {
-                Ok(Place { frame: Span { start: node.start, end: node.stored.end }, stays: false })
+            Entry::Plain { checksum, .. } => {
+                let frame = Span { start: node.start, end: node.stored.end };
+                Ok(Place { frame, checksum, stays: false })
             }
         };
         self.find(key, key_hash)?.map(place).transpose()
     }
 
-    /// The frame that the location cache has under each hash. It may be that of another key.
-    pub fn cached_locations(&self, key_hashes: &[u64]) -> Vec<Option<Span>> {
+    /// The place that the location cache has under each hash. It may be that of another key.
+    pub fn cached_locations(&self, key_hashes: &[u64]) -> Vec<Option<Place>> {
         match self.location_cache.of_commit(self.pages.meta.transaction) {
             Some(places) => key_hashes.iter().map(|&key_hash| places.get(key_hash)).collect(),
             None => vec![None; key_hashes.len()],
@@ -80,11 +85,17 @@ impl View {
         key_hash: u64,
         is_cached: &mut impl FnMut(Span) -> bool,
     ) -> Result<bool, DiskError> {
-        if !tree::is_search_cached(&self.pages, Space::Pairs, key, is_cached)? {
+        if !tree::is_search_cached(&self.pages, &self.root, Space::Pairs, key, is_cached)? {
             return Ok(false);
         }
         let Some((_, Entry::Locator(locator))) = self.find(key, key_hash)? else { return Ok(true) };
-        tree::is_search_cached(&self.pages, Space::Packs, &locator.pack.to_be_bytes(), is_cached)
+        tree::is_search_cached(
+            &self.pages,
+            &self.root,
+            Space::Packs,
+            &locator.pack.to_be_bytes(),
+            is_cached,
+        )
     }
 
     /// The value that an entry holds or locates.
@@ -98,14 +109,14 @@ impl View {
     }
 
     pub fn entries_from(&self, from: &[u8]) -> Result<Entries<'_>, DiskError> {
-        let mut cursor = Cursor::seek(&self.pages, Space::Pairs, from)?;
+        let mut cursor = Cursor::seek(&self.pages, &self.root, Space::Pairs, from)?;
         // The search for the start can be misled like any other.
         self.entry_at(&mut cursor, from, xxh3_64(from))?;
         Ok(Entries { view: self, cursor, previous_key: &[] })
     }
 
     fn find(&self, key: &[u8], key_hash: u64) -> Result<Option<(Node<'_>, Entry<'_>)>, DiskError> {
-        self.entry_at(&mut Cursor::seek(&self.pages, Space::Pairs, key)?, key, key_hash)
+        self.entry_at(&mut Cursor::seek(&self.pages, &self.root, Space::Pairs, key)?, key, key_hash)
     }
 
     /// What a search for `key` has found, if it ended at `cursor`.
@@ -144,12 +155,12 @@ impl View {
 
     fn place_in_pack(&self, key: &[u8], locator: &Locator) -> Result<Place, DiskError> {
         let number = locator.pack.to_be_bytes();
-        let pack = Cursor::seek(&self.pages, Space::Packs, &number)?.node()?;
+        let pack = Cursor::seek(&self.pages, &self.root, Space::Packs, &number)?.node()?;
         let start = pack.stored.start.saturating_add(locator.offset.into());
         let frame = Span::at(start, Frame::bytes(key.len(), locator.head.value_bytes));
         let is_found = Space::split(pack.name)? == (Space::Packs, &number[..]);
         require(is_found && frame.end <= pack.stored.end, "a pack is missing")?;
-        Ok(Place { frame, stays: pack.is_on_own_pages })
+        Ok(Place { frame, checksum: locator.checksum, stays: pack.is_on_own_pages })
     }
 }
 

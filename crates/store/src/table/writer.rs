@@ -81,12 +81,12 @@ impl Writer {
                     // The table's own thread then holds the last reference to each layer, and frees
                     // it a little at a time.
                     drop(layers);
-                    self.reach(ticket)?;
+                    self.reach(ticket);
                 }
                 Job::Repack => {
                     self.commit(&[])?;
                     self.context.table_commits.fetch_add(1, Ordering::Release);
-                    self.tell(Done::Repacked(self.file.view()?));
+                    self.tell(Done::Repacked(self.file.view()));
                 }
                 Job::Free(changes) => drop(changes),
                 Job::BeginReplacement => {
@@ -105,7 +105,7 @@ impl Writer {
                     let replacement = self.replacement_with(&[])?;
                     replacement.manifest.write(&self.context.current)?;
                     std::mem::replace(&mut self.file, replacement).remove()?;
-                    self.reach(ticket)?;
+                    self.reach(ticket);
                 }
             }
         }
@@ -115,26 +115,26 @@ impl Writer {
     /// Commits the layers, oldest first, and with them packs each group that reads have made.
     fn commit(&mut self, layers: &[Arc<Layer>]) -> Result<(), DiskError> {
         let (groups, before, commits) =
-            (self.shared.grouping.take(), self.file.view()?, self.next_commits());
-        let mut commit = self.file.begin()?;
-        let mut packed = FxHashSet::default();
-        for key in groups.iter().flatten().map(|key| &**key) {
-            let key_hash = xxh3_64(key);
-            let value = match layers.iter().rev().find_map(|layer| layer.get(key, key_hash)) {
-                Some(value) => value.map(|value| &value[..]),
-                None => before.get(key, key_hash)?,
-            };
-            if let Some(value) = value {
-                commit.put_packed(key, value)?;
-                packed.insert(key);
+            (self.shared.grouping.take(), self.file.view(), self.next_commits());
+        let dropped = self.file.commit(commits, |commit| {
+            let mut packed = FxHashSet::default();
+            for key in groups.iter().flatten().map(|key| &**key) {
+                let key_hash = xxh3_64(key);
+                let value = match layers.iter().rev().find_map(|layer| layer.get(key, key_hash)) {
+                    Some(value) => value.map(|value| &value[..]),
+                    None => before.get(key, key_hash)?,
+                };
+                if let Some(value) = value {
+                    commit.put_packed(key, value)?;
+                    packed.insert(key);
+                }
             }
-        }
-        let changes = layers.iter().flat_map(|layer| layer.changes_from(&[]));
-        let mut others = changes.filter(|(key, _)| !packed.contains(key));
-        others.try_for_each(|(key, value)| commit.change(key, value))?;
-        let dropped = commit.finish(commits)?;
+            let changes = layers.iter().flat_map(|layer| layer.changes_from(&[]));
+            let mut others = changes.filter(|(key, _)| !packed.contains(key));
+            others.try_for_each(|(key, value)| commit.change(key, value))
+        })?;
         // Their leaves are in the cache now, and may not be when they are next read.
-        let after = self.file.view()?;
+        let after = self.file.view();
         for keys in dropped.chunks(LOCATIONS_PER_INSERT) {
             let mut places = Vec::new();
             for (key_hash, key) in keys {
@@ -159,9 +159,9 @@ impl Writer {
                 )?
             }
         };
-        let mut commit = replacement.begin()?;
-        pairs.iter().try_for_each(|(key, value)| commit.change(key, value.as_deref()))?;
-        commit.finish(self.next_commits())?;
+        replacement.commit(self.next_commits(), |commit| {
+            pairs.iter().try_for_each(|(key, value)| commit.change(key, value.as_deref()))
+        })?;
         Ok(replacement)
     }
 
@@ -170,10 +170,9 @@ impl Writer {
         Commits { table: commits.table + 1, ..commits }
     }
 
-    fn reach(&mut self, ticket: Ticket) -> Result<(), DiskError> {
+    fn reach(&mut self, ticket: Ticket) {
         self.context.table_commits.fetch_add(1, Ordering::Release);
-        self.tell(Done::Reached(ticket, self.file.view()?));
-        Ok(())
+        self.tell(Done::Reached(ticket, self.file.view()));
     }
 
     fn tell(&self, done: Done) {

@@ -112,8 +112,8 @@ fn major_faults() -> u64 {
 fn a_value_whose_key_rotted_in_the_tree_is_not_lent_after_an_overwrite() {
     use std::os::unix::fs::FileExt;
 
-    let folder = tempfile::tempdir().unwrap();
-    let mut disk = open(folder.path()).unwrap();
+    let (folder, failures) = (tempfile::tempdir().unwrap(), Failures::default());
+    let mut disk = open_watched(folder.path(), failures.clone()).unwrap();
     for number in 1..=9 {
         disk.table.put(format!("the key {number}0").as_bytes(), vec![1; 5000]);
     }
@@ -132,7 +132,10 @@ fn a_value_whose_key_rotted_in_the_tree_is_not_lent_after_an_overwrite() {
     file.write_all_at(b"1", (at + key.len() - 1) as u64).unwrap();
 
     disk.table.put(key, vec![2; 5000]);
-    checkpoint(&mut disk);
+    let ticket = disk.table.checkpoint();
+    wait_until(|| !failures.lock().unwrap().is_empty());
+    assert!(matches!(failures.lock().unwrap()[..], [DiskError::Damaged(_)]));
+    assert!(disk.table.synced() < ticket);
     let lent = disk.table.lend(&[key], usize::MAX);
     assert_eq!(lent[0].as_ref().map(|value| value[0]), Some(2));
 }

@@ -4,6 +4,7 @@ mod agreement;
 mod damage;
 mod failure;
 mod lending;
+mod live_damage;
 mod packing;
 mod purging;
 

@@ -1,0 +1,134 @@
+//! The number and the checksum of each page of one commit's tree, kept in memory.
+//!
+//! LMDB has no checksums of pages, and those of our values can't show that a pair is missing or old.
+//! So searches take page numbers from here, and compare each leaf with its checksum: what they find
+//! in it is then what this commit holds. Reads don't check branches, since a damaged one can only
+//! lead to the wrong leaf, which `view` notices.
+//!
+//! The checksums are taken at open, and after each commit for the pages that it wrote. Damage must
+//! not get in that way. So the pages that a commit replaced must still match their checksums, and
+//! the pairs in its new leaves must differ from those in the old ones as the table's digest does.
+//!
+//! It takes 24 bytes for each page of the tree. Commits share the subtrees that they have in common.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use twox_hash::XxHash3_64;
+
+use super::lmdb_format::DEPTH_MAX;
+use super::pages::Pages;
+use super::tree::Page;
+use crate::DiskError;
+use crate::error::require;
+
+/// What a page of the tree must hold.
+#[derive(Clone)]
+pub(super) struct ExpectedPage {
+    pub number: u32,
+    checksum: u32,
+    /// None for a leaf.
+    children: Option<Arc<[ExpectedPage]>>,
+}
+
+impl ExpectedPage {
+    pub fn leaf(number: u32, bytes: &[u8]) -> Self {
+        Self { number, checksum: checksum(bytes), children: None }
+    }
+
+    /// Empty for a leaf.
+    pub fn children(&self) -> &[Self] {
+        self.children.as_deref().unwrap_or(&[])
+    }
+
+    pub fn is_leaf(&self) -> bool {
+        self.children.is_none()
+    }
+
+    /// The page, after comparing it with its checksum.
+    pub fn read_checked<'a>(&self, pages: &'a Pages) -> Result<Page<'a>, DiskError> {
+        let page = Page::read(pages, self.number, self.is_leaf())?;
+        require(checksum(page.bytes) == self.checksum, "a page doesn't match its checksum")?;
+        Ok(page)
+    }
+}
+
+/// What is known of the tree before a commit.
+pub(super) struct Earlier<'a> {
+    /// The root of the last commit; or, at open, every leaf.
+    pub subtrees: Vec<ExpectedPage>,
+    /// How many levels of branches each of those has.
+    pub height: usize,
+    /// The commit that they are of. It keeps LMDB from reusing them.
+    pub pages: &'a Pages,
+    pub digest: u64,
+}
+
+/// The root of a commit whose pairs have this digest.
+pub(super) fn after_commit(
+    pages: &Pages,
+    digest: u64,
+    mut earlier: Earlier,
+) -> Result<ExpectedPage, DiskError> {
+    let (depth, root) = (pages.meta.pairs.depth as usize, pages.meta.pairs.root);
+    require((1..=DEPTH_MAX).contains(&depth) && root >> 32 == 0, "a tree has a bad root")?;
+    while earlier.height >= depth {
+        earlier.descend()?;
+    }
+    let root = earlier.match_level(pages, depth - 1, &[root as u32])?.remove(0);
+    require(earlier.digest == digest, "a commit's pages don't match its digest").map(|()| root)
+}
+
+impl Earlier<'_> {
+    /// Describes these pages, which are all at one height of the new tree. Those that the earlier
+    /// tree lacks are read. Afterwards `self.digest` is that of the new tree.
+    fn match_level(
+        &mut self,
+        pages: &Pages,
+        height: usize,
+        numbers: &[u32],
+    ) -> Result<Vec<ExpectedPage>, DiskError> {
+        let mut kept = vec![None; numbers.len()];
+        if self.height == height {
+            let mut by_number: FxHashMap<_, _> =
+                self.subtrees.drain(..).map(|page| (page.number, page)).collect();
+            kept = numbers.iter().map(|number| by_number.remove(number)).collect();
+            self.subtrees = by_number.into_values().collect();
+            self.descend()?;
+        }
+        let (mut written, mut child_numbers) = (Vec::new(), Vec::new());
+        for (&number, _) in numbers.iter().zip(&kept).filter(|(_, kept)| kept.is_none()) {
+            let page = Page::read(pages, number, height == 0)?;
+            written.push((number, checksum(page.bytes), page.node_count()));
+            if height == 0 {
+                self.digest = self.digest.wrapping_add(page.digest()?);
+            } else {
+                page.append_children(&mut child_numbers)?;
+            }
+        }
+        let below = height.checked_sub(1).map(|it| self.match_level(pages, it, &child_numbers));
+        let mut below = below.transpose()?.map(Vec::into_iter);
+        let mut written = written.into_iter().map(|(number, checksum, node_count)| {
+            let children = below.as_mut().map(|below| below.take(node_count).collect());
+            ExpectedPage { number, checksum, children }
+        });
+        Ok(kept.into_iter().filter_map(|kept| kept.or_else(|| written.next())).collect())
+    }
+
+    /// Replaces the subtrees, whose roots the new tree lacks, with their children.
+    fn descend(&mut self) -> Result<(), DiskError> {
+        for replaced in std::mem::take(&mut self.subtrees) {
+            let page = replaced.read_checked(self.pages)?;
+            if replaced.is_leaf() {
+                self.digest = self.digest.wrapping_sub(page.digest()?);
+            }
+            self.subtrees.extend_from_slice(replaced.children());
+        }
+        self.height = self.height.saturating_sub(1);
+        Ok(())
+    }
+}
+
+fn checksum(page: &[u8]) -> u32 {
+    XxHash3_64::oneshot(page) as u32
+}
