@@ -481,7 +481,13 @@ Found by the independent audit (`live_damage`, six reads of one key), and shown 
 damaged, so it left the old value's place in the location cache. That value still matched its checksum, and was served. A key that a
 commit doesn't find is now dropped from the cache too. We found this cause by reading the source, and it gives what the audit
 saw; we didn't trace it in the audit's own file. Our first guess, that the tree still led to the old pair, didn't fit that file.
-The commit still doesn't notice the damage: a read of a neighbour or the next start does.
+
+## Lost writes and flipped counts in a running server's table gave old values and false absences
+
+Found and shown by `damage_to_an_open_table_never_gives_a_wrong_answer`, in 68 of its 600 runs. Checksums of values can't show
+that a pair is missing or old, so a page that had gone back, or had lost its last nodes, was believed until the next
+start. A commit could also copy such a page, or miss a key behind it. Every page of the tree now has
+[a checksum in memory](storage-engines.md#damage-while-the-table-is-open).
 
 ## A move was refused just after the cluster was ready
 

@@ -105,11 +105,32 @@ drifted, each as a share of that round's first row (1.4 to 2.4 µs). At `ff5bda1
 scrambled and misplaced pages, cut and missing files. Each is refused, or else holds exactly what
 was written, and still does after more writes. With `HUDDLE_FUZZ_RUNS=30000`, all 60,000 passed.
 
+## Damage while the table is open
+
+Until late in 0.3, a running server believed any page whose pairs were sound. The independent audit got stale reads from one
+flipped bit, so we wrote a test that damages a table in ten ways while it is read and written:
+
+    cargo test -p huddle-store --test disk live_damage -- --nocapture
+
+Of its 600 runs, 68 gave a wrong answer: 62 after pages had gone back to earlier contents, as lost writes would leave them,
+and 6 after one flipped bit. Now none does. We weighed four cures, and built the last:
+
+- **A commit verifies its misses.** That mends the audit's case, and no page that has gone back.
+- **A slow scrub against the table's digest.** It only limits how long wrong answers last, to minutes or hours.
+- **A checksum for each page number, in an array.** A flipped pointer may lead to a free page that is old and sound,
+  so every branch on the way must be hashed too: three or four pages for each search.
+- **A tree of page numbers and checksums in memory** (`table/page_checksums.rs`). It says which leaf belongs at each place, so a search
+  hashes only that leaf. It takes 24 bytes a page, about 12 MB for 15 million items, and nothing on disk.
+
+A commit must not give a checksum to damage. So it checks the pages that it replaced, compares the pairs in its new leaves
+with the table's digest, and verifies its misses too. The location cache now keeps each value's checksum, since a lost write
+can leave an old value of the same key in the same place. A read that it serves hashes nothing more than before.
+
 ## Known limits
 
 - Opening reads the whole table, and holds 16 bytes for each large value meanwhile.
-- Damage *while the table is open* is caught on a read if it hits a key or a value. If it drops or
-  rewinds whole pairs and spares their neighbours, it is found only at the next open.
+- Damage while the table is open is found only when a read or a commit meets it. It may crash LMDB's writer, which is a stop too.
+- A value is sent from the memory map, so damage between its check and its sending would reach the client.
 - A log that loses its tail since the last checkpoint looks like an old disk, and is handled as one.
 - raft-engine reports a failed sync by panicking. Nothing is acknowledged, but the message is its own.
 - A table's file never shrinks, except when a snapshot replaces it.
