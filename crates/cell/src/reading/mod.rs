@@ -25,7 +25,7 @@ use crate::item::Stored;
 use crate::leader::Leader;
 use crate::meter::value_bytes;
 use crate::proposal::Requester;
-use crate::state::{ItemKey, Location};
+use crate::state::{ItemKey, State};
 
 /// The cell is advanced at least once in this many reads. Derived: well below the number at which
 /// `backpressure` takes the leader to be congested.
@@ -126,12 +126,9 @@ impl Cell {
     }
 }
 
-/// When an item that the cell owns expires.
+/// When an item that the cell owns expires. None for one that is still staged, which is never
+/// copied: the loss of its source would drop it without a revocation.
 fn expiry_of(context: &Context, lookup: &Lookup) -> Option<UnixMillis> {
-    match context.state.find(context.replica.table(), ItemKey::new(&lookup.key), lookup.proof) {
-        Location::Owned(item) | Location::Released(_, item) => {
-            Some(Stored::parse(item.value?).expires_at.unwrap_or(UnixMillis::NEVER))
-        }
-        Location::Absent | Location::Elsewhere(_) => None,
-    }
+    let value = State::record(context.replica.table(), ItemKey::new(&lookup.key))?.value()?;
+    Some(Stored::parse(value).expires_at.unwrap_or(UnixMillis::NEVER))
 }

@@ -13,9 +13,11 @@ use huddle_wire::data::{
 use huddle_wire::item::Projection;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::replica::{Body, ReplicaMessage};
-use huddle_wire::{CellId, RequestId, RouterId, ServerId};
+use huddle_wire::{CellId, MoveId, RequestId, RouterId, ServerId};
 
 use crate::harness::{Cluster, Packet};
+use crate::moves::{SETTLE, carries};
+use crate::recovery::lose;
 use crate::seconds;
 use crate::shop::{ITEMS, Shop, key};
 
@@ -27,7 +29,17 @@ const MOMENT: Duration = Duration::from_millis(100);
 
 /// Asks a server for one item. None if it doesn't answer at once.
 fn ask(shop: &mut Shop, server: u32, item: u32, mode: ReadMode) -> Option<Reply> {
-    let lookups = vec![Lookup { key: key(item), proof: None, wants_copy: true }];
+    ask_with_proof(shop, server, item, mode, None)
+}
+
+fn ask_with_proof(
+    shop: &mut Shop,
+    server: u32,
+    item: u32,
+    mode: ReadMode,
+    proof: Option<MoveId>,
+) -> Option<Reply> {
+    let lookups = vec![Lookup { key: key(item), proof, wants_copy: true }];
     let read = Read {
         router: READER,
         mode,
@@ -133,6 +145,42 @@ fn an_item_is_not_released_while_a_copy_of_it_is_out() {
     shop.tell(leader, Control::Revoked { router: READER, stamp });
     shop.run(MOMENT);
     assert_eq!(shop.status_of(CELL).moved, 1);
+}
+
+#[test]
+fn no_copy_outlives_a_staged_item_whose_source_is_written_off() {
+    let mut shop = Shop::open(9, 9);
+    let (source, leader) = (CellId(2), shop.leader_of(CELL).unwrap());
+    let (item, source_leader) = (shop.native_of(CellId(0)), shop.leader_of(source).unwrap());
+    shop.gather(item..item + 1, source);
+    shop.settle();
+    shop.loses = Box::new(|packet| carries(packet, SETTLE));
+    let keys = vec![key(item)];
+    shop.tell(source_leader, Control::Move { id: RequestId(1), target: CELL, keys });
+    shop.wait_until("it is released", |it| it.network.iter().any(|it| carries(it, SETTLE)));
+    lose(&mut shop, source);
+
+    let renew = |shop: &mut Shop| {
+        let asked_at = shop.now;
+        shop.tell(leader, Control::RenewCopies { router: READER, asked_at });
+        shop.run(MOMENT);
+    };
+    renew(&mut shop);
+    let proof = Some(MoveId { target: CELL, number: 1 });
+    let reply = ask_with_proof(&mut shop, leader, item, ReadMode::Lease, proof).unwrap();
+    let ReplyBody::Read { grant, .. } = reply.body.clone() else { panic!("it was refused") };
+    assert_eq!(value(Some(reply)), "write 1");
+
+    (0..110).for_each(|_| renew(&mut shop));
+    let host = shop.coordinator_leader().unwrap();
+    shop.tell(host, Control::Order { id: RequestId(1), order: Order::WriteOffCell(source) });
+    (0..100).for_each(|_| renew(&mut shop));
+    let write = begin_write(&mut shop, item);
+    (0..20).for_each(|_| renew(&mut shop));
+    let huddle_router::Output::Written(_, written) = shop.finish(write) else { unreachable!() };
+    assert_eq!(written, [huddle_router::Written::Applied { existed: false }]);
+    let Some(&Notice::CopyLease { stamp, .. }) = shop.notices.last() else { panic!("no lease") };
+    assert_ne!(grant, Some(stamp), "the router still answers with the old value");
 }
 
 #[test]

@@ -18,7 +18,7 @@ const TARGET: CellId = CellId(2);
 type Step = fn(&MoveMessage) -> bool;
 
 const STAGED: Step = |message| matches!(message, MoveMessage::Staged { .. });
-const SETTLE: Step = |message| matches!(message, MoveMessage::Settle { .. });
+pub const SETTLE: Step = |message| matches!(message, MoveMessage::Settle { .. });
 const STEPS: [Step; 6] = [
     |message| matches!(message, MoveMessage::Offer { .. }),
     STAGED,
@@ -28,7 +28,7 @@ const STEPS: [Step; 6] = [
     |message| matches!(message, MoveMessage::Repointed { .. }),
 ];
 
-fn carries(packet: &Packet, step: Step) -> bool {
+pub fn carries(packet: &Packet, step: Step) -> bool {
     matches!(packet, Packet::Peer {
         message: PeerMessage::Cell { message: CellMessage::Move { messages, .. }, .. }, ..
     } if messages.iter().any(step))

@@ -44,7 +44,7 @@ pub fn rebuild_coordinator(shop: &mut Shop, hosts: [u32; 3]) -> Result<(), Strin
     hosts.into_iter().try_for_each(|host| ask(shop, host, order.clone()).map(drop))
 }
 
-fn lose(shop: &mut Shop, cell: CellId) {
+pub fn lose(shop: &mut Shop, cell: CellId) {
     for server in shop.map().cells[usize::from(cell.0)].seats.servers {
         shop.wipe(server.0);
     }
