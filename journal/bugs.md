@@ -522,6 +522,19 @@ chunk at each retry. It now forgets its estimate. The first try still fails.
 
 Found by a review (`an_old_connection_has_time_to_log_in_again_after_a_reset`). The time to log in was counted from connecting, also
 after `RESET`. And a transaction tried every `AUTH` in it, however many had been wrong.
+## A copy of a staged item outlived the write-off of its source
+
+Found by review, and shown by `no_copy_outlives_a_staged_item_whose_source_is_written_off`. A target that served a released item on a
+reader's proof also granted copies of it. If the source was lost before its decision arrived, the write-off dropped the item and
+revoked nothing. The key's next life began at its home, and the router went on answering with the old value for as long as it
+renewed its lease. A staged item is no longer copied.
+
+## Directories that arrived together made an entry that no follower could receive
+
+Found by review, and shown by `large_directories_that_arrive_together_are_logged_in_entries_that_fit_in_a_frame`. One large directory
+in the log makes it refuse proposals for a moment. The refused round kept taking Settles, and was then proposed whole: four
+directories of 6 MB gave an entry larger than a frame. A new leader asks for all decisions at once, so it would have done the same.
+At two billion items, about 15 ordinary handovers are enough. A round that has outgrown its size now goes in several entries.
 
 ## Open
 

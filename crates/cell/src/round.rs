@@ -108,6 +108,17 @@ impl Default for Open {
 }
 
 impl Open {
+    /// All of the steps, unless the round grew past its size while the log refused it. Several
+    /// directories in one entry might not fit in a frame.
+    fn steps_in_one_entry(&self) -> usize {
+        let mut bytes = 0;
+        let fills_entry = |step: &Step| {
+            bytes += step.rough_bytes();
+            bytes >= BYTES_MAX
+        };
+        self.steps.iter().position(fills_entry).map_or(self.steps.len(), |last| last + 1)
+    }
+
     /// Adds to what waiting costs, and says when that will have reached the price.
     fn pay_rent(&mut self, now: Time, rent_per_second: f32) -> Time {
         self.rent_visits += self.rent_per_second * (now - self.rent_at).as_secs_f32();
@@ -166,13 +177,19 @@ impl Round {
         if !ends {
             return;
         }
-        let count = self.open.steps.len() as u32;
+        let count = self.open.steps_in_one_entry();
+        let later = self.open.steps.split_off(count);
         let command = Command::Round(std::mem::take(&mut self.open.steps));
         match (propose(&command), command) {
-            (false, Command::Round(steps)) => {
+            (false, Command::Round(mut steps)) => {
+                steps.extend(later);
                 self.open = Open { steps, due: now + REFUSED_WAIT, was_refused: true, ..self.open };
             }
-            _ => (self.open, self.last_ended_at, self.last_steps) = (Open::default(), now, count),
+            _ => {
+                (self.open, self.last_ended_at) = (Open::default(), now);
+                self.last_steps = count as u32;
+                later.into_iter().for_each(|step| self.add(now, step, Pace::Now));
+            }
         }
     }
 

@@ -13,6 +13,8 @@ use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::{CellId, KeyHash, RequestId, Settings};
 
 use crate::harness::Packet;
+use crate::moves::{SETTLE, carries};
+use crate::recovery::order;
 use crate::shop::{ITEMS, Shop, hashed, key};
 
 /// Keys of the greatest length that all have one hash. Where half of a word equals the hash's
@@ -101,6 +103,44 @@ fn a_slot_whose_directory_fits_in_no_frame_keeps_its_home() {
     }
     shop.trade_until("the cell is gone", |shop| shop.is_removed(home));
     read_twins(&mut shop, 0..100);
+}
+
+#[test]
+fn large_directories_that_arrive_together_are_logged_in_entries_that_fit_in_a_frame() {
+    let mut shop = Shop::open(15, 15);
+    let (target, sources, map) = (CellId(0), [1, 2, 3, 4].map(CellId), shop.map());
+    let variant = |number, letters: u16| {
+        Bytes::from([&twin(number)[..KEY_BYTES_MAX - 2], &letters.to_le_bytes()].concat())
+    };
+    for source in sources {
+        // The first slot of a cell is in its first handover.
+        let (slots, _) = map.homes.runs().find(|&(_, home)| home == source).unwrap();
+        let is_early = |&letters: &u16| {
+            let slot = KeyHash::of(&variant(0, letters)).slot();
+            slots.contains(slot) && slot.0 < slots.first.0 + 100
+        };
+        let letters = (0..).find(is_early).unwrap();
+        for numbers in Vec::from_iter(0..12_000).chunks(1000) {
+            shop.change(numbers.iter().map(|&at| Change::set(variant(at, letters), "")).collect());
+        }
+    }
+    shop.loses = Box::new(|packet| carries(packet, SETTLE));
+    order(&mut shop, Order::PauseMoves(true)).unwrap();
+    sources.into_iter().for_each(|cell| _ = order(&mut shop, Order::DrainCell(cell)).unwrap());
+    order(&mut shop, Order::PauseMoves(false)).unwrap();
+    shop.run(Duration::from_secs(10));
+
+    // A new leader asks all four for their decisions at once.
+    shop.loses = Box::new(|packet| {
+        let Packet::Peer { message, .. } = packet else { return false };
+        assert!(message.to_bytes().len() <= FRAME_BYTES_MAX, "no link can carry this message");
+        false
+    });
+    let leader = shop.leader_of(target).unwrap();
+    shop.kill(leader);
+    shop.start(leader);
+    shop.run(Duration::from_secs(3));
+    shop.read(ITEMS);
 }
 
 #[test]
