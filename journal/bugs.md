@@ -536,6 +536,13 @@ in the log makes it refuse proposals for a moment. The refused round kept taking
 directories of 6 MB gave an entry larger than a frame. A new leader asks for all decisions at once, so it would have done the same.
 At two billion items, about 15 ordinary handovers are enough. A round that has outgrown its size now goes in several entries.
 
+## The audit often missed an uncounted redirect
+
+Found by repeating the tests: on a busy machine the audit missed the planted bug in three runs of six, and found at most 5 breaches.
+Its watched queries read whole sets, which reach most cells anyway, and were redirected only if a move fell beside a cut feed.
+A watcher now reads one key alone after moving it, and the test turns hints off. Five runs then found 35 to 86 breaches:
+`HUDDLE_PLANTED_BUG=UncountedRedirect cargo run -p huddle -- audit --seed 1 --clients 8 --seconds 12 --servers 9 --faults cut-feeds --hint-bytes 0`.
+
 ## Open
 
 ### A host's disk is lost between a drain's order and its commit

@@ -75,6 +75,8 @@ fn an_omitted_key_is_caught() {
 #[test]
 #[cfg(debug_assertions)]
 fn an_uncounted_redirect_is_caught() {
-    let report = audit("--seconds=12 --servers=9 --faults=cut-feeds", "UncountedRedirect");
+    // With hints, it is a matter of timing whether any watched query is redirected.
+    let report =
+        audit("--seconds=12 --servers=9 --faults=cut-feeds --hint-bytes=0", "UncountedRedirect");
     assert_eq!(with_verdict(&report, "broken"), ["fanout"], "{report:#}");
 }

@@ -64,6 +64,9 @@ pub struct LabArgs {
     /// Leased copies that one router may keep; 0 is off
     #[arg(long, default_value_t = 200, value_name = "N")]
     pub copies: u64,
+    /// Memory for one router's hints; with 0, every read of a moved item is redirected [default: a gateway's own]
+    #[arg(long, value_name = "BYTES")]
+    pub hint_bytes: Option<usize>,
     /// One gateway runs for each of these ways of reading: leader, any or quorum
     #[arg(long, value_delimiter = ',', default_value = "any,any,leader,quorum")]
     pub reads: Vec<String>,

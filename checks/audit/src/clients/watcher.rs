@@ -2,19 +2,24 @@
 //!
 //! A query is judged just before its set is used again, so that a request that was sent for it
 //! late, or left uncounted, has had time to be seen.
+//!
+//! A whole set reaches most cells anyway, so a redirect seldom adds a server. That is why a move is
+//! followed by a query for one moved key alone.
 
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use huddle_history::Condition;
+use rand::seq::IndexedRandom;
 use rand::{Rng, rngs::SmallRng};
 use redis::Value;
 
 use super::{Answer, Session};
 use crate::Audit;
-use crate::keys::{Family, Set};
+use crate::keys::{Family, Key, Set};
 use crate::observer::Observer;
 use crate::report::Promise;
+use crate::status::Status;
 
 const SETS: u32 = 24;
 const REST: Duration = Duration::from_millis(400);
@@ -25,6 +30,8 @@ struct Turn {
     set: Set,
     ended: Option<Instant>,
     reported: Option<Reported>,
+    /// A key that the last turn tried to move.
+    moved: Option<Key>,
 }
 
 struct Reported {
@@ -37,7 +44,9 @@ pub fn watch(audit: &Audit, observer: &Observer, number: u32) {
     let (mut session, mut random) = (Session::new(audit, 0), audit.random("watcher", number));
     let sets =
         (number * SETS..(number + 1) * SETS).map(|number| Set { family: Family::Watched, number });
-    let mut turns: Vec<_> = sets.map(|set| Turn { set, ended: None, reported: None }).collect();
+    let mut turns: Vec<_> =
+        sets.map(|set| Turn { set, ended: None, reported: None, moved: None }).collect();
+    let mut status = Status::ask(&mut session).ok();
     for place in (0..turns.len()).cycle().take_while(|_| audit.is_running()) {
         let turn = &mut turns[place];
         sleep(turn.ended.map_or(REST / SETS, |ended| REST.saturating_sub(ended.elapsed())));
@@ -49,29 +58,48 @@ pub fn watch(audit: &Audit, observer: &Observer, number: u32) {
         session.use_gateway(gateway);
         let keys = turn.set.keys();
         let some = &keys[random.random_range(0..keys.len())..];
-        match random.random_range(0..100) {
+        match (turn.moved.take(), random.random_range(0..100)) {
             _ if turn.ended.is_none() => drop(session.set_all(&keys)),
-            0..8 => drop(
-                session.call_on(&["HUDDLE.MOVE", &random.random_range(0..6).to_string()], some),
-            ),
-            8..14 => drop(session.set(some[0], Condition::Always)),
-            14..15 => drop(session.delete(&some[..1])),
-            _ => turn.reported = query(audit, &mut session, turn.set, gateway, &mut random),
+            (Some(key), _) => {
+                turn.reported = query(audit, &mut session, &[key], gateway, &mut random)
+            }
+            (_, 0..8) => {
+                move_somewhere(&mut session, some, &mut status, &mut random);
+                turn.moved = Some(some[0]);
+            }
+            (_, 8..14) => drop(session.set(some[0], Condition::Always)),
+            (_, 14..15) => drop(session.delete(&some[..1])),
+            _ => turn.reported = query(audit, &mut session, &keys, gateway, &mut random),
         }
         turn.ended = Some(Instant::now());
+    }
+}
+
+/// Cells come and go, so `status` is renewed now and then.
+fn move_somewhere(
+    session: &mut Session,
+    keys: &[Key],
+    status: &mut Option<Status>,
+    random: &mut SmallRng,
+) {
+    if status.is_none() || random.random_ratio(1, 10) {
+        *status = Status::ask(session).ok();
+    }
+    if let Some(cell) = status.as_ref().and_then(|status| status.cells.choose(random)) {
+        drop(session.call_on(&["HUDDLE.MOVE", &cell.id.to_string()], keys));
     }
 }
 
 fn query(
     audit: &Audit,
     session: &mut Session,
-    set: Set,
+    keys: &[Key],
     gateway: usize,
     random: &mut SmallRng,
 ) -> Option<Reported> {
     let (command, began) =
         (if random.random() { "MGET" } else { "HUDDLE.FETCH" }, audit.now_micros());
-    let (outcome, in_reply) = match session.read(command, &set.keys()) {
+    let (outcome, in_reply) = match session.read(command, keys) {
         Answer::Lost => return None,
         Answer::Error(_) => ("an error", None),
         Answer::Values(_, fanout) => ("values", fanout),

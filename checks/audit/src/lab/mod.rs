@@ -80,6 +80,7 @@ impl Lab {
         options.gateways = args.reads.len().try_into()?;
         options.copies = Some(args.copies);
         options.gateway_args.push("--threads=1".to_owned());
+        options.gateway_args.extend(args.hint_bytes.map(|bytes| format!("--hint-bytes={bytes}")));
         options.settings.capacity = Some(args.capacity);
         options.settings.move_budget = Some(args.move_budget);
         let mut cluster = Cluster::prepare(&options)?;
