@@ -15,7 +15,7 @@ import redis
 import redis_suite
 from data_in_and_out import DataInAndOut  # noqa: F401 (unittest finds it here)
 from lab import wait_until
-from support import HERE, PASSWORD, PROGRAM, ClusterTest, run
+from support import HERE, PASSWORD, PROGRAM, ClusterTest, TlsClusterTest, run
 
 
 class Clients(ClusterTest):
@@ -169,14 +169,8 @@ class AgainstRedis(ClusterTest):
         print(run(sys.executable, HERE / "differential.py", PROGRAM), end=" ", file=sys.stderr)
 
 
-class Tls(ClusterTest):
+class Tls(TlsClusterTest):
     servers = 3
-
-    @classmethod
-    def options(cls):
-        cls.certs = cls.scratch / "certs"
-        run(PROGRAM, "certs", "--dir", cls.certs)
-        return ["--certs", cls.certs, "--client-tls"]
 
     def test_clients_and_http(self):
         authority = self.certs / "ca.pem"

@@ -8,7 +8,7 @@ import threading
 
 import redis
 from lab import free_ports, wait_until
-from support import PROGRAM, ClusterTest, run
+from support import PROGRAM, TlsClusterTest, run
 
 MIB = 1 << 20
 
@@ -27,14 +27,8 @@ def everything(connect):
     return found
 
 
-class DataInAndOut(ClusterTest):
+class DataInAndOut(TlsClusterTest):
     servers = 6
-
-    @classmethod
-    def options(cls):
-        cls.certs = cls.scratch / "certs"
-        run(PROGRAM, "certs", "--dir", cls.certs)
-        return ["--certs", cls.certs, "--client-tls"]
 
     def setUp(self):
         self.huddle().flushall()

@@ -51,3 +51,13 @@ class ClusterTest(unittest.TestCase):
         direct = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
         with urllib.request.build_opener(*direct).open(request) as response:
             return response.read().decode()
+
+
+class TlsClusterTest(ClusterTest):
+    """Its cluster uses TLS, to clients too. The certificates are in `certs`."""
+
+    @classmethod
+    def options(cls):
+        cls.certs = cls.scratch / "certs"
+        run(PROGRAM, "certs", "--dir", cls.certs)
+        return ["--certs", cls.certs, "--client-tls"]

@@ -2,9 +2,9 @@
 
 use std::io::{self, Write};
 
+use huddle_gateway::status::{Cell, Server, Status};
 use huddle_launch::Target;
 use huddle_wire::usage::{MeasuredCosts, Visits};
-use serde::Deserialize;
 
 /// The options of `huddle status`.
 #[derive(clap::Args)]
@@ -15,58 +15,6 @@ pub struct Args {
     json: bool,
     #[command(flatten)]
     target: Target,
-}
-
-#[derive(Deserialize)]
-struct Status {
-    moves: u64,
-    moves_last_minute: Option<u64>,
-    move_budget: u64,
-    move_budget_pending: Option<u64>,
-    moves_paused: bool,
-    move_price: Option<f32>,
-    move_price_setting: String,
-    scarcity_price: Option<f32>,
-    measured_costs: Option<MeasuredCosts>,
-    visits_per_second: Option<Visits>,
-    placement: String,
-    read_limit: Option<u64>,
-    format_version: u16,
-    upgrade_awaits: Vec<u32>,
-    read_limit_setting: String,
-    coordinator: Coordinator,
-    lost_cells: Vec<u16>,
-    recovery: Option<String>,
-    cells: Vec<Cell>,
-    servers: Vec<Server>,
-}
-
-#[derive(Deserialize)]
-struct Coordinator {
-    up: bool,
-    servers: [u32; 3],
-}
-
-#[derive(Deserialize)]
-struct Cell {
-    id: u16,
-    stage: String,
-    health: String,
-    servers: [u32; 3],
-    bytes: u64,
-    capacity: u64,
-    items: u64,
-    utilization: Option<f32>,
-}
-
-#[derive(Deserialize)]
-struct Server {
-    id: u32,
-    cell: Option<u16>,
-    up: bool,
-    ready: bool,
-    leads: bool,
-    address: String,
 }
 
 /// Prints the status.
@@ -99,14 +47,17 @@ fn write_summary(output: &mut impl Write, status: &Status) -> io::Result<()> {
 
     write!(output, "formats      version {}", status.format_version)?;
     if !status.upgrade_awaits.is_empty() {
-        write!(output, "; an upgrade awaits servers {:?}", status.upgrade_awaits)?;
+        let awaited: Vec<_> = status.upgrade_awaits.iter().map(|server| server.0).collect();
+        write!(output, "; an upgrade awaits servers {awaited:?}")?;
     }
     writeln!(output)?;
 
-    if let Some((step, cell)) = status.recovery.as_ref().zip(status.lost_cells.last()) {
+    if let Some((step, cell)) = status.recovery.zip(status.lost_cells.last()) {
+        let step = format!("{step:?}").to_lowercase();
         writeln!(output, "RECOVERING   from the loss of cell {cell}, at the step \"{step}\"")?;
     }
 
+    let placement = format!("{placement:?}").to_lowercase();
     let limit = status.read_limit.map(|limit| format!("{limit} items a second on one server"));
     writeln!(
         output,
@@ -141,7 +92,8 @@ fn write_price(output: &mut impl Write, status: &Status) -> io::Result<()> {
 }
 
 fn write_savings(output: &mut impl Write, status: &Status) -> io::Result<()> {
-    let Some(visits) = status.visits_per_second.filter(|visits| visits.if_hashed >= 1.0) else {
+    let visits = status.visits_per_second.as_ref().map(|savings| savings.visits);
+    let Some(visits) = visits.filter(|visits| visits.if_hashed >= 1.0) else {
         return Ok(());
     };
     let (Visits { if_hashed, spent_on_moves, .. }, net) = (visits, visits.net_saved());

@@ -168,7 +168,7 @@ impl World {
         for server in 0..self.servers.len() {
             if self.random.random_bool(0.4) && !self.is_foreign(server) {
                 let host = &mut self.servers[server];
-                host.backup = host.folder.borrow().backup();
+                host.backup = Backup::of(&host.folder.borrow());
             }
         }
     }

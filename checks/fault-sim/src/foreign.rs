@@ -48,7 +48,7 @@ fn make(founders: usize) -> Rc<[Backup]> {
     if let Err(violation) = world.run_fault_phase() {
         panic!("the earlier cluster broke a promise: {violation}");
     }
-    world.servers[..founders].iter().map(|server| server.folder.borrow().backup()).collect()
+    world.servers[..founders].iter().map(|server| Backup::of(&server.folder.borrow())).collect()
 }
 
 impl World {

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use huddle_node::memory::SharedFolder;
 use huddle_node::{Config, Host, Node};
 use huddle_store::memory::{MemoryDisk, Writes};
 use huddle_wire::data::{Answer, CopyOffer, Reply, ReplyBody};
@@ -16,7 +17,7 @@ use huddle_wire::{ConnectionId, Map, ServerEntry, ServerId, Time};
 use rand::Rng;
 
 use crate::checks::{Checked, MoveEvent};
-use crate::folder::{Backup, Folder, SharedFolder};
+use crate::folder::{Backup, Folder};
 use crate::founding::HOSTS;
 use crate::network::{Process, ToRouter, ToServer};
 use crate::reading_threads::ReadingThreads;
@@ -87,7 +88,8 @@ impl World {
         };
         let host = &mut self.servers[server];
         (host.clock, host.is_stopping) = (Clock::new(&mut self.random), false);
-        let storage = Box::new(SharedFolder(host.folder.clone()));
+        let storage =
+            Box::new(SharedFolder { folder: host.folder.clone(), new_disk: MemoryDisk::new });
         host.reading_threads = self.has_reading_threads.then(ReadingThreads::default);
         host.node = Some(Node::new(config, storage, host.clock.read(self.now)));
         self.step_server(server, |_, _| {})

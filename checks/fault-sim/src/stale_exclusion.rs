@@ -4,6 +4,7 @@
 use huddle_wire::probe;
 use rand::seq::SliceRandom;
 
+use crate::folder::Backup;
 use crate::network::Process;
 use crate::world::{Event, MILLISECOND, Micros, World};
 
@@ -50,7 +51,7 @@ impl World {
             Step::TakeBackup if self.is_foreign(fault.restored) => return,
             Step::TakeBackup => {
                 let server = &mut self.servers[fault.restored];
-                server.backup = server.folder.borrow().backup();
+                server.backup = Backup::of(&server.folder.borrow());
                 (Step::CutOffLagging, READMISSION)
             }
             Step::CutOffLagging => {

@@ -2,19 +2,17 @@
 
 use std::sync::Arc;
 
-use bytes::BytesMut;
 use huddle_fuzz::{Metered, fuzz, fuzz_batches, largest_allocation, mutants};
 use redis_protocol::resp2::types::OwnedFrame;
 use redis_protocol::{resp2, resp3};
 
 use crate::connection;
 use crate::gateway::{Gateway, Worker};
-use crate::resp::{Limits, Parser, ProtocolError};
+use crate::resp::parse_in_pieces;
 
 #[global_allocator]
 static ALLOCATOR: Metered = Metered;
 
-const LIMITS: Limits = Limits { arguments_max: 1 << 17, bytes_max: 32 << 20 };
 const ALLOCATION_BYTES_MAX: usize = 4 << 20;
 
 /// Pipelines with every command, each both inline and as arrays.
@@ -39,27 +37,12 @@ fn examples() -> Vec<String> {
     pipelines.into_iter().flat_map(both).collect()
 }
 
-/// The commands in `stream` when it comes `step` bytes at a time, and the error after them.
-fn parse(stream: &[u8], step: usize) -> (Vec<Vec<bytes::Bytes>>, Option<ProtocolError>) {
-    let (mut parser, mut input, mut commands) = (Parser::default(), BytesMut::new(), Vec::new());
-    for piece in stream.chunks(step) {
-        input.extend_from_slice(piece);
-        while let Some(parsed) = parser.next(&mut input, LIMITS).transpose() {
-            match parsed {
-                Ok(command) => commands.push(command.into_words()),
-                Err(error) => return (commands, Some(error)),
-            }
-        }
-    }
-    (commands, None)
-}
-
 #[test]
 fn fuzz_commands() {
     fuzz("Redis commands", &examples(), |stream| {
-        let (whole, allocated) = largest_allocation(|| parse(stream, usize::MAX));
+        let (whole, allocated) = largest_allocation(|| parse_in_pieces(stream, usize::MAX));
         assert!(allocated <= ALLOCATION_BYTES_MAX);
-        assert_eq!(whole, parse(stream, 1 + stream.len() % 7));
+        assert_eq!(whole, parse_in_pieces(stream, 1 + stream.len() % 7));
         if let (Some(b'*'), Some(first)) = (stream.first(), whole.0.first()) {
             let ours = first.iter().map(|word| OwnedFrame::BulkString(word.to_vec())).collect();
             assert_eq!(resp2::decode::decode(stream).unwrap().unwrap().0, OwnedFrame::Array(ours));
@@ -81,7 +64,7 @@ fn fuzz_connections() {
             runtime.block_on(connection::serve(tokio::io::join(stream, &mut output), 1, &worker));
             assert_eq!(worker.gateway.memory.held_bytes(), 0);
 
-            let (commands, error) = parse(stream, usize::MAX);
+            let (commands, error) = parse_in_pieces(stream, usize::MAX);
             let owed = commands.iter().filter(|words| !words.is_empty()).count();
             let owed = owed + usize::from(error.is_some());
             let replies = count_replies(&output);

@@ -35,4 +35,5 @@ mod step;
 mod task;
 
 pub use args::Args;
+pub use observe::status;
 pub use serve::run;

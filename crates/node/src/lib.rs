@@ -10,6 +10,7 @@
 //! - `duplicates` ignores a second machine with a running server's id.
 //! - `rebuilding` checks an order to host a new coordinator.
 //! - `stopping` lets a server stop without failing a request.
+//! - [`memory`] is a data folder for tests.
 //!
 //! Invariants:
 //! - A server founds no cluster unless `init` tells it to, and ignores servers of other clusters.
@@ -27,6 +28,7 @@ mod duplicates;
 mod identity;
 pub mod init;
 mod membership;
+pub mod memory;
 mod node;
 mod rebuilding;
 mod replicas;

@@ -6,7 +6,7 @@
 mod history;
 mod metrics;
 mod sharing;
-mod status;
+pub mod status;
 mod thread_counters;
 mod web;
 

@@ -1,54 +1,58 @@
 //! The JSON of `HUDDLE.STATUS`, which `huddle status` and the dashboard both show.
+//!
+//! A field that a later release adds must have a default, so that its `huddle status` can read this.
+
+#![allow(missing_docs, reason = "a field has a comment only where its name doesn't say it all")]
 
 use huddle_client::{CellId, ClusterStatus, ServerId, ServerState};
 use huddle_wire::control::CellStatus;
 use huddle_wire::recovery::RecoveryStep;
 use huddle_wire::usage::{MeasuredCosts, Visits};
 use huddle_wire::{CellEntry, CellStage, Placement};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// The whole cluster.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     /// Items moved so far.
-    moves: u64,
+    pub moves: u64,
     /// None while the coordinator is out of reach.
-    moves_last_minute: Option<u64>,
-    move_budget: u64,
+    pub moves_last_minute: Option<u64>,
+    pub move_budget: u64,
     /// A lower budget that grants already obey, and that will soon be promised.
-    move_budget_pending: Option<u64>,
-    moves_paused: bool,
+    pub move_budget_pending: Option<u64>,
+    pub moves_paused: bool,
     /// The price in force, in visits. None if it is measured and the coordinator is out of reach.
-    move_price: Option<f32>,
-    move_price_setting: String,
+    pub move_price: Option<f32>,
+    pub move_price_setting: String,
     /// What a move must save while the budget is short; otherwise zero.
-    scarcity_price: Option<f32>,
-    measured_costs: Option<MeasuredCosts>,
+    pub scarcity_price: Option<f32>,
+    pub measured_costs: Option<MeasuredCosts>,
     /// Since the coordinator's leader was elected.
-    visits: Option<Savings>,
-    visits_per_second: Option<Savings>,
-    placement: Placement,
-    capacity: u64,
-    read_limit: Option<u64>,
-    read_limit_setting: String,
-    map_version: u64,
-    format_version: u16,
+    pub visits: Option<Savings>,
+    pub visits_per_second: Option<Savings>,
+    pub placement: Placement,
+    pub capacity: u64,
+    pub read_limit: Option<u64>,
+    pub read_limit_setting: String,
+    pub map_version: u64,
+    pub format_version: u16,
     /// During an upgrade, the servers that are down or still on the older release.
-    upgrade_awaits: Vec<ServerId>,
-    coordinator: Coordinator,
+    pub upgrade_awaits: Vec<ServerId>,
+    pub coordinator: Coordinator,
     /// The cells that were written off.
-    lost_cells: Vec<CellId>,
+    pub lost_cells: Vec<CellId>,
     /// The step that the recovery from the last of those has reached; none once it is over.
-    recovery: Option<RecoveryStep>,
-    cells: Vec<Cell>,
-    servers: Vec<Server>,
+    pub recovery: Option<RecoveryStep>,
+    pub cells: Vec<Cell>,
+    pub servers: Vec<Server>,
 }
 
-#[derive(Clone, Debug, Serialize)]
-struct Savings {
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Savings {
     #[serde(flatten)]
-    visits: Visits,
-    net_saved: f64,
+    pub visits: Visits,
+    pub net_saved: f64,
 }
 
 impl From<Visits> for Savings {
@@ -57,48 +61,48 @@ impl From<Visits> for Savings {
     }
 }
 
-#[derive(Clone, Debug, Serialize)]
-struct Coordinator {
-    up: bool,
-    servers: [ServerId; 3],
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Coordinator {
+    pub up: bool,
+    pub servers: [ServerId; 3],
 }
 
-#[derive(Clone, Debug, Serialize)]
-struct Cell {
-    id: CellId,
-    stage: &'static str,
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Cell {
+    pub id: CellId,
+    pub stage: String,
     /// `healthy` with three ready servers, `degraded` with two, and otherwise `down`.
-    health: &'static str,
-    servers: [ServerId; 3],
-    leader: Option<ServerId>,
-    bytes: u64,
-    capacity: u64,
-    items: u64,
+    pub health: String,
+    pub servers: [ServerId; 3],
+    pub leader: Option<ServerId>,
+    pub bytes: u64,
+    pub capacity: u64,
+    pub items: u64,
     /// Items, over its three servers. None if the coordinator doesn't know.
-    reads_per_second: Option<f32>,
+    pub reads_per_second: Option<f32>,
     /// How busy its servers are on average, from 0 to 1. None likewise.
-    utilization: Option<f32>,
+    pub utilization: Option<f32>,
 }
 
 /// A server that is down, or a spare, shows zeros.
-#[derive(Clone, Debug, Serialize)]
-struct Server {
-    id: ServerId,
-    cell: Option<CellId>,
-    up: bool,
-    bytes: u64,
-    capacity: u64,
-    address: String,
-    peer_address: String,
-    domain: String,
-    ready: bool,
-    leads: bool,
-    term: u64,
-    applied: u64,
-    items: u64,
-    items_served: u64,
-    staged_bytes: u64,
-    open_moves: u32,
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Server {
+    pub id: ServerId,
+    pub cell: Option<CellId>,
+    pub up: bool,
+    pub bytes: u64,
+    pub capacity: u64,
+    pub address: String,
+    pub peer_address: String,
+    pub domain: String,
+    pub ready: bool,
+    pub leads: bool,
+    pub term: u64,
+    pub applied: u64,
+    pub items: u64,
+    pub items_served: u64,
+    pub staged_bytes: u64,
+    pub open_moves: u32,
 }
 
 impl Status {
@@ -153,12 +157,14 @@ impl Cell {
                 CellStage::Active => "active",
                 CellStage::Draining => "draining",
                 CellStage::Removed => "removed",
-            },
+            }
+            .into(),
             health: match replicas.iter().filter(|(_, replica)| replica.ready).count() {
                 3 => "healthy",
                 2 => "degraded",
                 _ => "down",
-            },
+            }
+            .into(),
             servers: entry.seats.servers,
             leader: leaders.max_by_key(|(_, replica)| replica.term).map(|&(server, _)| server),
             bytes: newest.map_or(0, |replica| replica.bytes),

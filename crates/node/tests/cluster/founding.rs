@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use huddle_node::init::{Awaited, LISTEN_TIME, Obstacle, Step, next_step};
+use huddle_node::memory::Folder;
 use huddle_router::{Found, Want};
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
@@ -10,7 +11,7 @@ use huddle_wire::founding::{Affiliation, ClusterId};
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, CellStage, ServerId};
 
-use crate::harness::{Cluster, Folder, Packet};
+use crate::harness::{Cluster, Packet};
 use crate::seconds;
 use crate::shop::{ITEMS, Shop, hashed};
 

@@ -7,15 +7,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_node::init::{Step, next_step};
-use huddle_node::{Config, Group, Host, Node, Storage};
+use huddle_node::memory::{Folder, SharedFolder};
+use huddle_node::{Config, Host, Node};
 use huddle_router::{Options, Port, Router, Ticket};
-use huddle_store::Disk;
 use huddle_store::memory::MemoryDisk;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::{Reply, Request};
-use huddle_wire::founding::{Affiliation, ClusterId, Sender};
+use huddle_wire::founding::{ClusterId, Sender};
 use huddle_wire::peer::{Output, PeerMessage};
-use huddle_wire::version::{FormatVersion, Versions};
+use huddle_wire::version::Versions;
 use huddle_wire::{ConnectionId, KeyHash, Map, RouterId, ServerEntry, ServerId, Settings, Time};
 
 const STEP: Duration = Duration::from_millis(1);
@@ -24,55 +24,6 @@ const OPERATOR: u64 = 1 << 32;
 /// Answers to this connection go nowhere.
 const NOBODY: ConnectionId = ConnectionId(0);
 pub const REPLACE_AFTER: Duration = Duration::from_secs(30);
-
-/// A server's data folder.
-#[derive(Default)]
-pub struct Folder {
-    pub affiliation: Affiliation,
-    pub format_version: Option<FormatVersion>,
-    pub disks: BTreeMap<Group, MemoryDisk>,
-    pub map: Option<Map>,
-}
-
-struct Shared(Rc<RefCell<Folder>>);
-
-impl Storage for Shared {
-    fn affiliation(&self) -> Affiliation {
-        self.0.borrow().affiliation
-    }
-
-    fn save_affiliation(&mut self, affiliation: Affiliation) {
-        self.0.borrow_mut().affiliation = affiliation;
-    }
-
-    fn format_version(&self) -> Option<FormatVersion> {
-        self.0.borrow().format_version
-    }
-
-    fn save_format_version(&mut self, version: FormatVersion) {
-        self.0.borrow_mut().format_version = Some(version);
-    }
-
-    fn groups(&self) -> Vec<Group> {
-        self.0.borrow().disks.keys().copied().collect()
-    }
-
-    fn open(&mut self, group: Group) -> Disk {
-        self.0.borrow_mut().disks.entry(group).or_insert_with(MemoryDisk::instant).open()
-    }
-
-    fn discard(&mut self, group: Group) {
-        self.0.borrow_mut().disks.remove(&group);
-    }
-
-    fn load_map(&mut self) -> Option<Map> {
-        self.0.borrow().map.clone()
-    }
-
-    fn save_map(&mut self, map: &Arc<Map>) {
-        self.0.borrow_mut().map = Some(Map::clone(map));
-    }
-}
 
 #[derive(Default)]
 pub struct Server {
@@ -205,7 +156,8 @@ impl Cluster {
         let server = &mut self.servers[server as usize];
         config.trust_own_disk = server.trusts_own_disk;
         assert!(server.node.is_none(), "server {id} is running");
-        server.node = Some(Node::new(config, Box::new(Shared(server.folder.clone())), self.now));
+        let storage = SharedFolder { folder: server.folder.clone(), new_disk: MemoryDisk::instant };
+        server.node = Some(Node::new(config, Box::new(storage), self.now));
     }
 
     pub fn kill(&mut self, server: u32) {

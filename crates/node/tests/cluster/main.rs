@@ -231,7 +231,7 @@ fn an_old_map_never_lets_a_cell_start_again_empty() {
     for server in 3..6 {
         shop.wipe(server);
         let mut folder = shop.servers[server as usize].folder.borrow_mut();
-        (folder.affiliation, folder.map) = (affiliation, Some(old.clone()));
+        (folder.affiliation, folder.map) = (affiliation, Some(old.clone().into()));
     }
     (3..6).for_each(|server| shop.start(server));
     shop.run(seconds(10));

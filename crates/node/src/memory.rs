@@ -1,0 +1,74 @@
+//! A data folder in memory, for tests and the fault simulation. Only its disks tell synced writes
+//! from others: everything else is durable at once.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use huddle_store::Disk;
+use huddle_store::memory::MemoryDisk;
+use huddle_wire::founding::Affiliation;
+use huddle_wire::version::FormatVersion;
+use huddle_wire::{Group, Map};
+
+use crate::Storage;
+
+/// A server's data folder. It outlives the process.
+#[derive(Default)]
+pub struct Folder {
+    /// The cluster that it belongs to.
+    pub affiliation: Affiliation,
+    /// The newest format that anything in it may have.
+    pub format_version: Option<FormatVersion>,
+    /// The disk of each replica.
+    pub disks: BTreeMap<Group, MemoryDisk>,
+    /// The last map that was saved.
+    pub map: Option<Arc<Map>>,
+}
+
+/// A node's access to a folder that its test can see and change too.
+pub struct SharedFolder {
+    /// The folder.
+    pub folder: Rc<RefCell<Folder>>,
+    /// Makes the disk of a group that has none.
+    pub new_disk: fn() -> MemoryDisk,
+}
+
+impl Storage for SharedFolder {
+    fn affiliation(&self) -> Affiliation {
+        self.folder.borrow().affiliation
+    }
+
+    fn save_affiliation(&mut self, affiliation: Affiliation) {
+        self.folder.borrow_mut().affiliation = affiliation;
+    }
+
+    fn format_version(&self) -> Option<FormatVersion> {
+        self.folder.borrow().format_version
+    }
+
+    fn save_format_version(&mut self, version: FormatVersion) {
+        self.folder.borrow_mut().format_version = Some(version);
+    }
+
+    fn groups(&self) -> Vec<Group> {
+        self.folder.borrow().disks.keys().copied().collect()
+    }
+
+    fn open(&mut self, group: Group) -> Disk {
+        self.folder.borrow_mut().disks.entry(group).or_insert_with(self.new_disk).open()
+    }
+
+    fn discard(&mut self, group: Group) {
+        self.folder.borrow_mut().disks.remove(&group);
+    }
+
+    fn load_map(&mut self) -> Option<Map> {
+        self.folder.borrow().map.as_deref().cloned()
+    }
+
+    fn save_map(&mut self, map: &Arc<Map>) {
+        self.folder.borrow_mut().map = Some(map.clone());
+    }
+}
