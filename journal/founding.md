@@ -38,7 +38,8 @@ rejoins while the coordinator is down, and the first hosts may all have been rep
 would let one foreign folder recruit every empty server and new gateway that met it. From two servers
 that agree would rule out the override, which has one disk left.
 
-So a member invites others once *another member has answered it since it started* (at first [any message would do](bugs.md#a-late-message-vouched-for-a-folder-of-another-cluster)). A lone foreign
+So a member invites others once *another member has answered it since it started* (at first
+[any message would do](bugs.md#a-late-message-vouched-for-a-folder-of-another-cluster)). A lone foreign
 folder never gets that far. "Once it has caught up" would be stronger, and deadlocks: after a power
 cut, two good disks wait for the answer of the third, which is empty and waits for an invitation.
 

@@ -35,7 +35,7 @@ def sample(server):
         "messages": metrics["huddle_server_peer_messages_sent_total"],
         "controls": metrics["huddle_server_controls_total"],
         "own_mb": int(status["RssAnon"].split()[0]) / 1024,
-        "connections": metrics["huddle_server_connections"] + metrics["huddle_server_links"],
+        "connections": metrics["huddle_server_connections"] + metrics["huddle_server_outbound_connections"],
     }
 
 

@@ -250,7 +250,7 @@ impl Cell {
 
     /// Refuses a request without looking at it, because the server is too far behind.
     pub fn turn_away(&mut self, connection: ConnectionId, id: RequestId) {
-        probe::hit("cell: an old read was turned away");
+        probe::hit("cell: a read that had waited too long was refused");
         self.context.refuse(Requester { connection, id }, Refusal::Overloaded);
     }
 

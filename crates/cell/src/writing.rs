@@ -61,7 +61,7 @@ impl Cell {
             return Err(Refusal::NotReady);
         }
         if writes.iter().any(|write| leader.in_flight.is_frozen(now, KeyHash::of(&write.key))) {
-            probe::hit("cell: a write made way for a drain");
+            probe::hit("cell: a write was refused so that a drain could move its item");
             return Err(Refusal::Overloaded);
         }
         for write in &writes {

@@ -32,7 +32,7 @@ pub struct Config {
 }
 
 impl Config {
-    /// The defaults: no bootstrap, no override, and 32 MiB of log.
+    /// The defaults: no bootstrap, no override, and 32 MiB of log. A server asks for 16 MiB.
     pub fn new(me: ServerId, seats: Seats, seed: u64) -> Self {
         Self {
             me,

@@ -163,7 +163,7 @@ impl Background {
             && let Some((cell, from)) = self.refresh.advance(now, cells)
             && !self.fetch.is_reading(cell)
         {
-            probe::hit("router: a full table was renewed");
+            probe::hit("router: a full hint table was refreshed");
             ask(Cursor { cell, list, from });
         }
     }

@@ -112,7 +112,7 @@ impl Server {
         self.link != Link::Open && self.disconnects > 0
     }
 
-    pub fn is_at_read_limit(&self) -> bool {
+    pub fn is_at_concurrency_limit(&self) -> bool {
         self.reads_allowed.is_some_and(|allowed| self.reads_awaited >= allowed)
     }
 
@@ -127,7 +127,7 @@ impl Server {
 
     /// How good a choice it is; none if nothing can be sent to it. `chance` is random.
     pub fn rank(&self, now: Time, need: Need, chance: u8) -> Option<Rank> {
-        let is_full = need == Need::Any && self.is_at_read_limit();
+        let is_full = need == Need::Any && self.is_at_concurrency_limit();
         if self.link != Link::Open || self.is_stalled(now) || is_full {
             return None;
         }

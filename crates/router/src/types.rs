@@ -182,7 +182,7 @@ pub struct Counters {
     /// Reads repeated at a second server because the first was slow, or had been lately.
     pub hedges: u64,
     /// Queries that sampled one home first, because the hints were incomplete.
-    pub pilots: u64,
+    pub queries_sampled: u64,
     /// Keys answered from a copy.
     pub copy_hits: u64,
     /// Copies revoked by their cell.

@@ -85,7 +85,7 @@ pub struct Args {
     pub settings: SettingsArgs,
 }
 
-/// The settings that a cluster is founded with. `huddle set` changes them later.
+/// The settings that a cluster is founded with. `huddle admin` changes them later.
 #[derive(Clone, Debug, Default, PartialEq, clap::Args, serde::Serialize, serde::Deserialize)]
 #[command(next_help_heading = "Settings of a new cluster", about = None, long_about = None)]
 pub struct SettingsArgs {

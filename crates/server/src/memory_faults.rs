@@ -1,7 +1,7 @@
 //! Starts the server again after a memory fault.
 //!
 //! The table is a memory map, and its engine trusts its pages. If the file is damaged or cut short
-//! under a running server, a read can fault before any checksum is compared. Starting again makes
+//! under a running server, an access can fault before any checksum is compared. Starting again makes
 //! the store check the whole file, and give it up if need be.
 //!
 //! It can't tell such a fault from a bug, so a bug restarts the server too, as a supervisor would.

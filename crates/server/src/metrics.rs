@@ -55,14 +55,18 @@ fn measure(server: &Server) -> Registry {
         ("ready", "Whether it is a spare or a caught-up replica", node.is_ready(now).into()),
         ("map_version", "The version of its cluster map", status.map_version),
         ("connections", "Connections that others have opened to it", size(&totals.connections)),
-        ("links", "Connections that it keeps to other servers", outbound.count() as u64),
-        ("buffered_bytes", "Memory held for callers' frames", size(&totals.held_bytes)),
+        (
+            "outbound_connections",
+            "Connections that it keeps to other servers",
+            outbound.count() as u64,
+        ),
+        ("buffered_bytes", "Memory held for inbound connections' frames", size(&totals.held_bytes)),
     ];
     let mut counters = vec![
         ("requests", "Reads and writes received from routers", count(&totals.requests)),
         (
             "requests_old",
-            "Those that had waited long: the reads were refused",
+            "Those that had waited long or found no room to wait: the reads were refused",
             count(&totals.requests_old),
         ),
         ("fetches", "Times that a read was set aside to wait for the disk", count(&totals.fetches)),
@@ -74,7 +78,7 @@ fn measure(server: &Server) -> Registry {
             outbound.dropped,
         ),
         (
-            "callers_cut_off",
+            "connections_cut_off",
             "Connections closed for holding too much memory",
             count(&totals.cut_off),
         ),

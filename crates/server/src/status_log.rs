@@ -35,15 +35,7 @@ impl StatusLog {
         if std::mem::replace(self, latest) != latest {
             let Self { cell, ready, leads, leads_coordinator, .. } = latest;
             let (term, applied) = status.map(|cell| (cell.term, cell.applied)).unzip();
-            tracing::info!(
-                cell,
-                ready,
-                leads,
-                leads_coordinator,
-                term,
-                applied,
-                "standing changed"
-            );
+            tracing::info!(cell, ready, leads, leads_coordinator, term, applied, "status changed");
         }
     }
 }

@@ -143,7 +143,7 @@ impl Condition {
 pub struct Reply {
     /// The request's id.
     pub id: RequestId,
-    /// The server's Raft term; zero while it is rejoining after a start.
+    /// The highest Raft term that the server has seen; zero if it has no replica of that cell.
     pub term: u64,
     /// A digest of its term and of the seats that it knows; none while it is rejoining. In a quorum
     /// read, the leader's and the witness's must be equal.
@@ -185,7 +185,7 @@ pub enum Refusal {
     NotReady,
     /// The server has no seat in that cell: the router's map is old.
     WrongCell,
-    /// A queue is full.
+    /// A queue is full, the read waited too long, or a drain is moving the item.
     Overloaded,
     /// The request breaks a limit.
     Invalid,

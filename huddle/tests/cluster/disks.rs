@@ -63,7 +63,7 @@ fn a_server_that_meets_a_memory_fault_starts_again_by_itself() {
     let (server, log) = (Process::Server(1), cluster.log_path(Process::Server(1)));
     for (faults, signal) in (1..).zip([Signal::BUS, Signal::BUS, Signal::SEGV]) {
         cluster.signal(server, signal);
-        wait_until("the server has begun its next life", || {
+        wait_until("the server has started again", || {
             let log = fs::read_to_string(&log).unwrap();
             let last_life = log.rsplit("starting again").next().unwrap();
             log.matches("a memory fault").count() == faults && last_life.contains("starting")
@@ -163,14 +163,14 @@ fn the_override_uses_a_disk_that_was_given_up() {
     let Process::Server(survivor) = cluster.leader(0) else { unreachable!() };
     let disks = [0, 1, 2].map(|id| cluster.manifest.servers[id].dir.join("cell-0"));
     // Twice, so that the empty replacements are given up too.
-    for life in 1..=2 {
+    for start in 1..=2 {
         (0..3).for_each(|id| cluster.kill(Process::Server(id)));
         for (id, disk) in (0..).zip(&disks) {
             fs::write(disk.join("current/manifest"), "rot").unwrap();
             cluster.restart(Process::Server(id)).unwrap();
             let log = cluster.log_path(Process::Server(id));
             wait_until("the disk is given up", || {
-                fs::read_to_string(&log).unwrap().matches("is kept").count() == life
+                fs::read_to_string(&log).unwrap().matches("is kept").count() == start
             });
         }
     }

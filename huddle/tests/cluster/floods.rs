@@ -69,7 +69,7 @@ async fn callers_that_never_finish_a_frame_are_cut_off() {
         callers.push(caller);
         assert!(metric(server, "buffered_bytes") <= 256 << 20);
     }
-    wait_until("some are cut off", || metric(server, "callers_cut_off_total") >= 20);
+    wait_until("some are cut off", || metric(server, "connections_cut_off_total") >= 20);
     cluster.redis().set::<_, _, ()>("colour", "green").unwrap();
 }
 

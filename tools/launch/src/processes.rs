@@ -62,7 +62,7 @@ impl Processes {
         self.logs.join(format!("{process}.log"))
     }
 
-    /// Starts a process, killing its last life if need be, and returns its id.
+    /// Starts a process, killing its last incarnation if need be, and returns its id.
     pub fn start(&mut self, process: Process, words: &[String]) -> anyhow::Result<u32> {
         self.kill(process);
         fs::create_dir_all(&self.logs)?;

@@ -46,7 +46,7 @@ pub struct Lab {
     _ports: Ports,
     temporary: Option<tempfile::TempDir>,
     folder: PathBuf,
-    diary: File,
+    fault_log: File,
     args: LabArgs,
     /// Those that the audit has ended, and not yet restarted.
     down: BTreeSet<Process>,
@@ -92,14 +92,14 @@ impl Lab {
         cluster.launch()?;
         cluster.wait_ready()?;
 
-        let diary = File::create(folder.join("faults.log"))?;
+        let fault_log = File::create(folder.join("faults.log"))?;
         Ok(Self {
             cluster,
             network,
             _ports: ports,
             temporary,
             folder,
-            diary,
+            fault_log,
             args: args.clone(),
             down: BTreeSet::new(),
             drills: 0,
@@ -290,7 +290,7 @@ impl Lab {
             ms % 1000
         );
         Ok(writeln!(
-            self.diary,
+            self.fault_log,
             "{:9.3} s  {time_of_day}  {event}",
             audit.now_micros() as f64 / 1e6
         )?)

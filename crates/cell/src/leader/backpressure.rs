@@ -37,7 +37,7 @@ impl Backpressure {
     pub fn note_read(&mut self, now: Time) {
         self.reads_in_batch += 1;
         if self.reads_in_batch == CONGESTION_READS {
-            probe::hit("cell: moves gave way to reads");
+            probe::hit("cell: moves were slowed because reads queued up");
             self.until = now + CONGESTION_DURATION;
         }
     }

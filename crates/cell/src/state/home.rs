@@ -97,7 +97,7 @@ impl Applier<'_> {
                         old @ Some(Header::Pointer(pointer)) if pointer.epoch < new.epoch => {
                             self.replace_known(key, old, Some(Record::Pointer(new)));
                         }
-                        _ => probe::hit("cell: a home ignored old news"),
+                        _ => probe::hit("cell: a home ignored an old pointer"),
                     }
                     keys.push((name, new.epoch));
                 }
@@ -141,7 +141,7 @@ impl Applier<'_> {
     /// Becomes the home of a directory's slots. Its own records are newer than the directory where
     /// it owns the item, or has released it since the old home last heard.
     pub(super) fn install(&mut self, directory: Directory) {
-        probe::hit("cell: slots changed hands");
+        probe::hit("cell: it became the home of more slots");
         let totals = &mut self.state.totals;
         totals.epoch_floor = totals.epoch_floor.max(directory.epoch_floor);
         self.set_role(directory.slots, SlotRole::Home { handover_count: directory.handover_count });

@@ -156,7 +156,7 @@ impl<'a> Record<'a> {
 }
 
 /// A record without its value. Whatever looks at many records uses this, because values may be
-/// large and on the disk, and the server's one thread would wait for each.
+/// large and on the disk, and the node's thread would wait for each.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Header {
     Owned(ItemHeader),
@@ -227,7 +227,7 @@ pub(crate) fn charge_bytes(key: &[u8], value: Option<&[u8]>) -> u64 {
 
 /// What an item section holds under each of the keys, as far as [`Lookup::lend`] goes. With
 /// [`HEADS_ONLY`] it is the start of each record: a whole pointer, or up to an item's type and
-/// expiry.
+/// expiry. If `is_evidence`, the table learns that these items are read together.
 pub(crate) fn lend_all(
     table: &dyn Lookup,
     section: Section,

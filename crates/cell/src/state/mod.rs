@@ -1,10 +1,10 @@
 //! A cell's replicated state, and what each log entry does to it.
 //!
 //! Ownership, versions, conditions, permits and capacity are all checked here, when an entry is
-//! *applied*, because other entries may have landed since it was proposed. Every command may be
-//! applied twice, or late, without harm.
+//! *applied*, because other entries may have landed since it was proposed. Every command but a
+//! client's write may be applied twice, or late, without harm.
 //!
-//! Invariants: `bytes` never has exceeded the capacity; a key of a slot that this cell is home to
+//! Invariants: `bytes` has never exceeded the capacity; a key of a slot that this cell is home to
 //! has a record here if it exists anywhere; permits spent and returned never exceed those granted.
 //!
 //! All of it lives in the table. [`State`] only caches the small parts. Nothing here knows about

@@ -29,7 +29,7 @@ const ROUTER_COUNTERS: [RouterMetric; 14] = [
     ("redirects", "Keys that a cell sent elsewhere", |all| all.redirects),
     ("retries", "Requests that were refused or lost", |all| all.retries),
     ("hedges", "Reads repeated because a server was slow", |all| all.hedges),
-    ("pilots", "Queries that sent pilot look-ups first", |all| all.pilots),
+    ("queries_sampled", "Queries that lacked hints, and so sampled", |all| all.queries_sampled),
     ("copy_hits", "Keys answered from a copy", |all| all.copy_hits),
     ("copies_revoked", "Copies revoked by their cell", |all| all.copies_revoked),
     ("feed_items", "Moves heard of through feeds", |all| all.feed_items),

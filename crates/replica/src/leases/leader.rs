@@ -104,7 +104,7 @@ impl LeaderLeases {
     pub fn fence(&mut self, now: Time, peer: Seat) {
         let former = std::mem::take(&mut self.followers[peer]);
         if now < former.lease_until {
-            probe::hit("replica: a fenced life still has a lease");
+            probe::hit("replica: a fenced incarnation still has a lease");
             let earlier = if now < self.fenced.lease_until { self.fenced } else { former };
             self.fenced.held_index = former.held_index.min(earlier.held_index);
             self.fenced.lease_until = former.lease_until.max(earlier.lease_until);

@@ -29,7 +29,7 @@ impl Replica {
         }
         for peer in self.peers() {
             if seats.servers[peer] != former.servers[peer] {
-                probe::hit("replica: a peer's seat changes hands");
+                probe::hit("replica: a peer's seat has a new holder");
                 self.fence(peer);
             }
         }

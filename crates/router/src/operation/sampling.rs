@@ -7,8 +7,7 @@
 //! homes.
 //!
 //! The sampled home would have been asked anyway, so a sample costs time but no fan-out. The router
-//! doesn't learn to stop sampling where it never helps. Metrics and the journal call a sample a
-//! *pilot*.
+//! doesn't learn to stop sampling where it never helps. The journal calls a sample a *pilot*.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! Finding items: hints, redirects, pilots, and what cells are told of a query.
+//! Finding items: hints, redirects, sampling, and what cells are told of a query.
 
 use bytes::Bytes;
 use huddle_router::{Found, OPERATION_KEYS_MAX, Options, Rejected, Want};
@@ -99,7 +99,7 @@ fn a_home_that_has_moved_is_followed_and_the_map_is_fetched() {
 }
 
 #[test]
-fn without_hints_pilots_find_a_gathered_set_and_only_its_cell_gets_evidence() {
+fn without_hints_sampling_finds_a_gathered_set_and_only_its_cell_gets_evidence() {
     let mut cluster = FakeCluster::warm(133, Options { hint_bytes_max: 0, ..plain() });
     for number in 0..40 {
         let set = keys(&format!("set{number}:"), 110);
@@ -131,7 +131,7 @@ fn hints_for_a_few_best_sellers_dont_use_up_the_guesses() {
 }
 
 #[test]
-fn pilots_cost_no_fanout_where_nothing_has_moved() {
+fn sampling_costs_no_fanout_where_nothing_has_moved() {
     let mut cluster = FakeCluster::warm(133, Options { hint_bytes_max: 0, ..plain() });
     let set = keys("a", 110);
     cluster.put(&set, None);
@@ -141,7 +141,7 @@ fn pilots_cost_no_fanout_where_nothing_has_moved() {
 }
 
 #[test]
-fn a_pilot_at_a_dead_cell_holds_up_no_other_key() {
+fn a_sample_at_a_dead_cell_holds_up_no_other_key() {
     for dead in 0..6 {
         let mut cluster = FakeCluster::warm(6, Options { hint_bytes_max: 0, ..plain() });
         let set = keys("a", 60);

@@ -78,7 +78,7 @@ impl Query {
         let unanswered =
             search.per_key.iter().filter(|key_search| key_search.is_under_way()).count();
         let sampling = if hints_are_lacking { Sampling::begin(&mut search.per_key) } else { None };
-        shared.counters.pilots += u64::from(sampling.is_some());
+        shared.counters.queries_sampled += u64::from(sampling.is_some());
         let (summarized_to, slow, unwitnessed) = Default::default();
         Self {
             search,

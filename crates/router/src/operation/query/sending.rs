@@ -65,7 +65,7 @@ impl Query {
             Reads::AnyReplica | Reads::Leader => (Need::Leader, ReadMode::Lease, slow),
         };
         let Some(mut server) = shared.cluster.pick(now, cell, need, except) else { return };
-        if shared.cluster.server(server).is_at_read_limit() {
+        if shared.cluster.server(server).is_at_concurrency_limit() {
             return probe::hit("router: a read waits for a busy leader");
         }
         shared.counters.hedges += u64::from(except.is_some());
@@ -86,7 +86,7 @@ impl Query {
             && except.is_none()
             && let Some(other) = shared.cluster.begin_probe(now, cell, server)
         {
-            probe::hit("router: a slow server was sent a trial read");
+            probe::hit("router: a slow server was sent a probe");
             shared.counters.hedges += 1;
             let duplicate = Read { summary: None, ..read.clone() };
             self.send_read(
