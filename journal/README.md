@@ -50,7 +50,7 @@ Where an option lost by argument and was never built, its entry says so.
 
 | entry | the question |
 |---|---|
-| [storage-engines](storage-engines.md) | Which engines keep the log and the table? |
+| [storage-engines](storage-engines.md) | Which engines keep the log and the table, and how is damage to them found? |
 | [packs](packs.md) | Where do values lie on the disk, and what is packed with what? |
 | [cold-caches](cold-caches.md) | Why did a cold cell stop answering? |
 | [server-shell](server-shell.md) | How does a server use threads and sockets? |

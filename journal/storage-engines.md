@@ -126,6 +126,20 @@ A commit must not give a checksum to damage. So it checks the pages that it repl
 with the table's digest, and verifies its misses too. The location cache now keeps each value's checksum, since a lost write
 can leave an old value of the same key in the same place. A read that it serves hashes nothing more than before.
 
+    cargo run --release -p huddle-store --example searches -- /dev/shm 200000      # at 26d0aa7, and at c713559
+
+These are the ranges of five alternating runs on a machine with a load average of 75, so they are only a guide. Syncs cost nothing there.
+
+| µs for each key | before | after |
+|---|---|---|
+| a new key, put and committed | 7.7-9.7 | 10.9-11.6 |
+| a search that finds its key | 0.9-1.6 | 0.9-1.6 |
+| a miss | 1.3-1.9 | 1.0-1.8 |
+| a value from the location cache | 0.4-0.8 | 0.3-0.8 |
+
+So the table's writing thread does about a third more work. A search's extra hash is lost in the noise here; with 30,000 items,
+whose leaves stay in the processor's cache, it added about 0.2 µs.
+
 ## Known limits
 
 - Opening reads the whole table, and holds 16 bytes for each large value meanwhile.
