@@ -506,6 +506,8 @@ that it writes stop at 8 MiB, and later reads yield an error. `MGET` showed ever
 Found by a review (`small_unread_values_dont_keep_the_buffers_of_other_clients_large_replies`). A value waiting in a gateway's outbox
 was a slice of a receive buffer, which is sized for the router's largest recent replies. Beside reads of 240 KB, two clients that
 sent `GET`s of 1 KB and didn't read took 2.2 GB, while the budget counted 10 MB. What a socket doesn't take at once is now copied, as in a server.
+So are the arguments of a transaction that stays open, which kept their input buffers in the same way
+(`an_open_transaction_doesnt_keep_the_buffers_that_its_commands_came_in`).
 
 ## Replies that need no server weren't counted
 

@@ -79,6 +79,38 @@ and it has no gateway.
 **What it didn't get to.** The coordinator's permits, placement, hints and the feed, the RESP parser, and the table's
 check at start. It ran no real cluster.
 
+## The read path and the gateway again, before the release
+
+**What it read.** The table, but for its check at start: layers, frozen states, the location cache, packs, lending and fetching. The
+reading threads, and what they share with leases and pending writes. Every `unsafe` block in `crates/`. All of the router, and the
+gateway's connections, chunks, sessions, commands and protocol.
+
+**What it ran.** The README and the operator's guide as written, with the files in `deploy/`: founding under TLS, steering,
+growing, draining, restarting in turn, import, backup and restore. And readers that checked every value of 20 bytes to 270 KB
+beside writes, moves and paused servers, once with the tables evicted from the kernel's cache three times a second.
+
+**What it found.** Nothing in the store, the server or the router. Every finding is in the gateway, which the simulation leaves out.
+
+| finding | effect | fix |
+|---|---|---|
+| `MGET` in a transaction whose results pass 8 MiB | an existing key was shown as absent | it fails |
+| unread values, and an open transaction's arguments, were slices of large buffers | 2.2 GB, where the budget counted 10 MB | they are copied if they have to wait |
+| replies that need no server weren't counted | 1.6 GB from 270 KB of commands | they count |
+| a pipeline with writes read too much | it failed at every retry | the connection forgets its estimate |
+| `RESET` on an old connection | it was closed before it could log in | it gets the time again |
+| `AUTH` in a transaction | any number of guesses | the limit holds there too |
+
+**Seen, and left.**
+
+- Pipelined writes to one key share one limit of 8 MiB, toward which `SETRANGE`'s padding counts. So the ninth
+  `SETRANGE` at an offset of 1 MB, each after a `DEL`, gets an error that it wouldn't get alone.
+- A list of tiny fields takes several times the memory that it counts as. The values of an unfinished query keep their
+  receive buffers until its deadline. Neither was measured.
+- In one of about fifty restarts, a server had ended soon after it was started. Its log had no panic and no event of level
+  `ERROR`, and was deleted before the rest was read. Three replays of the same steps didn't repeat it.
+
+**What it didn't get to.** The packages under systemd, the override, writing off a cell, the dashboard's scripts, and the arithmetic of leases.
+
 ## The fault tests that 0.3 changed
 
 A fault test that fails is never loosened, and one that is wrong is replaced by one as strict. An independent review

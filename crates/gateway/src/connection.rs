@@ -147,6 +147,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
             let _whatever_the_socket_takes =
                 poll_fn(|context| Poll::Ready(self.poll_write(context))).await?;
             self.outbox.unshare();
+            self.session.unshare();
             if !self.reservation.set(self.held_bytes()) {
                 self.worker.gateway.metrics.connections_refused.inc();
                 return Err(io::ErrorKind::OutOfMemory.into());

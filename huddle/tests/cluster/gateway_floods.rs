@@ -184,6 +184,20 @@ fn small_unread_values_dont_keep_the_buffers_of_other_clients_large_replies() {
 }
 
 #[test]
+fn an_open_transaction_doesnt_keep_the_buffers_that_its_commands_came_in() {
+    let cluster = TestCluster::start(3);
+    let mut talk = Talk::open(cluster.address());
+    talk.script("MULTI -> +OK");
+    let padded = format!("*2\r\n$4\r\nINCR\r\n$1\r\na\r\n{}\r\n", " ".repeat(60_000));
+    for _ in 0..2000 {
+        talk.send(&padded);
+        assert_eq!(talk.reply(), "+QUEUED");
+    }
+    assert!(peak_bytes(&cluster) < 70 * MEBIBYTE, "{} MiB", peak_bytes(&cluster) / MEBIBYTE);
+    assert!(talk.ask("EXEC").ends_with(":1999 :2000"));
+}
+
+#[test]
 fn replies_that_need_no_server_stay_within_bounds() {
     let cluster = TestCluster::start(3);
     let mut talk = Talk::open(cluster.address());

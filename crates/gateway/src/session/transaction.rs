@@ -27,6 +27,8 @@ pub enum Queued {
     Commands {
         commands: Vec<(&'static Spec, Words)>,
         held_bytes: usize,
+        /// How many of the first have arguments of their own, rather than slices of the input.
+        copied: usize,
     },
     /// One was refused, so none will be run.
     Aborted,
@@ -46,9 +48,19 @@ impl Session<'_> {
         self.queued = Some(if std::mem::take(&mut self.relies_on_watch) {
             Queued::Aborted
         } else {
-            Queued::Commands { commands: Vec::new(), held_bytes: 0 }
+            Queued::Commands { commands: Vec::new(), held_bytes: 0, copied: 0 }
         });
         Ok(())
+    }
+
+    /// Copies the arguments of an open transaction. Each would otherwise keep the whole buffer that
+    /// it came in, which [`Session::held_bytes`] doesn't count.
+    pub fn unshare(&mut self) {
+        if let Some(Queued::Commands { commands, copied, .. }) = &mut self.queued {
+            let new = commands[*copied..].iter_mut().flat_map(|(_, arguments)| arguments);
+            new.for_each(|argument| *argument = Bytes::copy_from_slice(argument));
+            *copied = commands.len();
+        }
     }
 
     pub(super) fn discard(&mut self) -> Result<(), Refusal> {
@@ -80,7 +92,7 @@ impl Session<'_> {
                 self.abort_transaction("ERR Command not allowed inside a transaction".into())
             );
         }
-        if let Some(Queued::Commands { commands, held_bytes }) = &mut self.queued {
+        if let Some(Queued::Commands { commands, held_bytes, .. }) = &mut self.queued {
             *held_bytes += held_bytes_of(&arguments);
             if let Err(refusal) = check_size(*held_bytes) {
                 return Err(self.abort_transaction(refusal));
@@ -92,7 +104,7 @@ impl Session<'_> {
 
     /// The steps that together reply to `EXEC`: any first ones, the last, and the memory that they keep.
     pub(super) fn execute(&mut self) -> Result<(Vec<Step>, Step, usize), Refusal> {
-        let Queued::Commands { commands, mut held_bytes } =
+        let Queued::Commands { commands, mut held_bytes, .. } =
             self.queued.take().ok_or("ERR EXEC without MULTI")?
         else {
             return Err("EXECABORT Transaction discarded because of previous errors.".into());
