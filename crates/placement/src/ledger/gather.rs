@@ -152,7 +152,7 @@ impl Ledger {
         entry: &Entry,
         queues: &mut Vec<Queue>,
     ) -> Option<Candidate> {
-        if self.cooldowns.holds(now, hash) {
+        if self.cooldowns.holds(now, hash) || self.conflicts.holds(now, hash) {
             return None;
         }
         let liveness = entry.rate.liveness(millis(now));

@@ -7,9 +7,10 @@
 //!
 //! Invariants: serving a read never asks the store. It allocates nothing, and memory stays within
 //! `evidence_bytes`, but for the one `group` that an overloaded cell is about to shed, and the
-//! items that have just arrived and are in their `cooldown`.
+//! items that have just arrived and are in their `cooldown`, or have just had `conflicts`.
 
 mod admission;
+mod conflicts;
 mod cooldown;
 mod entry;
 mod evict;
@@ -35,6 +36,7 @@ use std::time::Duration;
 use huddle_wire::policy::{CellPrices, ClusterPrices, Demand, Gain, PlacementTag, Reason, Traffic};
 use huddle_wire::{CellId, KeyHash, Placement, ReadLimit, Settings, Time};
 
+use self::conflicts::Conflicts;
 use self::cooldown::Cooldowns;
 use self::entry::Stage;
 use self::evict::Evictions;
@@ -117,6 +119,7 @@ pub struct Ledger {
     shedding: Shedding,
     evictions: Evictions,
     cooldowns: Cooldowns,
+    conflicts: Conflicts,
     /// Cells that have declined a move, and when they may be asked again.
     declined: BTreeMap<CellId, Time>,
     rng: Rng,
@@ -149,6 +152,7 @@ impl Ledger {
             shedding: Shedding::default(),
             evictions: Evictions::default(),
             cooldowns: Cooldowns::default(),
+            conflicts: Conflicts::default(),
             declined: BTreeMap::new(),
             rng: Rng::new(me),
         };
@@ -225,15 +229,26 @@ impl Ledger {
         self.load.relieve(self.evictions.ended(hash));
     }
 
-    /// These items of a [`Plan`] stay: `target` declined them, they were written meanwhile, or the
-    /// move never began.
+    /// These items of a [`Plan`] stay, because `target` declined them or didn't answer, or the move
+    /// never began. Nothing is offered to that cell for a while.
     pub fn move_failed(&mut self, now: Time, target: CellId, items: &[KeyHash]) {
         self.declined.insert(target, now + RETRY_AFTER);
+        items.iter().for_each(|&hash| self.stayed(hash));
+    }
+
+    /// These items of a [`Plan`] stay although their target accepted the move, mostly because they
+    /// were written meanwhile.
+    pub fn move_conflicted(&mut self, now: Time, items: &[KeyHash]) {
         for &hash in items {
-            self.evictions.ended(hash);
-            if let Some(entry) = self.table.get_mut(hash) {
-                entry.stage = Stage::Considered;
-            }
+            self.conflicts.record(now, hash);
+            self.stayed(hash);
+        }
+    }
+
+    fn stayed(&mut self, hash: KeyHash) {
+        self.evictions.ended(hash);
+        if let Some(entry) = self.table.get_mut(hash) {
+            entry.stage = Stage::Considered;
         }
     }
 
@@ -256,6 +271,7 @@ impl Ledger {
     pub fn demand(&mut self, now: Time, holdings: &impl Holdings) -> Demand {
         self.load.advance(now);
         self.cooldowns.forget_ended(now);
+        self.conflicts.forget_old(now);
         let mut demand = Demand {
             reads_per_second: self.load.items_per_second(),
             load: self.load.report(),

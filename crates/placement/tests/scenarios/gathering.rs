@@ -19,6 +19,36 @@ fn a_set_read_in_parts_gathers_with_one_move_for_each_item() {
     assert!(toy.moves <= 100, "{} moves", toy.moves);
 }
 
+/// Items 0 to 9 are in one cell. Items 10 and 11 are in another, and 10 is written all the time.
+fn set_with_a_written_straggler() -> Toy {
+    let mut toy = Toy::new(4, [0; 10].into_iter().chain([1, 1]));
+    (toy.always_written, toy.forecast) = (Some(10), Some(1000.0));
+    toy
+}
+
+#[test]
+fn a_move_that_a_write_cancelled_is_retried_at_once_and_holds_back_no_other() {
+    let mut toy = set_with_a_written_straggler();
+    while toy.conflicts == 0 {
+        toy.read(0..11);
+    }
+    toy.read(0..12);
+    assert_eq!(toy.conflicts, 2);
+    (0..6).for_each(|_| _ = toy.read(0..12));
+    assert_eq!(toy.owner(11), 0);
+}
+
+#[test]
+fn an_item_that_is_written_all_the_time_is_offered_ever_less_often() {
+    let mut toy = set_with_a_written_straggler();
+    (0..600).for_each(|_| _ = toy.read(0..11));
+    assert!((20..30).contains(&toy.conflicts), "{} attempts in a minute", toy.conflicts);
+
+    toy.always_written = None;
+    (0..40).for_each(|_| _ = toy.read(0..11));
+    assert_eq!(toy.fanout(0..11), 1);
+}
+
 #[test]
 fn hash_placement_moves_nothing() {
     let mut toy = Toy::dealt(10, 20);

@@ -24,6 +24,9 @@ pub struct Toy {
     pub cell_capacity: f32,
     pub prices: Arc<ClusterPrices>,
     pub moves: usize,
+    /// An item that is written during each of its moves, and how many moves that has cancelled.
+    pub always_written: Option<usize>,
+    pub conflicts: usize,
     now: Time,
     returned_permits: u64,
     items: Vec<(Held, CellId)>,
@@ -53,6 +56,8 @@ impl Toy {
             returned_permits: 0,
             prices: Arc::default(),
             moves: 0,
+            always_written: None,
+            conflicts: 0,
             now: Time::ZERO,
             items: homes.into_iter().enumerate().map(item).collect(),
             planner: Planner::new(cells.into()),
@@ -163,6 +168,11 @@ impl Toy {
             let bytes = View(&self.items, target, &self.settings).bytes() + ITEM_BYTES;
             if !is_admitted || bytes > room_bytes(self.settings.capacity_bytes, Some(reason)) {
                 self.ledgers[usize::from(source.0)].move_failed(self.now, target, &[hash]);
+                continue;
+            }
+            if self.always_written.map(self::hash) == Some(hash) {
+                self.conflicts += 1;
+                self.ledgers[usize::from(source.0)].move_conflicted(self.now, &[hash]);
                 continue;
             }
             let (held, owner) = self.items.iter_mut().find(|it| it.0.hash == hash).unwrap();

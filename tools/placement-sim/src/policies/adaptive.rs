@@ -187,7 +187,7 @@ impl Policy for Adaptive {
             let stayed: Vec<_> =
                 ended.stayed.iter().map(|&item| cluster.place(item).hash).collect();
             self.leader(source).permits += stayed.len() as u32;
-            self.leader(source).ledger.move_failed(now, target, &stayed);
+            self.leader(source).ledger.move_conflicted(now, &stayed);
         }
     }
 }

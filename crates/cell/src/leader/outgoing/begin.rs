@@ -51,6 +51,15 @@ impl Route {
     }
 }
 
+/// How an offer ended.
+#[derive(Clone, Copy)]
+pub(super) enum Ending<'a> {
+    /// Its target declined it or didn't answer, or it was never made.
+    Refused,
+    /// Its target staged it. This is what was released, if anything.
+    Decided(Option<&'a Outgoing>),
+}
+
 /// How much more may begin to move.
 pub(in crate::leader) struct Allowance {
     pub items: usize,
@@ -102,7 +111,7 @@ impl Leader {
         for (items, sizes) in split(context, items) {
             let (hashes, size) = (hashes(&items), Size::of(sizes));
             if route.target == context.state.id || self.in_flight.room_bytes() == 0 {
-                self.stayed(now, route, &hashes);
+                self.stayed(now, route, &hashes, Ending::Refused);
                 continue;
             }
             self.in_flight.insert(&hashes, size.bytes, frozen_until);
@@ -133,19 +142,23 @@ impl Leader {
     pub(in crate::leader) fn declined(&mut self, now: Time, target: CellId, id: OfferId) {
         if let Some(offer) = self.offers.take(target, id) {
             self.orders.back_off(now, target);
-            self.offer_ended(now, &offer, None);
+            self.offer_ended(now, &offer, Ending::Refused);
         }
     }
 
     pub(in crate::leader) fn repeat_offers(&mut self, now: Time, context: &mut Context) {
         for offer in self.offers.advance(now, context) {
             probe::hit("cell: an offer was given up");
-            self.offer_ended(now, &offer, None);
+            self.offer_ended(now, &offer, Ending::Refused);
         }
     }
 
-    /// Records the end of an offer. `outgoing` is what it released, if anything.
-    pub(super) fn offer_ended(&mut self, now: Time, offer: &Offer, outgoing: Option<&Outgoing>) {
+    /// Records the end of an offer.
+    pub(super) fn offer_ended(&mut self, now: Time, offer: &Offer, ending: Ending<'_>) {
+        let outgoing = match ending {
+            Ending::Refused => None,
+            Ending::Decided(outgoing) => outgoing,
+        };
         let mut stayed = hashes(offer.items());
         self.in_flight.remove(&stayed, offer.size.bytes);
         let released = outgoing.map_or(&[][..], |outgoing| &outgoing.released);
@@ -156,7 +169,7 @@ impl Leader {
         if !released.is_empty() {
             self.maintenance.permits_idle_since = None;
         }
-        self.stayed(now, offer.route, &stayed);
+        self.stayed(now, offer.route, &stayed, ending);
         match (&offer.contents, offer.route.reason) {
             (Contents::Slots(_), _) => self.homing.handover_ended(now, outgoing.is_some()),
             (_, Reason::Homing) => self.homing.items_ended(now, outgoing.is_some()),
@@ -170,9 +183,13 @@ impl Leader {
         }
     }
 
-    fn stayed(&mut self, now: Time, route: Route, items: &[KeyHash]) {
-        if !items.is_empty() && matches!(route.reason, Reason::Gather | Reason::Evict) {
-            self.ledger.move_failed(now, route.target, items);
+    fn stayed(&mut self, now: Time, route: Route, items: &[KeyHash], ending: Ending<'_>) {
+        if items.is_empty() || !matches!(route.reason, Reason::Gather | Reason::Evict) {
+            return;
+        }
+        match ending {
+            Ending::Refused => self.ledger.move_failed(now, route.target, items),
+            Ending::Decided(_) => self.ledger.move_conflicted(now, items),
         }
     }
 }

@@ -11,6 +11,7 @@ use huddle_wire::moves::{Decision, MoveMessage, Request, StagedContents};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{MoveId, Time, probe};
 
+use super::begin::Ending;
 use super::offers::{Contents, Offer};
 use crate::context::Context;
 use crate::leader::Leader;
@@ -89,7 +90,7 @@ impl Leader {
         }
         send_decision(context, id, decision);
         if let Some(offer) = offer {
-            self.offer_ended(now, &offer, context.state.outgoing.get(&id));
+            self.offer_ended(now, &offer, Ending::Decided(context.state.outgoing.get(&id)));
         }
     }
 }
