@@ -1,6 +1,8 @@
 //! The same random calls go to the real disk and the simulated one, which must answer alike.
 //! Reopening often also shows that the checks at open never mistake a sound disk for a damaged one.
 
+use std::collections::BTreeSet;
+
 use huddle_store::memory::{MemoryDisk, Writes};
 use huddle_store::{LogEntry, LogWrite, Snapshot};
 use rand::SeedableRng;
@@ -116,6 +118,32 @@ fn the_real_disk_answers_like_the_simulated_one() {
             (0..3000).for_each(|_| twins.step());
             (random, span) = (twins.random, twins.span);
         }
+    }
+}
+
+/// A false alarm would come at all three replicas of a cell at once.
+#[test]
+fn a_tree_that_gains_or_loses_several_levels_in_one_commit_is_not_called_damaged() {
+    let (folder, mut random) = (tempfile::tempdir().unwrap(), SmallRng::seed_from_u64(1));
+    // Keys this long make a tree of five levels.
+    let key = |number: u32| [&number.to_be_bytes()[..], &[b'k'; 500]].concat();
+    let (mut disk, mut present) = (open(folder.path()).unwrap(), BTreeSet::new());
+    for round in 0..40 {
+        let end = [0, 3, 40, 500, 5000][random.random_range(0..5)];
+        let kept = random.random_range(0..=end / 2)..end;
+        for number in present.extract_if(.., |number| !kept.contains(number)) {
+            disk.table.delete(&key(number));
+        }
+        for number in kept.filter(|&number| present.insert(number)) {
+            disk.table.put(&key(number), vec![1; [0, 100, 600][number as usize % 3]]);
+        }
+        checkpoint(&mut disk);
+        if round % 5 == 0 {
+            drop(disk);
+            disk = open(folder.path()).unwrap();
+        }
+        let found = all_pairs(&disk).into_iter().map(|(key, _)| key.to_vec());
+        assert!(found.eq(present.iter().copied().map(key)), "round {round}");
     }
 }
 
