@@ -545,6 +545,13 @@ Its watched queries read whole sets, which reach most cells anyway, and were red
 A watcher now reads one key alone after moving it, and the test turns hints off. Five runs then found 35 to 86 breaches:
 `HUDDLE_PLANTED_BUG=UncountedRedirect cargo run -p huddle -- audit --seed 1 --clients 8 --seconds 12 --servers 9 --faults cut-feeds --hint-bytes 0`.
 
+## A cell that was serving reads took items in at its full rate
+
+Found by reading the source, and shown by `a_target_that_serves_many_reads_takes_items_in_at_a_quarter_of_its_rate`.
+The rule compared the server's load with 10,000 items a second. `557c57b` changed that load to thousandths of the CPU, which
+never pass 1,000, and no test covered the rule. So figures taken between that commit and this fix are without it. The
+leader now counts its own items a second.
+
 ## Open
 
 ### A host's disk is lost between a drain's order and its commit

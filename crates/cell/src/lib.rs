@@ -308,6 +308,7 @@ impl Cell {
         self.follow_role(now);
         self.advance_expiry(now);
         if let Some(leader) = &mut self.leader {
+            leader.backpressure.note_served(now, self.evidence.items_served);
             leader.advance(now, &mut self.context);
         }
         self.context.end_round_if_due(now, false);

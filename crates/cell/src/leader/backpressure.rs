@@ -18,9 +18,11 @@ const CONGESTED_ITEMS_MAX: usize = 16;
 /// A congested home accepts one Repoint message in this time. Guessed: at 133 cells, that is still
 /// about one a second from each source.
 const REPOINT_INTERVAL: Duration = Duration::from_millis(8);
-/// From this load on, a burst of moves would delay reads noticeably. Guessed: a hundred queries a
-/// second.
-const SERVING_ITEMS_PER_SECOND: u32 = 10_000;
+/// From this load on its leader, a burst of moves would delay reads noticeably. Guessed: a hundred
+/// queries a second.
+const SERVING_ITEMS_PER_SECOND: f64 = 10_000.0;
+/// That load is measured over this long. Guessed.
+const SERVING_INTERVAL: Duration = Duration::from_millis(250);
 /// The inbound rate is divided by this while the cell serves. Measured (journal/cheap-moves.md).
 const SERVING_DIVISOR: u64 = 4;
 /// And by this while reads queue up. Guessed.
@@ -31,6 +33,9 @@ pub(crate) struct Backpressure {
     reads_in_batch: u32,
     until: Time,
     next_repoint_at: Time,
+    /// When the present interval began, and how many items the server had served by then.
+    interval_start: Option<(Time, u64)>,
+    is_serving: bool,
 }
 
 impl Backpressure {
@@ -39,6 +44,16 @@ impl Backpressure {
         if self.reads_in_batch == CONGESTION_READS {
             probe::hit("cell: moves were slowed because reads queued up");
             self.until = now + CONGESTION_DURATION;
+        }
+    }
+
+    /// Takes the number of items that this server has served since it started.
+    pub fn note_served(&mut self, now: Time, items_served: u64) {
+        let (since, served_before) = *self.interval_start.get_or_insert((now, items_served));
+        if now - since >= SERVING_INTERVAL {
+            let per_second = (items_served - served_before) as f64 / (now - since).as_secs_f64();
+            self.is_serving = per_second >= SERVING_ITEMS_PER_SECOND;
+            self.interval_start = Some((now, items_served));
         }
     }
 
@@ -56,12 +71,12 @@ impl Backpressure {
         now < self.until
     }
 
-    /// The bytes a second that the cell takes in now, if it serves `load` items a second.
-    pub(super) fn inbound_rate(&self, now: Time, rate_max: u64, load: u32) -> u64 {
-        let divisor = match load {
-            _ if self.is_congested(now) => CONGESTED_DIVISOR,
-            SERVING_ITEMS_PER_SECOND.. => SERVING_DIVISOR,
-            _ => 1,
+    /// The bytes a second that the cell takes in now.
+    pub(super) fn inbound_rate(&self, now: Time, rate_max: u64) -> u64 {
+        let divisor = match (self.is_congested(now), self.is_serving) {
+            (true, _) => CONGESTED_DIVISOR,
+            (false, true) => SERVING_DIVISOR,
+            (false, false) => 1,
         };
         (rate_max / divisor).max(1)
     }

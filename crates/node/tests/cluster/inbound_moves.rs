@@ -5,14 +5,14 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use huddle_router::{Change, Found, Want};
+use huddle_router::{Change, Found, Options, Reads, Want};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::moves::{MoveMessage, Payload};
 use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::{CellId, RequestId, Settings};
 
 use crate::harness::Packet;
-use crate::shop::{Shop, hashed, key};
+use crate::shop::{ITEMS, Shop, hashed, key};
 
 const TARGET: CellId = CellId(0);
 const SOURCES: [CellId; 3] = [CellId(1), CellId(2), CellId(3)];
@@ -85,6 +85,27 @@ fn a_slow_target_is_sent_each_value_once() {
     assert!(shop.locate(LARGE).iter().all(|&cell| cell == TARGET));
     assert_eq!(sent.get().0, moved);
     check_values(&mut shop);
+}
+
+#[test]
+fn a_target_that_serves_many_reads_takes_items_in_at_a_quarter_of_its_rate() {
+    let moved_in_a_second = |is_read: bool| {
+        let mut shop = open(Settings { inbound_bytes_per_second: 200_000, ..hashed() });
+        shop.restart_router(Options { reads: Reads::Leader, ..Options::default() });
+        let pass_a_second = |shop: &mut Shop| {
+            let end = shop.now + crate::seconds(1);
+            while shop.now < end {
+                if is_read { _ = shop.read(ITEMS) } else { shop.step() }
+            }
+        };
+        pass_a_second(&mut shop);
+        let items_before = shop.status_of(TARGET).items;
+        order_all(&mut shop);
+        pass_a_second(&mut shop);
+        shop.status_of(TARGET).items - items_before
+    };
+    let (idle, serving) = (moved_in_a_second(false), moved_in_a_second(true));
+    assert!((idle / 8..=idle / 2).contains(&serving), "{serving} items, against {idle} when idle");
 }
 
 #[test]

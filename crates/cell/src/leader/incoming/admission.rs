@@ -73,7 +73,7 @@ impl Leader {
     /// How long so many bytes take at the inbound rate.
     fn span_of(&self, now: Time, context: &Context, bytes: u64) -> Duration {
         let rate_max = context.map.settings.inbound_bytes_per_second;
-        let rate = self.backpressure.inbound_rate(now, rate_max, context.load);
+        let rate = self.backpressure.inbound_rate(now, rate_max);
         Duration::from_micros(bytes.min(FRAME_BYTES_MAX as u64) * 1_000_000 / rate)
     }
 
