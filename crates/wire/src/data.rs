@@ -224,7 +224,7 @@ pub enum CopyOffer {
     /// Nothing.
     None,
     /// The ledger finds that the item is read with items of many cells, so a copy would save more
-    /// than a move.
+    /// than a move; or that its set is too hot for one cell.
     Advised,
     /// The router may keep it, under the reply's [`CopyStamp`].
     Granted,

@@ -1,7 +1,8 @@
 //! Slows moves down while the cell is busy with reads.
 //!
 //! A cell that is serving reads takes items in at a part of its inbound rate. If reads queue up at
-//! its leader, it is *congested*, and slows further: as a source, as a target and as a home.
+//! its leader, it is *congested*, and slows further: as a source, as a target and as a home. Only reads
+//! that wait for the node's own thread count toward that, so with reading threads it seldom happens.
 //!
 //! Invariant: moves never stop altogether, because gathering items is what ends most overloads.
 
