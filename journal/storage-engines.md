@@ -113,7 +113,8 @@ flipped bit, so we wrote a test that damages a table in ten ways while it is rea
     cargo test -p huddle-store --test disk live_damage -- --nocapture
 
 Of its 600 runs, 68 gave a wrong answer: 62 after pages had gone back to earlier contents, as lost writes would leave them,
-and 6 after one flipped bit. Now none does. We weighed four cures, and built the last:
+and 6 after one flipped bit. Now none does, nor any of 20,000 (`HUDDLE_FUZZ_RUNS=20000`): 10,488 stopped with an error,
+194 crashed, and in the rest the damage hit nothing that was used. We weighed four cures, and built the last:
 
 - **A commit verifies its misses.** That mends the audit's case, and no page that has gone back.
 - **A slow scrub against the table's digest.** It only limits how long wrong answers last, to minutes or hours.
