@@ -33,6 +33,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [founding](founding.md) | How is a cluster founded once, and told from another? |
 | [upgrading](upgrading.md) | How do two releases run in one cluster? |
 | [exclusion](exclusion.md) | How can a server restart while another is dead? |
+| [seats](seats.md) | How does a seat move safely, and which two faults at once must wait? |
 | [stalls](stalls.md) | How long does each fault of one server stop its cell? |
 | [transfers](transfers.md) | How is a replica rebuilt without filling or slowing the giver? |
 | [leases](leases.md) | When may one server answer alone? |

@@ -553,15 +553,20 @@ never pass 1,000, and no test covered the rule. So figures taken between that co
 leader now counts its own items a second.
 
 ## Open
+## A host's disk was lost while another's seat moved
 
-### A host's disk is lost between a drain's order and its commit
+Found by seed 1160682 (`--reading-threads`, at `1a6d0eb`), and shown by `another_host_may_lose_its_disk_while_a_seat_moves`. A host
+of the coordinator acknowledged a drain's entry, and was wiped 16 ms later. The leader took it to be caught up, and gave another
+host's seat to a server with an empty disk. With two empty disks the coordinator waited for an operator, as it did if that host died.
+The new holder can now [copy the former holder's disk](seats.md).
 
-At `1a6d0eb`, `cargo run --profile checked -p huddle-fault-sim -- --first 1160682 --seeds 1 --reading-threads` fails with "a server isn't
-ready". Cell 0, which has a host of the coordinator, is ordered to drain at 6.720 s. Server 3, another host, acknowledges that
-entry, and is wiped at 6.736 s. The acknowledgement arrives at 6.743 s, so at 6.823 s the leader takes server 3 to be caught up,
-and gives server 0's seat to server 4. Two of the three disks are then empty, and the coordinator waits for an operator.
+## An old disk could undo a change of the coordinator's seats
 
-This is the [known limit](drains.md) of moving a seat to an empty disk. The simulation excuses it only if the map already shows the
-drain when the disk is lost, and here the drain was a few milliseconds from being committed. The excuse is unchanged.
-Asking the hosts for a later answer would pass this seed, but would only move the window, not shorten it. To close it, the new
-holder must copy the data before it takes the seat. The seed passes from `6794077` on, but only because that change shifts its timing.
+Found by reading the code for the last bug, and shown by `an_old_disk_beside_a_successor_does_not_undo_the_change_of_seats`. If one
+host had missed the entry that moved a seat, and the other came back with an old disk, they and the empty new holder went on without
+it. The seats now name that entry, and nobody joins without it.
+
+## A hung disk kept a restarted peer out
+
+A documented limit, shown by `a_server_restarts_beside_one_whose_syncs_hang`. The answer to a hello waited for a sync that it
+didn't need. See [seats](seats.md#syncs-that-hang).

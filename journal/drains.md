@@ -92,8 +92,7 @@ The first 20,000 seeds found two more things.
 - *A limit.* In four seeds a host's disk was wiped within a second of another's seat moving. That is two
   empty disks, so the coordinator waited for an operator. A seat now moves only if Raft shows that both
   other hosts hold the drain's own entry and have answered within a lease. That narrows the window but
-  can't close it, so the simulation lets such a run end with the coordinator waiting, and still
-  checks every answer. To close it, the new holder would have to copy the data before it takes the seat.
+  can't close it. The new holder can now [copy the former holder's disk](seats.md), which does.
 
 ## Cells that are nearly full
 
@@ -108,5 +107,5 @@ A seat changes hands only while the other two holders are ready, but 0.2 believe
 3 s. An order given just after a second server had died was obeyed, and left the group with one disk.
 Only heartbeats that arrive after the order count now, so `REPLACE` takes up to a second longer.
 
-No rule can exclude a failure just *after* the check. Until the new holder has caught up, its empty
-disk is the group's one bad disk.
+No rule can exclude a failure just *after* the check. Until a cell's new holder has caught up, its empty
+disk is the group's one bad disk. [The coordinator](seats.md) has the former holder's to fall back on.

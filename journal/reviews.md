@@ -163,6 +163,8 @@ to move. The coordinator ended with two bad disks in 19, and 17 of those passed 
 two are *not* excused, before this change or after it: the coordinator stopped within seconds of the founding, before one of
 the first cells had been told to start, so that cell's keys stayed unreachable. That is the same limit, and no answer was wrong.
 
+The limit has since been [closed](seats.md), and the excuse is gone.
+
 ## The last changes to tests, and the last two fixes
 
 An independent review judged each test that was changed late in 0.3: was the old one wrong, and is the new one as strict?

@@ -67,9 +67,9 @@ It leaves out sockets, TLS, the storage engines, the gateway, values over 120 by
     $sim --first 2125000 --seeds 25000 --workload commands --reading-threads
 
 At `41160c2`, nine of these 250,000 seeds failed, from three causes that the 2,500 seeds of `cargo test` don't reach.
-Two causes are fixed, and one is [open](bugs.md#open): it can make the coordinator wait for an operator.
+Two causes were fixed at once, and the third [later](seats.md): it could make the coordinator wait for an operator.
 With the code of `6794077`, the same seeds and the same checks, none fails: 3,765,498 faults, 358,421,808 operations checked and
-4,967,665 items moved. The open cause is missed there by luck.
+4,967,665 items moved. The third cause was missed there by luck.
 
 ## A search that ran out of time
 

@@ -10,12 +10,13 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use huddle_replica::Position;
 use huddle_wire::coordination::Report;
 use huddle_wire::recovery::RecoveryStep;
 use huddle_wire::version::Supported;
 use huddle_wire::{
-    CellEntry, CellId, CellStage, Group, Homes, Map, Promised, Seats, ServerEntry, ServerId,
-    Settings, Time,
+    CellEntry, CellId, CellStage, Group, Homes, Map, Promised, SeatChange, Seats, ServerEntry,
+    ServerId, Settings, Time,
 };
 use serde::{Deserialize, Serialize};
 
@@ -58,7 +59,7 @@ impl Layout {
         let homes =
             Homes::even(u16::try_from(trios.len()).expect("the number of servers is bounded"));
         let cells = trios.into_iter().zip(homes.runs()).map(|(servers, (slots, _))| CellEntry {
-            seats: Seats { generation: 0, servers },
+            seats: Seats::new(0, servers),
             stage: CellStage::New,
             founding_slots: Some(slots),
         });
@@ -133,7 +134,7 @@ impl Layout {
 
     pub fn add_cell(&mut self, servers: [ServerId; 3]) {
         self.replaced.retain(|server| !servers.contains(server));
-        let seats = Seats { generation: 0, servers };
+        let seats = Seats::new(0, servers);
         self.map_mut().cells.push(CellEntry { seats, stage: CellStage::New, founding_slots: None });
     }
 
@@ -257,8 +258,14 @@ pub(crate) fn follow_stage(draft: &mut Draft<'_>, now: Time, liveness: &Liveness
 }
 
 /// The layout to log, if it differs from the committed one. A changed map gets the next version.
-pub(crate) fn finish(draft: Draft<'_>, committed: &Layout) -> Option<Layout> {
+/// `entry` is where it will go in the log.
+pub(crate) fn finish(draft: Draft<'_>, committed: &Layout, entry: Position) -> Option<Layout> {
     let Cow::Owned(mut layout) = draft else { return None };
+    let mut hosts =
+        committed.map.coordinator.servers.into_iter().zip(layout.map.coordinator.servers);
+    if let Some((former, successor)) = hosts.find(|(before, after)| before != after) {
+        layout.map_mut().coordinator.change = Some(SeatChange { former, successor, entry });
+    }
     if layout.map != committed.map {
         layout.map_mut().version += 1;
     }

@@ -45,6 +45,8 @@ pub(crate) struct Context<'a> {
     /// Whether the replica holds its lease, so that no later leader can exist.
     pub leased: bool,
     pub seats: Seats,
+    /// The index that the next proposal gets.
+    pub next_index: u64,
     /// The hosts that are running and hold the whole log.
     pub hosts_caught_up: [Option<ServerId>; 3],
     pub config: &'a Config,
@@ -221,7 +223,11 @@ impl Leader {
         let logged = state.permits.clock();
         let clock_is_due =
             state.permits.cooling(logged) > 0 && clock - logged >= CLOCK_LOG_INTERVAL;
-        let layout = layout::finish(draft, committed);
+        let layout = layout::finish(
+            draft,
+            committed,
+            Position { term: self.term, index: context.next_index },
+        );
         if layout.is_none() && update.accounts.is_empty() && !clock_is_due {
             self.finish_cycle(context);
             return None;

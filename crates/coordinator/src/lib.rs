@@ -205,12 +205,18 @@ impl Coordinator {
         &mut self.replica
     }
 
+    /// Its replica alone, for a server that is no longer a host.
+    pub fn into_replica(self) -> Replica {
+        self.replica
+    }
+
     fn leading(&mut self, now: Time) -> Option<(&mut Leader, Context<'_>)> {
         self.step_down_if_deposed();
         let context = Context {
             now,
             leased: self.replica.may_read(now),
             seats: self.replica.seats(),
+            next_index: self.replica.last_index() + 1,
             hosts_caught_up: self.replica.holders_in_step(now),
             config: &self.config,
             state: &self.state,

@@ -3,6 +3,7 @@
 //! A group's seats are spread over as many failure domains as the servers at hand allow. A seat
 //! changes hands only while the other two holders are caught up, because its new holder starts
 //! with an empty disk and needs them both. So a group never has two seats changing at once.
+//! If another host of the coordinator fails just afterwards, the former holder's disk stands in.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

@@ -69,7 +69,7 @@ impl Membership {
             me: config.server.clone(),
             incarnation,
             map: map.map(Arc::new),
-            founding_hosts: Seats { generation: 0, servers: hosts.each_ref().map(|host| host.id) },
+            founding_hosts: Seats::new(0, hosts.each_ref().map(|host| host.id)),
             addresses: BTreeMap::new(),
             heartbeats_sent: 0,
             configured: hosts.iter().map(|host| (host.id, host.peer_address.clone())).collect(),

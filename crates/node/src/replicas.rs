@@ -2,7 +2,8 @@
 //!
 //! They follow the map: a seat gained opens a replica, and a seat lost closes it. Its disk stays
 //! until the coordinator says that the successor has caught up, so a change of seat never leaves
-//! the group's data on only two disks.
+//! the group's data on only two disks. A former host of the coordinator also keeps its replica until
+//! then, so that its successor can copy that disk if another host fails.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,9 +11,9 @@ use std::time::Duration;
 
 use huddle_cell::{Cell, CellConfig};
 use huddle_coordinator::Coordinator;
-use huddle_replica::{Position, Replica};
+use huddle_replica::{Event, Position, Replica};
 use huddle_wire::coordination::Heartbeat;
-use huddle_wire::peer::Output;
+use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::version::FormatVersion;
 use huddle_wire::{CellId, Group, Map, Seats, Time, probe};
 use rand::rngs::SmallRng;
@@ -43,6 +44,8 @@ pub(crate) struct HeartbeatState {
 pub(crate) struct Replicas {
     pub seat: Option<Seat>,
     pub coordinator: Option<Coordinator>,
+    /// The coordinator's replica after its seat has gone to another server. It is in no quorum.
+    pub former_host: Option<Replica>,
     pub storage: Box<dyn Storage>,
     /// Set once the cluster uses a format that this build lacks. No replica runs after that.
     pub unsupported_version: Option<FormatVersion>,
@@ -62,6 +65,7 @@ impl Replicas {
         Self {
             seat: None,
             coordinator: None,
+            former_host: None,
             storage,
             unsupported_version: None,
             config,
@@ -97,18 +101,19 @@ impl Replicas {
         self.update_bootstrap(membership);
     }
 
-    /// Closes both replicas for good, before either can write in a format that it doesn't know.
+    /// Closes its replicas for good, before any can write in a format that it doesn't know.
     pub fn close_as_outdated(&mut self, version: FormatVersion) {
         probe::hit("node: its build is too old for the map");
-        (self.seat, self.coordinator, self.unsupported_version) = (None, None, Some(version));
+        (self.seat, self.coordinator, self.former_host) = (None, None, None);
+        self.unsupported_version = Some(version);
     }
 
     fn follow_hosts(&mut self, now: Time, membership: &Membership) {
         let (me, hosts) = (self.config.server.id, membership.hosts());
         if !hosts.servers.contains(&me) {
-            self.coordinator = None;
-            return;
+            return self.follow_hosts_without_seat(now, hosts);
         }
+        self.former_host = None;
         let mut coordinator = self.coordinator.take().unwrap_or_else(|| {
             Coordinator::new(self.coordinator_config(), self.open(now, Group::Coordinator, hosts))
         });
@@ -116,6 +121,18 @@ impl Replicas {
         let may_found = membership.identity.may_found() && !self.has_history(Group::Coordinator);
         coordinator.replica_mut().allow_bootstrap(may_found);
         self.coordinator = Some(coordinator);
+    }
+
+    fn follow_hosts_without_seat(&mut self, now: Time, hosts: Seats) {
+        let running =
+            self.coordinator.take().map(Coordinator::into_replica).or(self.former_host.take());
+        if hosts.seat_left_by(self.config.server.id).is_some()
+            && self.disks.contains(&Group::Coordinator)
+        {
+            let mut replica = running.unwrap_or_else(|| self.open(now, Group::Coordinator, hosts));
+            replica.set_seats(hosts);
+            self.former_host = Some(replica);
+        }
     }
 
     pub fn update_bootstrap(&mut self, membership: &Membership) {
@@ -181,11 +198,12 @@ impl Replicas {
         caught_up.into_iter().flatten().for_each(|group| self.storage.note_caught_up(group));
     }
 
-    /// Deletes a disk, unless a replica runs on it.
+    /// Deletes a disk, unless the server has a seat in its group.
     pub fn discard(&mut self, group: Group) {
         let in_use = self.each().any(|(running, _)| running == group);
         if !in_use && self.disks.remove(&group) {
             probe::hit("node: discarded a disk");
+            self.former_host.take_if(|_| group == Group::Coordinator);
             self.storage.discard(group);
         }
     }
@@ -218,6 +236,11 @@ impl Replicas {
         }
     }
 
+    pub fn stop(&mut self) {
+        self.seat.iter_mut().for_each(|seat| seat.cell.replica_mut().stop());
+        self.coordinator.iter_mut().for_each(|coordinator| coordinator.replica_mut().stop());
+    }
+
     /// Whether every replica that was told to resign has done so, and owes no answer.
     pub fn have_resigned(&self) -> bool {
         self.seat.as_ref().is_none_or(Seat::has_resigned)
@@ -226,7 +249,17 @@ impl Replicas {
 
     pub fn poll_output(&mut self) -> Option<Output> {
         let from_cell = self.seat.as_mut().and_then(|seat| seat.cell.poll_output());
-        from_cell.or_else(|| self.coordinator.as_mut()?.poll_output())
+        from_cell
+            .or_else(|| self.coordinator.as_mut()?.poll_output())
+            .or_else(|| self.poll_former_host())
+    }
+
+    fn poll_former_host(&mut self) -> Option<Output> {
+        loop {
+            if let Event::Send(to, message) = self.former_host.as_mut()?.poll_event()? {
+                return Some(Output::Peer(to, PeerMessage::CoordinatorReplica(message)));
+            }
+        }
     }
 
     fn each(&self) -> impl Iterator<Item = (Group, &Replica)> {

@@ -7,9 +7,12 @@
 //!
 //! A late hello from a former incarnation makes this replica draw a token that nobody has. The peer's
 //! next message is then answered with `StaleToken`, and it says hello again.
+//!
+//! What is known of a seat's [`Predecessor`] is told only to the next incarnation that greets, since
+//! that one may then vote and acknowledge.
 
 use huddle_wire::Time;
-use huddle_wire::replica::{Incarnation, Token};
+use huddle_wire::replica::{Incarnation, Predecessor, Token};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -18,6 +21,7 @@ use crate::Seat;
 /// This incarnation, and the tokens that it has exchanged with each peer.
 pub(crate) struct Fencing {
     incarnation: Incarnation,
+    /// The link at a replica's own seat is between that seat's former holder and its successor.
     links: [Link; 3],
 }
 
@@ -29,12 +33,21 @@ struct Link {
     /// What ours must carry. Without it nothing is sent but hellos.
     outgoing: Option<Token>,
     hello_at: Time,
+    /// Who came before the welcomed incarnation, and who will have come before the next one.
+    predecessor: Option<Predecessor>,
+    next_predecessor: Option<Predecessor>,
 }
 
 impl Link {
     fn new(random: &mut SmallRng) -> Self {
-        let incoming = Token(random.random());
-        Self { welcomed: None, incoming, outgoing: None, hello_at: Time::ZERO }
+        Self {
+            welcomed: None,
+            incoming: Token(random.random()),
+            outgoing: None,
+            hello_at: Time::ZERO,
+            predecessor: None,
+            next_predecessor: None,
+        }
     }
 }
 
@@ -59,7 +72,18 @@ impl Fencing {
 
     /// Refuses all messages that the seat has sent so far.
     pub fn fence(&mut self, peer: Seat, random: &mut SmallRng) {
-        self.links[peer] = Link::new(random);
+        let predecessor = self.links[peer].next_predecessor;
+        self.links[peer] = Link { predecessor, ..Link::new(random) };
+    }
+
+    /// The next incarnation to greet from this seat comes directly after `predecessor`.
+    pub fn expect_successor(&mut self, peer: Seat, predecessor: Predecessor) {
+        self.links[peer].next_predecessor = Some(predecessor);
+    }
+
+    /// Who came directly before the incarnation that has just greeted, if that is known.
+    pub fn predecessor(&self, peer: Seat) -> Option<Predecessor> {
+        self.links[peer].predecessor
     }
 
     pub fn has_welcomed(&self, peer: Seat, incarnation: Incarnation) -> bool {

@@ -73,7 +73,8 @@
 //!    since it may have promised that and forgotten.
 //!
 //! If one peer has been dead for some seconds, the other two *exclude* it from their quorums, as
-//! Kafka shrinks its in-sync set. While that holds, one answer is enough (`exclusion`).
+//! Kafka shrinks its in-sync set. While that holds, one answer is enough (`exclusion`). It is also
+//! enough after a graceful [stop](Replica::stop), if it comes from the peer that was told of that.
 //!
 //! # Using it
 //!
@@ -103,7 +104,8 @@
 //! | `catch_up` | rejoining, both ends of a transfer of the table, and the throttle on writes meanwhile |
 //! | `log` | the log in memory, its writes to disk, recovery, and checkpoints of the table |
 //!
-//! The journal has the reasons: `leases.md`, `coming-back.md`, `exclusion.md` and `transfers.md`.
+//! The journal has the reasons: `leases.md`, `coming-back.md`, `exclusion.md`, `seats.md` and
+//! `transfers.md`.
 
 mod catch_up;
 mod config;

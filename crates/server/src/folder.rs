@@ -289,7 +289,7 @@ mod tests {
             affiliation,
             format_version: Some(WIRE_VERSION),
         };
-        let seats = Seats { generation: 1, servers: [0, 1, 2].map(ServerId) };
+        let seats = Seats::new(1, [0, 1, 2].map(ServerId));
         let entry = |id| ServerEntry {
             id,
             address: "a:1".into(),

@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::recovery::Losses;
+use crate::replica::Position;
 use crate::version::FormatVersion;
 use crate::{CellId, KeyHash, ServerId, Slot, SlotRange};
 use crate::{MovePrice, ReadLimit};
@@ -116,6 +117,37 @@ pub struct Seats {
     pub generation: u64,
     /// The holder of each seat.
     pub servers: [ServerId; 3],
+    /// How this generation began. Only the coordinator's seats say so.
+    pub change: Option<SeatChange>,
+}
+
+impl Seats {
+    /// Seats that come with no record of a change.
+    pub const fn new(generation: u64, servers: [ServerId; 3]) -> Self {
+        Self { generation, servers, change: None }
+    }
+
+    /// The index of the seat that `server` holds.
+    pub fn seat_of(&self, server: ServerId) -> Option<usize> {
+        self.servers.iter().position(|holder| *holder == server)
+    }
+
+    /// The index of the seat that `server` lost when this generation began.
+    pub fn seat_left_by(&self, server: ServerId) -> Option<usize> {
+        let change = self.change.filter(|change| change.former == server)?;
+        self.seat_of(change.successor).filter(|_| self.seat_of(server).is_none())
+    }
+}
+
+/// A seat has passed from one server to another, by an entry in the group's own log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeatChange {
+    /// Who held it. It keeps its disk, and lets the successor copy it.
+    pub former: ServerId,
+    /// Who holds it now.
+    pub successor: ServerId,
+    /// The entry, which is committed.
+    pub entry: Position,
 }
 
 /// The stages of a cell, in order. Only a cancelled drain goes back, from draining to active.

@@ -73,7 +73,7 @@ impl Map {
     pub fn with_new_coordinator(&self, hosts: [ServerId; 3], random: u16) -> Self {
         let rebuilds = (self.version >> REBUILD_BITS).saturating_add(1);
         let version = (rebuilds << REBUILD_BITS) + (u64::from(random) << TIE_BREAK_BITS);
-        Self { version, coordinator: Seats { generation: version, servers: hosts }, ..self.clone() }
+        Self { version, coordinator: Seats::new(version, hosts), ..self.clone() }
     }
 
     /// Whether the coordinator has ever been rebuilt.

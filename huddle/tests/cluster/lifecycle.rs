@@ -41,6 +41,24 @@ fn up_describes_its_cluster_stops_it_and_resumes_it() {
 }
 
 #[test]
+fn a_server_is_stopped_and_started_just_after_another_has_died() {
+    let (mut cluster, keys) = (TestCluster::start_without_copies(3), keys("item", 50));
+    fill(&mut cluster.redis(), &keys);
+    let Process::Server(leader) = cluster.leader(0) else { unreachable!() };
+    let [dead, restarted] = [1, 2].map(|step| Process::Server((leader + step) % 3));
+
+    cluster.kill(dead);
+    let mut redis = cluster.redis();
+    wait_until("the two survivors save a write", || {
+        redis::cmd("SET").arg("key").arg("value").exec(&mut redis).is_ok()
+    });
+    cluster.terminate(restarted);
+    cluster.restart(restarted).unwrap();
+    wait_until("it has rejoined", || cluster.is_ready(restarted));
+    eventually("the cell serves", || try_fetch(&mut redis, &keys).ok());
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn up_takes_its_processes_with_it_even_when_killed() {
     let (_turn, scratch) = (Turn::take(), tempfile::tempdir().unwrap());

@@ -17,7 +17,7 @@ use huddle_wire::{
 };
 
 const STEP: Duration = Duration::from_millis(10);
-const HOSTS: Seats = Seats { generation: 0, servers: [ServerId(0), ServerId(1), ServerId(2)] };
+const HOSTS: Seats = Seats::new(0, [ServerId(0), ServerId(1), ServerId(2)]);
 pub const REPLACE_AFTER: Duration = Duration::from_secs(30);
 
 pub fn seconds(count: u64) -> Duration {

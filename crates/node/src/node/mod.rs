@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use huddle_cell::Cell;
 use huddle_coordinator::Coordinator;
+use huddle_replica::Replica;
 use huddle_wire::control::ServerStatus;
 use huddle_wire::founding::{Affiliation, FoundingStatus, Sender};
 use huddle_wire::peer::{Output, PeerMessage};
@@ -115,6 +116,7 @@ impl Node {
             exit.filter(|&exit| exit > self.advanced_at),
             self.cell().map(Cell::poll_timeout),
             self.coordinator().map(Coordinator::poll_timeout),
+            self.replicas.former_host.as_ref().map(Replica::poll_timeout),
         ];
         timeouts.into_iter().flatten().fold(self.membership.next_heartbeat(), Time::min)
     }
@@ -176,9 +178,16 @@ impl Node {
         self.replicas.resign(now);
     }
 
-    /// Whether it has resigned and routers have had time to notice. Flush its output, then exit.
+    /// Whether it has resigned and routers have had time to notice. Then call [`Node::stop`].
     pub fn may_exit(&self, now: Time) -> bool {
         self.stopping.as_ref().is_some_and(|stopping| now >= stopping.exit_at())
+    }
+
+    /// Leaves its groups, and tells a peer in each, which lets it restart while the other peer is
+    /// down. Flush its output, then exit.
+    pub fn stop(&mut self, now: Time) {
+        self.replicas.stop();
+        self.advance(now);
     }
 
     /// Its map, if it has one yet.
@@ -230,6 +239,7 @@ impl Node {
     }
 
     fn advance_coordinator(&mut self, now: Time) {
+        self.replicas.former_host.iter_mut().for_each(|replica| replica.advance(now));
         let Some(coordinator) = &mut self.replicas.coordinator else { return };
         coordinator.advance(now);
         let later = coordinator.map().filter(|map| map.version > self.membership.map_version());

@@ -74,6 +74,8 @@ impl Node {
                     if coordinator.replica().was_welcomed() {
                         self.membership.identity.note_answer(from);
                     }
+                } else if let Some(replica) = &mut self.replicas.former_host {
+                    replica.handle_message(now, from, message);
                 }
             }
             PeerMessage::Report(report) => {

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use huddle_store::{Applied, Disk, LogEntry, Table};
 use huddle_wire::replica::Position;
-use huddle_wire::{Seats, probe};
+use huddle_wire::{Seats, ServerId, probe};
 use serde::{Deserialize, Serialize};
 
 use super::memory::{MemoryLog, NUMBER_MAX, is_possible, position_of};
@@ -35,6 +35,15 @@ pub(crate) struct HardState {
     /// False from when the disk was empty until it first caught up.
     pub trusted: bool,
     pub seats: Seats,
+}
+
+impl HardState {
+    /// A disk stays trusted for the seat that it was written in, and for that seat's successor.
+    pub fn change_seats(&mut self, me: ServerId, seats: Seats) {
+        let seat = self.seats.seat_of(me);
+        self.trusted &= seat.is_some() && seat == seats.seat_of(me).or(seats.seat_left_by(me));
+        self.seats = seats;
+    }
 }
 
 impl SavedState {
@@ -78,9 +87,7 @@ pub(crate) fn recover(disk: &mut Disk, config: &Config) -> Recovered {
     let mut state = saved_state.map_or(empty, |state| state.hard);
     let exclusions = saved_state.map(|state| state.exclusions).unwrap_or_default();
     if config.seats.generation > state.seats.generation {
-        let seat_in = |seats: Seats| seats.servers.iter().position(|server| *server == config.me);
-        state.trusted &= seat_in(state.seats) == seat_in(config.seats);
-        state.seats = config.seats;
+        state.change_seats(config.me, config.seats);
     }
     if contents.entries.first().is_some_and(|first| first.index > applied.index + 1) {
         probe::hit("replica: the table is older than the log");

@@ -25,19 +25,24 @@ use crate::{Event, Seat, consensus};
 impl Replica {
     /// Leaves every quorum, and begins to rejoin as if the process had just started.
     pub(super) fn begin_incarnation(&mut self) {
+        self.leave_quorums();
+        self.fencing = Fencing::new(&mut self.random);
+        self.exclusions = Exclusions::new(self.now, self.config.timing, self.exclusions.records());
+        match self.state.seats.seat_of(self.config.me) {
+            Some(seat) => (self.seat, self.phase) = (seat, Phase::Asking(Answers::none(self.now))),
+            None => {
+                probe::hit("replica: it has lost its seat");
+                self.seat = self.state.seats.seat_left_by(self.config.me).unwrap_or(self.seat);
+            }
+        }
+    }
+
+    pub(super) fn leave_quorums(&mut self) {
+        self.phase = Phase::Unseated;
         self.leader_leases = None;
         self.follower_leases.drop_read_lease();
         self.sender = Sender::default();
         self.receiver.stop(&mut *self.table);
-        self.fencing = Fencing::new(&mut self.random);
-        self.exclusions = Exclusions::new(self.now, self.config.timing, self.exclusions.records());
-        match self.state.seats.servers.iter().position(|server| *server == self.config.me) {
-            Some(seat) => (self.seat, self.phase) = (seat, Phase::Asking(Answers::none(self.now))),
-            None => {
-                probe::hit("replica: it has lost its seat");
-                self.phase = Phase::Unseated;
-            }
-        }
     }
 
     pub(super) fn advance_rejoin(&mut self) {
@@ -86,17 +91,16 @@ impl Replica {
             is_blank: table_is_empty && self.unapplied(0).all(|entry| entry.command.is_empty()),
             overrides: self.config.trust_own_disk,
             leads: self.is_leader(),
+            predecessor: None,
         }
     }
 
     fn judge_answers(&mut self, answers: Answers) {
         let own = self.status();
-        let is_excluded = |peer: &Seat| self.exclusions.stage(*peer) == Stage::Excluded;
-        let excluded_peers = self.peers().into_iter().filter(is_excluded);
         if planted::is_on(Bug::VoteFromOldDisk) && own.trusted {
             self.follow_plan(Answers::none(self.now).plan(own.term));
-        } else if answers.suffice(own, self.config.may_bootstrap, excluded_peers) {
-            self.follow_plan(answers.plan(own.term));
+        } else if let Some(plan) = self.safe_plan(answers, own) {
+            self.follow_plan(plan);
         } else if answers.are_overridden(self.now, own, self.config.timing) {
             // The override also does without the missing replica's consent to a readmission.
             for seat in 0..3 {
@@ -108,6 +112,29 @@ impl Replica {
             let plan = answers.plan(own.term);
             self.follow_plan(Plan { term: plan.term + OVERRIDE_TERM_GAP, ..plan });
         }
+    }
+
+    fn safe_plan(&self, answers: Answers, own: ReplicaStatus) -> Option<Plan> {
+        // A log that lacks the entry which made these seats is old, whatever its disk says.
+        let entry = self.state.seats.change.map(|change| change.entry).unwrap_or_default();
+        let is_recent = |plan: &Plan| plan.target.max(own.last) >= entry;
+        let is_excluded = |peer: &Seat| self.exclusions.stage(*peer) == Stage::Excluded;
+        let excluded_peers = self.peers().into_iter().filter(is_excluded);
+        let suffice = answers.suffice(own, self.config.may_bootstrap, excluded_peers);
+        if let Some(plan) = suffice.then(|| answers.plan(own.term)).filter(is_recent) {
+            return Some(plan);
+        }
+        let are_overdue = answers.are_overdue(self.now, self.config.timing);
+        // Beside an excluded seat, an earlier incarnation could have joined with one answer.
+        let all_count = (0..3).all(|seat| self.exclusions.stage(seat) == Stage::Included);
+        let with_former = answers.plan_with_former(own, self.seat, are_overdue && all_count);
+        if let Some(plan) = with_former.filter(is_recent) {
+            probe::hit("replica: it relies on the disk of its seat's former holder");
+            return Some(plan);
+        }
+        let plan = answers.plan_after_stop(own).filter(|plan| are_overdue && is_recent(plan))?;
+        probe::hit("replica: it rejoins with the answer of the peer that saw it stop");
+        Some(plan)
     }
 
     fn follow_plan(&mut self, Plan { term, target, source }: Plan) {
@@ -231,7 +258,7 @@ impl Replica {
 
     pub(super) fn advance_sender(&mut self) {
         self.sender.note_changed_keys(&mut *self.table);
-        for peer in self.peers() {
+        for peer in 0..3 {
             if !self.sender.is_rebuilding(peer) {
                 continue;
             }

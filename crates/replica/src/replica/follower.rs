@@ -8,8 +8,6 @@ use crate::Seat;
 use crate::consensus::Role;
 use crate::resignation::Resignation;
 
-/// A follower asks for no read lease while a log write has taken this many ping intervals. Guessed.
-const SLOW_DISK_PINGS: u32 = 2;
 /// A follower takes no more entries with this many times the leader's limit unapplied. Guessed: it
 /// only has to be more than one, since the follower applies after the leader.
 const BACKLOG_FACTOR: usize = 4;
@@ -97,7 +95,7 @@ impl Replica {
         if let Some(grant) = ping.grant {
             self.follower_leases.take_grant(grant);
         }
-        if ping.misses_third {
+        if ping.misses_third && !self.log_disk_is_slow() {
             self.consider_excluding_third(peer);
         }
         let asked = self.wants_read_lease().then_some(self.now);
@@ -173,9 +171,7 @@ impl Replica {
 
     /// With a slow disk it would keep both its readers and the leader's writers waiting.
     fn wants_read_lease(&self) -> bool {
-        !self.resignation.has_begun()
-            && self.writer.delay(self.now) < self.config.timing.renew * SLOW_DISK_PINGS
-            && !self.table_is_full()
+        !self.resignation.has_begun() && !self.log_disk_is_slow() && !self.table_is_full()
     }
 
     /// Whether the disk and the caller keep up well enough to take more entries.

@@ -58,7 +58,7 @@ impl Replica {
     /// If this replica leads, it hands over once its leases have run out: to `preferred`, unless the
     /// other follower has more of the log. Unlike after [`Replica::resign`], it may lead again.
     pub fn transfer_leadership(&mut self, now: Time, preferred: ServerId) {
-        let seat = self.state.seats.servers.iter().position(|server| *server == preferred);
+        let seat = self.state.seats.seat_of(preferred);
         if let Some(leases) = &mut self.leader_leases {
             leases.begin_handover(now);
             leases.prefer_successor(seat);
@@ -161,6 +161,8 @@ impl Replica {
 
     fn send_pings(&mut self) {
         let (now, leads, committed) = (self.now, self.leads(), self.consensus.committed_index());
+        // An exclusion that this disk can't save could be neither finished nor undone.
+        let may_exclude = !self.log_disk_is_slow();
         for peer in self.peers() {
             let granting = self.leader_leases.as_mut().filter(|_| leads);
             let ping = Ping {
@@ -169,7 +171,8 @@ impl Replica {
                 committed: committed.min(self.consensus.matched_index(peer)),
                 applied: self.applied,
                 trimmed: self.log().trimmed(),
-                misses_third: self.exclusions.misses_only_third(now, self.seat, peer),
+                misses_third: may_exclude
+                    && self.exclusions.misses_only_third(now, self.seat, peer),
             };
             self.send(peer, Body::Ping(ping));
         }

@@ -1,10 +1,11 @@
 //! [`Replica`], which passes inputs to its parts, and one part's results to the next.
 //!
 //! This file has its inputs, its timers, and the path of an entry from Raft to the disk and the
-//! table. `peers` admits messages, `leader` and `follower` act on them, `catching_up` connects the
-//! parts in `catch_up`, and `queries` has the methods that only look.
+//! table. `peers` admits messages, `leader` and `follower` act on them, `catching_up` and
+//! `excluding` connect the parts in `catch_up` and `exclusion`, and `queries` only looks.
 
 mod catching_up;
+mod excluding;
 mod follower;
 mod leader;
 mod peers;
@@ -34,6 +35,9 @@ use crate::log::writer::LogWriter;
 use crate::resignation::Resignation;
 use crate::{Config, Event, Seat, peers_of};
 use follower::LeaderProgress;
+
+/// A disk counts as slow while a log write has taken this many ping intervals. Guessed.
+const SLOW_DISK_PINGS: u32 = 2;
 
 /// One replica.
 pub struct Replica {
@@ -139,9 +143,14 @@ impl Replica {
         let Some((peer, term, body)) = self.admit(from, message) else { return };
         self.exclusions.note_heard(now, peer);
         match body {
-            Body::Exclusions(report) => self.handle_exclusions(peer, term, report),
             Body::Pull(pull) => self.handle_pull(peer, pull),
             Body::Pulled(pulled) => self.handle_pulled(peer, term, pulled),
+            // A seat's former holder and its successor only copy a disk.
+            _ if peer == self.seat => {}
+            Body::Exclusions(report) => self.handle_exclusions(peer, term, report),
+            Body::Stopped { last, seats, exclusions } => {
+                self.handle_stopped(peer, term, last, seats, exclusions);
+            }
             _ if !self.joined() || !self.exclusions.counts(peer) => {}
             Body::Raft(message) => self.handle_raft(peer, term, message),
             Body::Ping(ping) => self.handle_ping(peer, term, ping),
@@ -310,6 +319,10 @@ impl Replica {
 
     fn has_unwritten(&self) -> bool {
         self.writer.is_behind(self.log(), &self.state_to_save())
+    }
+
+    fn log_disk_is_slow(&self) -> bool {
+        self.writer.delay(self.now) >= self.config.timing.renew * SLOW_DISK_PINGS
     }
 
     /// Whether too much of the table is only in memory to add more.

@@ -1,16 +1,20 @@
 //! Whose messages a replica acts on: the sender must hold a seat, and carry the current fencing
-//! token. Greetings, changes of seats and reports of exclusions are handled here.
+//! token. Greetings, changes of seats and a replica's last message are handled here.
+//!
+//! A seat's former holder and its successor address each other by that seat's own index. The
+//! successor greets and pulls, and the former holder only answers.
 
 use huddle_wire::replica::{
-    Body, Exclusion, ExclusionReport, ExclusionStage as Stage, Incarnation, ReplicaMessage, Token,
+    Body, ExclusionStage as Stage, Incarnation, Position, Predecessor, ReplicaMessage,
+    ReplicaStatus, Token,
 };
 use huddle_wire::{Seats, ServerId, Time, probe};
 
 use super::Replica;
 use crate::catch_up::rejoin::Phase;
-use crate::exclusion::{Disks, Records};
+use crate::exclusion::Records;
 use crate::log::memory::{NUMBER_MAX, is_possible};
-use crate::{Event, Seat, third_seat};
+use crate::{Event, Seat};
 
 impl Replica {
     /// Takes note that seats have changed hands. Ignored unless the generation is higher.
@@ -19,20 +23,57 @@ impl Replica {
         if seats.generation <= former.generation {
             return;
         }
-        self.state.seats = seats;
-        let kept_seat = seats.servers[self.seat] == self.config.me
-            && former.servers[self.seat] == self.config.me;
-        self.state.trusted &= kept_seat;
+        self.state.change_seats(self.config.me, seats);
         // In a generation that this replica never saw, another server may have had its seat.
-        if !kept_seat || seats.generation > former.generation + 1 || !self.joined() {
+        if seats.generation > former.generation + 1 || !self.joined() {
             return self.begin_incarnation();
+        }
+        if seats.servers[self.seat] != self.config.me {
+            self.begin_incarnation();
+            if seats.seat_left_by(self.config.me).is_some() {
+                self.fencing.expect_successor(self.seat, Predecessor::FormerHolder);
+            }
+            return;
         }
         for peer in self.peers() {
             if seats.servers[peer] != former.servers[peer] {
                 probe::hit("replica: a peer's seat has a new holder");
                 self.fence(peer);
+                self.fencing.expect_successor(peer, Predecessor::FormerHolder);
             }
         }
+    }
+
+    /// Takes no further part in the group: call it just before the process exits, and send its
+    /// events. It tells the peer that it heard last where its log ends, so that its next
+    /// incarnation needs only that peer's answer. If both were told, two incarnations could each
+    /// use one of them.
+    pub fn stop(&mut self) {
+        // Beside an excluded peer, an incarnation could join without that peer's knowledge.
+        let counted =
+            self.peers().into_iter().filter(|it| self.exclusions.stage(*it) == Stage::Included);
+        let peer = counted.max_by_key(|peer| self.exclusions.heard_at(*peer));
+        if let Some(peer) = peer.filter(|_| self.joined()) {
+            let (seats, exclusions) = (self.state.seats, self.exclusions.records());
+            self.send(peer, Body::Stopped { last: self.log().last(), seats, exclusions });
+        }
+        self.leave_quorums();
+    }
+
+    /// The next incarnation's disk may be old, so this replica keeps all that was beside its log.
+    pub(super) fn handle_stopped(
+        &mut self,
+        peer: Seat,
+        term: u64,
+        last: Position,
+        seats: Seats,
+        exclusions: Records,
+    ) {
+        if seats != self.state.seats {
+            return self.set_seats(seats);
+        }
+        self.adopt_exclusions(exclusions);
+        self.fencing.expect_successor(peer, Predecessor::Stopped { term, last });
     }
 
     /// Deals with greetings, and returns any other message that may be acted on, with its term.
@@ -55,15 +96,16 @@ impl Replica {
                 self.handle_hello(peer, incarnation, token);
             }
             ReplicaMessage::Welcome { incarnation, token, seats, status, exclusions } => {
-                let is_sound = status.term < NUMBER_MAX && is_possible(status.last, status.term);
                 let is_current =
                     incarnation == self.fencing.incarnation() && seats == self.state.seats;
-                if is_sound && is_current {
+                if is_possible_status(status) && is_current {
                     self.fencing.note_welcome(peer, token);
                     self.was_welcomed = true;
                     self.adopt_exclusions(exclusions);
-                    if let Phase::Asking(answers) = &mut self.phase {
-                        answers.note(peer, status);
+                    match &mut self.phase {
+                        Phase::Asking(answers) if peer == self.seat => answers.note_former(status),
+                        Phase::Asking(answers) => answers.note(peer, status),
+                        _ => {}
                     }
                 }
             }
@@ -82,7 +124,7 @@ impl Replica {
     }
 
     pub(super) fn send_hellos(&mut self) {
-        for peer in self.peers() {
+        for peer in self.peers().into_iter().chain([self.seat]) {
             if self.is_seated() && self.now >= self.hello_due(peer) {
                 self.fencing.postpone_hello(peer, self.now + self.config.timing.renew);
                 let (incarnation, seats) = (self.fencing.incarnation(), self.state.seats);
@@ -97,7 +139,11 @@ impl Replica {
     pub(super) fn peers_timeout(&self) -> Time {
         let due = |peer| self.hello_due(peer).min(self.exclusions.report_due(peer));
         let [first, second] = self.peers().map(due);
-        if self.is_seated() { first.min(second) } else { Time::NEVER }
+        if self.is_seated() {
+            first.min(second).min(self.hello_due(self.seat))
+        } else {
+            Time::NEVER
+        }
     }
 
     /// The sender's seat. Whichever of the two knows newer seats tells the other.
@@ -108,6 +154,11 @@ impl Replica {
             && (seats.servers.contains(&from) || self.state.seats.servers.contains(&from))
         {
             self.set_seats(seats);
+        }
+        let (seats, me) = (self.state.seats, self.config.me);
+        let is_successor = seats.seat_left_by(me).is_some_and(|seat| seats.servers[seat] == from);
+        if is_successor || self.wanted_former_holder() == Some(from) {
+            return Some(self.seat);
         }
         if self.state.seats.servers.contains(&from) {
             let peer = self.peers().into_iter().find(|peer| self.server(*peer) == from);
@@ -130,6 +181,9 @@ impl Replica {
     }
 
     fn hello_due(&self, peer: Seat) -> Time {
+        if peer == self.seat && self.wanted_former_holder().is_none() {
+            return Time::NEVER;
+        }
         self.fencing.hello_due(peer, matches!(self.phase, Phase::Asking(_)))
     }
 
@@ -138,15 +192,37 @@ impl Replica {
             self.fence(peer);
         }
         self.fencing.note_hello(peer, incarnation, token);
-        let welcome = ReplicaMessage::Welcome {
-            incarnation,
-            token: self.fencing.incoming_token(peer),
-            seats: self.state.seats,
-            status: self.status(),
-            exclusions: self.exclusions.records(),
+        let (to, token, seats) =
+            (self.server(peer), self.fencing.incoming_token(peer), self.state.seats);
+        let welcome = |status, exclusions| {
+            Event::Send(
+                to,
+                ReplicaMessage::Welcome { incarnation, token, seats, status, exclusions },
+            )
         };
+        if let Some(exclusions) = self.records_to_answer_with_at_once() {
+            probe::hit("replica: it answers a hello though its disk hangs");
+            return self.events.push_back(welcome(self.status(), exclusions));
+        }
         // Sent only after a sync, so that a crash can't make this replica accept a former holder again.
-        self.writer.hold(Event::Send(self.server(peer), welcome));
+        let status = ReplicaStatus { predecessor: self.fencing.predecessor(peer), ..self.status() };
+        self.writer.hold(welcome(status, self.exclusions.records()));
+    }
+
+    /// A hung disk must not keep a peer from rejoining. An answer needn't wait for it if it says
+    /// what one would after a crash, but for a later term and log, which only ask more of the peer.
+    fn records_to_answer_with_at_once(&self) -> Option<Records> {
+        let synced = self.writer.synced_state().filter(|_| self.log_disk_is_slow())?;
+        let is_current =
+            synced.hard.seats == self.state.seats && synced.hard.trusted == self.state.trusted;
+        is_current.then_some(synced.exclusions)
+    }
+
+    /// The server that had this seat last, until this replica has first caught up.
+    fn wanted_former_holder(&self) -> Option<ServerId> {
+        let change = self.state.seats.change.filter(|change| change.successor == self.config.me)?;
+        let has_left = self.state.seats.seat_left_by(change.former).is_some();
+        (has_left && self.is_seated() && !self.state.trusted).then_some(change.former)
     }
 
     /// Forgets all that a seat has said so far, and refuses whatever it still has under way.
@@ -157,91 +233,21 @@ impl Replica {
         self.forget_progress(peer);
     }
 
-    fn is_seated(&self) -> bool {
+    pub(super) fn is_seated(&self) -> bool {
         !matches!(self.phase, Phase::Unseated)
     }
 
     fn server(&self, seat: Seat) -> ServerId {
-        self.state.seats.servers[seat]
+        let former = self.wanted_former_holder().filter(|_| seat == self.seat);
+        former.unwrap_or(self.state.seats.servers[seat])
     }
 }
 
-/// Excluding a silent peer, and readmitting it. The rules are in `exclusion`.
-impl Replica {
-    /// The leader says that it misses the third replica. If this follower does too, they begin.
-    pub(super) fn consider_excluding_third(&mut self, leader: Seat) {
-        let third = third_seat(self.seat, leader);
-        if self.exclusions.stage(third) == Stage::Included
-            && self.exclusions.is_missing(self.now, third)
-        {
-            self.set_exclusion_stage(third, Stage::Excluding);
-        }
-    }
-
-    pub(super) fn handle_exclusions(&mut self, peer: Seat, term: u64, report: ExclusionReport) {
-        // A replaced server must learn that it was replaced before it learns of a readmission, or
-        // it could form a quorum with the readmitted server.
-        if report.seats != self.state.seats {
-            return self.set_seats(report.seats);
-        }
-        self.adopt_exclusions(report.records);
-        self.exclusions.note_report(peer, term, report.records);
-        if !report.is_reply {
-            self.report_exclusions(peer, true);
-        }
-    }
-
-    pub(super) fn advance_exclusions(&mut self) {
-        if !self.is_seated() {
-            return;
-        }
-        for seat in self.peers() {
-            if self.exclusions.stage(seat) != Stage::Included {
-                let disks = self.disks_beside(seat);
-                let next = self.exclusions.next_stage(self.now, self.seat, seat, &disks);
-                next.into_iter().for_each(|stage| self.set_exclusion_stage(seat, stage));
-            }
-        }
-        for peer in self.peers() {
-            if self.now >= self.exclusions.report_due(peer) {
-                self.exclusions.note_report_sent(self.now, peer);
-                self.report_exclusions(peer, false);
-            }
-        }
-    }
-
-    pub(super) fn set_exclusion_stage(&mut self, seat: Seat, stage: Stage) {
-        self.adopt_exclusion(seat, self.exclusions.record_at(seat, stage));
-    }
-
-    fn adopt_exclusions(&mut self, records: Records) {
-        (0..3).for_each(|seat| self.adopt_exclusion(seat, records[seat]));
-    }
-
-    fn adopt_exclusion(&mut self, seat: Seat, record: Exclusion) {
-        let is_news = self.exclusions.adopt(self.now, seat, record);
-        if is_news && seat != self.seat && !self.exclusions.counts(seat) {
-            self.forget_progress(seat);
-        }
-    }
-
-    /// What is on the disks of the two replicas other than `excluded`.
-    fn disks_beside(&self, excluded: Seat) -> Disks {
-        let partner_index = self.consensus.matched_index(third_seat(self.seat, excluded));
-        let on_both_index = self.consensus.synced_index().min(partner_index);
-        let is_fully_on_both = self.leads() && on_both_index >= self.consensus.committed_index();
-        Disks {
-            synced_records: self.writer.synced_state().map(|state| state.exclusions),
-            term_fully_on_both: is_fully_on_both.then_some(self.state.term),
-        }
-    }
-
-    /// The report is sent only once the records are synced.
-    fn report_exclusions(&mut self, peer: Seat, is_reply: bool) {
-        let (seats, records) = (self.state.seats, self.exclusions.records());
-        let body = Body::Exclusions(ExclusionReport { seats, records, is_reply });
-        if let Some(message) = self.address(peer, self.state.term, body) {
-            self.writer.hold(message);
-        }
-    }
+fn is_possible_status(status: ReplicaStatus) -> bool {
+    let is_sound = |term, last| term < NUMBER_MAX && is_possible(last, term);
+    let predecessor_is_sound = match status.predecessor {
+        Some(Predecessor::Stopped { term, last }) => is_sound(term, last),
+        Some(Predecessor::FormerHolder) | None => true,
+    };
+    is_sound(status.term, status.last) && predecessor_is_sound
 }

@@ -27,6 +27,11 @@ impl Checker {
         self.history.len() as u64
     }
 
+    pub fn last_applied(&self) -> Position {
+        let position = |entry: &LogEntry| Position { term: entry.term, index: entry.index };
+        self.history.last().map(position).unwrap_or_default()
+    }
+
     pub fn highest_led_term(&self) -> u64 {
         self.leaders.last_key_value().map_or(0, |(term, _)| *term)
     }

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use huddle_replica::{Config, Position, ProposeError, Replica, Timing};
+use huddle_replica::{Config, Event, Position, ProposeError, Replica, Timing};
 use huddle_wire::replica::ReplicaMessage;
-use huddle_wire::{Seats, ServerId};
+use huddle_wire::{SeatChange, Seats, ServerId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -42,7 +42,7 @@ pub struct Group {
 impl Group {
     /// Three new servers that haven't started.
     pub fn unstarted(seed: u64) -> Self {
-        let seats = Seats { generation: 0, servers: [0, 1, 2].map(ServerId) };
+        let seats = Seats::new(0, [0, 1, 2].map(ServerId));
         let config = |me| Config {
             may_bootstrap: true,
             log_bytes_max: LOG_BYTES_MAX,
@@ -81,6 +81,26 @@ impl Group {
         self.servers[server].crash();
     }
 
+    /// Stops a server as `SIGTERM` does.
+    pub fn stop(&mut self, server: usize) {
+        let now = self.servers[server].now;
+        self.replica_mut(server).resign(now);
+        self.wait_until("it has resigned", |group| group.replica(server).has_resigned());
+        self.stop_at_once(server);
+        self.run(*self.delay_millis.end());
+    }
+
+    /// The same, as if it had run out of time to hand over.
+    pub fn stop_at_once(&mut self, server: usize) {
+        self.replica_mut(server).stop();
+        while let Some(event) = self.replica_mut(server).poll_event() {
+            if let Event::Send(to, message) = event {
+                self.post((server, to.0 as usize, message));
+            }
+        }
+        self.crash(server);
+    }
+
     pub fn wipe(&mut self, server: usize) {
         self.crash(server);
         self.servers[server].disk.wipe();
@@ -88,7 +108,19 @@ impl Group {
 
     /// Starts a new server in a seat. Nobody else is told.
     pub fn replace(&mut self, seat: usize) -> usize {
+        self.start_spare(seat, None)
+    }
+
+    /// The same, as the coordinator changes its own seats: by the last entry that was applied.
+    pub fn hand_over(&mut self, seat: usize) -> usize {
+        let (former, successor) = (self.seats.servers[seat], ServerId(self.servers.len() as u32));
+        let entry = self.checker.last_applied();
+        self.start_spare(seat, Some(SeatChange { former, successor, entry }))
+    }
+
+    fn start_spare(&mut self, seat: usize, change: Option<SeatChange>) -> usize {
         let spare = self.servers.len();
+        self.seats.change = change;
         self.seats.generation += 1;
         self.seats.servers[seat] = ServerId(spare as u32);
         let config = Config::new(self.seats.servers[seat], self.seats, 0);

@@ -1,6 +1,7 @@
 //! One Raft group on simulated disks, clocks and links.
 
 mod checker;
+mod double_faults;
 mod exclusion;
 mod group;
 mod leases;

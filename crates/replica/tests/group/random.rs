@@ -22,10 +22,12 @@ struct Run {
     bad_disk: Option<usize>,
     backups: Vec<(usize, Image)>,
     write_chance: f64,
+    /// A seat's former holder, and its successor, which hasn't joined yet.
+    handover: Option<(usize, usize)>,
 }
 
 fn run(seed: u64) -> u64 {
-    run_group(Group::unstarted(seed), seed)
+    run_group(Group::unstarted(seed), seed, 0.0)
 }
 
 /// Faults here last about a second, so only a short wait makes exclusions common.
@@ -33,16 +35,23 @@ fn run_with_quick_exclusion(seed: u64) -> u64 {
     let mut group = Group::unstarted(seed);
     group.timing.exclude_after = Duration::from_millis([150, 400][seed as usize / 54 % 2]);
     group.servers.iter_mut().for_each(|server| server.config.timing = group.timing);
-    run_group(group, seed)
+    run_group(group, seed, 0.0)
 }
 
-fn run_group(mut group: Group, seed: u64) -> u64 {
+fn run_with_stops_and_handovers(seed: u64) -> u64 {
+    let mut group = Group::unstarted(seed);
+    group.timing.exclude_after = Duration::from_millis([400, 6000][seed as usize / 54 % 2]);
+    group.servers.iter_mut().for_each(|server| server.config.timing = group.timing);
+    run_group(group, seed, 0.002)
+}
+
+fn run_group(mut group: Group, seed: u64, departure_chance: f64) -> u64 {
     group.delay_millis = 1..=[1, 5, 40][seed as usize % 3];
     group.mishap_chance = [0.0, 0.01, 0.1][seed as usize / 3 % 3];
     (0..3).for_each(|server| group.start(server));
     group.settle();
     let write_chance = [0.005, 0.05, 0.2][seed as usize / 9 % 3];
-    let mut run = Run { group, bad_disk: None, backups: Vec::new(), write_chance };
+    let mut run = Run { group, bad_disk: None, backups: Vec::new(), write_chance, handover: None };
     let fault_chance = [0.001, 0.004][seed as usize / 27 % 2];
     for _ in 0..FAULTY_MILLIS {
         if run.group.random.random_bool(fault_chance) {
@@ -50,6 +59,9 @@ fn run_group(mut group: Group, seed: u64) -> u64 {
         }
         if run.group.random.random_bool(0.001) {
             run.mend();
+        }
+        if departure_chance > 0.0 && run.group.random.random_bool(departure_chance) {
+            run.depart();
         }
         run.work();
     }
@@ -76,6 +88,32 @@ impl Run {
         }
         group.run(1);
         self.bad_disk.take_if(|server| group.joined(*server));
+        self.handover.take_if(|(_, successor)| group.joined(*successor));
+    }
+
+    /// A server stops and may start again, or hands its seat over while a peer may fail.
+    fn depart(&mut self) {
+        let group = &mut self.group;
+        let seat = group.random.random_range(0..3);
+        let (server, other) = (group.seated()[seat], group.seated()[(seat + 1) % 3]);
+        let is_sound = self.bad_disk.is_none() && self.handover.is_none();
+        match group.random.random_range(0..8) {
+            0 if is_sound && group.seated().into_iter().all(|server| group.joined(server)) => {
+                let successor = group.hand_over(seat);
+                (self.handover, self.bad_disk) = (Some((server, successor)), Some(successor));
+                match group.random.random_range(0..3) {
+                    0 => group.crash(other),
+                    1 => {
+                        group.wipe(other);
+                        self.bad_disk = Some(other);
+                    }
+                    _ => {}
+                }
+            }
+            1..4 if group.servers[server].replica.is_some() => group.stop_at_once(server),
+            4..8 if group.servers[server].replica.is_none() => group.start(server),
+            _ => {}
+        }
     }
 
     fn inject_fault(&mut self) {
@@ -109,7 +147,7 @@ impl Run {
     fn spoil_disk(&mut self, seat: usize) {
         let group = &mut self.group;
         let mut server = group.seated()[seat];
-        if self.bad_disk.is_some_and(|bad| bad != server) {
+        if self.bad_disk.is_some_and(|bad| bad != server) || self.handover.is_some() {
             return;
         }
         let disk = group.servers[server].disk.clone();
@@ -165,6 +203,21 @@ fn the_same_holds_while_silent_replicas_are_excluded_and_readmitted() {
     println!("{probes:#?}");
     let rejoined = "replica: it rejoins without an excluded peer's answer";
     assert!(probes.contains_key(rejoined) || !cfg!(debug_assertions));
+}
+
+#[test]
+fn the_same_holds_while_servers_stop_gracefully_and_hand_their_seats_over() {
+    let fails = |seed: &u64| catch_unwind(|| run_with_stops_and_handovers(*seed)).is_err();
+    assert_eq!(seeds().filter(fails).collect::<Vec<_>>(), [], "these seeds failed");
+    let probes = probe::take();
+    println!("{probes:#?}");
+    for probe in [
+        "replica: it relies on the disk of its seat's former holder",
+        "replica: it rejoins with the answer of the peer that saw it stop",
+        "replica: it answers a hello though its disk hangs",
+    ] {
+        assert!(probes.contains_key(probe) || !cfg!(debug_assertions), "never ran: {probe}");
+    }
 }
 
 #[test]

@@ -82,7 +82,7 @@ impl FakeCluster {
     /// A router that hasn't yet spoken to anybody. Each cell's second seat leads.
     pub fn cold(cells: u16, options: Options) -> Self {
         let entry = |cell| CellEntry {
-            seats: Seats { generation: 0, servers: seats(CellId(cell)) },
+            seats: Seats::new(0, seats(CellId(cell))),
             stage: CellStage::Active,
             founding_slots: None,
         };

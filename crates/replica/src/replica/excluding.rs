@@ -1,0 +1,86 @@
+//! Excluding a silent peer, and readmitting it. The rules are in [`crate::exclusion`].
+
+use huddle_wire::replica::{Body, Exclusion, ExclusionReport, ExclusionStage as Stage};
+
+use super::Replica;
+use crate::exclusion::{Disks, Records};
+use crate::{Seat, third_seat};
+
+impl Replica {
+    /// The leader says that it misses the third replica. If this follower does too, they begin.
+    pub(super) fn consider_excluding_third(&mut self, leader: Seat) {
+        let third = third_seat(self.seat, leader);
+        if self.exclusions.stage(third) == Stage::Included
+            && self.exclusions.is_missing(self.now, third)
+        {
+            self.set_exclusion_stage(third, Stage::Excluding);
+        }
+    }
+
+    pub(super) fn handle_exclusions(&mut self, peer: Seat, term: u64, report: ExclusionReport) {
+        // A replaced server must learn that it was replaced before it learns of a readmission, or
+        // it could form a quorum with the readmitted server.
+        if report.seats != self.state.seats {
+            return self.set_seats(report.seats);
+        }
+        self.adopt_exclusions(report.records);
+        self.exclusions.note_report(peer, term, report.records);
+        if !report.is_reply {
+            self.report_exclusions(peer, true);
+        }
+    }
+
+    pub(super) fn advance_exclusions(&mut self) {
+        if !self.is_seated() {
+            return;
+        }
+        for seat in self.peers() {
+            if self.exclusions.stage(seat) != Stage::Included {
+                let disks = self.disks_beside(seat);
+                let next = self.exclusions.next_stage(self.now, self.seat, seat, &disks);
+                next.into_iter().for_each(|stage| self.set_exclusion_stage(seat, stage));
+            }
+        }
+        for peer in self.peers() {
+            if self.now >= self.exclusions.report_due(peer) {
+                self.exclusions.note_report_sent(self.now, peer);
+                self.report_exclusions(peer, false);
+            }
+        }
+    }
+
+    pub(super) fn set_exclusion_stage(&mut self, seat: Seat, stage: Stage) {
+        self.adopt_exclusion(seat, self.exclusions.record_at(seat, stage));
+    }
+
+    pub(super) fn adopt_exclusions(&mut self, records: Records) {
+        (0..3).for_each(|seat| self.adopt_exclusion(seat, records[seat]));
+    }
+
+    fn adopt_exclusion(&mut self, seat: Seat, record: Exclusion) {
+        let is_news = self.exclusions.adopt(self.now, seat, record);
+        if is_news && seat != self.seat && !self.exclusions.counts(seat) {
+            self.forget_progress(seat);
+        }
+    }
+
+    /// What is on the disks of the two replicas other than `excluded`.
+    fn disks_beside(&self, excluded: Seat) -> Disks {
+        let partner_index = self.consensus.matched_index(third_seat(self.seat, excluded));
+        let on_both_index = self.consensus.synced_index().min(partner_index);
+        let is_fully_on_both = self.leads() && on_both_index >= self.consensus.committed_index();
+        Disks {
+            synced_records: self.writer.synced_state().map(|state| state.exclusions),
+            term_fully_on_both: is_fully_on_both.then_some(self.state.term),
+        }
+    }
+
+    /// The report is sent only once the records are synced.
+    fn report_exclusions(&mut self, peer: Seat, is_reply: bool) {
+        let (seats, records) = (self.state.seats, self.exclusions.records());
+        let body = Body::Exclusions(ExclusionReport { seats, records, is_reply });
+        if let Some(message) = self.address(peer, self.state.term, body) {
+            self.writer.hold(message);
+        }
+    }
+}
