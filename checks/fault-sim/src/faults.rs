@@ -1,11 +1,11 @@
 //! What goes wrong. Any number of faults may overlap, except that a Raft group never has two bad
 //! disks at once: that is the limit of the promises.
 
-use huddle_wire::{CellStage, Group, ServerId, probe};
+use huddle_wire::{Group, ServerId, probe};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::checks::{Checked, LostDisk, MoveEvent};
+use crate::checks::{Checked, MoveEvent};
 use crate::folder::{Backup, Folder};
 use crate::network::Process;
 use crate::scenario::pick;
@@ -122,7 +122,7 @@ impl World {
         }
     }
 
-    fn fault_span(&mut self) -> Micros {
+    pub fn fault_span(&mut self) -> Micros {
         pick(
             &mut self.random,
             &[20 * MILLISECOND, 700 * MILLISECOND, 1500 * MILLISECOND, 5 * SECOND],
@@ -180,24 +180,6 @@ impl World {
         }
     }
 
-    /// A seat of the coordinator that leaves a draining cell starts on an empty disk. If another
-    /// host's disk is replaced just then, the coordinator waits for an operator
-    /// (journal/drains.md). This is true only if those very two disks have yet to catch up, and the
-    /// third is current.
-    pub fn coordinator_lost_two_disks(&self) -> bool {
-        let (Some(map), Some(lost)) = (self.newest_map(), self.checks.disk_lost_in_seat_move)
-        else {
-            return false;
-        };
-        let is_behind = |host: &ServerId| {
-            !self.checks.current_disks.contains(&(host.0 as usize, Group::Coordinator))
-        };
-        let behind = Vec::from_iter(map.coordinator.servers.into_iter().filter(is_behind));
-        behind.len() == 2
-            && behind.contains(&lost.server)
-            && behind.iter().any(|host| !lost.hosts.contains(host))
-    }
-
     /// Replaces a server's folder, if its groups' other disks are sound, and returns the old one.
     pub fn replace_disk(
         &mut self,
@@ -215,18 +197,13 @@ impl World {
                 seats.servers.iter().filter(|&&it| it != me).map(|it| (it.0 as usize, group)),
             );
         }
-        if !peers.iter().all(|peer| self.checks.current_disks.contains(peer)) {
+        let mut cell_peers = peers.iter().filter(|(_, group)| *group != Group::Coordinator);
+        if !cell_peers.all(|peer| self.checks.current_disks.contains(peer))
+            || !self.coordinator_can_spare_disk(map.coordinator, me)
+        {
             return None;
         }
-        let is_leaving = |&host: &ServerId| {
-            let cell = map.cell_of(host).and_then(|cell| map.cell(cell));
-            cell.is_some_and(|cell| cell.stage == CellStage::Draining)
-        };
-        let hosts = map.coordinator.servers;
-        if hosts.contains(&me) && hosts.iter().any(|it| *it != me && is_leaving(it)) {
-            probe::hit("sim: a host's disk was spoilt while another's seat was to move");
-            self.checks.disk_lost_in_seat_move = Some(LostDisk { server: me, hosts });
-        }
+        self.checks.seat_moves.sound_former_hosts.remove(&server);
         self.checks.current_disks.retain(|&(at, _)| at != server);
         self.crash_server(server, down_for);
         let replaced = self.servers[server].folder.replace(backup.restore());

@@ -27,6 +27,7 @@ mod operator;
 mod reading_threads;
 mod routers;
 mod scenario;
+mod seat_moves;
 mod servers;
 mod stale_exclusion;
 mod upgrading;

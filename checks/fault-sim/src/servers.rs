@@ -145,13 +145,18 @@ impl World {
         }
         host.reading_threads.iter_mut().for_each(|threads| threads.collect(node, now));
         node.advance(now);
+        let may_exit = host.is_stopping && node.may_exit(now);
+        if may_exit {
+            node.stop(now);
+        }
         host.reading_threads.iter_mut().for_each(|threads| threads.publish(node));
         let outputs: Vec<_> = std::iter::from_fn(|| node.poll_output()).collect();
         let (sender, affiliation) = (node.as_sender(), node.affiliation());
-        let (timeout, may_exit) = (node.poll_timeout(), host.is_stopping && node.may_exit(now));
+        let timeout = node.poll_timeout();
         self.check_versions(server)?;
         let offered = outputs.iter().any(carries_offer).then_some(MoveEvent::Offer);
         let step_taken = self.check_server(server)?.or(offered);
+        self.follow_seat_moves(server);
         if affiliation != affiliation_before && self.crash_at_founding_step(server) {
             return Ok(());
         }

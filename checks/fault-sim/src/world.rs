@@ -9,7 +9,7 @@ use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::founding::Sender;
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::{CLOCK_DRIFT_PERCENT_MAX, CellId, Time, probe};
+use huddle_wire::{CLOCK_DRIFT_PERCENT_MAX, CellId, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxBuildHasher;
@@ -86,6 +86,7 @@ pub(crate) enum Event {
     OperatorOrder,
     CancelDrain(CellId),
     Fault,
+    SeatMoveFault,
     StaleExclusion(StaleExclusion),
 }
 
@@ -161,10 +162,8 @@ impl World {
         self.run_fault_phase()?;
         self.end_fault_phase();
         self.await_quiescence()?;
-        if !self.coordinator_lost_two_disks() {
-            self.await_drains()?;
-            self.await_quiescence()?;
-        }
+        self.await_drains()?;
+        self.await_quiescence()?;
         if self.commands.is_some() {
             return self.conclude_commands();
         }
@@ -182,11 +181,6 @@ impl World {
             match self.why_not_quiescent() {
                 None => return Ok(()),
                 Some(_) if self.now <= deadline => {}
-                Some(_) if self.coordinator_lost_two_disks() => {
-                    probe::hit("sim: the coordinator lost two disks, and waits for an operator");
-                    let why = self.why_cells_are_not_quiescent();
-                    return why.map_or(Ok(()), |why| Err(Violation::new(Promise::Rest, why)));
-                }
                 Some(why) => return Err(Violation::new(Promise::Rest, why)),
             }
         }
@@ -228,6 +222,12 @@ impl World {
             Event::FollowUpRead(key) => return self.follow_up_read(key),
             Event::CancelDrain(cell) => return self.give(Order::CancelDrain(cell)),
             Event::Operation if self.commands.is_some() => self.send_commands()?,
+            Event::SeatMoveFault => {
+                if self.is_fault_phase {
+                    self.inject_seat_move_fault();
+                }
+                return Ok(());
+            }
             Event::StaleExclusion(fault) => {
                 self.continue_stale_exclusion(fault);
                 return Ok(());

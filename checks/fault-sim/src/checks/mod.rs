@@ -14,9 +14,10 @@ mod quiescence;
 use std::collections::BTreeSet;
 use std::fmt;
 
-use huddle_wire::{Group, ServerId};
+use huddle_wire::Group;
 
 use crate::scenario::Scenario;
+use crate::seat_moves::SeatMoves;
 use crate::world::{Micros, SECOND, World};
 pub(crate) use ownership::MoveEvent;
 
@@ -81,22 +82,13 @@ pub(crate) fn ensure(holds: bool, promise: Promise, detail: impl FnOnce() -> Str
     if holds { Ok(()) } else { Err(Violation::new(promise, detail())) }
 }
 
-/// A disk of the coordinator that was replaced while another host's seat was waiting to move.
-#[derive(Clone, Copy)]
-pub(crate) struct LostDisk {
-    pub server: ServerId,
-    /// The coordinator's hosts at that time.
-    pub hosts: [ServerId; 3],
-}
-
 pub(crate) struct Checks {
     pub durability: durability::Durability,
     pub fanout: fanout::Observer,
     pub identity: identity::Identity,
     /// The replicas that have caught up since their disk was last replaced.
     pub current_disks: BTreeSet<(usize, Group)>,
-    /// Forgotten as soon as that server has caught up.
-    pub disk_lost_in_seat_move: Option<LostDisk>,
+    pub seat_moves: SeatMoves,
     ownership: ownership::Ownership,
     limits: limits::Limits,
 }
@@ -108,7 +100,7 @@ impl Checks {
             fanout: fanout::Observer::default(),
             identity: identity::Identity::default(),
             current_disks: BTreeSet::new(),
-            disk_lost_in_seat_move: None,
+            seat_moves: SeatMoves::default(),
             ownership: ownership::Ownership::default(),
             limits: limits::Limits::new((&scenario.settings).into()),
         }
@@ -131,10 +123,12 @@ impl World {
         }
         if node.coordinator().is_some_and(|coordinator| coordinator.replica().joined()) {
             checks.current_disks.insert((server, Group::Coordinator));
-            checks.disk_lost_in_seat_move.take_if(|lost| lost.server.0 as usize == server);
-        } else if node.coordinator().is_none() {
-            // If it gets a seat again, its disk is old or gone.
-            checks.current_disks.remove(&(server, Group::Coordinator));
+        }
+        // If it gets a seat again, its disk is old or gone.
+        if node.coordinator().is_some() {
+            checks.seat_moves.sound_former_hosts.remove(&server);
+        } else if checks.current_disks.remove(&(server, Group::Coordinator)) {
+            checks.seat_moves.sound_former_hosts.insert(server);
         }
         let Some(cell) = node.cell() else { return Ok(None) };
         let status = cell.status(host.clock.read(self.now));

@@ -9,7 +9,7 @@ use crate::world::World;
 
 impl World {
     /// The part of quiescence that needs no coordinator.
-    pub fn why_cells_are_not_quiescent(&self) -> Option<String> {
+    fn why_cells_are_not_quiescent(&self) -> Option<String> {
         let processes_awake = self.processes().iter().all(|&it| self.paused_until(it) <= self.now);
         let routers_up = self.routers.iter().all(|host| host.router.is_some());
         let is_idle =
