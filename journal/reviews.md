@@ -111,6 +111,33 @@ beside writes, moves and paused servers, once with the tables evicted from the k
 
 **What it didn't get to.** The packages under systemd, the override, writing off a cell, the dashboard's scripts, and the arithmetic of leases.
 
+## The move protocol, again
+
+A reviewer who had written none of it, and hadn't read the reviews above, read it last thing before the release.
+
+**What it read.** Nearly all of `crates/cell`, and its messages; permits, limits, drains, write-off and upgrades in `coordinator`;
+the router's redirects, proofs and copies; scans and flushes; founding; the data folder; `tools/backup`; and the operator's guide. It
+didn't read the table, the log, Raft's leases, the gateway, or most of `placement`.
+
+**What it found.** Nothing in Stage, Release, Settle, Repoint or Close themselves. Both findings lay where a move meets something
+that the fault simulation leaves out: the loss of a cell, and large directories. [The list of bugs](bugs.md) names their tests.
+
+| finding | effect | fix |
+|---|---|---|
+| a copy of a staged item, whose source is then written off | a router answered with an old value for ever | staged items aren't copied |
+| a round that grew while the log refused it | an entry larger than a frame, which no follower receives | it goes in several entries |
+
+**What it tried in vain.** The model with two handovers, which is now among its larger bounds (`cargo test -p huddle-cell --
+--include-ignored`); with two moves as well, it didn't finish. Throwaway scripts mixed write-offs with drains, growth, expiry, tight
+capacities and budgets, and late or repeated messages. Others imported, backed up during two drains, and restored the longest
+keys and the hash with the most fields.
+
+**Seen, and left.** None was reproduced.
+
+- One Close can drop the pointers of 2,048 moves, after a home has been down for long. It isn't split, nor are its records fetched first.
+- A backup replaces, without keeping it, an earlier file whose first frame it can't read, such as one from a later release.
+- A read that waits for an expired item's delete judges its other items by the time at which it came.
+
 ## The fault tests that 0.3 changed
 
 A fault test that fails is never loosened, and one that is wrong is replaced by one as strict. An independent review

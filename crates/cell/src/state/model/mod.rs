@@ -391,6 +391,7 @@ fn a_slot_changes_hands_while_its_key_moves() {
 fn larger_bounds() {
     explore(Bounds { moves: 3, writes: 2, ..Bounds::default() }).assert_properties();
     explore(Bounds { moves: 2, writes: 2, handovers: 1, ..Bounds::default() }).assert_properties();
+    explore(Bounds { moves: 1, writes: 2, handovers: 2, ..Bounds::default() }).assert_properties();
 }
 
 #[test]
