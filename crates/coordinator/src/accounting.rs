@@ -110,6 +110,7 @@ impl Accounting {
         Accounts {
             move_price: self.move_price(settings),
             scarcity_price: prices.scarcity_price,
+            observed_share: prices.sample.share(),
             measured: self.costs.measured(),
             total: self.total,
             per_second: self.per_second,

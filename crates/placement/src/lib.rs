@@ -55,6 +55,9 @@
 //! times. Permits are sold at an even pace to the highest bids of all cells. While they are short,
 //! the lowest winning bid is in effect the price. `huddle-cell` then carries the move out.
 //!
+//! **The cost of learning.** Counting rent takes CPU too. While heavy traffic saves too little to pay
+//! for that, only a sample of the sets is observed (`market/sampling.rs`).
+//!
 //! # An example
 //!
 //! The price is 10 visits, and there are 133 cells. A new set of 90 items lies on 65 of them, and is

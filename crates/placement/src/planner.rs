@@ -69,6 +69,7 @@ impl Planner {
         let sizes = Summary {
             items: u16::try_from(items.len()).unwrap_or(u16::MAX),
             cells_if_hashed: self.cells_if_hashed(items.len()),
+            is_skipped: self.is_skipped(items),
             ..Summary::default()
         };
         if items.iter().all(|&(_, cell)| cell == first) {
@@ -79,6 +80,11 @@ impl Planner {
         let anchor = self.anchor(items);
         for &(cell, _) in &self.touched {
             self.counts[usize::from(cell.0)] = 0;
+        }
+        let cell_count = self.touched.len() as u16;
+        if sizes.is_skipped {
+            let limit = chance_limit(items.len(), self.cells);
+            self.touched.retain(|&(_, count)| f32::from(count) > limit);
         }
 
         let listed = self.touched.len().min(SUMMARY_CELLS_MAX);
@@ -92,9 +98,17 @@ impl Planner {
             anchor,
             cells: cells.to_vec(),
             company_elsewhere: (company * 255.0) as u8,
-            cell_count: self.touched.len() as u16,
+            cell_count,
             ..sizes
         })
+    }
+
+    /// Most readings of a set have the same first key, and so are all observed or all skipped.
+    fn is_skipped(&self, items: &[(KeyHash, CellId)]) -> bool {
+        let sample = self.prices.sample;
+        let first_rank = || items.iter().map(|&(hash, _)| rank_of(hash)).min().unwrap_or(0);
+        // The low bits of the lowest rank are as random as any key's, and don't pick its home.
+        sample.share() < 1.0 && !sample.contains(first_rank() as u16)
     }
 
     /// The mean number of cells that hold this many items, if each is put in one at random.
@@ -174,8 +188,7 @@ impl Planner {
     ) -> Option<CellId> {
         let mut first = [(u64::MAX, None); RANKED_KEYS];
         for &(hash, cell) in items {
-            // The hash's top bits pick the home, so they can't also rank the keys.
-            let rank = hash.0.rotate_left(32);
+            let rank = rank_of(hash);
             if rank < first[RANKED_KEYS - 1].0 {
                 first[RANKED_KEYS - 1] = (rank, Some(cell));
                 first.sort_unstable_by_key(|&(rank, _)| rank);
@@ -201,6 +214,11 @@ impl Planner {
         let unheard_of = CellPrices { open: true, room_items: u16::MAX, ..CellPrices::default() };
         self.prices.cells.get(usize::from(cell.0)).copied().unwrap_or(unheard_of)
     }
+}
+
+/// A key's place in MinHash order. The hash's top bits pick the home, so they can't also rank keys.
+fn rank_of(hash: KeyHash) -> u64 {
+    hash.0.rotate_left(32)
 }
 
 fn fullest(cells: impl Iterator<Item = (CellId, usize)>) -> Option<CellId> {

@@ -20,6 +20,9 @@ pub struct Summary {
     pub cell_count: u16,
     /// How many cells a query of that size touches with hashing, on average.
     pub cells_if_hashed: f32,
+    /// Whether it is outside the [`QuerySample`], so that it pays no rent. `cells` then lists only
+    /// those that hold more of it than chance would give.
+    pub is_skipped: bool,
 }
 
 impl Summary {
@@ -100,6 +103,36 @@ pub struct HoldoutCount {
 pub struct Traffic {
     pub visits: u32,
     pub visits_if_hashed: f32,
+    /// Items read away from their query's anchor, skipped or not. These are dear to observe.
+    pub scattered_items: u32,
+}
+
+/// The queries that ledgers learn from: those whose draw lies in one stretch of a ring of 65,536
+/// numbers. By default that is all of them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QuerySample {
+    start: u16,
+    /// How many of the numbers are outside it.
+    skipped: u16,
+}
+
+impl QuerySample {
+    const DRAWS: f32 = 65_536.0;
+
+    /// Both are parts of the ring, from 0 to 1.
+    pub fn new(start: f32, share: f32) -> Self {
+        Self { start: (start * Self::DRAWS) as u16, skipped: ((1.0 - share) * Self::DRAWS) as u16 }
+    }
+
+    /// Its part of all queries, from 0 to 1.
+    pub fn share(self) -> f32 {
+        1.0 - f32::from(self.skipped) / Self::DRAWS
+    }
+
+    /// Whether a query with this draw is in it.
+    pub fn contains(self, draw: u16) -> bool {
+        draw.wrapping_sub(self.start) <= u16::MAX - self.skipped
+    }
 }
 
 /// A number of visits or reads that a move is expected to save, on a logarithmic scale: eight steps
@@ -152,6 +185,8 @@ pub struct ClusterPrices {
     pub forecast: Vec<Gain>,
     /// How many times the price must be paid in rent that may have grown by chance.
     pub noise_factor: f32,
+    /// The queries that it pays to learn from.
+    pub sample: QuerySample,
     /// Every cell, indexed by id.
     pub cells: Vec<CellPrices>,
 }

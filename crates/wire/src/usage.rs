@@ -107,6 +107,8 @@ pub struct Accounts {
     pub move_price: f32,
     /// What a move has lately had to save to win a permit; zero while there are enough.
     pub scarcity_price: f32,
+    /// The share of queries that ledgers learn from.
+    pub observed_share: f32,
     /// None until the cluster has been busy enough to measure them.
     pub measured: Option<MeasuredCosts>,
     /// Since that leader was elected.

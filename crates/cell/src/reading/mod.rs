@@ -94,6 +94,7 @@ impl Cell {
         let mut grant = None;
         if let Some(leader) = &mut self.leader {
             let term = self.context.replica.leads().then(|| self.context.replica.term());
+            let is_skipped = read.summary.as_ref().is_some_and(|summary| summary.is_skipped);
             let found = read.lookups.iter().zip(&mut answers).filter(|(_, it)| is_served(it));
             for ((lookup, answer), &hash) in found.zip(&served) {
                 let Answer::Value { copy, .. } = answer else { continue };
@@ -105,7 +106,7 @@ impl Cell {
                 });
                 if stamp.is_some() {
                     (grant, *copy) = (stamp, CopyOffer::Granted);
-                } else if leader.ledger.is_shared(hash) {
+                } else if !is_skipped && leader.ledger.is_shared(hash) {
                     *copy = CopyOffer::Advised;
                 }
             }

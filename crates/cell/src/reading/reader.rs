@@ -103,7 +103,8 @@ impl Cell {
         let items_served = items.len() as u64 + more_items;
         self.meter.count_reads(visits, items_served, value_bytes, self.leader.is_some());
         self.reachability.note_request(now);
-        if let Some(leader) = &self.leader {
+        let is_skipped = summary.as_ref().is_some_and(|summary| summary.is_skipped);
+        if let Some(leader) = self.leader.as_ref().filter(|_| !is_skipped) {
             self.advised.review(leader, &items);
         }
         self.note_recent(now, &items);

@@ -146,7 +146,8 @@ pub fn registry(gateway: &Gateway, cluster: Option<(u64, Accounts)>) -> Registry
 
 /// The counters start again when the coordinator changes its leader.
 fn register_accounts(registry: &mut Registry, accounts: Accounts) {
-    let Accounts { move_price, scarcity_price, measured, total, per_second } = accounts;
+    let Accounts { move_price, scarcity_price, observed_share, measured, total, per_second } =
+        accounts;
     for (name, help, count) in [
         ("visits", "Visits that queries of several items made", total.made),
         ("visits_if_hashed", "Visits that they would have made with hashing", total.if_hashed),
@@ -157,6 +158,11 @@ fn register_accounts(registry: &mut Registry, accounts: Accounts) {
     let mut gauges = vec![
         ("move_price_visits", "The price at which moves are bought", move_price.into()),
         ("scarcity_price_visits", "What a move must save to get a permit", scarcity_price.into()),
+        (
+            "observed_share",
+            "The share of queries that placement learns from",
+            observed_share.into(),
+        ),
         ("net_visits_saved_per_second", "Visits saved, less moves' cost", per_second.net_saved()),
     ];
     if let Some(costs) = measured {

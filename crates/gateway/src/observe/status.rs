@@ -27,6 +27,8 @@ pub struct Status {
     pub move_price_setting: String,
     /// What a move must save while the budget is short; otherwise zero.
     pub scarcity_price: Option<f32>,
+    /// The share of queries that placement learns from.
+    pub observed_share: Option<f32>,
     pub measured_costs: Option<MeasuredCosts>,
     /// Since the coordinator's leader was elected.
     pub visits: Option<Savings>,
@@ -120,6 +122,7 @@ impl Status {
             move_price: settings.move_price.visits().or(accounts.map(|it| it.move_price)),
             move_price_setting: settings.move_price.to_string(),
             scarcity_price: accounts.map(|accounts| accounts.scarcity_price),
+            observed_share: accounts.map(|accounts| accounts.observed_share),
             measured_costs: accounts.and_then(|accounts| accounts.measured),
             visits: accounts.map(|accounts| accounts.total.into()),
             visits_per_second: accounts.map(|accounts| accounts.per_second.into()),

@@ -27,6 +27,9 @@ impl Ledger {
             return;
         }
         self.count_visit(summary, items);
+        if summary.is_skipped {
+            return self.note_skipped(items);
+        }
         let [random, nominee_draw, cheapest_draw, admission_draw] = self.rng.draw_four();
         let is_at_anchor = summary.anchor == Some(self.me);
         let cheapest = self.cheapest.filter(|_| cheapest_draw < NOMINATE_CHEAPEST_ODDS);
@@ -94,6 +97,13 @@ impl Ledger {
         }
     }
 
+    /// A cell that may soon evict must still know which items are being read.
+    fn note_skipped(&mut self, items: &[KeyHash]) {
+        if !self.room.is_ample {
+            items.iter().for_each(|&hash| _ = self.recency.touch(hash));
+        }
+    }
+
     /// Counts the visit as load, and toward what placement has saved.
     #[inline]
     fn count_visit(&mut self, summary: &Summary, items: &[KeyHash]) {
@@ -103,6 +113,10 @@ impl Ledger {
         self.traffic.visits += 1;
         self.traffic.visits_if_hashed +=
             summary.cells_if_hashed / f32::from(summary.cell_count.max(1));
+        if summary.anchor != Some(self.me) {
+            let scattered_items = &mut self.traffic.scattered_items;
+            *scattered_items = scattered_items.saturating_add(items.len() as u32);
+        }
     }
 }
 

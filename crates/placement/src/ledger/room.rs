@@ -38,6 +38,8 @@ pub(super) struct Room {
     pub owed_items: u64,
     pub holds_cold_items: bool,
     pub mean_item_bytes: u64,
+    /// Whether it had room for more than [`ROOMY_ITEMS`] at the last report.
+    pub is_ample: bool,
     /// Where the next sample of natives starts.
     sweep: KeyHash,
     surveyed_at: Option<Time>,
@@ -57,8 +59,9 @@ impl Ledger {
     /// Now and then, finds how big the items are and whether many are cold. A few cold ones are
     /// probably read, only not lately, so they don't count.
     pub(super) fn survey(&mut self, now: Time, holdings: &impl Holdings) {
-        let is_roomy = self.room.mean_item_bytes > 0 && self.room.items(holdings) > ROOMY_ITEMS;
-        let interval = if is_roomy { ROOMY_SURVEY_INTERVAL } else { SURVEY_INTERVAL };
+        self.room.is_ample =
+            self.room.mean_item_bytes > 0 && self.room.items(holdings) > ROOMY_ITEMS;
+        let interval = if self.room.is_ample { ROOMY_SURVEY_INTERVAL } else { SURVEY_INTERVAL };
         if self.room.surveyed_at.is_some_and(|at| now - at < interval) {
             return;
         }

@@ -4,6 +4,7 @@
 mod auction;
 mod balance;
 mod noise;
+mod sampling;
 mod savings;
 mod space;
 mod survival;
@@ -14,6 +15,7 @@ use huddle_wire::{CellId, Settings, Time};
 use self::auction::Auction;
 use self::balance::Balance;
 use self::noise::Noise;
+use self::sampling::Sampling;
 use self::savings::Savings;
 pub use self::savings::{ALLOWANCE_VISITS, EXPLORATION_SHARE};
 use self::survival::Survival;
@@ -66,6 +68,7 @@ pub struct Market {
     last_round: Option<(Time, u64)>,
     auction: Auction,
     savings: Savings,
+    sampling: Sampling,
     survival: Survival,
     noise: Noise,
     balance: Balance,
@@ -76,6 +79,7 @@ impl Market {
     /// Takes in the counts of a cell's report. Call it once for each report, as it arrives.
     pub fn record(&mut self, demand: &Demand) {
         self.savings.credit(demand.traffic);
+        self.sampling.record(demand.traffic);
         self.survival.record(&demand.survival);
         self.noise.record(demand.holdout);
     }
@@ -108,6 +112,7 @@ impl Market {
             cutoff: outcome.cutoff,
             forecast: self.survival.forecast().to_vec(),
             noise_factor: self.noise.factor(move_price),
+            sample: self.sampling.advance(seconds, bids.len()),
             cells,
         };
         Round { grants: outcome.grants, prices }

@@ -1,6 +1,7 @@
 //! Sets gather, and what shouldn't move doesn't.
 
 use huddle_placement::Planner;
+use huddle_wire::policy::QuerySample;
 use huddle_wire::{CellId, KeyHash, Placement};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -47,6 +48,21 @@ fn an_item_that_is_written_all_the_time_is_offered_ever_less_often() {
     toy.always_written = None;
     (0..40).for_each(|_| _ = toy.read(0..11));
     assert_eq!(toy.fanout(0..11), 1);
+}
+
+#[test]
+fn with_a_sample_the_chosen_sets_gather_whole_and_the_others_stay() {
+    let mut toy = Toy::dealt(10, 1600);
+    toy.sample = Some(QuerySample::new(0.9, 0.25));
+    toy.wait(1);
+    let sets = (0..40).map(|set| set * 40..set * 40 + 40);
+    for set in sets.clone() {
+        (0..150).for_each(|_| _ = toy.read(set.clone()));
+    }
+    let fanouts: Vec<_> = sets.map(|set| toy.fanout(set)).collect();
+    let gathered = fanouts.iter().filter(|&&fanout| fanout == 1).count();
+    assert!((5..=15).contains(&gathered), "{fanouts:?}");
+    assert!(fanouts.iter().all(|&fanout| fanout == 1 || fanout == 10), "{fanouts:?}");
 }
 
 #[test]

@@ -82,7 +82,7 @@ fn no_report_however_wild_wins_more_than_is_free() {
                 c as usize % 20
             ],
             holdout: HoldoutCount { predicted_visits: float(), gained_visits: float() },
-            traffic: Traffic { visits: e, visits_if_hashed: float() },
+            traffic: Traffic { visits: e, visits_if_hashed: float(), scattered_items: f },
             ..Demand::default()
         }
     };

@@ -7,7 +7,7 @@ use huddle_placement::{
     Bid, FORECAST_BINS, Held, Holdings, Kind, Ledger, MOVE_PRICE_DEFAULT_VISITS, Market, Plan,
     Planner, Supply, room_bytes,
 };
-use huddle_wire::policy::{ClusterPrices, Gain, PlacementTag};
+use huddle_wire::policy::{ClusterPrices, Gain, PlacementTag, QuerySample};
 use huddle_wire::{CellId, KeyHash, Settings, Time};
 
 const ITEM_BYTES: u64 = 100;
@@ -18,6 +18,8 @@ pub struct Toy {
     pub move_price: f32,
     /// If set, every item is told to expect this many more reads, whatever the market has learned.
     pub forecast: Option<f32>,
+    /// If set, these queries are observed, whatever the market has chosen.
+    pub sample: Option<QuerySample>,
     /// Whether new sets are steered away from the busier cells.
     pub avoids_congestion: bool,
     /// The items a second that keep a cell's CPU fully busy.
@@ -51,6 +53,7 @@ impl Toy {
         Self {
             move_price: MOVE_PRICE_DEFAULT_VISITS,
             forecast: None,
+            sample: None,
             avoids_congestion: true,
             cell_capacity: f32::INFINITY,
             returned_permits: 0,
@@ -148,6 +151,7 @@ impl Toy {
         if let Some(reads) = self.forecast {
             round.prices.forecast = vec![Gain::of(reads); FORECAST_BINS];
         }
+        round.prices.sample = self.sample.unwrap_or(round.prices.sample);
         self.prices = Arc::new(round.prices);
         self.planner.set_prices(self.prices.clone());
         self.ledgers.iter_mut().for_each(|ledger| ledger.set_prices(self.prices.clone()));
