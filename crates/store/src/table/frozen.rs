@@ -5,17 +5,58 @@
 //! does.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use rustc_hash::FxBuildHasher;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::layer::Layer;
 use super::lending::{Changed, Lender, Shared};
 use super::view::View;
 use crate::{Fetch, Head, LazyKeys, Lookup};
 
-/// The changes of the open layer, in a persistent map: a clone costs nothing, and stays as it is.
-pub(super) type OpenChanges = rpds::HashTrieMap<Bytes, Option<Bytes>, archery::ArcK, FxBuildHasher>;
+/// Guessed: 32 KB, which stays in the cache, and is a tenth full after 27,000 changes.
+const FILTER_WORDS: usize = 4096;
+
+/// The changes of the open layer. A clone costs nothing, and stays as it is.
+#[derive(Clone)]
+pub(super) struct OpenChanges {
+    map: rpds::HashTrieMap<Bytes, Option<Bytes>, archery::ArcK, FxBuildHasher>,
+    /// A one-hash Bloom filter of the keys, which spares most reads a search of the map.
+    ///
+    /// Invariant: it has every key of the map. Bits are only ever set, and before the clone that
+    /// needs them is made, so clones may share it. Whatever hands a clone to another thread makes
+    /// those bits visible there, as it does the map.
+    filter: Arc<[AtomicU64]>,
+}
+
+impl OpenChanges {
+    pub fn new() -> Self {
+        let map = rpds::HashTrieMap::new_with_hasher_and_ptr_kind(FxBuildHasher);
+        Self { map, filter: (0..FILTER_WORDS).map(|_| AtomicU64::new(0)).collect() }
+    }
+
+    pub fn insert(&mut self, key: Bytes, value: Option<Bytes>) {
+        let (word, bit) = self.filter_bit(xxh3_64(&key));
+        word.fetch_or(bit, Ordering::Relaxed);
+        self.map.insert_mut(key, value);
+    }
+
+    #[inline]
+    fn get(&self, key: &[u8], key_hash: u64) -> Changed<'_> {
+        let (word, bit) = self.filter_bit(key_hash);
+        if self.map.is_empty() || word.load(Ordering::Relaxed) & bit == 0 {
+            return None;
+        }
+        self.map.get(key).map(Option::as_ref)
+    }
+
+    #[inline]
+    fn filter_bit(&self, key_hash: u64) -> (&AtomicU64, u64) {
+        (&self.filter[(key_hash / 64) as usize % FILTER_WORDS], 1 << (key_hash % 64))
+    }
+}
 
 pub(super) struct Frozen {
     pub shared: Arc<Shared>,
@@ -25,16 +66,11 @@ pub(super) struct Frozen {
     pub open: OpenChanges,
 }
 
-pub(super) fn no_changes() -> OpenChanges {
-    OpenChanges::new_with_hasher_and_ptr_kind(FxBuildHasher)
-}
-
 impl Frozen {
     fn lender<'a>(&'a self) -> Lender<'a, impl Fn(&[u8], u64) -> Changed<'a>> {
         let changes = |key: &[u8], key_hash| {
-            let open = if self.open.is_empty() { None } else { self.open.get(key) };
             let sealed = || self.sealed.iter().find_map(|layer| layer.get(key, key_hash));
-            open.map(Option::as_ref).or_else(sealed)
+            self.open.get(key, key_hash).or_else(sealed)
         };
         Lender { shared: &self.shared, view: &self.view, changes }
     }

@@ -44,7 +44,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 use self::file::TableFile;
-use self::frozen::{Frozen, OpenChanges, no_changes};
+use self::frozen::{Frozen, OpenChanges};
 pub use self::inspect::check_table_file;
 use self::layer::{Layer, RetiredLayer};
 use self::lending::{Changed, Lender, Shared};
@@ -162,7 +162,7 @@ impl FileTable {
         let (key, value) = (Bytes::copy_from_slice(key), value.map(Bytes::from));
         self.frozen = None;
         if let Some(open_changes) = &mut self.open_changes {
-            open_changes.insert_mut(key.clone(), value.clone());
+            open_changes.insert(key.clone(), value.clone());
         }
         self.open.set(key, value);
     }
@@ -173,7 +173,7 @@ impl FileTable {
             self.sealed.push_back((Ticket(self.issued.0 + 1), layer));
             self.frozen = None;
             if let Some(changes) = &mut self.open_changes {
-                self.worker.send(Job::Free(std::mem::replace(changes, no_changes())));
+                self.worker.send(Job::Free(std::mem::replace(changes, OpenChanges::new())));
             }
         }
     }
@@ -241,8 +241,8 @@ impl Table for FileTable {
             return frozen.clone();
         }
         let open = self.open_changes.get_or_insert_with(|| {
-            let mut all = no_changes();
-            self.open.changes().for_each(|(key, value)| all.insert_mut(key.clone(), value.clone()));
+            let mut all = OpenChanges::new();
+            self.open.changes().for_each(|(key, value)| all.insert(key.clone(), value.clone()));
             all
         });
         let open = open.clone();
