@@ -78,7 +78,7 @@ pub struct Market {
 impl Market {
     /// Takes in the counts of a cell's report. Call it once for each report, as it arrives.
     pub fn record(&mut self, demand: &Demand) {
-        self.savings.credit(demand.traffic);
+        self.savings.credit(demand.traffic, self.sampling.share());
         self.sampling.record(demand.traffic);
         self.survival.record(&demand.survival);
         self.noise.record(demand.holdout);

@@ -47,6 +47,10 @@ impl Default for Sampling {
 }
 
 impl Sampling {
+    pub fn share(&self) -> f32 {
+        self.share
+    }
+
     pub fn record(&mut self, traffic: Traffic) {
         if (0.0..u32::MAX as f32).contains(&traffic.visits_if_hashed) {
             self.saved_visits += traffic.visits_if_hashed - traffic.visits as f32;

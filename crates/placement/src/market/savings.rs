@@ -18,6 +18,8 @@ use huddle_wire::policy::Traffic;
 pub const ALLOWANCE_VISITS: f32 = 50_000.0;
 /// The part of hashing's visits that may be spent on moves that save nothing. Guessed.
 pub const EXPLORATION_SHARE: f32 = 0.02;
+/// The part of that which is left however few queries are observed. Guessed.
+const EXPLORATION_PART_MIN: f32 = 0.25;
 
 #[derive(Debug)]
 pub(super) struct Savings {
@@ -31,8 +33,10 @@ impl Default for Savings {
 }
 
 impl Savings {
-    pub fn credit(&mut self, traffic: Traffic) {
-        let earned = (1.0 + EXPLORATION_SHARE) * traffic.visits_if_hashed - traffic.visits as f32;
+    /// `observed_share` is the share of queries that ledgers learn from. Fewer need fewer trials.
+    pub fn credit(&mut self, traffic: Traffic, observed_share: f32) {
+        let exploration = EXPLORATION_SHARE * observed_share.max(EXPLORATION_PART_MIN);
+        let earned = (1.0 + exploration) * traffic.visits_if_hashed - traffic.visits as f32;
         if earned.is_finite() {
             self.balance_visits += f64::from(earned);
         }
