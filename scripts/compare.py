@@ -12,7 +12,7 @@ Rows:
   defaults Huddle with default options and an ample budget, against hash and redis, in a closed
            loop on queries that are never repeated. Only if asked for; see defaults.py.
              compare.py --rows defaults --workloads bazaar --servers 399
-             compare.py --rows defaults --workloads all --servers 12,48 --systems huddle,hash
+             compare.py --rows defaults --workloads all --servers 12,48 --systems huddle,hash --stop-if-clear
              compare.py --rows defaults --workloads tallow,bazaar,flash --servers 12 --pin
 
 In the other rows, each system is loaded once, with just the items that the trace reads, and is frozen while the
@@ -237,6 +237,7 @@ def parse_options():
     add("--workloads", default="bazaar", help="of the row defaults: names with commas between, or all (bazaar)")
     add("--fresh-warmup", type=float, default=15, help="seconds before each run of that row (15)")
     add("--pin", action="store_true", help="in that row, give each server a core of its own")
+    add("--stop-if-clear", action="store_true", help="in that row, play one round if Huddle leads hashing by 15%%")
     systems = {*SYSTEMS["steady"], "baseline", "tls", "watched", *defaults.UP_OPTIONS}
     add("--systems", type=names(sorted(systems)), help="default: each row's own")
     add("--rounds", type=int, default=3, help="runs of each system (3)")
@@ -261,6 +262,8 @@ def parse_options():
     options = parser.parse_args()
     if "baseline" in (options.systems or []) and not options.baseline:
         parser.error("the system baseline needs --baseline")
+    if options.stop_if_clear and not {"huddle", "hash"} <= set(options.systems or defaults.SYSTEMS):
+        parser.error("--stop-if-clear needs the systems huddle and hash")
     options.records = []
     return options
 

@@ -27,6 +27,8 @@ UP_OPTIONS = {
 AMPLE_BUDGET = 2_000_000
 QUERIES_PER_HOUR = 1_080_000
 HOURS_MAX = 24
+# Single runs differ by up to a tenth, so a smaller lead over hashing shows nothing.
+CLEAR_LEAD = 1.15
 
 
 def all_workloads(program):
@@ -76,12 +78,15 @@ def run(options, servers, system, trace):
             status = cluster.status()
     used = [last - first for first, last in zip(readings[0], readings[-1])]
     result["busiest_over_mean_cpu"] = max(used) / mean(used) if len(readings) > 1 else None
-    return result | {name: status.get(name) for name in ("move_price", "measured_costs", "visits_per_second")}
+    names = "move_price", "measured_costs", "visits_per_second", "observed_share"
+    return result | {name: status.get(name) for name in names}
 
 
 def measure(options, servers, workload):
-    hours = options.hours
-    for _ in range(options.rounds):
+    hours, rates = options.hours, {}
+    for done in range(options.rounds):
+        if options.stop_if_clear and done == 1 and rates["huddle"] >= CLEAR_LEAD * rates["hash"]:
+            return
         for system in options.systems or SYSTEMS:
             while True:
                 trace = f"builtin:{workload},scale={options.scale},seed={options.seed},hours={hours}"
@@ -92,6 +97,7 @@ def measure(options, servers, workload):
                     break
                 hours = min(int(1.5 * hours_played) + 1, HOURS_MAX)
                 lab.note(f"the trace was too short: trying {hours} hours")
+            rates[system] = result["queries_per_second"]
             record = {"row": "defaults", "workload": workload, "servers": servers, "system": system, "result": result}
             with open(options.out, "a") as out:
                 print(json.dumps(record), file=out)
@@ -107,7 +113,7 @@ def table(records):
         systems.setdefault(record["system"], []).append(record["result"])
     yield [
         *["workload", "servers", "system", "queries/s", "over hash", "over redis", "p99 ms", "write p99 ms"],
-        *["fan-out", "moves a query", "price", "busiest / mean CPU", "errors / wrong"],
+        *["fan-out", "moves a query", "price", "observed", "busiest / mean CPU", "errors / wrong"],
     ]
     for (workload, servers), systems in groups.items():
         for system, runs in systems.items():
@@ -117,13 +123,13 @@ def table(records):
                 *[ratio(runs, systems.get(rival, [])) if rival != system else "-" for rival in ("hash", "redis")],
                 *[column(runs, "p99_ms", 1), column(runs, "write_p99_ms", 1), column(runs, "fanout", 1)],
                 *[column(runs, "moves_per_query", 2), column(runs, "move_price", 1)],
-                column(runs, "busiest_over_mean_cpu", 2),
+                *[column(runs, "observed_share", 2), column(runs, "busiest_over_mean_cpu", 2)],
                 f"{sum(run['errors'] for run in runs)} / {sum(run['wrong_answers'] for run in runs)}",
             ]
 
 
 def column(runs, name, digits):
-    values = [run[name] for run in runs if run[name] is not None]
+    values = [run[name] for run in runs if run.get(name) is not None]
     return f"{median(values):.{digits}f}" if values else "-"
 
 
