@@ -3,8 +3,11 @@
 //! Its positions are log indexes, so a router can resume it at any replica. Routers use it only for
 //! hints, so no answer depends on it. It therefore keeps only the latest arrivals, in memory, and a
 //! router that falls behind is told of the gap.
+//!
+//! News goes to the subscribers in a *pass*, a few at a time, so that hundreds of routers neither
+//! hold up the leader's reads nor take much of its CPU. They get it less often instead.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use huddle_wire::control::Notice;
@@ -14,6 +17,10 @@ use crate::context::Context;
 
 /// Arrivals wait at most this long, to share a message. Guessed.
 const BATCH_INTERVAL: Duration = Duration::from_millis(40);
+/// A pass sends to this many subscribers, and then pauses. Derived: at 15 µs a message the leader
+/// is held up for half a millisecond, and up to 128 routers get news every [`BATCH_INTERVAL`].
+const SUBSCRIBERS_AT_ONCE: usize = 32;
+const PAUSE_IN_A_PASS: Duration = Duration::from_millis(10);
 /// Without arrivals, an empty notice is sent this often as a heartbeat. Guessed.
 const IDLE_INTERVAL: Duration = Duration::from_secs(3);
 /// How many arrivals are kept for routers that resume. Guessed.
@@ -21,19 +28,22 @@ const TAIL_ITEMS_MAX: usize = 16_384;
 
 #[derive(Debug, Default)]
 pub(crate) struct Feed {
-    subscribers: BTreeSet<ConnectionId>,
+    /// Each with the log index through which it has been told.
+    subscribers: BTreeMap<ConnectionId, u64>,
     /// Every arrival after the entry `tail_after`, with its index.
     tail: VecDeque<(u64, KeyHash)>,
     tail_after: u64,
-    sent_through: u64,
+    /// These two are as of the start of the latest pass.
     sent_map_version: u64,
     sent_at: Time,
+    /// Where and when an unfinished pass goes on.
+    rest_of_pass: Option<(ConnectionId, Time)>,
     has_news: bool,
 }
 
 impl Feed {
     pub fn new(applied: u64) -> Self {
-        Self { tail_after: applied, sent_through: applied, ..Self::default() }
+        Self { tail_after: applied, ..Self::default() }
     }
 
     /// The table has jumped to `applied`, and what arrived meanwhile is unknown.
@@ -47,7 +57,7 @@ impl Feed {
         connection: ConnectionId,
         after: Option<u64>,
     ) {
-        self.subscribers.insert(connection);
+        self.subscribers.insert(connection, context.replica.applied());
         let notice = self.notice(context, after.unwrap_or(u64::MAX));
         context.notify(connection, notice);
     }
@@ -69,16 +79,32 @@ impl Feed {
         if now < self.poll_timeout() {
             return;
         }
-        let notice = self.notice(context, self.sent_through);
-        for &connection in &self.subscribers {
-            context.notify(connection, notice.clone());
+        let waiting = match self.rest_of_pass.take() {
+            Some((next, _)) => self.subscribers.range(next..),
+            None => {
+                (self.sent_at, self.sent_map_version) = (now, context.map.version);
+                self.has_news = false;
+                self.subscribers.range(..)
+            }
+        };
+        let at_once =
+            if huddle_placement::knob!("K_PASS", 1) == 1 { SUBSCRIBERS_AT_ONCE } else { 99_999 };
+        let waiting = waiting.map(|(&connection, &after)| (connection, after));
+        let mut waiting: Vec<_> = waiting.take(at_once + 1).collect();
+        if waiting.len() > at_once {
+            self.rest_of_pass = waiting.pop().map(|(next, _)| (next, now + PAUSE_IN_A_PASS));
         }
-        (self.sent_through, self.sent_map_version) =
-            (context.replica.applied(), context.map.version);
-        (self.sent_at, self.has_news) = (now, false);
+        for (connection, after) in waiting {
+            let notice = self.notice(context, after);
+            context.notify(connection, notice);
+            self.subscribers.insert(connection, context.replica.applied());
+        }
     }
 
     pub fn poll_timeout(&self) -> Time {
+        if let Some((_, at)) = self.rest_of_pass {
+            return at;
+        }
         match (self.has_news, self.subscribers.is_empty()) {
             (true, _) => self.sent_at + BATCH_INTERVAL,
             (false, false) => self.sent_at + IDLE_INTERVAL,

@@ -83,6 +83,9 @@ impl Accounting {
         let servers = seats.servers.iter().filter_map(|id| self.servers.get(id));
         let running = servers.filter(|server| now - server.heard_at < SILENCE);
         let count = running.clone().count().max(1);
+        if huddle_placement::knob!("K_BUSIEST", 1) == 1 {
+            return running.map(|server| server.utilization).fold(0.0, f32::max);
+        }
         running.map(|server| server.utilization).sum::<f32>() / count as f32
     }
 

@@ -113,7 +113,7 @@ impl CopyChooser {
     pub fn revoked(&mut self, hash: KeyHash) {
         let Some(&position) = self.positions.get(&hash) else { return };
         let Candidate { reads, backoff_reads, .. } = &mut self.candidates[position];
-        *backoff_reads = if std::mem::take(reads) >= REVOCATION_VISITS {
+        *backoff_reads = if std::mem::take(reads) >= crate::knob!("K_REV", 5) {
             *backoff_reads / 2
         } else {
             (*backoff_reads * 2).clamp(REVOCATION_VISITS, BACKOFF_READS_MAX)

@@ -114,3 +114,14 @@ pub use planner::Planner;
 pub use price::{FORECAST_TRUST, MOVE_PRICE_DEFAULT_VISITS, MOVE_PRICE_RANGE_VISITS};
 
 const SERVERS_PER_CELL: f32 = 3.0;
+
+/// An option for an experiment, from the environment.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
+            std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default)
+        });
+        *VALUE
+    }};
+}

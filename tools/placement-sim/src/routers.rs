@@ -122,7 +122,13 @@ impl Routers {
     }
 
     /// Serves an item from a copy if there is one. If not, it may get one for next time.
-    fn read_copy(&mut self, router: usize, item: Item, place: Place, policy: &dyn Policy) -> bool {
+    fn read_copy(
+        &mut self,
+        router: usize,
+        item: Item,
+        place: Place,
+        policy: &mut dyn Policy,
+    ) -> bool {
         // Only a leader has a ledger to advise from.
         let [leader, second, third] = self.served[usize::from(place.owner.0)];
         let leader_is_next = leader <= second.min(third);
@@ -137,6 +143,7 @@ impl Routers {
                 copies.remove(&evicted);
             }
             self.visit(place.owner).wants_leader = true;
+            policy.copied(place);
         } else if leader_is_next && policy.is_shared(item, place) {
             chooser.advised(place.owner, place.hash);
         }

@@ -106,6 +106,7 @@ impl Cell {
                 });
                 if stamp.is_some() {
                     (grant, *copy) = (stamp, CopyOffer::Granted);
+                    leader.ledger.copied(hash);
                 } else if !is_skipped && leader.ledger.is_shared(hash) {
                     *copy = CopyOffer::Advised;
                 }

@@ -77,6 +77,8 @@ pub(super) struct Entry {
     kind: QueryKind,
     /// Whether its latest query, at this item's rate, would be a heavy load for any one cell.
     is_hot: bool,
+    /// Whether some router has been granted a copy.
+    pub is_copied: bool,
     /// By how much its best cell has fallen short of saving half of what it paid, in visits.
     unclaimed: SmallVisits,
     /// None until the item's tag has been looked up, which is never done while serving a read.
@@ -211,6 +213,12 @@ impl Entry {
         }
         if self.is_anchored(counter) {
             return self.rate.gaps() > 0.0;
+        }
+        if self.is_copied && crate::knob!("K_STAY", 1) == 1
+            || crate::knob!("K_STAY", 1) == 2 && self.is_shared()
+            || crate::knob!("K_STAY", 1) == 3 && self.is_copied && self.is_shared()
+        {
+            return false;
         }
         let sigmas = SIGMAS + SIGMAS_PER_RECENT_MOVE * f32::from(self.recent_moves());
         let factor_min = if counter.reads < TRUSTED_READS { 1.0 } else { SIGMAS_FACTOR_MIN };

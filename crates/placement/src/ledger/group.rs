@@ -15,8 +15,8 @@ use crate::planner::SUMMARY_CELLS_MAX;
 const JOINS_WANTED: u32 = 32;
 const VISITS_MAX: u32 = 1024;
 const ITEMS_MAX: usize = 4096;
-/// The first query is the one that holds an item drawn from about this many.
-const DRAW_ITEMS: f32 = 512.0;
+/// The first query is drawn, by its load, from those that make up this many item reads.
+const DRAW_LOAD: f32 = 512.0;
 /// A query joins a group if they share one item in this many.
 const OVERLAP_ONE_IN: usize = 4;
 
@@ -24,21 +24,24 @@ const OVERLAP_ONE_IN: usize = 4;
 pub(super) struct Group {
     /// Whether one shared item is enough to join. It finds sets that are read in small parts.
     is_loose: bool,
-    /// Items to pass before the first query is taken, so that hot groups are the likeliest.
-    skip_items: usize,
-    /// Each of its items, and how often that was read.
-    reads: BTreeMap<KeyHash, u32>,
+    /// What a visit costs besides its items, in item reads. Items that are read a few at a time
+    /// cause far more load than their reads show.
+    visit_load: f32,
+    /// Load to pass before the first query is taken, so that hot groups are the likeliest.
+    skip_load: f32,
+    /// Each of its items, how often that was read, and its part of the load of those visits.
+    reads: BTreeMap<KeyHash, (u32, f32)>,
     /// The cells that its queries read at, and how many items.
     cells: BTreeMap<CellId, u32>,
     joins: u32,
     visits: u32,
-    items_seen: usize,
+    load_seen: f32,
 }
 
 impl Group {
     /// `random` is a number below one, which chooses the first query.
-    pub fn new(random: f32, is_loose: bool) -> Self {
-        Self { is_loose, skip_items: (random * DRAW_ITEMS) as usize, ..Self::default() }
+    pub fn new(random: f32, is_loose: bool, visit_load: f32) -> Self {
+        Self { is_loose, visit_load, skip_load: random * DRAW_LOAD, ..Self::default() }
     }
 
     pub fn is_found(&self) -> bool {
@@ -50,24 +53,27 @@ impl Group {
     }
 
     pub fn visit(&mut self, summary: &Summary, items: &[KeyHash]) {
-        if self.joins == 0 && self.skip_items >= items.len() {
-            self.skip_items -= items.len();
+        let load = self.visit_load + items.len() as f32;
+        if self.joins == 0 && self.skip_load >= load {
+            self.skip_load -= load;
         } else if !self.is_found() {
             self.visits += 1;
-            self.items_seen += items.len();
+            self.load_seen += load;
             let overlap = items.iter().filter(|hash| self.reads.contains_key(hash)).count();
             let is_close = overlap * OVERLAP_ONE_IN >= items.len().min(self.reads.len());
             if is_close || (self.is_loose && overlap > 0) {
-                self.join(summary, items);
+                self.join(summary, items, load);
             }
         }
     }
 
-    fn join(&mut self, summary: &Summary, items: &[KeyHash]) {
+    fn join(&mut self, summary: &Summary, items: &[KeyHash], load: f32) {
         self.joins += 1;
         for &hash in items {
             if self.reads.len() < ITEMS_MAX || self.reads.contains_key(&hash) {
-                *self.reads.entry(hash).or_default() += 1;
+                let (reads, item_load) = self.reads.entry(hash).or_default();
+                *reads += 1;
+                *item_load += load / items.len() as f32;
             }
         }
         for &(cell, count) in summary.cells.iter().take(SUMMARY_CELLS_MAX) {
@@ -77,9 +83,9 @@ impl Group {
 
     /// Its items, each with its part of the cell's `load`. Those read only once are left out.
     pub fn items(&self, load: f32) -> Vec<(KeyHash, f32)> {
-        let load_per_read = load / self.items_seen.max(1) as f32;
-        let regulars = self.reads.iter().filter(|&(_, &reads)| reads > 1);
-        regulars.map(|(&hash, &reads)| (hash, reads as f32 * load_per_read)).collect()
+        let scale = load / self.load_seen.max(1.0);
+        let regulars = self.reads.iter().filter(|&(_, &(reads, _))| reads > 1);
+        regulars.map(|(&hash, &(_, item_load))| (hash, item_load * scale)).collect()
     }
 
     /// How many items one of its queries reads at `cell`.

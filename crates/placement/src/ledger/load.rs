@@ -74,13 +74,18 @@ pub(super) struct Weights {
     pub move_price_visits: f32,
 }
 
+impl Weights {
+    fn item_micros(self) -> f32 {
+        ITEM_MICROS + self.item_bytes as f32 * BYTE_MICROS
+    }
+}
+
 impl Work {
     fn item_reads(self, weights: Option<Weights>) -> f32 {
-        let others = weights.map_or(0.0, |Weights { item_bytes, move_price_visits }| {
+        let others = weights.map_or(0.0, |weights| {
             // The source and the target each bear half of a move.
-            let visits = self.visits as f32 + self.moves as f32 * move_price_visits / 2.0;
-            (visits * VISIT_MICROS + self.writes as f32 * WRITE_MICROS)
-                / (ITEM_MICROS + item_bytes as f32 * BYTE_MICROS)
+            let visits = self.visits as f32 + self.moves as f32 * weights.move_price_visits / 2.0;
+            (visits * VISIT_MICROS + self.writes as f32 * WRITE_MICROS) / weights.item_micros()
         });
         self.items as f32 + others
     }
@@ -129,6 +134,13 @@ impl Load {
         let weight = items / (VISIT_SIZE_WINDOW_VISITS * self.visit_items);
         self.visit_items += (items - self.visit_items) * weight.min(1.0);
         self.uncounted.visits += 1;
+    }
+
+    /// The load of one visit, apart from its items.
+    pub fn of_a_visit(&self) -> f32 {
+        self.weights
+            .filter(|_| crate::knob!("K_VISITS", 1) == 1)
+            .map_or(0.0, |weights| VISIT_MICROS / weights.item_micros())
     }
 
     pub fn advance(&mut self, now: Time) {

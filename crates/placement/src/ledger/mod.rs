@@ -207,6 +207,13 @@ impl Ledger {
         }
     }
 
+    /// A router was granted a copy of an item.
+    pub fn copied(&mut self, hash: KeyHash) {
+        if let Some(entry) = self.table.get_mut(hash) {
+            entry.is_copied = true;
+        }
+    }
+
     /// An item was adopted.
     pub fn arrived(&mut self, now: Time, hash: KeyHash, tag: PlacementTag) {
         self.load.uncounted.moves += 1;

@@ -53,7 +53,8 @@ impl Ledger {
         }
         if now >= shedding.retry_at {
             let is_loose = shedding.wants_loose_group;
-            shedding.group.get_or_insert_with(|| Group::new(self.rng.draw(), is_loose));
+            let visit_load = self.load.of_a_visit();
+            shedding.group.get_or_insert_with(|| Group::new(self.rng.draw(), is_loose, visit_load));
         }
         let Some(group) = shedding.group.take_if(|group| group.is_found()) else { return };
         shedding.tries += 1;

@@ -157,6 +157,10 @@ impl Policy for Adaptive {
         self.leader(owner).ledger.written(hash);
     }
 
+    fn copied(&mut self, place: Place) {
+        self.leader(place.owner).ledger.copied(place.hash);
+    }
+
     fn is_shared(&self, _item: Item, place: Place) -> bool {
         self.leaders[usize::from(place.owner.0)].ledger.is_shared(place.hash)
     }

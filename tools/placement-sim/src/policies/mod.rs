@@ -59,6 +59,9 @@ pub trait Policy {
     /// An item was written at its owner.
     fn written(&mut self, _now: Time, _owner: CellId, _hash: KeyHash) {}
 
+    /// A router was granted a copy.
+    fn copied(&mut self, _place: Place) {}
+
     /// Whether an item's owner advises routers to copy it.
     fn is_shared(&self, item: Item, place: Place) -> bool;
 
