@@ -87,11 +87,9 @@ impl Feed {
                 self.subscribers.range(..)
             }
         };
-        let at_once =
-            if huddle_placement::knob!("K_PASS", 1) == 1 { SUBSCRIBERS_AT_ONCE } else { 99_999 };
         let waiting = waiting.map(|(&connection, &after)| (connection, after));
-        let mut waiting: Vec<_> = waiting.take(at_once + 1).collect();
-        if waiting.len() > at_once {
+        let mut waiting: Vec<_> = waiting.take(SUBSCRIBERS_AT_ONCE + 1).collect();
+        if waiting.len() > SUBSCRIBERS_AT_ONCE {
             self.rest_of_pass = waiting.pop().map(|(next, _)| (next, now + PAUSE_IN_A_PASS));
         }
         for (connection, after) in waiting {

@@ -78,15 +78,12 @@ impl Accounting {
         }
     }
 
-    /// How busy a cell is, from 0 to 1: the mean of those of its servers that are running.
+    /// How busy a cell is, from 0 to 1: as its busiest running server. Routers can steer reads away
+    /// from a busy leader, but not writes, moves or copies, so a mean would hide a full one.
     pub fn utilization(&self, now: Time, seats: Seats) -> f32 {
         let servers = seats.servers.iter().filter_map(|id| self.servers.get(id));
         let running = servers.filter(|server| now - server.heard_at < SILENCE);
-        let count = running.clone().count().max(1);
-        if huddle_placement::knob!("K_BUSIEST", 1) == 1 {
-            return running.map(|server| server.utilization).fold(0.0, f32::max);
-        }
-        running.map(|server| server.utilization).sum::<f32>() / count as f32
+        running.map(|server| server.utilization).fold(0.0, f32::max)
     }
 
     /// Brings the price and the savings up to date. `moved_total` counts every item ever moved.

@@ -1,14 +1,18 @@
 //! A router's choice of items to keep leased copies of.
 //!
 //! A cell advises copying an item that no one cell claims, or whose set is too hot for one cell.
-//! From there it is rent or buy again: the router asks for a copy after some reads, and a copy that is revoked before it has paid for the
-//! revocation doubles that number. When there are too many, the least read are dropped.
+//! From there it is rent or buy again: the router asks for a copy after some reads, and a copy that
+//! is revoked before it has paid doubles that number. When there are too many, the least read are
+//! dropped.
 
 use huddle_wire::{CellId, KeyHash};
 use rustc_hash::FxHashMap;
 
-/// What a revocation costs, in visits: a round trip, and a write that waits for it. Guessed.
-const REVOCATION_VISITS: u32 = 2;
+/// A copy pays if it answers this many reads. Derived: the grant and the revocation both fall on the
+/// leader, which is a third of its cell, so they cost six ordinary visits and replace one.
+const HITS_THAT_PAY: u32 = 5;
+/// The reads that a router waits after the first copy that didn't pay. Guessed.
+const BACKOFF_READS_MIN: u32 = 2;
 /// The most reads that a router waits before it asks again for a copy that didn't pay. Guessed.
 const BACKOFF_READS_MAX: u32 = 256;
 /// How many are compared when one must be dropped. Guessed.
@@ -113,10 +117,10 @@ impl CopyChooser {
     pub fn revoked(&mut self, hash: KeyHash) {
         let Some(&position) = self.positions.get(&hash) else { return };
         let Candidate { reads, backoff_reads, .. } = &mut self.candidates[position];
-        *backoff_reads = if std::mem::take(reads) >= crate::knob!("K_REV", 5) {
+        *backoff_reads = if std::mem::take(reads) >= HITS_THAT_PAY {
             *backoff_reads / 2
         } else {
-            (*backoff_reads * 2).clamp(REVOCATION_VISITS, BACKOFF_READS_MAX)
+            (*backoff_reads * 2).clamp(BACKOFF_READS_MIN, BACKOFF_READS_MAX)
         };
         self.dropped(hash);
     }

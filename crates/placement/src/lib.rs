@@ -85,7 +85,8 @@
 //! (`ledger/room.rs`, `market/space.rs`).
 //!
 //! An item that many sets share gains nothing by moving, and a very hot set overloads any one cell.
-//! For both, the ledger advises routers to keep leased copies.
+//! For both, the ledger advises routers to keep leased copies. A shared item that routers do copy
+//! moves only to follow a set, so that such items stay spread over the cells.
 //!
 //! # What it leaves out
 //!
@@ -114,14 +115,3 @@ pub use planner::Planner;
 pub use price::{FORECAST_TRUST, MOVE_PRICE_DEFAULT_VISITS, MOVE_PRICE_RANGE_VISITS};
 
 const SERVERS_PER_CELL: f32 = 3.0;
-
-/// An option for an experiment, from the environment.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
-            std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default)
-        });
-        *VALUE
-    }};
-}

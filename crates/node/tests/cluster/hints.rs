@@ -5,8 +5,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use huddle_wire::control::{Control, HintList, Notice};
-use huddle_wire::{CellId, KeyHash};
+use huddle_wire::{CellId, ConnectionId, KeyHash, RequestId};
 
+use crate::harness::Cluster;
 use crate::shop::{ITEMS, Shop, key};
 
 const CELL: CellId = CellId(1);
@@ -59,4 +60,33 @@ fn a_new_leader_lists_what_is_being_read_but_not_what_has_left() {
     let leader = shop.leader_of(CELL).unwrap();
     shop.kill(leader);
     assert_eq!(recent(&mut shop), displaced(&shop, 0..20));
+}
+
+#[test]
+fn hundreds_of_subscribers_each_hear_of_every_arrival_but_not_all_at_once() {
+    const SUBSCRIBERS: u64 = 300;
+    let mut shop = gathered(0..40);
+    let (target, now) = (CellId(2), shop.now);
+    let leader = shop.leader_of(target).unwrap();
+    for number in 0..SUBSCRIBERS {
+        let connection = ConnectionId(Cluster::operator(leader).0 + 1000 + number);
+        shop.node(leader).handle_control(now, connection, Control::Subscribe { after: None });
+    }
+    shop.run(Duration::from_millis(5));
+    shop.notices.clear();
+
+    let source = shop.leader_of(CELL).unwrap();
+    shop.tell(source, Control::Move { id: RequestId(1), target, keys: (0..40).map(key).collect() });
+    let (mut heard, mut most_at_once) = (Vec::new(), 0);
+    for _ in 0..1000 {
+        shop.step();
+        most_at_once = most_at_once.max(shop.notices.len());
+        heard.append(&mut shop.notices);
+    }
+    let arrivals = heard.iter().map(|notice| match notice {
+        Notice::Feed { arrived, .. } => arrived.len() as u64,
+        _ => 0,
+    });
+    assert_eq!(arrivals.sum::<u64>(), 40 * SUBSCRIBERS);
+    assert!((1..100).contains(&most_at_once), "{most_at_once} at once");
 }

@@ -214,10 +214,9 @@ impl Entry {
         if self.is_anchored(counter) {
             return self.rate.gaps() > 0.0;
         }
-        if self.is_copied && crate::knob!("K_STAY", 1) == 1
-            || crate::knob!("K_STAY", 1) == 2 && self.is_shared()
-            || crate::knob!("K_STAY", 1) == 3 && self.is_copied && self.is_shared()
-        {
+        // Such items would all gather at one cell, whose leader would then make every grant and
+        // every revocation. Measured: `journal/best-sellers.md`.
+        if self.is_copied && self.is_shared() {
             return false;
         }
         let sigmas = SIGMAS + SIGMAS_PER_RECENT_MOVE * f32::from(self.recent_moves());

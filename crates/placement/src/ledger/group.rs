@@ -98,3 +98,20 @@ impl Group {
         self.cells.get(&cell).is_some_and(|here| here * 4 >= self.cells.values().sum::<u32>() * 3)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_item_that_is_read_alone_bears_the_load_of_its_visits() {
+        let set: Vec<_> = (1..=100).map(KeyHash).collect();
+        let mut group = Group::new(0.0, false, 9.0);
+        for _ in 0..3 {
+            (0..10).for_each(|_| group.visit(&Summary::default(), &[KeyHash(0)]));
+            group.visit(&Summary::default(), &set);
+        }
+        // Ten visits of 9 + 1, beside one of 9 + 100. By its reads it would bear an eleventh.
+        assert_eq!(group.items(209.0).iter().map(|it| it.1.round()).collect::<Vec<_>>(), [100.0]);
+    }
+}

@@ -138,9 +138,7 @@ impl Load {
 
     /// The load of one visit, apart from its items.
     pub fn of_a_visit(&self) -> f32 {
-        self.weights
-            .filter(|_| crate::knob!("K_VISITS", 1) == 1)
-            .map_or(0.0, |weights| VISIT_MICROS / weights.item_micros())
+        self.weights.map_or(0.0, |weights| VISIT_MICROS / weights.item_micros())
     }
 
     pub fn advance(&mut self, now: Time) {

@@ -200,3 +200,18 @@ fn the_fewer_the_cells_the_more_queries_must_agree_on_an_anchor() {
         assert_eq!((0..10).filter(|_| toy.read(0..11) > 1).count(), reads, "on {cells} cells");
     }
 }
+
+#[test]
+fn best_sellers_gather_at_one_cell_unless_routers_copy_them() {
+    const BEST_SELLERS: std::ops::Range<usize> = 400..404;
+    for (are_copied, cells_used) in [(false, 1), (true, 4)] {
+        let mut toy = Toy::new(24, (0..400).map(|item| item / 20).chain(20..24));
+        for turn in 0..2000 {
+            // Each query has three of the four.
+            let best_sellers = BEST_SELLERS.filter(|item| item % 4 != turn % 7 % 4);
+            toy.read((turn % 20 * 20..turn % 20 * 20 + 20).chain(best_sellers));
+            BEST_SELLERS.filter(|_| are_copied).for_each(|item| toy.copy_if_advised(item));
+        }
+        assert_eq!(toy.fanout(BEST_SELLERS), cells_used);
+    }
+}

@@ -91,6 +91,13 @@ impl Toy {
         self.ledgers[usize::from(self.owner(item))].is_shared(hash(item))
     }
 
+    pub fn copy_if_advised(&mut self, item: usize) {
+        if self.is_shared(item) {
+            let owner = self.owner(item);
+            self.ledgers[usize::from(owner)].copied(hash(item));
+        }
+    }
+
     pub fn write(&mut self, item: usize) {
         let owner = self.owner(item);
         self.ledgers[usize::from(owner)].written(hash(item));
