@@ -552,6 +552,11 @@ The rule compared the server's load with 10,000 items a second. `557c57b` change
 never pass 1,000, and no test covered the rule. So figures taken between that commit and this fix are without it. The
 leader now counts its own items a second.
 
+## The tests never ended on two cores
+
+Found by running them under `taskset -c 0,1`. One test started a second cluster while it held the only turn that so small a
+machine has, and every other test waited behind it. It now stops the first cluster first, and a second turn is a panic on any machine.
+
 ## Open
 ## A host's disk was lost while another's seat moved
 

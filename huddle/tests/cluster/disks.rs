@@ -259,12 +259,16 @@ fn a_disk_or_a_map_from_another_cluster_is_never_used() {
 
 #[test]
 fn a_disk_from_another_cluster_is_kept_by_a_server_that_has_no_use_for_it() {
-    let mut other = TestCluster::start(3);
-    other.kill(Process::Server(2));
+    let other = tempfile::tempdir().unwrap();
+    {
+        let mut cluster = TestCluster::start(3);
+        cluster.kill(Process::Server(2));
+        fs::rename(&cluster.manifest.servers[2].dir, other.path().join("server")).unwrap();
+    }
     let mut cluster = TestCluster::start(6);
     cluster.kill(Process::Server(5));
     let disk = cluster.manifest.servers[5].dir.join("coordinator");
-    fs::rename(other.manifest.servers[2].dir.join("coordinator"), &disk).unwrap();
+    fs::rename(other.path().join("server/coordinator"), &disk).unwrap();
 
     let before = contents(&disk);
     cluster.restart(Process::Server(5)).unwrap();

@@ -1,5 +1,6 @@
 //! Clusters in scratch folders, and ways to wait for things.
 
+use std::cell::Cell;
 use std::io::{BufRead, BufReader};
 use std::ops::{Deref, DerefMut};
 use std::path::{Path, PathBuf};
@@ -19,13 +20,18 @@ pub const PATIENCE: Duration = Duration::from_secs(120);
 /// Clusters run side by side only if each can have this many cores.
 const CORES_PER_CLUSTER: usize = 3;
 
-/// The right to run a cluster.
+/// The right to run a cluster. A test may hold only one at a time, since a small machine has no more.
 pub struct Turn;
 
 static TURNS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
 
+thread_local! {
+    static HAS_TURN: Cell<bool> = const { Cell::new(false) };
+}
+
 impl Turn {
     pub fn take() -> Self {
+        assert!(!HAS_TURN.replace(true), "on two cores, a second cluster would wait for ever");
         let most = std::thread::available_parallelism().unwrap().get().div_ceil(CORES_PER_CLUSTER);
         *TURNS.1.wait_while(TURNS.0.lock().unwrap(), |taken| *taken >= most).unwrap() += 1;
         Self
@@ -34,6 +40,7 @@ impl Turn {
 
 impl Drop for Turn {
     fn drop(&mut self) {
+        HAS_TURN.set(false);
         *TURNS.0.lock().unwrap() -= 1;
         TURNS.1.notify_one();
     }
