@@ -18,6 +18,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [balance](balance.md) | What should the read limit be when nobody sets one? |
 | [separate-machines](separate-machines.md) | Why did balance do nothing on separate machines, and what limits the gain there? |
 | [copy-choice](copy-choice.md) | Which items does a router copy? |
+| [best-sellers](best-sellers.md) | Why did one cell set the peak of `tallow`, and what do copies give 400 routers? |
 | [rivals](rivals.md) | Would another design do better, and what traffic hurts? |
 | [held-out](held-out.md) | Does it hold on traffic that it wasn't tuned on, and what is left to win? |
 

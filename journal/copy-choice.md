@@ -7,7 +7,7 @@ each time. A copy saves that visit, but there are few copies, and a write must r
 
 - The ledger calls an item *shared* when its best cell would save it less than half of what it
   pays. The owner sees every router's reads, so it knows this first. Each write counts against it.
-- A router asks for a copy at the next read. If the copy is revoked before it has saved two visits,
+- A router asks for a copy at the next read. If the copy is revoked before it has answered five reads ([at first two](best-sellers.md)),
   the router doubles the reads that it waits next time, up to 256. If it paid, it halves them.
 - When the copies are all in use, a newcomer must be twice as hot as the one that it replaces.
 
