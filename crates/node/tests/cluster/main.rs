@@ -17,6 +17,7 @@ mod moves;
 mod operator_errors;
 mod overload;
 mod recovery;
+mod replay;
 mod seats;
 mod shop;
 mod stalls;
