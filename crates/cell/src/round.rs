@@ -21,9 +21,10 @@ use huddle_wire::policy::Reason;
 
 use crate::state::{Command, Step};
 
-/// What a round costs, with the frames and the feed that follow it. Measured
+/// What a round's waiting may be estimated to cost. A round costs about a dozen visits, but the
+/// estimates are low by half or more, since they rest on a set's first few reads. Measured
 /// (journal/cheap-moves.md), as are the next three.
-const PRICE_VISITS: f32 = 32.0;
+const PRICE_VISITS: f32 = 5.0;
 /// A busy log takes a round at most this often, unless it pays its price or shares a write.
 const INTERVAL: Duration = Duration::from_millis(200);
 /// Sharing a write saves the syncs but not the frames, so such rounds keep this far apart.

@@ -68,7 +68,7 @@ impl Backpressure {
         skips
     }
 
-    fn is_congested(&self, now: Time) -> bool {
+    pub(super) fn is_congested(&self, now: Time) -> bool {
         now < self.until
     }
 

@@ -37,6 +37,9 @@ pub(crate) use recovery::RecoveryFollowUp;
 
 /// How often permits are spent while there are any, and something to spend them on. Guessed.
 const SPEND_INTERVAL: Duration = Duration::from_millis(50);
+/// The same while only the ledger wants them and reads aren't queuing, since its items cost visits
+/// for as long as they wait. Measured (journal/cheap-moves.md).
+const LEDGER_SPEND_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct Leader {
     pub term: u64,
@@ -204,7 +207,8 @@ impl Leader {
         let has_work = needs_permits || self.ledger.wants_permits();
         self.wants_to_spend = has_work && self.free_permits(context) > 0;
         if self.wants_to_spend && now >= self.spend_at {
-            self.spend_at = now + SPEND_INTERVAL;
+            let is_paced = needs_permits || self.backpressure.is_congested(now);
+            self.spend_at = now + if is_paced { SPEND_INTERVAL } else { LEDGER_SPEND_INTERVAL };
             self.spend_on_orders(now, context);
             self.spend_on_homing(now, context);
             self.spend_on_ledger(now, context);

@@ -259,6 +259,13 @@ impl Ledger {
         }
     }
 
+    /// The visits a second that an item now pays for not being at `target`.
+    pub fn rent_per_second(&self, hash: KeyHash, target: CellId) -> f32 {
+        let Some(entry) = self.table.get(hash) else { return 0.0 };
+        let counter = entry.counters.iter().find(|it| it.cell == target && it.rent > 0.0);
+        counter.map_or(0.0, |it| it.gain_per_read() * entry.rate.reads_per_second(1.0))
+    }
+
     /// Whether no one cell claims this item, so that routers should be advised to copy it.
     pub fn is_shared(&self, hash: KeyHash) -> bool {
         self.table.get(hash).is_some_and(|entry| entry.deserves_copies())

@@ -13,7 +13,6 @@ use super::offers::{Contents, Offer};
 use crate::context::Context;
 use crate::leader::Leader;
 use crate::proposal::Requester;
-use crate::round::Pace;
 use crate::state::{ItemKey, Outgoing, State};
 
 /// A move stops growing at either size, because reads wait while one of its steps is applied.
@@ -44,10 +43,6 @@ impl Route {
     /// For items that no ledger chose.
     pub fn unpriced(target: CellId, reason: Reason, order: Option<Requester>) -> Self {
         Self { target, reason, rent_per_second: 0.0, order }
-    }
-
-    pub(super) fn pace(self) -> Pace {
-        Pace::of(self.reason, self.rent_per_second)
     }
 }
 

@@ -9,9 +9,9 @@ use std::collections::BTreeMap;
 use huddle_wire::limits::QUALIFIED_KEY_BYTES_MAX;
 use huddle_wire::moves::{Decision, MoveMessage, Request, StagedContents};
 use huddle_wire::planted::{self, Bug};
-use huddle_wire::{MoveId, Time, probe};
+use huddle_wire::{KeyHash, MoveId, Time, probe};
 
-use super::begin::Ending;
+use super::begin::{Ending, Route};
 use super::offers::{Contents, Offer};
 use crate::context::Context;
 use crate::leader::Leader;
@@ -51,7 +51,7 @@ impl Leader {
             return;
         }
         let offer = self.offers.take(id.target, request.offer);
-        let pace = offer.as_ref().map_or(Pace::Ordered, |offer| offer.route.pace());
+        let pace = offer.as_ref().map_or(Pace::Ordered, |offer| self.pace_of_release(offer));
         let items = match (offer.as_ref().map(|offer| &offer.contents), contents) {
             (Some(Contents::Slots(offered)), StagedContents::Slots(handover))
                 if *offered == handover
@@ -79,6 +79,15 @@ impl Leader {
             pace,
         );
         self.deciding.0.insert(id, offer);
+    }
+
+    /// A new set is offered after a few reads, which show only a small part of its rate. By now the
+    /// ledger has seen more.
+    fn pace_of_release(&self, offer: &Offer) -> Pace {
+        let Route { target, reason, rent_per_second, .. } = offer.route;
+        let hashes = offer.items().iter().map(|(key, _)| KeyHash::of(key));
+        let latest: f32 = hashes.map(|hash| self.ledger.rent_per_second(hash, target)).sum();
+        Pace::of(reason, rent_per_second.max(latest))
     }
 
     /// The move's decision has just been applied.
