@@ -9,7 +9,6 @@
 use std::cell::RefCell;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::panic::{self, PanicHookInfo};
 use std::path::{Path, PathBuf};
@@ -23,10 +22,6 @@ use crate::context::Context;
 
 /// Holds the bytes that a recovery last cut from the end of a file.
 const CUT_FILE: &str = "last-cut";
-/// Guessed: a disk writes this much in a fraction of the time of a sync.
-const ZEROED_AHEAD_BYTES: u64 = 128 << 10;
-/// Derived: at least four writes then share the zeros. Longer ones would only be written twice.
-const SHORT_WRITE_BYTES_MAX: usize = ZEROED_AHEAD_BYTES as usize / 4;
 
 thread_local! {
     /// The disk whose engine this thread called last.
@@ -73,25 +68,6 @@ pub(crate) struct OpenFile {
 pub(crate) struct Cursor {
     open: Arc<OpenFile>,
     offset: u64,
-    /// What this writer has allocated, and has not yet written either records or zeros to.
-    unwritten: Range<u64>,
-}
-
-impl Cursor {
-    /// Writes zeros ahead of a short write that has reached new blocks.
-    ///
-    /// The first write to an allocated block changes the file's metadata, which the next sync must
-    /// then write too. This way only one sync in many does. The blocks read as zeros either way.
-    fn zero_ahead(&mut self, written_bytes: usize) -> io::Result<()> {
-        if self.offset <= self.unwritten.start {
-            return Ok(());
-        }
-        let is_short = written_bytes <= SHORT_WRITE_BYTES_MAX;
-        let left_bytes = self.unwritten.end.saturating_sub(self.offset);
-        let bytes = if is_short { left_bytes.min(ZEROED_AHEAD_BYTES) } else { 0 };
-        self.unwritten.start = self.offset + bytes;
-        self.open.file.write_all_at(&vec![0; bytes as usize], self.offset)
-    }
 }
 
 impl FileSystem for PlainFiles {
@@ -119,11 +95,11 @@ impl FileSystem for PlainFiles {
     }
 
     fn new_reader(&self, open: Arc<OpenFile>) -> io::Result<Cursor> {
-        Ok(Cursor { open, offset: 0, unwritten: 0..0 })
+        Ok(Cursor { open, offset: 0 })
     }
 
     fn new_writer(&self, open: Arc<OpenFile>) -> io::Result<Cursor> {
-        Ok(Cursor { open, offset: 0, unwritten: 0..0 })
+        Ok(Cursor { open, offset: 0 })
     }
 }
 
@@ -158,10 +134,7 @@ impl Read for Cursor {
 
 impl Write for Cursor {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let count = self.open.file.write_at(bytes, self.offset)?;
-        self.offset += count as u64;
-        self.zero_ahead(count)?;
-        Ok(count)
+        self.open.file.write_at(bytes, self.offset).inspect(|count| self.offset += *count as u64)
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -182,15 +155,12 @@ impl Seek for Cursor {
 
 impl WriteExt for Cursor {
     fn truncate(&mut self, offset: usize) -> io::Result<()> {
-        (self.offset, self.unwritten) = (offset as u64, 0..0);
+        self.offset = offset as u64;
         self.open.file.set_len(self.offset)
     }
 
     /// The engine carries on if this fails, as it does on a file system that can't allocate ahead.
     fn allocate(&mut self, offset: usize, bytes: usize) -> io::Result<()> {
-        let (offset, bytes) = (offset as u64, bytes as u64);
-        fallocate(&self.open.file, FallocateFlags::empty(), offset, bytes)?;
-        self.unwritten = offset..offset + bytes;
-        Ok(())
+        Ok(fallocate(&self.open.file, FallocateFlags::empty(), offset as u64, bytes as u64)?)
     }
 }
