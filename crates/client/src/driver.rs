@@ -61,7 +61,6 @@ pub(crate) struct Driver {
     ready_sender: Option<oneshot::Sender<()>>,
     timer: Pin<Box<Sleep>>,
     timer_at: Time,
-    spin_until: Time,
 }
 
 impl Driver {
@@ -85,7 +84,6 @@ impl Driver {
             ready_sender: Some(ready_sender),
             timer: Box::pin(sleep_until(clock::instant(Time::NEVER))),
             timer_at: Time::NEVER,
-            spin_until: Time::ZERO,
         };
         // Each turn is bounded already. Tokio's own budget would make a free socket look full.
         tokio::spawn(tokio::task::coop::unconstrained(poll_fn(move |context| {
@@ -108,14 +106,6 @@ impl Driver {
         let now = clock::now();
         self.connections.poll(now, context.waker(), &mut self.router);
         self.rediscovery.poll(now, context, &mut self.router);
-        static SPIN: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var("SPIN").map_or(0, |it| it.parse().unwrap()));
-        if !self.taken.is_empty() {
-            self.spin_until = now + std::time::Duration::from_micros(*SPIN);
-        }
-        if now < self.spin_until {
-            _ = std::pin::pin!(tokio::task::yield_now()).poll(context);
-        }
         self.begin_calls(now);
         loop {
             self.router.advance(now);

@@ -190,16 +190,6 @@ pub fn poll_write_pieces(
     }
     let mut pieces = [IoSlice::new(&[]); WRITE_PIECES_MAX];
     let count = pending.chunks_vectored(&mut pieces);
-    static JOIN: std::sync::LazyLock<bool> =
-        std::sync::LazyLock::new(|| std::env::var("JOIN").is_ok_and(|it| it == "1"));
-    thread_local! { static JOINED: std::cell::RefCell<Vec<u8>> = const { std::cell::RefCell::new(Vec::new()) }; }
-    if *JOIN && count > 16 && pending.remaining() <= 1 << 20 {
-        return JOINED.with_borrow_mut(|joined| {
-            joined.clear();
-            pieces[..count].iter().for_each(|piece| joined.extend_from_slice(piece));
-            stream.poll_write(context, joined)
-        });
-    }
     stream.poll_write_vectored(context, &pieces[..count])
 }
 
