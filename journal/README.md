@@ -12,6 +12,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [rent-or-buy](rent-or-buy.md) | When does an item move, and how bad can that be? |
 | [remaining-gain](remaining-gain.md) | How much will a move still save, and how is the cost kept below hashing's? |
 | [move-price](move-price.md) | What does a move really cost, and how does the cluster find out? |
+| [sampling](sampling.md) | What if learning costs more than it saves? |
 | [short-budget](short-budget.md) | Who gets permits when there are too few? |
 | [space-prices](space-prices.md) | Who gets room in a full cell? |
 | [read-limit](read-limit.md) | How is gathering kept from making a hot spot? |

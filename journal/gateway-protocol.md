@@ -113,3 +113,30 @@ helped was threads, and the default is now 8 instead of 4. We stopped there beca
 with its own hints, copies and feeds. What is left is the second trip of 220 KB through TCP, and two more
 wake-ups. Splicing from socket to socket would save only the copies, and would need servers to frame
 replies in RESP and in the client's order; we didn't build it.
+
+## A second attempt (0.3)
+
+We profiled the whole quiet machine (`perf record -a`), with 399 servers, 32 clients and a gateway of 16 threads,
+at 28,000 queries a second. A query took 1,140 µs, of which about 780 were CPU:
+
+| µs a query | copies in the kernel | waking and sleeping | the rest of the kernel | its own code |
+|---|---|---|---|---|
+| server | 52 | 38 | 78 | 148 |
+| gateway | 93 | 43 | 89 | 90 |
+| the benchmark's client | 43 | 18 | 40 | 48 |
+
+The other 360 µs were spent waiting, mostly, we think, for idle virtual cores to wake. Each process was already
+woken only about once for a query. Even with none of the gateway's own code the rate would rise by under a tenth, and 0.8
+needs a third. So we tried the kernel's parts. In queries a second, as the command above measures them,
+with runs of 2 or 3 s:
+
+| | 8 threads | 16 threads | client library | |
+|---|---|---|---|---|
+| as it is | 27,000 to 28,200 | 27,800 to 28,200 | 43,300 to 47,700 | 32 threads: 28,800 |
+| the gateway joins a reply's 220 pieces, and writes one | 27,300, 25,200 | 26,000, 25,900 | | slower |
+| servers do so too | 24,600 | 25,900 | 42,600, 42,400 | slower |
+| Reno instead of the machine's BBR, which paces | 27,600 | 28,400 | 48,400 | no difference |
+| poll for 1.5 ms after a query instead of sleeping | 28,600 | 32,000, 30,200 | | p99 3.3 to 3.5 ms for 2.3 |
+
+**None was kept.** Polling gains a tenth only with threads to spare, and has a worse p99. `a585473` has joining
+(`JOIN=1`) and polling (`SPIN=1500`). **Wrong guesses:** that small pieces made the kernel's copy slow, and that pacing delayed replies.
