@@ -219,6 +219,10 @@ def measure(options, servers, workload):
                     arena.fault(leads, kills)
 
 
+def listed(text):
+    return text.split(",")
+
+
 def names(allowed):
     def parse(text):
         if not set(text.split(",")) <= set(allowed):
@@ -234,12 +238,13 @@ def parse_options():
     add = parser.add_argument
     add("--servers", type=lambda text: [int(size) for size in text.split(",")], default=[12, 48, 120, 399])
     add("--rows", type=names([*rows, "defaults"]), default=rows)
-    add("--workloads", default="bazaar", help="of the row defaults: names with commas between, or all (bazaar)")
+    add("--workloads", default="bazaar", help="of the row defaults: names or files, with commas, or all (bazaar)")
     add("--fresh-warmup", type=float, default=15, help="seconds before each run of that row (15)")
     add("--pin", action="store_true", help="in that row, give each server a core of its own")
     add("--stop-if-clear", action="store_true", help="in that row, play one round if Huddle leads hashing by 15%%")
-    systems = {*SYSTEMS["steady"], "baseline", "tls", "watched", *defaults.UP_OPTIONS}
-    add("--systems", type=names(sorted(systems)), help="default: each row's own")
+    add("--peak-of", type=listed, default=[], metavar="SYSTEMS", help="in that row, search for these systems' peaks")
+    add("--earlier", action="append", default=[], help="one more system for that row: 'NAME PROGRAM [UP OPTIONS]'")
+    add("--systems", type=listed, help="default: each row's own")
     add("--rounds", type=int, default=3, help="runs of each system (3)")
     add("--seconds", type=float, default=5, help="of each measurement, and of each rate that is tried (5)")
     add("--warmup", type=float, default=3, help="seconds before each run (3)")
@@ -260,6 +265,10 @@ def parse_options():
     add("--baseline-copies", type=int, default=0, help="0.1 (0c09b54) keeps none unless it is told to (0)")
     add("--out", default="results.jsonl")
     options = parser.parse_args()
+    options.earlier = {name: words for name, *words in map(str.split, options.earlier)}
+    systems = {*SYSTEMS["steady"], "baseline", "tls", "watched", *defaults.UP_OPTIONS, *options.earlier}
+    if not {*(options.systems or []), *options.peak_of} <= systems:
+        parser.error(f"the systems are {', '.join(sorted(systems))}")
     if "baseline" in (options.systems or []) and not options.baseline:
         parser.error("the system baseline needs --baseline")
     if options.stop_if_clear and not {"huddle", "hash"} <= set(options.systems or defaults.SYSTEMS):

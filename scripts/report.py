@@ -10,7 +10,7 @@ import json
 from pathlib import Path
 from statistics import median
 
-import defaults
+import defaults_rows
 
 LABELS = {
     "huddle": "Huddle, client library",
@@ -112,11 +112,23 @@ def faults_table(sizes):
             ]
 
 
+def short_rows(records):
+    """Those of the row `defaults`. A record from a CSV file is short already."""
+    fresh = (record for record in records if record["row"] == "defaults")
+    return [record.get("short") or defaults_rows.from_record(record) for record in fresh]
+
+
+def read(path):
+    if path.suffix == ".csv":
+        return [{"row": "defaults", "short": row} for row in defaults_rows.read(path)]
+    return [json.loads(line) for line in path.read_text().splitlines()]
+
+
 def tables(records):
     """Yields titles and tables, each a list of lines with the heading first."""
     special = {"moving": [moving_table], "faults": [faults_table]}
-    if fresh := [record for record in records if record["row"] == "defaults"]:
-        yield "defaults", [[str(cell) for cell in line] for line in defaults.table(fresh)]
+    if fresh := short_rows(records):
+        yield "defaults", [[str(cell) for cell in line] for line in defaults_rows.table(fresh)]
     for row, sizes in grouped(record for record in records if record["row"] != "defaults").items():
         for make in special.get(row, [throughput_table, ratio_table]):
             table = [[str(cell) for cell in line] for line in make(sizes)]
@@ -169,7 +181,7 @@ def plot(records, folder):
     import matplotlib.figure
 
     folder.mkdir(parents=True, exist_ok=True)
-    for row, sizes in grouped(records).items():
+    for row, sizes in grouped(record for record in records if record["row"] != "defaults").items():
         draw = {"steady": plot_throughput, "tallow": plot_throughput, "faults": plot_faults}.get(row)
         if draw:
             figure = matplotlib.figure.Figure(figsize=(9, 4), layout="constrained")
@@ -185,9 +197,10 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("results", nargs="+", type=Path)
     parser.add_argument("--plots", type=Path, metavar="FOLDER")
+    parser.add_argument("--csv", action="store_true", help="print each run of the row defaults, and no table")
     options = parser.parse_args()
-    records = [json.loads(line) for path in options.results for line in path.read_text().splitlines()]
-    print(markdown(records))
+    records = [record for path in options.results for record in read(path)]
+    print(defaults_rows.text(short_rows(records)) if options.csv else markdown(records))
     if options.plots:
         plot(records, options.plots)
 
