@@ -4,7 +4,7 @@ import io
 import struct
 import time
 
-from structures import Session
+from structures import CELLS, Session
 
 DATABASES = 4, 15
 FAR_FUTURE_MILLIS = 4_000_000_000_000
@@ -78,7 +78,7 @@ class Catalogue:
 
         def shuffler(session, gateway, rng):
             database = rng.choice(DATABASES)
-            session.send(gateway(), database, [["HUDDLE.MOVE", rng.randrange(4), *rng.sample(keys[database], 30)]])
+            session.send(gateway(), database, [["HUDDLE.MOVE", rng.choice(CELLS), *rng.sample(keys[database], 30)]])
             time.sleep(0.1)
 
         return shuffler

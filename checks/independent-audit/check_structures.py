@@ -75,8 +75,9 @@ def counters(lines):
     return [breach for key, group in by_key(lines, "add", "total") for breach in misadded(key, group)]
 
 
-def expiries(lines):
-    """A key is there until its expiry, gone after it, and never comes back. All processes share one clock."""
+def expiries(lines, clock_error_seconds=0):
+    """A key is there until its expiry, gone after it, and never comes back. Only the last holds on any clocks."""
+    margin = ROUNDING_SECONDS + clock_error_seconds
     reads, breaches = defaultdict(list), []
     for line in lines:
         if line["kind"] == "leases" and not is_error(line["replies"][0]):
@@ -96,10 +97,10 @@ def expiries(lines):
             if line["replies"] == [0] and line["start"] > lease["end"]
         ]
         first_gone = min((end for _, end, value in own if value is None), default=math.inf)
-        if first_gone < earliest - ROUNDING_SECONDS:
+        if first_gone < earliest - margin:
             breaches.append(f"{key} was gone at {first_gone}, but lasts until {earliest}: {writes}")
         for start, _, value in own:
-            if value is not None and (value != key or start > min(first_gone, latest + ROUNDING_SECONDS)):
+            if value is not None and (value != key or start > min(first_gone, latest + margin)):
                 breaches.append(f"{key} was {value} at {start}; it lasts until {latest}, and was gone at {first_gone}")
     return breaches
 
@@ -162,6 +163,20 @@ def applied(line):
     return [(command, ...) for command in commands[1:-1] if command[1] not in named]
 
 
+def comparable(command, reply):
+    """Leaves out of a reply what Redis doesn't define, or what depends on the moment of a replay."""
+    verb = command[0]
+    if is_error(reply):
+        return reply
+    if verb == "HSCAN":
+        return reply[0], comparable(["HGETALL"], reply[1])
+    if verb == "HGETALL":
+        return sorted(zip(reply[::2], reply[1::2]))
+    if verb in ("HKEYS", "HVALS", "HRANDFIELD"):
+        return sorted(reply)
+    return min(reply, 1) if verb in ("TTL", "PTTL", "EXPIRETIME") else reply
+
+
 def unlike_redis(lines):
     """Gives Redis each client's commands one by one, leaving out those that Huddle refused."""
     breaches = []
@@ -172,15 +187,17 @@ def unlike_redis(lines):
                 connection.send_all([["SELECT", str(line["database"])], *(command for command, _ in pairs)])
                 connection.read()
                 for command, reply in pairs:
-                    if (expected := connection.read_keeping_errors()) != reply and reply is not ...:
+                    expected = connection.read_keeping_errors()
+                    if reply is not ... and comparable(command, expected) != comparable(command, reply):
                         breaches.append(f"{command} gave {reply}, but in Redis {expected}: {line}")
     return breaches
 
 
-CHECKS = {
-    "an addition counts once, and a MULTI is atomic for its key": counters,
-    "a key expires on time, and never comes back": expiries,
-    "SCAN, KEYS and DBSIZE have each lasting key once, and no absent one": scans,
-    "a flush deletes every key, and none that is written later": flushes,
-    "pipelines and transactions give Redis's replies, in each database": unlike_redis,
-}
+def verdicts_on(lines, clock_error_seconds=0):
+    return {
+        "an addition counts once, and a MULTI is atomic for its key": counters(lines),
+        "a key expires on time, and never comes back": expiries(lines, clock_error_seconds),
+        "SCAN, KEYS and DBSIZE have each lasting key once, and no absent one": scans(lines),
+        "a flush deletes every key, and none that is written later": flushes(lines),
+        "pipelines and transactions give Redis's replies, in each database": unlike_redis(lines),
+    }

@@ -154,5 +154,6 @@ class Cluster:
         """The processes that have died, or should be ready and aren't."""
         seated = [server for cell in self.cells().values() for server in cell]
         dead = [process for process in self.servers + self.gateways if not process.is_running()]
-        names = [process.name for process in dead + [p for p in seated + self.gateways if not p.is_ready()]]
+        names = [f"{process.name} (ended: {process.child and process.child.returncode})" for process in dead]
+        names += [process.name for process in seated + self.gateways if not process.is_ready()]
         return names + ([] if self.status()["coordinator"]["up"] else ["the coordinator"])

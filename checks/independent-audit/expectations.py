@@ -23,6 +23,8 @@ def copies_in_use(run):
                 if now is not None and life == gateway.pid:
                     hits.append(now - last.get(life, 0))
                     last[life] = now
+                    name, held = f"most copies in {gateway.name}", gateway.metric("huddle_copies") or 0
+                    run.counts[name] = max(run.counts.get(name, 0), round(held))
 
     thread = threading.Thread(target=sample, daemon=True)
     thread.start()

@@ -60,7 +60,7 @@ def encode(words):
 
 
 class Connection:
-    """Just enough of RESP2."""
+    """Just enough of RESP2 and RESP3. A map is read as a flat list, as RESP2 sends it."""
 
     def __init__(self, address, log_in=True):
         host, port = address.rsplit(":", 1)
@@ -96,12 +96,14 @@ class Connection:
             raise GatewayError(rest)
         if kind == b"+":
             return rest
-        number = int(rest)
+        if kind == b"_":
+            return None
+        number = int(rest) * (2 if kind == b"%" else 1)
         if kind == b":":
             return number
         if number < 0:
             return None
-        if kind == b"*":
+        if kind in b"*%":
             return [self.read(keep_errors) for _ in range(number)]
         data = self.input.read(number + 2)
         if len(data) < number + 2:

@@ -4,7 +4,7 @@
 Each scenario starts a cluster, loads it with recording clients, breaks it, and checks the record. Scenarios run
 side by side, each in network, mount and process namespaces of its own, and each keeps about two cores busy.
 It needs Linux, root, loop devices, nft, tcpdump, mkfs.ext4, cc and redis-server.
-`thousand` runs only if it is named, and needs 8 GB of memory.
+`thousand` runs last, by itself, and needs 8 GB of memory.
 """
 
 import argparse
@@ -22,7 +22,8 @@ from pathlib import Path
 from scenarios import SCENARIOS
 from trial import perform
 
-LONGEST = ["budgets", "ebb", "lost_cells", "one_down", "every_size", "dead_and_restarted", "growth", "drains"]
+LONGEST = ["budgets", "ebb", "lost_while_draining", "one_down", "every_size", "dead_and_restarted", "growth", "drains"]
+ALONE = "thousand"  # it needs the whole machine
 LIMIT_SECONDS = 900  # beyond --seconds: a scenario that takes longer has hung
 UNSHARE = ["unshare", "--net", "--mount-proc", "--pid", "--kill-child"]
 
@@ -55,6 +56,7 @@ def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", type=lambda path: Path(path).resolve(), help="the huddle program")
     parser.add_argument("--only", action="extend", nargs="+", choices=SCENARIOS, help="run just these scenarios")
+    parser.add_argument("--skip", action="extend", nargs="+", choices=SCENARIOS, default=[], help="leave these out")
     parser.add_argument("--at-once", type=int, default=max(1, os.cpu_count() // 2), help="[default: half the cores]")
     parser.add_argument("--dir", type=Path, help="for verdicts, and failed scenarios' records [default: a new one]")
     parser.add_argument("--keep", action="store_true", help="keep the records and logs of passed scenarios too")
@@ -73,13 +75,15 @@ def main():
     options.dir = (options.dir or Path(tempfile.mkdtemp(prefix="huddle-audit-", dir="/dev/shm"))).resolve()
     options.dir.mkdir(parents=True, exist_ok=True)
     print(f"evidence goes to {options.dir}", flush=True)
-    names = options.only or sorted(set(SCENARIOS) - {"thousand"}, key=lambda name: (name not in LONGEST, name))
+    names = options.only or sorted(SCENARIOS, key=lambda name: (name not in LONGEST, name))
+    names = [name for name in names if name not in options.skip]
     with ThreadPoolExecutor(options.at_once) as pool:
-        results = list(pool.map(lambda name: run_apart(name, options), names))
+        results = list(pool.map(lambda name: run_apart(name, options), [name for name in names if name != ALONE]))
+    results += [run_apart(ALONE, options)] if ALONE in names else []
     totals = sum((Counter(counts) for _, counts in results), Counter())
     passed = sum(kept for kept, _ in results)
     sums = [f"{totals[name]:,} {name}" for name in ("faults", "reads answered", "writes answered", "moves reported")]
-    print(f"{passed} of {len(names)} scenarios passed", *sums, sep="; ")
+    print(f"{passed} of {len(names)} scenarios passed", *sums, *(f"{name} NOT RUN" for name in options.skip), sep="; ")
     raise SystemExit(0 if passed == len(names) else 1)
 
 

@@ -15,6 +15,7 @@ STABLE = {SCANNED: [f"stable:{n}" for n in range(300)], LISTED: [f"stable:{n}" f
 GONE = [f"gone:{n}" for n in range(40)]
 CHURN = [f"churn:{n}" for n in range(40)]
 LEASE_SECONDS = 2
+CELLS = list(range(4))  # where keys are moved to; a scenario that changes the cells may keep it up to date
 
 
 class Session:
@@ -36,6 +37,8 @@ class Session:
             if place not in self.connections:
                 connection = Connection(gateway)
                 connection.call(["SELECT", str(database)])
+                if self.memory.get("speaks RESP3"):
+                    connection.call(["HELLO", "3"])
                 self.connections[place] = connection
         except OSError:
             time.sleep(0.05)
@@ -132,18 +135,38 @@ def random_command(rng, key, token):
     ])  # fmt: skip
 
 
-def imitator(session, gateway, rng):
+def rarer_command(rng, key, token):
+    """The commands that `random_command` leaves out. No expiry here is near, and none is compared with another."""
+    field, day = rng.choice("abn"), 86_400
+    return rng.choice([
+        ["SETNX", key, token], ["SETEX", key, day, token], ["PSETEX", key, day * 1000, 5], ["GETSET", key, 1.5],
+        ["MSET", key, token], ["MGET", key], ["GETRANGE", key, 1, -2], ["SUBSTR", key, 0, 3], ["INCR", key],
+        ["DECRBY", key, 2], ["INCRBYFLOAT", key, 0.25], ["GETEX", key, "EX", day], ["UNLINK", key], ["UNLINK", key],
+        ["UNLINK", key], ["TOUCH", key], ["HMSET", key, field, token, "n", 1], ["HGET", key, field], ["HGETALL", key],
+        ["HEXISTS", key, field], ["HKEYS", key], ["HVALS", key], ["HSTRLEN", key, field], ["HSCAN", key, 0],
+        ["HINCRBYFLOAT", key, field, 0.5], ["HRANDFIELD", key, 9], ["EXPIRE", key, day], ["EXPIRE", key, -1],
+        ["PEXPIRE", key, day * 1000, "XX"], ["EXPIREAT", key, 4_000_000_000], ["TTL", key], ["PTTL", key],
+        ["EXPIRETIME", key],
+    ])  # fmt: skip
+
+
+def rarer_imitator(session, gateway, rng):
+    session.memory["speaks RESP3"] = True
+    imitator(session, gateway, rng, rarer_command)
+
+
+def imitator(session, gateway, rng, command_of=random_command):
     """Sends pipelines and transactions on keys of its own, the same names in two databases, for Redis to repeat."""
     pool = session.memory.setdefault("keys", [])
     pool += [f"own:{session.token()}" for _ in range(18 - len(pool))]
     database, keys = rng.choice(COMPARED), rng.sample(pool, 3)
-    commands = [random_command(rng, rng.choice(keys), session.token()) for _ in range(rng.choice([1, 4, 16]))]
+    commands = [command_of(rng, rng.choice(keys), session.token()) for _ in range(rng.choice([1, 4, 16]))]
     commands = [["MULTI"], *commands, ["EXEC"]] if rng.random() < 0.4 else commands
     replies = session.send(gateway(), database, commands, "imitate")
     if any(is_error(reply) and reply["error"].startswith(("UNKNOWN", "BROKEN")) for reply in replies):
         pool[:] = [key for key in pool if key not in keys]  # such a write may still land, so they are left alone
     elif rng.random() < 0.15:
-        session.send(gateway(), database, [["HUDDLE.MOVE", rng.randrange(4), *keys]])
+        session.send(gateway(), database, [["HUDDLE.MOVE", rng.choice(CELLS), *keys]])
     time.sleep(0.02)
 
 
@@ -174,7 +197,7 @@ def flusher(session, gateway, rng):
     keys, token = [f"flushed:{n}" for n in range(24)], session.token()
     if databases:
         written = session.send(gateway(), databases[0], [["MSET", *[word for key in keys for word in (key, token)]]])
-        session.send(gateway(), databases[0], [["HUDDLE.MOVE", rng.randrange(4), *keys[:12]]])
+        session.send(gateway(), databases[0], [["HUDDLE.MOVE", rng.choice(CELLS), *keys[:12]]])
         if written == ["OK"]:
             session.insist(gateway, databases[0], [["MGET", *keys]], "flush", expected=[token] * 24)
         if written == ["OK"] == session.send(gateway(), databases[0], [["FLUSHDB"]]):
@@ -191,7 +214,7 @@ def stirrer(session, gateway, rng):
         (0, lease_keys(int(time.time() / LEASE_SECONDS))[rng.randrange(2) :: 2]),
         *[(database, rng.sample(keys, 20)) for database, keys in STABLE.items()],
     ])  # fmt: skip
-    session.send(gateway(), database, [["HUDDLE.MOVE", rng.randrange(4), *keys]])
+    session.send(gateway(), database, [["HUDDLE.MOVE", rng.choice(CELLS), *keys]])
     session.send(gateway(), SCANNED, [["SET", rng.choice(CHURN), "v", "PX", 500], ["DEL", rng.choice(CHURN)]])
     time.sleep(0.1)
 

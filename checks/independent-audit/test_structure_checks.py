@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Tries the checks of counters, expiry, scans, flushes and transactions on bad records, and on good ones like them."""
 
+import math
 import unittest
 
 from check_structures import counters, expiries, flushes, scans, unlike_redis
@@ -47,6 +48,18 @@ class Checks(unittest.TestCase):
         good = [lease(REFUSED, (4, "k"), (6, None)), lease(1, (6, "k"), (9, None)), lease(UNKNOWN, (6, None))]
         bad = [lease(REFUSED, (6, "k")), lease(REFUSED, (3, None)), lease(1, (6, None)), lease(1, (9, "k")), lease(0)]
         self.tell_apart(expiries, good, bad + [lease(UNKNOWN, (6, None), (7, "k"))])
+
+    def test_expiries_on_any_clocks(self):
+        good, bad = [lease(REFUSED, (3, None)), lease(REFUSED, (9, "k"))], [lease(REFUSED, (3, None), (4, "k"))]
+        self.tell_apart(lambda lines: expiries(lines, math.inf), good, bad + [lease(0, (6, "k"))])
+
+    def test_replies_without_an_order(self):
+        def after(read, reply):
+            return [line("imitate", 0, 2, reply, commands=[["HSET", "k", "a", "1", "b", "2"], [read, "k"]])]
+
+        good = [after("HGETALL", ["b", "2", "a", "1"]), after("HKEYS", ["b", "a"]), after("TTL", -1)]
+        bad = [after("HGETALL", ["b", "1", "a", "2"]), after("HKEYS", ["a"]), after("TTL", 5), after("TTL", -2)]
+        self.tell_apart(unlike_redis, good, bad)
 
     def test_scans(self):
         keys = STABLE[LISTED]

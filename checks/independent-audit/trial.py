@@ -19,7 +19,7 @@ FIRST_GROUP = 50_000  # each process has a group id of its own, by which the fir
 
 
 class Run:
-    """One cluster under load. Two gateways have the default options, and the third makes quorum reads."""
+    """One cluster under load. One gateway has the default options, one has room for few copies, one reads by quorum."""
 
     def __init__(self, options, folder):
         self.options, self.folder, self.record = options, folder, folder / "record"
@@ -28,7 +28,7 @@ class Run:
         self.verdicts, self.counts = {}, {"faults": 0}
         self.takes_census = True
         self.must_fail = []  # the beginnings of the promises that the scenario breaks on purpose
-        self.record.mkdir(parents=True)
+        self.record.mkdir(parents=True, exist_ok=True)
         threading.Thread(target=self.watch_machine, daemon=True).start()
 
     def watch_machine(self):
@@ -39,10 +39,11 @@ class Run:
             time.sleep(0.05)
             self.counts[name] = max(self.counts.get(name, 0), round(1000 * (time.monotonic() - start - 0.05)))
 
-    def start(self, *arguments, threads=3):
+    def start(self, *arguments, threads=3, copies=200):
         arguments = ["--gateways", 3, "--threads", threads, *arguments]
         self.cluster = Cluster(self.options.program, self.folder / "cluster", self.options.port, arguments)
         processes = self.cluster.servers + self.cluster.gateways
+        self.cluster.gateways[1].command += ["--copies", str(copies)] if copies else []
         self.cluster.gateways[2].command += ["--reads", "quorum"]
         for number, process in enumerate(processes):
             process.group = FIRST_GROUP + number

@@ -1,6 +1,7 @@
-"""Scenarios about backup and restore."""
+"""Scenarios about backup, restore and import."""
 
 import json
+import os
 import subprocess
 import time
 
@@ -8,18 +9,20 @@ import cuts
 import faults
 from beside import beside
 from catalogue import Catalogue, entries_of
+from check_structures import REDIS_PORT, redis
+from cluster import Cluster, wait_for
+from expectations import admin
 from load import CONTENDED, ITEMS, SHARED
 from record import Client, name_of
+from scenarios.power import LAZY, make_disk, mount_again, shut_down
 from structures import Session, is_error
 
 KEYS = ITEMS + SHARED + CONTENDED
 
 
-def backups(run):
-    """Backups follow one another, and some are killed, while items move, cells are drained and everything fails."""
-    run.start("--servers", 12, "--server-arg=--replace-after=0")
-    catalogue, path, client = Catalogue(run, 3000), run.folder / "shop.backup", Client(run.record, "backup")
-    run.start_load("--clients", "4", "--write-once", "0.01", census=False)
+def saver_of(run, catalogue):
+    """A step for `beside`: makes a backup, or kills one, and checks the file."""
+    path, client = run.folder / "shop.backup", Client(run.record, "backup")
 
     def saver(_session, gateway, rng):
         start, words = (
@@ -43,12 +46,30 @@ def backups(run):
             run.count("backups made")
         time.sleep(0.3)
 
+    return saver
+
+
+def backups(run):
+    """Backups follow one another, and some are killed, while items move, cells are drained and everything fails."""
+    run.start("--servers", 12, "--server-arg=--replace-after=0")
+    catalogue = Catalogue(run, 3000)
+    run.start_load("--clients", "4", "--write-once", "0.01", census=False)
+
     def drain(cluster, rng):
         if len(cluster.cells()) == 4:
             cluster.call("HUDDLE.ADMIN", "DRAIN", rng.choice(list(cluster.cells())))
 
-    with beside(run, saver, catalogue.mover(), client_type=Session):
+    with beside(run, saver_of(run, catalogue), catalogue.mover(), client_type=Session):
         run.inflict_all(faults.ALL + cuts.ALL[:5] + [drain] * 2)
+
+
+def spoil(catalogue, session, gateway, rng):
+    """Deletes or changes some items."""
+    for database, key in rng.sample(list(catalogue.items), 40):
+        [reply] = session.send(gateway(), database, [rng.choice([["DEL", key], ["SET", key, "changed", "EX", 999]])])
+        if is_error(reply):  # it may yet be applied
+            del catalogue.items[database, key]
+            break
 
 
 def restores(run):
@@ -60,13 +81,7 @@ def restores(run):
     run.start_load("--clients", "3", "--write-once", "0.01", census=False)
 
     def restorer(session, gateway, rng):
-        for database, key in rng.sample(list(catalogue.items), 40):
-            [reply] = session.send(
-                gateway(), database, [rng.choice([["DEL", key], ["SET", key, "changed", "EX", 999]])]
-            )
-            if is_error(reply):  # it may yet be applied
-                del catalogue.items[database, key]
-                break
+        spoil(catalogue, session, gateway, rng)
         result = run.huddle("restore", "--gateway", gateway(), "--from", path, "--json")
         run.expect("a restore goes on through faults", result.returncode == 0, result.stderr[-300:])
         catalogue.expect("a restore brings back every item, with its type and expiry")
@@ -84,4 +99,67 @@ def restores(run):
     run.expect("a damaged backup is refused, and writes nothing", not catalogue.read(), "keys were written")
 
 
-ALL = [backups, restores]
+def imports(run):
+    """A real Redis is imported again and again over changed keys, while items move and everything fails."""
+    run.start("--servers", 12)
+    catalogue, url = Catalogue(run, 3000, size=3000), f"redis://127.0.0.1:{REDIS_PORT}"
+    run.start_load("--clients", "3", "--write-once", "0.01", census=False)
+    unfit = [["RPUSH", "list", "a"], ["SADD", "set", "a"], ["SET", "k" * 481, "v"], ["SET", "big", "v" * (2**20 + 1)]]
+
+    def importer(session, gateway, rng):
+        spoil(catalogue, session, gateway, rng)
+        result = run.huddle("import", "--gateway", gateway(), "--from", url, "--json")
+        run.expect("an import goes on through faults", result.returncode == 0, result.stderr[-300:])
+        catalogue.expect("an import brings every item, with its type and expiry")
+        counts = [json.loads(result.stdout or "{}").get(field) for field in ("written", "skipped")]
+        run.expect("an import counts what it wrote and skipped", counts == [3000, len(unfit)], result.stdout)
+        run.count("imports")
+
+    with redis() as source:
+        for place in catalogue.items:
+            for words in [["SELECT", place[0]], *catalogue.writes_of(place)]:
+                source.call(list(map(str, words)))
+        for words in unfit:
+            source.call(words)
+        with beside(run, importer, catalogue.mover(), client_type=Session):
+            run.inflict_all(faults.ALL + cuts.ALL[:5])
+
+
+def backup_files(run):
+    """The backup's own disk fills up and loses power. The file then fills a smaller cluster, which first lacks room."""
+    run.start("--servers", 12)
+    catalogue, disk = Catalogue(run, 3000, size=3000), run.folder / "disk"
+    catalogue.scatter(range(4))
+    path, promise = disk / "shop.backup", "the path always has the earlier backup, or the whole new one"
+    make_disk(disk, "32M", LAZY)
+    words = [run.options.program, "backup", "--gateway", run.any_gateway(), "--to", path]
+    for turn in range(20):
+        before = dict(catalogue.items)
+        catalogue.items[4, "fixed:1"] = f"turn {turn}", -1
+        catalogue.session.insist(run.any_gateway, 4, catalogue.writes_of((4, "fixed:1")))
+        backups = [subprocess.Popen(words, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) for _ in range(2)]
+        wait_for(lambda: all(one.poll() is not None for one in backups), run.rng.choice([60, 0.01]) if turn else 60)
+        shut_down(disk)
+        is_done = 0 in [one.wait() for one in backups]
+        mount_again(disk, LAZY)
+        run.count("faults")
+        found = dict(entries_of(path)) if run.huddle("restore", "--from", path, "--check").returncode == 0 else {}
+        run.expect(promise, found == catalogue.items or not is_done and found == before, f"turn {turn}, {is_done}")
+        catalogue.items = found or catalogue.items
+    subprocess.run(["dd", "if=/dev/zero", f"of={disk}/filler", "bs=64K"], capture_output=True, check=False)
+    os.truncate(disk / "filler", (disk / "filler").stat().st_size - 2**20)
+    whole, result = path.read_bytes(), run.huddle(*words[1:])
+    run.expect(promise, result.returncode == 1 and path.read_bytes() == whole, f"on a full disk: {result}")
+
+    run.cluster.close()
+    run.cluster = Cluster(run.options.program, run.folder / "small", 0, ["--servers", 6, "--capacity", 1_000_000])
+    result = run.huddle("restore", "--gateway", run.any_gateway(), "--from", path)
+    run.expect("a restore without room stops with FULL", result.returncode and "FULL" in result.stderr, str(result))
+    admin(run, "capacity", "1GB")
+    result = run.huddle("restore", "--gateway", run.any_gateway(), "--from", path, "--only-missing")
+    run.expect("a restore can be run again", result.returncode == 0, result.stderr[-300:])
+    run.inflict(faults.kill_everything)
+    catalogue.expect("a backup fills a cluster of another size")
+
+
+ALL = [backups, restores, imports, backup_files]

@@ -2,6 +2,7 @@
 
 import hashlib
 import itertools
+import math
 import os
 import shutil
 import signal
@@ -14,6 +15,8 @@ from catalogue import Catalogue
 from cluster import wait_for
 from faults import live_flips
 from record import Client
+
+PAGE = 4096
 
 
 def empty_disks(run):
@@ -38,6 +41,33 @@ def live_damage(run):
     run.start("--servers", 12)
     run.start_load()
     run.inflict_all([live_flips(run)])
+
+
+def live_old_pages(run):
+    """Pages of a running server's table are zeroed, or go back to what they held some seconds before."""
+    run.start("--servers", 6)
+    run.start_load("--cells", "2")
+
+    def rewind_pages(cluster, rng):
+        server = faults.any_server(cluster, rng)
+        [path] = [path for path in Path(server.dir).glob("cell-*/current/table-*") if "lock" not in path.name]
+        old, share = path.read_bytes(), rng.choice([0.02, 0.2, 1])
+        time.sleep(rng.choice([3, 8, 12]))
+        server.send(signal.SIGSTOP)
+        time.sleep(0.05)
+        new, is_zeroed = path.read_bytes(), rng.random() < 0.2
+        changed = [at for at in range(0, len(old), PAGE) if old[at : at + PAGE] != new[at : at + PAGE]]
+        with open(path, "r+b") as file:
+            for at in rng.sample(changed, math.ceil(len(changed) * share)):
+                os.pwrite(file.fileno(), bytes(PAGE) if is_zeroed else old[at : at + PAGE], at)
+                run.count("pages damaged")
+        server.send(signal.SIGCONT)
+        time.sleep(4)
+        run.expect("damage makes a server restart by itself", server.is_running(), f"{server.name} died")
+        faults.restart([server], 0)  # finds what is left, so that only one disk is ever bad
+
+    run.inflict_all([rewind_pages])
+    run.expect("pages really were damaged", "pages damaged" in run.counts, "none had changed")
 
 
 def strange_folders(run):
@@ -150,4 +180,4 @@ def kept_disk(run):
         catalogue.expect("the override recovers a kept disk")
 
 
-ALL = [empty_disks, live_damage, strange_folders, single_files, full_disks, kept_disk]
+ALL = [empty_disks, live_damage, live_old_pages, strange_folders, single_files, full_disks, kept_disk]

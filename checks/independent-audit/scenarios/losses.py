@@ -130,4 +130,41 @@ def old_coordinator_returns(run):
     run.expect("drains end", ended, str(run.cluster.status()["cells"]))
 
 
-ALL = [lost_cells, lost_cell_and_coordinator, written_off_returns, old_coordinator_returns]
+def lost_while_draining(run):
+    """Twice a cell is lost for good half-way through a drain: the draining one, and one that takes its items."""
+    run.start("--servers", 15, "--server-arg=--replace-after=0", "--placement", "hash", "--move-budget", 3000)
+    cluster, catalogue, path = run.cluster, Catalogue(run, 9000), run.folder / "shop.backup"
+    catalogue.scatter(range(5))
+    run.huddle("backup", "--gateway", run.any_gateway(), "--to", path)
+    run.start_load("--clients", "3", "--write-once", "0", "--cells", "5", census=False)
+    for is_own in run.rng.sample([True, False], 2):
+        hosts = set(cluster.coordinators())
+        number = run.rng.choice([n for n, cell in cluster.cells().items() if len(hosts & set(cell)) <= 1])
+        victims = cluster.cells()[number]
+        admin(run, "drain", number if is_own else run.rng.choice([n for n in cluster.cells() if n != number]))
+        time.sleep(run.rng.uniform(0.2, 2))
+        admin(run, "pause")
+        time.sleep(5)
+        stages = [cell["stage"] for cell in cluster.status()["cells"] if cell["servers"]]
+        run.expect("a drain really was under way", set(stages) != {"active"}, str(stages))
+        lost = {place for place, cell in catalogue.owners().items() if cell == number}
+        allow_loss(run)
+        faults.stop_all(victims)
+        for server in victims:
+            server.wipe()
+        admin(run, "write-off", number, "--accept-data-loss")
+        admin(run, "resume")
+        run.count("faults")
+        run.expect("a recovery ends", wait_for(lambda: not cluster.status()["recovery"], 90), "no")
+        catalogue.expect("a write-off loses exactly the items that the cell owned", without=lost)
+        run.inflict(lambda *_: faults.restart(victims, 0))
+        ended = wait_for(lambda: all(c["stage"] == "active" for c in cluster.status()["cells"] if c["servers"]), 150)
+        run.expect("drains end", ended, str(cluster.status()["cells"]))
+        catalogue.expect("a write-off loses exactly the items that the cell owned", without=lost)
+        admin(run, "add-cell")
+        run.huddle("restore", "--gateway", run.any_gateway(), "--from", path, "--only-missing")
+        catalogue.expect("--only-missing refills the lost items, and keeps newer values")
+        run.await_everyone("a write-off")
+
+
+ALL = [lost_while_draining, lost_cells, lost_cell_and_coordinator, written_off_returns, old_coordinator_returns]

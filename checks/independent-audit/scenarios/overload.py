@@ -5,10 +5,12 @@ import os
 import subprocess
 import time
 
+import faults
 from beside import beside, write_all
 from expectations import READ_LIMIT, check_pipelines
 from observer import Observer
 from record import Client, Connection
+from structures import Session
 
 
 def flood(run, name, *arguments):
@@ -90,4 +92,31 @@ def overload(run):
     check_pipelines(run)
 
 
-ALL = [saturation, overload]
+def hot_cell(run):
+    """With the default read limit and price, a flood keeps one cell's CPU busy while sets are forced onto it."""
+    run.start("--servers", 12, threads=1)
+    core = str(run.rng.choice(sorted(os.sched_getaffinity(0))))
+    for server in run.cluster.cells()[0]:
+        server.command = ["taskset", "-c", core, *server.command]
+    run.inflict(faults.kill_everything)
+    run.start_load("--clients", "4", census=False)
+    bench, keys = flood(run, "hot", "--direct", "--clients", "32")
+
+    def piler(session, gateway, rng):
+        first = rng.randrange(0, len(keys), 50)
+        session.send(gateway(), 0, [["HUDDLE.MOVE", 0, *keys[first : first + 50]]])
+        status = run.cluster.status()
+        run.count("statuses with cell 0 over 60% busy", (status["cells"][0]["utilization"] or 0) > 0.6)
+        run.count("statuses with a measured price", status["measured_costs"] is not None)
+        price = status["move_price"]  # null while the coordinator is down
+        run.expect("the price is from 1 to 64 visits", price is None or 1 <= price <= 64, str(price))
+        time.sleep(0.3)
+
+    with beside(run, piler, client_type=Session):
+        time.sleep(15)
+        run.inflict_all([faults.kill_leader, faults.stutter, faults.wipe, faults.kill_coordinators])
+    wrong = json.loads(bench.communicate()[0] or "{}").get("wrong_answers")
+    run.expect("the flood saw no wrong answer, by its own check", wrong == 0, str(wrong))
+
+
+ALL = [hot_cell, saturation, overload]
