@@ -109,7 +109,16 @@ beside writes, moves and paused servers, once with the tables evicted from the k
 - In one of about fifty restarts, a server had ended soon after it was started. Its log had no panic and no event of level
   `ERROR`, and was deleted before the rest was read. Three replays of the same steps didn't repeat it.
 
-**What it didn't get to.** The packages under systemd, the override, writing off a cell, the dashboard's scripts, and the arithmetic of leases.
+**The changes that came meanwhile.** It read those to the store, the server, the router and the gateway, and found nothing.
+The checksums of pages could do most harm by a false alarm, so a new test changes the tree's depth by several levels in one commit.
+It also read the fault tests that changed since `2557c3d`. None checks less than before, but two have another workload:
+
+- `an_uncounted_redirect_is_caught` now runs without hints. It shows that the audit's observer can see the bug, and no longer
+  that a short audit with the default options does.
+- In the independent audit, one of the three gateways now has room for 200 copies. Another still has the default options.
+
+**What it didn't get to.** The packages under systemd, the override, writing off a cell, the dashboard's scripts, and the new
+rules for rejoining in [seats](seats.md).
 
 ## The move protocol, again
 
