@@ -110,6 +110,18 @@ def kill(cluster, *servers):
         cluster.signal(server, signal.SIGKILL)
 
 
+def restart_just_after_death(cluster, server):
+    kill(cluster, cluster.third)
+    time.sleep(1)
+    stop_and_start(cluster, server)
+
+
+def kill_and_start_beside_hung(cluster, server):
+    cluster.switch("hang", cluster.third).touch()
+    time.sleep(1)
+    stop_and_start(cluster, server, how=signal.SIGKILL)
+
+
 FAULTS_OF_ONE = {
     "restarted": stop_and_start,
     "killed": kill,
@@ -121,6 +133,8 @@ FAULTS_OF_ONE = {
     "sync-hangs-under-bulk": lambda cluster, server: cluster.switch("hang", server).touch(),
     "disk-full": lambda cluster, server: cluster.switch("full", server).touch(),
     "restarted-beside-dead": stop_and_start,
+    "restarted-just-after-death": restart_just_after_death,
+    "killed-and-started-beside-hung": kill_and_start_beside_hung,
 }
 FAULTS = {
     "none": lambda cluster: None,
@@ -223,7 +237,7 @@ def report(fault, runs):
 
     failed, wrong = max(run["failed"] for run in runs), sum(run["wrong"] for run in runs)
     bulk = f" {min(run['bulk'] for run in runs):.0f} MiB/s" if fault.endswith("under-bulk") else ""
-    print(f"{fault:36}{spread('read')} {spread('write')} {failed} {wrong}{bulk}", flush=True)
+    print(f"{fault:42}{spread('read')} {spread('write')} {failed} {wrong}{bulk}", flush=True)
     return wrong
 
 
