@@ -575,3 +575,15 @@ it. The seats now name that entry, and nobody joins without it.
 
 A documented limit, shown by `a_server_restarts_beside_one_whose_syncs_hang`. The answer to a hello waited for a sync that it
 didn't need. See [seats](seats.md#syncs-that-hang).
+
+## A power cut after a drain stopped the coordinator for good
+
+Found by the independent audit on nine machines, and shown by `every_server_may_lose_power_after_the_coordinator_has_moved`. We
+had assumed that losing a map costs only time, and never synced it. Seven seconds after a drain, all nine lost power, and came
+back with a map from before it. The disks that the drain had deleted stayed deleted, so the old hosts couldn't start the
+coordinator, and only the coordinator had the new map. No answer was wrong, but a new cell's keys were out of reach.
+
+A server now syncs a map before it acts on it, if it changes the coordinator's seats or the server's own cell. That copy has its
+own file, since a later unsynced map could otherwise replace it and then be lost. Syncing every map would be simpler, but would
+stop all servers' threads together each time that slots move. The simulation had missed this because its maps survived every
+crash. It now loses the unsynced ones with the power.

@@ -102,4 +102,11 @@ The first four scripts failed before the change. We then took eight of the new r
 failed for each. The seeded group test (200 seeds) caught only one of the five that keep writes safe, so the scripts are what guards them.
 
 The simulation no longer excuses a coordinator that waits. It aims a crash, an empty disk or an old disk at most moves of
-a seat, and counts the former holder's disk as the seat's until the successor has caught up.
+a seat, and counts the former holder's disk as the seat's until the successor has caught up. With the
+copy from the former holder taken out, 9 of the first 1,000 seeds fail. At `a949d9f` none of 40,000 does (`--first 3000000`: 10,000
+each as it is, with `--reading-threads`, with `--workload commands`, and with both).
+
+On real processes, writes stalled for at most 1.42 s in three runs of each of these, and no answer was wrong. That was
+an unoptimised build on a busy machine, so it shows only that the cell goes on.
+
+    sudo scripts/stalls.py {leader,follower}-{restarted-just-after-death,killed-and-started-beside-hung}

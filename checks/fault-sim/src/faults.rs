@@ -78,7 +78,10 @@ impl World {
         self.tally.faults += 1;
         match fault {
             Fault::Crash => self.crash_server(server, span),
-            Fault::Blackout => (0..self.servers.len()).for_each(|at| self.crash_server(at, span)),
+            Fault::Blackout => (0..self.servers.len()).for_each(|at| {
+                self.crash_server(at, span);
+                self.servers[at].folder.borrow_mut().lose_unsynced_map();
+            }),
             Fault::Restart if self.servers[server].paused_until <= self.now => {
                 self.servers[server].is_stopping = true;
                 return self.step_server(server, |node, now| node.resign(now));

@@ -39,6 +39,7 @@ impl Backup {
             affiliation: self.affiliation,
             format_version: self.format_version,
             disks: disks.collect(),
+            synced_map: self.map.clone(),
             map: self.map,
         }
     }

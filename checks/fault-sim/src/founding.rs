@@ -134,8 +134,9 @@ impl World {
             _ => "sim: a crash on taking init's id",
         });
         self.tally.faults += 1;
-        // The map is saved without a sync.
+        // The map is saved after the identity.
         folder.borrow_mut().map = None;
+        folder.borrow_mut().synced_map = None;
         self.crash_server(server, 300 * MILLISECOND);
         true
     }

@@ -112,7 +112,10 @@ impl World {
         }
         self.note_disks(server);
         // A killed process closes its connections. A machine that loses power says nothing.
-        let closes = self.random.random();
+        let closes: bool = self.random.random();
+        if !closes {
+            self.servers[server].folder.borrow_mut().lose_unsynced_map();
+        }
         for link in 0..self.network.links.len() {
             let open = &mut self.network.links[link];
             if open.server == server && std::mem::take(&mut open.is_accepted) && closes {

@@ -73,8 +73,10 @@ pub trait Storage {
     fn note_caught_up(&mut self, _group: Group) {}
     /// Deletes a group's disk, whose [`Disk`] has been dropped.
     fn discard(&mut self, group: Group);
-    /// The map saved last, or an older one, or none if it is missing or damaged.
+    /// A map from the last one synced to the last one saved; none if it is missing or damaged.
     fn load_map(&mut self) -> Option<Map>;
-    /// Saves the map. It needn't wait for a sync: losing a map costs only time.
+    /// Saves the map, without waiting for a sync.
     fn save_map(&mut self, map: &Arc<Map>);
+    /// Saves it so that no power loss brings back an older one, and returns once it is synced.
+    fn sync_map(&mut self, map: &Arc<Map>);
 }

@@ -112,6 +112,15 @@ impl Membership {
         is_later
     }
 
+    /// Whether `map` differs from the one held in the coordinator's seats, or in this server's cell.
+    pub fn would_change_seats(&self, map: &Map) -> bool {
+        let seats = |map: &Map| {
+            let cell = map.cell_of(self.me.id).and_then(|id| Some((id, map.cell(id)?)));
+            (map.coordinator, cell.map(|(id, entry)| (id, entry.seats, entry.stage)))
+        };
+        self.map.as_deref().map(seats) != Some(seats(map))
+    }
+
     pub fn hosts(&self) -> Seats {
         self.map.as_ref().map_or(self.founding_hosts, |map| map.coordinator)
     }

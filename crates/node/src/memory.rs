@@ -25,6 +25,15 @@ pub struct Folder {
     pub disks: BTreeMap<Group, MemoryDisk>,
     /// The last map that was saved.
     pub map: Option<Arc<Map>>,
+    /// The last one that was synced.
+    pub synced_map: Option<Arc<Map>>,
+}
+
+impl Folder {
+    /// Forgets the maps that weren't synced, as a power loss may.
+    pub fn lose_unsynced_map(&mut self) {
+        self.map = self.synced_map.clone();
+    }
 }
 
 /// A node's access to a folder that its test can see and change too.
@@ -70,5 +79,10 @@ impl Storage for SharedFolder {
 
     fn save_map(&mut self, map: &Arc<Map>) {
         self.folder.borrow_mut().map = Some(map.clone());
+    }
+
+    fn sync_map(&mut self, map: &Arc<Map>) {
+        self.save_map(map);
+        self.folder.borrow_mut().synced_map = Some(map.clone());
     }
 }

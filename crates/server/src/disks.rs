@@ -164,6 +164,10 @@ impl Storage for Disks {
             tracing::warn!(%error, "can't save the map");
         }
     }
+
+    fn sync_map(&mut self, map: &Arc<Map>) {
+        self.folder.sync_map(map).unwrap_or_else(|error| stop(error));
+    }
 }
 
 fn stop(error: impl Display) -> ! {

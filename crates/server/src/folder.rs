@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! identity       its format, its server, and its cluster's name and id
-//! map            the last cluster map
+//! map            the last cluster map, which a power loss may take back or damage
+//! synced-map     the last one that changed the coordinator's seats or this server's cell
 //! cell-N/        a replica's disk, as the store lays it out
 //! coordinator/   likewise
 //! ```
@@ -27,6 +28,7 @@ use xxhash_rust::xxh3::xxh3_64;
 const FORMAT: u32 = 3;
 const IDENTITY_FILE: &str = "identity";
 const MAP_FILE: &str = "map";
+const SYNCED_MAP_FILE: &str = "synced-map";
 /// A file ends with a line of sixteen hexadecimal digits, between two newlines.
 const CHECKSUM_BYTES: usize = 18;
 
@@ -108,11 +110,15 @@ impl Folder {
         self.save_identity()
     }
 
-    /// A crash leaves either the old identity or the new one.
     fn save_identity(&self) -> io::Result<()> {
-        let (file, draft) = self.draft(IDENTITY_FILE, &serde_json::to_vec(&self.identity)?)?;
+        self.write_and_sync(IDENTITY_FILE, &serde_json::to_vec(&self.identity)?)
+    }
+
+    /// A crash leaves either the old file or the new one.
+    fn write_and_sync(&self, name: &str, contents: &[u8]) -> io::Result<()> {
+        let (file, draft) = self.draft(name, contents)?;
         file.sync_all()?;
-        fs::rename(draft, self.path.join(IDENTITY_FILE))?;
+        fs::rename(draft, self.path.join(name))?;
         self.lock.sync_all()
     }
 
@@ -144,16 +150,26 @@ impl Folder {
         Ok(groups)
     }
 
-    /// The saved map, unless it is missing, damaged, another cluster's or of another version.
+    /// The later of the two saved maps, but not one that is missing, damaged, another cluster's or of another version.
     pub fn load_map(&self) -> Option<Map> {
-        decode_stored(self.read(MAP_FILE).ok()??.strip_suffix(&self.cluster_mark())?).ok()
+        let load = |name| -> Option<Map> {
+            decode_stored(self.read(name).ok()??.strip_suffix(&self.cluster_mark())?).ok()
+        };
+        [SYNCED_MAP_FILE, MAP_FILE].into_iter().filter_map(load).max_by_key(|map| map.version)
     }
 
     /// Saves the map, without waiting for a sync.
     pub fn save_map(&self, map: &Map) -> anyhow::Result<()> {
-        let stored = encode_stored(map.format_version, map);
-        self.write(MAP_FILE, &[&stored[..], &self.cluster_mark()].concat())?;
-        Ok(())
+        Ok(self.write(MAP_FILE, &self.encode_map(map))?)
+    }
+
+    /// Saves it with a sync, in a file that no unsynced map replaces.
+    pub fn sync_map(&self, map: &Map) -> io::Result<()> {
+        self.write_and_sync(SYNCED_MAP_FILE, &self.encode_map(map))
+    }
+
+    fn encode_map(&self, map: &Map) -> Vec<u8> {
+        [&encode_stored(map.format_version, map)[..], &self.cluster_mark()].concat()
     }
 
     /// Makes a folder of no known cluster ours. Disks in it could be anybody's, so none is used.
@@ -162,7 +178,9 @@ impl Folder {
             tracing::warn!(?group, "the identity is lost: setting a disk aside");
             huddle_store::give_up(&self.disk_path(group))?;
         }
-        or_missing(fs::remove_file(self.path.join(MAP_FILE)))?;
+        for name in [MAP_FILE, SYNCED_MAP_FILE] {
+            or_missing(fs::remove_file(self.path.join(name)))?;
+        }
         Ok(self.save_affiliation(Affiliation::Empty)?)
     }
 

@@ -42,6 +42,7 @@ fn hosts_find_each_other_at_new_addresses_though_their_saved_maps_are_lost() {
     cluster.all().for_each(|process| cluster.kill(process));
     for server in &cluster.manifest.servers {
         std::fs::remove_file(server.dir.join("map")).unwrap();
+        std::fs::remove_file(server.dir.join("synced-map")).unwrap();
     }
     move_servers(&mut cluster, "127.0.0.1", "127.0.0.2");
     wait_until("they are ready", || (0..3).all(|id| cluster.is_ready(Process::Server(id))));

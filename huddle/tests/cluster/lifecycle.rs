@@ -59,6 +59,25 @@ fn a_server_is_stopped_and_started_just_after_another_has_died() {
 }
 
 #[test]
+fn a_cluster_whose_coordinator_has_moved_starts_without_its_unsynced_maps() {
+    let (mut cluster, keys) = (TestCluster::start(6), keys("item", 50));
+    fill(&mut cluster.redis(), &keys);
+    succeeds(cluster.command("admin drain 0"));
+    let folders: Vec<_> = cluster.manifest.servers.iter().map(|it| it.dir.clone()).collect();
+    wait_until("the first hosts have deleted their disks", || {
+        let has_disk = |at: usize, name| folders[at].join(name).exists();
+        (0..3).all(|at| !has_disk(at, "coordinator") && !has_disk(at, "cell-0"))
+    });
+
+    let servers = || (0..6).map(Process::Server);
+    servers().for_each(|server| cluster.kill(server));
+    folders.iter().for_each(|folder| fs::write(folder.join("map"), "").unwrap());
+    servers().for_each(|server| cluster.restart(server).unwrap());
+    wait_until("they are ready", || servers().all(|server| cluster.is_ready(server)));
+    eventually("the cell serves", || try_fetch(&mut cluster.redis(), &keys).ok());
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn up_takes_its_processes_with_it_even_when_killed() {
     let (_turn, scratch) = (Turn::take(), tempfile::tempdir().unwrap());

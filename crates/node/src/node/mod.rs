@@ -224,11 +224,17 @@ impl Node {
         if map.format_version > self.membership.identity.versions().supported.newest {
             return self.replicas.close_as_outdated(map.format_version);
         }
+        let changes_seats = self.membership.would_change_seats(map);
         if !self.membership.adopt(map) {
             return;
         }
         self.membership.identity.note_founded(&mut *self.replicas.storage);
         self.membership.identity.raise_version(map.format_version, &mut *self.replicas.storage);
+        // Disks are made and deleted because of this map, and only it may say where the coordinator
+        // is. Any other change is learnt again from the coordinator.
+        if changes_seats {
+            self.replicas.storage.sync_map(map);
+        }
         self.replicas.storage.save_map(map);
         // A replica that is about to close may still have answers to send.
         self.collect_outputs();

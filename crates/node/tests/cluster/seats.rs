@@ -107,3 +107,20 @@ fn the_former_holder_keeps_its_disk_until_all_three_hosts_have_caught_up() {
     assert_the_coordinator_takes_an_order(&mut shop);
     assert!(!has_disk(&shop));
 }
+
+#[test]
+fn every_server_may_lose_power_after_the_coordinator_has_moved() {
+    let mut shop = open();
+    shop.order(Order::DrainCell(CellId(0))).unwrap();
+    shop.trade_until("the cell is gone", |shop| shop.is_removed(CellId(0)));
+    shop.run(seconds(3));
+    shop.order(Order::AddCell).unwrap();
+    shop.trade_for(seconds(3));
+
+    (0..7).for_each(|server| shop.kill(server));
+    shop.servers.iter().for_each(|server| server.folder.borrow_mut().lose_unsynced_map());
+    (0..7).for_each(|server| shop.start(server));
+    assert_the_coordinator_takes_an_order(&mut shop);
+    shop.wait_until_ready();
+    shop.trade_for(seconds(1));
+}
