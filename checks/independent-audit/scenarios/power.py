@@ -1,8 +1,10 @@
 """Scenarios with power cuts. Each server has an ext4 file system of its own, which is shut down without a flush."""
 
 import fcntl
+import itertools
 import os
 import shutil
+import signal
 import struct
 import subprocess
 import time
@@ -68,6 +70,13 @@ def cut_power(servers, options):
         server.start()
 
 
+def wipe_for_good(servers):
+    """Without the sync, a power cut would bring the folders back."""
+    for server in servers:
+        server.wipe()
+        subprocess.run(["sync", "-f", Path(server.dir).parent], check=True)
+
+
 def power_cuts(run):
     """One server, a cell or everything loses power and all unsynced writes, also while recovering or rebuilding."""
     options = LAZY
@@ -117,13 +126,8 @@ def power_founding(run):
     cluster, rng, end = run.cluster, run.rng, time.monotonic() + run.options.seconds
     hosts = cluster.coordinators()
 
-    def wipe_all():
-        for server in cluster.servers:
-            server.wipe()
-            subprocess.run(["sync", "-f", Path(server.dir).parent], check=True)
-
     while time.monotonic() < end:
-        faults.restart(cluster.servers + cluster.gateways, 0, wipe_all)
+        faults.restart(cluster.servers + cluster.gateways, 0, lambda: wipe_for_good(cluster.servers))
         time.sleep(1.2)
         init, start = start_init(run, cluster.servers, "--listen-for", 1, "--timeout", 40), time.monotonic()
         signs = [Path(server.dir, rng.choice(["identity", "map", "cell-0", "cell-1"])) for server in cluster.servers]
@@ -237,8 +241,7 @@ def power_after_orders(run):
 
     def write_off(_cluster, _rng):
         faults.stop_all(victims)
-        for server in victims:
-            server.wipe()
+        wipe_for_good(victims)
         admin(run, "write-off", number, "--accept-data-loss")
         cut_soon()
 
@@ -255,4 +258,34 @@ def power_after_orders(run):
     catalogue.expect("a write-off loses exactly the items that the cell owned", without=lost)
 
 
-ALL = [power_cuts, power_after_orders, power_after_changes, power_bulk, power_founding, power_drains, sabotaged_syncs]
+def power_after_relocation(run):
+    """The coordinator's hosts move to new ports, one at a time, as the guide allows. Soon after, all power fails."""
+    run.start("--servers", 9, "--server-arg=--replace-after=0")
+    give_disks(run, LAZIER)
+    run.start_load("--clients", "3", "--cells", "3")
+    ports = itertools.count(18100)
+
+    def relocate(cluster, rng):
+        for server in rng.sample(cluster.coordinators(), rng.choice([1, 2, 3])):
+            server.stop(signal.SIGTERM)
+            server.address, server.peer_address = (f"127.0.0.1:{next(ports)}" for _ in range(2))
+            for option, address in ("--listen", server.address), ("--peer-listen", server.peer_address):
+                server.command[server.command.index(option) + 1] = address
+            server.start()
+            run.await_everyone("a change of address")
+        time.sleep(rng.choice([0.5, 2, 4]))
+        cut_power(cluster.servers, LAZIER)
+
+    run.inflict_all([relocate])
+
+
+ALL = [
+    power_cuts,
+    power_after_relocation,
+    power_after_orders,
+    power_after_changes,
+    power_bulk,
+    power_founding,
+    power_drains,
+    sabotaged_syncs,
+]
