@@ -583,7 +583,8 @@ had assumed that losing a map costs only time, and never synced it. Seven second
 back with a map from before it. The disks that the drain had deleted stayed deleted, so the old hosts couldn't start the
 coordinator, and only the coordinator had the new map. No answer was wrong, but a new cell's keys were out of reach.
 
-A server now syncs a map before it acts on it, if it changes the coordinator's seats or the server's own cell. That copy has its
+A server now syncs a map before it acts on it, if it changes who sits in the coordinator or in the server's own cell, or their
+addresses. Our first fix left the addresses out, and the audit's `power_after_relocation` then stopped the coordinator again. That copy has its
 own file, since a later unsynced map could otherwise replace it and then be lost. Syncing every map would be simpler, but would
 stop all servers' threads together each time that slots move. The simulation had missed this because its maps survived every
 crash. It now loses the unsynced ones with the power.

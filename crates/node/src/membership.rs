@@ -112,13 +112,17 @@ impl Membership {
         is_later
     }
 
-    /// Whether `map` differs from the one held in the coordinator's seats, or in this server's cell.
-    pub fn would_change_seats(&self, map: &Map) -> bool {
-        let seats = |map: &Map| {
+    /// Whether `map` differs from the one held in what a start needs: who sits in the coordinator
+    /// and in this server's cell, and at which addresses.
+    pub fn would_change_groups(&self, map: &Map) -> bool {
+        let groups = |map: &Map| {
             let cell = map.cell_of(self.me.id).and_then(|id| Some((id, map.cell(id)?)));
-            (map.coordinator, cell.map(|(id, entry)| (id, entry.seats, entry.stage)))
+            let cell = cell.map(|(id, entry)| (id, entry.seats, entry.stage));
+            let holders = cell.iter().flat_map(|(_, seats, _)| seats.servers);
+            let holders = holders.chain(map.coordinator.servers);
+            (map.coordinator, cell, Vec::from_iter(holders.map(|id| map.server(id).cloned())))
         };
-        self.map.as_deref().map(seats) != Some(seats(map))
+        self.map.as_deref().map(groups) != Some(groups(map))
     }
 
     pub fn hosts(&self) -> Seats {

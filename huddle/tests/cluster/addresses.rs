@@ -67,3 +67,15 @@ fn a_second_machine_with_a_running_servers_id_is_ignored_and_named_in_a_log() {
     fetch(&mut cluster.redis(), &keys);
     assert!(!cluster.is_ready(Process::Server(twin)));
 }
+
+#[test]
+fn the_map_that_survives_a_power_loss_gets_the_hosts_new_addresses() {
+    let mut cluster = TestCluster::start(3);
+    move_servers(&mut cluster, "127.0.0.1", "127.0.0.2");
+    for server in &cluster.manifest.servers {
+        wait_until("its synced map has only new addresses", || {
+            let map = std::fs::read(server.dir.join("synced-map")).unwrap();
+            !String::from_utf8_lossy(&map).contains("127.0.0.1")
+        });
+    }
+}

@@ -224,7 +224,7 @@ impl Node {
         if map.format_version > self.membership.identity.versions().supported.newest {
             return self.replicas.close_as_outdated(map.format_version);
         }
-        let changes_seats = self.membership.would_change_seats(map);
+        let changes_groups = self.membership.would_change_groups(map);
         if !self.membership.adopt(map) {
             return;
         }
@@ -232,7 +232,7 @@ impl Node {
         self.membership.identity.raise_version(map.format_version, &mut *self.replicas.storage);
         // Disks are made and deleted because of this map, and only it may say where the coordinator
         // is. Any other change is learnt again from the coordinator.
-        if changes_seats {
+        if changes_groups {
             self.replicas.storage.sync_map(map);
         }
         self.replicas.storage.save_map(map);
