@@ -29,6 +29,7 @@ Where an option lost by argument and was never built, its entry says so.
 |---|---|
 | [moving](moving.md) | How does an item change owner? |
 | [cheap-moves](cheap-moves.md) | How does a scattered item come to cost a fraction of a log entry? |
+| [loud-sets](loud-sets.md) | Why did the sets that are read most stay scattered? |
 | [permits](permits.md) | How is the budget kept across the cluster? |
 | [lowering-limits](lowering-limits.md) | When is a lower capacity or budget true? |
 | [coming-back](coming-back.md) | What does a server do with a disk that may be old? |

@@ -60,13 +60,14 @@ cost its price. It also ends at an interval, and earlier if it can share a clien
 | 64; 200; 60 | 0.13, 5.76 | 1.35, 8.7 | 1.1, 1.36 to 1.39 |
 | 16; 200; 60 | 0.13, 5.65 | 1.37, 8.5 | 1.1, 1.33 |
 | 32; 120; 40 | 0.17, 5.44 | 2.4, 8.1 | 1.25, 1.30 |
-| 32; 200; 50, and at once while the log is quiet (kept) | 0.15, 5.57 | 1.33, 8.5 | 1.46, **1.24** |
+| 32; 200; 50, and at once while the log is quiet | 0.15, 5.57 | 1.33, 8.5 | 1.46, **1.24** |
 
 On `drift` the waiting found almost no company, and only cost fan-out. So a log that has lately synced
 less than five times a second ends its rounds at once. A busy one is as before.
 
 We had expected the price to be the knob that matters. It hardly binds: the interval and clients' writes
 end nearly every round first. It remains as the guard for a set that is read thousands of times a second.
+**That was wrong.** Those sets' rates were underestimated, and the price is [now 5](loud-sets.md).
 
 ## Giving way to reads
 
@@ -113,7 +114,7 @@ At 399 servers the scattered phase saturated the machine, so the cost of a visit
 **The second attempt.** After rounds, most of what remained was redirected requests between a Release and the feed's news
 of it, about five for each item. `538fa2a` makes a query's redirects share a request, and `fd4c04d` keeps a redirect's proof.
 That left 1.0 extra request an item at 48 servers, and 1.4 to 1.9 at 399. **The CPU for an item did not fall, and at 48 servers it rose.**
-We don't know why. The method is one suspect: a redirect that raises the fan-out is charged to visits, not to moves.
+A later profile [found no such rise](loud-sets.md#three-figures-that-we-had-not-explained) in the code of moves, and the method is too noisy to show one.
 
 It also hides the cost of waiting, which is fan-out. Counting everything, a query while moving cost the servers 1,111 µs
 against 0.2's 1,093 at 48 servers, **no gain**, and 2,553 against 3,208 at 399.

@@ -145,7 +145,7 @@ def beside(options, cluster, gateways):
         with ordering(gateways, range(128), lambda: random.randrange(cells), 128, keys_of=keys_in_turn):
             runs["moving"].append(read(*timing))
         time.sleep(4)
-    figures = ("p99_ms", "moves_per_query", "errors", "wrong_answers")
+    figures = ("p99_ms", "machine_cpu_us_per_query", "moves_per_query", "errors", "wrong_answers")
     return {"peak": round(peak)} | {f"{way}_{name}": [round(run[name], 3) for run in runs[way]] for way in runs for name in figures}
 
 

@@ -23,7 +23,7 @@ use crate::state::{Command, Step};
 
 /// What a round's waiting may be estimated to cost. A round costs about a dozen visits, but the
 /// estimates are low by half or more, since they rest on a set's first few reads. Measured
-/// (journal/cheap-moves.md), as are the next three.
+/// (journal/loud-sets.md). The next three are in journal/cheap-moves.md.
 const PRICE_VISITS: f32 = 5.0;
 /// A busy log takes a round at most this often, unless it pays its price or shares a write.
 const INTERVAL: Duration = Duration::from_millis(200);

@@ -38,7 +38,7 @@ pub(crate) use recovery::RecoveryFollowUp;
 /// How often permits are spent while there are any, and something to spend them on. Guessed.
 const SPEND_INTERVAL: Duration = Duration::from_millis(50);
 /// The same while only the ledger wants them and reads aren't queuing, since its items cost visits
-/// for as long as they wait. Measured (journal/cheap-moves.md).
+/// for as long as they wait. Measured (journal/loud-sets.md).
 const LEDGER_SPEND_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct Leader {
