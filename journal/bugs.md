@@ -557,6 +557,13 @@ leader now counts its own items a second.
 Found by running them under `taskset -c 0,1`. One test started a second cluster while it held the only turn that so small a
 machine has, and every other test waited behind it. It now stops the first cluster first, and a second turn is a panic on any machine.
 
+## A power cut made a rebuilt coordinator forget a write-off
+
+Found by review, and shown by `a_coordinator_that_is_rebuilt_after_a_power_cut_remembers_a_write_off`. Servers synced only the maps
+that changed their own groups. A power cut could thus take all of them back to before a write-off, or a change of settings. If
+the coordinator was lost too, the new one started from that map. Writing the cell off again then never ended, since the cells had
+finished that recovery already. A map that changes the losses or the settings is now synced as well.
+
 ## Open
 ## A host's disk was lost while another's seat moved
 

@@ -128,13 +128,22 @@ A reviewer who had written none of it, and hadn't read the reviews above, read i
 the router's redirects, proofs and copies; scans and flushes; founding; the data folder; `tools/backup`; and the operator's guide. It
 didn't read the table, the log, Raft's leases, the gateway, or most of `placement`.
 
-**What it found.** Nothing in Stage, Release, Settle, Repoint or Close themselves. Both findings lay where a move meets something
+**What it found.** Nothing in Stage, Release, Settle, Repoint or Close themselves. The first two findings lay where a move meets something
 that the fault simulation leaves out: the loss of a cell, and large directories. [The list of bugs](bugs.md) names their tests.
 
 | finding | effect | fix |
 |---|---|---|
 | a copy of a staged item, whose source is then written off | a router answered with an old value for ever | staged items aren't copied |
 | a round that grew while the log refused it | an entry larger than a frame, which no follower receives | it goes in several entries |
+| a write-off that no server had synced | after a power cut and a rebuilt coordinator, the recovery never ended | such maps are synced |
+
+It read the code that saved the map without a sync, and **missed** that a power cut could then stop the coordinator for good. The
+independent audit found that, and the third finding is a gap in its fix.
+
+It also read what changed in `cell`, `coordinator`, `replica` and `node` from `2557c3d` to `4182fca`. It found no way to lose a write
+in [the new rules for rejoining](seats.md), by argument only. The simulation became stricter, since it no longer excuses a coordinator
+that waits, and loses unsynced maps. The audit's test of an uncounted redirect now runs without hints. That makes the planted bug
+easier to meet, and the verdict asked for is the same.
 
 **What it tried in vain.** The model with two handovers, which is now among its larger bounds (`cargo test -p huddle-cell --
 --include-ignored`); with two moves as well, it didn't finish. Throwaway scripts mixed write-offs with drains, growth, expiry, tight

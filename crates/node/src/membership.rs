@@ -125,6 +125,16 @@ impl Membership {
         self.map.as_deref().map(groups) != Some(groups(map))
     }
 
+    /// Whether `map` differs from the one held in what a rebuilt coordinator can learn only from a
+    /// map: cells' reports say nothing of write-offs and settings.
+    pub fn would_change_losses_or_settings(&self, map: &Map) -> bool {
+        self.map.as_deref().is_none_or(|held| {
+            held.losses != map.losses
+                || held.settings != map.settings
+                || held.promised != map.promised
+        })
+    }
+
     pub fn hosts(&self) -> Seats {
         self.map.as_ref().map_or(self.founding_hosts, |map| map.coordinator)
     }

@@ -3,7 +3,7 @@
 //! ```text
 //! identity       its format, its server, and its cluster's name and id
 //! map            the last cluster map, which a power loss may take back or damage
-//! synced-map     the last one that changed the servers of the coordinator or of this server's cell
+//! synced-map     the last one that changed this server's groups, the settings or the losses
 //! cell-N/        a replica's disk, as the store lays it out
 //! coordinator/   likewise
 //! ```

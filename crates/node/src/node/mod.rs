@@ -225,6 +225,7 @@ impl Node {
             return self.replicas.close_as_outdated(map.format_version);
         }
         let changes_groups = self.membership.would_change_groups(map);
+        let is_needed_for_rebuild = self.membership.would_change_losses_or_settings(map);
         if !self.membership.adopt(map) {
             return;
         }
@@ -232,7 +233,7 @@ impl Node {
         self.membership.identity.raise_version(map.format_version, &mut *self.replicas.storage);
         // Disks are made and deleted because of this map, and only it may say where the coordinator
         // is. Any other change is learnt again from the coordinator.
-        if changes_groups {
+        if changes_groups || is_needed_for_rebuild {
             self.replicas.storage.sync_map(map);
         }
         self.replicas.storage.save_map(map);

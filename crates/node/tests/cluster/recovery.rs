@@ -304,3 +304,29 @@ fn the_cell_that_hosted_the_coordinator_is_lost_with_it() {
     shop.run(seconds(60));
     assert!(recover_and_refill(&mut shop).is_superset(&(0..100).collect()));
 }
+
+#[test]
+fn a_coordinator_that_is_rebuilt_after_a_power_cut_remembers_a_write_off() {
+    let mut shop = Shop::open(9, 9);
+    lose(&mut shop, CellId(1));
+    shop.run(seconds(11));
+    order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap();
+    recover_and_refill(&mut shop);
+
+    let survivors = [0, 1, 2, 6, 7, 8];
+    survivors.into_iter().for_each(|server| shop.kill(server));
+    for server in survivors {
+        let mut folder = shop.servers[server as usize].folder.borrow_mut();
+        folder.lose_unsynced_map();
+        folder.disks.remove(&Group::Coordinator);
+    }
+    survivors.into_iter().for_each(|server| shop.start(server));
+    shop.run(seconds(11));
+    rebuild_coordinator(&mut shop, [6, 7, 8]).unwrap();
+    shop.run(seconds(13));
+    // Cells take part in a recovery only once, so a second one from the same loss would never end.
+    order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap();
+    shop.wait_until("no recovery is under way", |cluster| cluster.map().losses.step.is_none());
+    shop.write(ITEMS);
+    shop.read(ITEMS);
+}
