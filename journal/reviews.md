@@ -284,3 +284,15 @@ shed sets. It is back, and on `2273f36` they pass with it:
 
 Two changes remain that weren't shown to be as strict: gateways have the default copies instead of `--copies 200`, and
 `thousand` runs only if it is named.
+
+## The test of an uncounted redirect runs without hints
+
+Two reviewers noted that since `919147c` this test no longer shows that the audit catches the bug with default hints. That is so, and
+the audit doesn't do it reliably. On a busy machine, 12-second runs with default hints missed it 3 times of 6 before that commit, and 2 of 4
+after it. Without hints, 5 runs of 5 found 35 breaches or more ([the command](bugs.md)).
+
+With hints, a query is redirected only if it comes between a move and the feed's news of it, which is sent within 40 ms.
+`cut-feeds` holds the news back, but it also cuts the answers that `HUDDLE.MOVE` needs, so no watcher can begin a move meanwhile.
+Reading at once after the move wasn't tried. It would race the feed, and it would drop the pause that keeps the move's own requests from
+being counted against the query. A reliable check needs a new drill, which cuts one gateway's feed and moves a key through another.
+That isn't built. So a short audit with default hints says little about whether redirects are counted: add `--hint-bytes 0` for that.
