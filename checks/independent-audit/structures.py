@@ -10,7 +10,7 @@ import time
 from load import query
 from record import Connection, GatewayError
 
-COUNTERS, COMPARED, SCANNED, LISTED, FLUSHED = 1, (2, 3), 5, 6, range(8, 16)  # databases
+COUNTERS, COMPARED, SCANNED, LISTED, FLUSHED = 1, (2, 3), 5, 6, range(7, 15)  # databases; the catalogue has 4 and 15
 STABLE = {SCANNED: [f"stable:{n}" for n in range(300)], LISTED: [f"stable:{n}" for n in range(250, 400)]}
 GONE = [f"gone:{n}" for n in range(40)]
 CHURN = [f"churn:{n}" for n in range(40)]

@@ -177,9 +177,14 @@ def foreign_map(run):
     mix_folders(run, "map")
 
 
+def foreign_synced_map(run):
+    """One server's `synced-map` file is from another cluster of the same name."""
+    mix_folders(run, "synced-map")
+
+
 def foreign_groups(run):
     """One server's `cell-N` and `coordinator` folders are from another cluster of the same name."""
     mix_folders(run, "c*")
 
 
-ALL = [racing_inits, init_again, foreign_folders, foreign_map, foreign_groups]
+ALL = [racing_inits, init_again, foreign_folders, foreign_map, foreign_synced_map, foreign_groups]
