@@ -12,6 +12,7 @@ import random
 import time
 from pathlib import Path
 
+from check import READS, WRITES
 from record import Client, keys_of, lines_of
 
 SETS, SET_SIZE, QUERY_SIZE = 40, 30, 24
@@ -131,14 +132,15 @@ def insist(client, gateway, *command, **notes):
         time.sleep(0.2)
 
 
-def keys_written(record):
+def keys_used(record):
+    """Also those that were only read: a client that couldn't connect may have skipped their first write."""
     commands = (line["command"] for line in lines_of(record))
-    return sorted({key for command in commands if command[0] in ("SET", "MSET") for key in keys_of(command)})
+    return sorted({key for command in commands if command[0] in READS + WRITES for key in keys_of(command)})
 
 
 def take_census(gateway, record):
     """Makes every key exist, so that no tombstone is left. Each cell must then count just its own."""
-    client, keys = Client(record, "census"), keys_written(record)
+    client, keys = Client(record, "census"), keys_used(record)
     insist(client, gateway, "HUDDLE.ADMIN", "CAPACITY", 1 << 32)
     time.sleep(3)
     for at in range(0, len(keys), READ_BACK_BATCH):
@@ -154,7 +156,7 @@ def take_census(gateway, record):
 def read_back(options):
     """With moves paused and finished: every key's value and owner, from every gateway."""
     client, first = Client(options.record, "final"), options.gateways[0]
-    keys = keys_written(options.record)
+    keys = keys_used(options.record)
     insist(client, first, "HUDDLE.ADMIN", "PAUSE")
     for _ in range(15):
         time.sleep(2)

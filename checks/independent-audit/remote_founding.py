@@ -15,7 +15,7 @@ from pathlib import Path
 
 from check import Audit, report
 from cluster import wait_for
-from load import READ_BACK_BATCH, insist, keys_written
+from load import READ_BACK_BATCH, insist, keys_used
 from record import Client, lines_of
 
 
@@ -42,7 +42,7 @@ def found(options, number, seeds, outcomes):
         while time.monotonic() < end:
             client.call(address, "SET", f"once:{client.serial}", client.fresh(40))
             time.sleep(0.01)
-        last, keys = init(options, seeds), keys_written(folder)
+        last, keys = init(options, seeds), keys_used(folder)
 
         def is_whole():
             servers = client.call(address, "HUDDLE.STATUS").get("reply", {}).get("servers", [])
