@@ -564,7 +564,6 @@ that changed their own groups. A power cut could thus take all of them back to b
 the coordinator was lost too, the new one started from that map. Writing the cell off again then never ended, since the cells had
 finished that recovery already. A map that changes the losses or the settings is now synced as well.
 
-## Open
 ## A host's disk was lost while another's seat moved
 
 Found by seed 1160682 (`--reading-threads`, at `1a6d0eb`), and shown by `another_host_may_lose_its_disk_while_a_seat_moves`. A host
@@ -576,7 +575,7 @@ The new holder can now [copy the former holder's disk](seats.md).
 
 Found by reading the code for the last bug, and shown by `an_old_disk_beside_a_successor_does_not_undo_the_change_of_seats`. If one
 host had missed the entry that moved a seat, and the other came back with an old disk, they and the empty new holder went on without
-it. The seats now name that entry, and nobody joins without it.
+it. The seats now name that entry, and nobody joins with a log that ends before it. [One case](#open) remains.
 
 ## A hung disk kept a restarted peer out
 
@@ -595,3 +594,36 @@ addresses. Our first fix left the addresses out, and the audit's `power_after_re
 own file, since a later unsynced map could otherwise replace it and then be lost. Syncing every map would be simpler, but would
 stop all servers' threads together each time that slots move. The simulation had missed this because its maps survived every
 crash. It now loses the unsynced ones with the power.
+
+## Open
+
+A review found these at `1a1ed07`. The first two have tests that fail:
+
+    cargo test -p huddle-replica --test group double_faults:: -- --ignored
+
+### A later term passes for the entry that moved a seat
+
+Shown by `a_later_term_does_not_pass_for_the_entry_that_changed_the_seats`. Host A proposes the entry E that moves its seat, and is cut
+off. C wins an election, and is cut off before its first entry reaches anybody. A wins the next one, and commits E with B. B then comes
+back with an old disk before the successor has joined. `safe_plan` asks only that some log *ends* no earlier than E, and C's does, by its
+term. So B, C and the successor go on without E.
+
+The servers then have a later map than the coordinator, which notices that, counts as down, and asks for `huddle admin rebuild-coordinator`.
+That works, and keeps the change. Cells serve meanwhile, and we saw no item lost and no wrong answer. The check should be that the log
+*contains* E once it has caught up.
+
+### A peer remembers a graceful stop across an override
+
+Shown by `a_stop_excuses_no_incarnation_after_one_that_joined_by_the_override`. B stops and tells A, which is then cut off but keeps
+running. B is started with `--trust-own-disk`, on a sound disk, and saves writes with C. Then C dies, B comes back with an old disk, and A
+is reached again. A takes this B for the one that follows the stop, so the two go on, and those writes are lost.
+
+To A and B this looks just like a restart after C's death. The guide allows the override only if the missing server will never return,
+and says to move its folder aside, which prevents this. The promises didn't say so, and now do.
+
+### Empty disks of a written-off cell are never deleted
+
+A server that is started on an empty folder while its map still lists the lost cell opens an empty disk for it. That takes no old map: it is
+enough to start the servers before the write-off. The coordinator never has a written-off cell's disk deleted, and can't tell that this
+one is empty. So the server is no spare, and `add-cell` is refused, until the operator empties the folder again. Such a disk never
+votes or answers, since a cell starts from empty disks only while a confirmed map calls it new.

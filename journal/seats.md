@@ -45,6 +45,7 @@ What is left:
 - If A is dead, its disk is the group's one bad disk until N has caught up. The same holds for any new holder in a
   *cell*: there the former holder keeps its disk, but doesn't serve it.
 - If B dies, and A, C or N restarts before N has joined, that is the crash beside a death described below.
+- A log that ends in a later term passes for one that has E. That is an [open bug](bugs.md#open).
 - Suppose that A never hears that all three have caught up, and so keeps its disk. If N and B are both wiped
   later, N takes that disk, and the group goes on from C's. Those two empty disks aren't noticed.
 

@@ -8,8 +8,9 @@ use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, Group, RequestId, ServerId};
 
 use crate::harness::Packet;
+use crate::recovery::rebuild_coordinator;
 use crate::seconds;
-use crate::shop::Shop;
+use crate::shop::{ITEMS, Shop};
 
 /// Servers 0 to 2 host the coordinator and cell 0. Server 6 is a spare.
 fn open() -> Shop {
@@ -123,4 +124,28 @@ fn every_server_may_lose_power_after_the_coordinator_has_moved() {
     assert_the_coordinator_takes_an_order(&mut shop);
     shop.wait_until_ready();
     shop.trade_for(seconds(1));
+}
+
+/// This is beyond the promises, so the simulation leaves it out.
+#[test]
+fn the_coordinator_waits_and_cells_serve_if_the_former_holder_loses_its_disk_as_well() {
+    for order in orders() {
+        let mut shop = open();
+        let (former, others) = move_a_seat(&mut shop, order);
+        shop.loses = Box::new(|packet| {
+            matches!(packet, Packet::Peer { message: PeerMessage::CoordinatorReplica(_), .. })
+        });
+        shop.run(seconds(1));
+        restart_with_empty_disk(&mut shop, others[0]);
+        restart_with_empty_disk(&mut shop, former);
+        shop.loses = Box::new(|_| false);
+        shop.run(seconds(20));
+        assert!(shop.coordinator_leader().is_none(), "three empty disks went unnoticed");
+        shop.read(ITEMS);
+        shop.write(ITEMS);
+
+        rebuild_coordinator(&mut shop, [3, 4, 5]).unwrap();
+        assert_the_coordinator_takes_an_order(&mut shop);
+        shop.read(ITEMS);
+    }
 }

@@ -188,3 +188,52 @@ fn a_successor_does_without_a_dead_peer_only_in_its_first_incarnation() {
     group.run(20_000);
     assert!(!group.joined(spare));
 }
+
+#[test]
+#[ignore = "it fails: see \"Open\" in journal/bugs.md"]
+fn a_later_term_does_not_pass_for_the_entry_that_changed_the_seats() {
+    let mut group = with_writes();
+    let backups = [0, 1, 2].map(|server| group.servers[server].disk.image());
+    group.isolate(0);
+    let (entry, term) = (group.propose(0).unwrap(), group.replica(0).term());
+
+    // One of the others wins an election, but its first entry reaches nobody.
+    group.wait_until("one campaigns", |group| (1..3).any(|it| group.replica(it).term() > term));
+    let (winner, voter) = if group.replica(1).term() > term { (1, 2) } else { (2, 1) };
+    group.wait_until("the other votes", |group| group.replica(voter).term() > term);
+    group.cuts.insert((winner, voter));
+    group.wait_until("it wins", |group| group.replica(winner).last_index() == entry.index);
+    group.heal();
+    group.isolate(winner);
+    group.wait_until("server 0 commits the entry", |group| group.checker.is_applied(entry));
+
+    group.hand_over_by(0, entry);
+    group.crash(voter);
+    group.servers[voter].disk.restore(backups.into_iter().nth(voter).unwrap());
+    group.start(voter);
+    group.heal();
+    group.settle();
+}
+
+#[test]
+#[ignore = "it fails: see \"Open\" in journal/bugs.md"]
+fn a_stop_excuses_no_incarnation_after_one_that_joined_by_the_override() {
+    let mut group = with_writes();
+    group.stop(1);
+    let backup = group.servers[1].disk.image();
+    // Server 0 was told of the stop. The override is given with a disk that isn't old.
+    group.isolate(0);
+    group.servers[1].config.trust_own_disk = true;
+    group.start(1);
+    group.servers[1].config.trust_own_disk = false;
+    group.run(3000);
+    group.write(5);
+
+    group.crash(2);
+    group.crash(1);
+    group.servers[1].disk.restore(backup);
+    group.heal();
+    group.start(1);
+    group.run(20_000);
+    assert!(!group.joined(1));
+}

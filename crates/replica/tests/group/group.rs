@@ -113,8 +113,12 @@ impl Group {
 
     /// The same, as the coordinator changes its own seats: by the last entry that was applied.
     pub fn hand_over(&mut self, seat: usize) -> usize {
+        self.hand_over_by(seat, self.checker.last_applied())
+    }
+
+    /// The same, by an earlier entry.
+    pub fn hand_over_by(&mut self, seat: usize, entry: Position) -> usize {
         let (former, successor) = (self.seats.servers[seat], ServerId(self.servers.len() as u32));
-        let entry = self.checker.last_applied();
         self.start_spare(seat, Some(SeatChange { former, successor, entry }))
     }
 
