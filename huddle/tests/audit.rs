@@ -80,3 +80,10 @@ fn an_uncounted_redirect_is_caught() {
         audit("--seconds=12 --servers=9 --faults=cut-feeds --hint-bytes=0", "UncountedRedirect");
     assert_eq!(with_verdict(&report, "broken"), ["fanout"], "{report:#}");
 }
+
+#[test]
+#[cfg(debug_assertions)]
+fn it_is_also_caught_with_default_hints_that_are_stale() {
+    let report = audit("--seconds=12 --servers=9 --faults=stale-hints", "UncountedRedirect");
+    assert_eq!(with_verdict(&report, "broken"), ["fanout"], "{report:#}");
+}

@@ -70,7 +70,7 @@ pub struct LabArgs {
     /// One gateway runs for each of these ways of reading: leader, any or quorum
     #[arg(long, value_delimiter = ',', default_value = "any,any,leader,quorum")]
     pub reads: Vec<String>,
-    /// Cause only these faults [default: all]
+    /// Cause only these faults [default: all but stale-hints]
     #[arg(long, value_delimiter = ',')]
     pub faults: Vec<Fault>,
     /// Fail if recovery or an error comes later than promised, as it may on a busy machine

@@ -5,7 +5,7 @@
 
 mod commands;
 mod session;
-mod watcher;
+pub mod watcher;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Mutex;

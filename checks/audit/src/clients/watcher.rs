@@ -14,7 +14,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, rngs::SmallRng};
 use redis::Value;
 
-use super::{Answer, Session};
+use super::{Answer, Session, WATCHERS};
 use crate::Audit;
 use crate::keys::{Family, Key, Set};
 use crate::observer::Observer;
@@ -72,6 +72,30 @@ pub fn watch(audit: &Audit, observer: &Observer, number: u32) {
             _ => turn.reported = query(audit, &mut session, &keys, gateway, &mut random),
         }
         turn.ended = Some(Instant::now());
+    }
+}
+
+/// A watched set that no watcher uses.
+pub fn spare_set(number: u32) -> Set {
+    Set { family: Family::Watched, number: WATCHERS * SETS + number }
+}
+
+/// Reads each of these keys of a spare set alone, and judges the fan-out.
+pub fn watch_each(
+    audit: &Audit,
+    observer: &Observer,
+    set: Set,
+    keys: &[Key],
+    gateway: usize,
+    random: &mut SmallRng,
+) {
+    let mut session = Session::new(audit, gateway);
+    sleep(REST);
+    for &key in keys {
+        observer.forget(set.number);
+        let reported = query(audit, &mut session, &[key], gateway, random);
+        sleep(REST);
+        reported.into_iter().for_each(|reported| judge(audit, observer, set, reported));
     }
 }
 

@@ -16,7 +16,7 @@ use rand::{Rng, rngs::SmallRng};
 use super::Lab;
 use super::network::Side;
 use crate::Audit;
-use crate::clients::{Answer, Session, Word};
+use crate::clients::{Answer, Session, Word, watcher};
 use crate::keys::{Family, Key, Set};
 use crate::report::Promise;
 use crate::status::Cell;
@@ -28,6 +28,8 @@ const ATTEMPT_INTERVAL: Duration = Duration::from_millis(100);
 const ERROR_PROMISED: Duration = Duration::from_millis(3000 + 250);
 /// A survivor may rightly answer until its lease has run out.
 const LEASE_WAIT: Duration = Duration::from_millis(1500);
+/// How many moved keys a gateway with stale hints is asked for. Guessed.
+const STALE_READS: usize = 3;
 
 impl Lab {
     /// Fresh keys, half of them written, and the cell of each.
@@ -113,6 +115,30 @@ impl Lab {
         }
         session.delete(&keys);
         Ok(Some(detail))
+    }
+
+    /// Keys move through one gateway while another's feeds are cut. That one is then redirected.
+    pub(super) fn stale_hints(
+        &mut self,
+        audit: &Audit,
+        target: &Cell,
+        gateway: usize,
+        random: &mut SmallRng,
+    ) -> Option<String> {
+        self.drills += 1;
+        let set = watcher::spare_set(self.drills);
+        let mut mover = Session::new(audit, (gateway + 1) % audit.gateways.len());
+        let keys = set.keys();
+        mover.set_all(&keys);
+        let owners = mover.locate(&keys)?;
+        self.cut_feeds_except(self.ports_of_other_gateways(gateway));
+        drop(mover.call_on(&["HUDDLE.MOVE", &target.id.to_string()], &keys));
+
+        let moved = keys.iter().zip(owners).filter(|&(_, owner)| owner != target.id);
+        let moved: Vec<Key> = moved.map(|(&key, _)| key).take(STALE_READS).collect();
+        watcher::watch_each(audit, &self.network.observer, set, &moved, gateway, random);
+        mover.delete(&keys);
+        Some(format!("gateway {gateway} wasn't told of a move to cell {}", target.id))
     }
 }
 

@@ -1,5 +1,6 @@
 //! The kinds of fault, and how each is caused. The round undoes them.
 
+use std::collections::BTreeSet;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -63,6 +64,8 @@ pub enum Fault {
     OneDown,
     /// Drill: check the errors while two servers of a cell are down
     TwoDown,
+    /// Drill, only if named: check the fan-out at a gateway that hasn't heard of a move
+    StaleHints,
 }
 
 impl Fault {
@@ -71,7 +74,7 @@ impl Fault {
     }
 
     pub(super) fn is_drill(self) -> bool {
-        matches!(self, Self::OneDown | Self::TwoDown)
+        matches!(self, Self::OneDown | Self::TwoDown | Self::StaleHints)
     }
 
     /// Whether it may be added to another fault. A new seat counts as a bad disk.
@@ -121,11 +124,7 @@ impl Lab {
                 detail = self.spoil_gateway(fault, gateway)
             }
             Fault::CutFeeds => {
-                self.network.impose(Rule {
-                    from: Side::Servers,
-                    to: Side::RoutersPeerLinks,
-                    delay: None,
-                });
+                self.cut_feeds_except(BTreeSet::new());
                 detail = "every gateway".to_owned();
             }
             Fault::KillCell => detail = self.kill_together(focus.servers),
@@ -138,8 +137,21 @@ impl Lab {
             Fault::Replace => return Ok(order(audit, &["REPLACE", &id.to_string()])),
             Fault::OneDown => return Ok(self.one_down(audit, focus, random)),
             Fault::TwoDown => return self.two_down(audit, focus, random),
+            Fault::StaleHints => return Ok(self.stale_hints(audit, focus, gateway, random)),
         }
         Ok(Some(detail))
+    }
+
+    pub(super) fn cut_feeds_except(&self, spared: BTreeSet<u16>) {
+        let to = Side::RoutersPeerLinksExcept(spared);
+        self.network.impose(Rule { from: Side::Servers, to, delay: None });
+    }
+
+    /// Nothing says which gateway opened a connection, so a cut that spares these hits every new one.
+    pub(super) fn ports_of_other_gateways(&self, index: usize) -> BTreeSet<u16> {
+        let gateways = self.cluster.manifest.gateways.iter().enumerate();
+        let others = gateways.filter(|&(other, _)| other != index);
+        others.flat_map(|(_, entry)| ports_of(entry.pid)).collect()
     }
 
     fn kill_together(&mut self, ids: [u32; 3]) -> String {
@@ -185,15 +197,7 @@ impl Lab {
             Fault::KillGateway => self.kill(gateway),
             Fault::PauseGateway => self.cluster.signal(gateway, Signal::STOP),
             _ => {
-                // Nothing says which gateway opened a connection, so every new one is cut too.
-                let others = self
-                    .cluster
-                    .manifest
-                    .gateways
-                    .iter()
-                    .enumerate()
-                    .filter(|&(other, _)| other != index);
-                let spared = others.flat_map(|(_, entry)| ports_of(entry.pid)).collect();
+                let spared = self.ports_of_other_gateways(index);
                 self.network.impose_both_ways(Side::RoutersExcept(spared), Side::Servers, None);
             }
         }

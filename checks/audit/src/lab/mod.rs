@@ -125,7 +125,7 @@ impl Lab {
     /// shuffled deck, so that even a short run has many kinds.
     pub fn torment(&mut self, audit: &Audit, load: &Load, span: Duration) -> anyhow::Result<()> {
         let kinds = if self.args.faults.is_empty() {
-            Fault::value_variants().to_vec()
+            Fault::value_variants().iter().copied().filter(|&it| it != Fault::StaleHints).collect()
         } else {
             self.args.faults.clone()
         };

@@ -37,8 +37,9 @@ pub enum Side {
     Everyone,
     Servers,
     Server(u32),
-    /// What routers hear beside their queries: maps, feeds, leases and revocations.
-    RoutersPeerLinks,
+    /// What routers hear beside their queries: maps, feeds, leases and revocations. Connections
+    /// from these ports are left out.
+    RoutersPeerLinksExcept(BTreeSet<u16>),
     /// The routers' connections from any other ports than these.
     RoutersExcept(BTreeSet<u16>),
 }
@@ -123,7 +124,9 @@ impl Side {
         match (self, end) {
             (Side::Everyone, _) | (Side::Servers, End::Server(_)) => true,
             (Side::Server(id), End::Server(other)) => *id == other,
-            (Side::RoutersPeerLinks, End::Router { to, .. }) => to == Port::Peer,
+            (Side::RoutersPeerLinksExcept(ports), End::Router { from_port, to }) => {
+                to == Port::Peer && !ports.contains(&from_port)
+            }
             (Side::RoutersExcept(ports), End::Router { from_port, .. }) => {
                 !ports.contains(&from_port)
             }
