@@ -625,5 +625,5 @@ and says to move its folder aside, which prevents this. The promises didn't say 
 
 A server that is started on an empty folder while its map still lists the lost cell opens an empty disk for it. That takes no old map: it is
 enough to start the servers before the write-off. The coordinator never has a written-off cell's disk deleted, and can't tell that this
-one is empty. So the server is no spare, and `add-cell` is refused, until the operator empties the folder again. Such a disk never
-votes or answers, since a cell starts from empty disks only while a confirmed map calls it new.
+one is empty. So the server is no spare, and `add-cell` is refused, until the operator empties the folder again. Three such disks never
+answer, since a cell starts from empty disks only while a confirmed map calls it new.

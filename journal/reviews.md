@@ -295,4 +295,32 @@ With hints, a query is redirected only if it comes between a move and the feed's
 `cut-feeds` holds the news back, but it also cuts the answers that `HUDDLE.MOVE` needs, so no watcher can begin a move meanwhile.
 Reading at once after the move wasn't tried. It would race the feed, and it would drop the pause that keeps the move's own requests from
 being counted against the query. A reliable check needs a new drill, which cuts one gateway's feed and moves a key through another.
-That isn't built. So a short audit with default hints says little about whether redirects are counted: add `--hint-bytes 0` for that.
+The next review built it, as `--faults stale-hints`, and a second test uses it with default hints. It caught the bug in 6 runs of 6, with 17
+breaches or more, and found none in 3 runs without the bug. It runs only if it is named, so that the default audit's faults stay as they were.
+That audit still says little about whether redirects are counted.
+
+## The late rules for rejoining, and the tests that changed with them
+
+An independent review attacked `299e6c4`, `a949d9f` and the synced map (`4182fca`, `560ce31`, `1a1ed07`), by argument and with scripts.
+It found three things, which are all [open](bugs.md#open).
+
+| finding | effect |
+|---|---|
+| a later term passes for the entry that moved a seat | after two elections and an old disk, the coordinator loses that entry, and must be rebuilt |
+| a peer remembers a graceful stop across an override | saved writes are lost, if the missing server returns against the guide's advice and another disk is then old |
+| empty disks of a written-off cell are kept | those servers are no spares until their folders are emptied again |
+
+It found nothing in the answer beside hung syncs, in the proof that a successor is its seat's first incarnation, or in the synced map. Those
+three it only read. At `1a1ed07`, 4,000 seeds of the simulation (`--first 5000000`) break no promise.
+
+It also judged each fault test that changed since `2557c3d`.
+
+| change | judgement |
+|---|---|
+| `a949d9f`: the former holder's disk isn't spoilt while another host's is bad | Stricter overall. The old rules allowed that case only in the window that they excused, and a counter found it in none of 4,000 seeds. It is beyond the promises. A script in `seats.rs` now checks that the coordinator then waits, cells serve, and a rebuild works. |
+| `4182fca`: power losses drop unsynced maps; two tests remove the synced map too | Stricter, and as strict. |
+| `299e6c4`: the seeded group test | The two old variants draw the same faults. The new one never gives a handover an old disk, so it couldn't meet the first finding. |
+| `c713559`: a key that rotted in the tree | As strict. The old test needed a commit over damage to succeed, which is now refused. The damage and the last assertion are the same, and it also demands the refusal. |
+| `8918466`: the independent audit ignores the order of a hash, and exact expiries | As strict. That applies only to eight commands that it never sent before, and `PEXPIRETIME` is still exact. It wouldn't notice a `TTL` in the wrong unit. Only the new scenario that sets clocks has a wider margin. `thousand` and `--copies 200` are back. |
+| `919147c`: the uncounted redirect | **Weaker, and restored** by the drill above. |
+| `41ca775`, renamed probes and metrics, shared helpers | The same faults and assertions. |
