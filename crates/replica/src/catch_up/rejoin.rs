@@ -37,10 +37,11 @@ pub(crate) enum Phase {
     /// Another server has its seat, or it has stopped.
     Unseated,
     Asking(Answers),
-    /// Its synced log must reach `target`.
+    /// Its synced log must reach `target`, and then contain `needed`.
     CatchingUp {
         source: Seat,
         target: Position,
+        needed: Position,
     },
     Joined,
 }

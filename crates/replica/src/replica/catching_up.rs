@@ -54,13 +54,17 @@ impl Replica {
         if let Phase::Asking(answers) = self.phase {
             self.judge_answers(answers);
         }
-        let Phase::CatchingUp { source, target } = self.phase else { return };
+        let Phase::CatchingUp { source, target, needed } = self.phase else { return };
         if !self.receiver.is_idle() {
             return;
         }
         if self.log().last() < target {
             probe::hit("replica: it pulls entries");
             return self.receiver.request_entries(self.now, source, self.consensus.log().last());
+        }
+        if self.lacks(needed) {
+            self.phase = Phase::Asking(Answers::none(self.now));
+            return;
         }
         self.state.trusted = true;
         // It may have voted in this term and forgotten for whom. A vote for itself prevents another.
@@ -98,9 +102,9 @@ impl Replica {
     fn judge_answers(&mut self, answers: Answers) {
         let own = self.status();
         if planted::is_on(Bug::VoteFromOldDisk) && own.trusted {
-            self.follow_plan(Answers::none(self.now).plan(own.term));
+            self.follow_plan(Answers::none(self.now).plan(own.term), Position::default());
         } else if let Some(plan) = self.safe_plan(answers, own) {
-            self.follow_plan(plan);
+            self.follow_plan(plan, self.seat_change_entry());
         } else if answers.are_overridden(self.now, own, self.config.timing) {
             // The override also does without the missing replica's consent to a readmission.
             for seat in 0..3 {
@@ -110,14 +114,20 @@ impl Replica {
                 }
             }
             let plan = answers.plan(own.term);
-            self.follow_plan(Plan { term: plan.term + OVERRIDE_TERM_GAP, ..plan });
+            self.follow_plan(
+                Plan { term: plan.term + OVERRIDE_TERM_GAP, ..plan },
+                Position::default(),
+            );
         }
     }
 
     fn safe_plan(&self, answers: Answers, own: ReplicaStatus) -> Option<Plan> {
         // A log that lacks the entry which made these seats is old, whatever its disk says.
-        let entry = self.state.seats.change.map(|change| change.entry).unwrap_or_default();
-        let is_recent = |plan: &Plan| plan.target.max(own.last) >= entry;
+        // A later term doesn't prove that a peer's log has it, so this is checked again on joining.
+        let entry = self.seat_change_entry();
+        let is_recent = |plan: &Plan| {
+            if plan.target > own.last { plan.target >= entry } else { !self.lacks(entry) }
+        };
         let is_excluded = |peer: &Seat| self.exclusions.stage(*peer) == Stage::Excluded;
         let excluded_peers = self.peers().into_iter().filter(is_excluded);
         let suffice = answers.suffice(own, self.config.may_bootstrap, excluded_peers);
@@ -137,14 +147,18 @@ impl Replica {
         Some(plan)
     }
 
-    fn follow_plan(&mut self, Plan { term, target, source }: Plan) {
+    fn seat_change_entry(&self) -> Position {
+        self.state.seats.change.map(|change| change.entry).unwrap_or_default()
+    }
+
+    fn follow_plan(&mut self, Plan { term, target, source }: Plan, needed: Position) {
         self.state.term = term;
         // Counted from now, not from the start: a former holder could promise until it was fenced.
         // In term zero there has never been a leader to promise anything to.
         if term > 0 {
             self.promise_for_one_lease();
         }
-        self.phase = Phase::CatchingUp { source: source.unwrap_or(self.seat), target };
+        self.phase = Phase::CatchingUp { source: source.unwrap_or(self.seat), target, needed };
     }
 
     fn restart_consensus(&mut self) {

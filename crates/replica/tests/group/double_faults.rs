@@ -190,7 +190,6 @@ fn a_successor_does_without_a_dead_peer_only_in_its_first_incarnation() {
 }
 
 #[test]
-#[ignore = "it fails: see \"Open\" in journal/bugs.md"]
 fn a_later_term_does_not_pass_for_the_entry_that_changed_the_seats() {
     let mut group = with_writes();
     let backups = [0, 1, 2].map(|server| group.servers[server].disk.image());
