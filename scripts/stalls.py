@@ -110,12 +110,6 @@ def kill(cluster, *servers):
         cluster.signal(server, signal.SIGKILL)
 
 
-def restart_just_after_death(cluster, server):
-    kill(cluster, cluster.third)
-    time.sleep(1)
-    stop_and_start(cluster, server)
-
-
 def kill_and_start_beside_hung(cluster, server):
     cluster.switch("hang", cluster.third).touch()
     time.sleep(1)
@@ -133,7 +127,6 @@ FAULTS_OF_ONE = {
     "sync-hangs-under-bulk": lambda cluster, server: cluster.switch("hang", server).touch(),
     "disk-full": lambda cluster, server: cluster.switch("full", server).touch(),
     "restarted-beside-dead": stop_and_start,
-    "restarted-just-after-death": restart_just_after_death,
     "killed-and-started-beside-hung": kill_and_start_beside_hung,
 }
 FAULTS = {

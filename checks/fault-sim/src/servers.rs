@@ -149,9 +149,6 @@ impl World {
         host.reading_threads.iter_mut().for_each(|threads| threads.collect(node, now));
         node.advance(now);
         let may_exit = host.is_stopping && node.may_exit(now);
-        if may_exit {
-            node.stop(now);
-        }
         host.reading_threads.iter_mut().for_each(|threads| threads.publish(node));
         let outputs: Vec<_> = std::iter::from_fn(|| node.poll_output()).collect();
         let (sender, affiliation) = (node.as_sender(), node.affiliation());

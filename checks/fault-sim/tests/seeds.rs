@@ -59,7 +59,6 @@ fn every_promise_holds_and_the_rare_paths_run() {
         "replica: an excluded peer is readmitted",
         "replica: it rejoins without an excluded peer's answer",
         "replica: it relies on the disk of its seat's former holder",
-        "replica: it rejoins with the answer of the peer that saw it stop",
         "replica: it answers a hello though its disk hangs",
         "cell: a leader that a router can't reach hands over",
         "router: gave up a write to a former leader",

@@ -236,11 +236,6 @@ impl Replicas {
         }
     }
 
-    pub fn stop(&mut self) {
-        self.seat.iter_mut().for_each(|seat| seat.cell.replica_mut().stop());
-        self.coordinator.iter_mut().for_each(|coordinator| coordinator.replica_mut().stop());
-    }
-
     /// Whether every replica that was told to resign has done so, and owes no answer.
     pub fn have_resigned(&self) -> bool {
         self.seat.as_ref().is_none_or(Seat::has_resigned)

@@ -87,10 +87,6 @@ impl Exclusions {
         self.is_heard(now, partner) && self.is_missing(now, third_seat(me, partner))
     }
 
-    pub fn heard_at(&self, peer: Seat) -> Option<Time> {
-        self.peers[peer].heard_at
-    }
-
     pub fn note_heard(&mut self, now: Time, peer: Seat) {
         self.peers[peer].heard_at = Some(now);
         self.peers[peer].expected_since = now;

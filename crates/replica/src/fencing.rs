@@ -8,11 +8,11 @@
 //! A late hello from a former incarnation makes this replica draw a token that nobody has. The peer's
 //! next message is then answered with `StaleToken`, and it says hello again.
 //!
-//! What is known of a seat's [`Predecessor`] is told only to the next incarnation that greets, since
-//! that one may then vote and acknowledge.
+//! Only the first incarnation that greets after a seat has changed hands is told that it is the
+//! first, since that one may then vote and acknowledge.
 
 use huddle_wire::Time;
-use huddle_wire::replica::{Incarnation, Predecessor, Token};
+use huddle_wire::replica::{Incarnation, Token};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -33,9 +33,10 @@ struct Link {
     /// What ours must carry. Without it nothing is sent but hellos.
     outgoing: Option<Token>,
     hello_at: Time,
-    /// Who came before the welcomed incarnation, and who will have come before the next one.
-    predecessor: Option<Predecessor>,
-    next_predecessor: Option<Predecessor>,
+    /// Whether the welcomed incarnation is the first since the seat changed hands, and whether the
+    /// next one will be.
+    is_first: bool,
+    next_is_first: bool,
 }
 
 impl Link {
@@ -45,8 +46,8 @@ impl Link {
             incoming: Token(random.random()),
             outgoing: None,
             hello_at: Time::ZERO,
-            predecessor: None,
-            next_predecessor: None,
+            is_first: false,
+            next_is_first: false,
         }
     }
 }
@@ -72,18 +73,18 @@ impl Fencing {
 
     /// Refuses all messages that the seat has sent so far.
     pub fn fence(&mut self, peer: Seat, random: &mut SmallRng) {
-        let predecessor = self.links[peer].next_predecessor;
-        self.links[peer] = Link { predecessor, ..Link::new(random) };
+        let is_first = self.links[peer].next_is_first;
+        self.links[peer] = Link { is_first, ..Link::new(random) };
     }
 
-    /// The next incarnation to greet from this seat comes directly after `predecessor`.
-    pub fn expect_successor(&mut self, peer: Seat, predecessor: Predecessor) {
-        self.links[peer].next_predecessor = Some(predecessor);
+    /// The next incarnation to greet from this seat is its new holder's first.
+    pub fn expect_successor(&mut self, peer: Seat) {
+        self.links[peer].next_is_first = true;
     }
 
-    /// Who came directly before the incarnation that has just greeted, if that is known.
-    pub fn predecessor(&self, peer: Seat) -> Option<Predecessor> {
-        self.links[peer].predecessor
+    /// Whether the incarnation that has just greeted is known to be its seat's new holder's first.
+    pub fn is_first(&self, peer: Seat) -> bool {
+        self.links[peer].is_first
     }
 
     pub fn has_welcomed(&self, peer: Seat, incarnation: Incarnation) -> bool {

@@ -73,8 +73,7 @@
 //!    since it may have promised that and forgotten.
 //!
 //! If one peer has been dead for some seconds, the other two *exclude* it from their quorums, as
-//! Kafka shrinks its in-sync set. While that holds, one answer is enough (`exclusion`). It is also
-//! enough after a graceful [stop](Replica::stop), if it comes from the peer that was told of that.
+//! Kafka shrinks its in-sync set. While that holds, one answer is enough (`exclusion`).
 //!
 //! # Using it
 //!

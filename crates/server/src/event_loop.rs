@@ -109,12 +109,6 @@ impl Server {
         Poll::Pending
     }
 
-    /// Stops the node, and queues its last messages.
-    pub fn stop(&mut self) {
-        self.node.stop(clock::now());
-        self.after_input();
-    }
-
     /// Whether nothing is waiting to be written.
     pub fn is_flushed(&self) -> bool {
         self.inbound.is_flushed() && self.outbound.is_flushed()

@@ -143,7 +143,6 @@ async fn hand_over(server: &Shared) {
     while !server.borrow().node.may_exit(clock::now()) {
         sleep(POLL_INTERVAL).await;
     }
-    server.borrow_mut().stop();
     let readers = server.borrow().readers.clone();
     let flushed = async {
         while !server.borrow().is_flushed() {

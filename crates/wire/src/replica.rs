@@ -66,18 +66,9 @@ pub struct ReplicaStatus {
     pub overrides: bool,
     /// Whether it believes that it leads.
     pub leads: bool,
-    /// What it has seen, without a restart of its own, of whoever had the asker's seat last.
-    pub predecessor: Option<Predecessor>,
-}
-
-/// Who had a seat before the incarnation that now greets. No other has greeted the sender since.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "each variant explains its fields")]
-pub enum Predecessor {
-    /// An incarnation that stopped in this term, with a log that ended at `last`.
-    Stopped { term: u64, last: Position },
-    /// Another server. The sender was taking part in the group when the seat changed hands.
-    FormerHolder,
+    /// It was taking part when the asker's seat changed hands, hasn't restarted, and has been greeted
+    /// by no other incarnation in that seat since.
+    pub saw_seat_change: bool,
 }
 
 /// Whether one seat takes part in quorums. Of two records, the greater is the later.
@@ -129,9 +120,6 @@ pub enum Body {
     Applied(Position),
     /// The leader has resigned, and all its leases are over. A `successor` campaigns at once.
     Resigned { successor: bool },
-    /// The sender has stopped with a log that ends at `last`, and takes no further part. It tells
-    /// only one peer.
-    Stopped { last: Position, seats: Seats, exclusions: [Exclusion; 3] },
     /// From a replica whose exclusion records the receiver may lack.
     Exclusions(ExclusionReport),
     /// From a replica that is catching up.

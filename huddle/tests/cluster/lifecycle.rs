@@ -41,7 +41,7 @@ fn up_describes_its_cluster_stops_it_and_resumes_it() {
 }
 
 #[test]
-fn a_server_is_stopped_and_started_just_after_another_has_died() {
+fn a_restart_just_after_a_death_ends_when_the_dead_server_returns() {
     let (mut cluster, keys) = (TestCluster::start_without_copies(3), keys("item", 50));
     fill(&mut cluster.redis(), &keys);
     let Process::Server(leader) = cluster.leader(0) else { unreachable!() };
@@ -54,6 +54,7 @@ fn a_server_is_stopped_and_started_just_after_another_has_died() {
     });
     cluster.terminate(restarted);
     cluster.restart(restarted).unwrap();
+    cluster.restart(dead).unwrap();
     wait_until("it has rejoined", || cluster.is_ready(restarted));
     eventually("the cell serves", || try_fetch(&mut redis, &keys).ok());
 }

@@ -178,16 +178,9 @@ impl Node {
         self.replicas.resign(now);
     }
 
-    /// Whether it has resigned and routers have had time to notice. Then call [`Node::stop`].
+    /// Whether it has resigned and routers have had time to notice. Flush its output, then exit.
     pub fn may_exit(&self, now: Time) -> bool {
         self.stopping.as_ref().is_some_and(|stopping| now >= stopping.exit_at())
-    }
-
-    /// Leaves its groups, and tells a peer in each, which lets it restart while the other peer is
-    /// down. Flush its output, then exit.
-    pub fn stop(&mut self, now: Time) {
-        self.replicas.stop();
-        self.advance(now);
     }
 
     /// Its map, if it has one yet.

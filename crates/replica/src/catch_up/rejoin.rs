@@ -5,17 +5,14 @@
 //! later of their logs, and the higher of their terms. One answer is enough while the other peer is
 //! excluded from all quorums.
 //!
-//! Failing that, it needs other proof that it has all that its seat ever had. There are two kinds,
-//! and `journal/seats.md` argues both:
-//!
-//! - The seat's last incarnation stopped gracefully, and told one peer where its log ended.
-//! - The seat has just changed hands, and its former holder offers its disk.
+//! Failing that, the new holder of a seat may rely on the disk of the former one: see
+//! `journal/seats.md`.
 //!
 //! Peers answer while they are rejoining themselves, so a group that lost power needs no leader.
 //! Two disks that are old at once go unnoticed; two that are empty make the group wait. A replaced
 //! server's disk counts as an old one, until that server has heard that it was replaced.
 
-use huddle_wire::replica::{Position, Predecessor, ReplicaStatus};
+use huddle_wire::replica::{Position, ReplicaStatus};
 use huddle_wire::{Time, probe};
 
 use crate::{Seat, Timing};
@@ -23,8 +20,8 @@ use crate::{Seat, Timing};
 /// How many leases the operator's override waits for the second answer. Guessed: a peer that runs
 /// answers within one.
 const OVERRIDE_WAIT_LEASES: u32 = 2;
-/// How many leases a replica waits for the second answer before it relies on what is known of its
-/// predecessor. Guessed, as above.
+/// How many leases a replica waits for the second answer before it relies on its seat's former
+/// holder. Guessed, as above.
 const PREDECESSOR_WAIT_LEASES: u32 = 1;
 /// An override raises the term by this much. The missing peer may hold entries of terms that the
 /// other two never saw, and these must not outrank or pass for later ones if it returns. Derived: a
@@ -34,7 +31,7 @@ pub(crate) const OVERRIDE_TERM_GAP: u64 = 1 << 20;
 /// Whether a replica counts toward quorums, and if not, what it is waiting for.
 #[allow(clippy::large_enum_variant, reason = "a replica has only one")]
 pub(crate) enum Phase {
-    /// Another server has its seat, or it has stopped.
+    /// Another server has its seat.
     Unseated,
     Asking(Answers),
     /// Its synced log must reach `target`, and then contain `needed`.
@@ -112,25 +109,13 @@ impl Answers {
         may_do_with_one: bool,
     ) -> Option<Plan> {
         let former = self.former.filter(|former| former.trusted && !own.trusted)?;
-        let saw_change = |it: ReplicaStatus| it.predecessor == Some(Predecessor::FormerHolder);
+        let saw_change = |it: ReplicaStatus| it.saw_seat_change;
         let is_first = saw_change(former) && self.with(own).any(saw_change);
         let (known, trusted) = self.count(own);
         let suffice = (known == 3 && trusted >= 1) || (is_first && may_do_with_one);
         let mut answers = *self;
         answers.note(seat, former);
         suffice.then(|| answers.plan(own.term))
-    }
-
-    /// A plan for when a peer saw the seat's last incarnation stop, and its log or this disk's goes
-    /// as far as that one's did.
-    pub fn plan_after_stop(&self, own: ReplicaStatus) -> Option<Plan> {
-        let (term, last) = self.with(own).find_map(|status| match status.predecessor? {
-            Predecessor::Stopped { term, last } => Some((term, last)),
-            Predecessor::FormerHolder => None,
-        })?;
-        let has_it_all = self.with(own).any(|status| status.trusted && status.last >= last);
-        // An empty disk waits, so that a second empty one is noticed.
-        (has_it_all && own.trusted).then(|| self.plan(own.term.max(term)))
     }
 
     /// Whether a peer that hasn't answered yet is unlikely to.

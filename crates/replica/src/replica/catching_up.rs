@@ -37,7 +37,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn leave_quorums(&mut self) {
+    fn leave_quorums(&mut self) {
         self.phase = Phase::Unseated;
         self.leader_leases = None;
         self.follower_leases.drop_read_lease();
@@ -95,7 +95,7 @@ impl Replica {
             is_blank: table_is_empty && self.unapplied(0).all(|entry| entry.command.is_empty()),
             overrides: self.config.trust_own_disk,
             leads: self.is_leader(),
-            predecessor: None,
+            saw_seat_change: false,
         }
     }
 
@@ -138,12 +138,8 @@ impl Replica {
         // Beside an excluded seat, an earlier incarnation could have joined with one answer.
         let all_count = (0..3).all(|seat| self.exclusions.stage(seat) == Stage::Included);
         let with_former = answers.plan_with_former(own, self.seat, are_overdue && all_count);
-        if let Some(plan) = with_former.filter(is_recent) {
-            probe::hit("replica: it relies on the disk of its seat's former holder");
-            return Some(plan);
-        }
-        let plan = answers.plan_after_stop(own).filter(|plan| are_overdue && is_recent(plan))?;
-        probe::hit("replica: it rejoins with the answer of the peer that saw it stop");
+        let plan = with_former.filter(is_recent)?;
+        probe::hit("replica: it relies on the disk of its seat's former holder");
         Some(plan)
     }
 

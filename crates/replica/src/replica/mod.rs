@@ -148,9 +148,6 @@ impl Replica {
             // A seat's former holder and its successor only copy a disk.
             _ if peer == self.seat => {}
             Body::Exclusions(report) => self.handle_exclusions(peer, term, report),
-            Body::Stopped { last, seats, exclusions } => {
-                self.handle_stopped(peer, term, last, seats, exclusions);
-            }
             _ if !self.joined() || !self.exclusions.counts(peer) => {}
             Body::Raft(message) => self.handle_raft(peer, term, message),
             Body::Ping(ping) => self.handle_ping(peer, term, ping),

@@ -1,13 +1,10 @@
 //! Whose messages a replica acts on: the sender must hold a seat, and carry the current fencing
-//! token. Greetings, changes of seats and a replica's last message are handled here.
+//! token. Greetings and changes of seats are handled here.
 //!
 //! A seat's former holder and its successor address each other by that seat's own index. The
 //! successor greets and pulls, and the former holder only answers.
 
-use huddle_wire::replica::{
-    Body, ExclusionStage as Stage, Incarnation, Position, Predecessor, ReplicaMessage,
-    ReplicaStatus, Token,
-};
+use huddle_wire::replica::{Body, Incarnation, ReplicaMessage, ReplicaStatus, Token};
 use huddle_wire::{Seats, ServerId, Time, probe};
 
 use super::Replica;
@@ -31,7 +28,7 @@ impl Replica {
         if seats.servers[self.seat] != self.config.me {
             self.begin_incarnation();
             if seats.seat_left_by(self.config.me).is_some() {
-                self.fencing.expect_successor(self.seat, Predecessor::FormerHolder);
+                self.fencing.expect_successor(self.seat);
             }
             return;
         }
@@ -39,41 +36,9 @@ impl Replica {
             if seats.servers[peer] != former.servers[peer] {
                 probe::hit("replica: a peer's seat has a new holder");
                 self.fence(peer);
-                self.fencing.expect_successor(peer, Predecessor::FormerHolder);
+                self.fencing.expect_successor(peer);
             }
         }
-    }
-
-    /// Takes no further part in the group: call it just before the process exits, and send its
-    /// events. It tells the peer that it heard last where its log ends, so that its next
-    /// incarnation needs only that peer's answer. If both were told, two incarnations could each
-    /// use one of them.
-    pub fn stop(&mut self) {
-        // Beside an excluded peer, an incarnation could join without that peer's knowledge.
-        let counted =
-            self.peers().into_iter().filter(|it| self.exclusions.stage(*it) == Stage::Included);
-        let peer = counted.max_by_key(|peer| self.exclusions.heard_at(*peer));
-        if let Some(peer) = peer.filter(|_| self.joined()) {
-            let (seats, exclusions) = (self.state.seats, self.exclusions.records());
-            self.send(peer, Body::Stopped { last: self.log().last(), seats, exclusions });
-        }
-        self.leave_quorums();
-    }
-
-    /// The next incarnation's disk may be old, so this replica keeps all that was beside its log.
-    pub(super) fn handle_stopped(
-        &mut self,
-        peer: Seat,
-        term: u64,
-        last: Position,
-        seats: Seats,
-        exclusions: Records,
-    ) {
-        if seats != self.state.seats {
-            return self.set_seats(seats);
-        }
-        self.adopt_exclusions(exclusions);
-        self.fencing.expect_successor(peer, Predecessor::Stopped { term, last });
     }
 
     /// Deals with greetings, and returns any other message that may be acted on, with its term.
@@ -205,7 +170,8 @@ impl Replica {
             return self.events.push_back(welcome(self.status(), exclusions));
         }
         // Sent only after a sync, so that a crash can't make this replica accept a former holder again.
-        let status = ReplicaStatus { predecessor: self.fencing.predecessor(peer), ..self.status() };
+        let status =
+            ReplicaStatus { saw_seat_change: self.fencing.is_first(peer), ..self.status() };
         self.writer.hold(welcome(status, self.exclusions.records()));
     }
 
@@ -244,10 +210,5 @@ impl Replica {
 }
 
 fn is_possible_status(status: ReplicaStatus) -> bool {
-    let is_sound = |term, last| term < NUMBER_MAX && is_possible(last, term);
-    let predecessor_is_sound = match status.predecessor {
-        Some(Predecessor::Stopped { term, last }) => is_sound(term, last),
-        Some(Predecessor::FormerHolder) | None => true,
-    };
-    is_sound(status.term, status.last) && predecessor_is_sound
+    status.term < NUMBER_MAX && is_possible(status.last, status.term)
 }

@@ -22,7 +22,7 @@ fn assert_serves_soon(group: &mut Group, returner: usize) {
 }
 
 #[test]
-fn a_graceful_restart_needs_only_the_survivor_even_with_an_old_disk() {
+fn even_a_graceful_restart_waits_for_a_server_that_has_just_died() {
     for (dead, step, is_old) in (0..12).map(|case| (case % 3, 1 + case / 3 % 2, case >= 6)) {
         let (mut group, restarted) = (with_writes(), (dead + step) % 3);
         let backup = group.servers[restarted].disk.image();
@@ -34,7 +34,8 @@ fn a_graceful_restart_needs_only_the_survivor_even_with_an_old_disk() {
             group.servers[restarted].disk.restore(backup);
         }
         group.start(restarted);
-        assert_serves_soon(&mut group, restarted);
+        group.run(20_000);
+        assert!(!group.joined(restarted));
         group.start(dead);
         group.settle();
     }
@@ -51,16 +52,16 @@ fn a_crashed_server_waits_because_its_disk_may_be_old() {
 }
 
 #[test]
-fn a_stopped_server_waits_if_neither_its_disk_nor_the_survivor_has_all_that_it_had() {
+fn a_server_waits_if_neither_its_disk_nor_the_survivor_has_all_that_it_had() {
     let mut group = with_writes();
     let backup = group.servers[0].disk.image();
-    // Server 1 gets no entries, but its campaigns make it the peer that server 0 heard last.
+    // Server 1 gets no entries.
     group.cuts.insert((0, 1));
     group.write(5);
     group.crash(2);
     group.run(1000);
     group.heal();
-    group.stop_at_once(0);
+    group.crash(0);
 
     group.servers[0].disk.restore(backup);
     group.start(0);
@@ -72,7 +73,7 @@ fn a_stopped_server_waits_if_neither_its_disk_nor_the_survivor_has_all_that_it_h
 }
 
 #[test]
-fn a_stop_excuses_only_the_next_incarnation() {
+fn an_earlier_graceful_stop_does_not_excuse_an_old_disk() {
     let mut group = with_writes();
     group.stop(1);
     let backup = group.servers[1].disk.image();
@@ -92,10 +93,9 @@ fn a_stop_excuses_only_the_next_incarnation() {
 }
 
 #[test]
-fn only_one_peer_is_told_of_a_stop() {
+fn a_stopped_server_waits_for_a_peer_that_is_cut_off() {
     let mut group = with_writes();
     group.stop(1);
-    // Were it to join now, server 0 wouldn't know, and would excuse the next incarnation as well.
     group.isolate(0);
     group.start(1);
     group.run(20_000);
@@ -215,12 +215,11 @@ fn a_later_term_does_not_pass_for_the_entry_that_changed_the_seats() {
 }
 
 #[test]
-#[ignore = "it fails: see \"Open\" in journal/bugs.md"]
 fn a_stop_excuses_no_incarnation_after_one_that_joined_by_the_override() {
     let mut group = with_writes();
     group.stop(1);
     let backup = group.servers[1].disk.image();
-    // Server 0 was told of the stop. The override is given with a disk that isn't old.
+    // The override is given with a disk that isn't old.
     group.isolate(0);
     group.servers[1].config.trust_own_disk = true;
     group.start(1);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use huddle_replica::{Config, Event, Position, ProposeError, Replica, Timing};
+use huddle_replica::{Config, Position, ProposeError, Replica, Timing};
 use huddle_wire::replica::ReplicaMessage;
 use huddle_wire::{SeatChange, Seats, ServerId};
 use rand::rngs::SmallRng;
@@ -86,19 +86,8 @@ impl Group {
         let now = self.servers[server].now;
         self.replica_mut(server).resign(now);
         self.wait_until("it has resigned", |group| group.replica(server).has_resigned());
-        self.stop_at_once(server);
-        self.run(*self.delay_millis.end());
-    }
-
-    /// The same, as if it had run out of time to hand over.
-    pub fn stop_at_once(&mut self, server: usize) {
-        self.replica_mut(server).stop();
-        while let Some(event) = self.replica_mut(server).poll_event() {
-            if let Event::Send(to, message) = event {
-                self.post((server, to.0 as usize, message));
-            }
-        }
         self.crash(server);
+        self.run(*self.delay_millis.end());
     }
 
     pub fn wipe(&mut self, server: usize) {

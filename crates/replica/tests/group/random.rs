@@ -110,7 +110,7 @@ impl Run {
                     _ => {}
                 }
             }
-            1..4 if group.servers[server].replica.is_some() => group.stop_at_once(server),
+            1..4 if group.servers[server].replica.is_some() => group.crash(server),
             4..8 if group.servers[server].replica.is_none() => group.start(server),
             _ => {}
         }
@@ -206,14 +206,13 @@ fn the_same_holds_while_silent_replicas_are_excluded_and_readmitted() {
 }
 
 #[test]
-fn the_same_holds_while_servers_stop_gracefully_and_hand_their_seats_over() {
+fn the_same_holds_while_servers_stop_and_hand_their_seats_over() {
     let fails = |seed: &u64| catch_unwind(|| run_with_stops_and_handovers(*seed)).is_err();
     assert_eq!(seeds().filter(fails).collect::<Vec<_>>(), [], "these seeds failed");
     let probes = probe::take();
     println!("{probes:#?}");
     for probe in [
         "replica: it relies on the disk of its seat's former holder",
-        "replica: it rejoins with the answer of the peer that saw it stop",
         "replica: it answers a hello though its disk hangs",
     ] {
         assert!(probes.contains_key(probe) || !cfg!(debug_assertions), "never ran: {probe}");
