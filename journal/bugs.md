@@ -575,7 +575,7 @@ The new holder can now [copy the former holder's disk](seats.md).
 
 Found by reading the code for the last bug, and shown by `an_old_disk_beside_a_successor_does_not_undo_the_change_of_seats`. If one
 host had missed the entry that moved a seat, and the other came back with an old disk, they and the empty new holder went on without
-it. The seats now name that entry, and nobody joins with a log that ends before it. [One case](#open) remains.
+it. The seats now name that entry, and nobody joins with a log that ends before it. That [wasn't enough](#a-later-term-passed-for-the-entry-that-moved-a-seat).
 
 ## A hung disk kept a restarted peer out
 
@@ -595,31 +595,22 @@ own file, since a later unsynced map could otherwise replace it and then be lost
 stop all servers' threads together each time that slots move. The simulation had missed this because its maps survived every
 crash. It now loses the unsynced ones with the power.
 
+## A later term passed for the entry that moved a seat
+
+Found by review at `1a1ed07`, and shown by `a_later_term_does_not_pass_for_the_entry_that_changed_the_seats`. Host A proposed the entry E that
+moved its seat, and was cut off. C won an election, and was cut off before its first entry reached anybody. A won the next one, and committed E with
+B. B then came back with an old disk before the successor had joined. A replica asked only that some log *end* no earlier than E, and C's did, by
+its term. So B, C and the successor went on without E. The coordinator noticed that servers had a later map, and stayed down until it was
+rebuilt. We saw no item lost. A replica now joins only once its own log *contains* E.
+
+## A peer remembered a graceful stop across an override
+
+Found by the same review, and shown by `a_stop_excuses_no_incarnation_after_one_that_joined_by_the_override`. B stopped and told A, which was then
+cut off but kept running. B was started with `--trust-own-disk`, on a sound disk, and saved writes with C. Then C died, B came back with an old disk,
+and A was reached again. A took this B for the one that followed the stop, so the two went on, and those writes were lost. The guide advises
+against letting A return like that, but the promises didn't. [The rule](seats.md#a-graceful-stop-beside-a-death) is gone: a graceful restart waits like any other.
+
 ## Open
-
-A review found these at `1a1ed07`. The first two have tests that fail:
-
-    cargo test -p huddle-replica --test group double_faults:: -- --ignored
-
-### A later term passes for the entry that moved a seat
-
-Shown by `a_later_term_does_not_pass_for_the_entry_that_changed_the_seats`. Host A proposes the entry E that moves its seat, and is cut
-off. C wins an election, and is cut off before its first entry reaches anybody. A wins the next one, and commits E with B. B then comes
-back with an old disk before the successor has joined. `safe_plan` asks only that some log *ends* no earlier than E, and C's does, by its
-term. So B, C and the successor go on without E.
-
-The servers then have a later map than the coordinator, which notices that, counts as down, and asks for `huddle admin rebuild-coordinator`.
-That works, and keeps the change. Cells serve meanwhile, and we saw no item lost and no wrong answer. The check should be that the log
-*contains* E once it has caught up.
-
-### A peer remembers a graceful stop across an override
-
-Shown by `a_stop_excuses_no_incarnation_after_one_that_joined_by_the_override`. B stops and tells A, which is then cut off but keeps
-running. B is started with `--trust-own-disk`, on a sound disk, and saves writes with C. Then C dies, B comes back with an old disk, and A
-is reached again. A takes this B for the one that follows the stop, so the two go on, and those writes are lost.
-
-To A and B this looks just like a restart after C's death. The guide allows the override only if the missing server will never return,
-and says to move its folder aside, which prevents this. The promises didn't say so, and now do.
 
 ### Empty disks of a written-off cell are never deleted
 

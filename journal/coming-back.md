@@ -50,7 +50,7 @@ In simulated time, with 1 ms links and 2 ms syncs:
     cargo test -p huddle-replica --test group waiting_for_both_peers -- --nocapture
 
 Plain Raft would serve in the third case, and would lose writes if the restarted disk was old. Since
-0.3 that case arises only for a crash in the first seconds after a death: see [exclusion](exclusion.md) and [seats](seats.md).
+0.3 that case arises only for a restart in the first seconds after a death: see [exclusion](exclusion.md) and [seats](seats.md).
 
 The operator's override (`Config::trust_own_disk`) ends it at once: after two leases, one peer's
 answer is enough. It also lets one good disk refill two empty ones. If the disk was in fact old,

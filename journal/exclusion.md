@@ -30,9 +30,9 @@ its own record and A's, and goes on only if that says `Excluded`.
 
 ## What can't be made safe
 
-- **A crash in the first 6 s.** Nothing on A's disk then rules out that B and C committed something
+- **A restart in the first 6 s.** Nothing on A's disk then rules out that B and C committed something
   without A. The cell waits for C, or for the override. A spare doesn't help: it knows nothing.
-  A graceful stop [is safe](seats.md#a-graceful-stop-beside-a-death), because A is told where B's log ended.
+  We tried to exempt [a graceful stop](seats.md#a-graceful-stop-beside-a-death), and took that out again.
 - **C returns, but A has died meanwhile.** B and C are a majority, and still wait for A. Suppose that
   they went on. A's disk says that C is excluded. If B is then restored from a backup, and A and B
   restart while C is away, they can't tell this from the fourth row above, and writes are lost with only

@@ -302,13 +302,16 @@ That audit still says little about whether redirects are counted.
 ## The late rules for rejoining, and the tests that changed with them
 
 An independent review attacked `299e6c4`, `a949d9f` and the synced map (`4182fca`, `560ce31`, `1a1ed07`), by argument and with scripts.
-It found three things, which are all [open](bugs.md#open).
+It found three things. [The list of bugs](bugs.md) has the sequences.
 
-| finding | effect |
-|---|---|
-| a later term passes for the entry that moved a seat | after two elections and an old disk, the coordinator loses that entry, and must be rebuilt |
-| a peer remembers a graceful stop across an override | saved writes are lost, if the missing server returns against the guide's advice and another disk is then old |
-| empty disks of a written-off cell are kept | those servers are no spares until their folders are emptied again |
+| finding | effect | fix |
+|---|---|---|
+| a later term passed for the entry that moved a seat | after two elections and an old disk, the coordinator lost that entry, and had to be rebuilt | a log must contain it |
+| a peer remembered a graceful stop across an override | an old disk could then lose saved writes | the rule for graceful stops is removed |
+| empty disks of a written-off cell are kept | those servers are no spares until their folders are emptied again | [open](bugs.md#open); the guide says so |
+
+The reviewer wrote both fixes. With the rule went the tests that a graceful restart goes on beside a death: the script now demands that it
+waits, and the test on real processes brings the dead server back. The scripts in which it had to wait remain.
 
 It found nothing in the answer beside hung syncs, in the proof that a successor is its seat's first incarnation, or in the synced map. Those
 three it only read. At `1a1ed07`, 4,000 seeds of the simulation (`--first 5000000`) break no promise.

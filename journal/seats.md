@@ -8,7 +8,7 @@ go on, and why the rest must wait.
 |---|---|
 | a seat of the coordinator moves, and another host loses its disk or dies | goes on |
 | one server's syncs hang, and another restarts | goes on |
-| a server has died, too lately to be excluded, and another is stopped with `SIGTERM` and started | goes on |
+| a server has died, too lately to be excluded, and another is stopped with `SIGTERM` and started | waits; it went on for a while |
 | the same, but the second crashes | waits |
 | an excluded server returns while a survivor is down | waits |
 
@@ -29,7 +29,7 @@ each tell only the *first* incarnation that greets them that it is the first, an
 Any earlier one that joined was welcomed by two of the three, so one of those would now refuse.
 
 **B's disk may also be old.** Reading the code for this, we found that B and C could then go on without E, if C had
-missed it. The seats now name E's position, and nobody joins with a log that ends before it. After E,
+missed it. The seats now name E's position, and nobody joins with a log that lacks it. After E,
 the old seats can commit only leaders' empty first entries, since a leader changes seats as it applies E.
 
 | option, by argument only | why not |
@@ -45,7 +45,8 @@ What is left:
 - If A is dead, its disk is the group's one bad disk until N has caught up. The same holds for any new holder in a
   *cell*: there the former holder keeps its disk, but doesn't serve it.
 - If B dies, and A, C or N restarts before N has joined, that is the crash beside a death described below.
-- A log that ends in a later term passes for one that has E. That is an [open bug](bugs.md#open).
+- By argument only: if N joined by the override while A and C were both cut off, they take its next incarnation for the first. The
+  promises therefore ask that a server which missed an override be stopped before it returns.
 - Suppose that A never hears that all three have caught up, and so keeps its disk. If N and B are both wiped
   later, N takes that disk, and the group goes on from C's. Those two empty disks aren't noticed.
 
@@ -61,14 +62,13 @@ knew that its disk hangs, the returning server waits until it can save the readm
 
 ## A graceful stop beside a death
 
-As its last act, a server that stops tells one peer its term, the end of its log and its exclusion records. That peer
-keeps this in memory, and tells only the next incarnation that greets it. If the third doesn't answer within a
-lease, that incarnation joins as soon as its log, or the peer's, reaches that end. It has then forgotten nothing,
-which is all that Raft asks. No incarnation can have joined in between without that peer's welcome. An empty disk
-could safely do the same, but waits, so that two empty ones are still noticed.
+**We built this in `299e6c4`, and took it out again.** As its last act, a server that stopped told one peer its term, the end of its log and
+its exclusion records. That peer kept this in memory, and told only the next incarnation that greeted it. If the third didn't answer
+within a lease, that incarnation joined as soon as its log, or the peer's, reached that end.
 
-Only one peer may be told: with two, one incarnation could use each, and the second would have forgotten what the
-first did. We choose the peer that was heard last. So a death *during* the restart is survived only if the other one dies.
+We had argued that no incarnation could join in between without that peer's welcome. A review showed that one can, by the operator's
+override, and that an old disk could then [lose saved writes](bugs.md#a-peer-remembered-a-graceful-stop-across-an-override). The peer
+can't tell that history from the one that the rule was for. The rule spared an operator a wait of 10 s, which isn't worth that.
 
 We also considered excluding the silent server at once when a second begins to stop. That delays the stop, doesn't
 help with a death during the restart, and makes the last case below more common.
@@ -84,8 +84,7 @@ write with only one bad disk.
 2. A was cut off for a second. B and C saved a write, C died, and B was restored from a backup.
 
 A's lease would rule out the second, but only for 0.6 s, and only by trusting clocks with saved writes. A mark of a
-clean shutdown on B's disk doesn't help, since a backup can have it too. It must be another server that remembers.
-For the same reason B waits if A has restarted too, or if B's last message was lost.
+clean shutdown on B's disk doesn't help, since a backup can have it too.
 
 **C is excluded and returns, and A is down.** Suppose that B and C went on, and saved a write. Then C goes away, B is
 restored from a backup, and A starts. Both disks say that C is excluded, just as if it had never returned, and in
@@ -96,7 +95,7 @@ machine and a restart, which is routine.
 
     cargo test -p huddle-node --test cluster seats::
     cargo test -p huddle-replica --test group double_faults::
-    HUDDLE_SEEDS=0..3000 cargo test -p huddle-replica --test group stop_gracefully
+    HUDDLE_SEEDS=0..3000 cargo test -p huddle-replica --test group hand_their_seats_over
     cargo run --profile checked -p huddle-fault-sim -- --seeds 4000 --probes
 
 The first four scripts failed before the change. We then took eight of the new rules out by hand, one at a time, and a script
@@ -107,7 +106,7 @@ a seat, and counts the former holder's disk as the seat's until the successor ha
 copy from the former holder taken out, 9 of the first 1,000 seeds fail. At `a949d9f` none of 40,000 does (`--first 3000000`: 10,000
 each as it is, with `--reading-threads`, with `--workload commands`, and with both).
 
-On real processes, writes stalled for at most 1.42 s in three runs of each of these, and no answer was wrong. That was
+On real processes, writes stalled for at most 1.42 s in three runs of each of these two, and no answer was wrong. That was
 an unoptimised build on a busy machine, so it shows only that the cell goes on.
 
-    sudo scripts/stalls.py {leader,follower}-{restarted-just-after-death,killed-and-started-beside-hung}
+    sudo scripts/stalls.py {leader,follower}-killed-and-started-beside-hung
