@@ -94,7 +94,8 @@ rejected on paper: a new set would take as many times longer to be noticed.
 
 ## What it gave, live
 
-[Placement](../docs/placement.md#on-a-live-cluster) has the runs, their commits and their commands.
+These are from before the release: `git show 1a1ed07:docs/placement.md` ends with the runs, their commits and their commands.
+[BENCHMARKS.md](../BENCHMARKS.md) has the release's.
 
 | on one quiet machine | aim | reached | |
 |---|---|---|---|
