@@ -7,12 +7,121 @@ cluster is broken under load, and its own checker judges the record.
     sudo checks/independent-audit/run.py target/release/huddle    # every scenario, side by side
     python3 -m unittest discover -s checks/independent-audit      # the checks, on known-bad records
 
-`--only NAME` runs one scenario; they are in `scenarios/`, one file a subject. On other machines, run
-`load.py --gateways A,B,C --record DIR` against a new cluster, break it by any means, and then run
-`check.py DIR`. `costs.py` shows what each fault cost. The audits of [0.1](#release-01) and
-[0.2](#release-02) follow that of 0.3.
+`--only NAME` runs one scenario, and `--skip NAME` leaves one out; they are in `scenarios/`, one file a subject.
+`costs.py` shows what each fault cost. For a new cluster on other machines, which you break by any means:
 
-# Release 0.3
+    checks/independent-audit/remote.py record DIR --program huddle --gateways A,B,C --pages A_HTTP,B_HTTP,C_HTTP
+    checks/independent-audit/remote.py judge DIR
+    checks/independent-audit/remote_founding.py huddle DIR SEEDS_1 SEEDS_2 ...    # several clusters, not yet founded
+
+[The first audit of 0.3](#release-03-the-first-audit), and those of [0.1](#release-01) and [0.2](#release-02), follow the last.
+
+# Release 0.3: the last audit
+
+Another auditor, who didn't read the source either, added 28 scenarios and cut the power of separate machines.
+**On the release, `224c335`, no promise was found broken.** On the builds just before it, a power cut could leave a
+cluster stuck. No wrong answer was seen on any build.
+
+## What a power cut broke
+
+| build | what happened | shown by | fixed in |
+|---|---|---|---|
+| `a2839e2` | All nine machines lost power 7 s after a cell was drained and added again. Every disk was sound, but the coordinator and the new cell never came back, so that cell's acknowledged writes were out of reach (promises 1 and 6). | the first run on separate machines; then `power_after_changes`, `power_after_orders` | `4182fca` |
+| `4182fca` | The coordinator's hosts moved to new addresses, one at a time, and then all power failed. They called each other only at the old ones, and the coordinator stayed down. Cells served. | `power_after_relocation` | `560ce31` |
+
+Both had one cause: the `map` file was renamed into place without a sync. On the machines it came back ten versions
+old on every server, while the deletion of the disks that it still named had been saved. `power_cuts` had missed
+this since it never changed the map. Also, ext4 by default saves a file that is renamed over another. The new
+scenarios with power cuts turn that off (`noauto_da_alloc`).
+
+## The runs
+
+**One machine,** with 32 cores and data in memory: every scenario once, at the default 150 s, with seed 1 and
+`--earlier` naming a build of 0.2. It takes 25 minutes, of which `thousand` takes 8. The load average reached 220.
+
+| commit | scenarios | faults | reads | writes | items moved | failed |
+|---|---|---|---|---|---|---|
+| `1a1ed07` | 85 | 2,001 | 5,905,966 | 2,049,903 | 594,578 | `cold_gateways`, [by its own mistake](#mistakes-in-the-new-scenarios-and-changes-to-old-ones) |
+| **`224c335`** | **85** | 2,014 | 6,233,555 | 2,227,232 | 616,841 | **none** |
+
+Reads and writes count the clients of plain strings only. The totals include three controls, which break the rules on
+purpose. On `224c335` a cell served again at most 0.82 s after losing a server (1.81 s on `1a1ed07`, beside other work),
+and with two down its keys failed within 2.95 s. The fan-out of 23,953 queries equalled the capture's, 3,783 of
+them on 1,000 servers. The audit's own timer was once 1.6 s late.
+
+**Separate machines:** nine virtual machines with one core and one server each, one for three gateways, and one for
+the clients. A power cut kills the processes and drops all unsynced writes. `remote.py` ran every kind of command,
+forced moves and backups, with copies in use, and drained and added a cell about every 20 s. Disks were held to 1,000
+operations a second for half of plan A and all of plan B. Expiries were allowed 0.25 s for the machines' clocks.
+
+- Plan A: 20 cuts (10 of one server, 6 of a cell, 4 of all), and 12 partitions, some one-way or between gateways and servers.
+- Plan B: 35 cuts (3, 10 and 22), and 5 partitions.
+- Founding: ten clusters on the same machines, founded 0.7 s apart on slow disks, through 4 cuts.
+
+| commit | run | reads | writes | items moved | verdict |
+|---|---|---|---|---|---|
+| `a2839e2` | founding | | 12,164 | | kept |
+| `a2839e2` | A | 149,750 | 64,048 | 65,843 | **stuck,** as above; every answer was right |
+| `4182fca`, a debug build | B | 204,554 | 85,364 | 98,385 | kept, but for the fixed items, which [the audit itself flushed](#mistakes-in-the-new-scenarios-and-changes-to-old-ones) |
+| `1a1ed07` | founding | | 14,409 | | kept |
+| `1a1ed07` | A | 242,032 | 104,359 | 109,447 | kept; 4 cuts met a drain, and all 20 met open moves |
+| **`224c335`** | founding | | 13,945 | | **kept** |
+| **`224c335`** | B | 178,180 | 76,295 | 85,116 | **kept;** 7 cuts met a drain, and all 35 met open moves |
+
+Plan A and the control below weren't repeated on `224c335`, for want of time on the machines.
+
+
+## What was added
+
+| promise | scenarios |
+|---|---|
+| 1. A write waits for two syncs; a failed sync stops its server with code 1 | `bad_syncs`, `beside_hung_syncs` |
+| 1, 6. Power cuts during founding, drains and bulk writes, and after orders | `power_founding`, `power_drains`, `power_bulk`, the three `power_after_` ones |
+| 2. No old value from a reading thread, an ended lease, or a full table of copies | `frozen_threads`, `leases`, `few_copies` |
+| 2, 6. Old or zeroed pages in a running table; a foreign `synced-map` | `live_old_pages`, `foreign_synced_map` |
+| 6. A shortage of files or memory, or a read-only disk, is not damage; a folder in use is refused | `starved` |
+| 6. A second fault during a graceful stop, or while a seat of the coordinator moves | `graceful_stops`, `moving_seats` |
+| An expired key never comes back, whatever the time of day does | `commands_clocks` |
+| The remaining commands on keys, RESP3, `--reads leader`, `--threads 1` | `commands_rarer` |
+| `import`; a backup whose own disk fills or loses power; a restore to a smaller cluster | `imports`, `backup_files` |
+| The guide: domains, the override, lost identities, a write-off during a drain | `zones`, `overrides`, `lost_identities`, `lost_while_draining` |
+| The defaults, settings through faults, the operator's password, `--strict-multi` | `settings`, `hot_cell`, `gateway_options` |
+
+## The checks can fail
+
+- With `fsync` doing nothing, one cut of the nine machines broke 1,042 of 1,566 keys on `1a1ed07`. The checks of counters,
+  expiry, pipelines and the replay on Redis objected too. On one machine it broke 1,269 of 1,427.
+- **The usual load may be too busy to show a lease that lasts too long.** A server that is cut off soon holds up a read of
+  a key that was being written, and routers then avoid it. So `leases` writes nothing until the cut. `sabotaged_leases`
+  does the same with that process's clock stopped, and must see old values in each of five cases. It saw 82 to 917.
+
+## Mistakes in the new scenarios, and changes to old ones
+
+- **`cold_gateways` failed on `1a1ed07`.** Its prober couldn't connect for the first write of 20 keys. They always read as
+  absent, rightly, but the checker wanted them read back, and only written keys were. Now every key that was used is
+  (`f85f045`). Nothing else changed, and somebody else checked that and the next.
+- In plan B, the client that flushes went on to the next database after each unknown outcome, and reached the one with
+  half of the fixed items. It now has eight others (`1d26cfc`).
+- `graceful_stops` expected a cell to serve after a `SIGTERM` just after a death. `224c335` withdrew that promise, so the
+  expectation went too (`a873dad`). The fault, and the checks of every answer, stayed.
+- While they were being written, `starved`, `hot_cell`, `leases` and `power_after_orders` each failed by an error of their own,
+  and `sabotaged_leases` first didn't stop the right clock. `commands_clocks` once lost a paused server just as the shell that had
+  started the audit ended; a paused `sleep` gets a `SIGHUP` in the same way. Start the audit with `setsid` if its shell may end.
+- **Default copies in place of `--copies 200` were less strict.** No scenario that counts copies reached 2,000, while 200
+  can be reached: in `leases`, two threads' tables stay full. One gateway has 200 again, and `few_copies` requires full tables.
+- **Running `thousand` only if named was less strict:** it had never been run on 0.3. It now runs by default, last and alone.
+
+## Still not audited
+
+- Shedding under `--read-limit auto`: `hot_cell` never got a cell over 60% busy. Shedding under fixed limits was in force.
+  Nor whether the measured price is *good*; it was measured, and stayed within its bounds.
+- Real disks, torn sectors and read errors. Clocks that run at different rates. TLS on separate machines.
+- Upgrades between releases, the packages and their units, and the client library except through `huddle bench`.
+- Tables beyond some tens of megabytes, and how much disk or memory a process uses. Expiries in the wrong unit in `TTL`'s reply.
+- Counts of moves from outside are lower bounds. Two owners at one instant, or an excess of capacity between two samples,
+  can't be seen unless an answer goes wrong. The records weren't kept, and no run is deterministic.
+
+# Release 0.3: the first audit
 
 ## What was run
 
@@ -112,7 +221,7 @@ search on 3,000 random histories.
 - `limits` expected `SET ... EX` and `MULTI` to be refused, as in 0.2. It now tries `MSETNX`, `WATCH`, and an
   `APPEND` and a hash beyond 1 MiB.
 
-## Not covered
+## Not covered then
 
 - Real disks. A power cut here drops what the kernel hadn't written, but tears no sector. Syncs that hang
   weren't tried, and failed ones only in the moment before a power cut.

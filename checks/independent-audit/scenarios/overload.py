@@ -93,7 +93,7 @@ def overload(run):
 
 
 def hot_cell(run):
-    """With the default read limit and price, a flood keeps one cell's CPU busy while sets are forced onto it."""
+    """With the default read limit and price, a flood's sets are forced onto a cell whose servers share one core."""
     run.start("--servers", 12, threads=1)
     core = str(run.rng.choice(sorted(os.sched_getaffinity(0))))
     for server in run.cluster.cells()[0]:
