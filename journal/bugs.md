@@ -610,6 +610,12 @@ cut off but kept running. B was started with `--trust-own-disk`, on a sound disk
 and A was reached again. A took this B for the one that followed the stop, so the two went on, and those writes were lost. The guide advises
 against letting A return like that, but the promises didn't. [The rule](seats.md#a-graceful-stop-beside-a-death) is gone: a graceful restart waits like any other.
 
+## The checker gave no verdict on a sound history
+
+Found by the fault simulation (seed 2127973, `--workload commands --reading-threads`), on 26 threads. A key had five writes of unknown outcome,
+and is linearizable with none of them applied. The search tried them first, took 116,968 steps, and passed its limit of 30 s; alone it takes
+under a second. It now searches without such writes first (224 steps), and with them only if that finds no order.
+
 ## Open
 
 ### Empty disks of a written-off cell are never deleted

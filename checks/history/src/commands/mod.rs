@@ -123,7 +123,18 @@ impl Command {
 /// Whether some order of the calls, each at an instant within its span, explains every reply. The
 /// key must start absent. None if the search takes too long.
 pub fn search(calls: &[Call]) -> Option<bool> {
-    let operations = calls.iter().map(|call| {
+    // A write of unknown outcome may never take effect, so an order without them explains the
+    // whole history. The full search tries each of them as early as it can, and so may reach that
+    // order only after hundreds of times as many steps.
+    let answered = calls.iter().filter(|call| call.replies.is_some());
+    if answered.clone().count() < calls.len() && search_among(answered) == Some(true) {
+        return Some(true);
+    }
+    search_among(calls.iter())
+}
+
+fn search_among<'a>(calls: impl Iterator<Item = &'a Call>) -> Option<bool> {
+    let operations = calls.map(|call| {
         let (mut op, mut end) = (call.clone(), call.end.max(call.start) as i64);
         if call.replies.is_none() {
             (op.clocks.1, end) = (i64::MAX, i64::MAX);
@@ -176,5 +187,12 @@ mod tests {
         assert!(is_sound(&[add(None), add(Some(1)), add(Some(2))]));
         assert!(!is_sound(&[add(None), add(Some(3))]));
         assert!(!is_sound(&[add(None), add(Some(2)), add(Some(2))]));
+    }
+
+    #[test]
+    fn many_writes_that_never_took_effect_still_get_a_verdict() {
+        let append = |number: u32| (Span(0, 0), Command::Append(number.to_string()), None);
+        let steps = (0..20).map(append).chain([(Span(0, 0), Get, Some(Nil))]);
+        assert!(is_sound(&Vec::from_iter(steps)));
     }
 }
