@@ -71,6 +71,10 @@ Two causes were fixed at once, and the third [later](seats.md): it could make th
 With the code of `6794077`, the same seeds and the same checks, none fails: 3,765,498 faults, 358,421,808 operations checked and
 4,967,665 items moved. The third cause was missed there by luck.
 
+`224c335` ran the first 60,000, 30,000, 15,000 and 15,000 of those ranges: 1,806,075 faults and 170,688,298 operations. None broke a
+promise, but seed 2127973 ended with no verdict, because the checker ran out of time beside 25 other threads. Alone, the unchanged
+checker finds that history linearizable. The search is now [quicker for such histories](bugs.md), and as exact.
+
 ## A search that ran out of time
 
 The search for a linear order has a limit of 30 s on the wall clock. At `af00092`, on a machine with four
