@@ -73,7 +73,9 @@ of ten, and its cell must answer all of those. This is one key of 256 bytes, on 
 | with 4 cores | 3.3 | 4.0 | 6.3 | 8.9 | 12 |
 
     echo a > one.trace
-    scripts/machines.py client --servers 3 --at T -- one.trace --direct --copies 0 --clients 9 --value-bytes 256 --rate 7000 --ramp 30 --seconds 30
+    scripts/machines.py client -- one.trace --value-bytes 256 --load-only      # once; then on 22 machines:
+    scripts/machines.py client --at T -- one.trace --direct --load none --copies 0 --clients 9 --value-bytes 256 \
+        --rate 7000 --ramp 30 --warmup 0 --seconds 30
 
 Letting followers grant copies too would about double a cell's capacity for such a key. We didn't build it.
 
@@ -82,4 +84,4 @@ Letting followers grant copies too would about double a cell's capacity for such
 - We expected the feed to be the limit with 400 routers, since it is 10,000 messages a second from each leader. It was the smaller problem.
 - An earlier run had seen the busy cells ([separate-machines](separate-machines.md)), and put them down to the slow network.
 - The run on one key reported eight stale reads, each a client's first. All 22 clients had loaded that key at once, and the
-  checker allows only one writer for a key: each "stale" value was another loader's, of the same instant. Give each client a `--part`.
+  checker allows only one writer for a key: each "stale" value was another loader's, of the same instant. The command above loads it once.
