@@ -614,7 +614,7 @@ against letting A return like that, but the promises didn't. [The rule](seats.md
 
 Found by the fault simulation (seed 2127973, `--workload commands --reading-threads`), on 26 threads. A key had five writes of unknown outcome,
 and is linearizable with none of them applied. The search tried them first, took 116,968 steps, and passed its limit of 30 s; alone it takes
-under a second. It now searches without such writes first (224 steps), and with them only if that finds no order.
+under a second. It now searches without such writes first (224 steps), and with them only if that finds no order. The two searches share the 30 s.
 
 ## Open
 

@@ -11,6 +11,8 @@
 mod draw;
 mod model;
 
+use std::time::Instant;
+
 use porcupine_rs::{CheckResult, Operation};
 
 use crate::SEARCH_MAX;
@@ -126,14 +128,15 @@ pub fn search(calls: &[Call]) -> Option<bool> {
     // A write of unknown outcome may never take effect, so an order without them explains the
     // whole history. The full search tries each of them as early as it can, and so may reach that
     // order only after hundreds of times as many steps.
+    let deadline = Instant::now() + SEARCH_MAX;
     let answered = calls.iter().filter(|call| call.replies.is_some());
-    if answered.clone().count() < calls.len() && search_among(answered) == Some(true) {
+    if answered.clone().count() < calls.len() && search_among(answered, deadline) == Some(true) {
         return Some(true);
     }
-    search_among(calls.iter())
+    search_among(calls.iter(), deadline)
 }
 
-fn search_among<'a>(calls: impl Iterator<Item = &'a Call>) -> Option<bool> {
+fn search_among<'a>(calls: impl Iterator<Item = &'a Call>, deadline: Instant) -> Option<bool> {
     let operations = calls.map(|call| {
         let (mut op, mut end) = (call.clone(), call.end.max(call.start) as i64);
         if call.replies.is_none() {
@@ -142,7 +145,8 @@ fn search_among<'a>(calls: impl Iterator<Item = &'a Call>) -> Option<bool> {
         let call_time = call.start as i64;
         Operation::<Key> { client_id: None, call_time, return_time: end, op, metadata: None }
     });
-    let result = porcupine_rs::check_operations_timeout(&Vec::from_iter(operations), SEARCH_MAX);
+    let time_left = deadline.checked_duration_since(Instant::now())?;
+    let result = porcupine_rs::check_operations_timeout(&Vec::from_iter(operations), time_left);
     (result != CheckResult::Unknown).then_some(result == CheckResult::Ok)
 }
 
