@@ -23,13 +23,20 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{Malformed, from_postcard};
 
 /// The newest version that this build supports.
-pub const WIRE_VERSION: FormatVersion = FormatVersion(5);
+pub const WIRE_VERSION: FormatVersion = FormatVersion(6);
 /// The oldest. It is at most the previous release's newest, from 0.3 on.
 const OLDEST_VERSION: FormatVersion = FormatVersion(5);
 
 /// A version of every format: of messages, log entries, records and files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FormatVersion(pub u16);
+
+impl FormatVersion {
+    /// Whether the messages and log entries that release 0.4 added may be used.
+    pub fn is_at_least_0_4(self) -> bool {
+        self >= Self(6)
+    }
+}
 
 /// The versions that a build supports, both ends included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
