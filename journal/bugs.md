@@ -616,6 +616,12 @@ Found by the fault simulation (seed 2127973, `--workload commands --reading-thre
 and is linearizable with none of them applied. The search tried them first, took 116,968 steps, and passed its limit of 30 s; alone it takes
 under a second. It now searches without such writes first (224 steps), and with them only if that finds no order. The two searches share the 30 s.
 
+## The library's `write` was `Ok` when it was refused
+
+Found by a review, and shown by `a_write_that_is_refused_is_an_error_that_names_its_keys`. Against a full cluster, 1,000 calls of
+`client.write(..).await?` succeeded, and 239 keys existed. Each refusal was an element of the `Ok` list, and `#[must_use]` doesn't reach through
+a `Vec`. It is now `Error::Unsaved`, as is a failed operation; `write_each` gives the list. Likewise `fetch` called a hash absent, and now fails.
+
 ## Open
 
 ### Empty disks of a written-off cell are never deleted

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use huddle_client::{Bytes, Change, Client, Options, Written};
+use huddle_client::{Bytes, Change, Client, Options};
 
 const READS_MAX: u32 = 300;
 
@@ -18,11 +18,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let basket: Vec<Bytes> = (0..50).map(|number| format!("item:{number}").into()).collect();
     let changes = basket.iter().map(|key| Change::set(key.clone(), "in stock")).collect();
-    for (key, written) in basket.iter().zip(client.write(changes).await?) {
-        if !matches!(written, Written::Applied { .. }) {
-            return Err(format!("{key:?} wasn't saved: {written:?}").into());
-        }
-    }
+    client.write(changes).await?;
 
     let mut last_fanout = None;
     for read in 1..=READS_MAX {

@@ -1,13 +1,12 @@
 //! The async client library for Huddle.
 //!
 //! ```no_run
-//! use huddle_client::{Change, Client, Options, Written};
+//! use huddle_client::{Change, Client, Options};
 //!
 //! # async fn example() -> Result<(), huddle_client::Error> {
 //! let client = Client::connect(&["127.0.0.1:7001"], Options::default()).await?;
 //!
-//! let written = client.write(vec![Change::set("tea", "4.50"), Change::set("pot", "19")]).await?;
-//! assert!(written.iter().all(|written| matches!(written, Written::Applied { .. })));
+//! client.write(vec![Change::set("tea", "4.50"), Change::set("pot", "19")]).await?;
 //!
 //! let fetched = client.fetch(vec!["tea".into(), "pot".into(), "cup".into()]).await?;
 //! assert_eq!(fetched.values, [Some("4.50".into()), Some("19".into()), None]);
@@ -35,7 +34,8 @@
 //!
 //! - Each key is linearizable. A query is not a snapshot, and a write of many keys is not atomic.
 //! - A query answers for every key, or fails naming those that it couldn't reach.
-//! - A change whose outcome is unknown is reported as [`Written::Unknown`], and never sent again.
+//! - A write saves every change whose condition holds, or fails naming the keys that it didn't.
+//! - A change whose outcome is unknown is reported in [`Unsaved::unknown`], and never sent again.
 //!   Dropping a call's future doesn't withdraw it: its outcome is then unknown too.
 //! - Calls that overlap may take effect in any order.
 //!
@@ -57,6 +57,7 @@ mod per_key;
 mod rebuilding;
 mod rediscovery;
 mod types;
+mod unsaved;
 
 use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
@@ -85,6 +86,7 @@ pub use huddle_wire::{CellId, Map, ServerId, UnixMillis};
 pub use keyspace::{ScanOptions, ScanPage};
 pub use per_key::{Asked, Each};
 pub use types::*;
+pub use unsaved::Unsaved;
 
 use admin::MoveCounts;
 use admin_connections::AdminConnections;
@@ -137,10 +139,17 @@ impl Client {
         Self { inner: Arc::clone(&self.inner), database }
     }
 
-    /// The latest value of each key; none where it is known to be absent, or is a hash.
+    /// The latest value of each key; none where it is known to be absent. A key that holds
+    /// anything but a string is an error.
     pub async fn fetch(&self, keys: Vec<Bytes>) -> Result<Fetched, Error> {
         let value = |found| if let Found::Value(value) = found { Some(value) } else { None };
-        Ok(fetched(self.read(keys, Want::Values).await?, value))
+        let answered = self.read(keys, Want::Values).await?;
+        let is_no_string = |found: &Found| matches!(found, Found::NotAString);
+        if answered.found.iter().any(is_no_string) {
+            let keys = distinct_keys(&answered, is_no_string);
+            return Err(Error::WrongType { keys, fanout: answered.fanout });
+        }
+        Ok(fetched(answered, value))
     }
 
     /// One query, for a projection of each key. A key may come several times: all its projections
@@ -182,9 +191,17 @@ impl Client {
         Ok(self.write(vec![Change::delete(key)]).await?.remove(0))
     }
 
-    /// Makes many changes, not atomically, and gives each one's result. Changes to one key are
-    /// applied in order.
-    pub async fn write(&self, mut changes: Vec<Change>) -> Result<Vec<Written>, Error> {
+    /// Makes many changes, not atomically. Changes to one key are applied in order. If any is
+    /// refused, fails or has an unknown outcome, that is [`Error::Unsaved`]. So each result is
+    /// [`Written::Applied`], [`Written::Ran`] or [`Written::ConditionFailed`].
+    pub async fn write(&self, changes: Vec<Change>) -> Result<Vec<Written>, Error> {
+        let keys = changes.iter().map(|change| change.key.clone()).collect();
+        unsaved::check(keys, self.write_each(changes).await?)
+    }
+
+    /// Like [`Self::write`], but each change succeeds or fails alone: `Ok` doesn't mean that any
+    /// was saved, so look at every result.
+    pub async fn write_each(&self, mut changes: Vec<Change>) -> Result<Vec<Written>, Error> {
         changes.iter_mut().for_each(|change| self.database.qualify(&mut change.key));
         self.call(|caller| Call::Write(changes, caller)).await
     }

@@ -11,6 +11,8 @@ use huddle_wire::coordination::Overview;
 use huddle_wire::founding::ClusterId;
 use huddle_wire::{CellId, Map, ServerId};
 
+use crate::Unsaved;
+
 /// How a client connects and behaves.
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -66,6 +68,17 @@ pub enum Error {
         /// The distinct servers that were sent a request for the query.
         fanout: u32,
     },
+    /// Some of a write's changes weren't saved, or may not have been.
+    #[error("{0}")]
+    Unsaved(Box<Unsaved>),
+    /// These keys hold another kind of value than was asked for, such as a hash and not a string.
+    #[error("the wrong kind of value is in {}", name_keys(keys))]
+    WrongType {
+        /// The keys, each once, in the order given.
+        keys: Vec<Bytes>,
+        /// The distinct servers that were sent a request for the query.
+        fanout: u32,
+    },
     /// This query, with the others in flight, held more bytes of values than the client allows.
     #[error("overloaded: the values of the queries in flight are too large")]
     TooLarge {
@@ -90,13 +103,15 @@ impl Error {
     /// How many servers the failed query contacted.
     pub fn fanout(&self) -> u32 {
         match self {
-            Self::Unreachable { fanout, .. } | Self::TooLarge { fanout } => *fanout,
+            Self::Unreachable { fanout, .. }
+            | Self::WrongType { fanout, .. }
+            | Self::TooLarge { fanout } => *fanout,
             _ => 0,
         }
     }
 }
 
-fn name_keys(keys: &[Bytes]) -> String {
+pub(crate) fn name_keys(keys: &[Bytes]) -> String {
     keys.iter().map(|key| key.escape_ascii().to_string()).collect::<Vec<_>>().join(" ")
 }
 

@@ -18,11 +18,43 @@ fn fill(client: &Client, runtime: &Runtime, count: usize, value: &Bytes) -> Vec<
     let mut unsaved = keys.clone();
     wait_until("all is saved", || {
         let changes = unsaved.iter().map(|key| Change::set(key.clone(), value.clone())).collect();
-        let mut written = runtime.block_on(client.write(changes)).unwrap().into_iter();
+        let mut written = runtime.block_on(client.write_each(changes)).unwrap().into_iter();
         unsaved.retain(|_| !matches!(written.next(), Some(Written::Applied { .. })));
         unsaved.is_empty()
     });
     keys
+}
+
+#[test]
+fn a_write_that_is_refused_is_an_error_that_names_its_keys() {
+    let cluster = TestCluster::start_with(3, |options, _| options.settings.capacity = Some(50_000));
+    let runtime = Runtime::new().unwrap();
+    let client = connect(&cluster, &runtime, RouterOptions::default());
+    let client = client.database(Database::new(3).unwrap());
+    let word = fill(&client, &runtime, 1, &"word".into()).remove(0);
+    let changes = vec![
+        Change::set("small", "fits"),
+        Change::set("large", vec![0; 60_000]),
+        Change::run(word, vec![Operation::Increment(1)]),
+    ];
+    let error = runtime.block_on(client.write(changes)).unwrap_err();
+    assert_eq!(
+        error.to_string(),
+        "no room for large; item:0: ERR value is not an integer or out of range"
+    );
+    let found = runtime.block_on(client.exists(vec!["small".into(), "large".into()]));
+    assert_eq!(found.unwrap().values, [true, false]);
+}
+
+#[test]
+fn a_hash_that_is_fetched_as_a_string_is_an_error_and_not_absent() {
+    let (cluster, runtime) = (TestCluster::start(3), Runtime::new().unwrap());
+    let client = connect(&cluster, &runtime, RouterOptions::default());
+    fill(&client, &runtime, 1, &"word".into());
+    let add_tea = Operation::IncrementField { field: "tea".into(), by: 1 };
+    runtime.block_on(client.write(vec![Change::run("cart", vec![add_tea])])).unwrap();
+    let error = runtime.block_on(client.fetch(vec!["item:0".into(), "cart".into()])).unwrap_err();
+    assert_eq!(error.to_string(), "the wrong kind of value is in cart");
 }
 
 #[test]
@@ -106,7 +138,8 @@ fn with_the_coordinator_and_a_cell_down_errors_are_exact_and_moves_dont_fall() {
         let error = runtime.block_on(client.exists(keys.clone())).unwrap_err();
         matches!(error, Error::Unreachable { keys, .. } if keys == lost)
     });
-    assert_eq!(runtime.block_on(client.delete(lost[0].clone())), Ok(Written::NotApplied));
+    let refused = runtime.block_on(client.delete(lost[0].clone()));
+    assert!(matches!(refused, Err(Error::Unsaved(it)) if it.not_applied == lost[..1]));
     let status = runtime.block_on(client.status());
     assert!(status.moves >= moves && status.overview.is_none());
     assert!(status.servers.iter().all(|server| server.cell != Some(down) || !server.up));

@@ -28,7 +28,7 @@ pub async fn send(worker: &Worker, client: &Result<Client, Error>, runs: Vec<Run
     let is_delete = |change: &Change| matches!(change.edit, Edit::Replace { value: None, .. });
     let deletes: Vec<_> = changes.iter().map(is_delete).collect();
     let started = Instant::now();
-    let written = async { client.as_ref().map_err(Error::clone)?.write(changes).await }.await;
+    let written = async { client.as_ref().map_err(Error::clone)?.write_each(changes).await }.await;
     worker.observe_write(started.elapsed());
     match written {
         Ok(written) => {

@@ -1,6 +1,6 @@
 //! Huddle through its client library.
 
-use huddle_client::{Bytes, Change, Client, Written};
+use huddle_client::{Bytes, Change, Client};
 use tokio::task::spawn_local;
 
 use crate::checker::Flaw;
@@ -32,10 +32,7 @@ pub fn write(client: &Client, writes: Writes) {
             Change::set(draft.key, value)
         });
         match client.write(changes.collect()).await {
-            Ok(results) => match results.iter().find(|it| !matches!(it, Written::Applied { .. })) {
-                None => writes.confirm(results.len()),
-                Some(failure) => writes.show_error(&format!("{failure:?}")),
-            },
+            Ok(results) => writes.confirm(results.len()),
             Err(error) => writes.show_error(&error.to_string()),
         }
     });
