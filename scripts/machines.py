@@ -10,18 +10,11 @@ reach your machines. Words after -- go to `huddle server` or `huddle bench`.
     machines.py client --at UNIX_SECONDS --part 3/40 -- builtin:tallow --rate 150 > client-3.json
     machines.py merge client-*.json
 
-To compare with hashing in a closed loop, on 48 servers and 16 machines of clients:
+    machines.py record --at UNIX_SECONDS --seconds 40 > server-7.json     # `merge` takes these too
 
-    machines.py server --hosts 'db{}' --id I --servers 48 --dir DIR -- --move-budget 2000000
-    machines.py init --hosts 'db{}'                                  # once; then a gateway on each client
-    machines.py client --part J/16 -- builtin:bazaar --direct --clients 8 --load-only
-    machines.py client --part J/16 --at T -- builtin:bazaar,hours=1 --direct --load none \\
-        --clients 8 --warmup 20 --seconds 20 > client-J.json
-    machines.py record --at T --seconds 40 > server-I.json           # on each server meanwhile
-    machines.py merge --warmup 20 client-*.json server-*.json
-
-For hashing, add --placement hash to the servers. For Redis, start `machines.py redis` on each
-server's machine, and give the clients --redis --hosts 'db{}' --servers 48, without --direct.
+For Redis, start `machines.py redis` on each server's machine, and give the clients --redis. Or start
+`machines.py twemproxy --id P --dir DIR`, for P from 0 to 3, on each client's, and give it --twemproxy.
+`peak.py` runs whole comparisons out of these parts.
 
 A second cluster can share the machines under another --port. Its gateway listens on that port.
 """
@@ -39,6 +32,9 @@ from pathlib import Path
 
 import lab
 from machines_report import merge
+
+# twemproxy has one thread, so a client's machine runs several, each for a share of the servers.
+PROXIES = 4
 
 
 def host_of(options, server):
@@ -74,14 +70,16 @@ def init(options, more):
 
 def gateway(options, more):
     listen = ["--listen", f"0.0.0.0:{options.port}", "--insecure"]
-    become(options, "gateway", "--seeds", seeds(options), *listen, "--threads", 1, *more)
+    become(options, "gateway", "--seeds", seeds(options), *listen, *more)
 
 
 def client(options, more):
     start = ["--start-at", int(options.at)] if options.at else []
     target = ["--gateway", f"{options.gateway}:{options.port}"]
     if options.redis:
-        target = ["--redis", ",".join(f"{host_of(options, id)}:{options.port + 4}" for id in range(options.servers))]
+        target = ["--redis", ",".join(redis_addresses(options))]
+    if options.twemproxy:
+        target = ["--redis", ",".join(proxy_address(options, proxy) for proxy in range(PROXIES))]
     become(options, "bench", *target, "--part", options.part, "--json", "--histograms", *start, *more)
 
 
@@ -90,26 +88,53 @@ def redis(options, more):
     os.execvp("redis-server", ["redis-server", *words, *more])
 
 
+def redis_addresses(options):
+    return [f"{host_of(options, id)}:{options.port + 4}" for id in range(options.servers)]
+
+
+def proxy_address(options, proxy):
+    return f"127.0.0.1:{options.port + 5 + proxy}"
+
+
+def twemproxy(options, more):
+    pool = {"listen": proxy_address(options, options.id), "redis": "true", "preconnect": "true"}
+    pool |= {"hash": "murmur", "distribution": "modula", "servers": ""}
+    lines = [f"  {name}: {value}" for name, value in pool.items()]
+    lines += [f"   - {address}:1" for address in redis_addresses(options)[options.id :: PROXIES]]
+    file = Path(options.dir, f"proxy-{options.id}.yml")
+    file.write_text("\n".join(["pool:", *lines, ""]))
+    stats_port = options.port + 5 + PROXIES + options.id
+    os.execvp("nutcracker", ["nutcracker", "--conf-file", file, "--stats-port", str(stats_port), *more])
+
+
 def record(options, _):
-    """Samples this machine's server every --step seconds, from --at for --seconds."""
+    """Samples this machine, and its server if one answers, every --step seconds, from --at for --seconds."""
     samples = []
     for turn in range(int(options.seconds // options.step) + 1):
         time.sleep(max(options.at + turn * options.step - time.time(), 0))
+        samples.append(sample_machine())
         with contextlib.suppress(OSError):
-            samples.append(sample(options))
+            samples[-1] |= sample_server(options)
     print(json.dumps({"samples": samples}))
 
 
-def sample(options):
-    with urllib.request.urlopen(f"http://127.0.0.1:{options.port + 3}/metrics", timeout=3) as page:
-        metrics = re.findall(r"^huddle_server_(\w+?)(?:_total)? (\d+)$", page.read().decode(), re.MULTILINE)
+def sample_machine():
     user, nice, system, _idle, _waiting, *interrupts = map(int, Path("/proc/stat").read_text().split()[1:8])
-    status = Path(f"/proc/{pid_file(options).read_text()}/status").read_text()
-    return {name: int(value) for name, value in metrics} | {
+    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Tcp:")
+    tcp = dict(zip(names, values, strict=True))
+    return {
         "time": time.time(),
         "machine_micros": (user + nice + system + sum(interrupts)) * 10**6 // os.sysconf("SC_CLK_TCK"),
-        "own_bytes": int(re.search(r"RssAnon:\s+(\d+)", status)[1]) * 1024,
+        "packets": int(tcp["InSegs"]) + int(tcp["OutSegs"]),
     }
+
+
+def sample_server(options):
+    with urllib.request.urlopen(f"http://127.0.0.1:{options.port + 3}/metrics", timeout=0.8 * options.step) as page:
+        metrics = re.findall(r"^huddle_server_(\w+?)(?:_total)? (\d+)$", page.read().decode(), re.MULTILINE)
+    status = Path(f"/proc/{pid_file(options).read_text()}/status").read_text()
+    own_bytes = int(re.search(r"RssAnon:\s+(\d+)", status)[1]) * 1024
+    return {name: int(value) for name, value in metrics} | {"own_bytes": own_bytes}
 
 
 def pid_file(options):
@@ -134,7 +159,7 @@ def become(options, *words):
 
 
 def main():
-    parts = {part.__name__: part for part in (server, init, ready, gateway, redis, client, record, merge)}
+    parts = {part.__name__: part for part in (server, init, ready, gateway, redis, twemproxy, client, record, merge)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("role", choices=parts)
     parser.add_argument("--hosts", help="a host's name, with {} for its number")
@@ -148,6 +173,7 @@ def main():
     parser.add_argument("--at", type=float, default=0, help="when a client, or a record, starts")
     parser.add_argument("--seconds", type=float, default=10, help="how long a record is")
     parser.add_argument("--redis", action="store_true", help="a client measures Redis on the servers' machines")
+    parser.add_argument("--twemproxy", action="store_true", help="the same, through this machine's proxies")
     parser.add_argument("--step", type=int, default=10, help="seconds in each merged line")
     parser.add_argument("--warmup", type=int, default=0, help="seconds that the last merged line leaves out")
     parser.add_argument("--program", default=lab.PROGRAM)

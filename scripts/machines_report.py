@@ -9,7 +9,7 @@ import statistics
 def merge(options, files):
     parts = [json.load((gzip.open if file.endswith(".gz") else open)(file)) for file in files]
     runs = [part for part in parts if "timeline" in part]
-    records = [part["samples"] for part in parts if "samples" in part]
+    records = [[it for it in part["samples"] if "own_bytes" in it] for part in parts if "samples" in part]
     began = min(run["started_unix_seconds"] for run in runs)
     print_totals(runs)
     steps = collections.defaultdict(list)
