@@ -2,14 +2,17 @@
 //!
 //! Invariant: at every instant, and after any crash, the path has the earlier backup or the whole new
 //! one. The new one is written to `PATH.partial`, synced, and renamed. A lock keeps a second run out
-//! of that file, and ends with its process, so the file of a killed run is just used again.
+//! of that file, and ends with its process, so the file of a killed run is just removed.
+//!
+//! Others may be able to write to the folder. So data goes only into files that this run created:
+//! whoever planted one could keep it open, or have another name for it.
 
 use std::fs::{self, File, TryLockError};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 
 use super::{Origin, Reader};
 
@@ -30,17 +33,9 @@ impl Draft {
             destination.canonicalize().or_else(|_| std::path::absolute(destination))?;
         ensure!(destination.is_file() || !destination.exists(), "it is not an ordinary file");
         let path = with_suffix(&destination, ".partial");
-        let mut options = File::options();
-        let file = options.write(true).create(true).truncate(false).mode(FILE_MODE).open(&path)?;
-        let is_locked = match file.try_lock() {
-            Err(TryLockError::Error(error)) => return Err(error).context("can't lock it"),
-            result => result.is_ok(),
-        };
-        // Another run may have renamed the file between our opening and locking it.
-        if !is_locked || !is_at(&file, &path) {
-            bail!("another backup to it is running");
-        }
-        file.set_len(0)?;
+        remove_leftover(&path).with_context(|| format!("{} is in the way", path.display()))?;
+        let file = create_private(&path)?;
+        lock(&file, &path)?;
         Ok(Self { file, destination, path })
     }
 
@@ -65,10 +60,12 @@ impl Draft {
             return Ok(None);
         }
         let kept = with_suffix(&self.destination, &format!(".kept-{}", old.started_unix_millis));
-        if !is_at(&earlier, &kept) && fs::hard_link(&self.destination, &kept).is_err() {
+        remove_leftover(&kept)?;
+        if fs::hard_link(&self.destination, &kept).is_err() {
             // Some file systems have no hard links.
-            fs::copy(&self.destination, &kept)?;
-            File::open(&kept)?.sync_all()?;
+            let mut copy = create_private(&kept)?;
+            io::copy(&mut File::open(&self.destination)?, &mut copy)?;
+            copy.sync_all()?;
         }
         self.sync_folder()?;
         Ok(Some(kept))
@@ -85,6 +82,28 @@ impl Drop for Draft {
             _ = fs::remove_file(&self.path);
         }
     }
+}
+
+fn create_private(path: &Path) -> io::Result<File> {
+    File::options().write(true).create_new(true).mode(FILE_MODE).open(path)
+}
+
+/// Removes whatever has the name, unless a running backup is writing to it.
+fn remove_leftover(path: &Path) -> anyhow::Result<()> {
+    let Ok(metadata) = fs::symlink_metadata(path) else { return Ok(()) };
+    let file = metadata.is_file().then(|| File::open(path)).transpose()?;
+    file.as_ref().map(|file| lock(file, path)).transpose()?;
+    Ok(fs::remove_file(path)?)
+}
+
+fn lock(file: &File, path: &Path) -> anyhow::Result<()> {
+    let is_locked = match file.try_lock() {
+        Err(TryLockError::Error(error)) => return Err(error).context("can't lock it"),
+        result => result.is_ok(),
+    };
+    // Another run may have renamed or removed the file between our opening and locking it.
+    ensure!(is_locked && is_at(file, path), "another backup to it is running");
+    Ok(())
 }
 
 fn is_at(file: &File, path: &Path) -> bool {

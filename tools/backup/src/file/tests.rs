@@ -1,4 +1,5 @@
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use huddle_wire::UnixMillis;
@@ -120,6 +121,28 @@ fn an_unfinished_backup_leaves_the_earlier_one_and_keeps_a_second_run_out() {
     assert_eq!(fs::read(&path).unwrap(), backup(&first));
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
     assert!(Draft::create(folder.path()).is_err() && Draft::create("/dev/null".as_ref()).is_err());
+}
+
+#[test]
+fn a_backup_is_never_written_into_a_file_that_somebody_planted() {
+    let folder = tempfile::tempdir().unwrap();
+    let [path, partial, stolen] =
+        ["shop", "shop.partial", "stolen"].map(|it| folder.path().join(it));
+    let plants: [fn(&Path, &Path) -> std::io::Result<()>; 2] =
+        [|from, to| fs::hard_link(from, to), |from, to| std::os::unix::fs::symlink(from, to)];
+    for plant in plants {
+        fs::write(&stolen, "").unwrap();
+        fs::set_permissions(&stolen, fs::Permissions::from_mode(0o666)).unwrap();
+        plant(&stolen, &partial).unwrap();
+        save(&path, &origin("a", &[], 1));
+        assert_eq!(fs::read(&stolen).unwrap(), b"");
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+    }
+    // The name under which an earlier backup is kept can be guessed too.
+    fs::hard_link(&stolen, folder.path().join("shop.kept-1")).unwrap();
+    let kept = save(&path, &origin("b", &[], 2)).unwrap();
+    assert_eq!(fs::read(&stolen).unwrap(), b"");
+    assert_eq!(fs::read(kept).unwrap(), backup(&origin("a", &[], 1)));
 }
 
 #[test]
