@@ -621,6 +621,15 @@ under a second. It now searches without such writes first (224 steps), and with 
 Found by a review, and shown by `a_write_that_is_refused_is_an_error_that_names_its_keys`. Against a full cluster, 1,000 calls of
 `client.write(..).await?` succeeded, and 239 keys existed. Each refusal was an element of the `Ok` list, and `#[must_use]` doesn't reach through
 a `Vec`. It is now `Error::Unsaved`, as is a failed operation; `write_each` gives the list. Likewise `fetch` called a hash absent, and now fails.
+## A backup was written into a planted file
+
+Found from outside, and shown by `a_backup_is_never_written_into_a_file_that_somebody_planted`. The file of a killed run was used again, whoever
+owned it, so anyone who could write to the folder could read the next backup. Data now goes only into files that the run itself created.
+
+## Import failed on a full Redis, and on one with few databases
+
+Found from outside, and shown by two tests in `.ci/stock/data_in_and_out.py`. A Redis over its `maxmemory` refuses even reads inside `MULTI`;
+the import now reads the expiry before and after the value there. Without `INFO` it assumed 16 databases; it now stops at the first that doesn't exist.
 
 ## Open
 

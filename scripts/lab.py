@@ -187,11 +187,14 @@ class Redis:
     def __init__(self, servers):
         self.count, self.processes = servers, []
 
+    def options(self, port):
+        return ["--port", str(port), "--bind", "127.0.0.1", "--save", "", "--appendonly", "no"]
+
     def __enter__(self):
         try:
             addresses = []
             for port in free_ports(self.count):
-                options = ["--port", str(port), "--bind", "127.0.0.1", "--save", "", "--appendonly", "no"]
+                options = self.options(port)
                 self.processes.append(subprocess.Popen(["redis-server", *options], stdout=subprocess.DEVNULL))
                 addresses.append(f"127.0.0.1:{port}")
             for address, process in zip(addresses, self.processes):
@@ -215,6 +218,34 @@ class Redis:
     def thaw(self):
         for process in self.processes:
             process.send_signal(signal.SIGCONT)
+
+
+class RedisCluster(Redis):
+    """A stock Redis Cluster. The primaries come first in `addresses`."""
+
+    def __init__(self, primaries, replicas_each=0):
+        super().__init__(primaries * (1 + replicas_each))
+        self.replicas_each, self.folder = replicas_each, tempfile.TemporaryDirectory()
+
+    def options(self, port):
+        bus_port, = free_ports(1)
+        return [*super().options(port), "--dir", self.folder.name, "--dbfilename", f"{port}.rdb",
+                "--cluster-enabled", "yes", "--cluster-port", str(bus_port), "--cluster-config-file", f"{port}.conf"]
+
+    def __enter__(self):
+        nodes = super().__enter__().addresses.split(",")
+        try:
+            subprocess.run(["redis-cli", "--cluster", "create", *nodes, "--cluster-yes", "--cluster-replicas",
+                            str(self.replicas_each)], check=True, stdout=subprocess.DEVNULL, timeout=120)
+            wait_until(lambda: all("cluster_state:ok" in call(node, "CLUSTER", "INFO") for node in nodes), "its slots")
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        super().__exit__()
+        self.folder.cleanup()
 
 
 def is_served_by(address, process):

@@ -7,10 +7,11 @@ import subprocess
 import threading
 
 import redis
-from lab import free_ports, wait_until
+from lab import RedisCluster, free_ports, wait_until
 from support import PROGRAM, TlsClusterTest, run
 
 MIB = 1 << 20
+READER = "ACL SETUSER reader on >p@ss ~* +@read +select +multi +exec".split()
 
 
 def everything(connect):
@@ -63,6 +64,11 @@ class DataInAndOut(TlsClusterTest):
     def report(self, *words):
         return json.loads(run(*self.command(*words)))
 
+    def failure(self, *words):
+        done = subprocess.run(self.command(*words), capture_output=True, text=True, check=False)
+        self.assertEqual(done.returncode, 1)
+        return done.stderr
+
     def test_all_that_fits_is_imported_backed_up_and_restored_and_the_rest_is_counted(self):
         address, source = self.start_redis("--databases", 20)
         for database in range(16):
@@ -106,7 +112,7 @@ class DataInAndOut(TlsClusterTest):
         source(db=1).set("other", 1)
         source(db=2).set("session", "ann", ex=5000)
         source(db=2).hset("cart", "tea", 1)
-        source().execute_command(*"ACL SETUSER reader on >p@ss ~* +@read +select +multi +exec".split())
+        source().execute_command(*READER)
 
         wrong = subprocess.run(self.command("import", "--from", f"redis://reader:guess@{address}"),
                                capture_output=True, text=True, check=False)
@@ -119,6 +125,54 @@ class DataInAndOut(TlsClusterTest):
         report = self.report("import", "--from", f"rediss://reader@127.0.0.1:{tls_port}", "--only-missing",
                              "--from-password-file", self.scratch / "reader", "--from-ca", self.certs / "ca.pem")
         self.assertEqual((report["written"], report["kept"]), (1, 2))
+
+    def test_a_redis_that_is_full(self):
+        """It answers reads, but queues nothing inside MULTI. Before Redis 7 there is no PEXPIRETIME."""
+        for options in [], ["--rename-command", "PEXPIRETIME", ""]:
+            address, source = self.start_redis(*options)
+            source().mset({f"item:{number}": os.urandom(2000) for number in range(1000)})
+            source().pipeline().hset("cart", "tea", 1).expire("cart", 5000).execute()
+            source().config_set("maxmemory", MIB)
+            self.assertEqual(self.report("import", "--from", f"redis://{address}")["written"], 1001)
+            self.assertEqual(self.huddle().get("item:7"), source().get("item:7"))
+            self.assertAlmostEqual(self.huddle().ttl("cart"), 5000, delta=200)
+            self.assertEqual(self.huddle().ttl("item:7"), -1)
+
+    def test_a_redis_with_few_databases_as_a_user_without_info(self):
+        address, source = self.start_redis("--databases", 2)
+        source().set("first", 1), source(db=1).set("second", 2)
+        source().execute_command(*READER)
+        self.assertEqual(self.report("import", "--from", f"redis://reader:p%40ss@{address}")["written"], 2)
+
+    def test_a_whole_redis_cluster_from_one_replica(self):
+        addresses = self.enterContext(RedisCluster(primaries=3, replicas_each=1)).addresses.split(",")
+        nodes = [self.enterContext(redis.from_url(f"redis://{address}")) for address in addresses]
+        source = self.enterContext(redis.RedisCluster.from_url(f"redis://{addresses[0]}"))
+        items = {f"item:{number}": b"%d" % number for number in range(3000)}
+        source.mset_nonatomic(items)
+        source.hset("cart", "tea", 1), source.expire("cart", 5000)
+        for node in nodes:
+            node.execute_command(*READER)
+        primary, *_, replica = [f"redis://reader:p%40ss@{address}" for address in addresses]
+        self.assertIn("+cluster|nodes", self.failure("import", "--from", replica))
+        self.assertEqual(self.report("import", "--from", primary, "--one-node")["written"], nodes[0].dbsize())
+
+        for node in nodes:
+            node.execute_command("ACL SETUSER reader +cluster|nodes")
+        report = self.report("import", "--from", replica)
+        self.assertEqual((report["written"], report["nodes"]), (3001, 3))
+        self.assertEqual(self.huddle().mget(items), list(items.values()))
+        self.assertEqual(self.huddle().pexpiretime("cart"), source.pexpiretime("cart"))
+
+        # A key that changed nodes between two scans would be missed.
+        nodes[0].execute_command("CLUSTER", "SETSLOT", 0, "MIGRATING", nodes[1].execute_command("CLUSTER", "MYID"))
+        self.assertIn("resharded", self.failure("import", "--from", replica))
+
+    def test_a_redis_that_is_mistaken_for_the_gateway_is_named(self):
+        address, _ = self.start_redis()
+        for command in ["import", "--from", f"redis://{address}"], ["backup", "--to", self.scratch / "none"], ["status"]:
+            done = subprocess.run([PROGRAM, *command, "--gateway", address], capture_output=True, text=True, check=False)
+            self.assertRegex(done.stderr, f"^error: .*{address} is a Redis.*--gateway")
 
     def test_an_interrupted_import_is_run_again_while_keys_change_type(self):
         address, source = self.start_redis("--enable-debug-command", "yes")

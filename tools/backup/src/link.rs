@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use huddle_launch::Target;
+use huddle_launch::{Refused, Target};
 use redis::{Cmd, FromRedisValue, cmd};
 use serde::de::DeserializeOwned;
 
@@ -51,18 +51,23 @@ struct Identity {
 }
 
 impl<'a> Cluster<'a> {
-    /// It fails at once if the password is wrong, and soon if the address or the certificate is.
+    /// It fails at once if the password is wrong, or something else than a gateway answers. If nothing
+    /// does, it says so and waits a little, since the gateway may be restarting.
     pub fn find(options: &'a Options) -> anyhow::Result<Self> {
         let wait = FIRST_CONTACT_WAIT.min(Duration::from_secs(options.retry_for.into()));
-        let deadline = Instant::now() + wait;
+        let (deadline, mut has_warned) = (Instant::now() + wait, false);
         let id = loop {
-            match connect(options) {
+            let error = match connect(options) {
                 Ok((_, id)) => break id,
-                Err(error) if is_login_refused(&error) || Instant::now() >= deadline => {
-                    return Err(error);
-                }
-                Err(_) => std::thread::sleep(RETRY_PAUSE),
+                Err(error) => error,
+            };
+            if error.is::<Refused>() || Instant::now() >= deadline {
+                return Err(error);
             }
+            if !std::mem::replace(&mut has_warned, true) {
+                eprintln!("{error:#}; trying again for {} s", wait.as_secs());
+            }
+            std::thread::sleep(RETRY_PAUSE);
         };
         Ok(Self { options, id, is_abandoned: AtomicBool::new(false) })
     }
@@ -87,10 +92,6 @@ impl<'a> Cluster<'a> {
             threads.into_iter().filter_map(|it| it.join().expect("no thread panics")).collect()
         })
     }
-}
-
-fn is_login_refused(error: &anyhow::Error) -> bool {
-    ["WRONGPASS", "NOAUTH"].iter().any(|code| error.to_string().starts_with(code))
 }
 
 fn connect(options: &Options) -> anyhow::Result<(Connection, String)> {

@@ -1,5 +1,6 @@
 //! Just enough of a Redis client, and of an HTTP one, to ask a gateway about its cluster.
 
+use std::fmt;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::path::{Path, PathBuf};
@@ -12,6 +13,8 @@ use rustls::{ClientConnection, StreamOwned};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 const REPLY_BYTES_MAX: u64 = 64 << 20;
+
+const WRONG_PORT: &str = "it isn't a gateway's Redis port, or it expects TLS (--ca)";
 
 /// A connection, with or without TLS.
 pub trait Stream: Read + Write + Send {}
@@ -42,8 +45,21 @@ impl Target {
 
 /// A blocking connection to a gateway, for commands whose reply is one string or number.
 pub struct Gateway {
+    address: String,
     stream: BufReader<Box<dyn Stream>>,
 }
+
+/// What answers at an address is no gateway, or doesn't let us in. Asking again won't help.
+#[derive(Debug)]
+pub struct Refused(String);
+
+impl fmt::Display for Refused {
+    fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
+        output.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for Refused {}
 
 impl Gateway {
     /// Connects, over TLS if given the authority to trust, and logs in if given a password file.
@@ -55,7 +71,7 @@ impl Gateway {
         let password = password_file.map(huddle_net::read_password).transpose()?;
         let stream = open_stream(address, authority)
             .with_context(|| format!("can't reach a gateway at {address}"))?;
-        let mut gateway = Self { stream: BufReader::new(stream) };
+        let mut gateway = Self { address: address.to_owned(), stream: BufReader::new(stream) };
         if let Some(password) = password {
             gateway.call(&[b"AUTH".as_slice(), &password])?;
         }
@@ -79,7 +95,7 @@ impl Gateway {
         reply.read_line(&mut line).context("the gateway didn't answer")?;
         match line.trim_end().split_at_checked(1) {
             Some(("+" | ":", text)) => Ok(text.to_owned()),
-            Some(("-", error)) => bail!("{}", error.strip_prefix("ERR ").unwrap_or(error)),
+            Some(("-", error)) => Err(self.explain(error)),
             Some(("$", "-1")) => Ok(String::new()),
             Some(("$", length)) => {
                 let length: u64 = length.parse()?;
@@ -88,8 +104,24 @@ impl Gateway {
                 ensure!(text.len() as u64 == length.saturating_add(2), "the reply was cut short");
                 Ok(String::from_utf8_lossy(&text[..text.len() - 2]).into_owned())
             }
-            _ => bail!("that isn't a gateway's Redis port, or it expects TLS"),
+            None if line.is_empty() => {
+                bail!("{} closed the connection: {WRONG_PORT}", self.address)
+            }
+            _ => Err(Refused(format!("{} doesn't speak RESP: {WRONG_PORT}", self.address)).into()),
         }
+    }
+
+    /// Makes an error of an error reply, with advice where the mistake is a common one.
+    fn explain(&self, reply: &str) -> anyhow::Error {
+        let (address, text) = (&self.address, reply.strip_prefix("ERR ").unwrap_or(reply));
+        let advice = if text.starts_with("unknown command") && text.contains("HUDDLE.") {
+            format!("{address} is a Redis, not a Huddle gateway: name one with --gateway HOST:PORT")
+        } else if text.starts_with("NOAUTH") || text.starts_with("WRONGPASS") {
+            format!("{text} ({address} said so: check --password-file, and --gateway)")
+        } else {
+            return anyhow!("{text}");
+        };
+        Refused(advice).into()
     }
 
     /// The connection, for a caller that reads replies of other kinds.

@@ -22,7 +22,7 @@ mod processes;
 mod up;
 
 pub use cluster::Cluster;
-pub use gateway::{Gateway, Stream, Target, http_get, open_stream};
+pub use gateway::{Gateway, Refused, Stream, Target, http_get, open_stream};
 pub use huddle_server::SettingsArgs;
 pub use layout::{GatewayEntry, Manifest, ServerEntry};
 pub use options::Options;

@@ -5,7 +5,7 @@ use percent_encoding::percent_decode_str;
 
 const DEFAULT_PORT: u16 = 6379;
 
-#[derive(PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Address {
     pub host_and_port: String,
     pub wants_tls: bool,
@@ -29,6 +29,11 @@ impl Address {
             password: url.password().map(decode),
             database: (!path.is_empty()).then(|| path.parse()).transpose().context(FORM)?,
         })
+    }
+
+    /// Another node, with the same credentials.
+    pub fn at(&self, host_and_port: &str) -> Self {
+        Self { host_and_port: host_and_port.to_owned(), ..self.clone() }
     }
 }
 

@@ -1,12 +1,13 @@
 //! `huddle import`: the strings and hashes of a running Redis, with their expiries.
 //!
-//! It only reads from Redis, by `SCAN` and pipelines of bounded size, over one connection. If that
-//! breaks it fails, since a cursor means nothing to a Redis that has restarted or been failed over.
+//! It only reads from Redis, by `SCAN` and pipelines of bounded size, over one connection to each
+//! primary. If that breaks it fails, since a cursor means nothing to a Redis that has restarted.
 //!
 //! Invariant: each key that exists throughout is written with a value and an expiry that it had at one
 //! instant, or is counted as skipped. Later changes in Redis are not followed.
 
 mod address;
+mod nodes;
 mod source;
 
 use std::collections::BTreeMap;
@@ -41,6 +42,9 @@ pub struct Args {
     /// Use TLS to Redis, and trust the authority in this file
     #[arg(long, value_name = "FILE")]
     from_ca: Option<PathBuf>,
+    /// Of a Redis Cluster, copy only the node that is named [default: every primary]
+    #[arg(long)]
+    one_node: bool,
     #[command(flatten)]
     mode: Mode,
     #[command(flatten)]
@@ -62,6 +66,8 @@ struct Report {
     totals: Totals,
     #[serde(flatten)]
     skipped: Skipped,
+    /// The Redis servers that were read.
+    nodes: usize,
     seconds: f64,
 }
 
@@ -72,22 +78,37 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         address.password = Some(huddle_net::read_password(path)?.to_vec());
     }
     let cluster = Cluster::find(&args.options)?;
-    let mut source = Source::connect(&address, args.from_ca.as_deref())
-        .with_context(|| format!("can't use the Redis at {}", address.host_and_port))?;
-    if source.is_cluster_node() {
-        eprintln!("this is one node of a Redis Cluster: import from each of its primaries");
-    }
-    let copy = |sink: &mut Sink| copy(&mut source, address.database, sink);
-    let (skipped, totals) = loader::load(&cluster, &args.mode, copy)
+    let authority = args.from_ca.as_deref();
+    let mut source = Source::connect(&address, authority)?;
+    let is_whole_cluster = source.is_cluster_node && !args.one_node;
+    let primaries = is_whole_cluster.then(|| nodes::primaries(&address, authority)).transpose()?;
+    let mut skipped = Skipped::default();
+    let copy_all = |sink: &mut Sink| {
+        let Some(primaries) = &primaries else {
+            return copy(&mut source, address.database, sink, &mut skipped);
+        };
+        for primary in primaries {
+            let mut source = Source::connect(&address.at(&primary.host_and_port), authority)?;
+            copy(&mut source, address.database, sink, &mut skipped)
+                .with_context(|| primary.host_and_port.clone())?;
+        }
+        nodes::check_unchanged(primaries, &address, authority)
+    };
+    let ((), totals) = loader::load(&cluster, &args.mode, copy_all)
         .context("the import is incomplete, and can be run again")?;
-    let report = Report { totals, skipped, seconds: started.elapsed().as_secs_f64() };
+    let nodes = primaries.map_or(1, |primaries| primaries.len());
+    let report = Report { totals, skipped, nodes, seconds: started.elapsed().as_secs_f64() };
     progress::print(&report, args.options.json)
 }
 
-fn copy(source: &mut Source, only: Option<usize>, sink: &mut Sink) -> anyhow::Result<Skipped> {
+fn copy(
+    source: &mut Source,
+    only: Option<usize>,
+    sink: &mut Sink,
+    skipped: &mut Skipped,
+) -> anyhow::Result<()> {
     let databases = source.databases(only).context("Redis")?;
     let bar = progress::bar("importing", databases.iter().map(|&(_, keys)| keys).sum());
-    let mut skipped = Skipped::default();
     for (database, _) in databases {
         let copied = source.scan(database, &mut |found| {
             bar.inc(1);
@@ -99,7 +120,7 @@ fn copy(source: &mut Source, only: Option<usize>, sink: &mut Sink) -> anyhow::Re
         });
         copied.with_context(|| format!("Redis, database {database}"))?;
     }
-    Ok(skipped)
+    Ok(())
 }
 
 impl Skipped {
@@ -116,7 +137,9 @@ impl Skipped {
 impl Display for Report {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Skipped { skipped, skipped_by_reason, skipped_examples } = &self.skipped;
-        write!(output, "{}, in {:.1} s\nskipped {skipped} keys", self.totals, self.seconds)?;
+        let Self { totals, nodes, seconds, .. } = self;
+        let from = if *nodes > 1 { format!(", from {nodes} primaries") } else { String::new() };
+        write!(output, "{totals}{from}, in {seconds:.1} s\nskipped {skipped} keys")?;
         for ((reason, count), example) in skipped_by_reason.iter().zip(skipped_examples.values()) {
             write!(output, "\n  {count:>9}  {}, such as \"{example}\"", reason.replace('_', " "))?;
         }

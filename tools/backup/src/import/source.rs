@@ -30,8 +30,10 @@ const HASH_FIELDS_MAX: usize = VALUE_BYTES_MAX / 4;
 const HASH_MEMORY_BYTES_MAX: usize = 64 << 20;
 /// What a field is taken to weigh, if Redis refuses `MEMORY USAGE`. Guessed.
 const FIELD_BYTES_ASSUMED: usize = 1024;
-/// How often one key's type may change under us before the import fails. Guessed.
-const TYPE_CHANGES_MAX: usize = 100;
+/// How often one key may change under us before the import fails. Guessed.
+const CHANGES_MAX: usize = 100;
+/// A time to live that falls by more than this while its value is read has been changed. Guessed.
+const READING_MILLIS_MAX: i64 = 50;
 
 /// What a scan makes of one key.
 pub enum Found {
@@ -46,6 +48,9 @@ pub enum Skip {
     ValueTooLong,
     DatabaseAbove15,
 }
+
+/// A value, which may be an error reply, and its expiry.
+type Reading = (Value, i64);
 
 type Visit<'a> = &'a mut dyn FnMut(Found) -> anyhow::Result<()>;
 
@@ -63,10 +68,19 @@ pub struct Source {
     info: String,
     /// `PEXPIRETIME` is exact, but came with Redis 7.
     has_expiry_times: bool,
+    /// Whether it is a node of a Redis Cluster.
+    pub is_cluster_node: bool,
+    /// A Redis that is over its `maxmemory` answers reads, but not inside `MULTI`.
+    is_full: bool,
 }
 
 impl Source {
     pub fn connect(address: &Address, authority: Option<&Path>) -> anyhow::Result<Self> {
+        let context = || format!("can't use the Redis at {}", address.host_and_port);
+        Self::log_in(address, authority).with_context(context)
+    }
+
+    fn log_in(address: &Address, authority: Option<&Path>) -> anyhow::Result<Self> {
         ensure!(authority.is_some() || !address.wants_tls, "rediss:// needs --from-ca");
         let stream = huddle_launch::open_stream(&address.host_and_port, authority)?;
         let mut connection = Connection::new(stream);
@@ -75,14 +89,28 @@ impl Source {
             connection.call::<()>(cmd("AUTH").arg(credentials))?;
         }
         connection.call::<u64>(&cmd("DBSIZE"))?;
-        let mut replies = connection.pipeline([cmd("INFO"), on_key("PEXPIRETIME", b"")])?;
-        let has_expiry_times = error_code(&replies[1]).is_none();
-        let info = convert(replies.remove(0)).unwrap_or_default();
-        Ok(Self { connection, info, has_expiry_times })
+        let probes = [cmd("INFO"), on_key("PEXPIRETIME", b""), on_key("SELECT", b"1")];
+        let [info, expiry_time, selected] =
+            connection.pipeline(probes)?.try_into().expect("each command has a reply");
+        let is_refused_by_cluster =
+            |error: anyhow::Error| error.to_string().contains("cluster mode");
+        let info: String = convert(info).unwrap_or_default();
+        Ok(Self {
+            connection,
+            has_expiry_times: matches!(error_code(&expiry_time), None | Some("MOVED" | "ASK")),
+            is_cluster_node: info.contains("cluster_enabled:1")
+                || convert::<()>(selected).is_err_and(is_refused_by_cluster),
+            is_full: false,
+            info,
+        })
     }
 
-    pub fn is_cluster_node(&self) -> bool {
-        self.info.contains("cluster_enabled:1")
+    /// The reply to `CLUSTER NODES`.
+    pub fn cluster_nodes(&mut self) -> anyhow::Result<String> {
+        self.connection.call(cmd("CLUSTER").arg("NODES")).context(
+            "can't list the Redis Cluster's nodes: give the user +cluster|nodes, or import from \
+             each primary with --one-node",
+        )
     }
 
     /// The databases to copy, each with its number of keys.
@@ -93,7 +121,7 @@ impl Source {
             None if self.info.contains("# Keyspace") => {
                 self.info.lines().filter_map(number).collect()
             }
-            None => (0..DATABASES).collect(),
+            None => (0..self.database_count()?).collect(),
         };
         if only.is_none() && !numbers.contains(&0) {
             numbers.insert(0, 0);
@@ -103,6 +131,14 @@ impl Source {
             Ok((number, self.connection.call(&cmd("DBSIZE"))?))
         };
         numbers.into_iter().map(count).collect()
+    }
+
+    /// How many of the databases that Huddle has can be selected here.
+    fn database_count(&mut self) -> anyhow::Result<usize> {
+        let select = |number| cmd("SELECT").arg(number).to_owned();
+        let replies = self.connection.pipeline((0..DATABASES).map(select))?;
+        // A lack of rights has another code, and must fail the import.
+        Ok(replies.iter().position(|reply| error_code(reply) == Some("ERR")).unwrap_or(DATABASES))
     }
 
     /// Visits every key that exists throughout. Like `SCAN`, it may give one twice.
@@ -135,7 +171,7 @@ impl Source {
         mut keys: Vec<Bytes>,
         visit: Visit,
     ) -> anyhow::Result<()> {
-        for _ in 0..TYPE_CHANGES_MAX {
+        for _ in 0..CHANGES_MAX {
             let typed = self.learn_types(std::mem::take(&mut keys), visit)?;
             let mut wanted = self.learn_sizes(typed, visit)?;
             while !wanted.is_empty() {
@@ -151,7 +187,7 @@ impl Source {
                 return Ok(());
             }
         }
-        bail!("the type of \"{}\" keeps changing", keys[0].escape_ascii())
+        bail!("the type or the expiry of \"{}\" keeps changing", keys[0].escape_ascii())
     }
 
     fn learn_types(&mut self, keys: Vec<Bytes>, visit: Visit) -> anyhow::Result<Vec<Wanted>> {
@@ -198,29 +234,27 @@ impl Source {
         Ok(wanted)
     }
 
-    /// Reads each value together with its expiry, and returns the keys whose type has changed.
+    /// Reads each value together with its expiry, and returns the keys that changed meanwhile.
     fn read_values(
         &mut self,
         database: Database,
         wanted: Vec<Wanted>,
         visit: Visit,
     ) -> anyhow::Result<Vec<Bytes>> {
-        let expiry = if self.has_expiry_times { "PEXPIRETIME" } else { "PTTL" };
-        let transaction = |Wanted { key, kind, .. }: &Wanted| {
-            let value = on_key(for_kind(*kind, "GET", "HGETALL"), key);
-            [cmd("MULTI"), value, on_key(expiry, key), cmd("EXEC")]
-        };
         let now = clock::wall_clock().at(clock::now());
         let expiries_from = if self.has_expiry_times { UnixMillis(0) } else { now };
-        let mut replies =
-            self.connection.pipeline(wanted.iter().flat_map(transaction))?.into_iter();
+        let readings = match self.is_full {
+            false => self.read_in_transactions(&wanted)?,
+            true => self.read_between_expiries(&wanted)?,
+        };
         let mut changed = Vec::new();
-        for Wanted { key, kind, .. } in wanted {
-            replies.by_ref().take(3).try_for_each(convert::<()>)?;
-            let (value, expiry) = results_of(replies.next().context("no reply")?)?;
-            if error_code(&value) == Some("WRONGTYPE") {
+        for (Wanted { key, kind, .. }, reading) in wanted.into_iter().zip(readings) {
+            let is_same_type = |(value, _): &Reading| error_code(value) != Some("WRONGTYPE");
+            let Some((value, expiry)) = reading.filter(is_same_type) else {
                 changed.push(key);
-            } else if let Some(contents) = contents(kind, value)? {
+                continue;
+            };
+            if let Some(contents) = contents(kind, value)? {
                 let expires_at = (expiry >= 0).then(|| expiries_from.plus(expiry));
                 let entry = Entry { database, key, item: Item { contents, expires_at } };
                 visit(match entry.is_within_limits() {
@@ -231,6 +265,51 @@ impl Source {
             }
         }
         Ok(changed)
+    }
+
+    /// A key has no reading if Redis was too full to run its transaction.
+    fn read_in_transactions(&mut self, wanted: &[Wanted]) -> anyhow::Result<Vec<Option<Reading>>> {
+        let has_times = self.has_expiry_times;
+        let commands = |it: &Wanted| [cmd("MULTI"), it.value(), it.expiry(has_times), cmd("EXEC")];
+        let mut replies = self.connection.pipeline(wanted.iter().flat_map(commands))?.into_iter();
+        let mut readings = Vec::new();
+        while let [Some(begun), Some(value), Some(expiry), Some(results)] =
+            std::array::from_fn(|_| replies.next())
+        {
+            if [&value, &expiry].map(error_code).contains(&Some("OOM")) {
+                self.is_full = true;
+                readings.push(None);
+            } else {
+                [begun, value, expiry].into_iter().try_for_each(convert::<()>)?;
+                readings.push(Some(results_of(results)?));
+            }
+        }
+        Ok(readings)
+    }
+
+    /// Reads the expiry before and after the value. A key has no reading if the two differ.
+    fn read_between_expiries(&mut self, wanted: &[Wanted]) -> anyhow::Result<Vec<Option<Reading>>> {
+        let has_times = self.has_expiry_times;
+        let commands = |it: &Wanted| [it.expiry(has_times), it.value(), it.expiry(has_times)];
+        let mut replies = self.connection.pipeline(wanted.iter().flat_map(commands))?.into_iter();
+        let mut readings = Vec::new();
+        while let [Some(before), Some(value), Some(after)] = std::array::from_fn(|_| replies.next())
+        {
+            let (before, after): (i64, i64) = (convert(before)?, convert(after)?);
+            let elapsed_max = if has_times || after < 0 { 0 } else { READING_MILLIS_MAX };
+            readings.push((0..=elapsed_max).contains(&(before - after)).then_some((value, before)));
+        }
+        Ok(readings)
+    }
+}
+
+impl Wanted {
+    fn value(&self) -> Cmd {
+        on_key(for_kind(self.kind, "GET", "HGETALL"), &self.key)
+    }
+
+    fn expiry(&self, has_expiry_times: bool) -> Cmd {
+        on_key(if has_expiry_times { "PEXPIRETIME" } else { "PTTL" }, &self.key)
     }
 }
 
@@ -244,8 +323,7 @@ fn for_kind(kind: Kind, on_string: &'static str, on_hash: &'static str) -> &'sta
     if kind == Kind::String { on_string } else { on_hash }
 }
 
-/// The value and the expiry in a reply to `EXEC`. The value may be an error reply.
-fn results_of(reply: Value) -> anyhow::Result<(Value, i64)> {
+fn results_of(reply: Value) -> anyhow::Result<Reading> {
     let Value::Array(results) = reply else {
         convert::<()>(reply)?;
         bail!("a transaction wasn't run");
