@@ -630,6 +630,17 @@ owned it, so anyone who could write to the folder could read the next backup. Da
 
 Found from outside, and shown by two tests in `.ci/stock/data_in_and_out.py`. A Redis over its `maxmemory` refuses even reads inside `MULTI`;
 the import now reads the expiry before and after the value there. Without `INFO` it assumed 16 databases; it now stops at the first that doesn't exist.
+## Three transactions that broke their rule
+
+Found by a review from outside, and shown by three tests in `huddle/tests/cluster/transactions.rs`.
+
+- A refused `WATCH` aborted the next transaction only until the connection was idle, on the guess that the client had then read
+  the refusal. One that wrote its commands 0.2 ms apart hadn't. Now only `UNWATCH`, `RESET` or that transaction ends it.
+- `DEL` and then an `HSET` of over 1 MiB deleted the hash and stored nothing. We had treated our own limit as one of Redis's errors,
+  which leave the other commands in force. But Redis has no such limit, so no application expects that. The cell now undoes the
+  key's commands (`Edit::Transaction`). Pipelined commands that only happen to share a log entry still fail one by one.
+- `FLUSHDB` and then `SET` let others see the key absent. The check that no key comes in two parts of a transaction looked only at
+  named keys. Such a transaction is now aborted.
 
 ## Open
 

@@ -60,6 +60,10 @@ impl Cell {
         {
             return Err(Refusal::NotReady);
         }
+        // The router has heard of a new format version before this server.
+        if !writes.iter().all(|write| write.edit.suits(self.context.map.format_version)) {
+            return Err(Refusal::NotReady);
+        }
         if writes.iter().any(|write| leader.in_flight.is_frozen(now, KeyHash::of(&write.key))) {
             probe::hit("cell: a write was refused so that a drain could move its item");
             return Err(Refusal::Overloaded);

@@ -193,7 +193,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
         if self.input.is_empty() {
             self.pacing.end_burst();
             self.history.end_query();
-            self.session.note_idle();
         }
     }
 

@@ -13,6 +13,7 @@ use crate::info::LastClusterStats;
 use crate::memory::Memory;
 use crate::observe::{Metrics, Sharing, ThreadCounters};
 use crate::session::Passwords;
+use crate::upgrade::Upgrade;
 
 /// The state of the whole process.
 pub struct Gateway {
@@ -27,6 +28,7 @@ pub struct Gateway {
     pub thread_counters: Vec<ThreadCounters>,
     pub last_cluster_stats: LastClusterStats,
     pub started_at: Instant,
+    pub upgrade: Upgrade,
     is_stopping: AtomicBool,
     chunks_running: AtomicUsize,
 }
@@ -51,6 +53,7 @@ impl Gateway {
             thread_counters: (0..args.thread_count()).map(|_| ThreadCounters::default()).collect(),
             last_cluster_stats: LastClusterStats::default(),
             started_at: Instant::now(),
+            upgrade: Upgrade::default(),
             is_stopping: AtomicBool::new(false),
             chunks_running: AtomicUsize::new(0),
             args,

@@ -33,6 +33,7 @@ mod serve;
 mod session;
 mod step;
 mod task;
+mod upgrade;
 
 pub use args::Args;
 pub use observe::status;

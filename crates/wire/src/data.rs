@@ -7,6 +7,7 @@ use crate::item::{Operation, Projection, Value};
 use crate::keyspace::{List, Page};
 use crate::limits::{ARGUMENTS_BYTES_MAX, VALUE_BYTES_MAX};
 use crate::policy::Summary;
+use crate::version::FormatVersion;
 use crate::{CellId, MoveId, RequestId, RouterId, ServerId};
 
 /// A router's request to one server.
@@ -95,6 +96,9 @@ pub enum Edit {
     },
     /// Runs these in order. One that fails doesn't stop the rest, as in Redis's `MULTI`.
     Run(Vec<Operation>),
+    /// The same, unless an operation that writes passes one of Huddle's own limits. Redis would have
+    /// done it, so nothing changes, and every operation yields that error. From 0.4.
+    Transaction(Vec<Operation>),
 }
 
 impl Edit {
@@ -104,7 +108,9 @@ impl Edit {
             Self::Replace { value, condition } => {
                 value.as_ref().map_or(0, Bytes::len) + condition.size_bytes()
             }
-            Self::Run(operations) => operations.iter().map(Operation::size_bytes).sum(),
+            Self::Run(operations) | Self::Transaction(operations) => {
+                operations.iter().map(Operation::size_bytes).sum()
+            }
         }
     }
 
@@ -114,8 +120,13 @@ impl Edit {
             Self::Replace { value, condition } => {
                 value.as_ref().map_or(0, Bytes::len).max(condition.size_bytes()) <= VALUE_BYTES_MAX
             }
-            Self::Run(_) => self.size_bytes() <= ARGUMENTS_BYTES_MAX,
+            Self::Run(_) | Self::Transaction(_) => self.size_bytes() <= ARGUMENTS_BYTES_MAX,
         }
+    }
+
+    /// Whether a cluster at this format version may be sent it, and log it.
+    pub fn suits(&self, version: FormatVersion) -> bool {
+        version.is_at_least_0_4() || !matches!(self, Self::Transaction(_))
     }
 }
 

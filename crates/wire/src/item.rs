@@ -193,6 +193,13 @@ pub enum ItemError {
     ResultsTooLarge,
 }
 
+impl ItemError {
+    /// Whether it is one of Huddle's own limits, rather than an error that Redis would give too.
+    pub fn is_own_limit(self) -> bool {
+        matches!(self, Self::ItemTooLarge | Self::ResultsTooLarge)
+    }
+}
+
 impl Operation {
     /// A plain `SET`.
     pub fn set(value: impl Into<Bytes>, expiry: Expiry) -> Self {

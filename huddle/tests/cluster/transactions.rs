@@ -59,13 +59,67 @@ fn a_multi_get_whose_results_are_too_large_fails_and_shows_no_key_as_absent() {
 }
 
 #[test]
-fn a_transaction_sent_along_with_its_watch_is_not_run() {
+fn a_transaction_after_a_refused_watch_is_not_run() {
     let cluster = TestCluster::start(3);
     let mut talk = Talk::open(cluster.address());
-    let transaction = "MULTI -> +OK \n INCR a -> +QUEUED \n EXEC ->";
-    talk.script(&format!("WATCH a -> -ERR Huddle has no WATCH... \n {transaction} -EXECABORT..."));
-    talk.script("WATCH a -> -ERR Huddle has no WATCH...");
+    let (watch, transaction) =
+        ("WATCH a b -> -ERR...", "MULTI -> +OK \n INCR a -> +QUEUED \n EXEC ->");
+    talk.script(&format!("{watch} \n {transaction} -EXECABORT..."));
+    // The gateway can't tell whether a client has read the refusal.
+    talk.script(watch);
+    talk.script(&format!("{transaction} -EXECABORT..."));
     talk.script(&format!("{transaction} *1 :1"));
+    talk.script(&format!("{watch} \n UNWATCH -> +OK \n {transaction} *1 :2"));
+}
+
+#[test]
+fn a_write_beyond_our_own_limits_undoes_the_transaction_on_its_key() {
+    let cluster = TestCluster::start(3);
+    Talk::open(cluster.address()).script(
+        "
+        HSET cart tea 1         -> :1
+        MULTI                   -> +OK
+        DEL cart                -> +QUEUED
+        SETRANGE cart 2000000 x -> +QUEUED
+        SET other 1             -> +QUEUED
+        EXEC                    -> -FULL cart (ERR string exceeds maximum allowed size...
+        HGET cart tea           -> $1 1
+        GET other               -> $1 1
+        INCR other              -> :2
+        SETRANGE other 2000000 x -> -ERR string exceeds maximum allowed size...
+        INCR other              -> :3
+        ",
+    );
+    let (mut talk, mut too_long) = (Talk::open(cluster.address()), redis::pipe());
+    talk.send(too_long.atomic().del("cart").set("cart", vec![0_u8; 2 << 20]).get_packed_pipeline());
+    let replies = [(); 4].map(|()| talk.reply());
+    assert!(replies[3].starts_with("-EXECABORT"), "{replies:?}");
+    talk.script("HGET cart tea -> $1 1");
+}
+
+#[test]
+fn a_flush_shares_no_transaction_with_commands_on_its_keys() {
+    let cluster = TestCluster::start(3);
+    Talk::open(cluster.address()).script(
+        "
+        SET k old       -> +OK
+        MULTI           -> +OK
+        FLUSHDB         -> +QUEUED
+        SET k new       -> +QUEUED
+        EXEC            -> -EXECABORT...
+        MULTI           -> +OK
+        KEYS *          -> +QUEUED
+        SELECT 1        -> +QUEUED
+        FLUSHALL        -> +QUEUED
+        EXEC            -> -EXECABORT...
+        MULTI           -> +OK
+        GET k           -> +QUEUED
+        SELECT 1        -> +QUEUED
+        FLUSHDB         -> +QUEUED
+        PING            -> +QUEUED
+        EXEC            -> *4 $3 old +OK +OK +PONG
+        ",
+    );
 }
 
 #[test]

@@ -7,7 +7,7 @@
 //! handled [`ENTRY_WORK_BYTES_MAX`] do nothing, and their router sends them again.
 
 use huddle_wire::data::{Condition, Edit, Outcome, Write};
-use huddle_wire::item::{Expiry, Operation, Value};
+use huddle_wire::item::{Expiry, ItemError, Operation, Value};
 use huddle_wire::limits::REPLY_BYTES_MAX;
 use huddle_wire::policy::PlacementTag;
 use huddle_wire::{UnixMillis, probe};
@@ -103,14 +103,19 @@ fn reads_value(edit: &Edit) -> bool {
     let is_blind = |condition: &Condition| !matches!(condition, Condition::Equals(_));
     match edit {
         Edit::Replace { condition, .. } => !is_blind(condition),
-        Edit::Run(operations) => !operations.iter().all(|operation| match operation {
-            Operation::Set { condition, expiry, get, .. } => {
-                is_blind(condition) && *expiry != Expiry::Keep && !get
-            }
-            other => {
-                matches!(other, Operation::Delete | Operation::Put(_) | Operation::PutIfAbsent(_))
-            }
-        }),
+        Edit::Run(operations) | Edit::Transaction(operations) => {
+            !operations.iter().all(|operation| match operation {
+                Operation::Set { condition, expiry, get, .. } => {
+                    is_blind(condition) && *expiry != Expiry::Keep && !get
+                }
+                other => {
+                    matches!(
+                        other,
+                        Operation::Delete | Operation::Put(_) | Operation::PutIfAbsent(_)
+                    )
+                }
+            })
+        }
     }
 }
 
@@ -126,13 +131,27 @@ fn evaluate(edit: &Edit, stored: Option<Stored<'_>>, wall_time: UnixMillis) -> E
             new_value: Some(value.as_deref().map(|value| Stored::string(value).encode())),
             work_bytes: read_bytes,
         },
-        Edit::Run(operations) => {
-            let results: Vec<_> = operations.iter().map(|operation| draft.run(operation)).collect();
-            let new_value = draft.is_changed().then(|| draft.encode());
+        Edit::Run(operations) | Edit::Transaction(operations) => {
+            let mut results: Vec<_> = operations.iter().map(|it| draft.run(it)).collect();
+            let is_transaction = matches!(edit, Edit::Transaction(_));
+            let limit = is_transaction.then(|| limit_passed(operations, &results)).flatten();
+            if let Some(limit) = limit {
+                results.fill(Value::Error(limit));
+            }
+            let new_value = (draft.is_changed() && limit.is_none()).then(|| draft.encode());
             let written_bytes = new_value.iter().flatten().map(Vec::len).sum::<usize>();
             let result_bytes = results.iter().map(Value::size_bytes).sum::<usize>();
             let work_bytes = read_bytes.max(written_bytes) + result_bytes.max(draft.spent_bytes());
             Effect { outcome: Outcome::Ran(results), new_value, work_bytes }
         }
     }
+}
+
+/// The first of Huddle's own limits that kept an operation from writing.
+fn limit_passed(operations: &[Operation], results: &[Value]) -> Option<ItemError> {
+    operations.iter().zip(results).find_map(|step| match step {
+        (Operation::Read(_), _) => None,
+        (_, &Value::Error(error)) if error.is_own_limit() => Some(error),
+        _ => None,
+    })
 }

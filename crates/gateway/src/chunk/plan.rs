@@ -58,6 +58,9 @@ pub struct Query {
 pub struct Run {
     pub key: Bytes,
     pub operations: Vec<Operation>,
+    /// Whether these are several commands of one transaction. No other command joins them, since
+    /// they may be undone together.
+    pub is_transaction: bool,
     bytes: usize,
     yielding_writes: usize,
 }
@@ -304,9 +307,11 @@ impl<'a> Planner<'a> {
     fn add_run(&mut self, phase: usize, key: &'a Bytes, operations: Vec<Operation>) -> Source {
         let bytes = operations.iter().map(Operation::size_bytes).sum();
         let yielding_writes = operations.iter().filter(|it| yields_string(it)).count();
+        let is_transaction = operations.len() > 1;
         let runs = &mut self.plan.phases[phase].runs;
         if let Some(&source @ Source::Run { phase: last_phase, index }) = self.latest.get(key)
             && last_phase == phase
+            && !(is_transaction || runs[index].is_transaction)
             && runs[index].bytes + bytes <= WRITE_BYTES_MAX
             && runs[index].yielding_writes + yielding_writes <= YIELDING_WRITES_PER_RUN_MAX
         {
@@ -317,7 +322,7 @@ impl<'a> Planner<'a> {
             return source;
         }
         let source = Source::Run { phase, index: runs.len() };
-        runs.push(Run { key: key.clone(), operations, bytes, yielding_writes });
+        runs.push(Run { key: key.clone(), operations, is_transaction, bytes, yielding_writes });
         self.latest.insert(key, source);
         source
     }

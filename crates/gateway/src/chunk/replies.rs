@@ -85,7 +85,10 @@ impl Results {
     fn reason(&self, source: Source) -> Option<String> {
         let error = match source {
             Source::Query { phase, index } => &self.phases[phase].0[index].error,
-            Source::Run { phase, .. } => &self.phases[phase].1.error,
+            Source::Run { phase, index } => match self.phases[phase].1.undone.get(&index) {
+                Some(limit) => return Some(format!(" ({limit})")),
+                None => &self.phases[phase].1.error,
+            },
         };
         error.as_ref().map(|error| format!(" ({error})"))
     }

@@ -64,6 +64,7 @@ fn a_read_and_a_write_of_one_key_are_in_different_phases() {
 #[test]
 fn all_that_a_transaction_does_to_a_written_key_is_one_run() {
     check("MULTI, GET a, MGET a b, INCR a, EXPIRE a 9, TTL a, EXEC", "?b a*5 +0");
+    check("INCR a, MULTI, DEL a, INCR a, EXEC, INCR a, INCR a", "a*1 a*2 a*2 +0");
 }
 
 #[test]

@@ -28,6 +28,27 @@ const UNAUTHENTICATED_LIMITS: Limits = Limits { arguments_max: 1024, bytes_max: 
 const NO_AUTHENTICATION: &str = "NOAUTH Authentication required.";
 const NO_DATABASE: &str = "ERR no database is selected, since this connection's SELECT was refused";
 
+/// Why a command has no step.
+enum Refused {
+    /// Redis refuses it too, and goes on with the rest of its transaction.
+    AsInRedis(Refusal),
+    /// Redis would have run it, so its transaction must not run without it.
+    OwnRule(Refusal),
+}
+
+impl Refused {
+    fn into_text(self) -> Refusal {
+        let (Self::AsInRedis(text) | Self::OwnRule(text)) = self;
+        text
+    }
+}
+
+impl From<Refusal> for Refused {
+    fn from(text: Refusal) -> Self {
+        Self::AsInRedis(text)
+    }
+}
+
 /// The state of one connection.
 #[derive(Clone)]
 pub struct Session<'a> {
@@ -42,7 +63,7 @@ pub struct Session<'a> {
     database: Option<Database>,
     /// The commands since `MULTI`.
     queued: Option<Queued>,
-    /// Whether a `WATCH` was refused, and the client can't have seen that yet.
+    /// Whether a `WATCH` was refused, and neither `UNWATCH` nor `MULTI` has come since.
     relies_on_watch: bool,
     ended: bool,
 }
@@ -86,11 +107,6 @@ impl<'a> Session<'a> {
         self.queued.as_ref().map_or(0, Queued::held_bytes)
     }
 
-    /// Every command so far has been answered, and no other has come.
-    pub fn note_idle(&mut self) {
-        self.relies_on_watch = false;
-    }
-
     /// Decides what to do for the command `name`, and gives `emit` its step, with the memory that the
     /// step keeps. Only `EXEC` can have more than one.
     pub fn interpret(&mut self, name: &[u8], arguments: Words, mut emit: impl FnMut(Step, usize)) {
@@ -131,11 +147,15 @@ impl<'a> Session<'a> {
 
     /// The arity has been checked, so the arguments that it promises are there.
     fn step(&mut self, spec: &Spec, arguments: Words) -> Result<Step, Refusal> {
-        let database = self.database.ok_or(NO_DATABASE);
+        self.step_within_limits(spec, arguments).map_err(Refused::into_text)
+    }
+
+    fn step_within_limits(&mut self, spec: &Spec, arguments: Words) -> Result<Step, Refused> {
+        let database = self.database.ok_or_else(|| Refused::OwnRule(NO_DATABASE.into()));
         Ok(match spec.action {
             Action::Access(parse) => {
                 let access = parse(arguments)?;
-                command::check_limits(&access)?;
+                command::check_limits(&access).map_err(Refused::OwnRule)?;
                 Step::Access(database?, access)
             }
             Action::DatabaseTask(parse) => Step::Task(database?, parse(arguments)?),

@@ -5,11 +5,13 @@
 //! Invariant: a transaction that can't be run under that rule, or under the stricter one of
 //! `--strict-multi`, is aborted before any of it has run.
 
+use std::ops::Range;
+
 use bytes::Bytes;
-use huddle_client::{Database, Operation, Rejected};
+use huddle_client::{DATABASES, Database, Operation, Rejected};
 use rustc_hash::FxHashMap;
 
-use super::Session;
+use super::{Refused, Session};
 use crate::command::{self, Action, KEYS_MAX, Refusal, SessionCommand, Spec};
 use crate::queue::held_bytes_of;
 use crate::resp::{Reply, Words};
@@ -67,7 +69,8 @@ impl Session<'_> {
         self.queued.take().map(drop).ok_or_else(|| "ERR DISCARD without MULTI".into())
     }
 
-    /// A transaction that was sent along with its `WATCH` must not run unguarded.
+    /// The next transaction must not run unguarded. Nothing shows whether the client has read the
+    /// refusal by then, however long it waits.
     pub(super) fn refuse_watch(&mut self) -> Refusal {
         self.relies_on_watch = self.queued.is_none();
         self.abort_transaction(NO_WATCH.into())
@@ -113,12 +116,16 @@ impl Session<'_> {
         let mut tentative = self.clone();
         let (count, mut steps) = (commands.len(), Vec::new());
         for (spec, arguments) in commands {
-            let step = tentative.step(spec, arguments);
-            let step = step.unwrap_or_else(|refusal| Step::Reply(Reply::Error(refusal)));
+            let step = match tentative.step_within_limits(spec, arguments) {
+                Ok(step) => step,
+                Err(Refused::AsInRedis(refusal)) => Step::Reply(Reply::Error(refusal)),
+                Err(Refused::OwnRule(refusal)) => return Err(aborted(refusal)),
+            };
             held_bytes += step.reply_bytes();
             check_size(held_bytes).map_err(aborted)?;
             append(&mut steps, step);
         }
+        check_flushes(&steps).map_err(aborted)?;
         check(&steps, self.gateway.args.strict_multi).map_err(aborted)?;
         *self = tentative;
         match &mut steps[..] {
@@ -160,6 +167,33 @@ fn append(steps: &mut Vec<Step>, step: Step) {
             steps.push(Step::Transaction(database.unwrap_or_default(), transaction));
         }
     }
+}
+
+/// A flush deletes each key at an instant of its own, apart from any other command on that key.
+fn check_flushes(steps: &[Step]) -> Result<(), Refusal> {
+    let mut touching = [0_usize; DATABASES];
+    let mut is_flushed = [false; DATABASES];
+    for step in steps {
+        let (databases, is_flush) = match step {
+            Step::Task(_, Task::FlushAll) => (0..DATABASES, true),
+            Step::Task(_, Task::Info(_)) => continue,
+            Step::Task(own, task) => (only(*own), matches!(task, Task::FlushDatabase)),
+            Step::Transaction(own, all) if all.accesses().next().is_some() => (only(*own), false),
+            _ => continue,
+        };
+        for database in databases {
+            touching[database] += 1;
+            is_flushed[database] |= is_flush;
+        }
+    }
+    if is_flushed.iter().zip(touching).any(|(&is_flushed, steps)| is_flushed && steps > 1) {
+        return Err("ERR Huddle can't make a flush atomic with other commands on its keys".into());
+    }
+    Ok(())
+}
+
+fn only(database: Database) -> Range<usize> {
+    database.number()..database.number() + 1
 }
 
 fn check(steps: &[Step], is_strict: bool) -> Result<(), Refusal> {

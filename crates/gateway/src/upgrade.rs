@@ -1,0 +1,32 @@
+//! Whether the cluster has what 0.4 added, or is still being upgraded from 0.3.
+//!
+//! A new cluster also starts in 0.3's formats. It leaves them before its cells serve, but a router's
+//! map can be a second old. So the first commands that need the new formats wait for a newer map.
+
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
+
+use huddle_client::Client;
+
+/// Derived: a router asks for a newer map every second.
+const WAIT_MAX: Duration = Duration::from_secs(2);
+/// Guessed.
+const LOOK_INTERVAL: Duration = Duration::from_millis(10);
+
+/// A gateway waits once in its life, so that it isn't slow throughout an upgrade.
+#[derive(Default)]
+pub struct Upgrade {
+    wait_ends_at: OnceLock<Instant>,
+}
+
+impl Upgrade {
+    pub async fn is_complete(&self, client: &Client) -> bool {
+        while !client.map().format_version.is_at_least_0_4() {
+            if Instant::now() >= *self.wait_ends_at.get_or_init(|| Instant::now() + WAIT_MAX) {
+                return false;
+            }
+            Box::pin(tokio::time::sleep(LOOK_INTERVAL)).await;
+        }
+        true
+    }
+}
