@@ -641,6 +641,10 @@ Found by a review from outside, and shown by three tests in `huddle/tests/cluste
   key's commands (`Edit::Transaction`). Pipelined commands that only happen to share a log entry still fail one by one.
 - `FLUSHDB` and then `SET` let others see the key absent. The check that no key comes in two parts of a transaction looked only at
   named keys. Such a transaction is now aborted.
+## A written-off cell served again when its servers booted first
+
+Found by trying 0.3 from outside, and shown by `written_off_servers_that_boot_first_serve_nothing`. It gave old values, and acknowledged writes that
+vanished once the other servers were up. After a start, a server now [asks other cells first](recovery.md#written-off-servers-that-boot-first).
 
 ## Open
 

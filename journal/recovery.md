@@ -53,6 +53,28 @@ same number. To the existing code, every old disk is then simply old, and every 
 What only the old coordinator knew is assumed at its worst. The whole budget counts as spent for a
 minute, and no drain that was under way can be cancelled.
 
+## Written-off servers that boot first
+
+In 0.3, a written-off cell's servers learned of it only from somebody else's map. If they booted first after a power cut, they
+served old values, and acknowledged writes that vanished when the others came up. Their disks are exactly as they would be
+had the *others* been lost, so no rule on their own disks can tell the two apart. Some availability has to go.
+
+| option | verdict |
+|---|---|
+| Only tell the operator to empty the machines | A machine that was given up for dead is the one that nobody can empty. Kept as advice. |
+| Wait for the coordinator after a cold start | The old coordinator may be on the same three machines, and would confirm its old map. Not built. |
+| Wait for another cell's leader | Exact, but a power cut from which one server doesn't return leaves its cell without a leader, and would then stop a second cell. Not built. |
+| Wait for more than half of all servers | A cold start of 399 servers would open 80,000 connections or more. Not built. |
+| **Wait for a serving peer, or for two servers in each of a few other cells** | Chosen (`crates/node/src/roll_call.rs`). |
+
+"A few" is enough to make more than half of the cells, but at most three. A recovery now waits at its first step until two servers of
+every surviving cell have synced the loss, so any two include one that knows. Only routers are kept waiting: the replica runs and reports,
+so an operator can still write off the cells that don't answer.
+
+**The cost:** in a cluster of two cells, one that restarts as a whole while the other is down now waits for it.
+**What is left:** written-off cells that are more than half of the cluster, or more than three, answer each other. So does a surviving
+cell in which one server has an old disk and another missed the write-off, while the third is down. The command and the guide say to empty the folders.
+
 ## Checked by
 
     cargo test -p huddle-node recovery::              # RECOVERY_SEEDS=1000 for more random runs

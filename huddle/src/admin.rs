@@ -52,6 +52,8 @@ enum Order {
     /// Give a server's seat to a spare
     Replace { server: u32 },
     /// Give up a cell whose three disks are lost for good: the items that it owned become absent
+    ///
+    /// Empty the folders of its servers before they boot again.
     WriteOff {
         cell: u16,
         /// Confirm that those items are to be lost; it can't be undone
@@ -65,6 +67,8 @@ enum Order {
 /// Gives the order, and returns once the coordinator has committed it.
 pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
     const UNDER_WAY: &str = "under way; `huddle status` shows how far it has got";
+    const WRITTEN_OFF: &str = "under way; `huddle status` shows how far it has got. Empty the folders \
+        of that cell's servers before they boot again";
     const PENDING: &str =
         "pending: `huddle status` shows the new budget once the last minute fits it";
     let (name, value, outcome) = match order {
@@ -78,7 +82,7 @@ pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
         Order::Drain { cell } => ("DRAIN", Some(cell.to_string()), UNDER_WAY),
         Order::CancelDrain { cell } => ("CANCEL-DRAIN", Some(cell.to_string()), "done"),
         Order::WriteOff { cell, .. } => {
-            ("WRITE-OFF", Some(format!("{cell} ACCEPT-DATA-LOSS")), UNDER_WAY)
+            ("WRITE-OFF", Some(format!("{cell} ACCEPT-DATA-LOSS")), WRITTEN_OFF)
         }
         Order::RebuildCoordinator => ("REBUILD-COORDINATOR", None, "done"),
         Order::Replace { server } => ("REPLACE", Some(server.to_string()), UNDER_WAY),

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use huddle_wire::coordination::Report;
 use huddle_wire::recovery::{Progress, RecoveryStep};
-use huddle_wire::{CellEntry, CellId, CellStage, probe};
+use huddle_wire::{CellEntry, CellId, CellStage, Map, probe};
 
 use crate::draining;
 use crate::layout::{self, Draft};
@@ -64,6 +64,7 @@ impl Observations<'_> {
             return;
         }
         let next = match step {
+            RecoveryStep::Stop if !self.is_map_spread(&draft.map) => return,
             RecoveryStep::Stop => Some(RecoveryStep::Settle),
             RecoveryStep::Settle => {
                 give_every_slot_a_home(draft, &reports);
@@ -73,6 +74,15 @@ impl Observations<'_> {
             RecoveryStep::Rebuild => None,
         };
         draft.to_mut().map_mut().losses.step = next;
+    }
+
+    /// Whether two servers of every cell have `map`, and so have synced its losses. A written-off
+    /// server that asks any two of a cell is then told.
+    fn is_map_spread(self, map: &Map) -> bool {
+        map.live_cells().all(|(_, entry)| {
+            let heard = entry.seats.servers.map(|server| self.liveness.alive(self.now, server));
+            heard.into_iter().flatten().filter(|it| it.map_version >= map.version).count() >= 2
+        })
     }
 }
 

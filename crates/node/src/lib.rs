@@ -9,6 +9,7 @@
 //! - `replicas` opens and closes replicas as seats are gained and lost.
 //! - `duplicates` ignores a second machine with a running server's id.
 //! - `rebuilding` checks an order to host a new coordinator.
+//! - `roll_call` keeps a written-off cell from serving after a cold start.
 //! - `stopping` lets a server stop without failing a request.
 //! - [`memory`] is a data folder for tests.
 //!
@@ -32,6 +33,7 @@ pub mod memory;
 mod node;
 mod rebuilding;
 mod replicas;
+mod roll_call;
 mod stopping;
 
 pub use config::{Config, Storage};

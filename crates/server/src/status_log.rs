@@ -13,6 +13,7 @@ pub struct StatusLog {
     affiliation: Option<Affiliation>,
     cell: Option<u16>,
     ready: bool,
+    awaits_other_cells: bool,
     leads: bool,
     leads_coordinator: bool,
 }
@@ -29,6 +30,7 @@ impl StatusLog {
             affiliation: self.affiliation,
             cell: status.as_ref().map(|cell| cell.id.0),
             ready: node.is_ready(now),
+            awaits_other_cells: node.awaits_roll_call(),
             leads: status.as_ref().is_some_and(|cell| cell.leads),
             leads_coordinator: node.coordinator().is_some_and(|it| it.replica().leads()),
         };
@@ -36,6 +38,11 @@ impl StatusLog {
             let Self { cell, ready, leads, leads_coordinator, .. } = latest;
             let (term, applied) = status.map(|cell| (cell.term, cell.applied)).unzip();
             tracing::info!(cell, ready, leads, leads_coordinator, term, applied, "status changed");
+            if latest.awaits_other_cells {
+                tracing::info!(
+                    "serving nothing until other cells say that this one wasn't written off"
+                );
+            }
         }
     }
 }

@@ -37,6 +37,11 @@ pub enum PeerMessage {
     Invitation { server: ServerEntry },
     /// A newer map than the receiver had.
     Map(Arc<Map>),
+    /// From a server that has just started: is its `cell` still part of the cluster? Since 0.4.
+    RollCall { server: ServerEntry, map_version: u64, cell: CellId, incarnation: u64 },
+    /// The answer to that `incarnation`: the sender knows of no write-off of `cell`. It also says
+    /// whether the sender has passed its own roll call.
+    RollCallAnswer { cell: CellId, incarnation: u64, has_passed: bool },
 }
 
 impl PeerMessage {

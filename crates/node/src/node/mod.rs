@@ -25,6 +25,7 @@ use crate::duplicates::Duplicates;
 use crate::identity::Identity;
 use crate::membership::Membership;
 use crate::replicas::{HeartbeatState, Replicas};
+use crate::roll_call::RollCall;
 use crate::stopping::Stopping;
 use crate::{Config, Storage};
 
@@ -37,6 +38,7 @@ pub struct Node {
     membership: Membership,
     duplicates: Duplicates,
     replicas: Replicas,
+    roll_call: RollCall,
     /// What the last heartbeat said.
     heartbeat_state: HeartbeatState,
     stopping: Option<Stopping>,
@@ -53,12 +55,17 @@ impl Node {
         let (identity, map) = (Identity::new(&config, &*storage, now), storage.load_map());
         let membership = Membership::new(&config, identity, map, random.random(), now);
         config.seed = random.random();
+        let mut roll_call = RollCall::default();
+        if config.trust_own_disk {
+            roll_call.pass();
+        }
         let mut replicas = Replicas::new(config, storage);
         replicas.follow_map(now, &membership);
         Self {
             membership,
             duplicates: Duplicates::default(),
             replicas,
+            roll_call,
             heartbeat_state: HeartbeatState::default(),
             stopping: None,
             advanced_at: now,
@@ -92,6 +99,7 @@ impl Node {
             }
             self.advance_coordinator(now);
             self.advance_cell(now);
+            self.advance_roll_call(now);
             self.send_heartbeat(now);
             if self.to_self.is_empty() {
                 break;
@@ -115,6 +123,7 @@ impl Node {
             (!self.to_self.is_empty()).then_some(self.advanced_at),
             exit.filter(|&exit| exit > self.advanced_at),
             self.cell().map(Cell::poll_timeout),
+            self.cell().and(self.roll_call.poll_timeout()),
             self.coordinator().map(Coordinator::poll_timeout),
             self.replicas.former_host.as_ref().map(Replica::poll_timeout),
         ];
@@ -128,7 +137,8 @@ impl Node {
 
     /// What the server says of itself.
     pub fn status(&self, now: Time) -> ServerStatus {
-        let cell = self.cell().map(|cell| cell.status(now));
+        let mut cell = self.cell().map(|cell| cell.status(now));
+        cell.iter_mut().for_each(|cell| cell.ready &= self.roll_call.has_passed());
         ServerStatus { id: self.id(), map_version: self.membership.map_version(), cell }
     }
 
@@ -162,7 +172,7 @@ impl Node {
         self.map_for_routers().is_some()
             && self.stopping.is_none()
             && self.unsupported_version().is_none()
-            && self.cell().is_none_or(|cell| cell.status(now).ready)
+            && self.status(now).cell.is_none_or(|cell| cell.ready)
             && self.coordinator().is_none_or(|coordinator| coordinator.replica().joined())
     }
 
@@ -170,6 +180,12 @@ impl Node {
     /// a server that went back to an older build just as the version was raised. It should exit.
     pub fn unsupported_version(&self) -> Option<FormatVersion> {
         self.replicas.unsupported_version
+    }
+
+    /// Whether it answers no router yet, because too few other cells have said that its own wasn't
+    /// written off.
+    pub fn awaits_roll_call(&self) -> bool {
+        self.cell().is_some() && !self.roll_call.has_passed()
     }
 
     /// Starts stopping gracefully: it hands over leadership, and then refuses new work.
@@ -258,6 +274,26 @@ impl Node {
             cell.advance(now);
         }
         self.collect_outputs();
+    }
+
+    fn advance_roll_call(&mut self, now: Time) {
+        let seat = self.replicas.seat.as_ref().filter(|_| !self.roll_call.has_passed());
+        let Some((cell, map)) = seat.map(|seat| seat.id).zip(self.membership.map()) else { return };
+        // The folder's version, since a power cut may have brought back an older map.
+        let version = self.membership.identity.versions().active;
+        // A new cell has nothing old to serve.
+        if !version.is_some_and(FormatVersion::is_at_least_0_4)
+            || self.membership.may_bootstrap(cell)
+        {
+            return self.roll_call.pass();
+        }
+        let (map_version, incarnation) = (map.version, self.membership.incarnation());
+        for to in self.roll_call.advance(now, map, cell) {
+            let server = self.membership.me().clone();
+            if to != server.id {
+                self.send(to, PeerMessage::RollCall { server, map_version, cell, incarnation });
+            }
+        }
     }
 
     fn collect_outputs(&mut self) {

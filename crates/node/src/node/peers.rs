@@ -6,7 +6,7 @@ use crate::identity::Relation;
 use huddle_wire::coordination::HeartbeatReply;
 use huddle_wire::founding::{ClusterId, Sender};
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::{ServerId, Time};
+use huddle_wire::{Group, ServerId, Time};
 
 impl Node {
     /// Takes a message from another server.
@@ -95,7 +95,25 @@ impl Node {
                 let catch_up = self.membership.compare_maps(&server, map_version);
                 catch_up.into_iter().for_each(|message| self.send(from, message));
             }
+            PeerMessage::RollCall { server, map_version, cell, incarnation }
+                if server.id == from =>
+            {
+                let catch_up = self.membership.compare_maps(&server, map_version);
+                catch_up.into_iter().for_each(|message| self.send(from, message));
+                if self.map().is_some_and(|map| map.seats(Group::Cell(cell)).is_some()) {
+                    let has_passed = self.roll_call.has_passed();
+                    self.send(from, PeerMessage::RollCallAnswer { cell, incarnation, has_passed });
+                }
+            }
+            PeerMessage::RollCallAnswer { cell, incarnation, has_passed } => {
+                let is_current = incarnation == self.membership.incarnation()
+                    && self.replicas.seat.as_ref().is_some_and(|seat| seat.id == cell);
+                if let Some(map) = self.membership.map().filter(|_| is_current) {
+                    self.roll_call.handle_answer(map, cell, from, has_passed);
+                }
+            }
             PeerMessage::Heartbeat(_)
+            | PeerMessage::RollCall { .. }
             | PeerMessage::Greeting { .. }
             | PeerMessage::Invitation { .. } => {}
             PeerMessage::HeartbeatReply(reply) => self.handle_heartbeat_reply(now, from, reply),

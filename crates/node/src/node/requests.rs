@@ -3,7 +3,8 @@
 
 use super::Node;
 use crate::rebuilding;
-use huddle_cell::{Cell, Reader, Served};
+use crate::replicas::Seat;
+use huddle_cell::{Reader, Served};
 use huddle_store::Fetch;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Effect;
@@ -20,14 +21,15 @@ impl Node {
             stopping.note_write(now);
         }
         // A replica that is resigning or has resigned refuses for itself, and names its successor.
-        if let Some(seat) = self.replicas.seat.as_mut().filter(|seat| seat.id == request.cell) {
+        if let Some(seat) = self.serving_seat().filter(|seat| seat.id == request.cell) {
             seat.cell.handle_request(now, connection, request);
             // At once, so that the shell sees how many bytes of replies are queued for a caller
             // before it reads more.
             return self.collect_outputs();
         }
         let knows_cell = self.map().is_some_and(|map| map.cell(request.cell).is_some());
-        let refusal = if knows_cell { Refusal::WrongCell } else { Refusal::NotReady };
+        let is_elsewhere = knows_cell && !self.awaits_roll_call();
+        let refusal = if is_elsewhere { Refusal::WrongCell } else { Refusal::NotReady };
         let body = ReplyBody::Refused(refusal);
         let reply =
             Reply { id: request.id, term: 0, quorum_stamp: None, leader: None, load: 0, body };
@@ -37,7 +39,7 @@ impl Node {
     /// Takes a request that has waited long. A read is refused: its router has asked elsewhere or
     /// given up by now, and answering it would only make the next one late too.
     pub fn handle_old_request(&mut self, now: Time, connection: ConnectionId, request: Request) {
-        match (&mut self.replicas.seat, &request.body) {
+        match (self.serving_seat(), &request.body) {
             (Some(seat), RequestBody::Read(_)) if seat.id == request.cell => {
                 seat.cell.turn_away(connection, request.id);
                 self.collect_outputs();
@@ -56,7 +58,7 @@ impl Node {
     /// What other threads may answer reads from, if it has a seat in a cell. Publish a new one, or
     /// the lack of one, before sending any output.
     pub fn reader(&mut self) -> Option<Reader> {
-        self.cell_mut().map(Cell::reader)
+        self.serving_seat().map(|seat| seat.cell.reader())
     }
 
     /// Work for a thread that may wait for the disk. Advance the node when it has been done.
@@ -98,7 +100,7 @@ impl Node {
                 let result = self.rebuild_coordinator(now, &map).map(|()| Effect::Done);
                 Some(Notice::Ordered { id, result })
             }
-            control => match &mut self.replicas.seat {
+            control => match self.serving_seat() {
                 Some(seat) => return seat.cell.handle_control(now, connection, control),
                 None => Some(Notice::NotLeader { id: request_id(&control), leader: None }),
             },
@@ -111,6 +113,10 @@ impl Node {
         if let Some(seat) = &mut self.replicas.seat {
             seat.cell.handle_closed(connection);
         }
+    }
+
+    fn serving_seat(&mut self) -> Option<&mut Seat> {
+        self.replicas.seat.as_mut().filter(|_| self.roll_call.has_passed())
     }
 
     fn not_coordinator(&self, id: RequestId) -> Notice {

@@ -330,3 +330,73 @@ fn a_coordinator_that_is_rebuilt_after_a_power_cut_remembers_a_write_off() {
     shop.write(ITEMS);
     shop.read(ITEMS);
 }
+
+#[test]
+fn written_off_servers_that_boot_first_serve_nothing() {
+    let mut shop = Shop::open(6, 6);
+    let item = shop.native_of(CellId(0));
+    (0..3).for_each(|server| shop.kill(server));
+    shop.run(seconds(11));
+    rebuild_coordinator(&mut shop, [3, 4, 5]).unwrap();
+    shop.run(seconds(13));
+    order(&mut shop, Order::WriteOffCell(CellId(0))).unwrap();
+    shop.wait_until("the recovery is over", |cluster| cluster.map().losses.step.is_none());
+    shop.write(ITEMS);
+
+    (3..6).for_each(|server| shop.kill(server));
+    (0..3).for_each(|server| shop.start(server));
+    shop.run(seconds(5));
+    shop.restart_router(Options::default());
+    assert_eq!(shop.query(item..item + 1, Want::Values).found, [Found::Unreachable]);
+    let written = shop.try_change(vec![Change::set(key(item), "newest")]);
+    assert_eq!(written, [Written::NotApplied]);
+
+    (3..6).for_each(|server| shop.start(server));
+    shop.wait_until_ready();
+    shop.read(ITEMS);
+}
+
+#[test]
+fn two_written_off_cells_of_four_do_not_vouch_for_each_other() {
+    let mut shop = Shop::open(12, 12);
+    let item = shop.native_of(CellId(2));
+    (6..12).for_each(|server| shop.kill(server));
+    shop.run(seconds(11));
+    for cell in [2, 3] {
+        order(&mut shop, Order::WriteOffCell(CellId(cell))).unwrap();
+    }
+    recover_and_refill(&mut shop);
+
+    (0..6).for_each(|server| shop.kill(server));
+    (6..12).for_each(|server| shop.start(server));
+    shop.run(seconds(5));
+    shop.restart_router(Options::default());
+    assert_eq!(shop.query(item..item + 1, Want::Values).found, [Found::Unreachable]);
+}
+
+#[test]
+fn a_cell_serves_after_a_cold_start_once_the_missing_cell_is_written_off() {
+    let mut shop = Shop::open(6, 6);
+    let item = shop.native_of(CellId(0));
+    lose(&mut shop, CellId(1));
+    (0..3).for_each(|server| shop.kill(server));
+    (0..3).for_each(|server| shop.start(server));
+    shop.run(seconds(13));
+
+    order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap();
+    shop.wait_until_ready();
+    shop.read(item..item + 1);
+}
+
+#[test]
+fn a_server_that_restarts_beside_serving_peers_needs_no_other_cell() {
+    let mut shop = Shop::open(6, 6);
+    let item = shop.native_of(CellId(0));
+    (3..6).for_each(|server| shop.kill(server));
+    for server in 0..3 {
+        shop.kill(server);
+        shop.start(server);
+        shop.wait_until_ready();
+    }
+    shop.read(item..item + 1);
+}
