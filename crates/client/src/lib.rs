@@ -74,7 +74,9 @@ pub use bytes::Bytes;
 pub use dump::DumpPage;
 pub use glob::glob_matches;
 pub use huddle_net::Security;
-pub use huddle_router::{Change, Counters, Options as RouterOptions, Reads, Rejected, Written};
+pub use huddle_router::{
+    Change, Counters, LongestWait, Options as RouterOptions, Reads, Rejected, Waits, Written,
+};
 pub use huddle_wire::coordination::{Effect, Order};
 pub use huddle_wire::data::{Condition, Edit};
 pub use huddle_wire::founding::ClusterId;

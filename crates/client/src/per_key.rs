@@ -5,7 +5,7 @@ use bytes::Bytes;
 use huddle_router::Found;
 
 use crate::driver::Call;
-use crate::{Client, Error, Projection, ServerId, Value, projected};
+use crate::{Client, Error, Projection, ServerId, Value, Waits, projected};
 
 /// What a query asks.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,6 +27,8 @@ pub struct Each {
     pub servers: Vec<ServerId>,
     /// Whether its values passed its own limit or the client's. It then has none.
     pub too_large: bool,
+    /// What it waited for.
+    pub waits: Waits,
 }
 
 impl Asked {
@@ -64,6 +66,11 @@ impl Client {
         };
         let found = if answered.too_large { Vec::new() } else { answered.found };
         let values = found.into_iter().map(value).collect();
-        Ok(Each { values, servers: answered.servers, too_large: answered.too_large })
+        Ok(Each {
+            values,
+            servers: answered.servers,
+            too_large: answered.too_large,
+            waits: answered.waits,
+        })
     }
 }

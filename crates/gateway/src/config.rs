@@ -2,14 +2,16 @@
 //!
 //! Huddle is configured on its command line and with `HUDDLE.ADMIN`. These commands only describe it
 //! in Redis's terms, so `CONFIG SET` refuses anything that would promise other behaviour.
+//! Only the slow log's settings can be changed.
 
 use bytes::Bytes;
 use huddle_client::glob_matches;
 
-use crate::Args;
 use crate::command::Refusal;
 use crate::command::words::{check_pattern, echoed, is, unknown_subcommand, wrong_arity};
+use crate::gateway::Gateway;
 use crate::resp::Reply;
+use crate::slow_log::SlowLog;
 
 /// Redis's names for how Huddle behaves.
 const SETTINGS: [(&str, &str); 12] = [
@@ -31,9 +33,13 @@ const SETTINGS: [(&str, &str); 12] = [
 /// be set, to no effect, because Redis's test suite needs that.
 const LAYOUT_PATTERNS: [&str; 2] = ["hash-max-*", "sanitize-dump-payload"];
 
-pub fn run(arguments: &[Bytes], args: &Args) -> Result<Reply, Refusal> {
+pub fn run(arguments: &[Bytes], gateway: &Gateway) -> Result<Reply, Refusal> {
+    let Gateway { args, slow_log, .. } = gateway;
     let fixed = SETTINGS.into_iter().map(|(name, value)| (name, value.to_owned()));
-    let settings: Vec<_> = fixed.chain([("maxclients", args.max_clients.to_string())]).collect();
+    let settings: Vec<_> = fixed
+        .chain([("maxclients", args.max_clients.to_string())])
+        .chain(slow_log.settings())
+        .collect();
     match arguments {
         [verb] if is(verb, "get") => Err(wrong_arity("config|get")),
         [verb, patterns @ ..] if is(verb, "get") => {
@@ -49,6 +55,7 @@ pub fn run(arguments: &[Bytes], args: &Args) -> Result<Reply, Refusal> {
                 return Err(wrong_arity("config|set"));
             }
             pairs.chunks(2).try_for_each(|pair| check_setting(&pair[0], &pair[1], &settings))?;
+            pairs.chunks(2).for_each(|pair| slow_log.set(&pair[0], &pair[1]));
             Ok(Reply::OK)
         }
         _ => Err(unknown_subcommand("CONFIG", &arguments[0])),
@@ -56,6 +63,9 @@ pub fn run(arguments: &[Bytes], args: &Args) -> Result<Reply, Refusal> {
 }
 
 fn check_setting(name: &[u8], value: &[u8], settings: &[(&str, String)]) -> Result<(), Refusal> {
+    if let Some(checked) = SlowLog::check_setting(name, value) {
+        return checked.map(drop);
+    }
     let is_so_already = settings.iter().any(|setting| is(name, setting.0) && is(value, &setting.1));
     if is_so_already || LAYOUT_PATTERNS.iter().any(|layout| glob_matches(layout.as_bytes(), name)) {
         return Ok(());

@@ -6,12 +6,13 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::net::SocketAddr;
 use std::pin::{Pin, pin};
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -22,6 +23,7 @@ use crate::pacing::Pacing;
 use crate::queue::Queue;
 use crate::resp::{Command, Outbox, Parser, Reply};
 use crate::session::Session;
+use crate::slow_log::Finished;
 use crate::step::Step;
 
 /// How long a client has to log in. Guessed.
@@ -44,9 +46,15 @@ const READ_BYTES_MAX: usize = 2 << 20;
 const OVERLOADED: &str = "ERR the gateway is short of memory, and closes its greediest connections";
 
 /// Serves a client until it leaves, or is closed.
-pub async fn serve(stream: impl AsyncRead + AsyncWrite + Unpin, id: u64, worker: &Worker) {
+pub async fn serve(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    id: u64,
+    address: Option<SocketAddr>,
+    worker: &Worker,
+) {
     let mut connection = Connection {
         stream,
+        address,
         worker,
         session: Session::new(id, &worker.gateway),
         parser: Parser::default(),
@@ -69,6 +77,7 @@ pub async fn serve(stream: impl AsyncRead + AsyncWrite + Unpin, id: u64, worker:
 
 struct Connection<'a, S> {
     stream: S,
+    address: Option<SocketAddr>,
     worker: &'a Worker,
     session: Session<'a>,
     parser: Parser,
@@ -169,7 +178,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
             reservation: &self.reservation,
             other_bytes: self.held_bytes(),
         };
+        let started = Instant::now();
         let answered = chunk.run(&self.queue, &mut self.history, &mut self.outbox).await;
+        self.worker.gateway.slow_log.observe(&Finished {
+            took: started.elapsed(),
+            queue: &self.queue,
+            step_count: answered,
+            cost: std::mem::take(&mut self.history.cost),
+            client_address: self.address,
+            client_name: self.session.name(),
+        });
         self.queue.remove(answered);
         self.lacks_room = answered == 0;
         self.worker.counters().errors.fetch_add(std::mem::take(&mut self.outbox.errors), Relaxed);
@@ -208,14 +226,17 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
                     commands += 1;
                     self.session.interpret(&name, arguments, |step, held_bytes| {
                         reads += usize::from(step.is_pipelined_read());
-                        self.queue.push(step, held_bytes);
+                        self.queue.push(step, name.clone(), held_bytes);
                     });
                 }
                 Err(error) => {
                     self.worker.gateway.metrics.protocol_errors.inc();
                     self.session.end();
-                    self.queue
-                        .push(Step::Reply(Reply::Error(format!("ERR Protocol error: {error}"))), 0);
+                    self.queue.push(
+                        Step::Reply(Reply::Error(format!("ERR Protocol error: {error}"))),
+                        Bytes::new(),
+                        0,
+                    );
                 }
             }
         }

@@ -61,7 +61,12 @@ fn fuzz_connections() {
         let runtime = builder.enable_time().start_paused(true).build().unwrap();
         mutants(random, &examples(), |stream| {
             let mut output = Vec::new();
-            runtime.block_on(connection::serve(tokio::io::join(stream, &mut output), 1, &worker));
+            runtime.block_on(connection::serve(
+                tokio::io::join(stream, &mut output),
+                1,
+                None,
+                &worker,
+            ));
             assert_eq!(worker.gateway.memory.held_bytes(), 0);
 
             let (commands, error) = parse_in_pieces(stream, usize::MAX);

@@ -13,6 +13,7 @@ use crate::info::LastClusterStats;
 use crate::memory::Memory;
 use crate::observe::{Metrics, Sharing, ThreadCounters};
 use crate::session::Passwords;
+use crate::slow_log::SlowLog;
 use crate::upgrade::Upgrade;
 
 /// The state of the whole process.
@@ -22,6 +23,7 @@ pub struct Gateway {
     pub memory: Memory,
     pub metrics: Metrics,
     pub sharing: Sharing,
+    pub slow_log: SlowLog,
     /// Each thread's router, once it has reached the cluster.
     pub clients: Vec<SetOnce<Client>>,
     /// Each thread's counts.
@@ -49,6 +51,7 @@ impl Gateway {
             memory: Memory::new(args.buffer_bytes),
             metrics: Metrics::default(),
             sharing: Sharing::default(),
+            slow_log: SlowLog::default(),
             clients: (0..args.thread_count()).map(|_| SetOnce::new()).collect(),
             thread_counters: (0..args.thread_count()).map(|_| ThreadCounters::default()).collect(),
             last_cluster_stats: LastClusterStats::default(),

@@ -31,6 +31,7 @@ mod reply_format;
 pub mod resp;
 mod serve;
 mod session;
+mod slow_log;
 mod step;
 mod task;
 mod upgrade;

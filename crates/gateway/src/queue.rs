@@ -21,8 +21,8 @@ const ARGUMENT_OVERHEAD_BYTES: usize = 96;
 /// Steps, the oldest first.
 #[derive(Debug, Default)]
 pub struct Queue {
-    /// Each with the memory that it keeps.
-    steps: VecDeque<(Step, usize)>,
+    /// Each with the name of its command, and the memory that it keeps.
+    steps: VecDeque<(Step, Bytes, usize)>,
     held_bytes: usize,
 }
 
@@ -33,21 +33,26 @@ pub fn held_bytes_of(arguments: &[Bytes]) -> usize {
 }
 
 impl Queue {
-    pub fn push(&mut self, step: Step, held_bytes: usize) {
+    pub fn push(&mut self, step: Step, name: Bytes, held_bytes: usize) {
         self.held_bytes += held_bytes;
-        self.steps.push_back((step, held_bytes));
+        self.steps.push_back((step, name, held_bytes));
     }
 
     /// Forgets the `count` oldest steps.
     pub fn remove(&mut self, count: usize) {
-        self.held_bytes -= self.steps.drain(..count).map(|(_, bytes)| bytes).sum::<usize>();
+        self.held_bytes -= self.steps.drain(..count).map(|(.., bytes)| bytes).sum::<usize>();
         if self.steps.is_empty() {
             self.steps.shrink_to(KEPT_STEPS_MAX);
         }
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Step> + Clone {
-        self.steps.iter().map(|(step, _)| step)
+        self.steps.iter().map(|(step, ..)| step)
+    }
+
+    /// The name of each step's command, as the client wrote it.
+    pub fn names(&self) -> impl Iterator<Item = &Bytes> {
+        self.steps.iter().map(|(_, name, _)| name)
     }
 
     pub fn len(&self) -> usize {
@@ -63,6 +68,6 @@ impl Queue {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.held_bytes + self.steps.capacity() * size_of::<(Step, usize)>()
+        self.held_bytes + self.steps.capacity() * size_of::<(Step, Bytes, usize)>()
     }
 }

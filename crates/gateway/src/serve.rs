@@ -165,14 +165,15 @@ async fn serve_client(
     tls: Option<TlsAcceptor>,
     worker: Arc<Worker>,
 ) -> std::io::Result<()> {
+    let address = socket.peer_addr().ok();
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_IDLE))?;
     let socket = TcpStream::from_std(socket)?;
     match tls {
-        None => connection::serve(socket, id, &worker).await,
+        None => connection::serve(socket, id, address, &worker).await,
         Some(tls) => {
             let stream = Box::pin(timeout(connection::LOGIN_TIMEOUT, tls.accept(socket))).await??;
-            connection::serve(Box::new(stream), id, &worker).await;
+            connection::serve(Box::new(stream), id, address, &worker).await;
         }
     }
     Ok(())

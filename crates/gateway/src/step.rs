@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 
 use crate::reply_format::ReplyFormat;
 use crate::resp::{Reply, Words};
+use crate::slow_log;
 
 /// What has to be done for one command.
 #[derive(Debug)]
@@ -64,6 +65,7 @@ pub enum Task {
     FlushDatabase,
     FlushAll,
     Info(Vec<Bytes>),
+    SlowLog(slow_log::Request),
     Status,
     Cluster,
     Explain(Bytes),

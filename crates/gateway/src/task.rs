@@ -25,6 +25,7 @@ const LISTED_KEY_OVERHEAD_BYTES: usize = size_of::<Reply>() + 16;
 pub async fn run(chunk: &Chunk<'_>, database: Database, task: &Task) -> Reply {
     let result = match task {
         Task::Info(sections) => return info::run(chunk.worker, sections).await,
+        Task::SlowLog(request) => return chunk.worker.gateway.slow_log.answer(*request),
         _ => attempt(chunk, database, task).await,
     };
     result.unwrap_or_else(|error| Reply::Error(describe(&error, chunk.worker)))
@@ -48,7 +49,7 @@ async fn attempt(chunk: &Chunk<'_>, database: Database, task: &Task) -> Result<R
         Task::CountKeys => Reply::Integer(client.key_count().await? as i64),
         Task::FlushDatabase => client.flush_database().await.map(|()| Reply::OK)?,
         Task::FlushAll => client.flush_all().await.map(|()| Reply::OK)?,
-        Task::Info(_) => unreachable!("INFO needs no cluster"),
+        Task::Info(_) | Task::SlowLog(_) => unreachable!("these need no cluster"),
         Task::Status => json(json!(Status::new(client.status().await))),
         Task::Cluster => json(cluster(&chunk.worker.gateway, client)),
         Task::Explain(key) => json(explanation(key, &client.explain(key.clone()).await?)),

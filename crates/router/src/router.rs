@@ -295,7 +295,7 @@ impl Router {
                 operation.advance(now, &mut self.shared);
             } else if let Some(operation) = self.operations.remove(&ticket) {
                 self.keys_in_flight -= operation.len();
-                let output = operation.end(&mut self.shared);
+                let output = operation.end(now, &mut self.shared);
                 self.shared.cluster.outputs.push_back(output);
             }
         }

@@ -1,5 +1,7 @@
 //! What goes into a router, and what comes out.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use huddle_wire::control::Control;
 use huddle_wire::data::{Condition, Edit, Request};
@@ -56,6 +58,28 @@ pub struct Answered {
     pub hashed_fanout: u32,
     /// Whether it was cut short because queries held too many bytes of values.
     pub too_large: bool,
+    /// What it waited for.
+    pub waits: Waits,
+}
+
+/// What a query waited for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Waits {
+    /// Round trips, one after another. Redirects, retries and hedges make it more than one.
+    pub rounds: u32,
+    /// None if no server was asked.
+    pub longest: Option<LongestWait>,
+}
+
+/// The request of a query that took longest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LongestWait {
+    /// Where it was sent.
+    pub server: ServerId,
+    /// Whether that server leads its cell, as far as the router knows.
+    pub leads: bool,
+    /// Until it was answered, or failed, or the query ended without it.
+    pub duration: Duration,
 }
 
 /// One key's part in a write.

@@ -21,6 +21,7 @@ mod operating;
 mod pipelines;
 mod recovery;
 mod security;
+mod slow_log;
 mod support;
 mod talk;
 mod transactions;

@@ -29,6 +29,7 @@ use crate::gateway::Worker;
 use crate::memory::Reservation;
 use crate::queue::Queue;
 use crate::resp::Outbox;
+use crate::slow_log::Cost;
 use crate::step::Step;
 use crate::task;
 use plan::{Phase, Plan};
@@ -56,6 +57,8 @@ pub struct ChunkHistory {
     servers: Vec<ServerId>,
     /// The servers of chunks that were dropped, by query number. They count toward fan-out too.
     dropped: BTreeSet<(u64, ServerId)>,
+    /// What the running chunk's queries have cost. Its connection takes this when it ends.
+    pub cost: Cost,
 }
 
 /// What a chunk works with.
@@ -74,6 +77,7 @@ impl ChunkHistory {
     }
 
     fn note_answered(&mut self, answers: &Answers) {
+        self.cost.add_query(answers.servers.len(), answers.waits);
         if std::mem::replace(&mut self.answered_number, answers.number) != answers.number {
             self.servers.clear();
         }

@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use huddle_client::{Client, Error, ItemError, ServerId, Value};
+use huddle_client::{Client, Error, ItemError, ServerId, Value, Waits};
 
 use super::Chunk;
 use super::plan::Query;
@@ -15,6 +15,7 @@ pub struct Answers {
     pub number: u64,
     /// The distinct servers that it contacted, failed or not.
     pub servers: Vec<ServerId>,
+    pub waits: Waits,
     /// Those that no command has taken yet. None for a key that couldn't be reached.
     pub values: std::vec::IntoIter<Option<Value>>,
     /// Why it has no values at all.
@@ -44,7 +45,7 @@ pub async fn send(
     gateway.sharing.observe_query(asked.keys(), huddle_net::clock::now());
     let failed = |error, servers, overflow| {
         let values = vec![None; key_count].into_iter();
-        Answers { number, servers, values, error: Some(error), overflow }
+        Answers { number, servers, waits: Waits::default(), values, error: Some(error), overflow }
     };
     let result =
         async { client.as_ref().map_err(Error::clone)?.query_each(asked, value_bytes_max).await }
@@ -81,6 +82,7 @@ pub async fn send(
     Answers {
         number,
         servers: each.servers,
+        waits: each.waits,
         values: each.values.into_iter(),
         error: None,
         overflow,

@@ -17,7 +17,9 @@ fn first_chunk(pipeline: &str, history: &ChunkHistory) -> String {
     let (mut session, mut queue) = (Session::new(1, &gateway), Queue::default());
     for command in pipeline.split(", ") {
         let mut words: Words = command.split(' ').map(|word| word.to_owned().into()).collect();
-        session.interpret(&words.remove(0), words, |step, bytes| queue.push(step, bytes));
+        session.interpret(&words.remove(0), words, |step, bytes| {
+            queue.push(step, Bytes::new(), bytes)
+        });
     }
     let plan = Plan::new(queue.iter(), history);
     let phases: Vec<_> = plan.phases.iter().map(describe).collect();

@@ -88,6 +88,11 @@ impl<'a> Session<'a> {
         self.right == Right::Unauthenticated
     }
 
+    /// Empty if it has none.
+    pub fn name(&self) -> &[u8] {
+        self.name.as_deref().unwrap_or_default()
+    }
+
     /// How large its next command may be.
     pub fn limits(&self) -> Limits {
         if self.is_unauthenticated() { UNAUTHENTICATED_LIMITS } else { CLIENT_LIMITS }
@@ -175,7 +180,7 @@ impl<'a> Session<'a> {
             SessionCommand::Auth => self.authenticate(arguments)?,
             SessionCommand::Hello => return self.hello(arguments),
             SessionCommand::Client => return self.client(arguments),
-            SessionCommand::Config => return config::run(arguments, &self.gateway.args),
+            SessionCommand::Config => return config::run(arguments, self.gateway),
             SessionCommand::Reset => return Ok(self.reset()),
             SessionCommand::Quit => self.end(),
             SessionCommand::Select => self.select(&arguments[0])?,

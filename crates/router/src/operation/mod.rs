@@ -1,7 +1,7 @@
 //! Queries and writes in progress. Only `advance` sends, and never for one that has ended.
 //!
 //! A `query`, a `batch` of writes and a `listing` each hold a `search`, which has one `key_search`
-//! for each key. `sampling`, `redirects` and `projections` are parts of a query.
+//! for each key. `sampling`, `redirects`, `projections` and `waits` are parts of a query.
 
 mod batch;
 mod key_search;
@@ -11,6 +11,7 @@ mod query;
 mod redirects;
 mod sampling;
 mod search;
+mod waits;
 
 use huddle_wire::data::Reply;
 use huddle_wire::{RequestId, Time};
@@ -98,9 +99,9 @@ impl Operation {
         }
     }
 
-    pub fn end(self, shared: &mut Shared) -> Output {
+    pub fn end(self, now: Time, shared: &mut Shared) -> Output {
         match self {
-            Self::Query(query) => query.end(shared),
+            Self::Query(query) => query.end(now, shared),
             Self::Batch(batch) => batch.end(shared),
             Self::Listing(listing) => listing.end(),
         }

@@ -155,3 +155,20 @@ fn handshakes_that_are_slower_than_the_first_timeout_still_end() {
     assert_whole(&cluster.read(&set));
     assert!(!cluster.controls.is_empty(), "the watch never got through");
 }
+
+#[test]
+fn a_query_names_the_server_that_it_waited_for_longest() {
+    let (mut cluster, set) = (FakeCluster::warm(3, reading(Reads::Leader)), keys("a", 30));
+    cluster.put(&set, None);
+    cluster.read(&set);
+    let slow = cluster.leader(CellId(2));
+    cluster.delays.insert(slow, millis(12));
+    let waits = cluster.read(&set).waits;
+    let longest = waits.longest.unwrap();
+    assert_eq!((waits.rounds, longest.server, longest.leads), (1, slow, true));
+    assert!(longest.duration >= millis(12));
+
+    cluster.delays.clear();
+    cluster.put(&set, Some(CELL));
+    assert_eq!(cluster.read(&set).waits.rounds, 2);
+}

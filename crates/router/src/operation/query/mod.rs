@@ -19,6 +19,7 @@ use crate::operation::projections::Projections;
 use crate::operation::redirects::Redirects;
 use crate::operation::sampling::Sampling;
 use crate::operation::search::Search;
+use crate::operation::waits::WaitRecord;
 use crate::shared::Shared;
 use crate::{Answered, Found, Output, Reads, Ticket, Want};
 
@@ -38,6 +39,7 @@ pub(crate) struct Query {
     too_large: bool,
     sampling: Option<Sampling>,
     redirects: Redirects,
+    waits: WaitRecord,
     /// The cells that have been sent the query's summary.
     summarized_to: Vec<CellId>,
     /// Servers that have been slow over this query. A hedge goes elsewhere.
@@ -93,6 +95,7 @@ impl Query {
             too_large: false,
             sampling,
             redirects: Redirects::default(),
+            waits: WaitRecord::default(),
             summarized_to,
             slow,
             unwitnessed,
@@ -114,6 +117,7 @@ impl Query {
         reply: Reply,
         shared: &mut Shared,
     ) {
+        self.waits.note_ended(now, &sent);
         let ReplyBody::Read { answers, grant } = reply.body else {
             return self.handle_failure(now, reply.id, &sent, Failure::Lost);
         };
@@ -235,14 +239,16 @@ impl Query {
             self.summarized_to.retain(|&cell| cell != sent.cell);
         }
         if failure == Failure::Late {
+            self.waits.note_late(now, sent);
             self.slow.push((sent.cell, sent.server));
             self.search.for_awaiting(id, sent, |key_search| key_search.stage = Stage::NOW);
         } else {
+            self.waits.note_ended(now, sent);
             self.search.for_awaiting(id, sent, |key_search| key_search.retry(now));
         }
     }
 
-    pub fn end(mut self, shared: &mut Shared) -> Output {
+    pub fn end(mut self, now: Time, shared: &mut Shared) -> Output {
         if self.unanswered > 0 && planted::is_on(Bug::OmitKey) {
             let omitted = self.found.iter_mut().filter(|found| **found == Found::Unreachable);
             omitted.for_each(|found| *found = Found::Absent(CellId(0)));
@@ -275,6 +281,7 @@ impl Query {
             servers,
             hashed_fanout,
             too_large: self.too_large,
+            waits: self.waits.end(now, &shared.cluster),
         };
         Output::Answered(self.search.ticket, answered)
     }

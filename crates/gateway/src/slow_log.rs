@@ -1,0 +1,229 @@
+//! `SLOWLOG`: the gateway's latest slow chunks, and what each waited for.
+//!
+//! Commands that were sent together are carried out together, so they make one entry, under the
+//! first of them. An entry has exactly Redis's six fields, since some clients fail on more. What
+//! Huddle adds follows the client's name, which can't contain a space.
+//!
+//! Only names and keys are kept: never a value or a password. The log's memory is bounded.
+
+use std::collections::VecDeque;
+use std::fmt::Write;
+use std::net::SocketAddr;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI64, AtomicUsize};
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use bytes::Bytes;
+use huddle_client::{LongestWait, Waits};
+
+use crate::command::Refusal;
+use crate::command::words::{integer, is, unknown_subcommand};
+use crate::queue::Queue;
+use crate::resp::{Reply, Words};
+use crate::step::{Access, Step, Task};
+
+/// The names of the two settings.
+const THRESHOLD: &str = "slowlog-log-slower-than";
+const LENGTH: &str = "slowlog-max-len";
+/// These five are as in Redis.
+const DEFAULT_THRESHOLD_MICROS: i64 = 10_000;
+const DEFAULT_LENGTH: usize = 128;
+const DEFAULT_COUNT: usize = 10;
+const WORDS_MAX: usize = 32;
+const WORD_BYTES_MAX: usize = 128;
+/// Derived: the log then takes at most 64 MB.
+const LENGTH_MAX: usize = 10_000;
+
+const HELP: [&str; 10] = [
+    "SLOWLOG <subcommand> [<arg> ...]. Subcommands are:",
+    "GET [<count>]",
+    "    This gateway's latest <count> slow commands (10 by default; -1 for all). Each has an id,",
+    "    a time, microseconds, the command and its keys, the client's address, and its name",
+    "    followed by the fan-out and the server that was waited for longest.",
+    "LEN",
+    "    The number of entries.",
+    "RESET",
+    "    Forgets all entries.",
+    "HELP",
+];
+
+/// What `SLOWLOG` asks.
+#[derive(Clone, Copy, Debug)]
+pub enum Request {
+    Get { count: usize },
+    Length,
+    Reset,
+    Help,
+}
+
+/// What a chunk's queries cost. Of several, it has the waits of the one that waited longest.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cost {
+    fanout: usize,
+    waits: Waits,
+}
+
+/// A chunk that has just been answered.
+pub struct Finished<'a> {
+    pub took: Duration,
+    /// Its steps are the first `step_count` of these.
+    pub queue: &'a Queue,
+    pub step_count: usize,
+    pub cost: Cost,
+    pub client_address: Option<SocketAddr>,
+    pub client_name: &'a [u8],
+}
+
+/// One gateway's log, which all its threads share.
+pub struct SlowLog {
+    /// A negative one turns the log off.
+    threshold_micros: AtomicI64,
+    length_max: AtomicUsize,
+    entries: Mutex<Entries>,
+}
+
+#[derive(Default)]
+struct Entries {
+    next_id: i64,
+    newest_first: VecDeque<Reply>,
+}
+
+pub fn parse(words: Words) -> Result<Task, Refusal> {
+    Ok(Task::SlowLog(match &words[..] {
+        [verb] if is(verb, "get") => Request::Get { count: DEFAULT_COUNT },
+        [verb, count] if is(verb, "get") => match integer(count) {
+            Ok(count @ -1..) => Request::Get { count: count.try_into().unwrap_or(usize::MAX) },
+            _ => return Err("ERR count should be greater than or equal to -1".into()),
+        },
+        [verb] if is(verb, "len") => Request::Length,
+        [verb] if is(verb, "reset") => Request::Reset,
+        [verb] if is(verb, "help") => Request::Help,
+        _ => return Err(unknown_subcommand("SLOWLOG", &words[0])),
+    }))
+}
+
+impl Default for SlowLog {
+    fn default() -> Self {
+        Self {
+            threshold_micros: DEFAULT_THRESHOLD_MICROS.into(),
+            length_max: DEFAULT_LENGTH.into(),
+            entries: Mutex::default(),
+        }
+    }
+}
+
+impl SlowLog {
+    pub fn answer(&self, request: Request) -> Reply {
+        let entries = &mut self.entries().newest_first;
+        match request {
+            Request::Get { count } => Reply::Array(entries.iter().take(count).cloned().collect()),
+            Request::Length => Reply::Integer(entries.len() as i64),
+            Request::Reset => {
+                *entries = VecDeque::new();
+                Reply::OK
+            }
+            Request::Help => Reply::Array(HELP.map(Reply::Simple).into()),
+        }
+    }
+
+    /// For `CONFIG GET`.
+    pub fn settings(&self) -> [(&'static str, String); 2] {
+        [
+            (THRESHOLD, self.threshold_micros.load(Relaxed).to_string()),
+            (LENGTH, self.length_max.load(Relaxed).to_string()),
+        ]
+    }
+
+    /// Checks one pair of a `CONFIG SET`. None if the setting isn't the log's.
+    pub fn check_setting(name: &[u8], value: &[u8]) -> Option<Result<i64, Refusal>> {
+        let ranges = [(THRESHOLD, -1..=i64::MAX), (LENGTH, 0..=LENGTH_MAX as i64)];
+        let (name, range) = ranges.into_iter().find(|(known, _)| is(name, known))?;
+        let (least, most) = (range.start(), range.end());
+        let refusal = format!("ERR CONFIG SET failed: '{name}' must be from {least} to {most}");
+        Some(integer(value).ok().filter(|value| range.contains(value)).ok_or(refusal))
+    }
+
+    /// Takes one pair of a `CONFIG SET`, if it is a valid setting of the log's.
+    pub fn set(&self, name: &[u8], value: &[u8]) {
+        let Some(Ok(value)) = Self::check_setting(name, value) else { return };
+        if is(name, THRESHOLD) {
+            self.threshold_micros.store(value, Relaxed);
+        } else {
+            self.length_max.store(value as usize, Relaxed);
+            self.entries().newest_first.truncate(value as usize);
+        }
+    }
+
+    /// Logs the chunk, if it was slow and needed more than a ready reply.
+    pub fn observe(&self, chunk: &Finished) {
+        let micros = chunk.took.as_micros() as i64;
+        if !(0..=micros).contains(&self.threshold_micros.load(Relaxed)) {
+            return;
+        }
+        let steps = chunk.queue.iter().zip(chunk.queue.names()).take(chunk.step_count);
+        let mut commands = steps.filter(|(step, _)| !matches!(step, Step::Reply(_) | Step::Last));
+        let Some((step, name)) = commands.next() else { return };
+        let (words, details) = (words(name, step), details(chunk, 1 + commands.count()));
+        let address = chunk.client_address.map(|it| it.to_string()).unwrap_or_default();
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+
+        let mut entries = self.entries();
+        let numbers = [entries.next_id, now.as_secs() as i64, micros].map(Reply::Integer);
+        let rest = [words, Reply::bulk(address), Reply::bulk(details)];
+        entries.next_id += 1;
+        entries.newest_first.push_front(Reply::Array(numbers.into_iter().chain(rest).collect()));
+        entries.newest_first.truncate(self.length_max.load(Relaxed));
+    }
+
+    fn entries(&self) -> MutexGuard<'_, Entries> {
+        self.entries.lock().expect("no holder of the lock panics")
+    }
+}
+
+impl Cost {
+    pub fn add_query(&mut self, fanout: usize, waits: Waits) {
+        let longest = |waits: Waits| waits.longest.map(|wait| wait.duration);
+        self.fanout += fanout;
+        if longest(waits) > longest(self.waits) {
+            self.waits = waits;
+        }
+    }
+}
+
+/// The command's name and keys, shortened as Redis does.
+fn words(name: &Bytes, step: &Step) -> Reply {
+    let mut words = vec![name];
+    match step {
+        Step::Access(_, access) => words.extend(access.keys()),
+        Step::Transaction(_, all) => words.extend(all.accesses().flat_map(Access::keys)),
+        _ => {}
+    }
+    let shown = if words.len() > WORDS_MAX { WORDS_MAX - 1 } else { words.len() };
+    let more = Some(words.len() - shown).filter(|&more| more > 0);
+    let more = more.map(|more| Reply::bulk(format!("... ({more} more arguments)")));
+    Reply::Array(words[..shown].iter().map(|word| shortened(word)).chain(more).collect())
+}
+
+/// It copies, since a slice would keep the connection's whole buffer alive.
+fn shortened(word: &[u8]) -> Reply {
+    let (start, rest) = word.split_at(word.len().min(WORD_BYTES_MAX));
+    let mut shown = start.to_vec();
+    if !rest.is_empty() {
+        shown.extend(format!("... ({} more bytes)", rest.len()).bytes());
+    }
+    Reply::bulk(shown)
+}
+
+fn details(chunk: &Finished, commands: usize) -> String {
+    let Cost { fanout, waits: Waits { rounds, longest } } = chunk.cost;
+    let name = String::from_utf8_lossy(chunk.client_name);
+    let space = if name.is_empty() { "" } else { " " };
+    let mut details = format!("{name}{space}commands={commands} fanout={fanout} rounds={rounds}");
+    if let Some(LongestWait { server, leads, duration }) = longest {
+        let (role, micros) = (if leads { "leader" } else { "follower" }, duration.as_micros());
+        write!(details, " server={} role={role} waited_micros={micros}", server.0)
+            .expect("a string takes anything");
+    }
+    details
+}
