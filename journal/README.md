@@ -14,6 +14,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [move-price](move-price.md) | What does a move really cost, and how does the cluster find out? |
 | [sampling](sampling.md) | What if learning costs more than it saves? |
 | [short-budget](short-budget.md) | Who gets permits when there are too few? |
+| [automatic-budget](automatic-budget.md) | What should the budget be when nobody sets one? |
 | [space-prices](space-prices.md) | Who gets room in a full cell? |
 | [read-limit](read-limit.md) | How is gathering kept from making a hot spot? |
 | [balance](balance.md) | What should the read limit be when nobody sets one? |

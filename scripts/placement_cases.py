@@ -89,7 +89,7 @@ def hard(row, policy, scale=HARD_SCALE):
 
 
 def real(name, policy, **changes):
-    options = {"servers": 120, "slack": 0.1, "passes": 100, "read-limit": "off", "copies": 0}
+    options = {"servers": 120, "slack": 0.1, "passes": 100, "move-budget": 3000, "read-limit": "off", "copies": 0}
     if policy == "offline":
         options = {"servers": 120, "slack": REAL_SLACK[name]}
     return " ".join([f"real:{name}", *words({**options, **changes, **tuned(policy)})])

@@ -21,8 +21,12 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Order {
-    /// Set how many items the cluster may move in any 60 seconds
-    MoveBudget { items: u64 },
+    /// Set how many items the cluster may move in any 60 seconds; auto is 7500 for each server in a
+    /// cell, and at least 60000
+    MoveBudget {
+        #[arg(value_name = "auto|N")]
+        budget: huddle_wire::MoveBudget,
+    },
     /// Set what one server may hold; less than any has ever held is refused
     Capacity {
         #[arg(value_parser = parse_bytes)]
@@ -72,7 +76,7 @@ pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
     const PENDING: &str =
         "pending: `huddle status` shows the new budget once the last minute fits it";
     let (name, value, outcome) = match order {
-        Order::MoveBudget { items } => ("BUDGET", Some(items.to_string()), "done"),
+        Order::MoveBudget { budget } => ("BUDGET", Some(budget.to_string()), "done"),
         Order::Capacity { bytes } => ("CAPACITY", Some(bytes.to_string()), "done"),
         Order::ReadLimit { limit } => ("READ-LIMIT", Some(limit), "done"),
         Order::MovePrice { price } => ("MOVE-PRICE", Some(price), "done"),

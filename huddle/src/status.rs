@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use huddle_gateway::status::{Cell, Server, Status};
+use huddle_gateway::status::{Cell, HeldBack, Server, Status};
 use huddle_launch::Target;
 use huddle_wire::usage::{MeasuredCosts, Visits};
 
@@ -28,6 +28,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         write_summary(&mut output, &status)?;
         write_price(&mut output, &status)?;
         write_savings(&mut output, &status)?;
+        write_held_back(&mut output, &status)?;
         write_cells(&mut output, &status)?;
         write_exceptions(&mut output, &status)?;
     }
@@ -68,6 +69,9 @@ fn write_summary(output: &mut impl Write, status: &Status) -> io::Result<()> {
     let recent = status.moves_last_minute.map_or("?".to_owned(), |recent| recent.to_string());
     let paused = if status.moves_paused { "; PAUSED" } else { "" };
     write!(output, "moves        {moves} so far; {recent} of {move_budget} this minute")?;
+    if status.move_budget_setting == "auto" {
+        write!(output, " (auto)")?;
+    }
     if let Some(pending) = status.move_budget_pending {
         write!(output, "; falling to {pending}")?;
     }
@@ -85,9 +89,6 @@ fn write_price(output: &mut impl Write, status: &Status) -> io::Result<()> {
         )?,
         None => write!(output, "too few reads so far to measure it")?,
     }
-    if let Some(scarcity_price) = status.scarcity_price.filter(|&scarce| scarce > price) {
-        write!(output, "; the budget is short, so a move must save {scarcity_price:.0}")?;
-    }
     writeln!(output)
 }
 
@@ -101,6 +102,14 @@ fn write_savings(output: &mut impl Write, status: &Status) -> io::Result<()> {
         output,
         "saved        {net:.0} of hashing's {if_hashed:.0} visits a second, after {spent_on_moves:.0} spent on moves"
     )
+}
+
+fn write_held_back(output: &mut impl Write, status: &Status) -> io::Result<()> {
+    for HeldBack { limit, reason, command } in &status.held_back {
+        writeln!(output, "HELD BACK    by the {limit}: {reason}")?;
+        writeln!(output, "             to raise it: {command}")?;
+    }
+    Ok(())
 }
 
 fn write_cells(output: &mut impl Write, status: &Status) -> io::Result<()> {

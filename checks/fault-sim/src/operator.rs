@@ -73,7 +73,7 @@ impl World {
         [
             Order::SetCapacity(capacity_bytes.min(founding.capacity_bytes)),
             Order::SetMoveBudget(
-                (budget / self.random.random_range(1..=2)).clamp(1, founding.move_budget),
+                (budget / self.random.random_range(1..=2)).clamp(1, founding.move_budget.items(0)),
             ),
         ]
     }

@@ -104,7 +104,7 @@ fn settings(random: &mut SmallRng, keys_per_cell: usize, is_long: bool) -> Setti
     Settings {
         placement: if random.random_bool(0.8) { Placement::Adaptive } else { Placement::Hash },
         capacity_bytes: pick(random, &[tight_bytes, 2 * tight_bytes, 1 << 20, 1 << 20]),
-        move_budget: pick(random, if is_long { &[5, 40] } else { &[5, 60, 60_000, 60_000] }),
+        move_budget: pick(random, if is_long { &[5, 40] } else { &[5, 60, 60_000, 60_000] }).into(),
         inbound_bytes_per_second: pick(random, &[2000, 1 << 20, 1 << 20]),
         ..Settings::default()
     }

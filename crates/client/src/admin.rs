@@ -112,6 +112,9 @@ impl Client {
 
     /// Has the coordinator change the cluster. An unknown effect is returned as [`Error::Unknown`].
     pub async fn order(&self, order: Order) -> Result<Effect, Error> {
+        if order == Order::SetAutomaticMoveBudget && !self.map().format_version.is_at_least_0_4() {
+            return Err(Error::Refused("an automatic budget needs every server on 0.4".into()));
+        }
         if order == Order::RebuildCoordinator {
             return self.rebuild_coordinator().await.map(|()| Effect::Done);
         }

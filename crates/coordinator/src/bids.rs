@@ -84,7 +84,8 @@ impl Bids {
         permits.apply(&update);
         self.accounting.advance(now, permits.moved_total());
         let settings = &map.settings;
-        let mut free = if settings.moves_paused { 0 } else { permits.free(settings.move_budget) };
+        let mut free =
+            if settings.moves_paused { 0 } else { permits.free(map.asked_move_budget()) };
 
         let bids: Vec<_> = self.latest.values().filter_map(|it| it.bid(now, map)).collect();
         let supply = Supply {

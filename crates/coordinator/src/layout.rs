@@ -63,8 +63,8 @@ impl Layout {
             stage: CellStage::New,
             founding_slots: Some(slots),
         });
-        let (cells, goal) = (cells.collect(), homes.clone());
-        let promised = Promised::from(&settings);
+        let (cells, goal): (Vec<_>, _) = (cells.collect(), homes.clone());
+        let promised = Promised::at_founding(&settings, cells.len());
         let map = Map {
             version: 1,
             // Every founder can read it, and `upgrading` raises it as far as they allow.

@@ -13,7 +13,9 @@ use huddle_replica::Position;
 use huddle_wire::control::Notice;
 use huddle_wire::coordination::{Heartbeat, HeartbeatReply, Order, Overview, Report};
 use huddle_wire::peer::{Output, PeerMessage};
-use huddle_wire::{CellStage, ConnectionId, Map, RequestId, Seats, ServerId, Time, probe};
+use huddle_wire::{
+    CellStage, ConnectionId, Map, MoveBudget, RequestId, Seats, ServerId, Time, probe,
+};
 
 use crate::bids::{self, Bids};
 use crate::draining;
@@ -317,7 +319,11 @@ impl Leader {
         let founders = context.config.founders.max(3);
         let registered = |host: &ServerId| servers.iter().any(|server| server.id == *host);
         let complete = servers.len() >= founders && context.seats.servers.iter().all(registered);
-        let settings = context.config.settings.clone();
+        let mut settings = context.config.settings.clone();
+        // A coordinator of 0.3 would take `auto` for a budget without limit.
+        if !self.liveness.heartbeats().all(|heartbeat| heartbeat.newest_version.is_at_least_0_4()) {
+            settings.move_budget = MoveBudget::Items(settings.move_budget.items(founders / 3));
+        }
         complete.then(|| Layout::found(servers, founders, context.seats, settings))
     }
 

@@ -8,10 +8,11 @@
 //!   replay of a log can hold more than the cell's peak, so no server has to be heard from, or to
 //!   catch up. If its order fails, the setting goes back.
 //! - A **budget**, once the permits that are outstanding or cooling fit in it. Every move of the
-//!   last minute, and every move that may yet happen without a new grant, holds one of those.
+//!   last minute, and every move that may yet happen without a new grant, holds one of those. An
+//!   automatic budget changes in the same way when a cell is added or removed.
 
 use huddle_wire::coordination::Effect;
-use huddle_wire::probe;
+use huddle_wire::{MoveBudget, probe};
 
 use crate::layout::{Draft, Layout};
 use crate::orders::Observations;
@@ -34,15 +35,16 @@ impl Observations<'_> {
         Ok(())
     }
 
-    pub fn set_move_budget(self, draft: &mut Draft<'_>, budget: u64) -> Effect {
+    pub fn set_move_budget(self, draft: &mut Draft<'_>, budget: MoveBudget) -> Effect {
         draft.to_mut().map_mut().settings.move_budget = budget;
         self.promise_move_budget(draft);
-        if draft.map.promised.move_budget == budget { Effect::Done } else { Effect::Pending }
+        let is_promised = draft.map.promised.move_budget == draft.map.asked_move_budget();
+        if is_promised { Effect::Done } else { Effect::Pending }
     }
 
     /// Promises the budget that was asked for, as soon as that is safe.
     pub fn promise_move_budget(self, draft: &mut Draft<'_>) {
-        let (promised, asked) = (draft.map.promised.move_budget, draft.map.settings.move_budget);
+        let (promised, asked) = (draft.map.promised.move_budget, draft.map.asked_move_budget());
         if asked < promised && self.permits_taken > asked {
             probe::hit("coordinator: a lower budget waited for permits");
         } else if asked != promised {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use huddle_wire::coordination::{Effect, Order, Report};
-use huddle_wire::{CellStage, Group, Map, ServerId, Time, probe};
+use huddle_wire::{CellStage, Group, Map, MoveBudget, ServerId, Time, probe};
 
 use crate::bids::Bids;
 use crate::draining;
@@ -48,7 +48,15 @@ impl<'a> Observations<'a> {
         overdue: bool,
     ) -> Result<Effect, Refusal> {
         match *order {
-            Order::SetMoveBudget(budget) => return Ok(self.set_move_budget(draft, budget)),
+            Order::SetMoveBudget(items) => {
+                return Ok(self.set_move_budget(draft, MoveBudget::Items(items)));
+            }
+            Order::SetAutomaticMoveBudget if !draft.map.format_version.is_at_least_0_4() => {
+                return Err(NotYet("an automatic budget needs every server on 0.4".into()));
+            }
+            Order::SetAutomaticMoveBudget => {
+                return Ok(self.set_move_budget(draft, MoveBudget::Auto));
+            }
             Order::SetCapacity(bytes) => self.set_capacity(draft, bytes)?,
             Order::SetReadLimit(huddle_wire::ReadLimit::ItemsPerSecond(0)) => {
                 return Err(Never("a read limit can't be zero".into()));

@@ -95,9 +95,10 @@ pub struct SettingsArgs {
     /// Bytes of keys, values and pointers that one server may hold [default: 4GiB]
     #[arg(long, value_parser = parse_bytes, value_name = "BYTES")]
     pub capacity: Option<u64>,
-    /// Items that the whole cluster may move in any 60 seconds [default: 60000]
-    #[arg(long, value_name = "N")]
-    pub move_budget: Option<u64>,
+    /// Items that the whole cluster may move in any 60 seconds: auto (7500 for each server in a
+    /// cell, and at least 60000) or a number [default: auto]
+    #[arg(long, value_name = "auto|N")]
+    pub move_budget: Option<huddle_wire::MoveBudget>,
     /// What moving one item costs, in visits to a server: auto (the cluster measures it) or a
     /// number [default: auto]
     #[arg(long, value_name = "auto|VISITS")]
@@ -140,7 +141,7 @@ impl SettingsArgs {
         let options = [
             ("--placement", placement),
             ("--capacity", text(self.capacity)),
-            ("--move-budget", text(self.move_budget)),
+            ("--move-budget", self.move_budget.map(|budget| budget.to_string())),
             ("--move-price", self.move_price.map(String::from)),
             ("--read-limit", self.read_limit.map(String::from)),
             ("--evidence-bytes", text(self.evidence_bytes)),

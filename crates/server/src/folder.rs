@@ -324,7 +324,7 @@ mod tests {
             settings: Settings::default(),
             capacity_serial: 0,
             losses: Default::default(),
-            promised: (&Settings::default()).into(),
+            promised: huddle_wire::Promised::at_founding(&Settings::default(), 0),
         };
         let map = encode_stored(WIRE_VERSION, &map);
         let examples = [serde_json::to_vec(&me).unwrap(), map];

@@ -113,7 +113,7 @@ pub struct Drain {
 /// An operator's change to the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Order {
-    /// Sets the move budget.
+    /// Fixes the move budget.
     SetMoveBudget(u64),
     /// Sets every server's capacity, in bytes.
     SetCapacity(u64),
@@ -136,6 +136,8 @@ pub enum Order {
     /// Starts a new coordinator in place of one that is lost for good. The client library carries
     /// this out, since there is no coordinator to do so.
     RebuildCoordinator,
+    /// Lets the move budget follow the number of cells. From 0.4 on.
+    SetAutomaticMoveBudget,
 }
 
 /// What became of an order that wasn't refused.

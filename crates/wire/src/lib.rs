@@ -20,6 +20,7 @@ pub mod item;
 pub mod keyspace;
 pub mod limits;
 mod map;
+mod move_budget;
 mod move_price;
 pub mod moves;
 pub mod peer;
@@ -35,6 +36,7 @@ pub mod version;
 
 pub use ids::*;
 pub use map::*;
+pub use move_budget::MoveBudget;
 pub use move_price::MovePrice;
 pub use read_limit::ReadLimit;
 pub use time::*;

@@ -9,7 +9,7 @@ use crate::recovery::Losses;
 use crate::replica::Position;
 use crate::version::FormatVersion;
 use crate::{CellId, KeyHash, ServerId, Slot, SlotRange};
-use crate::{MovePrice, ReadLimit};
+use crate::{MoveBudget, MovePrice, ReadLimit};
 
 /// The whole map. A higher version replaces a lower one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,6 +53,11 @@ impl Map {
     pub fn live_cells(&self) -> impl Iterator<Item = (CellId, &CellEntry)> {
         let numbered = (0..).map(CellId).zip(&self.cells);
         numbered.filter(|(_, cell)| cell.stage != CellStage::Removed)
+    }
+
+    /// The move budget that grants obey. The one that is promised may still be higher.
+    pub fn asked_move_budget(&self) -> u64 {
+        self.settings.move_budget.items(self.live_cells().count())
     }
 
     /// The cell in which `server` has a seat; none for a spare.
@@ -228,7 +233,7 @@ pub struct Settings {
     /// Bytes of keys, values and pointers that one server may hold, staged items included.
     pub capacity_bytes: u64,
     /// Items that the whole cluster may move in any 60 seconds.
-    pub move_budget: u64,
+    pub move_budget: MoveBudget,
     /// What moving one item is taken to cost.
     pub move_price: MovePrice,
     /// How much load placement may steer onto one server.
@@ -246,7 +251,7 @@ impl Default for Settings {
         Self {
             placement: Placement::Adaptive,
             capacity_bytes: 4 << 30,
-            move_budget: 60_000,
+            move_budget: MoveBudget::Auto,
             move_price: MovePrice::Auto,
             read_limit: ReadLimit::Auto,
             evidence_bytes: 1 << 20,
@@ -265,9 +270,11 @@ pub struct Promised {
     pub move_budget: u64,
 }
 
-impl From<&Settings> for Promised {
-    fn from(settings: &Settings) -> Self {
-        Self { capacity_bytes: settings.capacity_bytes, move_budget: settings.move_budget }
+impl Promised {
+    /// The limits of a cluster that is founded with these settings and that many cells.
+    pub fn at_founding(settings: &Settings, cells: usize) -> Self {
+        let move_budget = settings.move_budget.items(cells);
+        Self { capacity_bytes: settings.capacity_bytes, move_budget }
     }
 }
 

@@ -85,3 +85,35 @@ fn an_operator_can_fix_the_price_and_free_it_again() {
     succeeds(cluster.command("admin move-price auto"));
     wait_until("status shows it", || cluster.status()["move_price_setting"] == "auto");
 }
+
+#[test]
+fn the_status_says_when_the_budget_holds_the_gain_back_and_its_command_helps() {
+    let cluster = TestCluster::start_without_copies(12);
+    assert_eq!(cluster.status()["move_budget"], 90_000);
+    succeeds(cluster.command("admin move-budget 8"));
+    let (mut redis, mut random) = (cluster.redis(), SmallRng::seed_from_u64(1));
+    let sets = filled_sets(&mut redis);
+    wait_until("the budget is named", || {
+        read_sets(&mut redis, &sets, &mut random);
+        let status = succeeds(cluster.command("status"));
+        status.contains("by the budget") && status.contains("huddle admin move-budget auto")
+    });
+
+    succeeds(cluster.command("admin move-budget auto"));
+    wait_until("the sets have gathered", || read_sets(&mut redis, &sets, &mut random) <= 1.2);
+    assert_eq!(cluster.status()["held_back"], serde_json::json!([]));
+}
+
+#[test]
+fn the_status_says_when_the_capacity_holds_the_gain_back() {
+    let cluster =
+        TestCluster::start_with(6, |options, _| options.settings.capacity = Some(1 << 20));
+    let (mut redis, keys) = (cluster.redis(), keys("item", 170));
+    for key in &keys {
+        redis::cmd("SET").arg(key).arg(vec![0_u8; 10_000]).exec(&mut redis).unwrap();
+    }
+    wait_until("the capacity is named", || {
+        redis::cmd("MGET").arg(&keys).exec(&mut redis).unwrap();
+        cluster.status()["held_back"][0]["command"] == "huddle admin capacity 2MiB"
+    });
+}

@@ -187,14 +187,13 @@ impl Cluster {
     pub(crate) fn apply_changed_settings(&mut self) -> anyhow::Result<()> {
         let asked = self.options.settings.clone();
         let mut kept = self.layout.settings.clone();
-        for (order, asked, kept) in [
-            ("CAPACITY", asked.capacity, &mut kept.capacity),
-            ("BUDGET", asked.move_budget, &mut kept.move_budget),
-        ] {
-            if let Some(value) = asked.filter(|_| asked != *kept) {
-                self.gateway(0)?.call(&["HUDDLE.ADMIN", order, &value.to_string()])?;
-                *kept = asked;
-            }
+        if let Some(bytes) = asked.capacity.filter(|_| asked.capacity != kept.capacity) {
+            self.gateway(0)?.call(&["HUDDLE.ADMIN", "CAPACITY", &bytes.to_string()])?;
+            kept.capacity = Some(bytes);
+        }
+        if let Some(budget) = asked.move_budget.filter(|_| asked.move_budget != kept.move_budget) {
+            self.gateway(0)?.call(&["HUDDLE.ADMIN", "BUDGET", &budget.to_string()])?;
+            kept.move_budget = Some(budget);
         }
         if let Some(limit) = asked.read_limit.filter(|_| asked.read_limit != kept.read_limit) {
             self.gateway(0)?.call(&["HUDDLE.ADMIN", "READ-LIMIT", &limit.to_string()])?;

@@ -126,7 +126,7 @@ impl Cluster {
         Self {
             slack: settings.capacity_bytes as f64 / mean - 1.0,
             settings,
-            budget: Budget::new(config.move_budget),
+            budget: Budget::new(config.move_budget_items()),
             move_price: config.move_price,
             cell_read_limit: cell_read_limit(config, trace),
             places,

@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use clap::Parser;
 use huddle_placement::{MOVE_PRICE_DEFAULT_VISITS, MOVE_PRICE_RANGE_VISITS};
-use huddle_wire::{ReadLimit, Settings};
+use huddle_wire::{MoveBudget, ReadLimit, Settings};
 
 use crate::PolicyName;
 
@@ -21,9 +21,10 @@ pub struct Config {
     /// Queries a second.
     #[arg(long, default_value_t = 300.0)]
     pub rate: f64,
-    /// Items that the whole cluster may move in any 60 seconds.
-    #[arg(long, default_value_t = 3000)]
-    pub move_budget: u64,
+    /// Items that the whole cluster may move in any 60 seconds. As in a real cluster, auto is 7500
+    /// for each server in a cell, and at least 60000.
+    #[arg(long, default_value_t = Settings::default().move_budget, value_name = "auto|N")]
+    pub move_budget: MoveBudget,
     /// Capacity above the mean holding, or the fullest cell under hashing if that is more.
     #[arg(long, default_value_t = 0.25)]
     pub slack: f64,
@@ -67,6 +68,11 @@ pub struct Config {
 impl Config {
     pub(crate) fn cells(&self) -> usize {
         self.servers as usize / 3
+    }
+
+    /// The move budget, as a number of items.
+    pub fn move_budget_items(&self) -> u64 {
+        self.move_budget.items(self.cells())
     }
 
     /// The read limit, with `auto` replaced by what it means here.

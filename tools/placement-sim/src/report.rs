@@ -36,7 +36,7 @@ pub fn page(
         line("this run", BLUE, &|sample| sample.fanout),
     ];
     let moves = vec![
-        line("budget", RED, &|_| config.move_budget as f64),
+        line("budget", RED, &|_| config.move_budget_items() as f64),
         line("moved", BLUE, &|sample| sample.moves_last_minute as f64),
     ];
     let mut load = vec![

@@ -82,7 +82,7 @@ impl Lab {
         options.gateway_args.push("--threads=1".to_owned());
         options.gateway_args.extend(args.hint_bytes.map(|bytes| format!("--hint-bytes={bytes}")));
         options.settings.capacity = Some(args.capacity);
-        options.settings.move_budget = Some(args.move_budget);
+        options.settings.move_budget = Some(args.move_budget.into());
         let mut cluster = Cluster::prepare(&options)?;
         for (gateway, reads) in cluster.manifest.gateways.iter_mut().zip(&args.reads) {
             gateway.command.push(format!("--reads={reads}"));

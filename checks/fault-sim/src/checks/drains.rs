@@ -21,7 +21,7 @@ impl World {
     pub fn await_drains(&mut self) -> Checked {
         let Some(map) = self.newest_map() else { return Ok(()) };
         // An item may move twice: out of the draining cell, and then to its home.
-        let windows = 1 + (2 * self.scenario.keys as u64) / map.settings.move_budget.max(1);
+        let windows = 1 + (2 * self.scenario.keys as u64) / map.asked_move_budget().max(1);
         let deadline = self.now + DRAIN_MAX + windows * BUDGET_WINDOW;
         loop {
             let map = self.newest_map().expect("it had one above");

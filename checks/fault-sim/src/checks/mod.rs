@@ -102,7 +102,7 @@ impl Checks {
             current_disks: BTreeSet::new(),
             seat_moves: SeatMoves::default(),
             ownership: ownership::Ownership::default(),
-            limits: limits::Limits::new((&scenario.settings).into()),
+            limits: limits::Limits::new(huddle_wire::Promised::at_founding(&scenario.settings, 0)),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use huddle_wire::CellId;
 use huddle_wire::coordination::{Effect, Order};
 use huddle_wire::planted::{self, Bug};
 
@@ -126,6 +127,45 @@ fn a_lower_budget_waits_for_the_permits_of_a_frozen_cell() {
     world.cell(0).frozen = false;
     world.run(seconds(70));
     assert_eq!(world.map().promised.move_budget, 1);
+}
+
+#[test]
+fn an_automatic_budget_rises_with_a_new_cell_and_a_fixed_one_does_not() {
+    let mut world = World::founded(15, 9, 1000);
+    assert_eq!(world.order(Order::SetAutomaticMoveBudget), Ok(Effect::Done));
+    assert_eq!(world.map().promised.move_budget, 67_500);
+    world.order(Order::AddCell).unwrap();
+    assert_eq!(world.map().promised.move_budget, 90_000);
+
+    world.order(Order::SetMoveBudget(90_000)).unwrap();
+    world.order(Order::AddCell).unwrap();
+    assert_eq!(world.map().promised.move_budget, 90_000);
+}
+
+#[test]
+fn after_a_drain_an_automatic_budget_falls_only_once_the_last_minute_fits_in_it() {
+    let mut world = World::founded(12, 12, 1000);
+    world.order(Order::SetAutomaticMoveBudget).unwrap();
+    (0..3).for_each(|cell| world.cell(cell).wants = 5000);
+    world.run(seconds(70));
+    world.order(Order::DrainCell(CellId(3))).unwrap();
+    let slots = std::mem::take(&mut world.cell(3).slots);
+    world.cell(0).slots.extend(slots.into_iter().map(|(slots, count)| (slots, count + 1)));
+    world.cell(3).drained = true;
+    world.run(seconds(8));
+    assert_eq!(
+        (world.map().asked_move_budget(), world.map().promised.move_budget),
+        (67_500, 90_000)
+    );
+
+    while world.map().promised.move_budget != 67_500 {
+        assert!(world.elapsed < seconds(200), "the budget never fell");
+        world.run(Duration::from_millis(10));
+    }
+    let minute_ago = world.elapsed - seconds(60);
+    world.moves.retain(|&(at, _)| at >= minute_ago);
+    world.run(seconds(200));
+    assert!((60_000..=67_500).contains(&world.busiest_minute()));
 }
 
 #[test]

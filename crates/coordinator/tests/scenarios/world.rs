@@ -91,7 +91,7 @@ impl World {
             map: None,
             busy: Duration::ZERO,
             founders,
-            settings: Settings { move_budget, ..Settings::default() },
+            settings: Settings { move_budget: move_budget.into(), ..Settings::default() },
             notices: Vec::new(),
             lives: 0,
         };

@@ -41,6 +41,7 @@ pub fn load(mut arguments: Words) -> Result<Task, Refusal> {
 /// `HUDDLE.ADMIN verb...`
 pub fn order(arguments: Words) -> Result<Task, Refusal> {
     Ok(Task::Order(match &arguments[..] {
+        [verb, word] if is(verb, "budget") && is(word, "auto") => Order::SetAutomaticMoveBudget,
         [verb, items] if is(verb, "budget") => Order::SetMoveBudget(number(items)?),
         [verb, bytes] if is(verb, "capacity") => Order::SetCapacity(number(bytes)?),
         [verb, limit] if is(verb, "read-limit") => {
@@ -63,7 +64,7 @@ pub fn order(arguments: Words) -> Result<Task, Refusal> {
         [verb, server] if is(verb, "replace") => Order::Replace(ServerId(number(server)?)),
         _ => {
             return Err(
-                "ERR HUDDLE.ADMIN takes BUDGET items, CAPACITY bytes, MOVE-PRICE AUTO|visits, \
+                "ERR HUDDLE.ADMIN takes BUDGET AUTO|items, CAPACITY bytes, MOVE-PRICE AUTO|visits, \
                 READ-LIMIT AUTO|OFF|items, PAUSE, RESUME, ADD-CELL, DRAIN cell, CANCEL-DRAIN cell, \
                 REPLACE server, WRITE-OFF cell ACCEPT-DATA-LOSS or REBUILD-COORDINATOR"
                     .into(),

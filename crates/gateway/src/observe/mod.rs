@@ -3,6 +3,7 @@
 //! Watching costs a query three histogram updates and a comparison. The rest is done on the
 //! gateway's first thread, and servers are asked for their status only while somebody looks.
 
+mod held_back;
 mod history;
 mod metrics;
 mod sharing;

@@ -11,6 +11,9 @@ use huddle_wire::usage::{MeasuredCosts, Visits};
 use huddle_wire::{CellEntry, CellStage, Placement};
 use serde::{Deserialize, Serialize};
 
+pub use super::held_back::HeldBack;
+use super::held_back::held_back;
+
 /// The whole cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -21,6 +24,12 @@ pub struct Status {
     pub move_budget: u64,
     /// A lower budget that grants already obey, and that will soon be promised.
     pub move_budget_pending: Option<u64>,
+    /// `auto`, or the number that an operator gave.
+    #[serde(default)]
+    pub move_budget_setting: String,
+    /// The limits that keep placement from saving more, each with the command that raises it.
+    #[serde(default)]
+    pub held_back: Vec<HeldBack>,
     pub moves_paused: bool,
     /// The price in force, in visits. None if it is measured and the coordinator is out of reach.
     pub move_price: Option<f32>,
@@ -116,8 +125,10 @@ impl Status {
             moves: *moves,
             moves_last_minute: overview.as_ref().map(|overview| overview.moved_last_minute),
             move_budget: map.promised.move_budget,
-            move_budget_pending: Some(settings.move_budget)
+            move_budget_pending: Some(map.asked_move_budget())
                 .filter(|&asked| asked < map.promised.move_budget),
+            move_budget_setting: settings.move_budget.to_string(),
+            held_back: overview.iter().flat_map(|overview| held_back(map, overview)).collect(),
             moves_paused: settings.moves_paused,
             move_price: settings.move_price.visits().or(accounts.map(|it| it.move_price)),
             move_price_setting: settings.move_price.to_string(),

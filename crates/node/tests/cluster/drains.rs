@@ -32,7 +32,7 @@ fn is_home_to_any(cluster: &Cluster, cell: CellId) -> bool {
 
 #[test]
 fn a_handover_reads_no_value() {
-    let mut shop = Shop::open_with(6, 6, Settings { move_budget: 0, ..hashed() });
+    let mut shop = Shop::open_with(6, 6, Settings { move_budget: 0.into(), ..hashed() });
     let keys = fill(&mut shop, CellId(1), 1000, 20_000);
     let bytes_read = |shop: &Shop| {
         let on = |server: usize| {
@@ -115,7 +115,7 @@ fn an_item_that_only_one_cell_has_the_capacity_for_goes_there_promptly() {
 
 #[test]
 fn a_cancelled_drain_gives_the_cell_its_own_slots_back() {
-    let mut shop = Shop::open_with(9, 9, Settings { move_budget: 10, ..hashed() });
+    let mut shop = Shop::open_with(9, 9, Settings { move_budget: 10.into(), ..hashed() });
     let homes = shop.map().homes.clone();
     shop.order(Order::DrainCell(CellId(1))).unwrap();
     shop.trade_until("its slots have gone", |shop| !is_home_to_any(shop, CellId(1)));
@@ -133,7 +133,7 @@ fn a_cancelled_drain_gives_the_cell_its_own_slots_back() {
 
 #[test]
 fn every_cell_has_a_fair_share_after_a_cell_is_added_during_a_drain_that_is_then_cancelled() {
-    let mut shop = Shop::open_with(9, 6, Settings { move_budget: 10, ..hashed() });
+    let mut shop = Shop::open_with(9, 6, Settings { move_budget: 10.into(), ..hashed() });
     shop.order(Order::DrainCell(CellId(0))).unwrap();
     shop.order(Order::AddCell).unwrap();
     shop.trade_until("the new cell is a home", |shop| is_home_to_any(shop, CellId(2)));

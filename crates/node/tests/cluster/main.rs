@@ -248,7 +248,7 @@ fn an_old_map_never_lets_a_cell_start_again_empty() {
 
 #[test]
 fn a_drain_and_a_growth_survive_the_death_of_every_leader_in_turn() {
-    let mut shop = Shop::open_with(12, 9, Settings { move_budget: 150, ..hashed() });
+    let mut shop = Shop::open_with(12, 9, Settings { move_budget: 150.into(), ..hashed() });
     shop.order(Order::AddCell).unwrap();
     shop.order(Order::DrainCell(CellId(1))).unwrap();
     for turn in 0..40 {

@@ -244,7 +244,7 @@ fn the_disks_of_a_written_off_cell_are_kept_and_serve_nothing() {
 
 #[test]
 fn a_lost_coordinator_is_rebuilt_from_the_map_and_keeps_the_budget() {
-    let mut shop = Shop::open_with(9, 6, Settings { move_budget: 150, ..hashed() });
+    let mut shop = Shop::open_with(9, 6, Settings { move_budget: 150.into(), ..hashed() });
     let moved = shop.gather(ITEMS, CellId(1));
     assert!(rebuild_coordinator(&mut shop, [3, 4, 5]).is_err(), "the coordinator is up");
 
@@ -283,7 +283,7 @@ fn old_hosts_that_return_after_a_rebuild_give_way() {
     shop.wait_until_ready();
     shop.trade_for(seconds(5));
     assert!((0..3).all(|server| shop.node(server).coordinator().is_none()));
-    assert_eq!(shop.map().settings.move_budget, 70_000);
+    assert_eq!(shop.map().asked_move_budget(), 70_000);
     shop.order(Order::DrainCell(CellId(1))).unwrap();
     shop.trade_until("the cell is gone", |shop| shop.is_removed(CellId(1)));
 }

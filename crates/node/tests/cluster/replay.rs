@@ -99,7 +99,7 @@ fn a_trace_at_a_fixed_rate() {
     let servers: u32 = setting("SERVERS").parse().unwrap();
     let rate: usize = setting("RATE").parse().unwrap();
     let turns = read_trace(rate * (WARM_UP_SECONDS + MEASURED_SECONDS));
-    let settings = Settings { move_budget: 2_000_000, ..Settings::default() };
+    let settings = Settings { move_budget: 2_000_000.into(), ..Settings::default() };
     let mut cluster = Cluster::new(servers, servers, settings);
     cluster.restart_router(Options::default());
     load(&mut cluster, &turns);

@@ -46,7 +46,7 @@ fn assert_the_coordinator_takes_an_order(shop: &mut Shop) {
     shop.run(seconds(5));
     let leader = shop.coordinator_leader().expect("the coordinator has a leader");
     shop.tell(leader, Control::Order { id: RequestId(2), order: Order::SetMoveBudget(70_000) });
-    shop.wait_until("it is obeyed", |cluster| cluster.map().settings.move_budget == 70_000);
+    shop.wait_until("it is obeyed", |cluster| cluster.map().asked_move_budget() == 70_000);
 }
 
 #[test]

@@ -102,7 +102,8 @@ impl Ledger {
         holdings: &impl Holdings,
         queues: &mut Vec<Queue>,
     ) -> Vec<Candidate> {
-        let budget_share = self.move_budget as usize / self.prices.cells.len().max(1);
+        let cells = self.prices.cells.len().max(1);
+        let budget_share = self.move_budget.items(cells) as usize / cells;
         let waiting_max = WAITING_MIN.max(budget_share / WAITING_PART_OF_SHARE);
         self.declined.retain(|_, until| *until > now);
         let (mut candidates, mut kept_out) = (Vec::new(), 0);

@@ -34,7 +34,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_wire::policy::{CellPrices, ClusterPrices, Demand, Gain, PlacementTag, Reason, Traffic};
-use huddle_wire::{CellId, KeyHash, Placement, ReadLimit, Settings, Time};
+use huddle_wire::{CellId, KeyHash, MoveBudget, Placement, ReadLimit, Settings, Time};
 
 use self::conflicts::Conflicts;
 use self::cooldown::Cooldowns;
@@ -100,7 +100,7 @@ pub struct Ledger {
     me: CellId,
     is_adaptive: bool,
     evidence_bytes: u64,
-    move_budget: u64,
+    move_budget: MoveBudget,
     read_limit: ReadLimit,
     prices: Arc<ClusterPrices>,
     threshold: MoveThreshold,
@@ -136,7 +136,7 @@ impl Ledger {
             me,
             is_adaptive: false,
             evidence_bytes: 0,
-            move_budget: 0,
+            move_budget: settings.move_budget,
             read_limit: ReadLimit::Off,
             prices: Arc::default(),
             threshold: MoveThreshold::of(&ClusterPrices::default()),

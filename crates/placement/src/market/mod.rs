@@ -91,11 +91,12 @@ impl Market {
         let (then, returned_then) = self.last_round.replace(this_round).unwrap_or(this_round);
         let seconds = (now - then).as_secs_f32().min(ROUND_SECONDS_MAX);
         let returned = supply.returned_permits.saturating_sub(returned_then);
-        let (move_price, budget) = (price::bounded(supply.move_price), supply.settings.move_budget);
+        let move_price = price::bounded(supply.move_price);
+        let budget = supply.settings.move_budget.items(bids.len());
 
         self.savings.debit(-(returned as f64), move_price);
         self.auction.refill(seconds, returned, budget);
-        let affordable = self.savings.affordable_permits(move_price, budget);
+        let affordable = self.savings.affordable_permits(seconds, move_price);
         let outcome = self.auction.hold(seconds, supply, affordable, bids);
         self.savings.debit(outcome.sold as f64, move_price);
 

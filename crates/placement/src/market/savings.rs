@@ -20,15 +20,20 @@ pub const ALLOWANCE_VISITS: f32 = 50_000.0;
 pub const EXPLORATION_SHARE: f32 = 0.02;
 /// The part of that which is left however few queries are observed. Guessed.
 const EXPLORATION_PART_MIN: f32 = 0.25;
+/// The account holds no more than hashing's visits in about this long, or the allowance if that is
+/// more. Measured: `journal/automatic-budget.md`.
+const CAP_SECONDS: f64 = 3.0;
 
 #[derive(Debug)]
 pub(super) struct Savings {
     balance_visits: f64,
+    /// A sum that fades over [`CAP_SECONDS`].
+    recent_visits_if_hashed: f64,
 }
 
 impl Default for Savings {
     fn default() -> Self {
-        Self { balance_visits: ALLOWANCE_VISITS.into() }
+        Self { balance_visits: ALLOWANCE_VISITS.into(), recent_visits_if_hashed: 0.0 }
     }
 }
 
@@ -39,6 +44,7 @@ impl Savings {
         let earned = (1.0 + exploration) * traffic.visits_if_hashed - traffic.visits as f32;
         if earned.is_finite() {
             self.balance_visits += f64::from(earned);
+            self.recent_visits_if_hashed += f64::from(traffic.visits_if_hashed.max(0.0));
         }
     }
 
@@ -47,12 +53,13 @@ impl Savings {
         self.balance_visits -= permits * f64::from(price_visits);
     }
 
-    /// How many permits the account can pay for. It holds no more than the price of one minute's
-    /// budget, so old savings don't pay for a long run of losses, and no more debt than that.
-    pub fn affordable_permits(&mut self, price_visits: f32, move_budget: u64) -> u64 {
-        let price = f64::from(price_visits);
-        let most = (price * move_budget as f64).max(ALLOWANCE_VISITS.into());
+    /// Lets so many seconds pass, and says how many permits the account can pay for. It is capped, so
+    /// that old savings don't pay for a long run of losses, and so is its debt. The cap follows the
+    /// traffic and not the budget, so a larger budget doesn't waste more.
+    pub fn affordable_permits(&mut self, seconds: f32, price_visits: f32) -> u64 {
+        self.recent_visits_if_hashed *= (-f64::from(seconds) / CAP_SECONDS).exp();
+        let most = self.recent_visits_if_hashed.max(ALLOWANCE_VISITS.into());
         self.balance_visits = self.balance_visits.clamp(-most, most);
-        (self.balance_visits / price) as u64
+        (self.balance_visits / f64::from(price_visits)) as u64
     }
 }

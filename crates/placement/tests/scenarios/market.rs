@@ -115,8 +115,8 @@ fn no_report_however_wild_wins_more_than_is_free() {
 #[test]
 fn a_budget_is_spent_evenly_through_the_minute() {
     let (mut market, settings) =
-        (Market::default(), Settings { move_budget: 3000, ..Settings::default() });
-    let (greedy, mut free) = (demand(&[(100, 400)]), settings.move_budget);
+        (Market::default(), Settings { move_budget: 3000.into(), ..Settings::default() });
+    let (greedy, mut free) = (demand(&[(100, 400)]), settings.move_budget.items(0));
     let bids =
         [Bid { cell: CellId(0), open: true, demand: &greedy, permits_needed: 0, fresh: true }];
     let mut by_ten_seconds = [0; 6];

@@ -146,7 +146,7 @@ impl Toy {
         let bid = |(cell, demand)| Bid { cell, open: true, demand, permits_needed: 0, fresh: true };
         let bids: Vec<_> = (0..).map(CellId).zip(&demands).map(bid).collect();
         let supply = Supply {
-            free_permits: self.settings.move_budget,
+            free_permits: 60_000,
             returned_permits: self.returned_permits,
             move_price: self.move_price,
             settings: &self.settings,

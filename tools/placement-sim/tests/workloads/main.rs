@@ -33,7 +33,10 @@ fn run_trace(trace: &Trace, options: &str) -> Run {
     let mut outcome = replay(trace, &config, |_, _| {}).unwrap();
     outcome.timeline.clear();
     assert!(outcome.peak_fill <= 1.0, "capacity was passed: {outcome:?}");
-    assert!(outcome.peak_moves_per_minute <= config.move_budget, "over budget: {outcome:?}");
+    assert!(
+        outcome.peak_moves_per_minute <= config.move_budget_items(),
+        "over budget: {outcome:?}"
+    );
     Run { config, outcome }
 }
 
@@ -64,7 +67,7 @@ impl Run {
 
     #[track_caller]
     fn spends_under_a_tenth_of_its_budget(self) -> Self {
-        let budget_per_query = self.config.move_budget as f64 / 60.0 / self.config.rate;
+        let budget_per_query = self.config.move_budget_items() as f64 / 60.0 / self.config.rate;
         self.moves_at_most(budget_per_query / 10.0)
     }
 

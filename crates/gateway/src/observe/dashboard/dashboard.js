@@ -141,6 +141,12 @@ function showUnevenLoad({ cells, placement, read_limit_setting: limit }) {
     `and the others ${short(Math.round(mean))} on average.${advice}`;
 }
 
+function showHeldBack({ held_back: limits }) {
+  byId("held-back").hidden = limits.length === 0;
+  byId("held-back").replaceChildren(...limits.flatMap(({ limit, reason, command }) =>
+    [`The ${limit} holds the gain back: ${reason}. To raise it: `, html("code", {}, command), " "]));
+}
+
 function showHealth(health, text) {
   Object.assign(byId("health"), { className: `pill ${health}`, textContent: text });
 }
@@ -207,6 +213,7 @@ function show({ cluster, gateway, version, status, history, shared }) {
   showHealth(...judge(status));
   showFigures(status, between(history.at(-1 - RECENT_POINTS) ?? history[0], last));
   showFailures(history.at(-61) ?? history[0], last);
+  showHeldBack(status);
   showUnevenLoad(status);
   showCharts();
   showCells(status);

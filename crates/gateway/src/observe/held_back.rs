@@ -1,0 +1,65 @@
+//! Says when a limit that an operator can raise is what keeps placement from saving more.
+//!
+//! It reads only the coordinator's overview, and changes nothing.
+
+use huddle_wire::coordination::{Overview, Report};
+use huddle_wire::{Map, MoveBudget, Placement};
+use serde::{Deserialize, Serialize};
+
+/// The budget is short once a move must save this many times its price to win a permit. Guessed: the
+/// moves that are left out below that would save little.
+const SHORT_TIMES_PRICE: f32 = 1.5;
+/// A cell is full if it has no room for a set of this many items, and can't make any.
+const SET_ITEMS: u16 = 200;
+
+/// One limit that holds the gain back.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldBack {
+    /// `budget` or `capacity`.
+    pub limit: String,
+    /// What shows it, as a clause.
+    pub reason: String,
+    /// The command that raises the limit.
+    pub command: String,
+}
+
+/// The limits that hold the gain back now.
+pub(super) fn held_back(map: &Map, overview: &Overview) -> Vec<HeldBack> {
+    let is_placing = map.settings.placement == Placement::Adaptive && !map.settings.moves_paused;
+    if !is_placing || overview.accounts.per_second.if_hashed < 1.0 {
+        return Vec::new();
+    }
+    by_budget(map, overview).into_iter().chain(by_capacity(map, &overview.reports)).collect()
+}
+
+fn by_budget(map: &Map, overview: &Overview) -> Option<HeldBack> {
+    let (price, scarcity_price) = (overview.accounts.move_price, overview.accounts.scarcity_price);
+    let budget = map.asked_move_budget();
+    // Permits are also withheld while moves don't pay, and a larger budget would not change that.
+    let is_used = overview.moved_last_minute >= budget / 2;
+    let larger = match MoveBudget::Auto.items(map.live_cells().count()) / 2 >= budget {
+        true => MoveBudget::Auto,
+        false => MoveBudget::Items(budget.saturating_mul(2)),
+    };
+    (is_used && scarcity_price > SHORT_TIMES_PRICE * price).then(|| HeldBack {
+        limit: "budget".into(),
+        reason: format!(
+            "a move costs {price:.0} visits, but must save {scarcity_price:.0} to get a permit"
+        ),
+        command: format!("huddle admin move-budget {larger}"),
+    })
+}
+
+fn by_capacity(map: &Map, reports: &[Report]) -> Option<HeldBack> {
+    let is_full = |it: &&Report| it.demand.room_items < SET_ITEMS && !it.demand.holds_cold_items;
+    let full: Vec<_> = reports.iter().filter(is_full).map(|report| report.cell).collect();
+    let mut queues = reports.iter().flat_map(|report| &report.demand.queues);
+    // Routers choose no anchor that is full, so nothing queues once most cells are.
+    let is_felt = 2 * full.len() > reports.len() || queues.any(|it| full.contains(&it.target));
+    let larger_mebibytes = (map.settings.capacity_bytes / 4).saturating_mul(5).div_ceil(1 << 20);
+    (is_felt && reports.len() > 1).then(|| HeldBack {
+        limit: "capacity".into(),
+        reason: format!("{} of {} cells have no room for another set", full.len(), reports.len()),
+        command: format!("huddle admin capacity {larger_mebibytes}MiB"),
+    })
+}
