@@ -47,6 +47,7 @@ fn every_promise_holds_and_the_rare_paths_run() {
         "cell: it became the home of more slots",
         "cell: a follower sent a reader to the leader",
         "cell: a copy was revoked",
+        "cell: a change waited for a revocation",
         "cell: a revocation was waited out",
         "cell: a repeated write was ignored",
         "cell: a read that had waited too long was refused",

@@ -44,12 +44,17 @@ impl Cell {
                 Event::TableReplaced => self.reload(now),
             }
         }
+        self.track_new_entries(now);
+    }
+
+    /// Marks the keys of new entries as pending, after which no copy of them is granted.
+    pub(crate) fn track_new_entries(&mut self, now: Time) {
         let table = self.context.replica.table();
         let prepare =
             |index, command: &Command| self.context.fetching.prepare_entry(table, index, command);
         for (index, touched) in self.pending.track(&self.context.replica, prepare) {
             if let Touched::Items(items) = touched {
-                self.copies.revoke(now, &mut self.context, index, &items);
+                self.copies.hold_entry(now, &mut self.context, index, items);
             }
         }
     }
@@ -58,6 +63,7 @@ impl Cell {
         self.context.state = State::load(self.context.state.id, self.context.replica.table());
         self.pending = Pending::default();
         self.leader = None;
+        self.refuse_waiting();
         self.context.round = Round::default();
         self.recent = RecentItems::new(now);
         self.feed.restart(self.context.replica.applied());

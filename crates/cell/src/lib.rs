@@ -65,7 +65,7 @@
 //!
 //! A write is a log entry (`writing`). Ownership, its condition and the capacity are judged when it
 //! is *applied* (`applying`), because a Release may have landed first. Until then its keys are
-//! `pending`: a follower sends their readers to the leader, and routers' `copies` are revoked.
+//! `pending`: a follower sends their readers to the leader. Routers' `copies` of them are revoked first.
 //!
 //! # Using it
 //!
@@ -114,7 +114,7 @@ use huddle_wire::peer::{CellMessage, Output};
 use huddle_wire::{CellId, ConnectionId, Map, RequestId, ServerId, Time, WallClock, probe};
 
 use context::Context;
-use copies::Copies;
+use copies::{Change, Copies, Waiting};
 use evidence::Evidence;
 use expiry::Expiry;
 use feed::Feed;
@@ -147,6 +147,7 @@ pub struct Cell {
     pending: Pending,
     last_writes: writing::LastWrites,
     copies: Copies,
+    waiting: Waiting,
     feed: Feed,
     recent: RecentItems,
     advised: Advised,
@@ -173,6 +174,7 @@ impl Cell {
             pending: Pending::default(),
             last_writes: writing::LastWrites::default(),
             copies: Copies::default(),
+            waiting: Waiting::default(),
             evidence: Evidence::default(),
             meter: Meter::default(),
             expiry: Expiry::default(),
@@ -214,6 +216,9 @@ impl Cell {
             {
                 context.outbox.heard(cell, sender);
                 messages.into_iter().for_each(|it| leader.handle_move(now, context, cell, it));
+                for (items, step, pace) in leader.deciding.take_new_releases() {
+                    self.change_after_revoking(now, items, Change::Release(step, pace));
+                }
             }
             (message @ CellMessage::Move { sender, .. }, None) if sender == from => {
                 context.send_to_leader(message);
@@ -262,13 +267,13 @@ impl Cell {
             (Control::GetHints { list, from }, _) => {
                 context.notify(connection, hints::page(context, &self.recent, list, from));
             }
-            (Control::Revoked { router, stamp }, _) => self.copies.confirm(router, stamp),
+            (Control::Revoked { router, stamp }, _) => self.copies.confirm(now, router, stamp),
             (Control::LeaderUnreachable { leader, silent_for }, _) => {
                 self.handle_complaint(now, self.context.config.me, leader, silent_for);
             }
             (Control::RenewCopies { router, asked_at }, Some(_)) => {
-                self.copies.revoke_expiring(context, router, self.wall_clock.at(now));
-                self.copies.renew(now, context, connection, router, asked_at);
+                let times = (now, self.wall_clock.at(now));
+                self.copies.renew(times, context, connection, router, asked_at);
             }
             (Control::GetClusterPrices, Some(leader)) => {
                 context.notify(connection, Notice::ClusterPrices(leader.prices()));
@@ -301,6 +306,7 @@ impl Cell {
     /// when the disk has made progress.
     pub fn advance(&mut self, now: Time) {
         self.context.replica.set_table_bytes(self.context.state.totals.bytes);
+        self.advance_waiting(now);
         let shares_write = std::mem::take(&mut self.context.has_proposed);
         self.context.end_round_if_due(now, shares_write);
         self.advance_replica(now);
@@ -318,6 +324,9 @@ impl Cell {
         }
         let replica = &self.context.replica;
         self.reachability.note_progress(now, replica.applied(), replica.last_index());
+        if !self.waiting.is_empty() {
+            self.reachability.note_excuse(now);
+        }
         self.feed.advance(now, &mut self.context);
     }
 
@@ -366,6 +375,7 @@ impl Cell {
         let term = replica.leads().then(|| replica.term());
         if self.leader.as_ref().map(|leader| leader.term) != term {
             self.context.round = Round::default();
+            self.refuse_waiting();
             self.leader = term.map(|term| Leader::new(now, term, &self.context));
         }
     }

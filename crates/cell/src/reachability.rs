@@ -43,10 +43,15 @@ impl Reachability {
         self.request_at = now;
     }
 
+    /// A write is waiting for a good reason, so its router may hear nothing for a while.
+    pub fn note_excuse(&mut self, now: Time) {
+        self.slow_until = now + SLOW_ENTRY;
+    }
+
     /// Times one entry after another, from the log to the state.
     pub fn note_progress(&mut self, now: Time, applied_index: u64, last_index: u64) {
         if self.timed_entry.is_some_and(|(_, since)| now - since >= SLOW_ENTRY) {
-            self.slow_until = now + SLOW_ENTRY;
+            self.note_excuse(now);
         }
         self.timed_entry.take_if(|(index, _)| last_index.min(*index) <= applied_index);
         if applied_index < last_index {

@@ -11,6 +11,7 @@ use huddle_wire::{ConnectionId, KeyHash, RequestId, Time, probe};
 use rustc_hash::FxHashMap;
 
 use crate::Cell;
+use crate::copies::Change;
 use crate::proposal::{Purpose, Requester};
 use crate::state::{Command, Phase};
 
@@ -38,18 +39,20 @@ impl Cell {
             // Even a refusal would be wrong: the first copy may have been applied.
             return probe::hit("cell: a repeated write was ignored");
         }
-        if let Err(refusal) = self.propose_writes(now, requester, writes) {
-            self.context.refuse(requester, refusal);
+        let items: Vec<_> = writes.iter().map(|write| KeyHash::of(&write.key)).collect();
+        match self.admit_writes(now, &writes, &items) {
+            Ok(()) => self.change_after_revoking(now, items, Change::Writes(requester, writes)),
+            Err(refusal) => self.context.refuse(requester, refusal),
         }
     }
 
-    fn propose_writes(
+    fn admit_writes(
         &mut self,
         now: Time,
-        requester: Requester,
-        writes: Vec<Write>,
+        writes: &[Write],
+        items: &[KeyHash],
     ) -> Result<(), Refusal> {
-        if !is_within_limits(&writes) {
+        if !is_within_limits(writes) {
             return Err(Refusal::Invalid);
         }
         let leader = self.leader.as_mut().ok_or(Refusal::NotLeader)?;
@@ -64,19 +67,22 @@ impl Cell {
         if !writes.iter().all(|write| write.edit.suits(self.context.map.format_version)) {
             return Err(Refusal::NotReady);
         }
-        if writes.iter().any(|write| leader.in_flight.is_frozen(now, KeyHash::of(&write.key))) {
+        if items.iter().any(|&item| leader.in_flight.is_frozen(now, item)) {
             probe::hit("cell: a write was refused so that a drain could move its item");
             return Err(Refusal::Overloaded);
         }
-        for write in &writes {
-            leader.ledger.written(KeyHash::of(&write.key));
-        }
+        items.iter().for_each(|&item| leader.ledger.written(item));
+        Ok(())
+    }
+
+    pub(crate) fn propose_writes(&mut self, now: Time, requester: Requester, writes: Vec<Write>) {
         let room_bytes = room_bytes(self.context.capacity_bytes(), None);
         let command = Command::Write { writes, room_bytes, wall_time: self.wall_clock.at(now) };
-        self.context.propose(&command, Purpose::Write(requester)).map_err(|error| match error {
-            ProposeError::NotLeader => Refusal::NotLeader,
-            ProposeError::Busy => Refusal::Overloaded,
-        })
+        match self.context.propose(&command, Purpose::Write(requester)) {
+            Ok(()) => self.track_new_entries(now),
+            Err(ProposeError::NotLeader) => self.context.refuse(requester, Refusal::NotLeader),
+            Err(ProposeError::Busy) => self.context.refuse(requester, Refusal::Overloaded),
+        }
     }
 }
 

@@ -54,7 +54,7 @@ pub(crate) struct Leader {
     spend_at: Time,
     wants_to_spend: bool,
     offers: Offers,
-    deciding: Deciding,
+    pub deciding: Deciding,
     closing: Closing,
     admission: Admission,
     arrivals: Arrivals,
@@ -141,7 +141,7 @@ impl Leader {
             }
             MoveMessage::Declined { offer } => self.declined(now, from, offer),
             MoveMessage::Staged { request, contents } if request.id.target == from => {
-                self.decide(now, context, request, contents)
+                self.decide(context, request, contents)
             }
             MoveMessage::Staged { .. } => {}
             MoveMessage::Settle { number, decision } => {

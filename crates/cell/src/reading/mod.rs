@@ -98,7 +98,10 @@ impl Cell {
             let found = read.lookups.iter().zip(&mut answers).filter(|(_, it)| is_served(it));
             for ((lookup, answer), &hash) in found.zip(&served) {
                 let Answer::Value { copy, .. } = answer else { continue };
-                let may_copy = lookup.wants_copy && self.pending.index_for(hash).is_none();
+                let may_copy = lookup.wants_copy
+                    && self.pending.index_for(hash).is_none()
+                    && !self.waiting.has_write_to(hash)
+                    && !leader.deciding.contains(hash);
                 let stamp = term.filter(|_| may_copy).and_then(|term| {
                     let expires_at = expiry_of(&self.context, lookup)
                         .filter(|&at| Copies::may_copy(at, self.wall_clock.at(now)))?;

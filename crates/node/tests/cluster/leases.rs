@@ -13,7 +13,7 @@ use huddle_wire::data::{
 use huddle_wire::item::Projection;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::replica::{Body, ReplicaMessage};
-use huddle_wire::{CellId, MoveId, RequestId, RouterId, ServerId};
+use huddle_wire::{CellId, KeyHash, MoveId, RequestId, RouterId, ServerId};
 
 use crate::harness::{Cluster, Packet};
 use crate::moves::{SETTLE, carries};
@@ -130,6 +130,56 @@ fn a_router_that_never_answers_delays_one_write_for_one_lease() {
     let began = shop.now;
     shop.write(item..item + 1);
     assert!(shop.now - began < MOMENT);
+}
+
+/// Another item of the cell than the one that [`take_copy`] takes.
+fn neighbour_of(shop: &Shop, item: u32) -> u32 {
+    ITEMS
+        .into_iter()
+        .find(|&it| it != item && shop.map().home(KeyHash::of(&key(it))) == CELL)
+        .unwrap()
+}
+
+#[test]
+fn a_silent_holder_delays_no_write_to_another_item() {
+    let mut shop = Shop::open(6, 6);
+    let (_, item) = take_copy(&mut shop);
+    let (held, other) = (begin_write(&mut shop, item), neighbour_of(&shop, item));
+    take_revocation(&mut shop);
+    let began = shop.now;
+    shop.write(other..other + 1);
+    assert!(shop.now - began < MOMENT);
+    assert!(!shop.finished.contains_key(&held));
+}
+
+#[test]
+fn a_silent_holder_of_an_item_that_is_to_move_delays_no_write_to_another_item() {
+    let mut shop = Shop::open(6, 6);
+    let (leader, item) = take_copy(&mut shop);
+    let order = Control::Move { id: RequestId(1), target: CellId(0), keys: vec![key(item)] };
+    shop.tell(leader, order);
+    take_revocation(&mut shop);
+    let (began, other) = (shop.now, neighbour_of(&shop, item));
+    shop.write(other..other + 1);
+    assert!(shop.now - began < MOMENT);
+    assert_eq!(shop.status_of(CELL).moved, 0);
+}
+
+#[test]
+fn a_holder_that_is_often_late_gets_no_lease_for_a_while() {
+    let mut shop = Shop::open(6, 6);
+    let leader = shop.leader_of(CELL).unwrap();
+    for _ in 0..3 {
+        let (_, item) = take_copy(&mut shop);
+        shop.write(item..item + 1);
+        shop.run(seconds(1));
+        shop.notices.clear();
+    }
+    let asked_at = shop.now;
+    shop.tell(leader, Control::RenewCopies { router: READER, asked_at });
+    shop.run(seconds(30));
+    assert_eq!(shop.notices, []);
+    take_copy(&mut shop);
 }
 
 #[test]

@@ -21,4 +21,4 @@ pub(super) use begin::{MOVE_ITEMS_MAX, Route, may_begin};
 pub(super) use closing::Closing;
 pub(crate) use in_flight::InFlight;
 pub(super) use offers::Offers;
-pub(super) use releases::Deciding;
+pub(crate) use releases::Deciding;

@@ -10,6 +10,7 @@ use huddle_wire::limits::QUALIFIED_KEY_BYTES_MAX;
 use huddle_wire::moves::{Decision, MoveMessage, Request, StagedContents};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{KeyHash, MoveId, Time, probe};
+use rustc_hash::FxHashSet;
 
 use super::begin::{Ending, Route};
 use super::offers::{Contents, Offer};
@@ -21,18 +22,47 @@ use crate::state::{Command, Step};
 
 /// The moves whose Release is on its way through the log, each with the offer that it answers.
 #[derive(Debug, Default)]
-pub(in crate::leader) struct Deciding(BTreeMap<MoveId, Option<Offer>>);
+pub(crate) struct Deciding {
+    moves: BTreeMap<MoveId, Option<Offer>>,
+    /// The items of those offers.
+    items: FxHashSet<KeyHash>,
+    new_releases: Vec<(Vec<KeyHash>, Step, Pace)>,
+}
 
 impl Deciding {
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.moves.len()
     }
+
+    /// Whether the item is about to be released, so that a copy would only have to be revoked.
+    pub fn contains(&self, item: KeyHash) -> bool {
+        self.items.contains(&item)
+    }
+
+    /// Each with its items. They join the round once no copy of those is left.
+    pub fn take_new_releases(&mut self) -> Vec<(Vec<KeyHash>, Step, Pace)> {
+        std::mem::take(&mut self.new_releases)
+    }
+
+    fn insert(&mut self, id: MoveId, offer: Option<Offer>) {
+        self.items.extend(offer.iter().flat_map(hashes));
+        self.moves.insert(id, offer);
+    }
+
+    fn remove(&mut self, id: MoveId) -> Option<Offer> {
+        let offer = self.moves.remove(&id).flatten()?;
+        hashes(&offer).for_each(|item| _ = self.items.remove(&item));
+        Some(offer)
+    }
+}
+
+fn hashes(offer: &Offer) -> impl Iterator<Item = KeyHash> {
+    offer.items().iter().map(|(key, _)| KeyHash::of(key))
 }
 
 impl Leader {
     pub(in crate::leader) fn decide(
         &mut self,
-        now: Time,
         context: &mut Context,
         request: Request,
         contents: StagedContents,
@@ -41,7 +71,7 @@ impl Leader {
         if let Some(decision) = context.state.decision(id) {
             return send_decision(context, id, decision);
         }
-        if self.deciding.0.contains_key(&id) {
+        if self.deciding.moves.contains_key(&id) {
             if planted::is_on(Bug::CancelBeforeDecision) {
                 send_decision(context, id, Decision::CANCELLED);
             }
@@ -59,7 +89,7 @@ impl Leader {
                         .propose(&Command::ReleaseSlots { request, handover }, Purpose::Moves)
                         .is_ok() =>
             {
-                self.deciding.0.insert(id, offer);
+                self.deciding.insert(id, offer);
                 return;
             }
             (Some(Contents::Items(offered)), StagedContents::Items(items))
@@ -73,27 +103,24 @@ impl Leader {
                 Vec::new()
             }
         };
-        context.add_step(
-            now,
-            Step::Release { request, items, granted_total: self.granted_total },
-            pace,
-        );
-        self.deciding.0.insert(id, offer);
+        let released = items.iter().map(|(key, _)| KeyHash::of(key)).collect();
+        let step = Step::Release { request, items, granted_total: self.granted_total };
+        self.deciding.new_releases.push((released, step, pace));
+        self.deciding.insert(id, offer);
     }
 
     /// A new set is offered after a few reads, which show only a small part of its rate. By now the
     /// ledger has seen more.
     fn pace_of_release(&self, offer: &Offer) -> Pace {
         let Route { target, reason, rent_per_second, .. } = offer.route;
-        let hashes = offer.items().iter().map(|(key, _)| KeyHash::of(key));
-        let latest: f32 = hashes.map(|hash| self.ledger.rent_per_second(hash, target)).sum();
+        let latest: f32 = hashes(offer).map(|hash| self.ledger.rent_per_second(hash, target)).sum();
         Pace::of(reason, rent_per_second.max(latest))
     }
 
     /// The move's decision has just been applied.
     pub(in crate::leader) fn decided(&mut self, now: Time, context: &mut Context, id: MoveId) {
         let decision = context.state.decision(id).expect("it was just decided");
-        let offer = self.deciding.0.remove(&id).flatten();
+        let offer = self.deciding.remove(id);
         if decision != Decision::CANCELLED {
             self.closing.add(now, context, id, offer.as_ref().and_then(|offer| offer.route.order));
         }
