@@ -42,7 +42,7 @@ def wait_until(condition, what, seconds=120):
 
 
 class Connection:
-    """Sends Redis commands whose replies are strings or numbers."""
+    """Sends Redis commands whose replies are strings, numbers, or lists of those."""
 
     def __init__(self, address):
         host, port = address.rsplit(":", 1)
@@ -53,7 +53,12 @@ class Connection:
         words = [str(word).encode() for word in words]
         bulks = b"".join(b"$%d\r\n%s\r\n" % (len(word), word) for word in words)
         self.socket.sendall(b"*%d\r\n" % len(words) + bulks)
+        return self.reply()
+
+    def reply(self):
         line = self.replies.readline().decode().rstrip()
+        if line[:1] == "*":
+            return [self.reply() for _ in range(int(line[1:]))]
         if line[:1] not in ("+", ":", "$"):
             raise ConnectionError(line)
         return self.replies.read(int(line[1:]) + 2)[:-2].decode() if line[0] == "$" else line[1:]

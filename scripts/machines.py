@@ -104,7 +104,7 @@ def twemproxy(options, more):
     file = Path(options.dir, f"proxy-{options.id}.yml")
     file.write_text("\n".join(["pool:", *lines, ""]))
     stats_port = options.port + 5 + PROXIES + options.id
-    os.execvp("nutcracker", ["nutcracker", "--conf-file", file, "--stats-port", str(stats_port), *more])
+    os.execvp("nutcracker", ["nutcracker", "-c", file, "-s", str(stats_port), "-o", "/dev/stderr", *more])
 
 
 def record(options, _):
@@ -120,12 +120,9 @@ def record(options, _):
 
 def sample_machine():
     user, nice, system, _idle, _waiting, *interrupts = map(int, Path("/proc/stat").read_text().split()[1:8])
-    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Tcp:")
-    tcp = dict(zip(names, values, strict=True))
     return {
         "time": time.time(),
         "machine_micros": (user + nice + system + sum(interrupts)) * 10**6 // os.sysconf("SC_CLK_TCK"),
-        "packets": int(tcp["InSegs"]) + int(tcp["OutSegs"]),
     }
 
 

@@ -47,6 +47,7 @@ def run_parser():
     parser.add_argument("--seconds", type=int, default=20, help="seconds after those")
     parser.add_argument("--step", type=int, default=5, help="seconds in each line")
     parser.add_argument("--value-bytes", type=int, default=2048, help="of every item")
+    parser.add_argument("--slow-ms", type=int, help="say what the queries that took this long waited for")
     parser.add_argument("--twemproxy", action="store_true", help="Redis behind twemproxy, instead of Huddle")
     parser.add_argument("--program", help="another build, for the servers and gateways")
     parser.add_argument("--env", action="append", default=[], metavar="NAME=VALUE", help="for those processes")
@@ -126,6 +127,9 @@ class Machine:
         else:
             self.start("gateway", "--", *self.run.gateway)
         time.sleep(2)
+        if self.run.slow_ms:
+            settings = ["slowlog-log-slower-than", self.run.slow_ms * 1000, "slowlog-max-len", 10000]
+            lab.Connection(f"127.0.0.1:{self.options.port}").call("CONFIG", "SET", *settings)
 
     def bench(self, *words, seconds_max, at=0):
         """Every build is measured by the same one, unless its own library is to be used."""
@@ -165,7 +169,15 @@ def carry_out(options, run, meeting):
         )
         found = {"is_server": machine.is_server, "bench": None if machine.is_server else machine.play(at)}
         found |= json.loads(recorder.communicate()[0])
+        found["slow"] = [] if machine.is_server or not run.slow_ms else slow_queries(options, at + run.warmup)
         return meeting.meet(found)[1]
+
+
+def slow_queries(options, since):
+    """What the gateway's SLOWLOG says of each: its fan-out, and the server that it waited for longest."""
+    entries = lab.Connection(f"127.0.0.1:{options.port}").call("SLOWLOG", "GET", -1)
+    described = [(dict(pair.split("=") for pair in entry[5].split()), entry) for entry in entries]
+    return [fields | {"micros": entry[2]} for fields, entry in described if int(entry[1]) >= since]
 
 
 def main():

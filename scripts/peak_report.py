@@ -1,5 +1,6 @@
 """Prints one run of `peak.py`: what the clients saw, beside what the machines did meanwhile."""
 
+import collections
 import statistics
 
 from machines_report import add_up, quantile_ms
@@ -10,7 +11,7 @@ HEADING = (
     " from  queries/s fan-out    p50    p99  p99.9 writes' p99 failed moves/query"
     " | CPU %: leader follower busiest client"
 )
-SERVER_COUNTS = ("visits", "controls", "peer_messages_sent", "applied_index", "packets")
+SERVER_COUNTS = ("visits", "controls", "peer_messages_sent", "applied_index", "visit_items")
 
 
 def show(run, machines):
@@ -29,6 +30,20 @@ def show(run, machines):
             print(f"      the median {name}, a second:", ", ".join(counts))
     wrong, passes = sum(bench["wrong_answers"] for bench in benches), max(bench["passes"] for bench in benches)
     print(f"      {wrong} wrong answers; {passes:.2f} of the trace; {describe_worst_second(machines, run.warmup, end)}")
+    show_slow([query for machine in machines for query in machine["slow"] if query["fanout"] != "0"])
+
+
+def show_slow(queries):
+    if not queries:
+        return
+
+    def shares(name, count):
+        commonest = collections.Counter(query.get(name) for query in queries).most_common(count)
+        return f"{name} " + ", ".join(f"{value}: {times / len(queries):.0%}" for value, times in commonest)
+
+    waited = sum(int(query.get("waited_micros", 0)) for query in queries) / sum(int(it["micros"]) for it in queries)
+    print(f"      {len(queries)} slow queries spent {waited:.0%} of their time on one server's reply:", end=" ")
+    print("; ".join([shares("role", 2), shares("rounds", 3), shares("server", 5)]))
 
 
 def describe(machines, benches, start, end):
