@@ -96,6 +96,8 @@ pub struct Options {
     pub workload: Workload,
     /// Whether servers answer reads on other threads than their node's.
     pub reading_threads: bool,
+    /// Whether routers read at mirrors.
+    pub mirrors: bool,
     /// A bug to plant.
     pub bug: Option<Bug>,
     /// Print every step.
@@ -111,6 +113,7 @@ pub fn run(seed: u64, options: Options) -> Tally {
     planted::plant(options.bug);
     probe::take();
     world.has_reading_threads = options.reading_threads;
+    world.scenario.routers.iter_mut().for_each(|router| router.mirrors = options.mirrors);
     let result = catch_unwind(AssertUnwindSafe(|| world.run())).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic");

@@ -23,6 +23,9 @@ struct Args {
     /// Let servers answer reads on other threads, as with `huddle server --threads 2`.
     #[arg(long)]
     reading_threads: bool,
+    /// Let routers read at mirrors.
+    #[arg(long)]
+    mirrors: bool,
     /// How many to run at once; by default, one for each core.
     #[arg(long)]
     threads: Option<usize>,
@@ -47,6 +50,7 @@ fn main() -> ExitCode {
     let options = Options {
         workload: args.workload,
         reading_threads: args.reading_threads,
+        mirrors: args.mirrors,
         bug: args.plant,
         trace: args.trace,
         stop_at_first: false,

@@ -111,6 +111,24 @@ fn reads_on_other_threads_keep_every_promise() {
 }
 
 #[test]
+fn reads_at_mirrors_keep_every_promise() {
+    for (seeds, workload) in [(600, Workload::Strings), (200, Workload::Commands)] {
+        let tally = run(seeds, Options { workload, mirrors: true, ..Options::default() });
+        assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
+        for probe in [
+            "mirror: answered from a copy",
+            "mirror: a copy was revoked",
+            "mirror: declined an item",
+            "mirror: ignored a message for an earlier incarnation",
+            "router: a mirrored key went to its owner",
+        ] {
+            let ran = tally.probes.contains_key(probe);
+            assert!(ran || !cfg!(debug_assertions), "never ran: {probe}");
+        }
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let commands = Options { workload: Workload::Commands, ..Options::default() };
     assert_eq!(run(20, commands), run(20, commands));
@@ -129,6 +147,7 @@ fn every_planted_bug_is_caught() {
             | Bug::ReadPastPendingWrite
             | Bug::PublishAfterSending
             | Bug::IgnoreLeaseHolders
+            | Bug::MirrorKeepsRevoked
             | Bug::SkipRevocation => &[Promise::Latest],
             Bug::DropStagedOnTimeout | Bug::CancelBeforeDecision => &[Promise::OneOwner],
             Bug::VoteFromOldDisk | Bug::CountExcludedReplica => &[Promise::ComingBack],
@@ -140,7 +159,7 @@ fn every_planted_bug_is_caught() {
                 &[Promise::Latest]
             }
             Bug::NeverSweep => &[Promise::Rest],
-            Bug::StageBeyondCapacity => &[Promise::Capacity],
+            Bug::StageBeyondCapacity | Bug::MirrorBeyondCapacity => &[Promise::Capacity],
             // The simulation has no real files. The store's crash test catches this one.
             Bug::LeaveLogFileWithoutHeader => continue,
         };
@@ -155,6 +174,7 @@ fn every_planted_bug_is_caught() {
         let options = Options {
             workload,
             reading_threads,
+            mirrors: matches!(bug, Bug::MirrorKeepsRevoked | Bug::MirrorBeyondCapacity),
             bug: Some(bug),
             stop_at_first: true,
             trace: false,

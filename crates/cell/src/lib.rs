@@ -94,6 +94,7 @@ mod item;
 mod leader;
 mod listing;
 mod meter;
+mod mirrors;
 mod outbox;
 mod pending;
 mod proposal;
@@ -250,6 +251,7 @@ impl Cell {
             RequestBody::Read(read) => self.read(now, requester, read),
             RequestBody::Write(writes) => self.write(now, requester, writes),
             RequestBody::List(list) => self.list(now, requester, list),
+            RequestBody::Mirror(_) => self.context.refuse(requester, Refusal::Invalid),
         }
     }
 

@@ -44,6 +44,10 @@ pub struct Args {
     /// Leased copies of shared items that one router may keep; 0 is off
     #[arg(long, value_name = "N", default_value_t = RouterOptions::default().copies)]
     pub copies: usize,
+    /// Whether to read much-read items at mirrors: quiet servers that hold leased copies of them
+    #[arg(long, value_name = "true|false", action = clap::ArgAction::Set)]
+    #[arg(default_value_t = RouterOptions::default().mirrors)]
+    pub mirrors: bool,
     /// Memory for one router's hints
     #[arg(long, value_name = "BYTES", default_value_t = RouterOptions::default().hint_bytes_max)]
     pub hint_bytes: usize,
@@ -116,6 +120,7 @@ impl Args {
             }),
             domain: self.domain.clone(),
             copies: self.copies,
+            mirrors: self.mirrors,
             hint_bytes_max: self.hint_bytes,
             value_bytes_max: self.buffer_bytes / self.thread_count().min(ROUTER_SHARES_MAX),
             ..defaults

@@ -101,6 +101,7 @@ mod forecast;
 mod holdings;
 mod ledger;
 mod market;
+mod mirrors;
 mod move_history;
 mod planner;
 mod price;
@@ -111,6 +112,9 @@ pub use forecast::BINS as FORECAST_BINS;
 pub use holdings::{Held, Holdings, Kind, room_bytes};
 pub use ledger::{Explanation, Ledger, Plan};
 pub use market::{ALLOWANCE_VISITS, Bid, EXPLORATION_SHARE, Market, Round, Supply};
+pub use mirrors::{
+    MIRROR_COPIES_MAX, MIRRORED_VALUE_BYTES_MAX, MirrorChooser, MirrorUpkeep, ReadWork,
+};
 pub use planner::Planner;
 pub use price::{FORECAST_TRUST, MOVE_PRICE_DEFAULT_VISITS, MOVE_PRICE_RANGE_VISITS};
 

@@ -30,6 +30,8 @@ const STRAY_KEYS_MAX: usize = 4;
 /// A router with a domain sends one in this many small requests to the leader. Guessed: it then
 /// gets advice on copies a fifth as often as a router without a domain.
 const STRAY_READS_PER_ADVICE: u32 = 16;
+/// How many mirrors are compared for each read. Guessed: as many as a cell has replicas.
+const MIRROR_CHOICES: usize = 3;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Leadership {
@@ -43,6 +45,8 @@ pub(crate) struct Cluster {
     /// The home of each run of slots; none where a run has several.
     homes: Vec<Option<CellId>>,
     leaderships: Vec<Leadership>,
+    /// The cells that give mirrors, in the order that all routers share.
+    mirror_cells: Vec<CellId>,
     servers: FxHashMap<ServerId, Server>,
     pub silences: Silences,
     pub median_latency: MedianLatency,
@@ -62,6 +66,7 @@ impl Cluster {
             median_latency: MedianLatency::default(),
             homes: Vec::new(),
             leaderships: Vec::new(),
+            mirror_cells: Vec::new(),
             servers: FxHashMap::default(),
             silences: Silences::default(),
             random: SmallRng::seed_from_u64(seed),
@@ -85,6 +90,9 @@ impl Cluster {
             self.homes[first..end.max(first)].fill(Some(cell));
         }
         self.leaderships.resize(map.cells.len(), Leadership::default());
+        // The first servers also host the coordinator, so they come last.
+        self.mirror_cells = map.live_cells().map(|(cell, _)| cell).collect();
+        self.mirror_cells.reverse();
         if let Some(domain) = &self.domain {
             for entry in &map.servers {
                 self.servers.entry(entry.id).or_default().is_remote = entry.domain != *domain;
@@ -184,6 +192,31 @@ impl Cluster {
             Some((self.connect(now, id).rank(now, need, chance)?, id))
         });
         ranked.min().map(|(_, id)| id)
+    }
+
+    /// How many servers could be mirrors.
+    pub fn mirror_places(&self) -> usize {
+        3 * self.mirror_cells.len()
+    }
+
+    /// The best of a few of the first `width` mirrors, if any of them is fit, and its own cell.
+    pub fn pick_mirror(&mut self, now: Time, width: usize) -> Option<(CellId, ServerId)> {
+        let first = self.random.random_range(0..width.max(1));
+        let ranked = (first..first + MIRROR_CHOICES.min(width)).filter_map(|place| {
+            let (cell, id) = self.mirror_at(place % width)?;
+            let chance = self.random.random();
+            Some((self.connect(now, id).rank(now, Need::Any, chance)?, cell, id))
+        });
+        ranked.min().map(|(_, cell, id)| (cell, id))
+    }
+
+    /// Each cell gives one follower, then its other, and its leader last. So a mirror's peers can
+    /// take over its share of their own cell's reads.
+    fn mirror_at(&self, place: usize) -> Option<(CellId, ServerId)> {
+        let cell = *self.mirror_cells.get(place % self.mirror_cells.len().max(1))?;
+        let (mut seats, leader) = (self.seats(cell)?, self.leader(cell));
+        seats.sort_by_key(|&id| Some(id) == leader);
+        Some((cell, *seats.get(place / self.mirror_cells.len())?))
     }
 
     /// If `picked` is so slow that it gets only probes, and another replica isn't, returns that

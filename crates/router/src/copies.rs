@@ -50,6 +50,7 @@ pub(crate) struct Copies {
     enabled: bool,
     chooser: CopyChooser,
     held: FxHashMap<KeyHash, Copy>,
+    held_bytes: u64,
     leases: BTreeMap<CellId, Lease>,
     due: Time,
 }
@@ -60,6 +61,7 @@ impl Copies {
             enabled: copies_max > 0,
             chooser: CopyChooser::new(copies_max),
             held: FxHashMap::default(),
+            held_bytes: 0,
             leases: BTreeMap::new(),
             due: Time::NEVER,
         }
@@ -67,6 +69,27 @@ impl Copies {
 
     pub fn len(&self) -> usize {
         self.held.len()
+    }
+
+    /// The bytes of the keys and values that it holds.
+    pub fn bytes(&self) -> u64 {
+        self.held_bytes
+    }
+
+    pub fn has_lease(&self, now: Time, cell: CellId) -> bool {
+        self.leases.get(&cell).is_some_and(|lease| now < lease.until)
+    }
+
+    /// A copy was asked for and not granted. That counts as one that didn't pay.
+    pub fn refused(&mut self, hash: KeyHash) {
+        if !self.held.contains_key(&hash) {
+            self.chooser.revoked(hash);
+        }
+    }
+
+    pub fn drop_all(&mut self) {
+        let cells: Vec<_> = self.leases.keys().copied().collect();
+        cells.into_iter().for_each(|cell| self.flush(cell));
     }
 
     /// When [`Self::leases_to_renew`] next has work.
@@ -126,6 +149,7 @@ impl Copies {
         self.forget(hash);
         // Slices would keep the whole reply and the whole query alive.
         let (key, value) = (Bytes::copy_from_slice(key), Bytes::copy_from_slice(value));
+        self.held_bytes += (key.len() + value.len()) as u64;
         self.held.insert(hash, Copy { key, value, cell });
         self.leases.entry(cell).or_default().items.insert(hash);
         if let Some(unwanted) = self.chooser.granted(hash) {
@@ -206,13 +230,14 @@ impl Copies {
         let Some(lease) = self.leases.get_mut(&cell) else { return };
         lease.until = Time::ZERO;
         for hash in std::mem::take(&mut lease.items) {
-            self.held.remove(&hash);
+            self.forget(hash);
             self.chooser.dropped(hash);
         }
     }
 
     fn forget(&mut self, hash: KeyHash) -> bool {
         let Some(copy) = self.held.remove(&hash) else { return false };
+        self.held_bytes -= (copy.key.len() + copy.value.len()) as u64;
         self.leases.entry(copy.cell).or_default().items.remove(&hash);
         true
     }

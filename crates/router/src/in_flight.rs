@@ -40,6 +40,8 @@ pub(crate) enum Purpose {
     },
     /// Asks a second replica whether a leader's answers count.
     Witness(UnconfirmedRead),
+    /// Asks a mirror.
+    Mirror,
     Write,
     /// Asks for a page of a scan.
     List,
@@ -116,7 +118,7 @@ impl InFlight {
         let read_timeout = (self.slowest * 2).clamp(HEDGE_AFTER_MIN, HEDGE_AFTER_MAX);
         let timeout = |sent: &SentRequest| match sent.purpose {
             Purpose::Write | Purpose::List => HEDGE_AFTER_MAX,
-            Purpose::Read { .. } | Purpose::Witness(_) => read_timeout,
+            Purpose::Read { .. } | Purpose::Witness(_) | Purpose::Mirror => read_timeout,
         };
         let old = self.by_id.iter_mut().take_while(|(_, old)| now - old.sent_at >= read_timeout);
         old.filter(|(_, sent)| !sent.late && now - sent.sent_at >= timeout(sent))

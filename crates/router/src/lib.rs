@@ -80,6 +80,7 @@
 //! | `operation` | one query, write or page of a scan, from its keys to its results |
 //! | `cluster`, `server`, `in_flight`, `slowness`, `silence` | choosing a replica, and detecting a slow or silent one |
 //! | `hints`, `proofs`, `copies` | where moved items are, and leased copies of shared ones |
+//! | `mirror` | the same copies, held by a server for all routers |
 //! | `background`, `subscriptions` | keeping all that fresh, over peer ports |
 
 mod background;
@@ -87,6 +88,7 @@ mod cluster;
 mod copies;
 mod hints;
 mod in_flight;
+mod mirror;
 mod operation;
 mod options;
 mod proofs;
@@ -100,6 +102,7 @@ mod types;
 
 pub use hints::Hints;
 pub use huddle_wire::Port;
+pub use mirror::{Mirror, MirrorCounters};
 pub use options::{Options, Reads};
 pub use router::Router;
 pub use types::*;

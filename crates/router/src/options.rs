@@ -14,6 +14,9 @@ pub struct Options {
     pub domain: Option<String>,
     /// How many leased copies to keep. Zero is off. Quorum reads keep none.
     pub copies: usize,
+    /// Whether to read much-read items at mirrors: servers that hold leased copies of them. Only
+    /// [`Reads::AnyReplica`] does.
+    pub mirrors: bool,
     /// The most memory for hints. Zero is off: items are then found by sampling alone.
     pub hint_bytes_max: usize,
     /// The most keys in all unfinished queries and writes. Beyond it, new ones are refused.
@@ -29,6 +32,7 @@ impl Default for Options {
             reads: Reads::AnyReplica,
             domain: None,
             copies: 2000,
+            mirrors: false,
             hint_bytes_max: 64 << 20,
             keys_in_flight_max: 1 << 18,
             value_bytes_max: 512 << 20,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_placement::Planner;
+use huddle_placement::{MirrorChooser, Planner};
 use huddle_wire::control::Notice;
 use huddle_wire::data::{Refusal, Reply, ReplyBody};
 use huddle_wire::item::Projection;
@@ -59,6 +59,7 @@ impl Router {
             hints: Hints::new(options.hint_bytes_max),
             proofs: Proofs::default(),
             copies: Copies::new(if options.reads == Reads::Quorum { 0 } else { options.copies }),
+            mirrors: MirrorChooser::default(),
             planner: Planner::new(0),
             counters: Counters::default(),
             value_bytes: 0,
@@ -401,6 +402,8 @@ impl Router {
     pub fn counters(&self) -> Counters {
         Counters {
             copies: self.shared.copies.len() as u64,
+            mirrored_items: self.shared.mirrors.items() as u64,
+            mirror_width: self.shared.mirrors.width(self.shared.cluster.mirror_places()) as u64,
             hints: self.shared.hints.len() as u64,
             hint_bytes: self.shared.hints.bytes() as u64,
             keys_in_flight: self.keys_in_flight as u64,

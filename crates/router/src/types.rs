@@ -211,10 +211,20 @@ pub struct Counters {
     pub copy_hits: u64,
     /// Copies revoked by their cell.
     pub copies_revoked: u64,
+    /// Reads that a mirror answered.
+    pub mirror_visits: u64,
+    /// Keys that those mirrors held.
+    pub mirror_hits: u64,
+    /// Keys that they lacked, and that went to their owners next.
+    pub mirror_misses: u64,
     /// Moves heard of through feeds.
     pub feed_items: u64,
     /// Copies held now.
     pub copies: u64,
+    /// Items that it now reads at mirrors, or is considering for that.
+    pub mirrored_items: u64,
+    /// The mirrors that it now spreads those reads over.
+    pub mirror_width: u64,
     /// Hints held now.
     pub hints: u64,
     /// Memory that the hints take now.

@@ -83,6 +83,18 @@ fn measure(server: &Server) -> Registry {
             count(&totals.cut_off),
         ),
     ];
+    let mirror = node.mirror_counters();
+    gauges.extend([
+        ("mirror_copies", "Leased copies that it holds as a mirror", mirror.copies),
+        ("mirror_bytes", "What those take of the capacity that its own items leave", mirror.bytes),
+    ]);
+    counters.extend([
+        ("mirror_visits", "Reads that it has answered as a mirror", mirror.visits),
+        ("mirror_hits", "Keys of those reads that it had a copy of", mirror.hits),
+        ("mirror_misses", "Keys of those reads that it had no copy of", mirror.misses),
+        ("mirror_fills", "Copies that it has fetched", mirror.fills),
+        ("mirror_revoked", "Copies that a write or a move has revoked", mirror.revoked),
+    ]);
     if let Some(cell) = status.cell {
         gauges.extend([
             ("cell", "The cell in which it has a seat", cell.id.0.into()),

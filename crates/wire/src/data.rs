@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::item::{Operation, Projection, Value};
 use crate::keyspace::{List, Page};
 use crate::limits::{ARGUMENTS_BYTES_MAX, VALUE_BYTES_MAX};
+use crate::mirror::{MirrorRead, MirrorReply};
 use crate::policy::Summary;
 use crate::version::FormatVersion;
 use crate::{CellId, MoveId, RequestId, RouterId, ServerId};
@@ -31,6 +32,8 @@ pub enum RequestBody {
     Write(Vec<Write>),
     /// A page of a scan. Only the leader makes one.
     List(List),
+    /// Keys of a query that the server may hold copies of, as a mirror. From 0.4.
+    Mirror(MirrorRead),
 }
 
 /// One cell's share of a query.
@@ -185,6 +188,8 @@ pub enum ReplyBody {
     Refused(Refusal),
     /// The writes entered the log, and this server can no longer tell what became of them.
     Unknown,
+    /// What a mirror holds of the keys that it was asked for.
+    Mirror(MirrorReply),
 }
 
 /// Why a request was refused.

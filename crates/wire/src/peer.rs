@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::control::Notice;
 use crate::coordination::{Directive, Heartbeat, HeartbeatReply, Report};
 use crate::data::Reply;
+use crate::mirror::MirrorMessage;
 use crate::moves::MoveMessage;
 use crate::replica::ReplicaMessage;
 use crate::{CellId, ConnectionId, Map, ServerEntry, ServerId};
@@ -42,6 +43,8 @@ pub enum PeerMessage {
     /// The answer to that `incarnation`: the sender knows of no write-off of `cell`. It also says
     /// whether the sender has passed its own roll call.
     RollCallAnswer { cell: CellId, incarnation: u64, has_passed: bool },
+    /// Between a mirror and a cell. From 0.4.
+    Mirror(MirrorMessage),
 }
 
 impl PeerMessage {

@@ -55,11 +55,15 @@ pub enum Bug {
     LeaveLogFileWithoutHeader,
     /// Two replicas count a third again while their disks still say that it is excluded.
     CountExcludedReplica,
+    /// A mirror confirms a revocation, and keeps the copy.
+    MirrorKeepsRevoked,
+    /// A mirror keeps its copies when the server's own items need the room.
+    MirrorBeyondCapacity,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 23] = [
+    pub const ALL: [Self; 25] = [
         Self::AcknowledgeBeforeSync,
         Self::ReadOnExpiredLease,
         Self::ReleaseChangedItem,
@@ -83,6 +87,8 @@ impl Bug {
         Self::RepeatUnknownWrite,
         Self::LeaveLogFileWithoutHeader,
         Self::CountExcludedReplica,
+        Self::MirrorKeepsRevoked,
+        Self::MirrorBeyondCapacity,
     ];
 
     /// The bug with this name.

@@ -36,6 +36,9 @@ pub struct Args {
     /// Leased copies that each of those routers may keep [default: as many as the gateway].
     #[arg(long, value_name = "N", requires = "direct")]
     pub copies: Option<usize>,
+    /// Whether those routers read at mirrors [default: as the gateway does].
+    #[arg(long, value_name = "true|false", requires = "direct")]
+    pub mirrors: Option<bool>,
     /// Which servers those routers read from [default: the library's choice].
     #[arg(long, requires = "direct")]
     pub reads: Option<ReadsFrom>,

@@ -129,6 +129,7 @@ fn direct_target(args: &Args, gateway: Endpoint) -> anyhow::Result<Target> {
     let security = huddle_net::Security::load(args.certs.as_deref())?;
     let mut options = Options { security, ..Options::default() };
     options.router.copies = args.copies.unwrap_or(cluster.copies);
+    options.router.mirrors = args.mirrors.unwrap_or(cluster.mirrors);
     options.router.hint_bytes_max = args.hint_bytes.unwrap_or(options.router.hint_bytes_max);
     options.router.reads = match args.reads {
         None => options.router.reads,

@@ -45,6 +45,8 @@ impl Usage {
 pub struct Cluster {
     pub seeds: Vec<String>,
     pub copies: usize,
+    #[serde(default)]
+    pub mirrors: bool,
 }
 
 /// The parts of a gateway's answer to `HUDDLE.STATUS` that are used here.

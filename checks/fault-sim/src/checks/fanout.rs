@@ -26,9 +26,12 @@ impl Observer {
     }
 
     pub fn saw(&mut self, router: usize, server: ServerId, request: &Request) -> Checked {
-        let RequestBody::Read(read) = &request.body else { return Ok(()) };
-        let ticket =
-            read.lookups.first().and_then(|first| self.asked.get(&(router, first.key.clone())));
+        let first_key = match &request.body {
+            RequestBody::Read(read) => read.lookups.first().map(|lookup| &lookup.key),
+            RequestBody::Mirror(read) => read.keys.first().map(|(_, key)| key),
+            _ => return Ok(()),
+        };
+        let ticket = first_key.and_then(|key| self.asked.get(&(router, key.clone())));
         let stray = || Violation::new(Promise::Fanout, format!("{request:?} serves no open query"));
         self.reached.entry((router, *ticket.ok_or_else(stray)?)).or_default().insert(server);
         Ok(())

@@ -59,6 +59,14 @@ impl Limits {
         self.check(now).map(|()| new)
     }
 
+    /// Takes the bytes of a server's copies as a mirror. They are only in memory, so no old disk can
+    /// bring them back.
+    pub fn note_mirror(&self, status: &CellStatus, mirror_bytes: u64) -> Checked {
+        let capacity_bytes = status.capacity_bytes;
+        let fits = mirror_bytes == 0 || status.bytes + mirror_bytes <= capacity_bytes;
+        ensure(fits, Promise::Capacity, || format!("a mirror holds {mirror_bytes}: {status:?}"))
+    }
+
     fn check(&mut self, now: Micros) -> Checked {
         let capacity_bytes = self.promised.capacity_bytes.min(self.founding.capacity_bytes);
         ensure(self.peak_bytes <= capacity_bytes, Promise::Capacity, || {

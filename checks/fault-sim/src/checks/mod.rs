@@ -133,6 +133,7 @@ impl World {
         let Some(cell) = node.cell() else { return Ok(None) };
         let status = cell.status(host.clock.read(self.now));
         let group = Group::Cell(status.id);
+        checks.limits.note_mirror(&status, node.mirror_counters().bytes)?;
         if cell.replica().joined() {
             checks.current_disks.insert((server, group));
         }

@@ -18,7 +18,7 @@ const FANOUT_BUCKETS: [u8; 15] = [0, 1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 9
 /// A name, its help, and where a router keeps it.
 type RouterMetric = (&'static str, &'static str, fn(&Counters) -> u64);
 
-const ROUTER_COUNTERS: [RouterMetric; 14] = [
+const ROUTER_COUNTERS: [RouterMetric; 17] = [
     ("queries", "Queries ended, failed ones included", |all| all.queries),
     ("queries_failed", "Queries that left a key unreachable", |all| all.queries_failed),
     ("keys_read", "Keys asked for", |all| all.keys_read),
@@ -32,11 +32,16 @@ const ROUTER_COUNTERS: [RouterMetric; 14] = [
     ("queries_sampled", "Queries that lacked hints, and so sampled", |all| all.queries_sampled),
     ("copy_hits", "Keys answered from a copy", |all| all.copy_hits),
     ("copies_revoked", "Copies revoked by their cell", |all| all.copies_revoked),
+    ("mirror_visits", "Reads that a mirror answered", |all| all.mirror_visits),
+    ("mirror_hits", "Keys that those mirrors held", |all| all.mirror_hits),
+    ("mirror_misses", "Keys that they lacked", |all| all.mirror_misses),
     ("feed_items", "Moves heard of through feeds", |all| all.feed_items),
 ];
 
-const ROUTER_GAUGES: [RouterMetric; 4] = [
+const ROUTER_GAUGES: [RouterMetric; 6] = [
     ("copies", "Leased copies held", |all| all.copies),
+    ("mirrored_items", "Items that are read at mirrors", |all| all.mirrored_items),
+    ("mirror_width", "Mirrors that those reads are spread over", |all| all.mirror_width),
     ("hints", "Hints held", |all| all.hints),
     ("hint_bytes", "Memory that hints take", |all| all.hint_bytes),
     ("keys_in_flight", "Keys in unfinished queries and writes", |all| all.keys_in_flight),

@@ -3,6 +3,7 @@
 //! Messages from other servers are in `peers`, and those from routers and operators in `requests`.
 //! A message that the server addresses to itself never leaves it.
 
+mod mirroring;
 mod peers;
 mod requests;
 
@@ -12,15 +13,17 @@ use std::sync::Arc;
 use huddle_cell::Cell;
 use huddle_coordinator::Coordinator;
 use huddle_replica::Replica;
+use huddle_router::Mirror;
 use huddle_wire::control::ServerStatus;
 use huddle_wire::founding::{Affiliation, FoundingStatus, Sender};
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::usage::CpuTime;
 use huddle_wire::version::FormatVersion;
-use huddle_wire::{KeyHash, Map, ServerId, Time, WallClock};
+use huddle_wire::{KeyHash, Map, RouterId, ServerId, Time, WallClock};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use self::mirroring::Holders;
 use crate::duplicates::Duplicates;
 use crate::identity::Identity;
 use crate::membership::Membership;
@@ -39,6 +42,8 @@ pub struct Node {
     duplicates: Duplicates,
     replicas: Replicas,
     roll_call: RollCall,
+    mirror: Mirror,
+    holders: Holders,
     /// What the last heartbeat said.
     heartbeat_state: HeartbeatState,
     stopping: Option<Stopping>,
@@ -66,6 +71,8 @@ impl Node {
             duplicates: Duplicates::default(),
             replicas,
             roll_call,
+            mirror: Mirror::new(RouterId(random.random())),
+            holders: Holders::default(),
             heartbeat_state: HeartbeatState::default(),
             stopping: None,
             advanced_at: now,
@@ -100,6 +107,7 @@ impl Node {
             self.advance_coordinator(now);
             self.advance_cell(now);
             self.advance_roll_call(now);
+            self.advance_mirror(now);
             self.send_heartbeat(now);
             if self.to_self.is_empty() {
                 break;
@@ -124,6 +132,7 @@ impl Node {
             exit.filter(|&exit| exit > self.advanced_at),
             self.cell().map(Cell::poll_timeout),
             self.cell().and(self.roll_call.poll_timeout()),
+            Some(self.mirror.poll_timeout()),
             self.coordinator().map(Coordinator::poll_timeout),
             self.replicas.former_host.as_ref().map(Replica::poll_timeout),
         ];
@@ -298,9 +307,9 @@ impl Node {
 
     fn collect_outputs(&mut self) {
         while let Some(output) = self.replicas.poll_output() {
-            match output {
-                Output::Peer(to, message) => self.send(to, message),
-                output => self.outputs.push_back(output),
+            match self.holders.redirect(output) {
+                Some(Output::Peer(to, message)) => self.send(to, message),
+                output => self.outputs.extend(output),
             }
         }
         while let Some(report) = self.cell_mut().and_then(Cell::poll_report) {

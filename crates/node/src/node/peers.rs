@@ -118,6 +118,7 @@ impl Node {
             | PeerMessage::Invitation { .. } => {}
             PeerMessage::HeartbeatReply(reply) => self.handle_heartbeat_reply(now, from, reply),
             PeerMessage::CoordinatorLeads => self.membership.handle_new_leader(from),
+            PeerMessage::Mirror(message) => self.handle_mirror_message(now, from, message),
             PeerMessage::Map(map) => self.adopt(now, &map),
         }
     }

@@ -22,6 +22,9 @@ impl Node {
         }
         // A replica that is resigning or has resigned refuses for itself, and names its successor.
         if let Some(seat) = self.serving_seat().filter(|seat| seat.id == request.cell) {
+            if let RequestBody::Mirror(read) = request.body {
+                return self.read_mirror(now, (connection, request.id), read);
+            }
             seat.cell.handle_request(now, connection, request);
             // At once, so that the shell sees how many bytes of replies are queued for a caller
             // before it reads more.
@@ -40,7 +43,9 @@ impl Node {
     /// given up by now, and answering it would only make the next one late too.
     pub fn handle_old_request(&mut self, now: Time, connection: ConnectionId, request: Request) {
         match (self.serving_seat(), &request.body) {
-            (Some(seat), RequestBody::Read(_)) if seat.id == request.cell => {
+            (Some(seat), RequestBody::Read(_) | RequestBody::Mirror(_))
+                if seat.id == request.cell =>
+            {
                 seat.cell.turn_away(connection, request.id);
                 self.collect_outputs();
             }
@@ -115,7 +120,7 @@ impl Node {
         }
     }
 
-    fn serving_seat(&mut self) -> Option<&mut Seat> {
+    pub(super) fn serving_seat(&mut self) -> Option<&mut Seat> {
         self.replicas.seat.as_mut().filter(|_| self.roll_call.has_passed())
     }
 

@@ -42,6 +42,7 @@ use self::entry::Stage;
 use self::evict::Evictions;
 use self::holdout::Holdout;
 use self::load::Load;
+pub(crate) use self::load::{BYTE_MICROS, ITEM_MICROS, VISIT_MICROS};
 use self::read_rate::ReadRate;
 use self::recency_filter::RecencyFilter;
 use self::rng::Rng;

@@ -26,6 +26,8 @@ pub(super) enum Stage {
     /// It is to be sent, but not before this time.
     Ready(Time),
     Sent(RequestId),
+    /// It waits for a mirror, and is ready for its cell if that doesn't have it.
+    AtMirror,
     /// The same key comes earlier, at this position.
     DuplicateOf(u32),
     Done,
@@ -47,7 +49,7 @@ pub(super) enum Reason {
     Redirect,
     /// It is the home, asked because the hinted cell can't be reached.
     Fallback,
-    /// No cell was asked.
+    /// No cell was asked: the router or a mirror had a copy.
     Copy,
 }
 

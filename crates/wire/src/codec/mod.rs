@@ -8,6 +8,7 @@
 //! Decoding never panics, and allocates at most a small multiple of the frame's length. A decoded
 //! key or value of a read keeps its whole frame alive, so whoever stores one should copy it.
 
+mod mirror_reads;
 mod outbox;
 mod reads;
 

@@ -12,6 +12,7 @@
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::de::DeserializeOwned;
 
+use super::mirror_reads::{self, MIRROR_READ};
 use super::{Malformed, Message, from_postcard, put_postcard};
 use crate::data::{Answer, CopyOffer, Lookup, Read, Reply, ReplyBody, Request, RequestBody};
 
@@ -38,6 +39,9 @@ const COUNT_MAX: usize = 1 << 16;
 
 impl Message for Request {
     fn encode_head(&self, head: &mut BytesMut) {
+        if let RequestBody::Mirror(read) = &self.body {
+            return mirror_reads::put_request(head, self, read);
+        }
         let RequestBody::Read(read) = &self.body else {
             head.put_u8(POSTCARD);
             return put_postcard(head, self);
@@ -59,6 +63,9 @@ impl Message for Request {
     }
 
     fn decode(frame: Bytes) -> Result<Self, Malformed> {
+        if frame.first() == Some(&MIRROR_READ) {
+            return mirror_reads::take_request(&frame);
+        }
         let mut cursor = Cursor(&frame);
         if !cursor.is_read()? {
             return from_postcard(cursor.0);
@@ -82,6 +89,9 @@ impl Message for Request {
 
 impl Message for Reply {
     fn encode_head(&self, head: &mut BytesMut) {
+        if let ReplyBody::Mirror(body) = &self.body {
+            return mirror_reads::put_reply(head, self, body);
+        }
         let ReplyBody::Read { answers, grant } = &self.body else {
             head.put_u8(POSTCARD);
             return put_postcard(head, self);
@@ -99,13 +109,17 @@ impl Message for Reply {
             ReplyBody::Read { answers, .. } => &answers[..],
             _ => &[],
         };
-        answers.iter().filter_map(|answer| match answer {
+        let values = answers.iter().filter_map(|answer| match answer {
             Answer::Value { value, .. } => Some(value),
             _ => None,
-        })
+        });
+        values.chain(mirror_reads::values(&self.body))
     }
 
     fn decode(frame: Bytes) -> Result<Self, Malformed> {
+        if frame.first() == Some(&MIRROR_READ) {
+            return mirror_reads::take_reply(&frame);
+        }
         let mut cursor = Cursor(&frame);
         if !cursor.is_read()? {
             return from_postcard(cursor.0);
@@ -170,7 +184,7 @@ fn take_answer(frame: &Bytes, head: &mut Cursor, values: &mut Cursor) -> Result<
 }
 
 /// The part of a frame that hasn't been read yet.
-struct Cursor<'a>(&'a [u8]);
+pub(super) struct Cursor<'a>(pub &'a [u8]);
 
 impl<'a> Cursor<'a> {
     fn byte(&mut self) -> Result<u8, Malformed> {
@@ -186,27 +200,27 @@ impl<'a> Cursor<'a> {
         }
     }
 
-    fn length(&mut self) -> Result<usize, Malformed> {
+    pub fn length(&mut self) -> Result<usize, Malformed> {
         self.0.try_get_u32_le().map(|length| length as usize).map_err(|_| Malformed)
     }
 
     /// A number of entries, each of at least one byte.
-    fn count(&mut self) -> Result<usize, Malformed> {
+    pub fn count(&mut self) -> Result<usize, Malformed> {
         let count = self.length()?;
         if count <= COUNT_MAX.min(self.0.len()) { Ok(count) } else { Err(Malformed) }
     }
 
-    fn take(&mut self, length: usize) -> Result<&'a [u8], Malformed> {
+    pub fn take(&mut self, length: usize) -> Result<&'a [u8], Malformed> {
         self.0.split_off(..length).ok_or(Malformed)
     }
 
-    fn postcard<T: DeserializeOwned>(&mut self) -> Result<T, Malformed> {
+    pub fn postcard<T: DeserializeOwned>(&mut self) -> Result<T, Malformed> {
         let (value, rest) = postcard::take_from_bytes(self.0).map_err(|_| Malformed)?;
         self.0 = rest;
         Ok(value)
     }
 
-    fn finish(self) -> Result<(), Malformed> {
+    pub fn finish(self) -> Result<(), Malformed> {
         if self.0.is_empty() { Ok(()) } else { Err(Malformed) }
     }
 }

@@ -4,14 +4,17 @@
 //! be dropped silently. Any answer to any of the query's requests counts, however late, because
 //! each was sent after the query began. Each cell is sent the query's summary at most once.
 
+mod mirroring;
 mod sending;
 
 use bytes::Bytes;
+use huddle_placement::{MIRRORED_VALUE_BYTES_MAX, ReadWork};
 use huddle_wire::data::{Answer, CopyOffer, CopyStamp, Reply, ReplyBody};
 use huddle_wire::item::{Projection, Value};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{CellId, RequestId, ServerId, Time, probe};
 
+use self::mirroring::Mirroring;
 use crate::in_flight::{Purpose, SentRequest, UnconfirmedRead};
 use crate::operation::Failure;
 use crate::operation::key_search::{KeySearch, Reason, Stage};
@@ -40,6 +43,7 @@ pub(crate) struct Query {
     sampling: Option<Sampling>,
     redirects: Redirects,
     waits: WaitRecord,
+    mirroring: Mirroring,
     /// The cells that have been sent the query's summary.
     summarized_to: Vec<CellId>,
     /// Servers that have been slow over this query. A hedge goes elsewhere.
@@ -79,10 +83,8 @@ impl Query {
         search.attach_proofs(now, &keys, shared);
         let unanswered =
             search.per_key.iter().filter(|key_search| key_search.is_under_way()).count();
-        let sampling = if hints_are_lacking { Sampling::begin(&mut search.per_key) } else { None };
-        shared.counters.queries_sampled += u64::from(sampling.is_some());
         let (summarized_to, slow, unwitnessed) = Default::default();
-        Self {
+        let mut query = Self {
             search,
             keys,
             found,
@@ -93,13 +95,20 @@ impl Query {
             value_bytes: 0,
             value_bytes_max: usize::MAX,
             too_large: false,
-            sampling,
+            sampling: None,
+            mirroring: Mirroring::default(),
             redirects: Redirects::default(),
             waits: WaitRecord::default(),
             summarized_to,
             slow,
             unwitnessed,
+        };
+        query.choose_mirrored(now, shared);
+        if hints_are_lacking {
+            query.sampling = Sampling::begin(&mut query.search.per_key);
+            shared.counters.queries_sampled += u64::from(query.sampling.is_some());
         }
+        query
     }
 
     pub fn len(&self) -> usize {
@@ -118,8 +127,14 @@ impl Query {
         shared: &mut Shared,
     ) {
         self.waits.note_ended(now, &sent);
-        let ReplyBody::Read { answers, grant } = reply.body else {
-            return self.handle_failure(now, reply.id, &sent, Failure::Lost);
+        let (answers, grant) = match (reply.body, &sent.purpose) {
+            (ReplyBody::Read { answers, grant }, _) => (answers, grant),
+            (ReplyBody::Mirror(body), Purpose::Mirror)
+                if body.answers.len() == sent.positions.len() =>
+            {
+                return self.take_mirrored(&sent, body, reply.load, shared);
+            }
+            _ => return self.handle_failure(now, reply.id, &sent, Failure::Lost),
         };
         match sent.purpose {
             Purpose::Witness(unconfirmed)
@@ -183,6 +198,9 @@ impl Query {
                 (Answer::Value { value, copy }, Want::Values) if asked == 0 => {
                     if copy == CopyOffer::Advised {
                         shared.copies.advised(now, cell, key_search.hash);
+                        if value.len() <= MIRRORED_VALUE_BYTES_MAX && shared.may_use_mirrors() {
+                            shared.mirrors.advised(now, key_search.hash);
+                        }
                     } else if copy == CopyOffer::Granted && may_keep {
                         shared.copies.keep(cell, key_search.hash, &self.keys[position], &value);
                     }
@@ -216,6 +234,10 @@ impl Query {
             key_search.stage = Stage::Done;
             self.unanswered -= 1;
         }
+        self.check_size(shared);
+    }
+
+    fn check_size(&mut self, shared: &Shared) {
         // A query with a limit of its own can be asked again in parts, so it gives way to the
         // others.
         let all_bytes_max =
@@ -234,13 +256,18 @@ impl Query {
         if failure == Failure::Unsent {
             self.search.uncount(sent.server);
         }
+        if matches!(sent.purpose, Purpose::Mirror) {
+            self.leave_mirror(&sent.positions);
+        }
         let had_summary = matches!(sent.purpose, Purpose::Read { carries_summary: true });
         if had_summary && matches!(failure, Failure::Unsent | Failure::Refused) {
             self.summarized_to.retain(|&cell| cell != sent.cell);
         }
         if failure == Failure::Late {
             self.waits.note_late(now, sent);
-            self.slow.push((sent.cell, sent.server));
+            if !matches!(sent.purpose, Purpose::Mirror) {
+                self.slow.push((sent.cell, sent.server));
+            }
             self.search.for_awaiting(id, sent, |key_search| key_search.stage = Stage::NOW);
         } else {
             self.waits.note_ended(now, sent);
@@ -268,6 +295,8 @@ impl Query {
         let servers = self.search.take_servers();
         let (fanout, hashed_fanout) = (servers.len() as u32, self.hashed_fanout);
         shared.value_bytes -= self.value_bytes;
+        let work = ReadWork { visits: fanout, items: self.keys.len(), bytes: self.value_bytes };
+        self.mirroring.record(work, shared);
         let counters = &mut shared.counters;
         counters.queries += 1;
         counters.queries_failed += u64::from(self.unanswered > 0);

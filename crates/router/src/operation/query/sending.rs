@@ -18,6 +18,7 @@ use super::{Query, projections_of};
 impl Query {
     /// Sends whatever can be sent.
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
+        self.ask_mirror(now, shared);
         self.search.fall_back(now, KeySearch::is_under_way, shared);
         if let Some(sampling) = &mut self.sampling {
             sampling.advance(now, &mut self.search.per_key, &shared.cluster);
@@ -144,7 +145,8 @@ impl Query {
 
     fn summarize(&self, shared: &mut Shared) -> Option<Summary> {
         let asked = |key_search: &&KeySearch| {
-            key_search.reason != Reason::Copy && !matches!(key_search.stage, Stage::DuplicateOf(_))
+            key_search.reason != Reason::Copy
+                && !matches!(key_search.stage, Stage::DuplicateOf(_) | Stage::AtMirror)
         };
         let mut items = Vec::with_capacity(self.keys.len());
         items.extend(

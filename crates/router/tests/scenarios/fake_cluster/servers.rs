@@ -31,6 +31,7 @@ impl FakeCluster {
         let has_lease = leader
             .is_some_and(|leader| !self.dead.contains(&leader) && !self.paused.contains(&leader));
         let body = match request.body {
+            RequestBody::Mirror(_) => ReplyBody::Refused(Refusal::NotReady),
             RequestBody::Read(read) => match read.mode {
                 ReadMode::Witness => ReplyBody::Read { answers: Vec::new(), grant: None },
                 ReadMode::Lease if !has_lease => ReplyBody::Refused(Refusal::NotReady),

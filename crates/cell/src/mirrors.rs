@@ -1,0 +1,37 @@
+//! What a cell does for mirrors, its own server's and others'. They hold copies as routers do, so
+//! `copies` needs to know nothing of them.
+
+use huddle_wire::data::{Read, ReplyBody};
+use huddle_wire::mirror::MirrorAnswer;
+use huddle_wire::{ConnectionId, RequestId, Time};
+
+use crate::Cell;
+use crate::proposal::Requester;
+
+impl Cell {
+    /// Takes a mirror's request for copies. Unlike a router's, it doesn't show that routers can reach
+    /// this server.
+    pub fn handle_fill(&mut self, now: Time, connection: ConnectionId, id: RequestId, read: Read) {
+        self.read(now, Requester { connection, id }, read);
+    }
+
+    /// Sends what this server's mirror has answered, and counts that as this server's work.
+    pub fn reply_for_mirror(&mut self, connection: ConnectionId, id: RequestId, body: ReplyBody) {
+        if let ReplyBody::Mirror(reply) = &body {
+            let sizes = reply.answers.iter().filter_map(|answer| match answer {
+                MirrorAnswer::Value(value) => Some(value.len() as u64),
+                MirrorAnswer::Missing | MirrorAnswer::Declined => None,
+            });
+            self.meter.count_reads(1, sizes.clone().count() as u64, sizes.sum(), false);
+        }
+        self.context.reply(Requester { connection, id }, body);
+    }
+
+    /// The capacity that the cell's own items leave on this server. A lower one that an operator has
+    /// asked for counts at once.
+    pub fn free_bytes(&self) -> u64 {
+        let capacity_bytes =
+            self.context.capacity_bytes().min(self.context.map.settings.capacity_bytes);
+        capacity_bytes.saturating_sub(self.context.state.totals.bytes)
+    }
+}

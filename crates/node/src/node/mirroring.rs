@@ -1,0 +1,103 @@
+//! Connects this server's mirror to routers and to cells, and other servers' mirrors to its cell.
+//!
+//! A cell knows the holders of copies by their connections. So the node makes a connection id up for
+//! each mirror that speaks to it, and turns what the cell sends there into messages for that server.
+
+use std::collections::BTreeMap;
+
+use huddle_wire::control::Control;
+use huddle_wire::data::{Refusal, ReplyBody, RequestBody};
+use huddle_wire::mirror::{MirrorBody, MirrorMessage, MirrorRead};
+use huddle_wire::peer::{Output, PeerMessage};
+use huddle_wire::{CellId, ConnectionId, RequestId, RouterId, ServerId, Time};
+
+use super::Node;
+
+/// No real connection's id has this bit.
+const MADE_UP: u64 = 1 << 63;
+
+/// The mirrors that have spoken to this server's cell: the latest incarnation on each server.
+#[derive(Debug, Default)]
+pub(super) struct Holders(BTreeMap<ConnectionId, (ServerId, RouterId, CellId)>);
+
+impl Holders {
+    fn connection_of(&mut self, server: ServerId, holder: RouterId, cell: CellId) -> ConnectionId {
+        let connection = ConnectionId(holder.0 | MADE_UP);
+        if self.0.insert(connection, (server, holder, cell)).is_none() {
+            self.0.retain(|&other, &mut (at, ..)| other == connection || at != server);
+        }
+        connection
+    }
+
+    /// Addresses the cell's output to a mirror if it is for one. None if that mirror has restarted.
+    pub fn redirect(&self, output: Output) -> Option<Output> {
+        let (connection, body) = match output {
+            Output::Reply(to, reply) if to.0 >= MADE_UP => (to, MirrorBody::Filled(reply)),
+            Output::Notice(to, notice) if to.0 >= MADE_UP => (to, MirrorBody::Notice(notice)),
+            output => return Some(output),
+        };
+        let &(server, holder, cell) = self.0.get(&connection)?;
+        Some(Output::Peer(server, PeerMessage::Mirror(MirrorMessage { holder, cell, body })))
+    }
+}
+
+impl Node {
+    pub(super) fn handle_mirror_message(
+        &mut self,
+        now: Time,
+        from: ServerId,
+        message: MirrorMessage,
+    ) {
+        if matches!(message.body, MirrorBody::Notice(_) | MirrorBody::Filled(_)) {
+            return self.mirror.handle_message(now, from, message);
+        }
+        let connection = self.holders.connection_of(from, message.holder, message.cell);
+        let Some(seat) = self.serving_seat().filter(|seat| seat.id == message.cell) else { return };
+        match message.body {
+            MirrorBody::Control(
+                control @ (Control::RenewCopies { .. } | Control::Revoked { .. }),
+            ) => seat.cell.handle_control(now, connection, control),
+            MirrorBody::Fill(request) => {
+                if let RequestBody::Read(read) = request.body {
+                    seat.cell.handle_fill(now, connection, request.id, read);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Answers a router from the mirror's copies. The server must have a seat.
+    pub(super) fn read_mirror(
+        &mut self,
+        now: Time,
+        (connection, id): (ConnectionId, RequestId),
+        read: MirrorRead,
+    ) {
+        let body = match self.mirror.read(now, read) {
+            Some(reply) => ReplyBody::Mirror(reply),
+            None => ReplyBody::Refused(Refusal::Invalid),
+        };
+        if let Some(cell) = self.cell_mut() {
+            cell.reply_for_mirror(connection, id, body);
+        }
+        self.advance_mirror(now);
+        self.collect_outputs();
+    }
+
+    /// Call it whenever the cell may have grown, so that the copies give way in the same step.
+    pub(super) fn advance_mirror(&mut self, now: Time) {
+        let room_bytes = self.cell().map_or(0, |cell| cell.free_bytes());
+        self.mirror.set_room(room_bytes);
+        self.mirror.advance(now);
+        while let Some((to, message)) =
+            self.membership.map().and_then(|map| self.mirror.poll_message(map))
+        {
+            self.send(to, PeerMessage::Mirror(message));
+        }
+    }
+
+    /// What its mirror holds, and has done.
+    pub fn mirror_counters(&self) -> huddle_router::MirrorCounters {
+        self.mirror.counters()
+    }
+}

@@ -1,0 +1,239 @@
+//! A *mirror*: leased copies that a server holds, and answers routers from.
+//!
+//! # The problem
+//!
+//! A gathered set lies on three servers, however many queries read it. Routers' own copies relieve
+//! those servers, but every write must then reach every router. A few mirrors cost a write far less,
+//! and a query one visit, however many cells own the items.
+//!
+//! # How it works
+//!
+//! It is a read-through cache that never makes a query wait for a fill. For a key that it lacks it
+//! says so at once, and the router asks the owner. Meanwhile it asks the owner's leader for a copy
+//! (`fills`). It keeps copies with a router's own code (`crate::copies`), so to a leader it is one
+//! more holder, and the same rent-or-buy rule drops an item that is written too often.
+//!
+//! Routers choose the mirrors (`crate::operation::query::mirroring`). Any server with a seat answers
+//! as one when it is asked, and holds nothing otherwise.
+//!
+//! # Invariants
+//!
+//! - It answers only from a copy whose lease holds, at a time read after the request came.
+//! - It ignores whatever was meant for an earlier incarnation, whose clock was another.
+//! - Its copies never take more than the room that the server's own items leave.
+
+mod fills;
+
+use std::collections::VecDeque;
+
+use huddle_placement::{MIRROR_COPIES_MAX, MirrorUpkeep, ReadWork};
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::data::{Answer, CopyOffer, Reply, ReplyBody};
+use huddle_wire::limits::{REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
+use huddle_wire::mirror::{MirrorAnswer, MirrorBody, MirrorMessage, MirrorRead, MirrorReply};
+use huddle_wire::planted::{self, Bug};
+use huddle_wire::{CellId, KeyHash, Map, RouterId, ServerId, Time, keyspace, probe};
+
+use self::fills::Fills;
+use crate::copies::Copies;
+
+/// The most memory for copies. Derived: the most copies, at the largest size that routers ask for.
+const BYTES_MAX: u64 = 64 << 20;
+
+/// A mirror's present size, and its running totals.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MirrorCounters {
+    /// Copies held now.
+    pub copies: u64,
+    /// The bytes of their keys and values, which count toward the server's capacity.
+    pub bytes: u64,
+    /// Reads that it has answered.
+    pub visits: u64,
+    /// Keys that it had a copy of.
+    pub hits: u64,
+    /// Keys that it had none of.
+    pub misses: u64,
+    /// Copies that it has fetched.
+    pub fills: u64,
+    /// Copies that a write or a move has revoked.
+    pub revoked: u64,
+}
+
+/// One server's mirror. Hand it inputs, call [`Mirror::advance`], and drain [`Mirror::poll_message`].
+pub struct Mirror {
+    id: RouterId,
+    copies: Copies,
+    fills: Fills,
+    upkeep: MirrorUpkeep,
+    room_bytes: u64,
+    counters: MirrorCounters,
+    outbox: VecDeque<(CellId, MirrorBody)>,
+}
+
+impl Mirror {
+    /// `id` must be new for each incarnation of each server. It has no room until it is given some.
+    pub fn new(id: RouterId) -> Self {
+        Self {
+            id,
+            copies: Copies::new(MIRROR_COPIES_MAX),
+            fills: Fills::default(),
+            upkeep: MirrorUpkeep::default(),
+            room_bytes: 0,
+            counters: MirrorCounters::default(),
+            outbox: VecDeque::new(),
+        }
+    }
+
+    /// Says how much of the server's capacity is free. If the copies take more, they are all dropped.
+    pub fn set_room(&mut self, room_bytes: u64) {
+        self.room_bytes = room_bytes.min(BYTES_MAX);
+        if self.copies.bytes() > self.room_bytes && !planted::is_on(Bug::MirrorBeyondCapacity) {
+            probe::hit("mirror: its copies gave way to owned items");
+            self.copies.drop_all();
+        }
+    }
+
+    /// Answers a router, or returns none if the read breaks a limit. `now` must have been read after
+    /// the request came.
+    pub fn read(&mut self, now: Time, read: MirrorRead) -> Option<MirrorReply> {
+        let fits = |(_, key): &(CellId, bytes::Bytes)| keyspace::is_within_limit(key);
+        if read.keys.len() > REQUEST_KEYS_MAX || !read.keys.iter().all(fits) {
+            return None;
+        }
+        let mut work = ReadWork { visits: 1, ..ReadWork::default() };
+        let answer = |(owner, key): &(CellId, bytes::Bytes)| {
+            let hash = KeyHash::of(key);
+            match self.copies.get(now, hash, key) {
+                Some(_) if work.bytes >= REPLY_BYTES_MAX => MirrorAnswer::Declined,
+                Some(value) => {
+                    probe::hit("mirror: answered from a copy");
+                    (work.items, work.bytes) = (work.items + 1, work.bytes + value.len());
+                    MirrorAnswer::Value(value)
+                }
+                None => self.miss(now, *owner, hash, key),
+            }
+        };
+        let answers: Vec<_> = read.keys.iter().map(answer).collect();
+        self.upkeep.record_read(read.width, work);
+        self.counters.visits += 1;
+        self.counters.hits += work.items as u64;
+        self.counters.misses += (answers.len() - work.items) as u64;
+        Some(MirrorReply { width_max: self.upkeep.width_max(), answers })
+    }
+
+    /// A miss costs the router a visit to the owner. That is the rent, and a fill costs as much.
+    fn miss(&mut self, now: Time, owner: CellId, hash: KeyHash, key: &[u8]) -> MirrorAnswer {
+        // Half of the room stays free, or every write to this server might drop the copies.
+        if self.copies.bytes() >= self.room_bytes / 2 {
+            return MirrorAnswer::Declined;
+        }
+        self.copies.advised(now, owner, hash);
+        if self.copies.wants(now, owner, hash) || !self.copies.has_lease(now, owner) {
+            self.fills.want(owner, hash, key);
+            return MirrorAnswer::Missing;
+        }
+        probe::hit("mirror: declined an item");
+        MirrorAnswer::Declined
+    }
+
+    /// Takes a message from a replica of a cell.
+    pub fn handle_message(&mut self, now: Time, from: ServerId, message: MirrorMessage) {
+        if message.holder != self.id {
+            return probe::hit("mirror: ignored a message for an earlier incarnation");
+        }
+        match message.body {
+            MirrorBody::Notice(notice) => self.handle_notice(now, from, message.cell, notice),
+            MirrorBody::Filled(reply) => self.handle_filled(now, from, message.cell, reply),
+            MirrorBody::Control(_) | MirrorBody::Fill(_) => {}
+        }
+    }
+
+    fn handle_notice(&mut self, now: Time, from: ServerId, cell: CellId, notice: Notice) {
+        let obeyed = match notice {
+            Notice::CopyLease { stamp, asked_at, span, .. } => {
+                self.fills.heard_from(cell, Some(from));
+                self.upkeep.record_renewal();
+                let until = asked_at.min(now) + span;
+                self.copies.handle_lease(now, cell, stamp, until).then_some(stamp)
+            }
+            Notice::Revoke { stamp, items, .. } => {
+                let items = if planted::is_on(Bug::MirrorKeepsRevoked) { &[] } else { &items[..] };
+                probe::hit("mirror: a copy was revoked");
+                self.upkeep.record_revocation();
+                self.counters.revoked += self.copies.revoke(cell, stamp, items);
+                Some(stamp)
+            }
+            Notice::NotLeader { leader, .. } => {
+                if self.fills.heard_from(cell, leader) {
+                    self.renew(now, cell);
+                }
+                None
+            }
+            _ => None,
+        };
+        if let Some(stamp) = obeyed {
+            let confirmation = Control::Revoked { router: self.id, stamp };
+            self.outbox.push_back((cell, MirrorBody::Control(confirmation)));
+        }
+    }
+
+    fn handle_filled(&mut self, now: Time, from: ServerId, cell: CellId, reply: Reply) {
+        let Some(keys) = self.fills.take(cell, reply.id) else { return };
+        self.fills.heard_from(cell, reply.leader);
+        let ReplyBody::Read { answers, grant } = reply.body else { return };
+        let may_keep = grant.is_some_and(|stamp| self.copies.accepts(now, cell, stamp));
+        for ((hash, key), answer) in keys.into_iter().zip(answers) {
+            match answer {
+                Answer::Value { value, copy: CopyOffer::Granted } => {
+                    let bytes = self.copies.bytes() + (key.len() + value.len()) as u64;
+                    if may_keep && bytes <= self.room_bytes {
+                        self.counters.fills += 1;
+                        self.copies.keep(cell, hash, &key, &value);
+                    }
+                }
+                // It is being written, expires soon, or isn't a string.
+                _ if reply.leader == Some(from) => self.copies.refused(hash),
+                _ => {}
+            }
+        }
+    }
+
+    /// Renews leases, and sends the fills that may go.
+    pub fn advance(&mut self, now: Time) {
+        if self.copies.due() <= now {
+            for cell in self.copies.leases_to_renew(now) {
+                self.fills.note_renewal(cell);
+                self.renew(now, cell);
+            }
+        }
+        let has_lease = |cell| self.copies.has_lease(now, cell);
+        let requests = self.fills.requests(now, self.id, has_lease);
+        self.outbox.extend(requests.into_iter().map(|it| (it.cell, MirrorBody::Fill(it))));
+    }
+
+    fn renew(&mut self, now: Time, cell: CellId) {
+        let renewal = Control::RenewCopies { router: self.id, asked_at: now };
+        self.outbox.push_back((cell, MirrorBody::Control(renewal)));
+    }
+
+    /// The next message, and the server that is taken to lead its cell.
+    pub fn poll_message(&mut self, map: &Map) -> Option<(ServerId, MirrorMessage)> {
+        loop {
+            let (cell, body) = self.outbox.pop_front()?;
+            if let Some(to) = self.fills.leader_of(map, cell) {
+                return Some((to, MirrorMessage { holder: self.id, cell, body }));
+            }
+        }
+    }
+
+    /// When [`Self::advance`] is next due.
+    pub fn poll_timeout(&self) -> Time {
+        self.copies.due()
+    }
+
+    /// Its size and totals.
+    pub fn counters(&self) -> MirrorCounters {
+        let (copies, bytes) = (self.copies.len() as u64, self.copies.bytes());
+        MirrorCounters { copies, bytes, ..self.counters }
+    }
+}

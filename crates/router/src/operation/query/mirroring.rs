@@ -1,0 +1,127 @@
+//! The part of a query that a mirror is asked for, in one request beside those to cells.
+//!
+//! A key that the mirror lacks goes to its owner next, and so does every key if the mirror fails or
+//! is slow. A query asks one mirror at most. Mirrored keys are left out of its summary, as copied
+//! ones are, so they don't pull its other items toward their owners.
+
+use huddle_placement::ReadWork;
+use huddle_wire::data::RequestBody;
+use huddle_wire::limits::REQUEST_KEYS_MAX;
+use huddle_wire::mirror::{MirrorAnswer, MirrorRead, MirrorReply};
+use huddle_wire::{Time, probe};
+
+use super::{Query, projections_of};
+use crate::in_flight::{Purpose, SentRequest};
+use crate::operation::key_search::{KeySearch, Reason, Stage};
+use crate::operation::search::SubRequest;
+use crate::shared::Shared;
+use crate::{Found, Want};
+
+/// So few keys are read at their owners if the query visits those cells anyway. Guessed: the keys
+/// then cost less than a visit.
+const FELLOW_KEYS_MAX: usize = 4;
+
+/// What a mirror does for one query.
+#[derive(Debug, Default)]
+pub(super) struct Mirroring {
+    /// The keys to ask it for, until they are sent.
+    unsent: Vec<u32>,
+    answered: ReadWork,
+}
+
+impl Query {
+    /// Sets aside the keys to read at a mirror. Copies and hints must have been consulted.
+    pub(super) fn choose_mirrored(&mut self, now: Time, shared: &mut Shared) {
+        if self.want != Want::Values || !shared.may_use_mirrors() {
+            return;
+        }
+        let per_key = &mut self.search.per_key;
+        let strings = (0..).zip(per_key.iter()).filter(|&(position, key_search)| {
+            key_search.stage == Stage::NOW
+                && projections_of(&self.projections, position as usize).is_empty()
+        });
+        let mut chosen = shared.mirrors.choose(now, strings.map(|(at, it)| (at, it.hash)));
+        // The router's own copy would be better still, and only the owner can grant that.
+        chosen.retain(|&position| {
+            let KeySearch { cell, hash, .. } = per_key[position as usize];
+            !shared.copies.wants(now, cell, hash)
+        });
+        chosen.truncate(REQUEST_KEYS_MAX);
+        chosen.iter().for_each(|&position| per_key[position as usize].stage = Stage::AtMirror);
+        let is_visited = |&position: &u32| {
+            let cell = per_key[position as usize].cell;
+            per_key.iter().any(|other| other.stage == Stage::NOW && other.cell == cell)
+        };
+        if chosen.len() <= FELLOW_KEYS_MAX && chosen.iter().all(is_visited) {
+            return self.leave_mirror(&chosen);
+        }
+        self.mirroring.unsent = chosen;
+    }
+
+    pub(super) fn ask_mirror(&mut self, now: Time, shared: &mut Shared) {
+        if self.mirroring.unsent.is_empty() {
+            return;
+        }
+        let positions = std::mem::take(&mut self.mirroring.unsent);
+        let width = shared.mirrors.width(shared.cluster.mirror_places());
+        let Some((cell, server)) = shared.cluster.pick_mirror(now, width) else {
+            return self.leave_mirror(&positions);
+        };
+        let key =
+            |&at: &u32| (self.search.per_key[at as usize].cell, self.keys[at as usize].clone());
+        let read = MirrorRead { width: width as u16, keys: positions.iter().map(key).collect() };
+        let part = SubRequest { cell, server, positions };
+        self.search.send(now, part, Purpose::Mirror, RequestBody::Mirror(read), shared);
+    }
+
+    pub(super) fn take_mirrored(
+        &mut self,
+        sent: &SentRequest,
+        reply: MirrorReply,
+        load: u32,
+        shared: &mut Shared,
+    ) {
+        shared.mirrors.record_report(reply.width_max, load as f32 / 1000.0);
+        let answered = &mut self.mirroring.answered;
+        answered.visits = 1;
+        for (&position, answer) in sent.positions.iter().zip(reply.answers) {
+            let key_search = &mut self.search.per_key[position as usize];
+            match answer {
+                MirrorAnswer::Value(value) if key_search.stage != Stage::Done => {
+                    (key_search.stage, key_search.reason) = (Stage::Done, Reason::Copy);
+                    (answered.items, answered.bytes) =
+                        (answered.items + 1, answered.bytes + value.len());
+                    self.found[position as usize] = Found::Value(value);
+                }
+                MirrorAnswer::Declined => shared.mirrors.declined(key_search.hash),
+                MirrorAnswer::Value(_) | MirrorAnswer::Missing => {}
+            }
+        }
+        self.unanswered -= answered.items;
+        self.value_bytes += answered.bytes;
+        shared.value_bytes += answered.bytes;
+        shared.counters.mirror_visits += 1;
+        shared.counters.mirror_hits += answered.items as u64;
+        shared.counters.mirror_misses += (sent.positions.len() - answered.items) as u64;
+        self.leave_mirror(&sent.positions);
+        self.check_size(shared);
+    }
+
+    /// Sends those of the keys that still wait for the mirror to their owners.
+    pub(super) fn leave_mirror(&mut self, positions: &[u32]) {
+        for &position in positions {
+            let key_search = &mut self.search.per_key[position as usize];
+            if key_search.stage == Stage::AtMirror {
+                probe::hit("router: a mirrored key went to its owner");
+                key_search.stage = Stage::NOW;
+            }
+        }
+    }
+}
+
+impl Mirroring {
+    /// Tells the chooser of the mirror's part in a query that has ended.
+    pub fn record(&self, all: ReadWork, shared: &mut Shared) {
+        shared.mirrors.record_query(self.answered, all);
+    }
+}
