@@ -20,6 +20,9 @@ pub const MIRROR_COPIES_MAX: usize = 4096;
 const MARKS_MAX: usize = 2 * MIRROR_COPIES_MAX;
 /// Larger values stay with their owners, which bounds the reply to a fill. Guessed.
 pub const MIRRORED_VALUE_BYTES_MAX: usize = 16 << 10;
+/// So few items are read at their owners if the query visits those cells anyway. Guessed: the items
+/// then cost less than a visit.
+pub const FELLOW_ITEMS_MAX: usize = 4;
 
 /// A mirror hides reads from the ledger. So after this many, the owner is asked again, and must
 /// advise anew. Guessed: about three reads in this many then go to the owner.

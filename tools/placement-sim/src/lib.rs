@@ -12,6 +12,7 @@ mod causes;
 mod cluster;
 mod command;
 mod config;
+mod mirrors;
 mod outcome;
 mod policies;
 mod replay;

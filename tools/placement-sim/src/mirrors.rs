@@ -4,14 +4,14 @@
 //! counts as busy, since a modelled one has no CPU to measure.
 
 use huddle_placement::{CopyChooser, MIRROR_COPIES_MAX, MirrorChooser, MirrorUpkeep, ReadWork};
-use huddle_wire::{KeyHash, Time};
+use huddle_wire::KeyHash;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustc_hash::FxHashSet;
 
-use crate::Config;
 use crate::cluster::Place;
 use crate::policies::Policy;
+use crate::{Config, PolicyName};
 
 /// As live: how many mirrors a router compares.
 const CHOICES: usize = 3;
@@ -42,14 +42,16 @@ pub struct Mirrors {
 }
 
 impl Mirrors {
-    pub fn new(config: &Config) -> Self {
-        Self {
+    /// None if the cluster uses no mirrors.
+    pub fn new(config: &Config) -> Option<Self> {
+        let is_on = config.mirrors && config.policy == PolicyName::Adaptive && config.cells() > 1;
+        is_on.then(|| Self {
             choosers: (0..config.routers).map(|_| MirrorChooser::default()).collect(),
             mirrors: Vec::new(),
             cells: config.cells(),
             value_bytes: config.value_bytes as usize,
             random: Xoshiro256PlusPlus::seed_from_u64(config.seed),
-        }
+        })
     }
 
     /// Asks a mirror for the items at the `chosen` positions of `places`.

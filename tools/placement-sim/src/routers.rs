@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use huddle_placement::CopyChooser;
+use huddle_placement::{CopyChooser, FELLOW_ITEMS_MAX};
 use huddle_router::{Hints, Options};
 use huddle_wire::{CellId, KeyHash, Time};
 use huddle_workload::Item;
@@ -15,6 +15,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::Config;
 use crate::causes::Blame;
 use crate::cluster::{Cluster, Move, Place};
+use crate::mirrors::{MirrorVisit, Mirrors};
 use crate::policies::{Policy, Query, Visit};
 
 /// From a Release until routers have it from the target's move feed.
@@ -35,6 +36,7 @@ pub struct Routers {
     pub revocations: u64,
     routers: Vec<Router>,
     keeps_copies: bool,
+    mirrors: Option<Mirrors>,
     /// All routers hear the same feeds, so one table stands for all of theirs.
     hints: Hints,
     feed: VecDeque<(Time, Place)>,
@@ -42,6 +44,8 @@ pub struct Routers {
     served: Vec<[u64; 3]>,
     /// The current query, and its visit to each cell.
     places: Vec<Place>,
+    /// The positions of its items that no copy has answered, and whether the router wants one.
+    unread: Vec<(u32, bool)>,
     items: Vec<Item>,
     asked: Vec<(KeyHash, CellId)>,
     touched: Vec<CellId>,
@@ -60,6 +64,8 @@ impl Routers {
             routers: (0..config.routers).map(router).collect(),
             revocations: 0,
             keeps_copies: config.copies > 0,
+            mirrors: Mirrors::new(config),
+            unread: Vec::new(),
             hints: Hints::new(Options::default().hint_bytes_max),
             feed: VecDeque::new(),
             places: Vec::new(),
@@ -89,12 +95,17 @@ impl Routers {
         self.places.clear();
         self.places.extend(items.iter().map(|&item| cluster.place(item)));
         self.hints.prefetch(self.places.iter().map(|place| place.hash));
-        for (index, &item) in items.iter().enumerate() {
-            let place = self.places[index];
-            if !self.keeps_copies || !self.read_copy(router, item, place, policy) {
-                self.items.push(item);
-                self.read(router, place);
-            }
+        self.unread.clear();
+        for position in 0..items.len() {
+            self.read_copy(router, position, policy);
+        }
+        let mirror_visit = self.read_mirror(now, router, policy);
+        for index in 0..self.unread.len() {
+            let position = self.unread[index].0 as usize;
+            let (item, place) = (items[position], self.places[position]);
+            self.items.push(item);
+            self.read(router, place);
+            self.take_advice(now, router, item, place, policy);
         }
         let (asked, touched, visits) = (&self.asked, &self.touched, &self.visits);
         let query = Query { router, items: &self.items, asked, touched, visits };
@@ -104,7 +115,10 @@ impl Routers {
         }
 
         let routed = policy.route(&query, self.served.as_flattened_mut());
-        let fanout = routed.unwrap_or(self.touched.len());
+        let fanout = routed.unwrap_or(self.touched.len()) + usize::from(mirror_visit.is_some());
+        if let Some(mirrors) = &mut self.mirrors {
+            mirrors.record(router, mirror_visit.as_ref(), (fanout, items.len()));
+        }
         for cell in self.touched.drain(..) {
             let visit = &mut self.visits[usize::from(cell.0)];
             let servers = &mut self.served[usize::from(cell.0)];
@@ -122,32 +136,65 @@ impl Routers {
     }
 
     /// Serves an item from a copy if there is one. If not, it may get one for next time.
-    fn read_copy(
-        &mut self,
-        router: usize,
-        item: Item,
-        place: Place,
-        policy: &mut dyn Policy,
-    ) -> bool {
-        // Only a leader has a ledger to advise from.
-        let [leader, second, third] = self.served[usize::from(place.owner.0)];
-        let leader_is_next = leader <= second.min(third);
+    fn read_copy(&mut self, router: usize, position: usize, policy: &mut dyn Policy) {
+        let place = self.places[position];
         let Router { chooser, copies, .. } = &mut self.routers[router];
-        if copies.contains(&place.hash) {
-            chooser.hit(place.hash);
-            return true;
+        if self.keeps_copies && copies.contains(&place.hash) {
+            return chooser.hit(place.hash);
         }
-        if chooser.wants(place.owner, place.hash) {
+        let wants_copy = self.keeps_copies && chooser.wants(place.owner, place.hash);
+        if wants_copy {
             copies.insert(place.hash);
             if let Some(evicted) = chooser.granted(place.hash) {
                 copies.remove(&evicted);
             }
             self.visit(place.owner).wants_leader = true;
             policy.copied(place);
-        } else if leader_is_next && policy.is_shared(item, place) {
-            chooser.advised(place.owner, place.hash);
         }
-        false
+        self.unread.push((position as u32, wants_copy));
+    }
+
+    /// Serves what it can of the unread items at a mirror, if the router would ask one.
+    fn read_mirror(
+        &mut self,
+        now: Time,
+        router: usize,
+        policy: &mut dyn Policy,
+    ) -> Option<MirrorVisit> {
+        let (mirrors, places, unread) = (self.mirrors.as_mut()?, &self.places, &mut self.unread);
+        let hashes = unread.iter().map(|&(at, _)| (at, places[at as usize].hash));
+        let mut chosen = mirrors.choosers[router].choose(now, hashes);
+        chosen.retain(|&at| unread.binary_search(&(at, true)).is_err());
+        let owner = |at: u32| places[at as usize].owner;
+        let is_visited = |&at: &u32| {
+            unread.iter().any(|(other, _)| owner(*other) == owner(at) && !chosen.contains(other))
+        };
+        if chosen.len() <= FELLOW_ITEMS_MAX && chosen.iter().all(is_visited) {
+            return None;
+        }
+        let visit = mirrors.read(router, &chosen, places, &self.served, policy);
+        unread.retain(|(at, _)| visit.hits.binary_search(at).is_err());
+        self.served[visit.cell][visit.seat] += visit.hits.len() as u64;
+        Some(visit)
+    }
+
+    /// Only a leader has a ledger to advise from.
+    fn take_advice(
+        &mut self,
+        now: Time,
+        router: usize,
+        item: Item,
+        place: Place,
+        policy: &dyn Policy,
+    ) {
+        let [leader, second, third] = self.served[usize::from(place.owner.0)];
+        let is_heard = (self.keeps_copies || self.mirrors.is_some()) && leader <= second.min(third);
+        if is_heard && policy.is_shared(item, place) {
+            self.routers[router].chooser.advised(place.owner, place.hash);
+            if let Some(mirrors) = &mut self.mirrors {
+                mirrors.choosers[router].advised(now, place.hash);
+            }
+        }
     }
 
     fn read(&mut self, router: usize, place: Place) {
@@ -178,6 +225,7 @@ impl Routers {
 
     /// A write or a Release revokes every copy of the item.
     pub fn revoke(&mut self, hash: KeyHash) {
+        self.revocations += self.mirrors.as_mut().map_or(0, |mirrors| mirrors.revoke(hash));
         for router in &mut self.routers {
             if router.copies.remove(&hash) {
                 router.chooser.revoked(hash);

@@ -4,7 +4,7 @@
 //! is slow. A query asks one mirror at most. Mirrored keys are left out of its summary, as copied
 //! ones are, so they don't pull its other items toward their owners.
 
-use huddle_placement::ReadWork;
+use huddle_placement::{FELLOW_ITEMS_MAX, ReadWork};
 use huddle_wire::data::RequestBody;
 use huddle_wire::limits::REQUEST_KEYS_MAX;
 use huddle_wire::mirror::{MirrorAnswer, MirrorRead, MirrorReply};
@@ -16,10 +16,6 @@ use crate::operation::key_search::{KeySearch, Reason, Stage};
 use crate::operation::search::SubRequest;
 use crate::shared::Shared;
 use crate::{Found, Want};
-
-/// So few keys are read at their owners if the query visits those cells anyway. Guessed: the keys
-/// then cost less than a visit.
-const FELLOW_KEYS_MAX: usize = 4;
 
 /// What a mirror does for one query.
 #[derive(Debug, Default)]
@@ -52,7 +48,7 @@ impl Query {
             let cell = per_key[position as usize].cell;
             per_key.iter().any(|other| other.stage == Stage::NOW && other.cell == cell)
         };
-        if chosen.len() <= FELLOW_KEYS_MAX && chosen.iter().all(is_visited) {
+        if chosen.len() <= FELLOW_ITEMS_MAX && chosen.iter().all(is_visited) {
             return self.leave_mirror(&chosen);
         }
         self.mirroring.unsent = chosen;
