@@ -13,6 +13,7 @@ import unittest
 
 import redis
 import redis_suite
+from cluster_clients import ClusterClients  # noqa: F401 (unittest finds it here)
 from data_in_and_out import DataInAndOut  # noqa: F401 (unittest finds it here)
 from lab import wait_until
 from support import HERE, PASSWORD, PROGRAM, ClusterTest, TlsClusterTest, run
@@ -63,6 +64,16 @@ class Clients(ClusterTest):
             self.assertIn(client.client_getname(), ["shop", b"shop"])
             self.assertEqual(client.config_get("databases"), {"databases": "16"})
             self.assertEqual(client.command()["mget"]["arity"], -2)
+
+    def test_redis_py_watches_other_clients(self):
+        operator, shop = self.connect(), self.connect(client_name="till", retry=None)
+        shop.ping()
+        with operator.monitor() as monitor:
+            shop.mget("tea", "milk")
+            self.assertEqual(monitor.next_command()["command"], "MGET tea milk")
+        listed, = (client for client in operator.client_list() if client["name"] == "till")
+        self.assertEqual((listed["cmd"], operator.client_kill_filter(_id=listed["id"])), ("mget", 1))
+        self.assertGreater(operator.info("commandstats")["cmdstat_mget"]["calls"], 0)
 
     def test_redis_py_sends_a_long_pipeline_before_it_reads(self):
         pipeline = self.connect().pipeline(transaction=False).set("long", b"v" * 2048)

@@ -7,6 +7,8 @@ use std::time::Duration;
 use clap::ValueEnum;
 use huddle_client::{Reads, RouterOptions};
 
+use crate::cluster_mode::Endpoint;
+
 /// More threads than this are used only if asked for, since each has its own hints and sockets.
 /// Measured (journal/gateway-protocol.md): from 4 to 8 threads the rate rose by 27%, and from 8 to
 /// 16 by 8%.
@@ -71,6 +73,17 @@ pub struct Args {
     /// Refuses any MULTI that spans keys, since a transaction is atomic only for each key
     #[arg(long)]
     pub strict_multi: bool,
+
+    /// Presents the gateway as a Redis Cluster of one node that has every slot
+    #[arg(long, help_heading = "Clients of Redis Cluster")]
+    pub cluster_mode: bool,
+    /// Where those clients are told to find that node [default: the address that they reached]
+    #[arg(long, value_name = "HOST:PORT", requires = "cluster_mode")]
+    #[arg(help_heading = "Clients of Redis Cluster")]
+    pub advertise: Option<Endpoint>,
+    /// Lets one MSET or MULTI write several keys with one {tag}, though not atomically
+    #[arg(long, help_heading = "Clients of Redis Cluster")]
+    pub loose_tags: bool,
 
     /// Holds the password for AUTH, which is also the bearer token for HTTP
     #[arg(long, value_name = "FILE", help_heading = "Security")]

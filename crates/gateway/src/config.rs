@@ -14,10 +14,9 @@ use crate::resp::Reply;
 use crate::slow_log::SlowLog;
 
 /// Redis's names for how Huddle behaves.
-const SETTINGS: [(&str, &str); 12] = [
+const SETTINGS: [(&str, &str); 11] = [
     ("appendfsync", "always"),
     ("appendonly", "yes"),
-    ("cluster-enabled", "no"),
     ("databases", "16"),
     ("maxmemory", "0"),
     ("maxmemory-policy", "noeviction"),
@@ -38,6 +37,7 @@ pub fn run(arguments: &[Bytes], gateway: &Gateway) -> Result<Reply, Refusal> {
     let fixed = SETTINGS.into_iter().map(|(name, value)| (name, value.to_owned()));
     let settings: Vec<_> = fixed
         .chain([("maxclients", args.max_clients.to_string())])
+        .chain([("cluster-enabled", if args.cluster_mode { "yes" } else { "no" }.into())])
         .chain(slow_log.settings())
         .collect();
     match arguments {

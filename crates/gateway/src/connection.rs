@@ -6,8 +6,8 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::net::SocketAddr;
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -19,6 +19,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::chunk::{Chunk, ChunkHistory};
 use crate::gateway::Worker;
 use crate::memory::Reservation;
+use crate::observe::{Activity, Record};
 use crate::pacing::Pacing;
 use crate::queue::Queue;
 use crate::resp::{Command, Outbox, Parser, Reply};
@@ -48,15 +49,14 @@ const OVERLOADED: &str = "ERR the gateway is short of memory, and closes its gre
 /// Serves a client until it leaves, or is closed.
 pub async fn serve(
     stream: impl AsyncRead + AsyncWrite + Unpin,
-    id: u64,
-    address: Option<SocketAddr>,
+    record: Arc<Record>,
     worker: &Worker,
 ) {
     let mut connection = Connection {
         stream,
-        address,
         worker,
-        session: Session::new(id, &worker.gateway),
+        session: Session::new(record.clone(), &worker.gateway),
+        activity: Activity::new(worker),
         parser: Parser::default(),
         input: BytesMut::new(),
         input_bytes_allocated: 0,
@@ -70,16 +70,17 @@ pub async fn serve(
         reservation: worker.gateway.memory.join(),
         login_deadline: Instant::now() + LOGIN_TIMEOUT,
     };
-    if let Err(error) = connection.run().await {
-        tracing::debug!(id, %error, "closed a client's connection");
+    if let Some(Err(error)) = worker.gateway.connections.list_while(&record, connection.run()).await
+    {
+        tracing::debug!(record.id, %error, "closed a client's connection");
     }
 }
 
 struct Connection<'a, S> {
     stream: S,
-    address: Option<SocketAddr>,
     worker: &'a Worker,
     session: Session<'a>,
+    activity: Activity<'a>,
     parser: Parser,
     input: BytesMut,
     /// The size of the allocation that `input` is the end of.
@@ -103,6 +104,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
             let is_drained = self.run_chunks().await?;
             let is_done = is_drained && (self.input_ended || self.session.has_ended());
             if is_done && self.is_written() {
+                if let Some(monitor) = self.session.take_monitor() {
+                    Box::pin(monitor.serve(&mut self.stream, self.input.split())).await?;
+                }
                 return self.close().await;
             }
             self.shrink_input();
@@ -185,12 +189,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
             queue: &self.queue,
             step_count: answered,
             cost: std::mem::take(&mut self.history.cost),
-            client_address: self.address,
+            client_address: self.session.record().remote,
             client_name: self.session.name(),
         });
         self.queue.remove(answered);
         self.lacks_room = answered == 0;
-        self.worker.counters().errors.fetch_add(std::mem::take(&mut self.outbox.errors), Relaxed);
+        self.activity.note_answered(&self.session, &mut self.outbox, self.queue.is_empty());
     }
 
     async fn await_rest_of_pipeline(&mut self) -> io::Result<()> {
@@ -224,6 +228,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
                 Ok(Some(Command { name: None, .. })) => {}
                 Ok(Some(Command { name: Some(name), arguments })) => {
                     commands += 1;
+                    self.activity.note_command(&self.session, &name, &arguments);
                     self.session.interpret(&name, arguments, |step, held_bytes| {
                         reads += usize::from(step.is_pipelined_read());
                         self.queue.push(step, name.clone(), held_bytes);

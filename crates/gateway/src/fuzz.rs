@@ -8,6 +8,7 @@ use redis_protocol::{resp2, resp3};
 
 use crate::connection;
 use crate::gateway::{Gateway, Worker};
+use crate::observe::Record;
 use crate::resp::parse_in_pieces;
 
 #[global_allocator]
@@ -23,6 +24,8 @@ fn examples() -> Vec<String> {
         "HUDDLE.FETCH 'a' \"\\x41\\n\",HUDDLE.LOCATE a,HUDDLE.MOVE 1 a,HUDDLE.EXPLAIN a",
         "HUDDLE.ADMIN BUDGET 5,HUDDLE.ADMIN READ-LIMIT off,HUDDLE.ADMIN DRAIN 1,HUDDLE.STATUS",
         "CLIENT SETNAME a,CLIENT GETNAME,CLIENT ID,CONFIG GET s* timeout,COMMAND INFO get x",
+        "CLIENT LIST ID 1 2,CLIENT KILL ID 2 SKIPME no,CLIENT SETINFO lib-name a,CLUSTER KEYSLOT {a}",
+        "COMMAND GETKEYS MSET a 1 b 2,COMMAND GETKEYS MEMORY USAGE a,READONLY,INFO commandstats",
         "SET a 1 GET PX 5,GETEX a EXAT 1,EXPIRE a 1 GT,SETEX a 1 1,DECRBY a 1,GETRANGE a 0 -1,TTL a",
         "HSET a b 1,HMGET a b c,HSCAN a 0 MATCH b* COUNT 1,HRANDFIELD a -2 WITHVALUES,MEMORY USAGE a",
         "MULTI,INCR a,GET a,MGET a b,PING,EXEC,WATCH a,SCAN 0 TYPE hash,FLUSHDB ASYNC,CONFIG SET a b",
@@ -63,8 +66,7 @@ fn fuzz_connections() {
             let mut output = Vec::new();
             runtime.block_on(connection::serve(
                 tokio::io::join(stream, &mut output),
-                1,
-                None,
+                Record::without_socket(),
                 &worker,
             ));
             assert_eq!(worker.gateway.memory.held_bytes(), 0);
@@ -75,7 +77,7 @@ fn fuzz_connections() {
             let replies = count_replies(&output);
             let ends = |words: &Vec<bytes::Bytes>| {
                 let name = words.first().map(|name| name.to_ascii_lowercase());
-                matches!(name.as_deref(), Some(b"quit" | b"post" | b"host:"))
+                matches!(name.as_deref(), Some(b"quit" | b"monitor" | b"post" | b"host:"))
             };
             assert!(replies == owed || replies < owed && commands.iter().any(ends));
             error.is_none()

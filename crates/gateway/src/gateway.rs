@@ -6,12 +6,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use huddle_client::{Client, Error};
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, watch};
 
 use crate::Args;
 use crate::info::LastClusterStats;
 use crate::memory::Memory;
-use crate::observe::{Metrics, Sharing, ThreadCounters};
+use crate::observe::{Connections, Metrics, Monitors, Sharing, ThreadCounters};
 use crate::session::Passwords;
 use crate::slow_log::SlowLog;
 use crate::upgrade::Upgrade;
@@ -22,12 +22,16 @@ pub struct Gateway {
     pub passwords: Passwords,
     pub memory: Memory,
     pub metrics: Metrics,
+    pub connections: Connections,
+    pub monitors: Monitors,
     pub sharing: Sharing,
     pub slow_log: SlowLog,
     /// Each thread's router, once it has reached the cluster.
     pub clients: Vec<SetOnce<Client>>,
     /// Each thread's counts.
     pub thread_counters: Vec<ThreadCounters>,
+    /// Why the last attempt to reach the cluster failed.
+    pub seed_problem: watch::Sender<String>,
     pub last_cluster_stats: LastClusterStats,
     pub started_at: Instant,
     pub upgrade: Upgrade,
@@ -50,10 +54,13 @@ impl Gateway {
             passwords,
             memory: Memory::new(args.buffer_bytes),
             metrics: Metrics::default(),
+            connections: Connections::default(),
+            monitors: Monitors::default(),
             sharing: Sharing::default(),
             slow_log: SlowLog::default(),
             clients: (0..args.thread_count()).map(|_| SetOnce::new()).collect(),
             thread_counters: (0..args.thread_count()).map(|_| ThreadCounters::default()).collect(),
+            seed_problem: watch::Sender::new("no seed has answered yet".into()),
             last_cluster_stats: LastClusterStats::default(),
             started_at: Instant::now(),
             upgrade: Upgrade::default(),
@@ -130,6 +137,6 @@ impl Worker {
             return Ok(client);
         }
         let connected = Box::pin(tokio::time::timeout(self.gateway.deadline(), client.wait()));
-        connected.await.map_err(|_| Error::Unavailable("no seed has answered yet".into()))
+        connected.await.map_err(|_| Error::Unavailable(self.gateway.seed_problem.borrow().clone()))
     }
 }

@@ -1,7 +1,7 @@
 //! Answers to what stock clients and tools ask of a Redis server when they connect.
 //!
-//! The gateway calls itself a standalone Redis 7 primary, so that no client looks for slots or
-//! replicas. Nothing here touches the cluster.
+//! The gateway calls itself a Redis 7 primary without replicas, and standalone unless it is in
+//! cluster mode. Nothing here touches the cluster.
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -10,17 +10,18 @@ use bytes::Bytes;
 use crate::command::words::{is, unknown_subcommand, wrong_arity};
 use crate::command::{COMMANDS, KeyPlaces, Refusal, Spec};
 use crate::resp::{Protocol, Reply};
+use crate::{Args, cluster_mode};
 
 /// The version of Redis whose commands the gateway follows. Clients choose features by it.
 pub const REDIS_VERSION: &str = "7.2.0";
 
-pub fn hello(protocol: Protocol, connection_id: u64) -> Reply {
+pub fn hello(protocol: Protocol, connection_id: u64, args: &Args) -> Reply {
     Reply::Map(vec![
         ("server", Reply::bulk("redis")),
         ("version", Reply::bulk(REDIS_VERSION)),
         ("proto", Reply::Integer(protocol as i64)),
         ("id", Reply::Integer(connection_id as i64)),
-        ("mode", Reply::bulk("standalone")),
+        ("mode", Reply::bulk(cluster_mode::redis_mode(args))),
         ("role", Reply::bulk("master")),
         ("modules", Reply::Array(Vec::new())),
     ])
@@ -67,21 +68,40 @@ pub fn command(arguments: &[Bytes]) -> Result<Reply, Refusal> {
             let found = names.iter().map(|name| Spec::find(name).map_or(Reply::Null, describe));
             Ok(Reply::Array(found.collect()))
         }
+        [verb, name, rest @ ..] if is(verb, "getkeys") => keys_of(name, rest),
         [verb, ..] => Err(unknown_subcommand("COMMAND", verb)),
+    }
+}
+
+/// `COMMAND GETKEYS`
+fn keys_of(name: &[u8], arguments: &[Bytes]) -> Result<Reply, Refusal> {
+    let spec = Spec::find(name).ok_or("ERR Invalid command specified")?;
+    if !spec.takes(arguments.len() + 1) {
+        return Err("ERR Invalid number of arguments specified for command".into());
+    }
+    let [first @ (1..), last, step] = first_last_and_step(spec.keys) else {
+        return Err("ERR The command has no key arguments".into());
+    };
+    let span = arguments.iter().take(last.try_into().unwrap_or(usize::MAX));
+    let keys = span.skip(first as usize - 1).step_by(step as usize);
+    Ok(Reply::Array(keys.cloned().map(Reply::Bulk).collect()))
+}
+
+fn first_last_and_step(keys: KeyPlaces) -> [i64; 3] {
+    match keys {
+        KeyPlaces::None => [0, 0, 0],
+        KeyPlaces::First => [1, 1, 1],
+        KeyPlaces::Second => [2, 2, 1],
+        KeyPlaces::All => [1, -1, 1],
+        KeyPlaces::Alternate => [1, -1, 2],
     }
 }
 
 /// A command's name, arity and flags, where its keys are, and four lists that Redis 7 adds.
 fn describe(spec: &Spec) -> Reply {
-    let first_last_and_step = match spec.keys {
-        KeyPlaces::None => [0, 0, 0],
-        KeyPlaces::First => [1, 1, 1],
-        KeyPlaces::All => [1, -1, 1],
-        KeyPlaces::Alternate => [1, -1, 2],
-    };
     let flags = Reply::Array(vec![Reply::Simple(spec.flag)]);
     let mut fields = vec![Reply::bulk(spec.name), Reply::Integer(spec.arity), flags];
-    fields.extend(first_last_and_step.map(Reply::Integer));
+    fields.extend(first_last_and_step(spec.keys).map(Reply::Integer));
     fields.extend(std::iter::repeat_n(Reply::Array(Vec::new()), 4));
     Reply::Array(fields)
 }

@@ -5,7 +5,9 @@
 //! as they connect, so it never fails and never waits long: what the cluster doesn't say in time is
 //! left out.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,10 +16,12 @@ use huddle_client::{DATABASES, KeyCount};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
+use crate::cluster_mode;
+use crate::command::COMMANDS;
 use crate::command::words::is;
-use crate::failure::WORDS;
 use crate::gateway::{Gateway, Worker};
 use crate::handshake::REDIS_VERSION;
+use crate::observe::CommandCounts;
 use crate::resp::Reply;
 
 /// How long the cluster has to answer. Guessed: well within clients' usual timeouts for connecting.
@@ -46,8 +50,10 @@ macro_rules! fields {
 
 pub async fn run(worker: &Worker, asked: &[Bytes]) -> Reply {
     let names = |name: &str| asked.iter().any(|word| is(word, name));
-    let wants_all = asked.is_empty() || ["all", "default", "everything"].into_iter().any(names);
-    let wants = |section: &str| wants_all || names(section);
+    let wants_all = names("all") || names("everything");
+    let wants_usual = asked.is_empty() || names("default");
+    let wants =
+        |section: &str| wants_all || names(section) || wants_usual && section != "Commandstats";
     let needs_cluster_stats = ["memory", "keyspace", "huddle"].into_iter().any(wants);
     let cluster_stats = if needs_cluster_stats {
         fetch_cluster_stats(worker).await
@@ -65,8 +71,9 @@ pub async fn run(worker: &Worker, asked: &[Bytes]) -> Reply {
         ),
         ("Stats", stats(gateway)),
         ("Replication", fields![role: "master", connected_slaves: 0]),
-        ("Errorstats", failures(gateway)),
-        ("Cluster", fields![cluster_enabled: 0]),
+        ("Commandstats", if wants("Commandstats") { commands(gateway) } else { Vec::new() }),
+        ("Errorstats", errors(gateway)),
+        ("Cluster", fields![cluster_enabled: u8::from(gateway.args.cluster_mode)]),
         ("Huddle", huddle(gateway, &cluster_stats)),
         ("Keyspace", keyspace(&cluster_stats)),
     ];
@@ -112,7 +119,7 @@ fn server(gateway: &Gateway) -> Fields {
     fields![
         redis_version: REDIS_VERSION,
         huddle_version: env!("CARGO_PKG_VERSION"),
-        redis_mode: "standalone",
+        redis_mode: cluster_mode::redis_mode(&gateway.args),
         os: std::env::consts::OS,
         arch_bits: usize::BITS,
         process_id: std::process::id(),
@@ -163,11 +170,30 @@ fn stats(gateway: &Gateway) -> Fields {
     ]
 }
 
-fn failures(gateway: &Gateway) -> Fields {
-    let counts =
-        WORDS.map(|(failure, word)| (word, gateway.total(|all| &all.failures[failure as usize])));
-    let seen = counts.into_iter().filter(|&(_, count)| count > 0);
-    seen.map(|(word, count)| (format!("errorstat_{word}"), format!("count={count}"))).collect()
+/// A command's time is from its arrival to its reply, shared with those that were sent with it.
+fn commands(gateway: &Gateway) -> Fields {
+    let line = |(row, name): (usize, &str)| {
+        let total = |count: fn(&CommandCounts) -> &AtomicU64| {
+            gateway.total(|counters| count(&counters.by_command[row]))
+        };
+        let (calls, rejected) = (total(|it| &it.calls), total(|it| &it.rejected));
+        let micros = total(|it| &it.nanos) / 1000;
+        let each = micros as f64 / calls.max(1) as f64;
+        let counts = format!(
+            "calls={calls},usec={micros},usec_per_call={each:.2},rejected_calls={rejected}"
+        );
+        (calls + rejected > 0).then(|| (format!("cmdstat_{name}"), counts))
+    };
+    COMMANDS.iter().map(|spec| spec.name).enumerate().filter_map(line).collect()
+}
+
+fn errors(gateway: &Gateway) -> Fields {
+    let mut totals = BTreeMap::<String, u64>::new();
+    for (word, count) in gateway.thread_counters.iter().flat_map(|it| it.errors_by_word.all()) {
+        *totals.entry(word).or_default() += count;
+    }
+    let line = |(word, count)| (format!("errorstat_{word}"), format!("count={count}"));
+    totals.into_iter().map(line).collect()
 }
 
 fn huddle(gateway: &Gateway, cluster_stats: &ClusterStats) -> Fields {

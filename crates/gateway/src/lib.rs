@@ -13,6 +13,7 @@
 
 mod args;
 mod chunk;
+mod cluster_mode;
 mod command;
 mod config;
 mod connection;

@@ -17,11 +17,14 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::gateway::{Gateway, Worker};
+use crate::observe::Record;
 use crate::session::Passwords;
 use crate::{Args, connection, observe};
 
 /// How long to wait before asking the seeds again, or accepting after a failure. Guessed.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// The first attempt to reach the cluster is short, so that a mistake is reported at once. Guessed.
+const FIRST_CONNECT_TIMEOUT: Duration = Duration::from_millis(400);
 /// A client whose machine has gone is noticed after about this long. Guessed.
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(120);
 
@@ -103,7 +106,7 @@ impl Thread {
             if index > 0 {
                 options.cluster_id = Some(gateway.clients[0].wait().await.cluster_id());
             }
-                let client = connect(&gateway.args.seeds, options).await;
+                let client = connect(&gateway, options).await;
                 tracing::info!(thread = index, cluster_id = %client.cluster_id(), "reached the cluster");
                 assert!(gateway.clients[index].set(client).is_ok(), "a thread connects once");
                 std::future::pending::<()>().await;
@@ -118,12 +121,18 @@ impl Thread {
 }
 
 /// A gateway may well be started before its cluster, so it never gives up.
-async fn connect(seeds: &[String], options: Options) -> Client {
+async fn connect(gateway: &Gateway, options: Options) -> Client {
+    let mut connect_timeout = FIRST_CONNECT_TIMEOUT;
     loop {
-        match Client::connect(seeds, options.clone()).await {
+        let options = Options { connect_timeout, ..options.clone() };
+        match Client::connect(&gateway.args.seeds, options).await {
             Ok(client) => return client,
-            Err(error) => tracing::warn!(%error, "can't reach the cluster yet"),
+            Err(error) => {
+                tracing::warn!(%error, "can't reach the cluster yet");
+                gateway.seed_problem.send_replace(error.to_string());
+            }
         }
+        connect_timeout = Options::default().connect_timeout.min(connect_timeout * 8);
         sleep(RETRY_PAUSE).await;
     }
 }
@@ -165,15 +174,15 @@ async fn serve_client(
     tls: Option<TlsAcceptor>,
     worker: Arc<Worker>,
 ) -> std::io::Result<()> {
-    let address = socket.peer_addr().ok();
+    let record = Record::new(id, socket.peer_addr()?, socket.local_addr()?);
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_IDLE))?;
     let socket = TcpStream::from_std(socket)?;
     match tls {
-        None => connection::serve(socket, id, address, &worker).await,
+        None => connection::serve(socket, record, &worker).await,
         Some(tls) => {
             let stream = Box::pin(timeout(connection::LOGIN_TIMEOUT, tls.accept(socket))).await??;
-            connection::serve(Box::new(stream), id, address, &worker).await;
+            connection::serve(Box::new(stream), record, &worker).await;
         }
     }
     Ok(())

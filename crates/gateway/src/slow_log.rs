@@ -71,7 +71,7 @@ pub struct Finished<'a> {
     pub queue: &'a Queue,
     pub step_count: usize,
     pub cost: Cost,
-    pub client_address: Option<SocketAddr>,
+    pub client_address: SocketAddr,
     pub client_name: &'a [u8],
 }
 
@@ -165,7 +165,7 @@ impl SlowLog {
         let mut commands = steps.filter(|(step, _)| !matches!(step, Step::Reply(_) | Step::Last));
         let Some((step, name)) = commands.next() else { return };
         let (words, details) = (words(name, step), details(chunk, 1 + commands.count()));
-        let address = chunk.client_address.map(|it| it.to_string()).unwrap_or_default();
+        let address = chunk.client_address.to_string();
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
 
         let mut entries = self.entries();

@@ -58,7 +58,7 @@ fn handshakes_switch_the_protocol_in_turn() {
         GET x                   -> _
         CLIENT GETNAME          -> $4 shop
         CLIENT SETINFO a b      -> +OK
-        CLIENT KILL x           -> -ERR unknown subcommand...
+        CLIENT PAUSE 1          -> -ERR unknown subcommand...
         CONFIG GET data*        -> %1 $9 databases $2 16
         SELECT 0                -> +OK
         SELECT 16               -> -ERR DB index is out of range...
@@ -202,7 +202,7 @@ fn a_gateway_without_its_cluster_says_so_and_recovers() {
     let http = cluster.manifest.gateways[0].http.clone();
     wait_until("it listens", || http_get(&http, "/ready", None).is_ok_and(|got| got.0 == 503));
     let mut talk = Talk::open(cluster.address());
-    talk.script("SET a 1 -> -UNAVAILABLE a (no seed has answered yet)");
+    talk.script("SET a 1 -> -UNAVAILABLE a (couldn't get the cluster map: 127.0.0.1:...");
 
     (0..3).for_each(|server| cluster.restart(Process::Server(server)).unwrap());
     wait_until("the same connection is served", || talk.ask("GET a") == "$-1");

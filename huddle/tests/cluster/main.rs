@@ -5,6 +5,7 @@
 mod addresses;
 mod backups;
 mod bad_input;
+mod cluster_mode;
 mod commands;
 mod disks;
 mod domains;
@@ -26,3 +27,4 @@ mod support;
 mod talk;
 mod transactions;
 mod upgrading;
+mod watching_clients;

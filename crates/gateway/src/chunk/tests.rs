@@ -5,6 +5,7 @@ use bytes::Bytes;
 use super::ChunkHistory;
 use super::plan::{Phase, Plan};
 use crate::gateway::Gateway;
+use crate::observe::Record;
 use crate::queue::Queue;
 use crate::resp::{Reply, Words};
 use crate::session::Session;
@@ -14,7 +15,8 @@ use crate::step::Step;
 /// between phases, and then how many steps are left for later chunks.
 fn first_chunk(pipeline: &str, history: &ChunkHistory) -> String {
     let gateway = Gateway::without_cluster();
-    let (mut session, mut queue) = (Session::new(1, &gateway), Queue::default());
+    let (mut session, mut queue) =
+        (Session::new(Record::without_socket(), &gateway), Queue::default());
     for command in pipeline.split(", ") {
         let mut words: Words = command.split(' ').map(|word| word.to_owned().into()).collect();
         session.interpret(&words.remove(0), words, |step, bytes| {
@@ -86,8 +88,12 @@ fn a_pattern_that_would_take_hours_to_match_is_refused_before_any_chunk() {
     for command in ["KEYS", "SCAN 0 MATCH", "CONFIG GET"] {
         let words = command.split(' ').chain([&pattern[..]]);
         let mut words: Words = words.map(|word| word.to_owned().into()).collect();
-        Session::new(1, &gateway).interpret(&words.remove(0), words, |step, _| {
-            assert!(matches!(step, Step::Reply(Reply::Error(_))), "{command}");
-        });
+        Session::new(Record::without_socket(), &gateway).interpret(
+            &words.remove(0),
+            words,
+            |step, _| {
+                assert!(matches!(step, Step::Reply(Reply::Error(_))), "{command}");
+            },
+        );
     }
 }

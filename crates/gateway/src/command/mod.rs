@@ -53,6 +53,8 @@ pub struct Spec {
 pub enum KeyPlaces {
     None,
     First,
+    /// The one after a subcommand.
+    Second,
     All,
     Alternate,
 }
@@ -83,6 +85,10 @@ pub enum SessionCommand {
     Select,
     Client,
     Config,
+    Cluster,
+    /// What a cluster client says of which node it means to ask.
+    Routing,
+    Monitor,
     Multi,
     Exec,
     Discard,
@@ -93,7 +99,12 @@ pub enum SessionCommand {
 impl Spec {
     /// Looks a command up, in any case.
     pub fn find(name: &[u8]) -> Option<&'static Self> {
-        COMMANDS.iter().find(|spec| words::is(name, spec.name))
+        Self::find_row(name).map(|row| &COMMANDS[row])
+    }
+
+    /// Its place in [`COMMANDS`].
+    pub fn find_row(name: &[u8]) -> Option<usize> {
+        COMMANDS.iter().position(|spec| words::is(name, spec.name))
     }
 
     /// Whether it may have `count` arguments, its name included.

@@ -77,3 +77,9 @@ pub fn unknown_command(name: &[u8], arguments: &[Bytes]) -> Refusal {
 pub fn unknown_subcommand(command: &str, verb: &[u8]) -> Refusal {
     format!("ERR unknown subcommand or wrong number of arguments for '{command} {}'", echoed(verb))
 }
+
+/// What one of the two errors above calls unknown, as Redis writes it: `lpush`, or `client|tracking`.
+pub fn name_if_unknown(refusal: &str) -> Option<String> {
+    let name = refusal.strip_prefix("ERR unknown ")?.split('\'').nth(1)?;
+    Some(name.to_ascii_lowercase().replace(' ', "|"))
+}

@@ -1,5 +1,6 @@
 //! The gateway's Prometheus metrics. Routers count for themselves, and are read at each scrape.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use huddle_client::Counters;
@@ -10,6 +11,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use super::name_counts::NameCounts;
 use crate::failure::WORDS;
 use crate::gateway::Gateway;
 
@@ -56,6 +58,7 @@ pub struct Metrics {
     pub protocol_errors: Counter,
     pub connections_accepted: Counter,
     pub connections_refused: Counter,
+    unsupported_commands: NameCounts,
 }
 
 impl Default for Metrics {
@@ -68,6 +71,7 @@ impl Default for Metrics {
             protocol_errors: Counter::default(),
             connections_accepted: Counter::default(),
             connections_refused: Counter::default(),
+            unsupported_commands: NameCounts::default(),
         }
     }
 }
@@ -76,6 +80,13 @@ impl Metrics {
     pub fn observe_query(&self, fanout: u32, took: Duration) {
         self.query_fanout.observe(fanout.into());
         self.query_seconds.observe(took.as_secs_f64());
+    }
+
+    /// Many libraries swallow the error, so each name is also logged once.
+    pub fn count_unsupported(&self, name: &str, client: SocketAddr) {
+        if let Some(command) = self.unsupported_commands.add(name, 1) {
+            tracing::warn!(command, %client, "a client sent a command that Huddle doesn't have");
+        }
     }
 
     pub fn observe_write(&self, took: Duration) {
@@ -134,6 +145,12 @@ pub fn registry(gateway: &Gateway, cluster: Option<(u64, Accounts)>) -> Registry
         failures.get_or_create(&[("word", word)]).inc_by(count);
     }
     registry.register("failures", "Errors that name keys, by their first word", failures);
+
+    let unsupported = Family::<[(&str, String); 1], Counter>::default();
+    for (name, count) in metrics.unsupported_commands.all() {
+        unsupported.get_or_create(&[("command", name)]).inc_by(count);
+    }
+    registry.register("unsupported_commands", "Commands that Huddle lacks, by name", unsupported);
 
     let own_gauges = [
         ("ready", "Whether the gateway has reached its cluster", gateway.is_ready().into()),

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use hdrhistogram::Histogram;
 
+use super::activity::CommandCounters;
+use super::name_counts::NameCounts;
 use crate::failure::{Failure, WORDS};
 
 /// Longer latencies are recorded as this. Derived: the longest deadline that can be set.
@@ -19,6 +21,8 @@ pub struct ThreadCounters {
     pub commands: AtomicU64,
     /// Error replies of every kind.
     pub errors: AtomicU64,
+    pub errors_by_word: NameCounts,
+    pub by_command: CommandCounters,
     /// The errors that name keys, by their first word.
     pub failures: [AtomicU64; WORDS.len()],
     pub hits: AtomicU64,

@@ -34,8 +34,9 @@ pub enum Protocol {
 pub struct Outbox {
     /// How nulls and maps are written.
     pub protocol: Protocol,
-    /// How many errors have been added, since whoever counts them last reset this.
-    pub errors: u64,
+    /// The first words of the errors that have been added since whoever counts them last took these,
+    /// each with how often it came in a row.
+    pub errors: Vec<(String, u64)>,
     /// Everything but the shared values.
     text: BytesMut,
     /// Each shared value, after the number of bytes of `text` since the one before. None is empty.
@@ -60,7 +61,11 @@ impl Outbox {
 
     /// An error. `message` starts with a word in capitals.
     pub fn error(&mut self, message: &str) {
-        self.errors += 1;
+        let word = message.split(' ').next().unwrap_or_default();
+        match self.errors.last_mut() {
+            Some((last, count)) if last == word => *count += 1,
+            _ => self.errors.push((word.to_owned(), 1)),
+        }
         if message.contains(['\r', '\n']) {
             self.line(b'-', &message.replace(['\r', '\n'], " "));
         } else {

@@ -1,20 +1,19 @@
-//! Passwords, and the commands with which a client introduces itself: `AUTH`, `HELLO` and `CLIENT`.
+//! Passwords, and the commands with which a client introduces itself: `AUTH` and `HELLO`.
 
 use std::path::Path;
 
 use bytes::Bytes;
 use huddle_net::Password;
 
+use super::clients::checked_name;
 use super::{NO_AUTHENTICATION, Session};
-use crate::command::words::{is, unknown_subcommand, wrong_arity};
+use crate::command::words::{is, wrong_arity};
 use crate::command::{Refusal, Right};
 use crate::handshake;
 use crate::resp::{Protocol, Reply};
 
 /// A connection is closed after this many wrong passwords. Guessed.
 const WRONG_PASSWORDS_MAX: u32 = 8;
-/// The longest name that a client may give itself. Guessed.
-const NAME_BYTES_MAX: usize = 256;
 
 /// Who may do what.
 #[derive(Clone, Debug, Default)]
@@ -89,39 +88,11 @@ impl Session<'_> {
         if self.is_unauthenticated() {
             return Err(NO_AUTHENTICATION.into());
         }
-        name.map(|name| self.set_name(name)).transpose()?;
+        if let Some(name) = name {
+            self.name = checked_name(name)?;
+        }
         self.protocol = protocol;
-        Ok(Reply::Switch(protocol, Box::new(handshake::hello(protocol, self.id))))
-    }
-
-    pub(super) fn client(&mut self, arguments: &[Bytes]) -> Result<Reply, Refusal> {
-        match arguments {
-            [verb, name] if is(verb, "setname") => self.set_name(name).map(|()| Reply::OK),
-            [verb] if is(verb, "getname") => Ok(self.name.clone().map_or(Reply::Null, Reply::Bulk)),
-            [verb] if is(verb, "id") => Ok(Reply::Integer(self.id as i64)),
-            [verb, _, _] if is(verb, "setinfo") => Ok(Reply::OK),
-            [verb] if is(verb, "info") => Ok(self.describe()),
-            // Nothing is ever evicted, and no time of last use is kept.
-            [verb, _] if is(verb, "no-evict") || is(verb, "no-touch") => Ok(Reply::OK),
-            _ => Err(unknown_subcommand("CLIENT", &arguments[0])),
-        }
-    }
-
-    /// The fields of Redis's `CLIENT INFO` that a session has.
-    fn describe(&self) -> Reply {
-        let name = String::from_utf8_lossy(self.name.as_deref().unwrap_or_default());
-        let database = self.database.map_or(-1, |database| database.number() as i64);
-        let (id, protocol) = (self.id, self.protocol as u8);
-        Reply::Text(format!("id={id} name={name} db={database} user=default resp={protocol}\n"))
-    }
-
-    fn set_name(&mut self, name: &[u8]) -> Result<(), Refusal> {
-        if name.len() > NAME_BYTES_MAX || !name.iter().all(u8::is_ascii_graphic) {
-            return Err(format!(
-                "ERR a name is at most {NAME_BYTES_MAX} characters, with no spaces"
-            ));
-        }
-        self.name = (!name.is_empty()).then(|| Bytes::copy_from_slice(name));
-        Ok(())
+        let greeting = handshake::hello(protocol, self.record.id, &self.gateway.args);
+        Ok(Reply::Switch(protocol, Box::new(greeting)))
     }
 }

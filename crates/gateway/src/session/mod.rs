@@ -4,19 +4,23 @@
 //! no step is made for a client without the right to it; none is made between `MULTI` and `EXEC`;
 //! and none touches a key if the connection's last `SELECT` was refused.
 
+mod clients;
 mod login;
 mod transaction;
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use huddle_client::Database;
 
-use crate::command::words::{integer, is, unknown_command, wrong_arity};
-use crate::command::{self, Action, KEYS_MAX, Refusal, Right, SessionCommand, Spec};
-use crate::config;
+use crate::command::words::{integer, is, name_if_unknown, unknown_command, wrong_arity};
+use crate::command::{self, Action, KEYS_MAX, KeyPlaces, Refusal, Right, SessionCommand, Spec};
 use crate::gateway::Gateway;
+use crate::observe::{Library, Monitor, Record};
 use crate::queue::held_bytes_of;
 use crate::resp::{Limits, Protocol, Reply, Words};
 use crate::step::Step;
+use crate::{cluster_mode, config};
 pub use login::Passwords;
 use transaction::Queued;
 
@@ -53,10 +57,12 @@ impl From<Refusal> for Refused {
 #[derive(Clone)]
 pub struct Session<'a> {
     gateway: &'a Gateway,
-    id: u64,
+    record: Arc<Record>,
     right: Right,
     protocol: Protocol,
     name: Option<Bytes>,
+    library: Library,
+    monitor: Option<Arc<Monitor<'a>>>,
     wrong_passwords: u32,
     /// None after a refused `SELECT`. Some clients log the error and carry on, and must not reach a
     /// database that they didn't choose.
@@ -69,13 +75,15 @@ pub struct Session<'a> {
 }
 
 impl<'a> Session<'a> {
-    pub fn new(id: u64, gateway: &'a Gateway) -> Self {
+    pub fn new(record: Arc<Record>, gateway: &'a Gateway) -> Self {
         Self {
             gateway,
-            id,
+            record,
             right: gateway.passwords.right(|_| false),
             protocol: Protocol::Resp2,
             name: None,
+            library: Library::default(),
+            monitor: None,
             wrong_passwords: 0,
             database: Some(Database::default()),
             queued: None,
@@ -86,6 +94,10 @@ impl<'a> Session<'a> {
 
     pub fn is_unauthenticated(&self) -> bool {
         self.right == Right::Unauthenticated
+    }
+
+    pub fn may_run(&self, spec: &Spec) -> bool {
+        spec.right <= self.right
     }
 
     /// Empty if it has none.
@@ -127,10 +139,16 @@ impl<'a> Session<'a> {
             Ok(spec) => self.step(spec, arguments).map(|step| (step, held_bytes)),
             Err(refusal) => Err(self.abort_transaction(refusal)),
         };
-        let (step, held_bytes) =
-            step.unwrap_or_else(|refusal| (Step::Reply(Reply::Error(refusal)), 0));
+        let (step, held_bytes) = step.unwrap_or_else(|refusal| (self.refuse(refusal), 0));
         let reply_bytes = step.reply_bytes();
         emit(step, held_bytes + reply_bytes);
+    }
+
+    fn refuse(&self, refusal: Refusal) -> Step {
+        if let Some(name) = name_if_unknown(&refusal).filter(|_| !self.is_unauthenticated()) {
+            self.gateway.metrics.count_unsupported(&name, self.record.remote);
+        }
+        Step::Reply(Reply::Error(refusal))
     }
 
     fn admit(&mut self, name: &[u8], arguments: &[Bytes]) -> Result<&'static Spec, Refusal> {
@@ -139,12 +157,14 @@ impl<'a> Session<'a> {
             self.ended |= is(name, "post") || is(name, "host:");
             return Err(unknown_command(name, arguments));
         };
-        if spec.right > self.right && self.is_unauthenticated() {
+        if !self.may_run(spec) && self.is_unauthenticated() {
             Err(NO_AUTHENTICATION.into())
-        } else if spec.right > self.right {
+        } else if !self.may_run(spec) {
             Err(format!("NOPERM '{}' needs the operator's password", spec.name))
         } else if !spec.takes(arguments.len() + 1) {
             Err(wrong_arity(spec.name))
+        } else if spec.keys == KeyPlaces::Alternate {
+            cluster_mode::check_tags(&self.gateway.args, arguments.iter().step_by(2)).map(|()| spec)
         } else {
             Ok(spec)
         }
@@ -181,6 +201,11 @@ impl<'a> Session<'a> {
             SessionCommand::Hello => return self.hello(arguments),
             SessionCommand::Client => return self.client(arguments),
             SessionCommand::Config => return config::run(arguments, self.gateway),
+            SessionCommand::Cluster => {
+                return cluster_mode::run(arguments, &self.gateway.args, self.record.local);
+            }
+            SessionCommand::Routing => cluster_mode::acknowledge(&self.gateway.args)?,
+            SessionCommand::Monitor => self.begin_monitoring()?,
             SessionCommand::Reset => return Ok(self.reset()),
             SessionCommand::Quit => self.end(),
             SessionCommand::Select => self.select(&arguments[0])?,
@@ -201,7 +226,10 @@ impl<'a> Session<'a> {
     }
 
     fn reset(&mut self) -> Reply {
-        *self = Self { wrong_passwords: self.wrong_passwords, ..Self::new(self.id, self.gateway) };
+        *self = Self {
+            wrong_passwords: self.wrong_passwords,
+            ..Self::new(self.record.clone(), self.gateway)
+        };
         Reply::Switch(self.protocol, Box::new(Reply::Simple("RESET")))
     }
 }

@@ -12,6 +12,8 @@ use huddle_client::{DATABASES, Database, Operation, Rejected};
 use rustc_hash::FxHashMap;
 
 use super::{Refused, Session};
+use crate::cluster_mode;
+use crate::command::words::is;
 use crate::command::{self, Action, KEYS_MAX, Refusal, SessionCommand, Spec};
 use crate::queue::held_bytes_of;
 use crate::resp::{Reply, Words};
@@ -90,7 +92,9 @@ impl Session<'_> {
         if let Action::Session(Multi | Discard | Watch | Reset | Quit) = spec.action {
             return self.step(spec, arguments);
         }
-        if spec.name.starts_with("huddle.") {
+        // These act as they are interpreted, which an aborted transaction couldn't undo.
+        let kills = spec.name == "client" && is(&arguments[0], "kill");
+        if spec.name.starts_with("huddle.") || spec.name == "monitor" || kills {
             return Err(
                 self.abort_transaction("ERR Command not allowed inside a transaction".into())
             );
@@ -127,6 +131,7 @@ impl Session<'_> {
         }
         check_flushes(&steps).map_err(aborted)?;
         check(&steps, self.gateway.args.strict_multi).map_err(aborted)?;
+        cluster_mode::check_tags(&self.gateway.args, written_keys(&steps)).map_err(aborted)?;
         *self = tentative;
         match &mut steps[..] {
             [Step::Transaction(_, transaction)] => transaction.is_whole = true,
@@ -139,6 +144,15 @@ impl Session<'_> {
 
 fn aborted(reason: Refusal) -> Refusal {
     format!("EXECABORT Transaction discarded because of: {reason}")
+}
+
+fn written_keys(steps: &[Step]) -> impl Iterator<Item = &Bytes> {
+    let transactions = steps.iter().filter_map(|step| match step {
+        Step::Transaction(_, transaction) => Some(transaction),
+        _ => None,
+    });
+    let accesses = transactions.flat_map(Transaction::accesses);
+    accesses.filter(|access| matches!(access, Access::Write { .. })).flat_map(Access::keys)
 }
 
 fn check_size(held_bytes: usize) -> Result<(), Refusal> {

@@ -1,0 +1,69 @@
+"""Unmodified clients of Redis Cluster, against a gateway with `--cluster-mode`. See `run`."""
+
+import asyncio
+
+import redis
+import redis.asyncio
+from lab import wait_until
+from support import HERE, ClusterTest, run
+
+
+class ClusterClients(ClusterTest):
+    """Without copies, so that a read can touch one server only if its keys have moved."""
+
+    password = None
+
+    @classmethod
+    def options(cls):
+        return ["--gateway-arg=--cluster-mode", "--copies", 0]
+
+    def assert_gathered(self, items, read):
+        """Reads until all the keys are on one cell, and each read is one query of one server."""
+        plain = self.connect()
+        plain.mset(items)
+
+        def cells():
+            return len(set(plain.execute_command("HUDDLE.LOCATE", *items)))
+
+        def is_gathered():
+            before = plain.info("huddle")["huddle_fanout"]
+            for _ in range(10):
+                self.assertEqual(read(list(items)), list(items.values()))
+            return plain.info("huddle")["huddle_fanout"] - before == 10 and cells() == 1
+
+        self.assertGreater(cells(), 1)
+        wait_until(is_gathered, "the keys to be gathered")
+
+    def test_redis_py(self):
+        for protocol in 2, 3:
+            client = self.enterContext(redis.RedisCluster("127.0.0.1", self.port, protocol=protocol))
+            # redis-py writes a pipeline of keys this long in several parts.
+            self.assert_gathered({f"py{protocol}:{number:0100}": b"%d" % number for number in range(100)},
+                                 client.mget_nonatomic)
+            self.assertEqual(client.pipeline().set("a", 1).incr("a").hset(f"b{protocol}", "f", 1).execute(), [True, 2, 1])
+            self.assertGreater(client.memory_usage("a"), 0)
+            self.assertEqual(len(list(client.scan_iter(f"py{protocol}:*"))), 100)
+            self.assertEqual(client.cluster_keyslot("{user}:1"), client.keyslot("user"))
+            self.assertEqual(client.cluster_info()["cluster_state"], "ok")
+            self.assertEqual(list(client.cluster_nodes()), [f"127.0.0.1:{self.port}"])
+            self.assertEqual(len(client.cluster_shards()), 1)
+            with self.assertRaisesRegex(redis.ResponseError, "--loose-tags"):
+                client.mset({"{cart}:a": 1, "{cart}:b": 2})
+            with self.assertRaisesRegex(redis.ResponseError, "--loose-tags"):
+                client.pipeline(transaction=True).incr("{cart}:a").decr("{cart}:b").execute()
+            self.assertEqual(client.exists("{cart}:a", "{cart}:b"), 0)
+
+    def test_redis_py_with_asyncio_and_reads_from_replicas(self):
+        runner = self.enterContext(asyncio.Runner())
+        client = redis.asyncio.RedisCluster("127.0.0.1", self.port, read_from_replicas=True)
+        self.assert_gathered({f"async:{number}": b"%d" % number for number in range(100)},
+                             lambda keys: runner.run(client.mget_nonatomic(keys)))
+        runner.run(client.aclose())
+
+    def test_ioredis_and_node_redis(self):
+        run("node", HERE / "cluster_clients.js", self.port)
+
+    def test_redis_cli(self):
+        cli = ["env", "-u", "REDISCLI_AUTH", "redis-cli"]
+        self.assertEqual(run(*cli, "-c", "-p", self.port, "set", "colour", "green"), "OK\n")
+        self.assertIn("All 16384 slots covered", run(*cli, "--cluster", "check", f"127.0.0.1:{self.port}"))

@@ -1,0 +1,170 @@
+//! `--cluster-mode`: the gateway presents itself as a Redis Cluster of one node that has every slot.
+//!
+//! Such a client then sends all its commands here, and is never redirected. Redis's slots decide
+//! nothing in Huddle, so a command may name keys of any slots.
+//!
+//! On Redis Cluster, keys that share a `{tag}` can change together. Here they can't. Invariant: an
+//! `MSET` or a transaction that writes two such keys is refused with nothing run, unless the gateway
+//! has `--loose-tags`.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use crate::Args;
+use crate::command::Refusal;
+use crate::command::words::{echoed, is, unknown_subcommand};
+use crate::resp::Reply;
+
+const SLOTS: u16 = 16_384;
+const DISABLED: &str = "ERR This instance has cluster support disabled; \
+    start the gateway with --cluster-mode, or use a standalone client";
+
+/// Where clients are told to find the one node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Endpoint {
+    host: String,
+    port: u16,
+}
+
+impl std::str::FromStr for Endpoint {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = || {
+            let (host, port) = text.rsplit_once(':')?;
+            let host = host.trim_matches(['[', ']']);
+            let is_host = !host.is_empty() && host.bytes().all(|byte| byte.is_ascii_graphic());
+            is_host.then_some(Self { host: host.into(), port: port.parse().ok()? })
+        };
+        parse().ok_or("it must be HOST:PORT")
+    }
+}
+
+impl Endpoint {
+    /// Forty hexadecimal digits, which stay the same when the gateway restarts.
+    fn node_id(&self) -> String {
+        let hash = xxhash_rust::xxh3::xxh3_128(self.host.as_bytes());
+        format!("{hash:032x}{:08x}", self.port)
+    }
+}
+
+/// What `HELLO` and `INFO` call this server.
+pub fn redis_mode(args: &Args) -> &'static str {
+    if args.cluster_mode { "cluster" } else { "standalone" }
+}
+
+/// `READONLY`, `READWRITE` and `ASKING`, which change nothing since there is only one node.
+pub fn acknowledge(args: &Args) -> Result<(), Refusal> {
+    if args.cluster_mode { Ok(()) } else { Err(DISABLED.into()) }
+}
+
+/// `CLUSTER`, for a client that reached the gateway at `reached`.
+pub fn run(arguments: &[Bytes], args: &Args, reached: SocketAddr) -> Result<Reply, Refusal> {
+    acknowledge(args)?;
+    let reached =
+        || Endpoint { host: reached.ip().to_canonical().to_string(), port: reached.port() };
+    let node = args.advertise.clone().unwrap_or_else(reached);
+    Ok(match arguments {
+        [verb] if is(verb, "slots") => slots(&node),
+        [verb] if is(verb, "shards") => shards(&node, args.tls_certificate.is_some()),
+        [verb] if is(verb, "nodes") => nodes(&node),
+        [verb] if is(verb, "info") => info(),
+        [verb] if is(verb, "myid") || is(verb, "myshardid") => Reply::bulk(node.node_id()),
+        [verb, key] if is(verb, "keyslot") => Reply::Integer(slot(key).into()),
+        [verb, _] if is(verb, "replicas") || is(verb, "slaves") => Reply::Array(Vec::new()),
+        _ => return Err(unknown_subcommand("CLUSTER", &arguments[0])),
+    })
+}
+
+fn slot_range() -> Vec<Reply> {
+    vec![Reply::Integer(0), Reply::Integer((SLOTS - 1).into())]
+}
+
+fn slots(node: &Endpoint) -> Reply {
+    let mut range = slot_range();
+    range.push(Reply::Array(vec![
+        Reply::bulk(node.host.clone()),
+        Reply::Integer(node.port.into()),
+        Reply::bulk(node.node_id()),
+        Reply::Map(Vec::new()),
+    ]));
+    Reply::Array(vec![Reply::Array(range)])
+}
+
+fn shards(node: &Endpoint, has_tls: bool) -> Reply {
+    let primary = Reply::Map(vec![
+        ("id", Reply::bulk(node.node_id())),
+        (if has_tls { "tls-port" } else { "port" }, Reply::Integer(node.port.into())),
+        ("ip", Reply::bulk(node.host.clone())),
+        ("endpoint", Reply::bulk(node.host.clone())),
+        ("role", Reply::bulk("master")),
+        ("replication-offset", Reply::Integer(0)),
+        ("health", Reply::bulk("online")),
+    ]);
+    let shard = vec![("slots", Reply::Array(slot_range())), ("nodes", Reply::Array(vec![primary]))];
+    Reply::Array(vec![Reply::Map(shard)])
+}
+
+fn nodes(node: &Endpoint) -> Reply {
+    let (Endpoint { host, port }, id, last) = (node, node.node_id(), SLOTS - 1);
+    Reply::Text(format!("{id} {host}:{port}@{port} myself,master - 0 0 1 connected 0-{last}\n"))
+}
+
+fn info() -> Reply {
+    Reply::Text(format!(
+        "cluster_state:ok\r\ncluster_slots_assigned:{SLOTS}\r\ncluster_slots_ok:{SLOTS}\r\n\
+         cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:1\r\n\
+         cluster_size:1\r\ncluster_current_epoch:1\r\ncluster_my_epoch:1\r\n"
+    ))
+}
+
+/// Refuses to write `keys` in one command or transaction, if Redis Cluster would have done so atomically.
+pub fn check_tags<'a>(args: &Args, keys: impl Iterator<Item = &'a Bytes>) -> Result<(), Refusal> {
+    if !args.cluster_mode || args.loose_tags {
+        return Ok(());
+    }
+    let mut first_keys = FxHashMap::default();
+    for key in keys {
+        let first = *first_keys.entry(tag(key)).or_insert(key);
+        if first != key {
+            let [first, key, tag] = [first, key, tag(key)].map(echoed);
+            return Err(format!(
+                "ERR '{first}' and '{key}' share the tag {{{tag}}}, but Huddle can't change two keys \
+                 atomically, so nothing was run. Keep them in one hash, or start the gateway with \
+                 --loose-tags if they needn't change together"
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// The part of a key that Redis Cluster hashes: what is in its first braces, or else all of it.
+fn tag(key: &[u8]) -> &[u8] {
+    let in_braces = || {
+        let rest = &key[key.iter().position(|&byte| byte == b'{')? + 1..];
+        Some(&rest[..rest.iter().position(|&byte| byte == b'}')?])
+    };
+    in_braces().filter(|tag| !tag.is_empty()).unwrap_or(key)
+}
+
+fn slot(key: &[u8]) -> u16 {
+    crc16::State::<crc16::XMODEM>::calculate(tag(key)) % SLOTS
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slots_are_those_of_another_implementation() {
+        for key in ["", "tea", "{a}b", "a{b}{c}", "{}a", "a{}{b}", "{{a}}", "a{b", "}a{"] {
+            assert_eq!(
+                slot(key.as_bytes()),
+                redis_protocol::redis_keyslot(key.as_bytes()),
+                "{key}"
+            );
+        }
+    }
+}
