@@ -56,6 +56,9 @@ fn every_promise_holds_and_the_rare_paths_run() {
         "coordinator: a lower budget waited for permits",
         "node: lost a seat in a cell",
         "replica: a key that a transfer has passed is sent again",
+        "replica: a late follower is asked what it holds",
+        "replica: a peer vouches for a read without a lease",
+        "cell: a read waited for a pending write",
         "replica: a silent peer is excluded",
         "replica: an excluded peer is readmitted",
         "replica: it rejoins without an excluded peer's answer",
@@ -140,10 +143,12 @@ fn a_seed_replays_exactly() {
 fn every_planted_bug_is_caught() {
     for bug in Bug::ALL {
         let broken: &[Promise] = match bug {
-            Bug::AcknowledgeBeforeSync => &[Promise::Durable],
+            Bug::AcknowledgeBeforeSync | Bug::CountHeldAsSynced => &[Promise::Durable],
             Bug::ReadOnExpiredLease
             | Bug::ReleaseChangedItem
             | Bug::OmitKey
+            | Bug::VouchForShorterLog
+            | Bug::HoldWithoutPending
             | Bug::ReadPastPendingWrite
             | Bug::PublishAfterSending
             | Bug::IgnoreLeaseHolders

@@ -65,7 +65,7 @@
 //!
 //! A write is a log entry (`writing`). Ownership, its condition and the capacity are judged when it
 //! is *applied* (`applying`), because a Release may have landed first. Until then its keys are
-//! `pending`: a follower sends their readers to the leader. Routers' `copies` of them are revoked first.
+//! `pending`: a follower makes their readers wait. Routers' `copies` of them are revoked first.
 //!
 //! # Using it
 //!
@@ -126,7 +126,7 @@ use meter::Meter;
 use pending::Pending;
 use proposal::Requester;
 use reachability::Reachability;
-use reading::Advised;
+use reading::{Advised, WaitingReads};
 pub use reading::{Reader, Served};
 use round::Round;
 
@@ -152,6 +152,7 @@ pub struct Cell {
     feed: Feed,
     recent: RecentItems,
     advised: Advised,
+    waiting_reads: WaitingReads,
     evidence: Evidence,
     meter: Meter,
     expiry: Expiry,
@@ -172,6 +173,7 @@ impl Cell {
             context: Context::new(config, replica, map.clone()),
             recent: RecentItems::new(now),
             advised: Advised::default(),
+            waiting_reads: WaitingReads::default(),
             pending: Pending::default(),
             last_writes: writing::LastWrites::default(),
             copies: Copies::default(),
@@ -194,6 +196,7 @@ impl Cell {
         if let Some(entry) = map.cell(self.context.state.id) {
             self.context.replica.set_seats(entry.seats);
         }
+        self.context.replica.set_format_version(map.format_version);
         self.context.map = map;
         if let Some(leader) = &mut self.leader {
             leader.map_changed(&self.context);
@@ -314,6 +317,7 @@ impl Cell {
         self.advance_replica(now);
         let applied_any = self.apply_entries(now);
         self.follow_role(now);
+        self.advance_waiting_reads(now);
         self.advance_expiry(now);
         if let Some(leader) = &mut self.leader {
             leader.backpressure.note_served(now, self.evidence.items_served);
@@ -356,6 +360,7 @@ impl Cell {
         (self.context.replica.poll_timeout())
             .min(self.leader.as_ref().map_or(Time::NEVER, Leader::poll_timeout))
             .min(self.copies.poll_timeout())
+            .min(self.waiting_reads.poll_timeout())
             .min(self.feed.poll_timeout())
             .min(self.sweep_at())
             .min(self.context.round.poll_timeout())

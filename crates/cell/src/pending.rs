@@ -1,7 +1,7 @@
 //! The items that entries in this replica's log are about to change.
 //!
-//! Another replica may already have applied such an entry and told a client. So a follower sends
-//! readers of these items to the leader, and a leader grants no copies of them.
+//! Another replica may already have applied such an entry and told a client. So a follower makes
+//! readers of these items wait, or sends them to the leader, and a leader grants no copies of them.
 //!
 //! The leader applies nothing until every follower with a lease has acknowledged it. So an entry
 //! counts at a follower only from then on, and not while it is being synced.

@@ -59,9 +59,10 @@ impl Config {
         (self.log_bytes_max / 4).max(64 << 10)
     }
 
-    /// A leader refuses proposals while its own disk lacks this much.
+    /// A replica takes no more entries while its own disk lacks this much. At 16 MiB a second, that
+    /// is two writes to a disk that takes 0.2 s for each of the four syncs of a new log file.
     pub(crate) fn unsynced_log_bytes_max(&self) -> usize {
-        self.unapplied_bytes_max().saturating_mul(4)
+        self.unapplied_bytes_max().saturating_mul(16)
     }
 
     /// A checkpoint starts early once this much has been applied.

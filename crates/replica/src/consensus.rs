@@ -156,7 +156,15 @@ impl Consensus {
         self.step_raw(Message { from, term, commit, ..bare(MessageType::MsgHeartbeat) });
     }
 
-    /// A follower whose log ends at `last` has answered a ping.
+    /// A follower holds the entries through `index`, so they no longer count as under way. If they
+    /// did until its sync, a slow disk would get only a window's worth for each sync.
+    pub fn note_held(&mut self, peer: Seat, index: u64) {
+        if let Some(progress) = self.raft.mut_prs().get_mut(raft_id(peer)) {
+            progress.ins.free_to(index);
+        }
+    }
+
+    /// A follower whose log ends at `last` has answered a ping. Raft sends what it may have missed.
     pub fn step_pong(&mut self, peer: Seat, term: u64, last: Position) {
         let (from, trimmed_index) = (raft_id(peer), self.log().trimmed().index);
         // The library doesn't know of our transfers, and would wait for ever to send a snapshot.

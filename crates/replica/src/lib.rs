@@ -30,15 +30,19 @@
 //!
 //! ```text
 //! leader applies up to    min(commit index, last entry held by each follower with a read lease)
-//! follower applies up to  min(what the leader has applied, what its own disk has synced)
+//! follower applies up to  what the leader has applied
 //! ```
 //!
 //! So a follower with a lease *holds* every entry that anybody has applied. It may not have applied
 //! it yet, and it can't tell whether the leader has. For the keys of the entries that it has
-//! acknowledged and not applied, it therefore sends the reader to the leader (`huddle-cell` does
+//! acknowledged and not applied, the reader therefore waits or asks the leader (`huddle-cell` does
 //! that, since this crate knows no keys). For all other keys its *table*, the state that it has
 //! applied, is up to date. Entries that were applied before its lease began didn't wait for it, so
 //! a grant names the last of them (the *floor*), and the follower must apply that before it reads.
+//!
+//! Holding an entry takes no disk, since a crash ends a lease. A follower's acknowledgement says both
+//! that it holds an entry and that it has synced it. If that is late, the leader pings it, and the
+//! answer says at once what it holds. So a write waits for two disks, and never for the third.
 //!
 //! ## An example
 //!
@@ -58,6 +62,9 @@
 //!
 //! Without the cut, C would have reported entry 8 a few milliseconds after 210, and nobody would
 //! have waited. The price of follower reads is thus one wait of half a second when a follower dies.
+//!
+//! A replica without a lease, as during an election, can still answer for keys that aren't pending, at the price of
+//! a round trip: it asks a peer where its log ends (`read_checks`).
 //!
 //! # Why an old disk is safe: rejoining
 //!
@@ -98,6 +105,8 @@
 //! | `consensus` | the Raft library, which no other file uses |
 //! | `leases` | a leader's lease and grants; a follower's promise and read lease |
 //! | `election_timer`, `resignation` | when to campaign; how far a graceful stop has got |
+//! | `read_checks` | reads without a lease, for which a peer vouches |
+//! | `stragglers` | how long followers take to sync, and whether one is late |
 //! | `fencing` | incarnations and tokens |
 //! | `exclusion` | which seats count toward a quorum |
 //! | `catch_up` | rejoining, both ends of a transfer of the table, and the throttle on writes meanwhile |
@@ -114,8 +123,10 @@ mod exclusion;
 mod fencing;
 mod leases;
 mod log;
+mod read_checks;
 mod replica;
 mod resignation;
+mod stragglers;
 
 use huddle_wire::ServerId;
 use huddle_wire::replica::ReplicaMessage;
@@ -123,6 +134,7 @@ use huddle_wire::replica::ReplicaMessage;
 pub use config::{Config, Timing};
 pub use huddle_wire::replica::Position;
 pub use log::recovery::last_applied;
+pub use read_checks::{READ_CHECK_TIMEOUT, ReadCheck};
 pub use replica::Replica;
 
 /// An index into [`huddle_wire::Seats::servers`].

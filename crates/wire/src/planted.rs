@@ -11,6 +11,12 @@ use std::cell::Cell;
 pub enum Bug {
     /// A replica counts entries as saved before the disk has synced them.
     AcknowledgeBeforeSync,
+    /// A leader counts an entry as on a follower's disk when the follower says only that it holds it.
+    CountHeldAsSynced,
+    /// A follower says that it holds an entry, and goes on serving the entry's keys until its sync.
+    HoldWithoutPending,
+    /// A replica without a lease reads on a peer's answer, although that peer's log is longer.
+    VouchForShorterLog,
     /// A replica serves reads after its lease has run out.
     ReadOnExpiredLease,
     /// Release ignores that an item was written after it was offered.
@@ -63,8 +69,11 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 25] = [
+    pub const ALL: [Self; 28] = [
         Self::AcknowledgeBeforeSync,
+        Self::CountHeldAsSynced,
+        Self::HoldWithoutPending,
+        Self::VouchForShorterLog,
         Self::ReadOnExpiredLease,
         Self::ReleaseChangedItem,
         Self::CancelBeforeDecision,

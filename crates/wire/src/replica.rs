@@ -126,6 +126,10 @@ pub enum Body {
     Pull(Pull),
     /// To a replica that is catching up.
     Pulled(Pulled),
+    /// From a replica that has readers and no lease. `check` numbers its questions. Since 0.4.
+    AskLogEnd { check: u64 },
+    /// The answer: the sender's log ends at `last`, synced or not. Since 0.4.
+    LogEnd { check: u64, last: Position },
 }
 
 /// Raft's messages.

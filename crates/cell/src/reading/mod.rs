@@ -2,22 +2,24 @@
 //!
 //! A leader applies an entry before any other replica may, so its state is always the latest. A
 //! follower with a lease has every entry that the leader has applied, but may not have applied it
-//! yet: it answers for the other items, and sends the reader to the leader for such a one. A server
-//! never forwards a read, and makes one wait only while its expired items are deleted (`expiry`).
+//! yet: a read of such an item waits a moment (`waiting`), and is then sent to the leader. A server
+//! never forwards a read. One also waits while its expired items are deleted (`expiry`).
 //!
 //! The cell answers reads itself, here, and so may a [`Reader`] on another thread. Both use
 //! `answers`, which changes nothing.
 
 mod answers;
 mod reader;
+mod waiting;
 
 use huddle_store::Fetch;
-use huddle_wire::data::{Answer, CopyOffer, Lookup, Read, ReadMode, ReplyBody};
+use huddle_wire::data::{Answer, CopyOffer, Lookup, Read, ReadMode, Refusal, ReplyBody};
 use huddle_wire::{KeyHash, Time, UnixMillis};
 
 use self::answers::{Holdings, ReadAuthority, ReadResults, is_served};
 pub(crate) use self::reader::Advised;
 pub use self::reader::{Reader, Served};
+pub(crate) use self::waiting::WaitingReads;
 use crate::Cell;
 use crate::context::Context;
 use crate::copies::Copies;
@@ -31,6 +33,15 @@ use crate::state::{ItemKey, State};
 /// `backpressure` takes the leader to be congested.
 const READS_PER_ADVANCE_MAX: usize = 8;
 
+/// What a read is told of the keys that unapplied entries touch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PendingKeys {
+    /// No replica had applied those entries when the read arrived, so the table's answer will do.
+    Answer,
+    /// Another replica may have.
+    AskLeader,
+}
+
 impl Cell {
     /// What to fetch first, if answering the read would wait for the disk.
     pub fn missing(&self, read: &Read) -> Option<Fetch> {
@@ -43,25 +54,35 @@ impl Cell {
         let has_bids = |leader: &Leader| leader.ledger.wants_permits() || leader.ledger.is_urgent();
         self.requests >= READS_PER_ADVANCE_MAX
             || self.context.has_proposed
+            || !self.waiting_reads.is_empty()
             || self.leader.as_ref().is_some_and(has_bids)
     }
 
     pub(crate) fn read(&mut self, now: Time, requester: Requester, read: Read) {
-        if let Err(refusal) = ReadAuthority::of(&self.context.replica).admit(now, &read) {
-            return self.context.refuse(requester, refusal);
+        let authority = ReadAuthority::of(&self.context.replica);
+        match (authority.admit(now, &read), read.mode) {
+            (Err(Refusal::NotReady), ReadMode::Lease) => {
+                self.read_after_check(now, requester, read)
+            }
+            (Err(refusal), _) => self.context.refuse(requester, refusal),
+            (Ok(()), ReadMode::Witness) => {
+                self.context.reply(requester, ReplyBody::Read { answers: Vec::new(), grant: None });
+            }
+            (Ok(()), _) if authority.leads => {
+                self.serve(now, requester, &read, PendingKeys::Answer)
+            }
+            (Ok(()), _) => self.read_after_pending(now, requester, read),
         }
-        if read.mode == ReadMode::Witness {
-            return self
-                .context
-                .reply(requester, ReplyBody::Read { answers: Vec::new(), grant: None });
-        }
+    }
+
+    fn serve(&mut self, now: Time, requester: Requester, read: &Read, pending_keys: PendingKeys) {
         if let Some(leader) = &mut self.leader {
             leader.backpressure.note_read(now);
         }
         let wall_time = self.wall_clock.at(now);
-        let results = self.look_up(&read, wall_time);
-        if results.due.is_empty() || !self.hold_read(wall_time, requester, &read, &results.due) {
-            self.answer(now, requester, &read, results);
+        let results = self.look_up(read, wall_time, pending_keys);
+        if results.due.is_empty() || !self.hold_read(wall_time, requester, read, &results.due) {
+            self.answer(now, requester, read, results);
         }
     }
 
@@ -73,15 +94,25 @@ impl Cell {
         requester: Requester,
         read: &Read,
     ) {
-        match ReadAuthority::of(&self.context.replica).admit(now, read) {
-            Ok(()) => self.answer(now, requester, read, self.look_up(read, wall_time)),
+        let authority = ReadAuthority::of(&self.context.replica);
+        let pending_keys =
+            if authority.leads { PendingKeys::Answer } else { PendingKeys::AskLeader };
+        match authority.admit(now, read) {
+            Ok(()) => {
+                self.answer(now, requester, read, self.look_up(read, wall_time, pending_keys))
+            }
             Err(refusal) => self.context.refuse(requester, refusal),
         }
     }
 
-    fn look_up(&self, read: &Read, wall_time: UnixMillis) -> ReadResults {
+    fn look_up(
+        &self,
+        read: &Read,
+        wall_time: UnixMillis,
+        pending_keys: PendingKeys,
+    ) -> ReadResults {
         let Context { replica, state, .. } = &self.context;
-        let is_latest = self.pending.is_empty() || replica.leads();
+        let is_latest = self.pending.is_empty() || pending_keys == PendingKeys::Answer;
         let is_pending = |hash| !is_latest && self.pending.index_for(hash).is_some();
         let staged = &|id, key: &[u8]| state.staged(id, key);
         let holdings =

@@ -11,14 +11,14 @@
 //! particular a follower's reader lists a write as pending before the leader hears that it is held.
 //!
 //! A reader changes nothing. A read that must change something is left to the cell: one that asks a
-//! leader for a copy, or finds an expired item there. So is one that needs a staged item. What was
-//! served reaches the ledger later.
+//! leader for a copy, or finds an expired item there. So is one that needs a staged item, or must
+//! wait: for a pending write, or for want of a lease. What was served reaches the ledger later.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use huddle_store::{Fetch, FrozenTable};
-use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal, Reply, ReplyBody};
+use huddle_wire::data::{Answer, CopyOffer, Lookup, Read, ReadMode, Refusal, Reply, ReplyBody};
 use huddle_wire::policy::Summary;
 use huddle_wire::{CellId, KeyHash, MoveId, RequestId, ServerId, Time, WallClock, probe};
 use rustc_hash::FxHashSet;
@@ -126,8 +126,10 @@ impl Reader {
 
     /// Answers a read, or returns none if only the cell itself can.
     pub fn answer(&self, now: Time, id: RequestId, read: &Read) -> Option<(Reply, Served)> {
-        if let Err(refusal) = self.authority.admit(now, read) {
-            return Some((self.refusal(id, refusal), Served::default()));
+        match self.authority.admit(now, read) {
+            Ok(()) => {}
+            Err(Refusal::NotReady) if read.mode == ReadMode::Lease => return None,
+            Err(refusal) => return Some((self.refusal(id, refusal), Served::default())),
         }
         let reply = |answers| self.reply(id, ReplyBody::Read { answers, grant: None });
         if read.mode == ReadMode::Witness {
@@ -137,7 +139,10 @@ impl Reader {
             return None;
         }
         let pending = self.pending.as_ref()?;
-        let (is_pending, wall_time) = (|hash| pending.contains(&hash), self.wall_clock.at(now));
+        let is_pending = |lookup: &Lookup| pending.contains(&KeyHash::of(&lookup.key));
+        if !pending.is_empty() && read.lookups.iter().any(is_pending) {
+            return None;
+        }
         let needs_staged = std::cell::Cell::new(false);
         let staged = &|id: MoveId, _: &[u8]| {
             needs_staged.update(|needs| needs || self.staged_moves.contains(&id.number));
@@ -145,7 +150,7 @@ impl Reader {
         };
         let holdings = Holdings { id: self.cell, table: &*self.table, slots: &self.slots, staged };
         let ReadResults { mut answers, served, due } =
-            answers::look_up(holdings, is_pending, read, wall_time);
+            answers::look_up(holdings, |_| false, read, self.wall_clock.at(now));
         if needs_staged.get() || self.authority.leads && !due.is_empty() {
             return None;
         }

@@ -57,6 +57,20 @@ fn ask_with_proof(
     })
 }
 
+fn ask_and_wait(shop: &mut Shop, server: u32, item: u32) -> Reply {
+    let find = |shop: &Cluster| {
+        shop.network.iter().find_map(|packet| match packet {
+            Packet::Reply(to, reply) if *to == Cluster::operator(server) => Some(reply.clone()),
+            _ => None,
+        })
+    };
+    ask(shop, server, item, ReadMode::Lease).unwrap_or_else(|| {
+        shop.step();
+        shop.wait_until("it answers", |cluster| find(cluster).is_some());
+        find(shop).unwrap()
+    })
+}
+
 fn value(reply: Option<Reply>) -> Bytes {
     match reply.map(|reply| reply.body) {
         Some(ReplyBody::Read { mut answers, .. }) => match answers.remove(0) {
@@ -247,9 +261,41 @@ fn a_follower_never_answers_past_a_write_that_it_has_not_applied() {
         _ => false,
     });
     shop.write(item..item + 1);
-    let reply = ask(&mut shop, follower, item, ReadMode::Lease).unwrap();
+    let reply = ask_and_wait(&mut shop, follower, item);
+    assert_eq!(reply.body, ReplyBody::Read { answers: vec![Answer::AskLeader], grant: None });
+    let reply = ask(&mut shop, follower, item, ReadMode::Lease).expect("only the first waits");
     assert_eq!(reply.body, ReplyBody::Read { answers: vec![Answer::AskLeader], grant: None });
     (0..10).for_each(|_| assert!(shop.read(item..item + 1) <= 2));
+}
+
+#[test]
+fn a_follower_waits_for_a_write_in_progress_and_sends_nobody_to_the_leader() {
+    let mut shop = Shop::open(6, 6);
+    let (leader, item) = (shop.leader_of(CELL).unwrap(), shop.native_of(CELL));
+    let follower = (3..6).find(|&server| server != leader).unwrap();
+    let mut values = Vec::new();
+    begin_write(&mut shop, item);
+    for _ in 0..20 {
+        shop.step();
+        values.push(value(Some(ask_and_wait(&mut shop, follower, item))));
+    }
+    values.dedup();
+    assert_eq!(values, ["write 1", "new"]);
+}
+
+#[test]
+fn reads_go_on_while_a_dead_leader_is_replaced() {
+    let mut shop = Shop::open(6, 6);
+    shop.read(ITEMS);
+    let leader = shop.leader_of(CELL).unwrap();
+    shop.run(MOMENT);
+    shop.kill(leader);
+    let end = shop.now + seconds(2);
+    while shop.now < end {
+        let began = shop.now;
+        shop.read(ITEMS);
+        assert!(shop.now - began < Duration::from_millis(20), "{:?}", shop.now - began);
+    }
 }
 
 #[test]

@@ -48,6 +48,10 @@ struct Follower {
     asked: Option<Time>,
     /// When the last ping that it answered was sent.
     answered: Time,
+    /// The last entry that it has been asked about, for being late.
+    asked_index: u64,
+    /// Whether it has answered any ping since the last regular one was sent.
+    has_answered_lately: bool,
 }
 
 impl LeaderLeases {
@@ -80,14 +84,25 @@ impl LeaderLeases {
         self.ping_due = now + self.timing.renew;
         self.unanswered_since.get_or_insert(now);
         self.committed_at_ping = committed;
+        self.followers.iter_mut().for_each(|follower| follower.has_answered_lately = false);
     }
 
-    pub fn note_pong(&mut self, peer: Seat, sent: Time, asked: Option<Time>) {
+    /// Says whether it is that follower's first answer since the last regular ping.
+    pub fn note_pong(&mut self, peer: Seat, sent: Time, asked: Option<Time>) -> bool {
         self.lease_until = self.lease_until.max(sent + self.timing.lease);
         self.unanswered_since.take_if(|since| sent >= *since);
         let follower = &mut self.followers[peer];
         follower.asked = follower.asked.max(asked);
         follower.answered = follower.answered.max(sent);
+        !std::mem::replace(&mut follower.has_answered_lately, true)
+    }
+
+    /// Whether to ask a late follower now if it holds `index`. It is asked once, and only if its
+    /// lease keeps that entry from being applied.
+    pub fn take_question(&mut self, now: Time, peer: Seat, index: u64) -> bool {
+        let follower = &mut self.followers[peer];
+        let is_blocking = now < follower.lease_until && follower.held_index < index;
+        is_blocking && std::mem::replace(&mut follower.asked_index, index) < index
     }
 
     pub fn note_held(&mut self, peer: Seat, index: u64) {

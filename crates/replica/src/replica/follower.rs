@@ -1,5 +1,6 @@
 //! What a follower does: answers pings, votes and campaigns. Raft's own messages also enter here.
 
+use huddle_wire::planted::{self, Bug};
 use huddle_wire::replica::{Body, Ping, Position, RaftMessage};
 use huddle_wire::{Time, probe, stretched};
 
@@ -94,12 +95,15 @@ impl Replica {
         self.handle_applied(term, ping.applied);
         if let Some(grant) = ping.grant {
             self.follower_leases.take_grant(grant);
+            self.read_checks.forget_failures();
         }
         if ping.misses_third && !self.log_disk_is_slow() {
             self.consider_excluding_third(peer);
         }
         let asked = self.wants_read_lease().then_some(self.now);
-        self.vouched_index = self.vouched_index.max(self.last_index());
+        if !planted::is_on(Bug::HoldWithoutPending) {
+            self.vouched_index = self.vouched_index.max(self.last_index());
+        }
         self.send(peer, Body::Pong { sent: ping.sent, last: self.log().last(), asked });
         // With a hung disk it would only make the leader begin a transfer that can't go on.
         if self.receiver.is_idle() && self.lacks(ping.trimmed) && self.writer.is_synced() {
@@ -180,6 +184,9 @@ impl Replica {
         let backlog_bytes = self.log().bytes_after(self.applied.index);
         let is_backed_up = applicable > self.applied.index
             && backlog_bytes > BACKLOG_FACTOR * self.config.unapplied_bytes_max();
-        !is_backed_up && !self.writer.is_full() && !self.receiver.is_swapping_table()
+        let unsynced_bytes = self.log().bytes_after(self.consensus.synced_index());
+        let disk_is_behind =
+            self.writer.is_full() || unsynced_bytes > self.config.unsynced_log_bytes_max();
+        !is_backed_up && !disk_is_behind && !self.receiver.is_swapping_table()
     }
 }

@@ -8,16 +8,21 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_wire::replica::{Body, Ping, Position};
+use huddle_wire::planted::{self, Bug};
+use huddle_wire::replica::{Body, Ping, Position, RaftMessage};
 use huddle_wire::{ServerId, Time, probe};
 
 use super::Replica;
 use crate::leases::LeaderLeases;
+use crate::stragglers::Stragglers;
 use crate::{ProposeError, Seat};
 
 /// A checkpoint may take this many times as long as a log write before the disk counts as stalled.
 /// Guessed: it writes megabytes all over a file, where a log write appends.
 const CHECKPOINT_STALL_FACTOR: u32 = 10;
+/// A leader's log counts as stalled only if it takes this many times as long as its followers'.
+/// Derived: twice the syncs of a write that begins a new file, so that equally slow disks never do.
+const SLOWER_THAN_FOLLOWERS_FACTOR: u32 = 8;
 
 impl Replica {
     /// Adds a command to the log. It took effect if and only if the entry that is applied at that
@@ -71,6 +76,7 @@ impl Replica {
             self.follower_leases.drop_read_lease();
             self.election_timer.note_leader_elected();
             self.receiver.stop(&mut *self.table);
+            self.stragglers = Stragglers::default();
         }
         let (now, timing, peers) = (self.now, self.config.timing, self.peers());
         let leases = self.leader_leases.get_or_insert_with(|| LeaderLeases::new(now, timing));
@@ -88,6 +94,8 @@ impl Replica {
 
     pub(super) fn advance_leader(&mut self) {
         let (now, table_is_full) = (self.now, self.table_is_full());
+        let synced_indexes = self.peers().map(|peer| self.consensus.matched_index(peer));
+        self.stragglers.note_progress(now, self.last_index(), synced_indexes);
         let disk_is_behind = self.disk_is_behind_followers();
         let has_no_more_to_apply = table_is_full || self.applied.index == self.last_index();
         let Some(leases) = &mut self.leader_leases else { return };
@@ -117,6 +125,8 @@ impl Replica {
         }
         if hands_over {
             self.hand_over();
+        } else if now >= self.stragglers.late_at() {
+            self.ask_late_followers();
         }
     }
 
@@ -132,11 +142,17 @@ impl Replica {
         if term != self.state.term || sent > self.now {
             return;
         }
-        leases.note_pong(peer, sent, asked);
+        let is_first_answer = leases.note_pong(peer, sent, asked);
         if self.consensus.log().contains(last) {
             leases.note_held(peer, last.index);
+            self.consensus.note_held(peer, last.index);
+            if planted::is_on(Bug::CountHeldAsSynced) {
+                self.consensus.step(peer, term, RaftMessage::Accepted { index: last.index });
+            }
         }
-        self.consensus.step_pong(peer, term, last);
+        if is_first_answer {
+            self.consensus.step_pong(peer, term, last);
+        }
         self.take_raft_output();
     }
 
@@ -148,11 +164,13 @@ impl Replica {
         }
     }
 
-    /// A slow log counts only if both followers have synced what it hasn't. When every disk is slow,
-    /// an election would only add to the wait.
+    /// A slow log counts only if both followers have synced what it hasn't, and far sooner. When every
+    /// disk is slow, an election would only add to the wait.
     fn disk_is_behind_followers(&self) -> bool {
         let stall = self.config.timing.disk_stall;
-        let log_is_behind = self.writer.delay(self.now) >= stall
+        let followers_wait = self.stragglers.longest_wait(self.now);
+        let log_stall = stall.max(followers_wait * SLOWER_THAN_FOLLOWERS_FACTOR);
+        let log_is_behind = self.writer.delay(self.now) >= log_stall
             && self.consensus.committed_index() > self.consensus.synced_index();
         let checkpoint_has_stalled =
             self.checkpoints.delay(self.now) >= stall * CHECKPOINT_STALL_FACTOR;
@@ -167,16 +185,36 @@ impl Replica {
             let granting = self.leader_leases.as_mut().filter(|_| leads);
             let ping = Ping {
                 grant: granting.and_then(|leases| leases.grant(now, peer, self.applied.index)),
-                sent: now,
-                committed: committed.min(self.consensus.matched_index(peer)),
-                applied: self.applied,
-                trimmed: self.log().trimmed(),
                 misses_third: may_exclude
                     && self.exclusions.misses_only_third(now, self.seat, peer),
+                ..self.plain_ping(peer)
             };
             self.send(peer, Body::Ping(ping));
         }
         self.leader_leases.iter_mut().for_each(|leases| leases.note_pinged(now, committed));
+    }
+
+    /// The answer to a ping says what a follower holds, and doesn't wait for its disk.
+    fn ask_late_followers(&mut self) {
+        let (now, last_index) = (self.now, self.last_index());
+        for peer in self.peers() {
+            let Some(leases) = &mut self.leader_leases else { return };
+            if leases.take_question(now, peer, last_index) {
+                probe::hit("replica: a late follower is asked what it holds");
+                self.send(peer, Body::Ping(self.plain_ping(peer)));
+            }
+        }
+    }
+
+    fn plain_ping(&self, peer: Seat) -> Ping {
+        Ping {
+            sent: self.now,
+            committed: self.consensus.committed_index().min(self.consensus.matched_index(peer)),
+            applied: self.applied,
+            trimmed: self.log().trimmed(),
+            grant: None,
+            misses_third: false,
+        }
     }
 
     fn hand_over(&mut self) {

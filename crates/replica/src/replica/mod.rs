@@ -1,10 +1,12 @@
 //! [`Replica`], which passes inputs to its parts, and one part's results to the next.
 //!
 //! This file has its inputs, its timers, and the path of an entry from Raft to the disk and the
-//! table. `peers` admits messages, `leader` and `follower` act on them, `catching_up` and
-//! `excluding` connect the parts in `catch_up` and `exclusion`, and `queries` only looks.
+//! table. `peers` admits messages, `leader` and `follower` act on them, `catching_up`,
+//! `checking` and `excluding` connect the parts in `catch_up`, `read_checks` and `exclusion`, and
+//! `queries` only looks.
 
 mod catching_up;
+mod checking;
 mod excluding;
 mod follower;
 mod leader;
@@ -15,6 +17,7 @@ use std::collections::VecDeque;
 
 use huddle_store::{Disk, LogEntry, Table};
 use huddle_wire::replica::{Body, Exclusion, Position, RaftMessage, ReplicaMessage};
+use huddle_wire::version::{FormatVersion, Supported};
 use huddle_wire::{ServerId, Time, probe};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -32,8 +35,10 @@ use crate::log::checkpoints::Checkpoints;
 use crate::log::memory::MemoryLog;
 use crate::log::recovery::{self, HardState, SavedState};
 use crate::log::writer::LogWriter;
+use crate::read_checks::ReadChecks;
 use crate::resignation::Resignation;
-use crate::{Config, Event, Seat, peers_of};
+use crate::stragglers::Stragglers;
+use crate::{Config, Event, ReadCheck, Seat, peers_of};
 use follower::LeaderProgress;
 
 /// A disk counts as slow while a log write has taken this many ping intervals. Guessed.
@@ -42,6 +47,8 @@ const SLOW_DISK_PINGS: u32 = 2;
 /// One replica.
 pub struct Replica {
     config: Config,
+    /// The cluster's, as far as the caller has said. It decides which messages may be sent.
+    format_version: FormatVersion,
     /// The time of the latest input.
     now: Time,
     random: SmallRng,
@@ -67,7 +74,10 @@ pub struct Replica {
 
     /// Present exactly while Raft says that this replica leads.
     leader_leases: Option<LeaderLeases>,
+    /// Of use only while it leads.
+    stragglers: Stragglers,
     follower_leases: FollowerLeases,
+    read_checks: ReadChecks,
     leader_progress: LeaderProgress,
     election_timer: ElectionTimer,
     resignation: Resignation,
@@ -83,6 +93,7 @@ impl Replica {
         let recovered = recovery::recover(&mut disk, &config);
         let mut random = SmallRng::seed_from_u64(config.seed);
         let mut replica = Self {
+            format_version: Supported::by_this_build().oldest,
             now,
             events: VecDeque::new(),
             seat: 0,
@@ -99,7 +110,9 @@ impl Replica {
             applied: recovered.applied,
             checkpoints: Checkpoints::new(recovered.applied.index),
             leader_leases: None,
+            stragglers: Stragglers::default(),
             follower_leases: FollowerLeases::default(),
+            read_checks: ReadChecks::default(),
             leader_progress: LeaderProgress::default(),
             election_timer: ElectionTimer::new(config.timing),
             resignation: Resignation::default(),
@@ -137,6 +150,11 @@ impl Replica {
         self.table_bytes = bytes;
     }
 
+    /// Says which format version the cluster has reached.
+    pub fn set_format_version(&mut self, version: FormatVersion) {
+        self.format_version = version;
+    }
+
     /// Takes in a message from another replica of the group.
     pub fn handle_message(&mut self, now: Time, from: ServerId, message: ReplicaMessage) {
         self.now = now;
@@ -154,6 +172,8 @@ impl Replica {
             Body::Pong { sent, last, asked } => self.handle_pong(peer, term, sent, last, asked),
             Body::Applied(position) => self.handle_applied(term, position),
             Body::Resigned { successor } => self.handle_resigned(term, successor),
+            Body::AskLogEnd { check } => self.answer_read_check(peer, check),
+            Body::LogEnd { check, last } => self.read_checks.note_answer(ReadCheck(check), last),
         }
     }
 
@@ -170,6 +190,7 @@ impl Replica {
         } else if self.joined() {
             self.advance_follower();
         }
+        self.advance_read_checks();
         self.advance_exclusions();
         let (is_leader, knows_leader) = (self.is_leader(), self.leader().is_some());
         self.resignation.advance(now, self.config.timing, is_leader, knows_leader);
@@ -190,7 +211,11 @@ impl Replica {
     /// When to call [`Replica::advance`] next, unless an input comes or the disk progresses first.
     pub fn poll_timeout(&self) -> Time {
         let role_timeout = match &self.leader_leases {
-            Some(leases) => leases.timeout(self.now, self.consensus.committed_index()),
+            Some(leases) => {
+                let late_at = Some(self.stragglers.late_at()).filter(|at| self.now < *at);
+                let timeout = leases.timeout(self.now, self.consensus.committed_index());
+                timeout.min(late_at.unwrap_or(Time::NEVER))
+            }
             None if self.joined() => self.election_timer.campaign_at(),
             None => Time::NEVER,
         };
@@ -198,6 +223,7 @@ impl Replica {
             if self.has_unwritten() { self.now } else { Time::NEVER },
             role_timeout,
             self.peers_timeout(),
+            self.read_checks.timeout(),
             self.resignation.timeout(),
             self.receiver.timeout(),
             self.sender.timeout(),
@@ -214,10 +240,10 @@ impl Replica {
     /// so the caller must apply it before any other call. Its command may be empty.
     pub fn next_to_apply(&mut self, now: Time, limit_index: u64) -> Option<LogEntry> {
         self.now = now;
-        // A leader needn't wait for its own disk: a committed entry is on two.
+        // No replica need wait for its own disk: a committed entry is on two.
         let role_limit = match &self.leader_leases {
             Some(leases) => leases.apply_limit(now),
-            None => self.leader_progress.applied_index().min(self.consensus.synced_index()),
+            None => self.leader_progress.applied_index(),
         };
         let index = self.applied.index + 1;
         if !self.joined()

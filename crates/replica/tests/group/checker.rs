@@ -52,15 +52,21 @@ impl Checker {
         assert_eq!(pairs(replica.table()), pairs(&*expected), "a table doesn't match the history");
     }
 
+    /// Whether a replica has the history through `index`, in its table or as pending entries.
+    pub fn holds(&self, replica: &Replica, index: u64) -> bool {
+        let unseen = &self.history[replica.applied().min(index) as usize..index as usize];
+        let mut pending = replica.unapplied(0).filter(|it| it.index <= replica.vouched_index());
+        unseen.iter().all(|entry| pending.next() == Some(entry))
+    }
+
     pub fn check_replica(&mut self, id: ServerId, replica: &Replica, now: Time) {
         if replica.leads() {
             let first = *self.leaders.entry(replica.term()).or_insert(id);
             assert_eq!(first, id, "two leaders in one term");
         }
         if replica.may_read(now) {
-            let unseen = &self.history[replica.applied() as usize..];
-            let mut pending = replica.unapplied(0).filter(|_| !replica.leads());
-            let knows_all = unseen.iter().all(|entry| pending.next() == Some(entry));
+            let knows_all = self.holds(replica, self.applied())
+                && (!replica.leads() || replica.applied() == self.applied());
             assert!(knows_all, "stale read: server {id} may read, but misses an applied entry");
         }
     }

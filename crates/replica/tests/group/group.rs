@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use huddle_replica::{Config, Position, ProposeError, Replica, Timing};
+use huddle_replica::{Config, Position, ProposeError, ReadCheck, Replica, Timing};
 use huddle_wire::replica::ReplicaMessage;
 use huddle_wire::{SeatChange, Seats, ServerId};
 use rand::rngs::SmallRng;
@@ -28,6 +28,8 @@ pub struct Group {
     pub delay_millis: RangeInclusive<u64>,
     /// The chance that a message is lost, and again that it is repeated up to five seconds later.
     pub mishap_chance: f64,
+    /// The chance, in each millisecond of a random run, that a server without a lease gets a read.
+    pub read_chance: f64,
     /// Senders and receivers between which everything is lost.
     pub cuts: BTreeSet<(usize, usize)>,
     /// What the cuts have swallowed.
@@ -56,6 +58,7 @@ impl Group {
             millis: 0,
             delay_millis: 1..=1,
             mishap_chance: 0.0,
+            read_chance: 0.0,
             cuts: BTreeSet::new(),
             swallowed: Vec::new(),
             timing: Timing::default(),
@@ -174,6 +177,14 @@ impl Group {
             let position = self.propose(self.leader().unwrap()).unwrap();
             self.wait_until("the write is applied", |group| group.checker.is_applied(position));
         }
+    }
+
+    /// A read arrives at a server that has no lease.
+    pub fn begin_read(&mut self, server: usize) -> Option<ReadCheck> {
+        let now = self.servers[server].now;
+        let check = self.replica_mut(server).request_read_check(now)?;
+        self.servers[server].reads.push((check, self.checker.applied()));
+        Some(check)
     }
 
     /// Lets a leader promise something to a third party.

@@ -6,6 +6,8 @@ mod exclusion;
 mod group;
 mod leases;
 mod random;
+mod read_checks;
 mod rejoining;
 mod replication;
 mod server;
+mod slow_disks;

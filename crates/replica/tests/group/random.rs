@@ -45,6 +45,14 @@ fn run_with_stops_and_handovers(seed: u64) -> u64 {
     run_group(group, seed, 0.002)
 }
 
+fn run_with_reads(seed: u64) -> u64 {
+    let mut group = Group::unstarted(seed);
+    group.timing.exclude_after = Duration::from_millis([150, 400, 6000][seed as usize / 54 % 3]);
+    group.servers.iter_mut().for_each(|server| server.config.timing = group.timing);
+    group.read_chance = 0.1;
+    run_group(group, seed, [0.0, 0.002][seed as usize / 162 % 2])
+}
+
 fn run_group(mut group: Group, seed: u64, departure_chance: f64) -> u64 {
     group.delay_millis = 1..=[1, 5, 40][seed as usize % 3];
     group.mishap_chance = [0.0, 0.01, 0.1][seed as usize / 3 % 3];
@@ -84,6 +92,10 @@ impl Run {
             if is_awake && group.random.random_bool(self.write_chance) {
                 let _ = group.propose(server);
                 group.grant(server);
+            }
+            let needs_check = is_awake && group.read_chance > 0.0 && !group.may_read(server);
+            if needs_check && group.random.random_bool(group.read_chance) {
+                group.begin_read(server);
             }
         }
         group.run(1);
@@ -220,6 +232,16 @@ fn the_same_holds_while_servers_stop_and_hand_their_seats_over() {
 }
 
 #[test]
+fn no_read_without_a_lease_is_stale() {
+    let fails = |seed: &u64| catch_unwind(|| run_with_reads(*seed)).is_err();
+    assert_eq!(seeds().filter(fails).collect::<Vec<_>>(), [], "these seeds failed");
+    let probes = probe::take();
+    println!("{probes:#?}");
+    let vouched = "replica: a peer vouches for a read without a lease";
+    assert!(probes.contains_key(vouched) || !cfg!(debug_assertions));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let outcome = |seed| (run(seed), probe::take());
     assert_eq!(outcome(53), outcome(53));
@@ -230,12 +252,19 @@ fn a_seed_replays_exactly() {
 fn each_planted_bug_is_caught() {
     for (bug, symptom) in [
         (Bug::AcknowledgeBeforeSync, "lost write"),
+        (Bug::CountHeldAsSynced, "lost write"),
+        (Bug::HoldWithoutPending, "stale read"),
+        (Bug::VouchForShorterLog, "stale read"),
         (Bug::ReadOnExpiredLease, "stale read"),
         (Bug::VoteFromOldDisk, "lost write"),
         (Bug::IgnoreLeaseHolders, "stale read"),
         (Bug::CountExcludedReplica, "lost write"),
     ] {
-        let run = if bug == Bug::CountExcludedReplica { run_with_quick_exclusion } else { run };
+        let run = match bug {
+            Bug::CountExcludedReplica => run_with_quick_exclusion,
+            Bug::VouchForShorterLog => run_with_reads,
+            _ => run,
+        };
         planted::plant(Some(bug));
         let shows_symptom = |seed: &u64| {
             let Err(panic) = catch_unwind(|| run(*seed)) else { return false };

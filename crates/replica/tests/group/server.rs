@@ -1,8 +1,9 @@
 //! One simulated server: a replica with its disk and its clock, driven as a shell would drive it.
 
-use huddle_replica::{Config, Event, Replica};
+use huddle_replica::{Config, Event, ReadCheck, Replica};
 use huddle_store::memory::{MemoryDisk, Writes};
 use huddle_wire::replica::ReplicaMessage;
+use huddle_wire::version::WIRE_VERSION;
 use huddle_wire::{ServerId, Time};
 
 use crate::checker::{Checker, apply};
@@ -12,6 +13,8 @@ pub struct Server {
     pub disk: MemoryDisk,
     pub replica: Option<Replica>,
     pub inbox: Vec<(ServerId, ReplicaMessage)>,
+    /// Reads that wait for a check, each with what had been applied anywhere when it arrived.
+    pub reads: Vec<(ReadCheck, u64)>,
     pub paused: bool,
     pub sync_millis: u64,
     pub table_stalled: bool,
@@ -32,6 +35,7 @@ impl Server {
             disk: MemoryDisk::new(),
             replica: None,
             inbox: Vec::new(),
+            reads: Vec::new(),
             paused: false,
             sync_millis: 2,
             table_stalled: false,
@@ -47,12 +51,15 @@ impl Server {
     pub fn start(&mut self, seed: u64) {
         self.crash();
         self.config.seed = seed;
-        self.replica = Some(Replica::new(self.config.clone(), self.disk.open(), self.now));
+        let mut replica = Replica::new(self.config.clone(), self.disk.open(), self.now);
+        replica.set_format_version(WIRE_VERSION);
+        self.replica = Some(replica);
     }
 
     /// Cuts the power.
     pub fn crash(&mut self) {
         self.replica = None;
+        self.reads.clear();
         self.paused = false;
         self.syncing = None;
         self.disk.crash(Writes::default());
@@ -96,6 +103,9 @@ impl Server {
         }
         replica.advance(now);
         assert!(replica.poll_timeout() > now, "a replica would spin");
+        for (check, applied) in self.reads.extract_if(.., |(check, _)| replica.has_passed(*check)) {
+            assert!(checker.holds(replica, applied), "stale read: {check:?} passed too soon");
+        }
         while let Some(event) = replica.poll_event() {
             match event {
                 Event::Send(to, message) => sent.push((to, message)),

@@ -1,0 +1,117 @@
+//! Reads that wait a moment, rather than send their router to another replica.
+//!
+//! A read that is refused or sent to the leader costs a second visit, at the busiest of the three.
+//! So a read waits here for two things, in this order:
+//!
+//! 1. If the replica has no lease: for a peer to vouch for it (`huddle-replica`'s read checks).
+//! 2. If unapplied entries touch its keys: for the last of them to be applied.
+//!
+//! After the first, or under a lease, the replica holds every entry that had been applied anywhere
+//! when the read arrived. After the second, its table has all of those that touch the keys, and it
+//! never has anything that the leader hadn't applied. So the answer was the latest at some instant
+//! while the read waited. It needs no lease by then, and entries that came later don't delay it.
+//!
+//! Both waits are short. An entry that takes longer is held up by something, so until it has been
+//! applied, its readers are sent to the leader at once.
+
+use std::time::Duration;
+
+use huddle_replica::{READ_CHECK_TIMEOUT, ReadCheck};
+use huddle_wire::data::{Read, Refusal};
+use huddle_wire::planted::{self, Bug};
+use huddle_wire::{KeyHash, Time, probe};
+
+use super::PendingKeys;
+use crate::Cell;
+use crate::proposal::Requester;
+
+/// How long a read waits for an entry. Guessed: a few round trips and syncs.
+const ENTRY_WAIT: Duration = Duration::from_millis(5);
+/// Guessed. Any more are refused, or sent to the leader.
+const WAITING_READS_MAX: usize = 128;
+
+#[derive(Debug, Default)]
+pub(crate) struct WaitingReads {
+    reads: Vec<WaitingRead>,
+    /// An entry that a read has waited for in vain.
+    held_up_index: u64,
+}
+
+#[derive(Debug)]
+struct WaitingRead {
+    requester: Requester,
+    read: Read,
+    awaits: Awaited,
+    until: Time,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Awaited {
+    Check(ReadCheck),
+    Entry { index: u64 },
+}
+
+impl WaitingReads {
+    pub fn poll_timeout(&self) -> Time {
+        self.reads.iter().map(|waiting| waiting.until).min().unwrap_or(Time::NEVER)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.reads.is_empty()
+    }
+
+    fn has_room(&self) -> bool {
+        self.reads.len() < WAITING_READS_MAX
+    }
+}
+
+impl Cell {
+    /// Takes a read that no lease covers.
+    pub(super) fn read_after_check(&mut self, now: Time, requester: Requester, read: Read) {
+        let check = self.context.replica.request_read_check(now);
+        let Some(check) = check.filter(|_| self.waiting_reads.has_room()) else {
+            return self.context.refuse(requester, Refusal::NotReady);
+        };
+        let (awaits, until) = (Awaited::Check(check), now + READ_CHECK_TIMEOUT);
+        self.waiting_reads.reads.push(WaitingRead { requester, read, awaits, until });
+    }
+
+    /// Takes a read for which the replica holds every entry that matters, applied or pending.
+    pub(super) fn read_after_pending(&mut self, now: Time, requester: Requester, read: Read) {
+        let is_held_up = self.context.replica.applied() < self.waiting_reads.held_up_index;
+        let may_wait = !is_held_up && self.waiting_reads.has_room() && !self.pending.is_empty();
+        let Some(index) = may_wait.then(|| self.last_pending_entry(&read)).flatten() else {
+            return self.serve(now, requester, &read, PendingKeys::AskLeader);
+        };
+        probe::hit("cell: a read waited for a pending write");
+        let (awaits, until) = (Awaited::Entry { index }, now + ENTRY_WAIT);
+        self.waiting_reads.reads.push(WaitingRead { requester, read, awaits, until });
+    }
+
+    /// Goes on with the reads whose wait is over. `pending` must be up to date.
+    pub(crate) fn advance_waiting_reads(&mut self, now: Time) {
+        for waiting in std::mem::take(&mut self.waiting_reads.reads) {
+            let (requester, replica) = (waiting.requester, &self.context.replica);
+            match waiting.awaits {
+                Awaited::Check(check) if replica.has_passed(check) => {
+                    self.read_after_pending(now, requester, waiting.read);
+                }
+                Awaited::Entry { index } if index <= replica.applied() => {
+                    self.serve(now, requester, &waiting.read, PendingKeys::Answer);
+                }
+                _ if now < waiting.until => self.waiting_reads.reads.push(waiting),
+                Awaited::Check(_) => self.context.refuse(requester, Refusal::NotReady),
+                Awaited::Entry { index } => {
+                    self.waiting_reads.held_up_index = index;
+                    self.serve(now, requester, &waiting.read, PendingKeys::AskLeader);
+                }
+            }
+        }
+    }
+
+    fn last_pending_entry(&self, read: &Read) -> Option<u64> {
+        let hashes = read.lookups.iter().map(|lookup| KeyHash::of(&lookup.key));
+        let index = hashes.filter_map(|hash| self.pending.index_for(hash)).max();
+        index.filter(|_| !planted::is_on(Bug::ReadPastPendingWrite))
+    }
+}

@@ -1,0 +1,112 @@
+//! Reads without a lease: two replicas vouch for each other, as in Paxos quorum reads.
+//!
+//! When a leader dies, its followers' leases end before another is elected. A replica without a
+//! lease therefore makes a *check*: it asks both peers where their logs end. The check passes once
+//! its own log is as up to date as either answer, in the order that Raft uses for votes.
+//!
+//! # Why that is safe
+//!
+//! A check is sent after the reads that wait for it have arrived. Take any entry that had been
+//! applied anywhere by then. It was committed, so two of the three seats had it, and so this replica
+//! or the peer that answered. If the peer had it, then so has any log as up to date as the peer's:
+//! that is Raft's election restriction. So this replica holds every such entry, in its table or
+//! among its unapplied entries, which is all that a read lease guarantees. No clock is involved.
+//!
+//! The argument needs both replicas to have all that their *seats* ever acknowledged. So a check is
+//! made, answered and believed under exactly the conditions of a vote:
+//!
+//! - **Old and empty disks.** Both must have rejoined since they started.
+//! - **Late messages.** An answer carries a fencing token, so none from or to an earlier incarnation
+//!   counts, and it names the check, so none to an earlier check does.
+//! - **Exclusion and seat moves.** Neither may have excluded or replaced the other. A quorum that
+//!   leaves one of them out includes the other, or began only after the other had fenced it.
+//!
+//! Unlike a vote, an answer promises nothing about the future, so it needs no sync, delays no
+//! election, and ignores promises made for leases. Entries that are committed later are concurrent
+//! with the reads.
+//!
+//! It leaves out the keys of unapplied entries. A leader that is only cut off may have applied them,
+//! or may still be serving their old values, so their readers wait for the next leader.
+
+use std::time::Duration;
+
+use huddle_wire::Time;
+use huddle_wire::planted::{self, Bug};
+use huddle_wire::replica::Position;
+
+/// How long a check may take. After that, reads are refused at once until one passes, so that a
+/// replica which is cut off delays no more of them. Guessed: twice a router's shortest hedge.
+pub const READ_CHECK_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// Numbers one replica's checks, in order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ReadCheck(pub(crate) u64);
+
+/// One check is under way at a time. Reads that arrive meanwhile share the next.
+#[derive(Default)]
+pub(crate) struct ReadChecks {
+    sent: ReadCheck,
+    sent_at: Time,
+    passed: ReadCheck,
+    is_next_wanted: bool,
+    /// The latest check that has been answered, and the lowest end of a log among its answers.
+    answer: Option<(ReadCheck, Position)>,
+    /// When the first check was sent since one last passed.
+    unpassed_since: Option<Time>,
+}
+
+impl ReadChecks {
+    /// The check that a read arriving now must wait for, unless checks are failing.
+    pub fn request(&mut self, now: Time) -> Option<ReadCheck> {
+        self.is_next_wanted = true;
+        let is_failing = self.unpassed_since.is_some_and(|since| now - since >= READ_CHECK_TIMEOUT);
+        (!is_failing).then_some(ReadCheck(self.sent.0 + 1))
+    }
+
+    /// When the next check is to be sent.
+    pub fn timeout(&self) -> Time {
+        match (self.is_next_wanted, self.passed < self.sent) {
+            (false, _) => Time::NEVER,
+            (true, false) => Time::ZERO,
+            (true, true) => self.sent_at + READ_CHECK_TIMEOUT,
+        }
+    }
+
+    /// The check to send now, if one is due.
+    pub fn take_due(&mut self, now: Time) -> Option<ReadCheck> {
+        (now >= self.timeout()).then(|| {
+            (self.sent.0, self.sent_at, self.is_next_wanted) = (self.sent.0 + 1, now, false);
+            self.unpassed_since.get_or_insert(now);
+            self.sent
+        })
+    }
+
+    /// A peer's log ended at `last` after `check` was sent.
+    pub fn note_answer(&mut self, check: ReadCheck, last: Position) {
+        let is_better = |(known, known_last)| known < check || known == check && last < known_last;
+        if self.passed < check && check <= self.sent && self.answer.is_none_or(is_better) {
+            self.answer = Some((check, last));
+        }
+    }
+
+    /// Passes the answered check if this replica's log now reaches far enough. Says whether it did.
+    pub fn pass(&mut self, now: Time, own_last: Position) -> bool {
+        let skips_comparison = planted::is_on(Bug::VouchForShorterLog);
+        let Some((check, _)) = self.answer.take_if(|it| it.1 <= own_last || skips_comparison)
+        else {
+            return false;
+        };
+        self.passed = check;
+        self.unpassed_since = (check < self.sent).then_some(now);
+        true
+    }
+
+    pub fn has_passed(&self, check: ReadCheck) -> bool {
+        check <= self.passed
+    }
+
+    /// The replica has a lease again, so its next check starts afresh.
+    pub fn forget_failures(&mut self) {
+        self.unpassed_since = None;
+    }
+}

@@ -1,0 +1,96 @@
+//! Reads without a lease. The checker looks at every check that passes: the replica must then hold
+//! all that had been applied anywhere when the read arrived.
+
+use huddle_replica::READ_CHECK_TIMEOUT;
+
+use crate::group::Group;
+
+/// Whether a read that arrives at a server now may be answered in time.
+fn can_read(group: &mut Group, server: usize) -> bool {
+    if group.may_read(server) {
+        return true;
+    }
+    let Some(check) = group.begin_read(server) else { return false };
+    (0..READ_CHECK_TIMEOUT.as_millis()).any(|_| {
+        group.run(1);
+        group.replica(server).has_passed(check)
+    })
+}
+
+#[test]
+fn both_followers_read_all_through_an_election() {
+    for server in [1, 2] {
+        let mut group = Group::started();
+        group.write(3);
+        group.crash(0);
+        for _ in 0..1500 {
+            assert!(can_read(&mut group, server));
+            group.run(1);
+        }
+    }
+}
+
+#[test]
+fn only_the_follower_with_the_longer_log_reads() {
+    let mut group = Group::started();
+    group.cut(0, 2);
+    group.write(3);
+    group.crash(0);
+    assert!(!can_read(&mut group, 2));
+    group.wait_until("its lease ends", |group| !group.may_read(1));
+    assert!(can_read(&mut group, 1));
+}
+
+#[test]
+fn a_replica_that_is_cut_off_delays_only_its_first_reads() {
+    let mut group = Group::started();
+    group.isolate(2);
+    group.run(1000);
+    assert!(!can_read(&mut group, 2));
+    group.run(1);
+    assert_eq!(group.begin_read(2), None);
+}
+
+#[test]
+fn a_peer_that_has_lost_its_disk_vouches_for_nobody() {
+    let mut group = Group::started();
+    group.cut(0, 2);
+    group.write(3);
+    group.isolate(0);
+    group.wipe(1);
+    group.start(1);
+    for _ in 0..100 {
+        assert!(!can_read(&mut group, 1) && !can_read(&mut group, 2));
+        group.run(20);
+    }
+}
+
+#[test]
+fn a_replaced_server_that_has_not_heard_so_finds_nobody_to_vouch_for_it() {
+    let mut group = Group::started();
+    group.isolate(2);
+    let spare = group.replace(2);
+    group.wait_until("the spare joins", |group| group.joined(spare));
+    group.cut(0, 1);
+    group.write(3);
+
+    // Server 1's log is no longer than that of the replaced server.
+    group.cuts.retain(|&pair| pair != (1, 2) && pair != (2, 1));
+    assert!(!can_read(&mut group, 2));
+}
+
+#[test]
+fn a_late_answer_to_an_earlier_check_passes_no_later_one() {
+    let mut group = Group::started();
+    group.cut(0, 2);
+    group.cuts.insert((1, 2));
+    group.run(1000);
+    assert!(!can_read(&mut group, 2));
+    let early_answers: Vec<_> = group.swallowed.drain(..).filter(|it| it.0 == 1).collect();
+    group.write(3);
+
+    group.begin_read(2);
+    early_answers.into_iter().for_each(|packet| group.deliver(packet));
+    group.run(1);
+    assert!(!can_read(&mut group, 2));
+}

@@ -1,0 +1,76 @@
+//! A slow disk must slow only what needs it. Times are simulated: 1 ms a message, and 2 ms a sync.
+
+use huddle_wire::probe;
+
+use crate::group::Group;
+
+/// Writes once, and returns how many milliseconds that took.
+fn time_a_write(group: &mut Group) -> u64 {
+    let write = group.propose(0).unwrap();
+    group.wait_until("it is applied", |group| group.checker.is_applied(write))
+}
+
+/// Offers a write every millisecond, and returns how many were applied meanwhile.
+fn write_steadily(group: &mut Group, millis: u64) -> u64 {
+    let applied_before = group.checker.applied();
+    for _ in 0..millis {
+        let _ = group.propose(0);
+        group.run(1);
+    }
+    group.checker.applied() - applied_before
+}
+
+#[test]
+fn a_write_does_not_wait_for_the_slower_followers_sync() {
+    let mut group = Group::started();
+    group.write(50);
+    group.servers[2].sync_millis = 80;
+    for _ in 0..20 {
+        group.run(130);
+        assert!(time_a_write(&mut group) <= 20);
+        assert!(group.may_read(2), "it has the write in memory, and keeps its lease");
+    }
+}
+
+#[test]
+fn followers_that_sync_promptly_are_asked_nothing() {
+    let mut group = Group::started();
+    group.write(50);
+    probe::take();
+    group.write(200);
+    assert!(!probe::take().contains_key("replica: a late follower is asked what it holds"));
+}
+
+#[test]
+fn a_follower_with_a_slow_disk_keeps_up_with_steady_writes() {
+    let mut group = Group::started();
+    group.servers[2].sync_millis = 150;
+    probe::take();
+    assert!(write_steadily(&mut group, 10_000) >= 9_900);
+    assert!(!probe::take().contains_key("replica: it pulls a snapshot"));
+    group.settle();
+}
+
+#[test]
+fn a_follower_whose_log_hangs_holds_a_bounded_amount() {
+    let mut group = Group::started();
+    group.servers[2].sync_millis = u64::MAX;
+    for _ in 0..600 {
+        let _ = group.replica_mut(0).propose(vec![7; 10_000].into());
+        group.run(5);
+    }
+    assert!(group.replica(2).log_bytes() < 2 << 20);
+}
+
+#[test]
+fn a_leader_stays_when_its_followers_disks_are_nearly_as_slow() {
+    let mut group = Group::started();
+    for (server, sync_millis) in [1200, 400, 400].into_iter().enumerate() {
+        group.servers[server].sync_millis = sync_millis;
+    }
+    for _ in 0..100 {
+        write_steadily(&mut group, 1);
+        group.run(99);
+        assert_eq!(group.leader(), Some(0));
+    }
+}
