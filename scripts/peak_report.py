@@ -52,8 +52,8 @@ def describe(machines, benches, start, end):
     reads, writes = (add_up(second[name] for second in seconds) for name in ("read_waits", "write_waits"))
     answered = reads.total()
     fanout = sum(second["fanout"] * second["queries"] for second in seconds) / max(answered, 1)
-    reads[FAILURE_MICROS] += sum(second["read_errors"] for second in seconds)
-    writes[FAILURE_MICROS] += sum(second["write_errors"] for second in seconds)
+    reads += {FAILURE_MICROS: sum(second["read_errors"] for second in seconds)}
+    writes += {FAILURE_MICROS: sum(second["write_errors"] for second in seconds)}
     groups = group_machines(machines, start)
     servers = groups["leader"] + groups["follower"]
     # Each replica counts its cell's arrivals.
