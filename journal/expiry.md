@@ -71,7 +71,7 @@ leaves out sockets, the real table and the Redis protocol, which didn't change.
 ## Hashes and counters
 
 A hash is one item, so it moves whole, and each write stores it again. Its owner evaluates each
-command when the entry is applied (`crates/cell/src/item`), so `INCR` never retries, and only the
+command when the entry is applied (`crates/item`), so `INCR` never retries, and only the
 fields asked for leave the server. The other way, a compare-and-set loop in the gateway, would send
 whole hashes twice for each write and fail under contention. It was never built.
 

@@ -2,11 +2,11 @@
 //!
 //! Nothing here changes any state or checks a lease, so a view may be stale.
 
+use huddle_item::Stored;
 use huddle_wire::control::CellStatus;
 use huddle_wire::{CellId, KeyHash, MoveId, Time, UnixMillis};
 
 use crate::Cell;
-use crate::item::Stored;
 use crate::proposal::Purpose;
 use crate::state::{Header, ItemKey, Phase, Record, Section, State, scan_keys};
 

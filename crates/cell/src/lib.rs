@@ -90,7 +90,6 @@ mod feed;
 mod fetching;
 mod hints;
 mod inspect;
-mod item;
 mod leader;
 mod listing;
 mod meter;

@@ -9,7 +9,7 @@ use crate::shell;
 /// The folders in each layer, from the lowest. A name that ends in `/` is every crate in it.
 const LAYERS: [&[&str]; 14] = [
     &["crates/wire"],
-    &["crates/store"],
+    &["crates/item", "crates/store"],
     &["crates/placement"],
     &["crates/replica"],
     &["crates/cell", "crates/coordinator"],

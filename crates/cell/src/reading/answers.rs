@@ -1,6 +1,7 @@
 //! Whether a replica may answer a read, and what it answers. Nothing here changes any state.
 
 use bytes::Bytes;
+use huddle_item::{self as item, Question};
 use huddle_replica::Replica;
 use huddle_store::{self as store, Fetch, HEADS_ONLY};
 use huddle_wire::data::{Answer, Lookup, Read, ReadMode, Refusal};
@@ -9,7 +10,6 @@ use huddle_wire::limits::{ARGUMENTS_BYTES_MAX, REPLY_BYTES_MAX, REQUEST_KEYS_MAX
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{CellId, KeyHash, MoveId, Time, UnixMillis, keyspace, probe};
 
-use crate::item::{self, Question};
 use crate::state::{Item, ItemKey, Location, Record, Section, Slots, lend_all, missing_records};
 
 /// The facts that decide whether a replica may answer a read: its lease and its role.

@@ -12,6 +12,7 @@ mod answers;
 mod reader;
 mod waiting;
 
+use huddle_item::Stored;
 use huddle_store::Fetch;
 use huddle_wire::data::{Answer, CopyOffer, Lookup, Read, ReadMode, Refusal, ReplyBody};
 use huddle_wire::{KeyHash, Time, UnixMillis};
@@ -23,7 +24,6 @@ pub(crate) use self::waiting::WaitingReads;
 use crate::Cell;
 use crate::context::Context;
 use crate::copies::Copies;
-use crate::item::Stored;
 use crate::leader::Leader;
 use crate::meter::value_bytes;
 use crate::proposal::Requester;

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::{Buf, Bytes};
+use huddle_item::{HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored, is_placeholder};
 use huddle_store::{Fetch, HEADS_ONLY, Head, Lookup, Table};
 use huddle_wire::limits::{QUALIFIED_KEY_BYTES_MAX, RECORD_OVERHEAD_BYTES};
 use huddle_wire::moves::{OfferedItem, Pointer};
@@ -13,8 +14,6 @@ use huddle_wire::policy::PlacementTag;
 use huddle_wire::{KeyHash, UnixMillis};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-
-use crate::item::{HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored, is_placeholder};
 
 /// The first byte of a table key. Zero belongs to the replica.
 #[derive(Clone, Copy, Debug)]

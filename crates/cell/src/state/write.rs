@@ -6,6 +6,7 @@
 //! Invariant: one entry's work and results are bounded. The writes that are left once it has
 //! handled [`ENTRY_WORK_BYTES_MAX`] do nothing, and their router sends them again.
 
+use huddle_item::{Draft, Stored, placeholder};
 use huddle_wire::data::{Condition, Edit, Outcome, Write};
 use huddle_wire::item::{Expiry, ItemError, Operation, Value};
 use huddle_wire::limits::REPLY_BYTES_MAX;
@@ -15,7 +16,6 @@ use huddle_wire::{UnixMillis, probe};
 use super::items::Location;
 use super::layout::{Header, Item, ItemKey, Record, charge_bytes};
 use super::{Applier, State};
-use crate::item::{Draft, Stored, placeholder};
 
 /// Derived: results count as work, so this keeps a reply within its limit.
 const ENTRY_WORK_BYTES_MAX: usize = REPLY_BYTES_MAX;

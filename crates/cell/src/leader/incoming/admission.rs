@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_item::HEAD_BYTES_MAX;
 use huddle_placement::room_bytes;
 use huddle_wire::limits::{FRAME_BYTES_MAX, QUALIFIED_KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use huddle_wire::moves::{MoveMessage, OfferId, OfferedItem, Payload, Size};
@@ -17,7 +18,6 @@ use huddle_wire::{CellId, Time, probe};
 use super::EPOCH_MAX;
 use super::invitations::Invitations;
 use crate::context::Context;
-use crate::item::HEAD_BYTES_MAX;
 use crate::leader::Leader;
 use crate::leader::outgoing::MOVE_ITEMS_MAX;
 use crate::round::Pace;

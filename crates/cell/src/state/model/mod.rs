@@ -11,6 +11,7 @@ mod pairs;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use huddle_item::{Stored, is_placeholder};
 use huddle_wire::data::{Condition, Edit, Outcome, Redirect, Write};
 use huddle_wire::item::{Deadline, Expiry, Operation};
 use huddle_wire::moves::{Decision, Handover, OfferId, Payload, StagedContents};
@@ -21,7 +22,6 @@ use stateright::{Checker, Model, Property};
 
 use self::pairs::Pairs;
 use super::{Applied, Command, ItemKey, Location, Record, State, Step, settled_pointer};
-use crate::item::{Stored, is_placeholder};
 
 const KEY: &[u8] = b"k";
 const CELLS: [CellId; 3] = [CellId(0), CellId(1), CellId(2)];

@@ -13,13 +13,14 @@ use huddle_wire::item::{
 };
 use huddle_wire::limits::VALUE_BYTES_MAX;
 
-use super::draft::{Body, Draft, count};
+use super::draft::{Allowance, Body, Draft, count};
 use super::fields::Fields;
-use super::numbers::{Float, is_slow_float, parse_integer};
+use super::numbers::{Float, parse_integer};
 
 type Yield = Result<Value, ItemError>;
 
 impl<'a> Draft<'a> {
+    /// Carries out one operation, and returns what it yields.
     pub fn run(&mut self, operation: &'a Operation) -> Value {
         self.try_run(operation).unwrap_or_else(Value::Error)
     }
@@ -175,10 +176,8 @@ impl<'a> Draft<'a> {
     }
 
     fn increment_float(&mut self, by: &[u8]) -> Yield {
-        let cost_bytes = float_cost_bytes(self.body.string()?, by);
-        self.allowance.spend(cost_bytes)?;
-        let old = self.body.string()?.map_or(Some(Float::ZERO), Float::parse);
-        let (old, by) = old.zip(Float::parse(by)).ok_or(ItemError::NotAFloat)?;
+        let (old, by) = read_floats(self.body.string()?, by, &mut self.allowance)?;
+        let (old, by) = old.zip(by).ok_or(ItemError::NotAFloat)?;
         let sum = old.add_as_text(by).ok_or(ItemError::SumNotFinite)?;
         let result = self.allowance.copy(sum.as_bytes())?;
         self.set_body(Body::String(sum.into_bytes().into()));
@@ -186,14 +185,14 @@ impl<'a> Draft<'a> {
     }
 
     fn increment_field_float(&mut self, field: &'a [u8], by: &[u8]) -> Yield {
-        let cost_bytes = float_cost_bytes(self.field(field).unwrap_or_default(), by);
-        self.allowance.spend(cost_bytes)?;
-        let by = Float::parse(by).ok_or(ItemError::NotAFloat)?;
+        let old = self.body.fields().map(|fields| fields.and_then(|fields| fields.get(field)));
+        let (parsed, by) = read_floats(old.unwrap_or_default(), by, &mut self.allowance)?;
+        let by = by.ok_or(ItemError::NotAFloat)?;
         if !by.is_finite() {
             return Err(ItemError::IncrementNotFinite);
         }
-        let old = self.field(field)?.map_or(Some(Float::ZERO), Float::parse);
-        let sum = old.ok_or(ItemError::FieldNotAFloat)?.add_as_text(by);
+        old?;
+        let sum = parsed.ok_or(ItemError::FieldNotAFloat)?.add_as_text(by);
         let sum = sum.ok_or(ItemError::SumNotFinite)?;
         let result = self.allowance.copy(sum.as_bytes())?;
         self.set_fields([(field, sum.into_bytes().into())])?;
@@ -256,13 +255,22 @@ impl<'a> Draft<'a> {
 /// What adding floats counts toward a draft's allowance. Guessed: software floats take about as
 /// long as copying this much.
 const FLOAT_COST_BYTES: usize = 512;
-/// The same if either is slow. Derived: one entry then adds at most 200 such floats, which take up
-/// to half a millisecond each, so that applying it costs no replica its lease.
-const SLOW_FLOAT_COST_BYTES: usize = 64 << 10;
+/// The same if either is extreme. Derived: one entry then adds at most 200 such floats. These two
+/// numbers decide which operations fail, so they are part of the log's format.
+const EXTREME_FLOAT_COST_BYTES: usize = 64 << 10;
 
-fn float_cost_bytes(old: Option<&[u8]>, by: &[u8]) -> usize {
-    let is_slow = old.is_some_and(is_slow_float) || is_slow_float(by);
-    if is_slow { SLOW_FLOAT_COST_BYTES } else { FLOAT_COST_BYTES }
+/// Reads a counter and its increment, and pays for that. Once the allowance is gone, it reads nothing.
+fn read_floats(
+    old: Option<&[u8]>,
+    by: &[u8],
+    allowance: &mut Allowance,
+) -> Result<(Option<Float>, Option<Float>), ItemError> {
+    allowance.spend(FLOAT_COST_BYTES)?;
+    let (old, by) = (Float::read(old.unwrap_or(b"0")), Float::read(by));
+    if old.is_extreme || by.is_extreme {
+        allowance.spend(EXTREME_FLOAT_COST_BYTES - FLOAT_COST_BYTES)?;
+    }
+    Ok((old.float, by.float))
 }
 
 fn flag(is_true: bool) -> Value {

@@ -17,8 +17,9 @@ use huddle_wire::limits::RESULTS_BYTES_MAX;
 use super::fields::Fields;
 use super::stored::Stored;
 
+/// One key's item, or the lack of one, at one instant.
 #[derive(Debug)]
-pub(crate) struct Draft<'a> {
+pub struct Draft<'a> {
     pub(super) body: Body<'a>,
     /// None while the body is absent.
     pub(super) expires_at: Option<UnixMillis>,
@@ -118,6 +119,7 @@ impl<'a> Draft<'a> {
         Some(Stored { kind, expires_at, payload: &payload }.encode())
     }
 
+    /// Answers a question about it.
     pub fn project(&mut self, projection: &Projection) -> Value {
         self.try_project(projection).unwrap_or_else(Value::Error)
     }

@@ -1,6 +1,6 @@
 //! What the bytes of an item mean: a string or a hash, and perhaps an expiry.
 //!
-//! The rest of the cell stores and moves these bytes without looking inside. Everything here is a
+//! A cell stores and moves these bytes without looking inside. Everything here is a
 //! pure function of the bytes and the time of day, so any thread may call it.
 //!
 //! | module | what it does |
@@ -8,10 +8,12 @@
 //! | `stored` | the disk format |
 //! | `draft` | an item in a form that is cheap to query and change, and each projection of it |
 //! | `operations` | each operation on a draft |
-//! | `fields`, `numbers` | a hash's fields, and counters' arithmetic |
+//! | `fields` | a hash's fields |
+//! | `numbers`, `decimal` | counters' arithmetic, and reading a float exactly |
 //!
-//! Nothing here decides that an item has expired: only a delete in the log does (see `expiry`).
+//! Nothing here decides that an item has expired: only a delete in the log does (see the cell's `expiry`).
 
+mod decimal;
 mod draft;
 mod fields;
 mod numbers;
@@ -26,14 +28,17 @@ use huddle_wire::data::{Answer, CopyOffer, Read};
 use huddle_wire::item::{Kind, Projection};
 use huddle_wire::planted::{self, Bug};
 
-pub(crate) use draft::Draft;
-pub(crate) use stored::{HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored, is_placeholder, placeholder};
+pub use draft::Draft;
+pub use stored::{HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored, is_placeholder, placeholder};
 
 /// What a read wants of one key.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Question<'a> {
+pub enum Question<'a> {
+    /// Only whether it exists.
     Presence,
+    /// Its string.
     String,
+    /// These.
     Projections(&'a [Projection]),
 }
 
@@ -52,11 +57,7 @@ impl<'a> Question<'a> {
 /// Answers a question about the item that is stored as `bytes`. There is no answer if its expiry
 /// has passed: it must then be deleted first.
 #[inline]
-pub(crate) fn answer(
-    mut bytes: Bytes,
-    question: Question<'_>,
-    wall_time: UnixMillis,
-) -> Option<Answer> {
+pub fn answer(mut bytes: Bytes, question: Question<'_>, wall_time: UnixMillis) -> Option<Answer> {
     if is_placeholder(&bytes) {
         return Some(Answer::Absent);
     }
@@ -76,19 +77,19 @@ pub(crate) fn answer(
 }
 
 /// Whether [`answer`] needs more of an item for this than its first [`HEAD_BYTES_MAX`] bytes.
-pub(crate) fn needs_payload(projection: &Projection) -> bool {
+pub fn needs_payload(projection: &Projection) -> bool {
     !matches!(projection, Projection::Kind | Projection::TimeToLive | Projection::ExpiryTime)
 }
 
 /// Whether `bytes` are a string without an expiry.
 #[inline]
-pub(crate) fn is_plain_string(bytes: &[u8]) -> bool {
+pub fn is_plain_string(bytes: &[u8]) -> bool {
     bytes.first() == Some(&0)
 }
 
 /// What [`answer`] gives when such a string is asked for.
 #[inline]
-pub(crate) fn answer_plain_string(mut bytes: Bytes) -> Answer {
+pub fn answer_plain_string(mut bytes: Bytes) -> Answer {
     bytes.advance(HEAD_BYTES_MIN);
     Answer::Value { value: bytes, copy: CopyOffer::None }
 }

@@ -4,7 +4,8 @@
 //! flags: u8, [expiry: i64, little-endian], payload
 //! ```
 //!
-//! A *placeholder* has only flags and an expiry, and means that the key doesn't exist (see `expiry`).
+//! A *placeholder* has only flags and an expiry, and means that the key doesn't exist (see the
+//! cell's `expiry`).
 //! A string's payload is the string. A hash's is in `fields`. The bytes may have come from another
 //! cell, so parsing gives some meaning to any bytes, and never panics.
 
@@ -16,25 +17,29 @@ const HAS_EXPIRY: u8 = 2;
 const IS_PLACEHOLDER: u8 = 4;
 
 /// What precedes the payload of an item without an expiry.
-pub(crate) const HEAD_BYTES_MIN: usize = 1;
+pub const HEAD_BYTES_MIN: usize = 1;
 /// What precedes the payload of an item with one.
-pub(crate) const HEAD_BYTES_MAX: usize = HEAD_BYTES_MIN + size_of::<UnixMillis>();
+pub const HEAD_BYTES_MAX: usize = HEAD_BYTES_MIN + size_of::<UnixMillis>();
 
 /// The bytes of a placeholder that stays until `expires_at`. No item that has an expiry is smaller.
-pub(crate) fn placeholder(expires_at: UnixMillis) -> Vec<u8> {
+pub fn placeholder(expires_at: UnixMillis) -> Vec<u8> {
     [&[IS_PLACEHOLDER | HAS_EXPIRY][..], &expires_at.0.to_le_bytes()].concat()
 }
 
+/// Whether `bytes` are a placeholder.
 #[inline]
-pub(crate) fn is_placeholder(bytes: &[u8]) -> bool {
+pub fn is_placeholder(bytes: &[u8]) -> bool {
     bytes.first().is_some_and(|flags| flags & IS_PLACEHOLDER != 0)
 }
 
 /// An item that exists. Of a placeholder, only the expiry means anything.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct Stored<'a> {
+pub struct Stored<'a> {
+    /// Its type.
     pub kind: Kind,
+    /// It is deleted once the time of day is past this.
     pub expires_at: Option<UnixMillis>,
+    /// Its contents.
     pub payload: &'a [u8],
 }
 
@@ -44,6 +49,7 @@ impl<'a> Stored<'a> {
         Self { kind: Kind::String, expires_at: None, payload }
     }
 
+    /// Reads what [`Self::encode`] made.
     #[inline]
     pub fn parse(bytes: &'a [u8]) -> Self {
         let (&flags, rest) = bytes.split_first().unwrap_or((&0, &[]));
@@ -57,6 +63,7 @@ impl<'a> Stored<'a> {
         Self { kind, expires_at: None, payload: rest }
     }
 
+    /// The bytes to store.
     pub fn encode(self) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(HEAD_BYTES_MAX + self.payload.len());
         let is_hash = u8::from(self.kind == Kind::Hash);
