@@ -646,6 +646,24 @@ Found by a review from outside, and shown by three tests in `huddle/tests/cluste
 Found by trying 0.3 from outside, and shown by `written_off_servers_that_boot_first_serve_nothing`. It gave old values, and acknowledged writes that
 vanished once the other servers were up. After a start, a server now [asks other cells first](recovery.md#written-off-servers-that-boot-first).
 
+## Floats that lie half-way still stopped a cell
+
+Found by a review from outside, and shown by `a_float_that_is_hard_to_round_costs_no_more_than_another_of_its_length`. We had priced a float by its
+length and range. But both parsers that we called refine a guess until they know how to round, so a client could choose a number that cost
+far more than its price. Raising the price would have changed how existing log entries are applied, and left us guessing
+again. [The parser is now exact arithmetic](expiry.md#what-one-key-can-cost), whose time doesn't depend on the digits.
+
+## Keys with one hash stopped backups, `KEYS` and flushes
+
+Found by the same review, and shown in `huddle/tests/cluster/backups/colliding_keys.rs`. A listed page never ends among keys with one cursor, and
+the client read or deleted each page in one call. Six values of 1 MiB, or 65,537 keys, were too much for that. It now takes a page in parts, and a
+dump can end among such keys. Over 12 MiB of colliding *keys* [still stop a scan](scanning.md).
+
+## A web page could read the dashboard
+
+Found by the same review, and shown by `without_a_password_a_web_page_cannot_read_the_dashboard_by_rebinding_its_name`. Loopback doesn't keep out
+a page whose own name resolves to it. The gateway now checks the request's `Host`.
+
 ## Open
 
 ### Empty disks of a written-off cell are never deleted

@@ -81,6 +81,23 @@ A small request can now cause much work: 4,096 `GETDEL`s may return 4 GiB. So an
 Redis adds floats as x86's `long double`, so 0.1 + 0.2 prints as 0.3, which doubles don't. Replicas
 must also agree to the last digit on any machine. So the sum is done in software (`rustc_apfloat`).
 
+## What one key can cost
+
+All three replicas apply an entry at once, so one that outlasts a lease (600 ms) stops the cell's reads. The limits count bytes: 3 MiB of
+arguments, 1 MiB of item and 8 MiB of results for one key, and an entry or a reply takes no further key after 4 MiB. That bounds time only if
+every operation takes time in proportion to the bytes that it is charged. Floats didn't, [twice](bugs.md#floats-that-lie-half-way-still-stopped-a-cell).
+
+| option | verdict |
+|---|---|
+| Charge every float as a slow one | A pipeline of 200 `INCRBYFLOAT`s would fail. It changes how existing entries are applied, so it needs a new kind of entry, and doesn't help during an upgrade |
+| Stop an entry by the clock | Replicas would differ |
+| **Read floats with one division of whole numbers** (`num-bigint`) | Chosen. The time depends only on the length and the exponent. Every result is as before, which two tests check against the old parsers, so no format changes |
+
+We had blamed only the software float's parser. Rust's own, which we called first to check the grammar, has a slow path for the same numbers,
+and ran even after the allowance was gone. Neither is called now.
+
+`cargo run --release -p huddle-item --example worst_cases` times the costliest request of each kind that we could make.
+
 ## The check
 
 The simulation has a second workload, and the audit has more clients. Both record each key's

@@ -17,6 +17,9 @@ use crate::{Change, Client, Error, Written, glob_matches};
 
 /// The keys asked for in each page, when the caller wants them all. Derived: all that a cell gives.
 const PAGE_KEYS: usize = 1024;
+/// The most keys of one page that are read or deleted at once. Only keys that were made to share a
+/// hash make a page larger. Guessed.
+pub(crate) const CALL_KEYS_MAX: usize = 2 * PAGE_KEYS;
 /// One step of a scan ends after this many pages, even if they were empty. Guessed.
 const STEP_PAGES_MAX: usize = 64;
 /// Up to this many keys in the whole cluster, counting them one by one is quick. Guessed.
@@ -58,7 +61,9 @@ impl Client {
             }
             let page = self.list(from, Some(self.database), wanted).await?;
             (from, wanted) = (page.next, wanted.saturating_sub(page.keys.len()));
-            keys.extend(self.existing(&page.keys, options).await?);
+            for listed in page.keys.chunks(CALL_KEYS_MAX) {
+                keys.extend(self.existing(listed, options).await?);
+            }
         }
         Ok(ScanPage { cursor: if from < Cursor::END { from.0 } else { 0 }, keys })
     }
@@ -163,7 +168,9 @@ impl Client {
             let page = self.list(from, database, PAGE_KEYS).await;
             let page = page.map_err(|error| if has_begun { unfinished(error) } else { error })?;
             has_begun |= !page.keys.is_empty();
-            self.delete_all(page.keys).await.map_err(unfinished)?;
+            for listed in page.keys.chunks(CALL_KEYS_MAX) {
+                self.delete_all(listed.to_vec()).await.map_err(unfinished)?;
+            }
             from = page.next;
         }
         Ok(())

@@ -14,19 +14,21 @@ use crate::resp::Reply;
 /// A page is cut once its values pass this. Derived: one reply of a server.
 const PAGE_BYTES_MAX: usize = huddle_wire::limits::REPLY_BYTES_MAX;
 
-/// Replies with the next cursor, and the entries before it.
+/// Replies with the next cursor, the entries before it, and perhaps the key to go on after.
 pub async fn page(
     chunk: &Chunk<'_>,
     client: &Client,
     range: Range<Cursor>,
+    after: Option<&Bytes>,
     count: usize,
 ) -> Result<Reply, Error> {
     // Short of memory, it goes on with one item at a time.
     let has_room = chunk.reservation.try_raise_to(chunk.other_bytes + PAGE_BYTES_MAX);
-    let page = client.dump(range, if has_room { count } else { 1 }, PAGE_BYTES_MAX).await?;
+    let page = client.dump(range, after, if has_room { count } else { 1 }, PAGE_BYTES_MAX).await?;
     let mut encoded = Vec::new();
     page.entries.iter().for_each(|entry| entry.encode(&mut encoded));
-    Ok(Reply::Array(vec![Reply::Integer(page.next.0 as i64), Reply::Bulk(encoded.into())]))
+    let parts = [Reply::Integer(page.next.0 as i64), Reply::Bulk(encoded.into())];
+    Ok(Reply::Array(parts.into_iter().chain(page.after.map(Reply::Bulk)).collect()))
 }
 
 /// Replies with one byte for each entry.

@@ -71,8 +71,8 @@ pub enum Task {
     Explain(Bytes),
     Move(CellId, Vec<Bytes>),
     Order(Order),
-    /// A page of whole items, from a range of cursors, among about so many keys.
-    Dump(std::ops::Range<Cursor>, usize),
+    /// A page of whole items, from a range of cursors and after a key, among about so many keys.
+    Dump(std::ops::Range<Cursor>, Option<Bytes>, usize),
     /// Entries in the format of [`huddle_wire::dump`], to be stored.
     Load(Bytes, IfExists),
 }

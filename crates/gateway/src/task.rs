@@ -57,7 +57,9 @@ async fn attempt(chunk: &Chunk<'_>, database: Database, task: &Task) -> Result<R
             Err(Error::Unknown(reason)) => Reply::Error(name_all(Failure::Unknown, keys, &reason)),
             moved => Reply::Integer(moved? as i64),
         },
-        Task::Dump(range, count) => dump::page(chunk, client, range.clone(), *count).await?,
+        Task::Dump(range, after, count) => {
+            dump::page(chunk, client, range.clone(), after.as_ref(), *count).await?
+        }
         Task::Load(entries, if_exists) => dump::load(client, entries.clone(), *if_exists).await?,
         Task::Order(order) => {
             let result = client.order(order.clone()).await;

@@ -6,11 +6,13 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::Full;
 use hyper::header::{self, HeaderValue};
+use hyper::http::uri::Authority;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, StatusCode};
@@ -40,12 +42,23 @@ pub struct Request {
     /// The path, without any query.
     pub path: String,
     token: Option<Vec<u8>>,
+    host: Option<HeaderValue>,
 }
 
 impl Request {
     /// Whether its bearer token is `password`.
     pub fn bears(&self, password: &Password) -> bool {
         self.token.as_ref().is_some_and(|token| password.admits(token))
+    }
+
+    /// Whether it was addressed to an IP address, to `localhost`, or to the host of `own_address`.
+    /// Any other name may be a web page's own, which its DNS server has pointed at this machine.
+    pub fn is_addressed_to(&self, own_address: &str) -> bool {
+        let Some(host) = &self.host else { return true };
+        let Ok(asked) = Authority::try_from(host.as_bytes()) else { return false };
+        let own_name = own_address.rsplit_once(':').map_or(own_address, |(name, _)| name);
+        asked.host().trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+            || ["localhost", own_name].iter().any(|name| asked.host().eq_ignore_ascii_case(name))
     }
 }
 
@@ -118,7 +131,9 @@ pub async fn serve_connection<F: Future<Output = Response>>(
     let service = service_fn(|request: hyper::Request<_>| {
         let is_read = [Method::GET, Method::HEAD].contains(request.method());
         let token = request.headers().get(header::AUTHORIZATION).and_then(bearer_token);
-        let pending = is_read.then(|| answer(Request { path: request.uri().path().into(), token }));
+        let (path, host) =
+            (request.uri().path().into(), request.headers().get(header::HOST).cloned());
+        let pending = is_read.then(|| answer(Request { path, token, host }));
         async move {
             Ok::<_, Infallible>(encode(match pending {
                 Some(response) => response.await,

@@ -8,6 +8,7 @@ use huddle_net::{Hello, Port, Security};
 use redis::Commands;
 
 use crate::support::*;
+use crate::talk::Talk;
 
 const PASSWORD: &str = "correct-horse-battery";
 
@@ -78,5 +79,23 @@ fn one_password_guards_clients_operators_and_http_and_is_never_shown() {
     for path in files(&cluster.scratch.path().join("cluster")) {
         let bytes = fs::read(&path).unwrap_or_default();
         assert!(!String::from_utf8_lossy(&bytes).contains(PASSWORD), "{}", path.display());
+    }
+}
+
+#[test]
+fn without_a_password_a_web_page_cannot_read_the_dashboard_by_rebinding_its_name() {
+    let cluster = TestCluster::start(3);
+    let status = |path: &str, host: &str| {
+        let mut talk = Talk::open(&cluster.manifest.gateways[0].http);
+        talk.send(format!("GET {path} HTTP/1.1\r\nHost: {host}\r\n\r\n"));
+        talk.reply().split(' ').nth(1).unwrap().parse::<u16>().unwrap()
+    };
+    for host in ["attacker.example", "localhost.attacker.example:80", "127.0.0.1.attacker.example"]
+    {
+        assert_eq!([status("/dashboard.json", host), status("/metrics", host)], [403; 2], "{host}");
+        assert_eq!(status("/health", host), 200);
+    }
+    for host in ["localhost", "LOCALHOST:8080", "127.0.0.1:8080", "[::1]:8080"] {
+        assert_eq!(status("/dashboard.json", host), 200, "{host}");
     }
 }

@@ -21,6 +21,7 @@ use huddle_wire::dump::entries;
 use huddle_wire::keyspace::Cursor;
 use indicatif::{HumanBytes, ProgressBar};
 
+use crate::connection::convert;
 use crate::file::{Draft, Origin, Writer};
 use crate::link::{Cluster, Link, Options};
 use crate::progress;
@@ -112,24 +113,31 @@ impl Job<'_> {
     fn copy_ranges(&self, link: &mut Link) -> anyhow::Result<()> {
         let mut page_keys = FIRST_PAGE_KEYS;
         while let Some(mut range) = nth_range(self.ranges_taken.fetch_add(1, Relaxed)) {
+            let mut after = None;
             while !range.is_empty() {
-                range.start = self.copy_page(link, &range, &mut page_keys)?;
+                (range.start, after) = self.copy_page(link, &range, after, &mut page_keys)?;
             }
         }
         Ok(())
     }
 
-    /// Copies the first page of `range`, sizes the next by it, and says where that starts.
+    /// Copies the first page of `range`, sizes the next by it, and says where that starts: at a
+    /// cursor, and perhaps after one of the keys that share it.
     fn copy_page(
         &self,
         link: &mut Link,
         range: &Range<u64>,
+        after: Option<Vec<u8>>,
         page_keys: &mut usize,
-    ) -> anyhow::Result<u64> {
+    ) -> anyhow::Result<(u64, Option<Vec<u8>>)> {
         let mut command = redis::cmd("HUDDLE.DUMP");
-        command.arg(range.start).arg(range.end).arg(*page_keys);
-        let (next, page): (u64, Vec<u8>) = link.read(&command)?;
-        ensure!(range.start < next && next <= range.end, "the gateway gave a wrong cursor");
+        command.arg(range.start).arg(range.end).arg(*page_keys).arg(&after);
+        let mut parts: Vec<redis::Value> = link.read(&command)?;
+        parts.resize(3, redis::Value::Nil);
+        let (next, page, last): (u64, Vec<u8>, Option<Vec<u8>>) =
+            convert(redis::Value::Array(parts))?;
+        let has_advanced = (range.start, &after) < (next, &last);
+        ensure!(has_advanced && next <= range.end, "the gateway gave a wrong cursor");
         let page = Bytes::from(page);
         let count = entries(page.clone()).try_fold(0, |count, entry| {
             ensure!(entry?.is_within_limits(), "an item is too large to be restored");
@@ -141,7 +149,7 @@ impl Job<'_> {
             *page_keys = fitting.clamp(1, PAGE_KEYS_MAX.min(*page_keys * 4));
         }
         self.bar.inc(next - range.start);
-        Ok(next)
+        Ok((next, last))
     }
 }
 

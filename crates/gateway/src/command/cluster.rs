@@ -22,13 +22,16 @@ pub fn move_keys(mut arguments: Words) -> Result<Task, Refusal> {
     Ok(Task::Move(target, arguments.into_vec()))
 }
 
-/// `HUDDLE.DUMP from to count`
+/// `HUDDLE.DUMP from to count [after]`
 pub fn dump(arguments: Words) -> Result<Task, Refusal> {
     let (from, to) = (Cursor(number(&arguments[0])?), Cursor(number(&arguments[1])?));
     if from >= to || to > Cursor::END {
         return Err("ERR HUDDLE.DUMP takes two rising cursors, of at most 2^48".into());
     }
-    Ok(Task::Dump(from..to, number(&arguments[2])?))
+    if arguments.len() > 4 {
+        return Err(syntax_error());
+    }
+    Ok(Task::Dump(from..to, arguments.get(3).cloned(), number(&arguments[2])?))
 }
 
 /// `HUDDLE.LOAD REPLACE|KEEP entries`

@@ -3,7 +3,8 @@
 //! `/health` and `/ready` are open to all. With a password, anything that says more needs it as a
 //! bearer token. The page and its files say nothing of the cluster, and a browser can't send a
 //! token for them, so a client that hasn't logged in gets the page too, marked as refused, and it
-//! asks for the password.
+//! asks for the password. Without a password, loopback is the only guard, so a request must also
+//! be addressed to this machine by a name that no web page can have.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -90,6 +91,9 @@ impl Site {
             "/health" => Response::text(200, "ok"),
             "/ready" if self.gateway.is_ready() => Response::text(200, "ready"),
             "/ready" => Response::text(503, "not connected to the cluster"),
+            _ if self.is_misaddressed(&request) => {
+                Response::text(403, "without a password, use localhost or an IP address")
+            }
             "/" => Response {
                 status: if right == Right::Unauthenticated { 401 } else { 200 },
                 content_type: "text/html; charset=utf-8",
@@ -103,6 +107,12 @@ impl Site {
             "/dashboard.json" => self.dashboard().await,
             _ => Response::text(404, "there is /, /metrics, /health and /ready"),
         }
+    }
+
+    fn is_misaddressed(&self, request: &Request) -> bool {
+        let args = &self.gateway.args;
+        let relies_on_loopback = args.password_file.is_none() && !args.insecure;
+        relies_on_loopback && !request.is_addressed_to(args.http.as_deref().unwrap_or_default())
     }
 
     async fn dashboard(&self) -> Response {

@@ -1,5 +1,6 @@
 //! `huddle backup` and `huddle restore`, on real processes. `.ci/stock` tests `huddle import`.
 
+mod colliding_keys;
 mod faults;
 mod losing_a_cell;
 
