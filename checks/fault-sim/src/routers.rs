@@ -136,6 +136,7 @@ impl World {
                 self.commands_written(router, ticket, &results);
             }
             Output::Answered(ticket, answered) => self.answered(router, ticket, &answered)?,
+            Output::Refused(_) => unreachable!("the clients' few queries all fit under the limit"),
             Output::Listed(ticket, page) => self.listed(router, ticket, page)?,
             Output::Written(ticket, results) => self.written(router, ticket, &results),
         }

@@ -178,6 +178,10 @@ impl Driver {
                 Output::Answered(ticket, answered) => {
                     answer(self.readers.remove(&ticket), answered)
                 }
+                Output::Refused(ticket) => {
+                    let caller = self.readers.remove(&ticket);
+                    drop(caller.map(|caller| caller.send(Err(Rejected::Overloaded))));
+                }
                 Output::Written(ticket, written) => answer(self.writers.remove(&ticket), written),
                 Output::Listed(ticket, page) => answer(self.listers.remove(&ticket), page),
             }

@@ -136,7 +136,9 @@ impl Args {
             mirrors: self.mirrors,
             hint_bytes_max: self.hint_bytes,
             value_bytes_max: self.buffer_bytes / self.thread_count().min(ROUTER_SHARES_MAX),
-            ..defaults
+            // Each connection waits for its chunk, and the buffers bound what chunks ask for.
+            sheds_backlog: false,
+            keys_in_flight_max: usize::MAX,
         }
     }
 }

@@ -13,15 +13,18 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
+use huddle_client::Shedding;
+use huddle_net::clock;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::backlog::Arrivals;
 use crate::chunk::{Chunk, ChunkHistory};
 use crate::gateway::Worker;
 use crate::memory::Reservation;
 use crate::observe::{Activity, Record};
 use crate::pacing::Pacing;
-use crate::queue::Queue;
+use crate::queue::{Entry, Queue};
 use crate::resp::{Command, Outbox, Parser, Reply};
 use crate::session::Session;
 use crate::slow_log::Finished;
@@ -34,6 +37,9 @@ pub const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// The same, for a client that holds memory for which others are waiting. Guessed.
 const SHORTAGE_STALL_TIMEOUT: Duration = Duration::from_millis(500);
+/// The same, for a client that can send no more until it reads, and for whose replies there is no
+/// more room. It would wait for ever. Guessed: longer than a client's pause to collect garbage.
+const DEADLOCK_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a closing connection waits for its last reply to be read. Guessed.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -43,6 +49,14 @@ const IDLE_TRANSACTION_BYTES_MAX: usize = 64 << 10;
 const INPUT_BYTES_USUAL: usize = 8 << 10;
 /// The most read at once, which is about the most in a chunk of small commands. Guessed.
 const READ_BYTES_MAX: usize = 2 << 20;
+/// The connections that are busy on one thread share this much memory for parsed commands. Guessed.
+const QUEUE_BYTES_ALL: usize = 4 << 20;
+/// Each may still have this much. Guessed: a pipeline of a thousand `GET`s.
+const QUEUE_BYTES_USUAL: usize = 256 << 10;
+/// And this much when memory is scarce. Guessed: one of a hundred.
+const QUEUE_BYTES_MIN: usize = 32 << 10;
+/// A client that hasn't logged in gets this much. Guessed: the commands of a handshake.
+const STRANGER_QUEUE_BYTES: usize = 1 << 10;
 
 const OVERLOADED: &str = "ERR the gateway is short of memory, and closes its greediest connections";
 
@@ -52,22 +66,27 @@ pub async fn serve(
     record: Arc<Record>,
     worker: &Worker,
 ) {
+    let session = Session::new(record.clone(), &worker.gateway);
     let mut connection = Connection {
         stream,
+        id: record.id,
         worker,
-        session: Session::new(record.clone(), &worker.gateway),
+        reservation: join_budget(worker, &session),
+        session,
         activity: Activity::new(worker),
         parser: Parser::default(),
         input: BytesMut::new(),
         input_bytes_allocated: 0,
+        unfinished_bytes: 0,
         input_ended: false,
+        arrivals: Arrivals::default(),
         queue: Queue::default(),
         pacing: Pacing::default(),
         lacks_room: false,
+        reads_only_after_sending: false,
         outbox: Outbox::default(),
         is_flushed: true,
         history: ChunkHistory::default(),
-        reservation: worker.gateway.memory.join(),
         login_deadline: Instant::now() + LOGIN_TIMEOUT,
     };
     if let Some(Err(error)) = worker.gateway.connections.list_while(&record, connection.run()).await
@@ -76,8 +95,14 @@ pub async fn serve(
     }
 }
 
+fn join_budget<'a>(worker: &'a Worker, session: &Session) -> Reservation<'a> {
+    let gateway = &worker.gateway;
+    if session.is_unauthenticated() { &gateway.strangers_memory } else { &gateway.memory }.join()
+}
+
 struct Connection<'a, S> {
     stream: S,
+    id: u64,
     worker: &'a Worker,
     session: Session<'a>,
     activity: Activity<'a>,
@@ -85,11 +110,16 @@ struct Connection<'a, S> {
     input: BytesMut,
     /// The size of the allocation that `input` is the end of.
     input_bytes_allocated: usize,
+    /// How much had come of the next command, if the parser found that it wasn't whole.
+    unfinished_bytes: usize,
     input_ended: bool,
+    arrivals: Arrivals,
     queue: Queue,
     pacing: Pacing,
     /// Whether the last chunk found no room for its values beside the replies still unsent.
     lacks_room: bool,
+    /// Whether the client has filled the input buffer, and has read nothing for a while.
+    reads_only_after_sending: bool,
     outbox: Outbox,
     /// Whether all that has left the outbox has also left TLS's buffer.
     is_flushed: bool,
@@ -122,12 +152,20 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
         let Some(deadline) = self.deadline() else {
             return poll_fn(|context| self.poll_transfer(context)).await;
         };
+        let began = Instant::now();
         while Instant::now() < deadline {
             let next_look = deadline.min(Instant::now() + SHORTAGE_STALL_TIMEOUT);
             if let Ok(result) = timeout_at(next_look, poll_fn(|it| self.poll_transfer(it))).await {
                 return result;
             }
-            if self.reservation.keeps_others_waiting() {
+            let is_deadlocked = !self.has_room_for_input() && !self.session.is_unauthenticated();
+            if is_deadlocked && self.worker.gateway.memory.has_spare_room() && !self.lacks_room {
+                self.reads_only_after_sending = true;
+                return Ok(());
+            }
+            if self.reservation.keeps_others_waiting()
+                || is_deadlocked && began.elapsed() >= DEADLOCK_TIMEOUT
+            {
                 self.worker.gateway.metrics.connections_refused.inc();
                 return Err(io::ErrorKind::OutOfMemory.into());
             }
@@ -150,17 +188,21 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
                 self.queue = Queue::default();
                 return Ok(true);
             };
+            self.shed_old_reads();
             self.run_chunk().await;
             // Input that arrives before these replies are written was sent without waiting for
-            // them. Reading it now lets `pacing` see that.
-            if self.input.len() < READ_BYTES_MAX && !self.session.is_unauthenticated() {
-                let _whatever_has_come =
-                    poll_fn(|context| Poll::Ready(self.poll_read(context))).await?;
+            // them. Reading it now lets `pacing` and `backlog` see that.
+            if self.input.len() < READ_BYTES_MAX
+                && !self.session.is_unauthenticated()
+                && poll_fn(|context| Poll::Ready(self.poll_read(context))).await?.is_ready()
+            {
+                self.history.note_backlog();
             }
             let _whatever_the_socket_takes =
                 poll_fn(|context| Poll::Ready(self.poll_write(context))).await?;
             self.outbox.unshare();
             self.session.unshare();
+            self.shrink_input();
             if !self.reservation.set(self.held_bytes()) {
                 self.worker.gateway.metrics.connections_refused.inc();
                 return Err(io::ErrorKind::OutOfMemory.into());
@@ -172,8 +214,44 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
     }
 
     fn may_run_chunk(&self) -> bool {
-        let is_short = self.lacks_room || self.worker.gateway.memory.is_short();
-        self.outbox.remaining() <= if is_short { 0 } else { self.session.limits().bytes_max / 4 }
+        let memory = &self.worker.gateway.memory;
+        let is_tight = self.lacks_room || memory.is_tight();
+        self.outbox.remaining() <= if is_tight { 0 } else { self.session.limits().bytes_max / 4 }
+            || self.reads_only_after_sending
+                && !self.has_room_for_input()
+                && !self.lacks_room
+                && memory.has_spare_room()
+    }
+
+    fn shed_old_reads(&mut self) {
+        let Self { queue, arrivals, worker, .. } = self;
+        let lag = queue.oldest_read_at().map_or(Duration::ZERO, |at| arrivals.lag(at));
+        if !lag.is_zero() && worker.gateway.overload.should_shed(clock::now(), self.id, lag) {
+            let count = queue.refuse_reads(|at| Shedding::is_too_old(arrivals.lag(at)));
+            worker.counters().reads_shed.fetch_add(count, Relaxed);
+        }
+    }
+
+    /// How much memory its parsed commands may take.
+    fn queue_bytes_max(&self) -> usize {
+        if self.session.is_unauthenticated() {
+            return STRANGER_QUEUE_BYTES;
+        }
+        let gateway = &self.worker.gateway;
+        let part = gateway.part_for_one_chunk(QUEUE_BYTES_ALL).max(QUEUE_BYTES_USUAL);
+        part.min(gateway.memory.read_ahead_bytes().max(QUEUE_BYTES_MIN))
+    }
+
+    /// How long the input may grow. There is room to read past the longest command, so that a
+    /// longer one is seen to be so.
+    fn input_bytes_max(&self) -> usize {
+        let longest_bytes = self.session.limits().bytes_max + INPUT_BYTES_USUAL;
+        let wanted_bytes = self.worker.gateway.memory.read_ahead_bytes();
+        wanted_bytes.max(2 * self.unfinished_bytes).clamp(INPUT_BYTES_USUAL, longest_bytes)
+    }
+
+    fn has_room_for_input(&self) -> bool {
+        self.input.len() < self.input_bytes_max()
     }
 
     async fn run_chunk(&mut self) {
@@ -199,7 +277,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
 
     async fn await_rest_of_pipeline(&mut self) -> io::Result<()> {
         while self.queue.iter().next_back().is_some_and(Step::is_pipelined_read)
-            && !(self.queue.is_full() || self.input_ended || self.session.has_ended())
+            && !(self.input_ended || self.session.has_ended())
+            && !self.queue.is_full(self.queue_bytes_max())
             && self.input.len() < INPUT_BYTES_USUAL
             && let Some(until) = self.pacing.wait_until(!self.input.is_empty())
             && let Ok(read) = timeout_at(until, poll_fn(|context| self.poll_read(context))).await
@@ -215,6 +294,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
         if self.input.is_empty() {
             self.pacing.end_burst();
             self.history.end_query();
+            self.arrivals.note_caught_up();
         }
     }
 
@@ -222,8 +302,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
     fn parse_ahead(&mut self) {
         let was_logged_in = !self.session.is_unauthenticated();
         let (mut commands, mut reads) = (0, 0);
-        while !self.session.has_ended() && !self.queue.is_full() {
-            match self.parser.next(&mut self.input, self.session.limits()) {
+        let queue_bytes_max = self.queue_bytes_max();
+        while !self.session.has_ended() && !self.queue.is_full(queue_bytes_max) {
+            let parsed = self.parser.next(&mut self.input, self.session.limits());
+            let arrived_at = self.arrivals.time_of_parsed(self.input.len());
+            self.unfinished_bytes = if parsed == Ok(None) { self.input.len() } else { 0 };
+            match parsed {
                 Ok(None) => break,
                 Ok(Some(Command { name: None, .. })) => {}
                 Ok(Some(Command { name: Some(name), arguments })) => {
@@ -231,22 +315,20 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
                     self.activity.note_command(&self.session, &name, &arguments);
                     self.session.interpret(&name, arguments, |step, held_bytes| {
                         reads += usize::from(step.is_pipelined_read());
-                        self.queue.push(step, name.clone(), held_bytes);
+                        self.queue.push(Entry { step, name: name.clone(), held_bytes, arrived_at });
                     });
                 }
                 Err(error) => {
                     self.worker.gateway.metrics.protocol_errors.inc();
                     self.session.end();
-                    self.queue.push(
-                        Step::Reply(Reply::Error(format!("ERR Protocol error: {error}"))),
-                        Bytes::new(),
-                        0,
-                    );
+                    let step = Step::Reply(Reply::Error(format!("ERR Protocol error: {error}")));
+                    self.queue.push(Entry { step, name: Bytes::new(), held_bytes: 0, arrived_at });
                 }
             }
         }
         // After `RESET`, it has as long to log in as a new connection.
-        if was_logged_in && self.session.is_unauthenticated() {
+        if was_logged_in == self.session.is_unauthenticated() {
+            self.reservation = join_budget(self.worker, &self.session);
             self.login_deadline = Instant::now() + LOGIN_TIMEOUT;
         }
         self.worker.counters().commands.fetch_add(commands, Relaxed);
@@ -294,7 +376,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
                     self.worker.counters().output_bytes.fetch_add(written as u64, Relaxed);
                 }
             }
-            self.is_flushed = false;
+            (self.is_flushed, self.reads_only_after_sending) = (false, false);
         }
         if !self.is_flushed {
             ready!(Pin::new(&mut self.stream).poll_flush(context))?;
@@ -305,9 +387,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
 
     /// Reads all that has come, within bounds, so that a pipeline makes a large chunk.
     fn poll_read(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
-        // There is room to read past the longest command, so that a longer one is seen to be so.
-        let input_bytes_max = self.session.limits().bytes_max + INPUT_BYTES_USUAL;
-        let bytes_max = input_bytes_max.min(self.input.len() + READ_BYTES_MAX);
+        let bytes_before = self.input.len();
+        let bytes_max = self.input_bytes_max().min(bytes_before + READ_BYTES_MAX);
         let mut progress = Poll::Pending;
         while !self.input_ended && !self.session.has_ended() && self.input.len() < bytes_max {
             if self.input.len() == self.input.capacity() || self.input.is_empty() {
@@ -321,6 +402,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
             self.input_ended = count == 0;
             self.worker.counters().input_bytes.fetch_add(count as u64, Relaxed);
             progress = Poll::Ready(Ok(()));
+        }
+        if let bytes @ 1.. = self.input.len() - bytes_before {
+            let is_held_back = self.input.len() >= bytes_max.min(READ_BYTES_MAX);
+            self.arrivals.note_read(clock::now(), bytes, is_held_back);
         }
         progress
     }

@@ -9,6 +9,7 @@ use huddle_client::{Client, Error};
 use tokio::sync::{SetOnce, watch};
 
 use crate::Args;
+use crate::backlog::Overload;
 use crate::info::LastClusterStats;
 use crate::memory::Memory;
 use crate::observe::{Connections, Metrics, Monitors, Sharing, ThreadCounters};
@@ -16,11 +17,17 @@ use crate::session::Passwords;
 use crate::slow_log::SlowLog;
 use crate::upgrade::Upgrade;
 
+/// Strangers' budget is this part of the clients'. Guessed: a thousand may be logging in at once.
+const STRANGERS_MEMORY_DIVISOR: usize = 8;
+
 /// The state of the whole process.
 pub struct Gateway {
     pub args: Args,
     pub passwords: Passwords,
     pub memory: Memory,
+    /// For connections that haven't logged in, so that they can take nothing from the others.
+    pub strangers_memory: Memory,
+    pub overload: Overload,
     pub metrics: Metrics,
     pub connections: Connections,
     pub monitors: Monitors,
@@ -53,6 +60,8 @@ impl Gateway {
         Self {
             passwords,
             memory: Memory::new(args.buffer_bytes),
+            strangers_memory: Memory::new(args.buffer_bytes / STRANGERS_MEMORY_DIVISOR),
+            overload: Overload::default(),
             metrics: Metrics::default(),
             connections: Connections::default(),
             monitors: Monitors::default(),
@@ -92,6 +101,16 @@ impl Gateway {
     /// How long a read or a write may take.
     pub fn deadline(&self) -> Duration {
         Duration::from_millis(self.args.deadline_ms)
+    }
+
+    /// How many clients are connected, logged in or not.
+    pub fn connection_count(&self) -> usize {
+        self.memory.holders() + self.strangers_memory.holders()
+    }
+
+    /// An even part of `whole`, among the chunks that are running on an average thread.
+    pub fn part_for_one_chunk(&self, whole: usize) -> usize {
+        whole / (self.chunks_running.load(Relaxed) / self.clients.len()).max(1)
     }
 
     /// Permission to run a chunk, unless the gateway is stopping.

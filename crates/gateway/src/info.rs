@@ -131,7 +131,7 @@ fn server(gateway: &Gateway) -> Fields {
 
 fn clients(gateway: &Gateway) -> Fields {
     fields![
-        connected_clients: gateway.memory.holders(),
+        connected_clients: gateway.connection_count(),
         maxclients: gateway.args.max_clients,
         blocked_clients: 0,
     ]

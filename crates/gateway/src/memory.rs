@@ -1,8 +1,11 @@
 //! One budget for what all connections hold: unfinished commands, values fetched, and unsent replies.
 //!
-//! A connection's *share* is the budget divided by the number of connections. There are three
+//! A connection's *share* is the budget divided by the number of connections. There are four
 //! rules.
 //!
+//! - Well before the budget is reached, connections stop reading ahead, and begin no chunk while a
+//!   reply is unsent. So commands can't take the room that their own values need, and values that
+//!   have been fetched nearly always fit.
 //! - Values are kept only if they fit: within three quarters of the budget, or within all of it for
 //!   a connection that is within its share. Otherwise they are dropped, and the read waits for room
 //!   or is refused.
@@ -59,6 +62,24 @@ impl Memory {
     /// Whether some read is waiting for room.
     pub fn is_short(&self) -> bool {
         self.waiters.load(Relaxed) > 0
+    }
+
+    /// Whether connections should hold as few replies as they can.
+    pub fn is_tight(&self) -> bool {
+        self.is_short() || self.held_bytes() > self.budget_bytes / 2
+    }
+
+    /// Whether more replies may pile up for a client that reads none until it has sent everything.
+    pub fn has_spare_room(&self) -> bool {
+        !self.is_short() && self.held_bytes() < self.unreserved_bytes() - self.budget_bytes / 16
+    }
+
+    /// What a connection may hold of commands that aren't needed yet, before parsing and again
+    /// after. A buffer may be twice as large as its contents, so all these come to under a half of
+    /// the budget.
+    pub fn read_ahead_bytes(&self) -> usize {
+        let is_plentiful = self.held_bytes() <= self.budget_bytes / 4;
+        if is_plentiful { usize::MAX } else { self.budget_bytes / self.holders().max(1) / 8 }
     }
 
     pub fn join(&self) -> Reservation<'_> {

@@ -162,7 +162,8 @@ impl SlowLog {
             return;
         }
         let steps = chunk.queue.iter().zip(chunk.queue.names()).take(chunk.step_count);
-        let mut commands = steps.filter(|(step, _)| !matches!(step, Step::Reply(_) | Step::Last));
+        let mut commands = steps
+            .filter(|(step, _)| !matches!(step, Step::Reply(_) | Step::Refused(_) | Step::Last));
         let Some((step, name)) = commands.next() else { return };
         let (words, details) = (words(name, step), details(chunk, 1 + commands.count()));
         let address = chunk.client_address.to_string();

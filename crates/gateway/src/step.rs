@@ -19,6 +19,8 @@ use crate::slow_log;
 pub enum Step {
     /// Nothing but to reply, in turn.
     Reply(Reply),
+    /// The same for a read that was refused for overload, with this error. It contacted no server.
+    Refused(String),
     /// To report the fan-out of the query before it.
     Last,
     Access(Database, Access),

@@ -14,8 +14,10 @@ use crate::Ticket;
 /// The shortest delay before a hedge. Guessed. Hedging much earlier was measured, and added 0.06 to
 /// fan-out beside a slow server (`journal/choosing-a-replica.md`).
 const HEDGE_AFTER_MIN: Duration = Duration::from_millis(25);
-/// The longest delay before a hedge, and the time after which a write counts as late. Guessed.
-const HEDGE_AFTER_MAX: Duration = Duration::from_millis(250);
+/// The longest. Derived: a read that meets a paused server still ends well within 250 ms.
+const HEDGE_AFTER_MAX: Duration = Duration::from_millis(120);
+/// After this long a write counts as late, and so does a query, however slow others are. Guessed.
+const LATE_AFTER_MAX: Duration = Duration::from_millis(250);
 /// The record of the slowest recent reply decays by one part in this many with each reply. Guessed.
 const SLOWEST_FADES_OVER_REPLIES: u32 = 2048;
 
@@ -72,7 +74,7 @@ pub(crate) struct InFlight {
 
 impl InFlight {
     pub fn new() -> Self {
-        Self { by_id: BTreeMap::new(), last_id: RequestId(0), slowest: HEDGE_AFTER_MAX / 4 }
+        Self { by_id: BTreeMap::new(), last_id: RequestId(0), slowest: LATE_AFTER_MAX / 4 }
     }
 
     pub fn add(&mut self, sent: SentRequest) -> (RequestId, &SentRequest) {
@@ -109,15 +111,20 @@ impl InFlight {
     /// Notes how long a read took.
     pub fn measure(&mut self, latency: Duration) {
         let faded = self.slowest - self.slowest / SLOWEST_FADES_OVER_REPLIES;
-        self.slowest = faded.max(latency.min(HEDGE_AFTER_MAX));
+        self.slowest = faded.max(latency.min(LATE_AFTER_MAX));
     }
 
-    /// The requests that have just become late: far slower than any recent read. A hedge counts in
-    /// fan-out, so the threshold rises when the whole machine is slow.
+    /// A read is late after this long: far slower than any recent one. A hedge counts in fan-out,
+    /// so the threshold rises when the whole machine is slow.
+    pub fn read_timeout(&self) -> Duration {
+        (self.slowest * 2).clamp(HEDGE_AFTER_MIN, LATE_AFTER_MAX)
+    }
+
+    /// The requests that have just become late.
     pub fn newly_late(&mut self, now: Time) -> Vec<RequestId> {
-        let read_timeout = (self.slowest * 2).clamp(HEDGE_AFTER_MIN, HEDGE_AFTER_MAX);
+        let read_timeout = self.read_timeout().min(HEDGE_AFTER_MAX);
         let timeout = |sent: &SentRequest| match sent.purpose {
-            Purpose::Write | Purpose::List => HEDGE_AFTER_MAX,
+            Purpose::Write | Purpose::List => LATE_AFTER_MAX,
             Purpose::Read { .. } | Purpose::Witness(_) | Purpose::Mirror => read_timeout,
         };
         let old = self.by_id.iter_mut().take_while(|(_, old)| now - old.sent_at >= read_timeout);

@@ -39,7 +39,7 @@
 //!
 //! The load is in thousandths of the server's CPU. The penalties are for another failure domain,
 //! and for outlier latency (`slowness`). A hedged request counts in fan-out, so it is sent only
-//! after twice the slowest recent reply, between 25 and 250 ms (`in_flight`).
+//! after twice the slowest recent reply, between 25 and 120 ms (`in_flight`), and within a budget.
 //!
 //! # An example
 //!
@@ -79,6 +79,7 @@
 //! | `router` | inputs, timers and bounds |
 //! | `operation` | one query, write or page of a scan, from its keys to its results |
 //! | `cluster`, `server`, `in_flight`, `slowness`, `silence` | choosing a replica, and detecting a slow or silent one |
+//! | `overload` | admitting only what can be finished, and a budget for extra requests |
 //! | `hints`, `proofs`, `copies` | where moved items are, and leased copies of shared ones |
 //! | `mirror` | the same copies, held by a server for all routers |
 //! | `background`, `subscriptions` | keeping all that fresh, over peer ports |
@@ -91,6 +92,7 @@ mod in_flight;
 mod mirror;
 mod operation;
 mod options;
+mod overload;
 mod proofs;
 mod router;
 mod server;
@@ -104,5 +106,6 @@ pub use hints::Hints;
 pub use huddle_wire::Port;
 pub use mirror::{Mirror, MirrorCounters};
 pub use options::{Options, Reads};
+pub use overload::Shedding;
 pub use router::Router;
 pub use types::*;

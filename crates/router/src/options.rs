@@ -23,6 +23,10 @@ pub struct Options {
     pub keys_in_flight_max: usize,
     /// The most bytes of values that unfinished queries may hold. A query that passes it fails.
     pub value_bytes_max: usize,
+    /// Whether to refuse the oldest waiting queries while new ones keep coming faster than they
+    /// end. Turn it off if your own callers wait for their answers. A query is then refused only
+    /// after waiting for two thirds of its deadline.
+    pub sheds_backlog: bool,
 }
 
 impl Default for Options {
@@ -36,6 +40,7 @@ impl Default for Options {
             hint_bytes_max: 64 << 20,
             keys_in_flight_max: 1 << 18,
             value_bytes_max: 512 << 20,
+            sheds_backlog: true,
         }
     }
 }

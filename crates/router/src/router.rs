@@ -3,7 +3,7 @@
 //! Queries have no timers of their own. While any is unfinished, one sweep every few milliseconds
 //! serves for all deadlines, pauses and hedges.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,8 +19,9 @@ use huddle_wire::{Map, RequestId, RouterId, ServerId, Time, probe};
 use crate::background::Background;
 use crate::cluster::Cluster;
 use crate::copies::Copies;
-use crate::in_flight::{InFlight, SentRequest};
+use crate::in_flight::{InFlight, Purpose, SentRequest};
 use crate::operation::{Batch, Failure, Listing, Operation, Query};
+use crate::overload::{Admission, Budget, WaitingQuery};
 use crate::proofs::Proofs;
 use crate::shared::Shared;
 use crate::silence::REPORTED_SILENCE;
@@ -39,6 +40,9 @@ const FORMER_LEADER_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Router {
     shared: Shared,
     background: Background,
+    admission: Admission,
+    /// Late reads that wait for the budget to allow a hedge, the oldest first.
+    unhedged: VecDeque<RequestId>,
     operations: BTreeMap<Ticket, Operation>,
     /// The operations that inputs have touched since the last `advance`.
     to_advance: Vec<Ticket>,
@@ -62,11 +66,15 @@ impl Router {
             mirrors: MirrorChooser::default(),
             planner: Planner::new(0),
             counters: Counters::default(),
+            hedge_budget: Budget::full(now),
+            fallback_budget: Budget::full(now),
             value_bytes: 0,
             options,
         };
         Self {
             background: Background::new(now, &mut shared),
+            admission: Admission::new(&shared.options),
+            unhedged: VecDeque::new(),
             shared,
             operations: BTreeMap::new(),
             to_advance: Vec::new(),
@@ -105,6 +113,8 @@ impl Router {
     pub fn limit_values(&mut self, ticket: Ticket, bytes_max: usize) {
         if let Some(Operation::Query(query)) = self.operations.get_mut(&ticket) {
             query.value_bytes_max = bytes_max;
+        } else if let Some(query) = self.admission.newest().filter(|it| it.ticket == ticket) {
+            query.value_bytes_max = bytes_max;
         }
     }
 
@@ -123,9 +133,30 @@ impl Router {
         projections: Option<Vec<Projection>>,
     ) -> Result<Ticket, Rejected> {
         let ticket = self.admit(keys.iter())?;
-        let lacking = self.background.hints_are_lacking(&self.shared);
-        let query = Query::new(now, ticket, keys, want, projections, lacking, &mut self.shared);
-        Ok(self.begin(now, ticket, Operation::Query(query)))
+        let (arrived_at, value_bytes_max) = (now, usize::MAX);
+        let query = WaitingQuery { ticket, arrived_at, keys, want, projections, value_bytes_max };
+        self.admission.push(query);
+        self.begin_waiting_queries(now);
+        Ok(ticket)
+    }
+
+    /// Refuses the queries that have waited too long, and begins those for which there is room.
+    fn begin_waiting_queries(&mut self, now: Time) {
+        while let Some(query) = self.admission.pop_refused(now) {
+            probe::hit("router: refused a query that had waited");
+            self.keys_in_flight -= query.keys.len();
+            self.shared.counters.overloaded += 1;
+            self.shared.cluster.outputs.push_back(Output::Refused(query.ticket));
+        }
+        while let Some(waiting) = self.admission.pop_admitted(now) {
+            let WaitingQuery { ticket, keys, want, projections, .. } = waiting;
+            let shared = &mut self.shared;
+            let lacking = self.background.hints_are_lacking(shared);
+            let mut query = Query::new(now, ticket, keys, want, projections, lacking, shared);
+            query.backdate(waiting.arrived_at, shared);
+            query.value_bytes_max = waiting.value_bytes_max;
+            self.begin(now, ticket, Operation::Query(query));
+        }
     }
 
     /// Begins a write. It isn't atomic, but changes to one key are applied in order.
@@ -219,8 +250,8 @@ impl Router {
             if sent.is_read() || refusal != Refusal::NotLeader {
                 cluster.server(server).fail(now);
             }
-            if sent.is_read() && refusal == Refusal::Overloaded {
-                cluster.server(server).note_overloaded();
+            if sent.is_read() {
+                cluster.server(server).note_refused_read();
             }
             return self.fail(now, reply.id, Failure::Refused);
         }
@@ -232,6 +263,8 @@ impl Router {
             let server = cluster.server(server);
             server.slowness.record_reply(now, sent.sent_at, was_slow);
             server.served_read();
+            self.shared.hedge_budget.earn();
+            self.shared.fallback_budget.earn();
         }
         if let Some(operation) = self.operations.get_mut(&sent.ticket) {
             self.to_advance.push(sent.ticket);
@@ -284,20 +317,16 @@ impl Router {
             if !self.woke_late {
                 self.hedge_late_requests(now);
                 self.notice_silent_leaders(now);
+                self.admission.release_late(now, self.shared.in_flight.read_timeout());
             }
             self.to_advance.clear();
             self.to_advance.extend(self.operations.keys());
         }
-        self.to_advance.sort_unstable();
-        self.to_advance.dedup();
-        for ticket in self.to_advance.drain(..) {
-            let Some(operation) = self.operations.get_mut(&ticket) else { continue };
-            if !operation.has_ended(now) {
-                operation.advance(now, &mut self.shared);
-            } else if let Some(operation) = self.operations.remove(&ticket) {
-                self.keys_in_flight -= operation.len();
-                let output = operation.end(now, &mut self.shared);
-                self.shared.cluster.outputs.push_back(output);
+        loop {
+            self.advance_operations(now);
+            self.begin_waiting_queries(now);
+            if self.to_advance.is_empty() {
+                break;
             }
         }
         if sweeping {
@@ -307,7 +336,44 @@ impl Router {
         self.background.advance(now, &mut self.shared);
     }
 
+    fn advance_operations(&mut self, now: Time) {
+        self.to_advance.sort_unstable();
+        self.to_advance.dedup();
+        for ticket in self.to_advance.drain(..) {
+            let Some(operation) = self.operations.get_mut(&ticket) else { continue };
+            if !operation.has_ended(now) {
+                operation.advance(now, &mut self.shared);
+            } else if let Some(operation) = self.operations.remove(&ticket) {
+                self.keys_in_flight -= operation.len();
+                if let Operation::Query(query) = &operation {
+                    self.admission.finish(now, ticket, query.mean_value_bytes());
+                }
+                let output = operation.end(now, &mut self.shared);
+                self.shared.cluster.outputs.push_back(output);
+            }
+        }
+    }
+
     fn hedge_late_requests(&mut self, now: Time) {
+        let already_withheld = self.unhedged.len();
+        self.note_late_requests(now);
+        let newly_late = self.unhedged.len() - already_withheld;
+        while let Some(&id) = self.unhedged.front() {
+            if let Some(sent) = self.shared.in_flight.get(id)
+                && let Some(operation) = self.operations.get_mut(&sent.ticket)
+            {
+                if !self.shared.hedge_budget.try_spend(now, 1) {
+                    probe::hit("router: a hedge waits for the budget");
+                    break;
+                }
+                operation.handle_failure(now, id, sent, Failure::Late);
+            }
+            self.unhedged.pop_front();
+        }
+        self.shared.counters.hedges_withheld += newly_late.min(self.unhedged.len()) as u64;
+    }
+
+    fn note_late_requests(&mut self, now: Time) {
         for id in self.shared.in_flight.newly_late(now) {
             let Shared { cluster, in_flight, .. } = &mut self.shared;
             let Some(sent) = in_flight.get(id) else { continue };
@@ -322,8 +388,9 @@ impl Router {
                     cluster.suspect_leader(sent.cell);
                 }
             }
-            if let Some(operation) = self.operations.get_mut(&sent.ticket) {
-                operation.handle_failure(now, id, sent, Failure::Late);
+            // A write is never sent twice.
+            if !matches!(sent.purpose, Purpose::Write) {
+                self.unhedged.push_back(id);
             }
         }
     }
@@ -407,6 +474,8 @@ impl Router {
             hints: self.shared.hints.len() as u64,
             hint_bytes: self.shared.hints.bytes() as u64,
             keys_in_flight: self.keys_in_flight as u64,
+            queries_waiting: self.admission.waiting_queries() as u64,
+            in_flight_limit_bytes: self.admission.limit_bytes() as u64,
             ..self.shared.counters
         }
     }

@@ -35,7 +35,7 @@ const AVOIDANCE_MAX: Duration = Duration::from_secs(3);
 /// that a leader, which alone advises copies, still gets reads. Guessed.
 const LOAD_FLOOR: u32 = 150;
 const LOAD_MAX: u32 = 1000;
-/// How many reads may be outstanding at a server that has just refused one for overload. Guessed.
+/// How many reads may be outstanding at a server that has just refused one. Guessed.
 const READS_ALLOWED_MIN: u32 = 4;
 /// A server in another domain ranks as if this many more reads were outstanding, so a queue at the
 /// near one spills over to it. Guessed: a few milliseconds of a server's work.
@@ -83,7 +83,7 @@ pub(crate) struct Server {
     pub is_remote: bool,
     pub slowness: Slowness,
     pub reads_awaited: u32,
-    /// A concurrency limit, like TCP's slow start: a refusal for overload resets it, and each read
+    /// A concurrency limit, like TCP's slow start: any refused read resets it, and each read
     /// served raises it by one. Reads beyond it wait in the router, where they cost the server
     /// nothing.
     reads_allowed: Option<u32>,
@@ -183,7 +183,7 @@ impl Server {
         self.clear_failures();
     }
 
-    pub fn note_overloaded(&mut self) {
+    pub fn note_refused_read(&mut self) {
         self.reads_allowed = Some(READS_ALLOWED_MIN);
     }
 

@@ -7,6 +7,7 @@ use huddle_wire::{CellId, KeyHash, RouterId};
 use crate::cluster::Cluster;
 use crate::copies::Copies;
 use crate::in_flight::InFlight;
+use crate::overload::Budget;
 use crate::proofs::Proofs;
 use crate::{Counters, Hints, Options, Reads};
 
@@ -21,6 +22,10 @@ pub(crate) struct Shared {
     pub mirrors: MirrorChooser,
     pub planner: Planner,
     pub counters: Counters,
+    pub hedge_budget: Budget,
+    /// For asking homes about keys whose hinted cell is silent. It is apart, so that a cell that
+    /// stays down leaves the hedges alone.
+    pub fallback_budget: Budget,
     /// Bytes of values that unfinished queries hold.
     pub value_bytes: usize,
 }

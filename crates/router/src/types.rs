@@ -174,6 +174,8 @@ pub enum Output {
     Control(ServerId, Control),
     /// A query has ended. Nothing more will be sent for it.
     Answered(Ticket, Answered),
+    /// A query has waited too long for its turn, as by [`Rejected::Overloaded`]. Nothing was sent.
+    Refused(Ticket),
     /// A write has ended, with one result for each change, in order.
     Written(Ticket, Vec<Written>),
     /// A page of a scan has come, or else its deadline has.
@@ -205,6 +207,8 @@ pub struct Counters {
     pub retries: u64,
     /// Reads repeated at a second server because the first was slow, or had been lately.
     pub hedges: u64,
+    /// Late reads that weren't hedged at once, because the budget for that was spent.
+    pub hedges_withheld: u64,
     /// Queries that sampled one home first, because the hints were incomplete.
     pub queries_sampled: u64,
     /// Keys answered from a copy.
@@ -231,4 +235,8 @@ pub struct Counters {
     pub hint_bytes: u64,
     /// Keys in unfinished queries and writes now.
     pub keys_in_flight: u64,
+    /// Queries that wait for room under the limit now.
+    pub queries_waiting: u64,
+    /// The limit in force on the bytes that running queries may have asked for.
+    pub in_flight_limit_bytes: u64,
 }

@@ -42,6 +42,11 @@ const VALUE_BYTES_USUAL: usize = 8 << 20;
 const VALUE_BYTES_WHEN_SHORT: usize = 256 << 10;
 /// This many keys fit in a chunk whatever they hold. Derived: a value is at most 1 MiB.
 const SAFE_READ_KEYS: usize = VALUE_BYTES_USUAL >> 20;
+/// The chunks that work off backlogs on one thread share this many keys, so that none delays the
+/// others for long. Guessed: 20 ms of work.
+const TURN_KEYS_ALL: usize = 8192;
+/// But each may read this many. Guessed: one query.
+const TURN_KEYS_MIN: usize = 128;
 
 /// What a connection's chunks pass on to each other.
 #[derive(Debug, Default)]
@@ -50,8 +55,10 @@ pub struct ChunkHistory {
     read_keys_max: Option<usize>,
     /// Numbers the queries as the client sees them: one may have had to be sent in parts.
     query_number: u64,
-    /// Whether the next chunk's commands were sent while an earlier chunk was running.
+    /// Whether commands have been sent while a chunk was running, since the client last caught up.
     is_backlog: bool,
+    /// The most keys for the next chunk to read, so that other connections get their turns.
+    turn_keys_max: Option<usize>,
     /// The last query that was answered, and the distinct servers that it contacted.
     answered_number: u64,
     servers: Vec<ServerId>,
@@ -74,6 +81,11 @@ impl ChunkHistory {
     pub fn end_query(&mut self) {
         self.query_number += 1;
         self.is_backlog = false;
+    }
+
+    /// The client has sent more without waiting for the replies of the chunk that has just run.
+    pub fn note_backlog(&mut self) {
+        self.is_backlog = true;
     }
 
     fn note_answered(&mut self, answers: &Answers) {
@@ -106,6 +118,8 @@ impl Chunk<'_> {
             Box::pin(task::run(self, *database, task)).await.write(outbox);
             return 1;
         }
+        history.turn_keys_max = (history.is_backlog)
+            .then(|| self.worker.gateway.part_for_one_chunk(TURN_KEYS_ALL).max(TURN_KEYS_MIN));
         let mut has_waited = false;
         loop {
             let mut plan = Plan::new(queue.iter(), history);
@@ -158,8 +172,8 @@ impl Chunk<'_> {
     }
 
     fn size_next_chunk(&self, history: &mut ChunkHistory, read_keys: usize, value_bytes: usize) {
-        let is_short = self.worker.gateway.memory.is_short();
-        let aim_bytes = if is_short { VALUE_BYTES_WHEN_SHORT } else { VALUE_BYTES_USUAL };
+        let is_tight = self.worker.gateway.memory.is_tight();
+        let aim_bytes = if is_tight { VALUE_BYTES_WHEN_SHORT } else { VALUE_BYTES_USUAL };
         if let Some(fitting) = read_keys.saturating_mul(aim_bytes).checked_div(value_bytes) {
             history.read_keys_max = Some(fitting.max(1));
         }
@@ -176,7 +190,6 @@ impl Chunk<'_> {
         let steps = queue.iter().take(plan.step_count);
         results.reply(steps, &plan.sources, history, outbox, self.worker.counters());
         history.query_number = plan.query_number;
-        history.is_backlog = plan.step_count == queue.len();
         plan.step_count
     }
 }

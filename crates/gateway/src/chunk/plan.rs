@@ -94,7 +94,7 @@ impl Plan {
         for step in steps.clone() {
             let is_taken = match step {
                 Step::Reply(_) => true,
-                Step::Last => planner.close_query(),
+                Step::Refused(_) | Step::Last => planner.close_query(),
                 Step::Task(..) => false,
                 Step::Access(database, access) => {
                     planner.admit(*database, [access].into_iter(), &steps) && planner.add(access)
@@ -161,6 +161,7 @@ impl<'a> Planner<'a> {
         let fits = self.plan.database == Some(database)
             && self.key_count <= KEYS_MAX
             && read_keys <= self.history.read_keys_max.unwrap_or(unknown_keys_max)
+            && self.history.turn_keys_max.is_none_or(|keys_max| read_keys <= keys_max)
             && self.projection_bytes <= ARGUMENTS_BYTES_MAX
             && self.yielding_writes <= YIELDING_WRITES_MAX;
         if !fits && !is_first {

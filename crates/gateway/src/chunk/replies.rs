@@ -58,6 +58,7 @@ impl Results {
         for step in steps {
             match step {
                 Step::Reply(reply) => reply.write(replier.outbox),
+                Step::Refused(error) => replier.reply_to_refused(error),
                 Step::Last => replier.outbox.integer(replier.history.servers.len()),
                 Step::Access(_, Access::Read { format, keys, .. }) => {
                     replier.reply_to_read(format, keys)
@@ -129,6 +130,12 @@ impl<'a> Replier<'a> {
         if !self.report_failures(keys.iter(), &taken, &[source]) {
             self.outbox.error(&ItemError::WrongType.to_string());
         }
+    }
+
+    fn reply_to_refused(&mut self, error: &str) {
+        self.history.servers.clear();
+        self.counters.count_failure(Failure::Unavailable);
+        self.outbox.error(error);
     }
 
     /// For a command that has a source for each key.

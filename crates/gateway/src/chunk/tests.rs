@@ -1,12 +1,13 @@
 //! How pipelines are cut into chunks, phases, queries and runs.
 
 use bytes::Bytes;
+use huddle_wire::Time;
 
 use super::ChunkHistory;
 use super::plan::{Phase, Plan};
 use crate::gateway::Gateway;
 use crate::observe::Record;
-use crate::queue::Queue;
+use crate::queue::{Entry, Queue};
 use crate::resp::{Reply, Words};
 use crate::session::Session;
 use crate::step::Step;
@@ -19,8 +20,8 @@ fn first_chunk(pipeline: &str, history: &ChunkHistory) -> String {
         (Session::new(Record::without_socket(), &gateway), Queue::default());
     for command in pipeline.split(", ") {
         let mut words: Words = command.split(' ').map(|word| word.to_owned().into()).collect();
-        session.interpret(&words.remove(0), words, |step, bytes| {
-            queue.push(step, Bytes::new(), bytes)
+        session.interpret(&words.remove(0), words, |step, held_bytes| {
+            queue.push(Entry { step, name: Bytes::new(), held_bytes, arrived_at: Time::ZERO })
         });
     }
     let plan = Plan::new(queue.iter(), history);

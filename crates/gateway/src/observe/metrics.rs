@@ -27,10 +27,10 @@ const ROUTER_COUNTERS: [RouterMetric; 17] = [
     ("hashed_fanout", "Servers that hashing would have cost", |all| all.hashed_fanout),
     ("writes", "Keys set or deleted, failed ones included", |all| all.changes),
     ("writes_unknown", "Writes whose outcome is unknown", |all| all.changes_unknown),
-    ("overloads", "Queries and writes refused for overload", |all| all.overloaded),
     ("redirects", "Keys that a cell sent elsewhere", |all| all.redirects),
     ("retries", "Requests that were refused or lost", |all| all.retries),
     ("hedges", "Reads repeated because a server was slow", |all| all.hedges),
+    ("hedges_withheld", "Hedges put off for want of budget", |all| all.hedges_withheld),
     ("queries_sampled", "Queries that lacked hints, and so sampled", |all| all.queries_sampled),
     ("copy_hits", "Keys answered from a copy", |all| all.copy_hits),
     ("copies_revoked", "Copies revoked by their cell", |all| all.copies_revoked),
@@ -40,13 +40,15 @@ const ROUTER_COUNTERS: [RouterMetric; 17] = [
     ("feed_items", "Moves heard of through feeds", |all| all.feed_items),
 ];
 
-const ROUTER_GAUGES: [RouterMetric; 6] = [
+const ROUTER_GAUGES: [RouterMetric; 8] = [
     ("copies", "Leased copies held", |all| all.copies),
     ("mirrored_items", "Items that are read at mirrors", |all| all.mirrored_items),
     ("mirror_width", "Mirrors that those reads are spread over", |all| all.mirror_width),
     ("hints", "Hints held", |all| all.hints),
     ("hint_bytes", "Memory that hints take", |all| all.hint_bytes),
     ("keys_in_flight", "Keys in unfinished queries and writes", |all| all.keys_in_flight),
+    ("queries_waiting", "Queries that wait for room under the limit", |all| all.queries_waiting),
+    ("in_flight_limit_bytes", "What running queries may ask for", |all| all.in_flight_limit_bytes),
 ];
 
 /// What the gateway itself counts.
@@ -105,6 +107,11 @@ impl Routers {
     pub fn sum(&self, field: fn(&Counters) -> u64) -> u64 {
         self.0.iter().map(field).sum()
     }
+
+    /// What has been refused for overload, by these routers or before it reached them.
+    pub fn refusals(&self, gateway: &Gateway) -> u64 {
+        self.sum(|all| all.overloaded) + gateway.total(|counters| &counters.reads_shed)
+    }
 }
 
 /// Everything, as it is now. `cluster` is its moves and its accounts, if those are known.
@@ -128,6 +135,7 @@ pub fn registry(gateway: &Gateway, cluster: Option<(u64, Accounts)>) -> Registry
             "Error replies of every kind",
             gateway.total(|counters| &counters.errors),
         ),
+        ("overloads", "Queries and writes refused for overload", routers.refusals(gateway)),
         ("protocol_errors", "Clients closed for a malformed frame", metrics.protocol_errors.get()),
         ("connections_refused", "Clients closed for overload", metrics.connections_refused.get()),
     ];
@@ -154,7 +162,7 @@ pub fn registry(gateway: &Gateway, cluster: Option<(u64, Accounts)>) -> Registry
 
     let own_gauges = [
         ("ready", "Whether the gateway has reached its cluster", gateway.is_ready().into()),
-        ("connections", "Clients connected", memory.holders() as u64),
+        ("connections", "Clients connected", gateway.connection_count() as u64),
         ("buffer_bytes", "Memory in clients' buffers", memory.held_bytes() as u64),
     ];
     for (name, help, level) in ROUTER_GAUGES.map(summed).into_iter().chain(own_gauges) {

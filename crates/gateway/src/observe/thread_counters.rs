@@ -25,6 +25,8 @@ pub struct ThreadCounters {
     pub by_command: CommandCounters,
     /// The errors that name keys, by their first word.
     pub failures: [AtomicU64; WORDS.len()],
+    /// Reads that were refused because they had waited too long in their connections.
+    pub reads_shed: AtomicU64,
     pub hits: AtomicU64,
     pub misses: AtomicU64,
     pub input_bytes: AtomicU64,

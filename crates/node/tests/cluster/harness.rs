@@ -315,7 +315,9 @@ impl Cluster {
     }
 
     fn drive_router(&mut self) {
-        use huddle_router::Output::{Answered, Close, Connect, Control, Listed, Request, Written};
+        use huddle_router::Output::{
+            Answered, Close, Connect, Control, Listed, Refused, Request, Written,
+        };
         let now = self.now;
         self.router.iter_mut().for_each(|router| router.advance(now));
         while let Some(output) = self.router.as_mut().and_then(Router::poll_output) {
@@ -344,7 +346,7 @@ impl Cluster {
                     let connection = self.connection(server, Port::Peer);
                     self.network.extend(connection.map(|it| Packet::Control(it, control)));
                 }
-                Answered(ticket, _) | Written(ticket, _) | Listed(ticket, _) => {
+                Answered(ticket, _) | Written(ticket, _) | Listed(ticket, _) | Refused(ticket) => {
                     self.finished.insert(ticket, output);
                 }
             }

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use huddle_wire::data::{Request, RequestBody};
 use huddle_wire::planted::{self, Bug};
-use huddle_wire::{CellId, KeyHash, RequestId, ServerId, Time};
+use huddle_wire::{CellId, KeyHash, RequestId, ServerId, Time, probe};
 
 use super::key_search::{KeySearch, Reason, Stage};
 use crate::in_flight::{Purpose, SentRequest};
@@ -72,10 +72,15 @@ impl Search {
         per_key: Vec<KeySearch>,
         shared: &Shared,
     ) -> Self {
-        let span = shared.options.deadline;
-        let (deadline, fall_back_at) =
-            (now + (span - span / DEADLINE_MARGIN_DIVISOR), now + span / FALLBACK_DIVISOR);
+        let fall_back_at = now + shared.options.deadline / FALLBACK_DIVISOR;
+        let deadline = Self::deadline_after(now, shared);
         Self { ticket, per_key, deadline, fall_back_at, contacted: Vec::new() }
+    }
+
+    /// When an operation that was asked for at `arrived_at` must end.
+    pub fn deadline_after(arrived_at: Time, shared: &Shared) -> Time {
+        let span = shared.options.deadline;
+        arrived_at + (span - span / DEADLINE_MARGIN_DIVISOR)
     }
 
     pub fn consult_hints(&mut self, shared: &mut Shared) {
@@ -101,18 +106,25 @@ impl Search {
     }
 
     /// At each third of the deadline, unanswered keys switch between their hinted cell and their
-    /// home. `may_leave` says at which stages a key can.
+    /// home, as soon as the budget allows. `may_leave` says at which stages a key can.
     pub fn fall_back(
         &mut self,
         now: Time,
         may_leave: impl Fn(&KeySearch) -> bool,
         shared: &mut Shared,
     ) {
-        if self.fall_back_at <= now {
-            self.fall_back_at = now + shared.options.deadline / FALLBACK_DIVISOR;
-            let stuck = self.per_key.iter_mut().filter(|key_search| may_leave(key_search));
-            stuck.for_each(|key_search| key_search.fall_back(shared));
+        if now < self.fall_back_at {
+            return;
         }
+        let is_hinted = |it: &&KeySearch| may_leave(it) && it.reason == Reason::Hint;
+        let hinted_keys = self.per_key.iter().filter(is_hinted).count();
+        let requests = hinted_keys.min(shared.cluster.map().cells.len());
+        if requests > 0 && !shared.fallback_budget.try_spend(now, requests) {
+            return probe::hit("router: a look-up at homes waits for the budget");
+        }
+        self.fall_back_at = now + shared.options.deadline / FALLBACK_DIVISOR;
+        let stuck = self.per_key.iter_mut().filter(|key_search| may_leave(key_search));
+        stuck.for_each(|key_search| key_search.fall_back(shared));
     }
 
     /// The keys to send now, sorted by cell and then by position.

@@ -115,6 +115,16 @@ impl Query {
         self.keys.len()
     }
 
+    /// Counts its deadline from when it was asked for, before it waited for its turn.
+    pub fn backdate(&mut self, arrived_at: Time, shared: &Shared) {
+        self.search.deadline = Search::deadline_after(arrived_at, shared);
+    }
+
+    /// The mean bytes of a key's value, if every key has been answered.
+    pub fn mean_value_bytes(&self) -> Option<usize> {
+        (self.unanswered == 0).then(|| self.value_bytes / self.keys.len().max(1))
+    }
+
     pub fn has_ended(&self, now: Time) -> bool {
         self.unanswered == 0 || self.too_large || self.search.deadline <= now
     }

@@ -70,6 +70,8 @@ pub struct FakeCluster {
     /// Everything written to a socket.
     pub requests: Vec<(ServerId, Request)>,
     pub controls: Vec<(ServerId, Control)>,
+    /// The queries that were refused for overload.
+    pub refused: BTreeSet<Ticket>,
     open: BTreeSet<(ServerId, Port)>,
     connecting_since: BTreeMap<(ServerId, Port), Time>,
     requested_at: BTreeMap<RequestId, Time>,
@@ -118,6 +120,7 @@ impl FakeCluster {
             stamp: None,
             requests: Vec::new(),
             controls: Vec::new(),
+            refused: BTreeSet::new(),
             open: BTreeSet::new(),
             connecting_since: BTreeMap::new(),
             in_transit: Vec::new(),
@@ -242,6 +245,7 @@ impl FakeCluster {
         while let Some(output) = self.router.poll_output() {
             match &output {
                 Output::Answered(ticket, end) => drop(self.answered.insert(*ticket, end.clone())),
+                Output::Refused(ticket) => drop(self.refused.insert(*ticket)),
                 Output::Listed(..) => unimplemented!("scans"),
                 Output::Written(ticket, end) => drop(self.written.insert(*ticket, end.clone())),
                 Output::Request(server, request) if self.clogged.contains(server) => {
