@@ -61,10 +61,10 @@ pub struct LabArgs {
     /// Items that may move in any 60 seconds
     #[arg(long, default_value_t = 20_000, value_name = "N")]
     pub move_budget: u64,
-    /// Leased copies that one router may keep; 0 is off
+    /// Leased copies that one gateway may keep; 0 is off
     #[arg(long, default_value_t = 200, value_name = "N")]
     pub copies: u64,
-    /// Memory for one router's hints; with 0, every read of a moved item is redirected [default: a gateway's own]
+    /// Memory for one gateway's hints; with 0, every read of a moved item is redirected [default: a gateway's own]
     #[arg(long, value_name = "BYTES")]
     pub hint_bytes: Option<usize>,
     /// One gateway runs for each of these ways of reading: leader, any or quorum

@@ -12,10 +12,12 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use huddle_net::clock;
-use huddle_router::{Answered, Change, Counters, Output, Rejected, Router, Ticket, Want, Written};
+use huddle_router::{
+    Answered, Change, Common, Counters, Output, Rejected, Router, Ticket, Want, Written,
+};
+use huddle_wire::Time;
 use huddle_wire::item::Projection;
 use huddle_wire::keyspace::{List, Page};
-use huddle_wire::{Map, Time};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Sleep, sleep_until};
@@ -25,6 +27,8 @@ use crate::dialer::Dialer;
 use crate::rediscovery::Rediscovery;
 use crate::{Asked, lock};
 
+/// Calls that the task hasn't taken yet. Further callers wait their turn. Guessed.
+const CALLS_QUEUED_MAX: usize = 1024;
 /// The most calls taken before the connections have a turn. Guessed.
 const CALLS_PER_TURN_MAX: usize = 256;
 
@@ -41,13 +45,26 @@ pub(crate) enum Call {
     List(List, Caller<Option<Page>>),
 }
 
-/// What the task shows to clients without being asked.
-pub(crate) struct Published {
-    pub map: Arc<Map>,
-    pub counters: Counters,
+/// A client's hold on its task.
+pub(crate) struct Task {
+    pub calls: mpsc::Sender<Call>,
+    /// As of the task's last turn.
+    pub counters: Arc<Mutex<Counters>>,
+    pub common: Arc<Common>,
 }
 
-pub(crate) struct Driver {
+impl Task {
+    /// The receiver ends once the router has found the leaders.
+    pub fn spawn(router: Router, dialer: &Dialer) -> (Self, oneshot::Receiver<()>) {
+        let (counters, common) = (Arc::default(), Arc::clone(router.common()));
+        let (calls, queue) = mpsc::channel(CALLS_QUEUED_MAX);
+        let (ready_sender, settled) = oneshot::channel();
+        Driver::spawn(router, dialer.clone(), queue, Arc::clone(&counters), ready_sender);
+        (Self { calls, counters, common }, settled)
+    }
+}
+
+struct Driver {
     router: Router,
     connections: Connections,
     rediscovery: Rediscovery,
@@ -56,7 +73,7 @@ pub(crate) struct Driver {
     readers: FxHashMap<Ticket, Caller<Answered>>,
     writers: FxHashMap<Ticket, Caller<Vec<Written>>>,
     listers: FxHashMap<Ticket, Caller<Option<Page>>>,
-    published: Arc<Mutex<Published>>,
+    counters: Arc<Mutex<Counters>>,
     /// Dropped once the router has found the leaders.
     ready_sender: Option<oneshot::Sender<()>>,
     timer: Pin<Box<Sleep>>,
@@ -64,11 +81,11 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    pub fn spawn(
+    fn spawn(
         router: Router,
         dialer: Dialer,
         calls: mpsc::Receiver<Call>,
-        published: Arc<Mutex<Published>>,
+        counters: Arc<Mutex<Counters>>,
         ready_sender: oneshot::Sender<()>,
     ) {
         let mut driver = Self {
@@ -80,7 +97,7 @@ impl Driver {
             readers: FxHashMap::default(),
             writers: FxHashMap::default(),
             listers: FxHashMap::default(),
-            published,
+            counters,
             ready_sender: Some(ready_sender),
             timer: Box::pin(sleep_until(clock::instant(Time::NEVER))),
             timer_at: Time::NEVER,
@@ -92,6 +109,7 @@ impl Driver {
     }
 
     fn turn(&mut self, context: &mut Context) -> Poll<()> {
+        self.router.set_waker(context.waker());
         while self.taken.len() < CALLS_PER_TURN_MAX {
             match self.calls.poll_recv(context) {
                 Poll::Ready(Some(call)) => self.taken.push(call),
@@ -154,11 +172,7 @@ impl Driver {
     }
 
     fn publish(&mut self) {
-        let mut published = lock(&self.published);
-        published.counters = self.router.counters();
-        if !Arc::ptr_eq(&published.map, self.router.map()) {
-            published.map = Arc::clone(self.router.map());
-        }
+        *lock(&self.counters) = self.router.counters();
         self.ready_sender.take_if(|_| self.router.is_settled());
     }
 

@@ -41,8 +41,9 @@
 //!
 //! # Speed
 //!
-//! A client is one task, on the runtime that connected it. The fastest arrangement is one client
-//! for each thread, on a current-thread runtime: a query then never leaves its thread. Values are
+//! A client is one task, on the runtime that connected it. The fastest arrangement is one
+//! [sibling](Client::sibling) for each thread, on a current-thread runtime: a query then never leaves
+//! its thread. Values are
 //! slices of the reply that brought them, so copy any that you keep for long.
 
 mod admin;
@@ -68,7 +69,7 @@ use huddle_net::clock;
 use huddle_router::{Answered, Found, Router, Want};
 use huddle_wire::RouterId;
 use huddle_wire::keyspace::unqualified;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 
 pub use bytes::Bytes;
 pub use dump::DumpPage;
@@ -94,10 +95,8 @@ pub use unsaved::Unsaved;
 use admin::MoveCounts;
 use admin_connections::AdminConnections;
 use dialer::Dialer;
-use driver::{Call, Caller, Driver, Published};
+use driver::{Call, Caller, Task};
 
-/// Calls that the client's task hasn't taken yet. Further callers wait their turn. Guessed.
-const CALLS_QUEUED_MAX: usize = 1024;
 /// How long a new client looks for leaders before it takes calls regardless. Guessed.
 const LEADER_SEARCH_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -109,11 +108,12 @@ pub struct Client {
 }
 
 struct Inner {
-    calls: mpsc::Sender<Call>,
-    published: Arc<Mutex<Published>>,
-    admin: AdminConnections,
-    moves: Mutex<MoveCounts>,
+    task: Task,
+    admin: Arc<AdminConnections>,
+    moves: Arc<Mutex<MoveCounts>>,
     deadline: Duration,
+    /// A sibling keeps the task that works for it from ending.
+    _first: Option<Arc<Inner>>,
 }
 
 impl Client {
@@ -123,17 +123,30 @@ impl Client {
         let (dialer, map) = Dialer::discover(&seeds, &options).await?;
         let deadline = options.router.deadline;
         let id = RouterId(RandomState::new().hash_one(SystemTime::now()));
-        let router = Router::new(id, options.router, Arc::clone(&map), clock::now());
+        let router = Router::new(id, options.router, map, clock::now());
 
-        let published = Arc::new(Mutex::new(Published { map, counters: Counters::default() }));
-        let (calls, queue) = mpsc::channel(CALLS_QUEUED_MAX);
-        let (ready_sender, settled) = oneshot::channel();
-        Driver::spawn(router, dialer.clone(), queue, Arc::clone(&published), ready_sender);
+        let (admin, moves) = (Arc::new(AdminConnections::new(dialer)), Arc::default());
+        let (task, settled) = Task::spawn(router, &admin.dialer);
         drop(tokio::time::timeout(LEADER_SEARCH_TIMEOUT, settled).await);
-
-        let (admin, moves) = (AdminConnections::new(dialer), Mutex::default());
-        let inner = Arc::new(Inner { calls, published, admin, moves, deadline });
+        let inner = Arc::new(Inner { task, admin, moves, deadline, _first: None });
         Ok(Self { inner, database: Database::default() })
+    }
+
+    /// A client with a task and data connections of its own, on the runtime that calls this. It
+    /// shares this one's hints, copies and leases, so the cluster does no more for both than for
+    /// one. This one's runtime keeps those fresh, and must go on running.
+    ///
+    /// # Panics
+    ///
+    /// Outside a Tokio runtime.
+    #[must_use]
+    pub fn sibling(&self) -> Self {
+        let Inner { task, admin, moves, deadline, .. } = &*self.inner;
+        let (task, _) =
+            Task::spawn(Router::sibling(Arc::clone(&task.common), clock::now()), &admin.dialer);
+        let (admin, moves, first) = (admin.clone(), moves.clone(), Arc::clone(&self.inner));
+        let inner = Inner { task, admin, moves, deadline: *deadline, _first: Some(first) };
+        Self { inner: Arc::new(inner), database: self.database }
     }
 
     /// A handle on the same router, whose keys are those of `database`. A new client's is 0.
@@ -211,7 +224,7 @@ impl Client {
 
     /// The newest map seen.
     pub fn map(&self) -> Arc<Map> {
-        Arc::clone(&lock(&self.inner.published).map)
+        self.inner.task.common.map()
     }
 
     /// The cluster's name.
@@ -224,9 +237,9 @@ impl Client {
         self.inner.admin.dialer.cluster_id
     }
 
-    /// The router's totals so far.
+    /// The router's totals so far. Siblings count apart, so add theirs up.
     pub fn counters(&self) -> Counters {
-        lock(&self.inner.published).counters
+        *lock(&self.inner.task.counters)
     }
 
     /// A query in which every key was reached. The keys that it returns are qualified.
@@ -247,7 +260,7 @@ impl Client {
 
     async fn call<T>(&self, call: impl FnOnce(Caller<T>) -> Call) -> Result<T, Error> {
         let (caller, result) = oneshot::channel();
-        self.inner.calls.send(call(caller)).await.map_err(|_| Error::Stopped)?;
+        self.inner.task.calls.send(call(caller)).await.map_err(|_| Error::Stopped)?;
         Ok(result.await.map_err(|_| Error::Stopped)??)
     }
 }

@@ -9,7 +9,7 @@ use huddle_client::{Reads, RouterOptions};
 
 use crate::cluster_mode::Endpoint;
 
-/// More threads than this are used only if asked for, since each has its own hints and sockets.
+/// More threads than this are used only if asked for, since each has its own sockets to every server.
 /// Measured (journal/gateway-protocol.md): from 4 to 8 threads the rate rose by 27%, and from 8 to
 /// 16 by 8%.
 const DEFAULT_THREADS_MAX: usize = 8;
@@ -40,17 +40,17 @@ pub struct Args {
     #[arg(long, value_name = "HOST:PORT")]
     pub http: Option<String>,
 
-    /// Threads, each with a router of its own [default: one a core, at most 8]
+    /// Threads that serve clients; they share one set of hints and copies [default: one a core, at most 8]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,
-    /// Leased copies of shared items that one router may keep; 0 is off
+    /// Leased copies of shared items that the whole gateway may keep; 0 is off
     #[arg(long, value_name = "N", default_value_t = RouterOptions::default().copies)]
     pub copies: usize,
     /// Whether to read much-read items at mirrors: quiet servers that hold leased copies of them
     #[arg(long, value_name = "true|false", action = clap::ArgAction::Set)]
     #[arg(default_value_t = RouterOptions::default().mirrors)]
     pub mirrors: bool,
-    /// Memory for one router's hints
+    /// Memory for the whole gateway's hints
     #[arg(long, value_name = "BYTES", default_value_t = RouterOptions::default().hint_bytes_max)]
     pub hint_bytes: usize,
     /// Which servers answer reads [default: as in the client library]

@@ -33,6 +33,8 @@ pub struct Gateway {
     pub monitors: Monitors,
     pub sharing: Sharing,
     pub slow_log: SlowLog,
+    /// The router that does all the threads' background work, and takes no query.
+    pub first_client: SetOnce<Client>,
     /// Each thread's router, once it has reached the cluster.
     pub clients: Vec<SetOnce<Client>>,
     /// Each thread's counts.
@@ -67,6 +69,7 @@ impl Gateway {
             monitors: Monitors::default(),
             sharing: Sharing::default(),
             slow_log: SlowLog::default(),
+            first_client: SetOnce::new(),
             clients: (0..args.thread_count()).map(|_| SetOnce::new()).collect(),
             thread_counters: (0..args.thread_count()).map(|_| ThreadCounters::default()).collect(),
             seed_problem: watch::Sender::new("no seed has answered yet".into()),

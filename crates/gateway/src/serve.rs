@@ -1,7 +1,9 @@
 //! The process: its threads, its listeners, and how it stops.
 //!
-//! The first thread accepts connections and serves HTTP. Each of the others has its own runtime and
-//! router, and keeps the connections that it is given, so a query never changes threads.
+//! The first thread accepts connections and serves HTTP. The second holds the peer connections: it
+//! keeps hints and copies fresh for the whole gateway, and confirms revocations without waiting behind
+//! any query. Each of the others has a router that shares those, and keeps the clients that it is
+//! given, so a query never changes threads.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -71,8 +73,10 @@ async fn serve(
     if let Some(address) = http {
         tokio::spawn(observe::serve(huddle_net::listen(address)?, tls.clone(), gateway.clone()));
     }
+    let background = start_thread("gateway-peers".into()).context("can't start a thread")?;
+    background.spawn(connect(gateway.clone(), options));
     let threads = (0..gateway.clients.len())
-        .map(|index| Thread::start(Worker { gateway: gateway.clone(), index }, options.clone()))
+        .map(|index| Thread::start(Worker { gateway: gateway.clone(), index }))
         .collect::<Result<Vec<_>, _>>()
         .context("can't start a thread")?;
     tracing::info!(listen, http, threads = threads.len(), tls = tls.is_some(), "listening");
@@ -96,23 +100,14 @@ struct Thread {
 }
 
 impl Thread {
-    fn start(worker: Worker, mut options: Options) -> std::io::Result<Self> {
-        let runtime = Builder::new_current_thread().enable_all().build()?;
-        let handle = runtime.handle().clone();
+    fn start(worker: Worker) -> std::io::Result<Self> {
         let (gateway, index) = (worker.gateway.clone(), worker.index);
-        std::thread::Builder::new().name(format!("gateway-{index}")).spawn(move || {
-            runtime.block_on(async {
-            // Seeds may disagree, and every thread must serve the same cluster.
-            if index > 0 {
-                options.cluster_id = Some(gateway.clients[0].wait().await.cluster_id());
-            }
-                let client = connect(&gateway, options).await;
-                tracing::info!(thread = index, cluster_id = %client.cluster_id(), "reached the cluster");
-                assert!(gateway.clients[index].set(client).is_ok(), "a thread connects once");
-                std::future::pending::<()>().await;
-            });
-        })?;
-        Ok(Self { runtime: handle, worker: Arc::new(worker) })
+        let runtime = start_thread(format!("gateway-{index}"))?;
+        runtime.spawn(async move {
+            let client = gateway.first_client.wait().await.sibling();
+            assert!(gateway.clients[index].set(client).is_ok(), "a thread starts once");
+        });
+        Ok(Self { runtime, worker: Arc::new(worker) })
     }
 
     fn connection_count(&self) -> usize {
@@ -120,13 +115,23 @@ impl Thread {
     }
 }
 
+/// Starts a thread that runs whatever is spawned on the handle, for as long as the process lives.
+fn start_thread(name: String) -> std::io::Result<Handle> {
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let handle = runtime.handle().clone();
+    std::thread::Builder::new()
+        .name(name)
+        .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+    Ok(handle)
+}
+
 /// A gateway may well be started before its cluster, so it never gives up.
-async fn connect(gateway: &Gateway, options: Options) -> Client {
+async fn connect(gateway: Arc<Gateway>, options: Options) {
     let mut connect_timeout = FIRST_CONNECT_TIMEOUT;
-    loop {
+    let client = loop {
         let options = Options { connect_timeout, ..options.clone() };
         match Client::connect(&gateway.args.seeds, options).await {
-            Ok(client) => return client,
+            Ok(client) => break client,
             Err(error) => {
                 tracing::warn!(%error, "can't reach the cluster yet");
                 gateway.seed_problem.send_replace(error.to_string());
@@ -134,7 +139,9 @@ async fn connect(gateway: &Gateway, options: Options) -> Client {
         }
         connect_timeout = Options::default().connect_timeout.min(connect_timeout * 8);
         sleep(RETRY_PAUSE).await;
-    }
+    };
+    tracing::info!(cluster_id = %client.cluster_id(), "reached the cluster");
+    assert!(gateway.first_client.set(client).is_ok(), "a gateway connects once");
 }
 
 async fn accept(

@@ -58,8 +58,11 @@ impl Planner {
     }
 
     /// Tells of new prices and loads. About once a second is often enough.
-    pub fn set_prices(&mut self, prices: Arc<ClusterPrices>) {
-        self.prices = prices;
+    pub fn set_prices(&mut self, prices: &Arc<ClusterPrices>) {
+        // Most calls bring nothing new, and threads would contend for the reference count.
+        if !Arc::ptr_eq(&self.prices, prices) {
+            self.prices = Arc::clone(prices);
+        }
     }
 
     /// Sums up a query, given each item and the cell that it will be asked of. Items served from

@@ -2,19 +2,22 @@
 //! leases fresh. None of it counts toward fan-out.
 //!
 //! It only sends when a timer is due or a notice arrives, and no query waits for it. The
-//! connections themselves are in `subscriptions`.
+//! connections themselves are in `subscriptions`. Of a gateway's routers only the first does this
+//! work, for them all (`common`).
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use huddle_wire::control::{Control, HintList, Notice};
 use huddle_wire::{CellId, KeyHash, Map, Placement, ServerId, Time, probe};
 
+use crate::Output;
+use crate::common::Askers;
 use crate::hints::fetch::{Cursor, HintFetch};
 use crate::hints::refresh::HintRefresh;
-use crate::shared::Shared;
+use crate::shared::{Shared, Sighting};
 use crate::subscriptions::Subscriptions;
-use crate::{Hints, Output};
 
 /// How often the router asks for the cluster's prices and for a newer map. Guessed: as often as
 /// cells report.
@@ -23,12 +26,17 @@ const PRICES_INTERVAL: Duration = Duration::from_secs(1);
 const MAP_INTERVAL_MIN: Duration = Duration::from_millis(50);
 /// With fewer cells, sampling could cost more round trips than it saves servers. Guessed.
 const SAMPLING_CELLS_MIN: usize = 5;
+/// The most hints that are changed under one hold of their lock. Guessed: a query then waits about
+/// as long as its own look-ups take.
+const HINTS_PER_LOCK: usize = 128;
 
 #[derive(Default)]
 pub(crate) struct Background {
     pub subscriptions: Subscriptions,
     fetch: HintFetch,
     refresh: HintRefresh,
+    /// The routers that wait to hear from each cell's leader.
+    waiting: Askers,
     live_cells: usize,
     prices_at: Time,
     map_at: Time,
@@ -38,38 +46,50 @@ impl Background {
     pub fn new(now: Time, shared: &mut Shared) -> Self {
         let mut background = Self::default();
         background.follow_map(now, shared);
+        background.judge_hints(shared);
         background
     }
 
-    /// Whether an item without a hint may well be away from home.
-    pub fn hints_are_lacking(&self, shared: &Shared) -> bool {
-        shared.cluster.map().settings.placement == Placement::Adaptive
+    /// Says whether an item without a hint may well be away from home.
+    fn judge_hints(&self, shared: &Shared) {
+        let are_lacking = shared.cluster.map().settings.placement == Placement::Adaptive
             && self.live_cells >= SAMPLING_CELLS_MIN
-            && (shared.hints.has_overflowed() || !self.fetch.cover(self.live_cells))
+            && (shared.common.hints.read().has_overflowed() || !self.fetch.cover(self.live_cells));
+        shared.common.hints_are_lacking.store(are_lacking, Relaxed);
     }
 
     pub fn due(&self, shared: &Shared) -> Time {
         let map_at = if shared.cluster.map_is_old { self.map_at } else { Time::NEVER };
         let hints_at = self.fetch.due().min(self.refresh.due());
-        let timers = [self.subscriptions.due(), hints_at, shared.copies.due(), map_at];
+        let timers = [self.subscriptions.due(), hints_at, shared.common.copies().due(), map_at];
         timers.into_iter().fold(self.prices_at, Time::min)
     }
 
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
+        let errands = std::mem::take(&mut *shared.common.errands());
+        for (cell, asker) in errands.leaders_to_check.0 {
+            self.subscriptions.check_leader(cell);
+            self.waiting.add(cell, &asker);
+        }
         self.subscriptions.advance(now, &mut shared.cluster);
         self.ask_for_hints(now, shared);
-        let Shared { cluster, copies, .. } = shared;
+        self.judge_hints(shared);
+        let Shared { cluster, common, .. } = shared;
         let subscriptions = &self.subscriptions;
-        while let Some((cell, report)) = cluster.silences.poll_report() {
+        cluster.map_is_old |= errands.map_is_old;
+        for (cell, report) in errands.reports {
             subscriptions.send(cell, report, cluster);
         }
+        let mut copies = common.copies();
         if copies.due() <= now {
             for cell in copies.leases_to_renew(now) {
                 let renewal = Control::RenewCopies { router: shared.id, asked_at: now };
                 subscriptions.send(cell, renewal, cluster);
             }
         }
+        drop(copies);
         if self.prices_at <= now {
+            common.proofs.write().forget_old(now);
             self.prices_at = now + PRICES_INTERVAL;
             if let Some(cell) = subscriptions.any_open(cluster) {
                 subscriptions.send(cell, Control::GetClusterPrices, cluster);
@@ -97,14 +117,18 @@ impl Background {
         shared.cluster.server(from).clear_stall();
         match notice {
             Notice::Map(map) => self.handle_map(now, map, shared),
-            Notice::ClusterPrices(prices) => shared.planner.set_prices(prices),
+            Notice::ClusterPrices(prices) => shared.common.latest.write().prices = Some(prices),
             Notice::Status { status, .. } => {
+                shared.cluster.server(from).note_alive(now);
                 self.subscriptions.handle_status(
                     now,
                     subscribed_cell,
                     status.cell,
                     &mut shared.cluster,
                 );
+                if shared.cluster.leader(subscribed_cell) == Some(from) {
+                    self.waiting.raise(subscribed_cell);
+                }
             }
             Notice::NotLeader { leader, .. } => {
                 self.subscriptions.handle_not_leader(
@@ -122,28 +146,28 @@ impl Background {
                     self.begin_fetch(cell, shared);
                 }
                 shared.counters.feed_items += arrived.len() as u64;
-                shared.hints.prefetch(arrived.iter().copied());
-                arrived.into_iter().for_each(|hash| shared.learn_place(hash, cell));
+                take_arrivals(cell, &arrived, shared);
             }
             Notice::Hints { cell, list, owned, next } if cell == subscribed_cell => {
-                take_page(cell, list, &owned, &mut shared.hints);
+                take_page(cell, list, &owned, shared);
                 if !self.fetch.handle_page(now, cell, list, next) {
                     self.refresh.handle_page(cell, list, next);
                 }
                 // The table is full, so stop fetching hints for items that nobody is reading.
-                if shared.hints.has_overflowed() {
+                if shared.common.hints.read().has_overflowed() {
                     self.fetch.retain(|cursor| cursor.list != HintList::All);
                 }
             }
             Notice::CopyLease { cell, stamp, asked_at, span } => {
                 let until = asked_at.min(now) + span;
-                if shared.copies.handle_lease(now, cell, stamp, until) {
+                if shared.common.copies().handle_lease(now, cell, stamp, until) {
                     let acknowledged = Control::Revoked { router: shared.id, stamp };
                     shared.cluster.outputs.push_back(Output::Control(from, acknowledged));
                 }
             }
             Notice::Revoke { cell, stamp, items } => {
-                shared.counters.copies_revoked += shared.copies.revoke(cell, stamp, &items);
+                shared.counters.copies_revoked +=
+                    shared.common.copies().revoke(cell, stamp, &items);
                 let acknowledged = Control::Revoked { router: shared.id, stamp };
                 shared.cluster.outputs.push_back(Output::Control(from, acknowledged));
             }
@@ -154,7 +178,9 @@ impl Background {
 
     fn ask_for_hints(&mut self, now: Time, shared: &mut Shared) {
         let (list, cells) = (self.recent_list(shared), shared.cluster.map().cells.len());
-        let needs_refresh = shared.hints.has_overflowed() && shared.hints.capacity() > 0;
+        let hints = shared.common.hints.read();
+        let needs_refresh = hints.has_overflowed() && hints.capacity() > 0;
+        drop(hints);
         let mut ask = |Cursor { cell, list, from }| {
             self.subscriptions.send(cell, Control::GetHints { list, from }, &mut shared.cluster)
         };
@@ -170,14 +196,16 @@ impl Background {
 
     /// The items that are being read, or as many of them as make one cell's share of the table.
     fn recent_list(&self, shared: &Shared) -> HintList {
-        let part = shared.hints.capacity() / self.live_cells.max(1);
+        let part = shared.common.hints.read().capacity() / self.live_cells.max(1);
         HintList::Recent { items_max: u32::try_from(part).unwrap_or(u32::MAX) }
     }
 
     /// Starts to fetch a cell's hints, unless the table is full. A full table is only refreshed.
     fn begin_fetch(&mut self, cell: CellId, shared: &Shared) {
-        if shared.hints.len() < shared.hints.capacity() {
-            self.fetch.begin(cell, self.recent_list(shared));
+        let list = self.recent_list(shared);
+        let hints = shared.common.hints.read();
+        if hints.len() < hints.capacity() {
+            self.fetch.begin(cell, list);
         }
     }
 
@@ -196,22 +224,34 @@ impl Background {
                 }
             }
         }
-        shared.cluster.set_map(map);
+        shared.common.latest.write().map = map;
+        shared.catch_up();
         self.follow_map(now, shared);
     }
 
     fn follow_map(&mut self, now: Time, shared: &mut Shared) {
         self.live_cells = shared.cluster.map().live_cells().count();
-        shared.planner.set_cells(self.live_cells);
         self.subscriptions.follow_map(now, &mut shared.cluster);
         self.fetch.retain(|cursor| shared.cluster.seats(cursor.cell).is_some());
     }
 }
 
-fn take_page(cell: CellId, list: HintList, owned: &[KeyHash], hints: &mut Hints) {
-    hints.prefetch(owned.iter().copied());
-    match list {
-        HintList::Recent { .. } => owned.iter().for_each(|&hash| hints.renew(hash, cell)),
-        HintList::All => owned.iter().for_each(|&hash| hints.offer(hash, cell)),
+fn take_arrivals(cell: CellId, arrived: &[KeyHash], shared: &mut Shared) {
+    for hashes in arrived.chunks(HINTS_PER_LOCK) {
+        shared.common.hints.read().prefetch(hashes.iter().copied());
+        let sighting = |&hash| Sighting { hash, cell, hint_was_wrong: false };
+        shared.sightings.extend(hashes.iter().map(sighting));
+        shared.learn_places();
+    }
+}
+
+fn take_page(cell: CellId, list: HintList, owned: &[KeyHash], shared: &Shared) {
+    for hashes in owned.chunks(HINTS_PER_LOCK) {
+        shared.common.hints.read().prefetch(hashes.iter().copied());
+        let mut hints = shared.common.hints.write();
+        match list {
+            HintList::Recent { .. } => hashes.iter().for_each(|&hash| hints.renew(hash, cell)),
+            HintList::All => hashes.iter().for_each(|&hash| hints.offer(hash, cell)),
+        }
     }
 }

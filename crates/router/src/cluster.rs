@@ -13,6 +13,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
 
+use crate::common::Common;
 use crate::server::{Link, Need, Server};
 use crate::silence::Silences;
 use crate::slowness::MedianLatency;
@@ -33,8 +34,8 @@ const STRAY_READS_PER_ADVICE: u32 = 16;
 /// How many mirrors are compared for each read. Guessed: as many as a cell has replicas.
 const MIRROR_CHOICES: usize = 3;
 
-#[derive(Clone, Copy, Debug, Default)]
-struct Leadership {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Leadership {
     term: u64,
     leader: Option<ServerId>,
 }
@@ -44,9 +45,10 @@ pub(crate) struct Cluster {
     domain: Option<String>,
     /// The home of each run of slots; none where a run has several.
     homes: Vec<Option<CellId>>,
-    leaderships: Vec<Leadership>,
     /// The cells that give mirrors, in the order that all routers share.
     mirror_cells: Vec<CellId>,
+    /// It has the leaders.
+    common: Arc<Common>,
     servers: FxHashMap<ServerId, Server>,
     pub silences: Silences,
     pub median_latency: MedianLatency,
@@ -59,14 +61,15 @@ pub(crate) struct Cluster {
 }
 
 impl Cluster {
-    pub fn new(map: Arc<Map>, domain: Option<String>, seed: u64) -> Self {
+    pub fn new(common: Arc<Common>, seed: u64) -> Self {
+        let (map, domain) = (common.map(), common.options.domain.clone());
         let mut cluster = Self {
             map: Arc::clone(&map),
             domain,
             median_latency: MedianLatency::default(),
             homes: Vec::new(),
-            leaderships: Vec::new(),
             mirror_cells: Vec::new(),
+            common,
             servers: FxHashMap::default(),
             silences: Silences::default(),
             random: SmallRng::seed_from_u64(seed),
@@ -89,13 +92,17 @@ impl Cluster {
             let end = (usize::from(slots.last.0) + 1) / usize::from(SLOTS_PER_RUN);
             self.homes[first..end.max(first)].fill(Some(cell));
         }
-        self.leaderships.resize(map.cells.len(), Leadership::default());
         // The first servers also host the coordinator, so they come last.
         self.mirror_cells = map.live_cells().map(|(cell, _)| cell).collect();
         self.mirror_cells.reverse();
-        if let Some(domain) = &self.domain {
+        let mut leaderships = self.common.leaderships.write();
+        // A sibling may have a newer map.
+        let cells = map.cells.len().max(leaderships.len());
+        leaderships.resize(cells, Leadership::default());
+        drop(leaderships);
+        if let Some(domain) = self.domain.clone() {
             for entry in &map.servers {
-                self.servers.entry(entry.id).or_default().is_remote = entry.domain != *domain;
+                self.server(entry.id).is_remote = entry.domain != domain;
             }
         }
         self.map = map;
@@ -114,11 +121,11 @@ impl Cluster {
     }
 
     pub fn server(&mut self, id: ServerId) -> &mut Server {
-        self.servers.entry(id).or_default()
+        self.servers.entry(id).or_insert_with(|| Server::new(self.common.liveness(id)))
     }
 
     pub fn leader(&self, cell: CellId) -> Option<ServerId> {
-        let leader = self.leaderships.get(usize::from(cell.0))?.leader?;
+        let leader = self.common.leaderships.read().get(usize::from(cell.0))?.leader?;
         self.seats(cell)?.contains(&leader).then_some(leader)
     }
 
@@ -137,21 +144,35 @@ impl Cluster {
         term: u64,
         leader: Option<ServerId>,
     ) -> bool {
-        let Some(known) = self.leaderships.get_mut(usize::from(cell.0)) else { return false };
-        let credible = term > known.term
-            || (term == known.term && leader.is_some())
-            || known.leader == Some(speaker);
-        if !credible {
-            return false;
-        }
-        known.term = known.term.max(term);
-        self.set_leader(now, cell, leader)
+        self.change_leadership(now, cell, |known| {
+            let credible = term > known.term
+                || (term == known.term && leader.is_some())
+                || known.leader == Some(speaker);
+            if credible { Leadership { term: known.term.max(term), leader } } else { known }
+        })
     }
 
     /// Says whether that was news.
     pub fn set_leader(&mut self, now: Time, cell: CellId, leader: Option<ServerId>) -> bool {
-        let Some(known) = self.leaderships.get_mut(usize::from(cell.0)) else { return false };
-        if std::mem::replace(&mut known.leader, leader) == leader {
+        self.change_leadership(now, cell, |known| Leadership { leader, ..known })
+    }
+
+    /// Says whether the leader changed. Nearly every call changes nothing, and so only reads.
+    fn change_leadership(
+        &mut self,
+        now: Time,
+        cell: CellId,
+        change: impl Fn(Leadership) -> Leadership,
+    ) -> bool {
+        let (leaderships, position) = (&self.common.leaderships, usize::from(cell.0));
+        if leaderships.read().get(position).is_none_or(|&known| change(known) == known) {
+            return false;
+        }
+        let (former, leader) = {
+            let known = &mut leaderships.write()[position];
+            (std::mem::replace(known, change(*known)).leader, known.leader)
+        };
+        if former == leader {
             return false;
         }
         match (leader, self.leader(cell)) {
@@ -266,7 +287,8 @@ impl Cluster {
     }
 
     fn connect(&mut self, now: Time, id: ServerId) -> &Server {
-        let server = self.servers.entry(id).or_default();
+        let server =
+            self.servers.entry(id).or_insert_with(|| Server::new(self.common.liveness(id)));
         if server.opening_is_overdue(now) {
             self.outputs.push_back(Output::Close(id, Port::Data));
             server.give_up_opening(now);

@@ -82,10 +82,12 @@
 //! | `overload` | admitting only what can be finished, and a budget for extra requests |
 //! | `hints`, `proofs`, `copies` | where moved items are, and leased copies of shared ones |
 //! | `mirror` | the same copies, held by a server for all routers |
+//! | `common` | what the routers of one gateway's threads share |
 //! | `background`, `subscriptions` | keeping all that fresh, over peer ports |
 
 mod background;
 mod cluster;
+mod common;
 mod copies;
 mod hints;
 mod in_flight;
@@ -102,6 +104,7 @@ mod slowness;
 mod subscriptions;
 mod types;
 
+pub use common::Common;
 pub use hints::Hints;
 pub use huddle_wire::Port;
 pub use mirror::{Mirror, MirrorCounters};

@@ -5,10 +5,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::task::Waker;
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_placement::{MirrorChooser, Planner};
 use huddle_wire::control::Notice;
 use huddle_wire::data::{Refusal, Reply, ReplyBody};
 use huddle_wire::item::Projection;
@@ -17,18 +17,13 @@ use huddle_wire::limits::ARGUMENTS_BYTES_MAX;
 use huddle_wire::{Map, RequestId, RouterId, ServerId, Time, probe};
 
 use crate::background::Background;
-use crate::cluster::Cluster;
-use crate::copies::Copies;
-use crate::in_flight::{InFlight, Purpose, SentRequest};
+use crate::common::Common;
+use crate::in_flight::{Purpose, SentRequest};
 use crate::operation::{Batch, Failure, Listing, Operation, Query};
-use crate::overload::{Admission, Budget, WaitingQuery};
-use crate::proofs::Proofs;
+use crate::overload::{Admission, WaitingQuery};
 use crate::shared::Shared;
 use crate::silence::REPORTED_SILENCE;
-use crate::{
-    Change, Counters, Hints, OPERATION_KEYS_MAX, Options, Output, Port, Reads, Rejected, Ticket,
-    Want,
-};
+use crate::{Change, Counters, OPERATION_KEYS_MAX, Options, Output, Port, Rejected, Ticket, Want};
 
 /// How often unfinished operations are checked for timeouts. Guessed: below the earliest hedge.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
@@ -39,7 +34,8 @@ const FORMER_LEADER_TIMEOUT: Duration = Duration::from_secs(1);
 /// One router.
 pub struct Router {
     shared: Shared,
-    background: Background,
+    /// Only the first of siblings has one.
+    background: Option<Background>,
     admission: Admission,
     /// Late reads that wait for the budget to allow a hedge, the oldest first.
     unhedged: VecDeque<RequestId>,
@@ -56,23 +52,32 @@ pub struct Router {
 impl Router {
     /// `id` must be new for each incarnation of a router. It also seeds its choices.
     pub fn new(id: RouterId, options: Options, map: Arc<Map>, now: Time) -> Self {
-        let mut shared = Shared {
-            id,
-            cluster: Cluster::new(map, options.domain.clone(), id.0),
-            in_flight: InFlight::new(),
-            hints: Hints::new(options.hint_bytes_max),
-            proofs: Proofs::default(),
-            copies: Copies::new(if options.reads == Reads::Quorum { 0 } else { options.copies }),
-            mirrors: MirrorChooser::default(),
-            planner: Planner::new(0),
-            counters: Counters::default(),
-            hedge_budget: Budget::full(now),
-            fallback_budget: Budget::full(now),
-            value_bytes: 0,
-            options,
-        };
+        let common = Arc::new(Common::new(id, options, map));
+        let signal = Arc::clone(&common.background);
+        let mut shared = Shared::new(now, common, signal);
+        Self::from_parts(Some(Background::new(now, &mut shared)), shared)
+    }
+
+    /// A router for another thread, which shares the id, hints, copies and beliefs of the one whose
+    /// [`Self::common`] this is. It opens only data connections, so that first router must keep
+    /// running. Each of them needs a [waker](Self::set_waker).
+    pub fn sibling(common: Arc<Common>, now: Time) -> Self {
+        Self::from_parts(None, Shared::new(now, common, Arc::default()))
+    }
+
+    /// What it shares with its siblings.
+    pub fn common(&self) -> &Arc<Common> {
+        &self.shared.common
+    }
+
+    /// Gives it, once, the waker that its siblings use when it should advance.
+    pub fn set_waker(&self, waker: &Waker) {
+        self.shared.signal.set_waker(waker);
+    }
+
+    fn from_parts(background: Option<Background>, shared: Shared) -> Self {
         Self {
-            background: Background::new(now, &mut shared),
+            background,
             admission: Admission::new(&shared.options),
             unhedged: VecDeque::new(),
             shared,
@@ -151,8 +156,7 @@ impl Router {
         while let Some(waiting) = self.admission.pop_admitted(now) {
             let WaitingQuery { ticket, keys, want, projections, .. } = waiting;
             let shared = &mut self.shared;
-            let lacking = self.background.hints_are_lacking(shared);
-            let mut query = Query::new(now, ticket, keys, want, projections, lacking, shared);
+            let mut query = Query::new(now, ticket, keys, want, projections, shared);
             query.backdate(waiting.arrived_at, shared);
             query.value_bytes_max = waiting.value_bytes_max;
             self.begin(now, ticket, Operation::Query(query));
@@ -186,6 +190,7 @@ impl Router {
             self.shared.counters.overloaded += 1;
             return Err(Rejected::Overloaded);
         }
+        self.shared.catch_up();
         self.keys_in_flight += count;
         self.last_ticket.0 += 1;
         Ok(self.last_ticket)
@@ -200,27 +205,29 @@ impl Router {
 
     /// A connection has opened.
     pub fn handle_connected(&mut self, now: Time, server: ServerId, port: Port) {
-        let (cluster, subscriptions) =
-            (&mut self.shared.cluster, &mut self.background.subscriptions);
+        let cluster = &mut self.shared.cluster;
         if port == Port::Data {
             cluster.server(server).opened();
             self.sweep_at = now;
-        } else if let Some(cell) = subscriptions.cell_at(server) {
+        } else if let Some(Background { subscriptions, .. }) = &mut self.background
+            && let Some(cell) = subscriptions.cell_at(server)
+        {
             subscriptions.handle_connected(now, cell, cluster);
         }
     }
 
     /// A connection has closed, or failed to open.
     pub fn handle_closed(&mut self, now: Time, server: ServerId, port: Port) {
-        let (cluster, subscriptions) =
-            (&mut self.shared.cluster, &mut self.background.subscriptions);
+        let cluster = &mut self.shared.cluster;
         if port == Port::Data {
             cluster.server(server).closed(now);
             self.sweep_at = now;
             for id in self.shared.in_flight.to_server(server) {
                 self.fail(now, id, Failure::Lost);
             }
-        } else if let Some(cell) = subscriptions.cell_at(server) {
+        } else if let Some(Background { subscriptions, .. }) = &mut self.background
+            && let Some(cell) = subscriptions.cell_at(server)
+        {
             subscriptions.handle_closed(now, cell, cluster);
         }
     }
@@ -269,27 +276,28 @@ impl Router {
         if let Some(operation) = self.operations.get_mut(&sent.ticket) {
             self.to_advance.push(sent.ticket);
             operation.handle_reply(now, sent, reply, &mut self.shared);
+            self.shared.learn_places();
         }
     }
 
     /// A notice has come.
     pub fn handle_notice(&mut self, now: Time, server: ServerId, notice: Notice) {
-        let is_answer = matches!(notice, Notice::Status { .. });
-        if is_answer && self.shared.cluster.server(server).note_alive(now) {
-            self.sweep_at = now;
+        if let Some(background) = &mut self.background {
+            background.handle_notice(now, server, notice, &mut self.shared);
         }
-        self.background.handle_notice(now, server, notice, &mut self.shared);
     }
 
     /// Whether it has lost touch with every cell that it subscribes to. Its map may then name only
     /// addresses that are gone, so the caller should ask the seeds for a newer one.
     pub fn is_cut_off(&self) -> bool {
-        self.background.subscriptions.are_all_lost()
+        self.background.as_ref().is_some_and(|it| it.subscriptions.are_all_lost())
     }
 
     /// Takes a map that didn't come through one of its own connections.
     pub fn handle_map(&mut self, now: Time, map: Arc<Map>) {
-        self.background.handle_map(now, map, &mut self.shared);
+        if let Some(background) = &mut self.background {
+            background.handle_map(now, map, &mut self.shared);
+        }
     }
 
     fn take_in_flight(&mut self, id: RequestId) -> Option<SentRequest> {
@@ -309,6 +317,10 @@ impl Router {
 
     /// Acts on the inputs so far, and on the time.
     pub fn advance(&mut self, now: Time) {
+        self.shared.catch_up();
+        if self.shared.signal.lower() {
+            self.sweep_at = now;
+        }
         self.abandon_old_requests(now);
         let sweeping = self.sweep_at <= now;
         if sweeping {
@@ -333,7 +345,12 @@ impl Router {
             let idle = self.operations.is_empty();
             self.sweep_at = if idle { Time::NEVER } else { now + SWEEP_INTERVAL };
         }
-        self.background.advance(now, &mut self.shared);
+        let has_errands = self.shared.leave_errands();
+        match &mut self.background {
+            Some(background) => background.advance(now, &mut self.shared),
+            None if has_errands => self.shared.common.background.wake(),
+            None => {}
+        }
     }
 
     fn advance_operations(&mut self, now: Time) {
@@ -446,13 +463,13 @@ impl Router {
         if !self.to_advance.is_empty() {
             return Time::ZERO;
         }
-        self.sweep_at.min(self.background.due(&self.shared))
+        self.sweep_at.min(self.background.as_ref().map_or(Time::NEVER, |it| it.due(&self.shared)))
     }
 
     /// Whether it has found each cell's leader, or has tried to and failed. Queries before that
     /// are answered rightly, but may touch more servers.
     pub fn is_settled(&self) -> bool {
-        self.background.subscriptions.have_searched()
+        self.background.as_ref().is_none_or(|it| it.subscriptions.have_searched())
     }
 
     /// The bytes of values that unfinished queries hold.
@@ -465,18 +482,21 @@ impl Router {
         self.shared.cluster.map()
     }
 
-    /// Totals so far.
+    /// Its own totals so far. Only the first of siblings counts the hints and copies that they share.
     pub fn counters(&self) -> Counters {
-        Counters {
-            copies: self.shared.copies.len() as u64,
+        let mut counters = Counters {
             mirrored_items: self.shared.mirrors.items() as u64,
             mirror_width: self.shared.mirrors.width(self.shared.cluster.mirror_places()) as u64,
-            hints: self.shared.hints.len() as u64,
-            hint_bytes: self.shared.hints.bytes() as u64,
             keys_in_flight: self.keys_in_flight as u64,
             queries_waiting: self.admission.waiting_queries() as u64,
             in_flight_limit_bytes: self.admission.limit_bytes() as u64,
             ..self.shared.counters
+        };
+        if self.background.is_some() {
+            counters.copies = self.shared.common.copies().len() as u64;
+            let hints = self.shared.common.hints.read();
+            (counters.hints, counters.hint_bytes) = (hints.len() as u64, hints.bytes() as u64);
         }
+        counters
     }
 }

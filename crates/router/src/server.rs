@@ -3,6 +3,9 @@
 //! From these it computes the server's [`Rank`] among its cell's replicas. Every penalty expires,
 //! so a server that has recovered is tried again.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use huddle_wire::{Time, backoff};
@@ -76,6 +79,14 @@ pub(crate) struct Rank {
     load: u64,
 }
 
+/// What a router and its siblings have all seen of a server, as microseconds of [`Time`].
+#[derive(Debug, Default)]
+pub(crate) struct Liveness {
+    /// When it last showed that it hears others.
+    alive_at: AtomicU64,
+    stalled_until: AtomicU64,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Server {
     pub link: Link,
@@ -90,9 +101,8 @@ pub(crate) struct Server {
     /// When it last replied on its data port.
     pub replied_at: Time,
     load: u32,
-    stalled_until: Time,
-    /// When it last showed that it hears others, and since when a write has waited for that.
-    alive_at: Time,
+    liveness: Arc<Liveness>,
+    /// Since when a write has waited for it to show that it is alive.
     checked_since: Option<Time>,
     /// Failures since it last served a read, and when the latest was.
     failures: u32,
@@ -103,8 +113,12 @@ pub(crate) struct Server {
 }
 
 impl Server {
+    pub fn new(liveness: Arc<Liveness>) -> Self {
+        Self { liveness, ..Self::default() }
+    }
+
     pub fn is_stalled(&self, now: Time) -> bool {
-        now < self.stalled_until
+        now.micros < self.liveness.stalled_until.load(Relaxed)
     }
 
     /// Whether a connection has broken or failed to open, and no other has opened since.
@@ -160,20 +174,21 @@ impl Server {
     }
 
     pub fn clear_stall(&mut self) {
-        self.stalled_until = Time::ZERO;
+        self.liveness.stalled_until.store(0, Relaxed);
     }
 
     /// Notes that it has answered a request, or been elected. A feed message doesn't count, since a
-    /// server that receives nothing still sends those. Says whether a write was waiting for this.
-    pub fn note_alive(&mut self, now: Time) -> bool {
-        self.alive_at = now;
-        self.checked_since.take().is_some()
+    /// server that receives nothing still sends those.
+    pub fn note_alive(&mut self, now: Time) {
+        self.liveness.alive_at.fetch_max(now.micros, Relaxed);
     }
 
     /// If writes should wait for the server to show that it is alive, since when they have waited.
     /// A write sent to a machine that failed while this router was idle could only end as unknown.
     pub fn check(&mut self, now: Time) -> Option<Time> {
-        let is_quiet = now - self.alive_at >= QUIET_MAX;
+        let alive_at = Time { micros: self.liveness.alive_at.load(Relaxed) };
+        self.checked_since.take_if(|since| *since <= alive_at);
+        let is_quiet = now - alive_at >= QUIET_MAX;
         let since = is_quiet.then(|| *self.checked_since.get_or_insert(now));
         since.filter(|&since| now - since < CHECK_TIMEOUT)
     }
@@ -205,7 +220,7 @@ impl Server {
     }
 
     pub fn stall(&mut self, now: Time) {
-        self.stalled_until = now + STALL_DURATION;
+        self.liveness.stalled_until.store((now + STALL_DURATION).micros, Relaxed);
     }
 
     pub fn opened(&mut self) {

@@ -1,24 +1,26 @@
 //! The state that all of a router's queries and writes use. It is apart from the table of
-//! operations so that one operation can borrow all of it.
+//! operations so that one operation can borrow all of it. What other routers use too is in `common`.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use huddle_placement::{MirrorChooser, Planner};
-use huddle_wire::{CellId, KeyHash, RouterId};
+use huddle_wire::{CellId, KeyHash, RouterId, Time};
 
 use crate::cluster::Cluster;
-use crate::copies::Copies;
+use crate::common::{Common, Signal};
 use crate::in_flight::InFlight;
 use crate::overload::Budget;
-use crate::proofs::Proofs;
-use crate::{Counters, Hints, Options, Reads};
+use crate::{Counters, Options, Reads};
 
 pub(crate) struct Shared {
     pub id: RouterId,
     pub options: Options,
+    pub common: Arc<Common>,
+    /// How its siblings wake this router.
+    pub signal: Arc<Signal>,
     pub cluster: Cluster,
     pub in_flight: InFlight,
-    pub hints: Hints,
-    pub proofs: Proofs,
-    pub copies: Copies,
     pub mirrors: MirrorChooser,
     pub planner: Planner,
     pub counters: Counters,
@@ -28,6 +30,16 @@ pub(crate) struct Shared {
     pub fallback_budget: Budget,
     /// Bytes of values that unfinished queries hold.
     pub value_bytes: usize,
+    /// What the reply in hand has shown, so that the hints are locked once for all its keys.
+    pub sightings: Vec<Sighting>,
+}
+
+/// An item has been seen in `cell`.
+pub(crate) struct Sighting {
+    pub hash: KeyHash,
+    pub cell: CellId,
+    /// Whether the hinted cell knew nothing of it.
+    pub hint_was_wrong: bool,
 }
 
 impl Shared {
@@ -39,12 +51,69 @@ impl Shared {
             && self.cluster.mirror_places() > 3
     }
 
-    /// An item has been seen in `cell`.
-    pub fn learn_place(&mut self, hash: KeyHash, cell: CellId) {
-        if self.cluster.home(hash) == cell {
-            self.hints.remove(hash);
-        } else {
-            self.hints.insert(hash, cell);
+    pub fn new(now: Time, common: Arc<Common>, signal: Arc<Signal>) -> Self {
+        let seed = common.id.0.wrapping_add(common.routers.fetch_add(1, Relaxed));
+        let cluster = Cluster::new(Arc::clone(&common), seed);
+        Self {
+            id: common.id,
+            options: common.options.clone(),
+            in_flight: InFlight::new(),
+            mirrors: MirrorChooser::default(),
+            planner: Planner::new(cluster.map().live_cells().count()),
+            counters: Counters::default(),
+            hedge_budget: Budget::full(now),
+            fallback_budget: Budget::full(now),
+            value_bytes: 0,
+            sightings: Vec::new(),
+            cluster,
+            common,
+            signal,
         }
+    }
+
+    /// Corrects the hints by the sightings so far.
+    pub fn learn_places(&mut self) {
+        if self.sightings.is_empty() {
+            return;
+        }
+        let mut hints = self.common.hints.write();
+        for Sighting { hash, cell, hint_was_wrong } in self.sightings.drain(..) {
+            match Some(cell).filter(|&cell| cell != self.cluster.home(hash)) {
+                displaced_to if hint_was_wrong => hints.overrule(hash, displaced_to),
+                Some(cell) => hints.insert(hash, cell),
+                None => hints.remove(hash),
+            }
+        }
+    }
+
+    /// Takes over the newest map and prices that the first router has.
+    pub fn catch_up(&mut self) {
+        let latest = self.common.latest.read();
+        if let Some(prices) = &latest.prices {
+            self.planner.set_prices(prices);
+        }
+        let map = (latest.map.version > self.cluster.map().version).then(|| latest.map.clone());
+        drop(latest);
+        if let Some(map) = map {
+            self.planner.set_cells(map.live_cells().count());
+            self.cluster.set_map(map);
+        }
+    }
+
+    /// Leaves for the first router what needs a peer connection. Says whether there was anything.
+    pub fn leave_errands(&mut self) -> bool {
+        let Cluster { leaders_to_check, map_is_old, silences, .. } = &mut self.cluster;
+        if leaders_to_check.is_empty() && !*map_is_old && !silences.has_reports() {
+            return false;
+        }
+        let mut errands = self.common.errands();
+        leaders_to_check
+            .drain(..)
+            .for_each(|cell| errands.leaders_to_check.add(cell, &self.signal));
+        errands.map_is_old |= std::mem::take(map_is_old);
+        while let Some((cell, report)) = silences.poll_report() {
+            errands.report(cell, report);
+        }
+        true
     }
 }

@@ -58,6 +58,10 @@ impl Silences {
         })
     }
 
+    pub fn has_reports(&self) -> bool {
+        !self.reports.is_empty()
+    }
+
     /// The next report to send to any replica of its cell.
     pub fn poll_report(&mut self) -> Option<(CellId, Control)> {
         self.reports.pop()

@@ -306,14 +306,16 @@ impl Subscriptions {
         missed
     }
 
+    /// Asks soon whether the cell's leader still leads.
+    pub fn check_leader(&mut self, cell: CellId) {
+        self.change(cell, |subscription| {
+            if matches!(subscription.phase, Phase::Following | Phase::Leading) {
+                subscription.due = subscription.due.min(subscription.asked_at + SEARCH_PAUSE);
+            }
+        });
+    }
+
     pub fn advance(&mut self, now: Time, cluster: &mut Cluster) {
-        while let Some(cell) = cluster.leaders_to_check.pop() {
-            self.change(cell, |subscription| {
-                if matches!(subscription.phase, Phase::Following | Phase::Leading) {
-                    subscription.due = subscription.due.min(subscription.asked_at + SEARCH_PAUSE);
-                }
-            });
-        }
         if now < self.due {
             return;
         }

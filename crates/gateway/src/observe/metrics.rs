@@ -101,7 +101,8 @@ pub struct Routers(Vec<Counters>);
 
 impl Routers {
     pub fn read(gateway: &Gateway) -> Self {
-        Self(gateway.clients.iter().filter_map(|client| Some(client.get()?.counters())).collect())
+        let clients = gateway.clients.iter().chain([&gateway.first_client]);
+        Self(clients.filter_map(|client| Some(client.get()?.counters())).collect())
     }
 
     pub fn sum(&self, field: fn(&Counters) -> u64) -> u64 {

@@ -160,7 +160,7 @@ impl Toy {
         }
         round.prices.sample = self.sample.unwrap_or(round.prices.sample);
         self.prices = Arc::new(round.prices);
-        self.planner.set_prices(self.prices.clone());
+        self.planner.set_prices(&self.prices);
         self.ledgers.iter_mut().for_each(|ledger| ledger.set_prices(self.prices.clone()));
         for (cell, permits) in round.grants {
             let view = View(&self.items, cell, &self.settings);

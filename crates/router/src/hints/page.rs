@@ -3,6 +3,9 @@
 //! A page grows in small steps and by itself, so the table never holds much unused room, and never
 //! needs a key again in order to grow.
 
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
 use huddle_wire::CellId;
 
 /// Derived: a full page then has 256 entries in each bucket.
@@ -31,10 +34,11 @@ pub(super) struct Location {
     pub fingerprint: u32,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub(super) struct Page {
-    /// Each is a fingerprint, a bit that says "used lately", and a cell.
-    entries: Vec<u32>,
+    /// Each is a fingerprint, a bit that says "used lately", and a cell. They are atomic so that
+    /// many threads can look them up at once, and set that bit.
+    entries: Vec<AtomicU32>,
     /// Where each bucket starts in `entries`, and where the last ends. The first is always zero,
     /// which spares each look-up a branch that can't be predicted.
     bounds: [u16; BUCKETS + 1],
@@ -62,16 +66,18 @@ impl Page {
 
     /// The entry that a search would start at, without reading it.
     #[inline]
-    pub fn first_entry(&self, location: Location) -> &u32 {
+    pub fn first_entry(&self, location: Location) -> &AtomicU32 {
+        static NONE: AtomicU32 = AtomicU32::new(0);
         // An estimate past the end is common in a sparse page, and mustn't cost a branch.
         let position = self.estimate(location).1.min(self.len().saturating_sub(1));
-        self.entries.get(position).unwrap_or(&0)
+        self.entries.get(position).unwrap_or(&NONE)
     }
 
     /// The entry's position, or else where it would go.
     #[inline]
     pub fn search(&self, location: Location) -> Result<usize, usize> {
-        let fingerprint = |position: usize| self.entries[position] >> FINGERPRINT_SHIFT;
+        let fingerprint =
+            |position: usize| self.entries[position].load(Relaxed) >> FINGERPRINT_SHIFT;
         let (start, mut position, end) = self.estimate(location);
         while position > start && fingerprint(position - 1) >= location.fingerprint {
             position -= 1;
@@ -85,17 +91,18 @@ impl Page {
 
     /// The cell at `position`, which now counts as used.
     #[inline]
-    pub fn use_entry(&mut self, position: usize) -> CellId {
-        let entry = &mut self.entries[position];
+    pub fn use_entry(&self, position: usize) -> CellId {
+        let entry = self.entries[position].load(Relaxed);
         // Not writing keeps the cache line clean.
-        if *entry & USED == 0 {
-            *entry |= USED;
+        if entry & USED == 0 {
+            self.entries[position].store(entry | USED, Relaxed);
         }
-        CellId((*entry & CELL_MASK) as u16)
+        CellId((entry & CELL_MASK) as u16)
     }
 
     pub fn replace(&mut self, position: usize, cell: CellId) {
-        self.entries[position] = self.entries[position] & !CELL_MASK | u32::from(cell.0);
+        let entry = self.entries[position].get_mut();
+        *entry = *entry & !CELL_MASK | u32::from(cell.0);
     }
 
     pub fn insert(
@@ -110,8 +117,8 @@ impl Page {
         if length == self.entries.capacity() {
             self.entries.reserve_exact(GROWTH_ENTRIES.min(entries_max - length));
         }
-        self.entries
-            .insert(position, location.fingerprint << FINGERPRINT_SHIFT | u32::from(cell.0));
+        let entry = location.fingerprint << FINGERPRINT_SHIFT | u32::from(cell.0);
+        self.entries.insert(position, entry.into());
         self.bounds[location.bucket + 1..].iter_mut().for_each(|end| *end += 1);
     }
 
@@ -129,8 +136,8 @@ impl Page {
     /// Drops an entry that hasn't been used since the hand last passed it.
     pub fn evict(&mut self) {
         let mut position = usize::from(self.hand) % self.len();
-        while self.entries[position] & USED != 0 {
-            self.entries[position] &= !USED;
+        while *self.entries[position].get_mut() & USED != 0 {
+            *self.entries[position].get_mut() &= !USED;
             position = (position + 1) % self.len();
         }
         self.hand = position as u16 + 1;

@@ -9,6 +9,7 @@
 
 use std::collections::VecDeque;
 use std::hint::black_box;
+use std::sync::atomic::Ordering::Relaxed;
 
 use huddle_wire::{CellId, KeyHash};
 use rustc_hash::FxHashMap;
@@ -28,7 +29,7 @@ const EXCEPTIONS_MIN: usize = 256;
 const EXCEPTION_BYTES: usize = 64;
 
 /// A table of hints that grows up to a fixed size.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct Hints {
     pages: Vec<Page>,
     page_entries_max: usize,
@@ -48,7 +49,7 @@ impl Hints {
         let bytes = bytes_max - exceptions_max * EXCEPTION_BYTES;
         let pages = bytes.div_ceil(PAGE_ENTRIES_MAX * size_of::<u32>()).max(1);
         Self {
-            pages: vec![Page::default(); pages],
+            pages: std::iter::repeat_with(Page::default).take(pages).collect(),
             page_entries_max: (bytes / pages).saturating_sub(size_of::<Page>()) / size_of::<u32>(),
             entries: 0,
             entry_bytes: 0,
@@ -94,17 +95,17 @@ impl Hints {
         black_box(locations.clone().fold(0, |sum, (page, _)| sum ^ self.pages[page].len()));
         let entries: Vec<_> =
             locations.map(|(page, location)| self.pages[page].first_entry(location)).collect();
-        black_box(entries.into_iter().fold(0, |sum, entry| sum ^ entry));
+        black_box(entries.into_iter().fold(0, |sum, entry| sum ^ entry.load(Relaxed)));
     }
 
     /// Where the item was last heard to be, if not at home.
     #[inline]
-    pub fn get(&mut self, hash: KeyHash) -> Option<CellId> {
+    pub fn get(&self, hash: KeyHash) -> Option<CellId> {
         if let Some(&exception) = self.exceptions.get(&hash) {
             return exception;
         }
         let (page, location) = self.locate(hash);
-        let page = &mut self.pages[page];
+        let page = &self.pages[page];
         page.search(location).ok().map(|position| page.use_entry(position))
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use huddle_wire::data::Redirect;
 use huddle_wire::{CellId, KeyHash, MoveId, RequestId, Time, backoff, probe};
 
-use crate::shared::Shared;
+use crate::shared::{Shared, Sighting};
 
 /// Derived: an old hint, the home and the owner, and then a move during the query. More is a loop.
 const REDIRECTS_WITHOUT_PAUSE: u8 = 5;
@@ -143,11 +143,9 @@ impl KeySearch {
     /// `cell` has answered for the key. The hints learn whatever they had wrong.
     #[inline]
     pub fn note_answer(&mut self, cell: CellId, shared: &mut Shared) {
-        if self.hint_was_wrong {
-            let displaced = cell != shared.cluster.home(self.hash);
-            shared.hints.overrule(self.hash, displaced.then_some(cell));
-        } else if !matches!(self.reason, Reason::Home | Reason::Hint) {
-            shared.learn_place(self.hash, cell);
+        let Self { hash, hint_was_wrong, .. } = *self;
+        if hint_was_wrong || !matches!(self.reason, Reason::Home | Reason::Hint) {
+            shared.sightings.push(Sighting { hash, cell, hint_was_wrong });
         }
         self.cell = cell;
     }
@@ -156,7 +154,8 @@ impl KeySearch {
     /// or is known to, the other.
     pub fn fall_back(&mut self, shared: &mut Shared) {
         let home = shared.cluster.home(self.hash);
-        match (self.reason, shared.hints.get(self.hash)) {
+        let hint = shared.common.hints.read().get(self.hash);
+        match (self.reason, hint) {
             (Reason::Hint, _) if self.cell != home => self.direct_to(home, Reason::Fallback),
             (Reason::Home | Reason::Fallback, Some(hinted)) if hinted != self.cell => {
                 self.direct_to(hinted, Reason::Hint);

@@ -84,11 +84,12 @@ impl Search {
     }
 
     pub fn consult_hints(&mut self, shared: &mut Shared) {
-        shared.hints.prefetch(self.per_key.iter().map(|key_search| key_search.hash));
+        let hints = shared.common.hints.read();
+        hints.prefetch(self.per_key.iter().map(|key_search| key_search.hash));
         for key_search in
             self.per_key.iter_mut().filter(|key_search| key_search.stage == Stage::NOW)
         {
-            if let Some(cell) = shared.hints.get(key_search.hash) {
+            if let Some(cell) = hints.get(key_search.hash) {
                 key_search.direct_to(cell, Reason::Hint);
             }
         }
@@ -96,11 +97,11 @@ impl Search {
 
     /// Gives each key the proof, if one is kept, that it was released to the cell it is directed
     /// to.
-    pub fn attach_proofs(&mut self, now: Time, keys: &[Bytes], shared: &mut Shared) {
-        shared.proofs.forget_old(now);
-        if !shared.proofs.is_empty() {
+    pub fn attach_proofs(&mut self, keys: &[Bytes], shared: &mut Shared) {
+        let proofs = shared.common.proofs.read();
+        if !proofs.is_empty() {
             for (key_search, key) in self.per_key.iter_mut().zip(keys) {
-                key_search.proof = shared.proofs.get(key_search.hash, key, key_search.cell);
+                key_search.proof = proofs.get(key_search.hash, key, key_search.cell);
             }
         }
     }

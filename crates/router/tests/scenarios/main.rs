@@ -7,6 +7,7 @@ mod finding;
 mod hints;
 mod preferring;
 mod restarting;
+mod siblings;
 mod writing;
 
 use bytes::Bytes;

@@ -176,7 +176,7 @@ impl Policy for Adaptive {
         }
         if now - self.fetched_at >= REPORT_INTERVAL {
             self.fetched_at = now;
-            self.planners.iter_mut().for_each(|planner| planner.set_prices(self.prices.clone()));
+            self.planners.iter_mut().for_each(|planner| planner.set_prices(&self.prices));
         }
     }
 

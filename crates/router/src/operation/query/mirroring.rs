@@ -38,10 +38,12 @@ impl Query {
         });
         let mut chosen = shared.mirrors.choose(now, strings.map(|(at, it)| (at, it.hash)));
         // The router's own copy would be better still, and only the owner can grant that.
+        let mut copies = None;
         chosen.retain(|&position| {
             let KeySearch { cell, hash, .. } = per_key[position as usize];
-            !shared.copies.wants(now, cell, hash)
+            !copies.get_or_insert_with(|| shared.common.copies()).wants(now, cell, hash)
         });
+        drop(copies);
         chosen.truncate(REQUEST_KEYS_MAX);
         chosen.iter().for_each(|&position| per_key[position as usize].stage = Stage::AtMirror);
         let is_visited = |&position: &u32| {

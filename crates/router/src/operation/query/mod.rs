@@ -7,6 +7,8 @@
 mod mirroring;
 mod sending;
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use bytes::Bytes;
 use huddle_placement::{MIRRORED_VALUE_BYTES_MAX, ReadWork};
 use huddle_wire::data::{Answer, CopyOffer, CopyStamp, Reply, ReplyBody};
@@ -59,7 +61,6 @@ impl Query {
         keys: Vec<Bytes>,
         want: Want,
         projections: Option<Vec<Projection>>,
-        hints_are_lacking: bool,
         shared: &mut Shared,
     ) -> Self {
         let mut search = Search::new(now, ticket, keys.len(), |position| &keys[position], shared);
@@ -67,11 +68,15 @@ impl Query {
         let mut found = vec![Found::Unreachable; keys.len()];
         let projections =
             projections.map(|all| Projections::new(all, &search.per_key, want == Want::Values));
-        if want == Want::Values && shared.copies.len() > 0 {
+        if want == Want::Values
+            && shared.options.copies > 0
+            && let mut copies = shared.common.copies()
+            && copies.len() > 0
+        {
             for (position, (key_search, key)) in search.per_key.iter_mut().zip(&keys).enumerate() {
                 if key_search.stage == Stage::NOW
                     && projections_of(&projections, position).is_empty()
-                    && let Some(value) = shared.copies.get(now, key_search.hash, key)
+                    && let Some(value) = copies.get(now, key_search.hash, key)
                 {
                     shared.counters.copy_hits += 1;
                     (key_search.stage, key_search.reason) = (Stage::Done, Reason::Copy);
@@ -80,7 +85,7 @@ impl Query {
             }
         }
         search.consult_hints(shared);
-        search.attach_proofs(now, &keys, shared);
+        search.attach_proofs(&keys, shared);
         let unanswered =
             search.per_key.iter().filter(|key_search| key_search.is_under_way()).count();
         let (summarized_to, slow, unwitnessed) = Default::default();
@@ -104,7 +109,7 @@ impl Query {
             unwitnessed,
         };
         query.choose_mirrored(now, shared);
-        if hints_are_lacking {
+        if shared.common.hints_are_lacking.load(Relaxed) {
             query.sampling = Sampling::begin(&mut query.search.per_key);
             shared.counters.queries_sampled += u64::from(query.sampling.is_some());
         }
@@ -150,14 +155,7 @@ impl Query {
             Purpose::Witness(unconfirmed)
                 if unconfirmed.stamp.is_some() && unconfirmed.stamp == reply.quorum_stamp =>
             {
-                self.take_answers(
-                    now,
-                    sent.cell,
-                    &sent.positions,
-                    unconfirmed.answers,
-                    None,
-                    shared,
-                );
+                self.take_answers(now, sent.cell, &sent.positions, unconfirmed.answers, shared);
             }
             Purpose::Read { .. } if answers.len() == sent.positions.len() => {
                 if shared.options.reads == Reads::Quorum {
@@ -165,7 +163,8 @@ impl Query {
                         UnconfirmedRead { leader: sent.server, stamp: reply.quorum_stamp, answers };
                     self.unwitnessed.push((sent.cell, sent.positions, unconfirmed));
                 } else {
-                    self.take_answers(now, sent.cell, &sent.positions, answers, grant, shared);
+                    self.take_offers(now, &sent, &answers, grant, shared);
+                    self.take_answers(now, sent.cell, &sent.positions, answers, shared);
                 }
             }
             _ => {
@@ -176,16 +175,50 @@ impl Query {
         }
     }
 
+    /// Takes the advice and the copies that came with some answers.
+    fn take_offers(
+        &self,
+        now: Time,
+        sent: &SentRequest,
+        answers: &[Answer],
+        grant: Option<CopyStamp>,
+        shared: &mut Shared,
+    ) {
+        let mut copies = None;
+        for (&position, answer) in sent.positions.iter().zip(answers) {
+            let Answer::Value { value, copy: offer } = answer else { continue };
+            let position = position as usize;
+            let KeySearch { hash, stage, .. } = self.search.per_key[position];
+            let is_wanted = || {
+                self.want == Want::Values
+                    && stage != Stage::Done
+                    && projections_of(&self.projections, position).is_empty()
+            };
+            if *offer == CopyOffer::None || !is_wanted() {
+                continue;
+            }
+            let copies = copies.get_or_insert_with(|| shared.common.copies());
+            if *offer == CopyOffer::Advised {
+                copies.advised(now, sent.cell, hash);
+                if value.len() <= MIRRORED_VALUE_BYTES_MAX && shared.may_use_mirrors() {
+                    shared.mirrors.advised(now, hash);
+                }
+            } else if *offer == CopyOffer::Granted
+                && grant.is_some_and(|stamp| copies.accepts(now, sent.cell, stamp))
+            {
+                copies.keep(sent.cell, hash, &self.keys[position], value);
+            }
+        }
+    }
+
     fn take_answers(
         &mut self,
         now: Time,
         cell: CellId,
         positions: &[u32],
         answers: Vec<Answer>,
-        grant: Option<CopyStamp>,
         shared: &mut Shared,
     ) {
-        let may_keep = grant.is_some_and(|stamp| shared.copies.accepts(now, cell, stamp));
         for (&position, answer) in positions.iter().zip(answers) {
             let position = position as usize;
             let key_search = &mut self.search.per_key[position];
@@ -205,15 +238,7 @@ impl Query {
                     Found::Present(cell)
                 }
                 (Answer::NotAString, Want::Values) if asked == 0 => Found::NotAString,
-                (Answer::Value { value, copy }, Want::Values) if asked == 0 => {
-                    if copy == CopyOffer::Advised {
-                        shared.copies.advised(now, cell, key_search.hash);
-                        if value.len() <= MIRRORED_VALUE_BYTES_MAX && shared.may_use_mirrors() {
-                            shared.mirrors.advised(now, key_search.hash);
-                        }
-                    } else if copy == CopyOffer::Granted && may_keep {
-                        shared.copies.keep(cell, key_search.hash, &self.keys[position], &value);
-                    }
+                (Answer::Value { value, .. }, Want::Values) if asked == 0 => {
                     self.value_bytes += value.len();
                     shared.value_bytes += value.len();
                     Found::Value(value)
@@ -238,7 +263,12 @@ impl Query {
             };
             if let Some(proof) = key_search.proof.filter(|_| key_search.reason == Reason::Redirect)
             {
-                shared.proofs.keep(now, key_search.hash, &self.keys[position], proof);
+                shared.common.proofs.write().keep(
+                    now,
+                    key_search.hash,
+                    &self.keys[position],
+                    proof,
+                );
             }
             key_search.note_answer(cell, shared);
             key_search.stage = Stage::Done;

@@ -49,12 +49,13 @@ impl Query {
             && slow.is_none()
             && (shared.options.reads != Reads::AnyReplica || !shared.cluster.has_slow_leader(cell));
         let positions: Vec<u32> = keys.iter().map(|&(_, position)| position).collect();
+        let mut copies = may_copy.then(|| shared.common.copies());
         let lookups = self.lookups(&positions, |position, key_search| {
-            may_copy
-                && key_search.reason != Reason::Guess
+            key_search.reason != Reason::Guess
                 && projections_of(&self.projections, position).is_empty()
-                && shared.copies.wants(now, cell, key_search.hash)
+                && copies.as_mut().is_some_and(|copies| copies.wants(now, cell, key_search.hash))
         });
+        drop(copies);
         let needs_leader = lookups.iter().any(|lookup| lookup.wants_copy)
             || positions
                 .iter()

@@ -4,6 +4,8 @@ mod servers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Wake, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -78,6 +80,18 @@ pub struct FakeCluster {
     in_transit: Vec<Output>,
     answered: BTreeMap<Ticket, Answered>,
     written: BTreeMap<Ticket, Vec<Written>>,
+    /// For a sibling, the first router, with its own copy of the cluster. It runs in step.
+    first: Option<Box<FakeCluster>>,
+    woken: Arc<Woken>,
+}
+
+#[derive(Default)]
+struct Woken(AtomicBool);
+
+impl Wake for Woken {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, Ordering::Relaxed);
+    }
 }
 
 impl FakeCluster {
@@ -126,7 +140,22 @@ impl FakeCluster {
             in_transit: Vec::new(),
             answered: BTreeMap::new(),
             written: BTreeMap::new(),
+            first: None,
+            woken: Arc::default(),
         }
+    }
+
+    /// The same cluster, as a sibling of this router sees it.
+    pub fn sibling(self) -> Self {
+        let router = Router::sibling(Arc::clone(self.router.common()), self.now);
+        let fresh = Self::cold(self.map.cells.len() as u16, Options::default());
+        self.router.set_waker(&Waker::from(Arc::clone(&self.woken)));
+        router.set_waker(&Waker::from(Arc::clone(&fresh.woken)));
+        Self { router, now: self.now, first: Some(Box::new(self)), ..fresh }
+    }
+
+    pub fn first(&mut self) -> &mut Self {
+        self.first.as_mut().expect("it is a sibling")
     }
 
     /// A router that has found every leader and read every snapshot.
@@ -230,9 +259,13 @@ impl FakeCluster {
                 return found;
             }
             self.now = self.now + millis(1);
+            if let Some(first) = &mut self.first {
+                first.wait(self.now - first.now);
+            }
             let arrivals = std::mem::take(&mut self.in_transit);
             let delivered = arrivals.into_iter().filter_map(|output| self.deliver(output)).count();
-            if delivered > 0 || self.router.poll_timeout() <= self.now {
+            let is_woken = self.woken.0.swap(false, Ordering::Relaxed);
+            if delivered > 0 || is_woken || self.router.poll_timeout() <= self.now {
                 self.collect();
             }
         }

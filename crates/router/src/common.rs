@@ -1,0 +1,209 @@
+//! What the routers of one process have in common, so that the cluster sees them as one.
+//!
+//! A gateway has a router for each thread, each with its own queries and data connections. They
+//! are *siblings*: they have one id, and one set of hints, copies and beliefs about the cluster.
+//! Only the first has peer connections, and does the work in `background`. The others leave it
+//! *errands*. A router without siblings is built the same way, and its locks are never contended.
+//!
+//! Invariants:
+//!
+//! - No lock is taken while another of these is held.
+//! - A grant is checked and kept under one hold of the lock on copies, and a revocation is
+//!   confirmed only after it was carried out under that lock. So no thread can keep or use a copy
+//!   after its revocation was confirmed.
+//! - Each thread reads its own clock, so the time may step back a little from one hold to the next.
+
+use std::ops::{Deref, DerefMut};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use std::task::Waker;
+
+use huddle_wire::control::Control;
+use huddle_wire::policy::ClusterPrices;
+use huddle_wire::{CellId, Map, RouterId, ServerId, Time};
+use rustc_hash::FxHashMap;
+
+use crate::cluster::Leadership;
+use crate::copies::Copies;
+use crate::proofs::Proofs;
+use crate::server::Liveness;
+use crate::{Hints, Options, Reads};
+
+const POISONED: &str = "a sibling panicked, and may have left its change half made";
+
+/// The state that a router shares with its siblings. See [`Router::sibling`](crate::Router::sibling).
+pub struct Common {
+    pub(crate) id: RouterId,
+    pub(crate) options: Options,
+    pub(crate) hints: Lock<Hints>,
+    pub(crate) proofs: Lock<Proofs>,
+    pub(crate) latest: Lock<Latest>,
+    /// Indexed by cell.
+    pub(crate) leaderships: Lock<Vec<Leadership>>,
+    /// Whether an item without a hint may well be away from home.
+    pub(crate) hints_are_lacking: AtomicBool,
+    /// Wakes the first router.
+    pub(crate) background: Arc<Signal>,
+    /// How many routers have been made.
+    pub(crate) routers: AtomicU64,
+    copies: Mutex<Copies>,
+    liveness: Mutex<FxHashMap<ServerId, Arc<Liveness>>>,
+    errands: Mutex<Errands>,
+}
+
+/// What the first router has last heard, and each of the others takes over before it acts.
+pub(crate) struct Latest {
+    pub map: Arc<Map>,
+    pub prices: Option<Arc<ClusterPrices>>,
+}
+
+/// What only a router with peer connections can do. Nothing in it is listed twice.
+#[derive(Default)]
+pub(crate) struct Errands {
+    /// Cells whose leader should be looked for again.
+    pub leaders_to_check: Askers,
+    pub map_is_old: bool,
+    /// The latest report of each cell's silent leader.
+    pub reports: Vec<(CellId, Control)>,
+}
+
+impl Common {
+    pub(crate) fn new(id: RouterId, options: Options, map: Arc<Map>) -> Self {
+        let copies_max = if options.reads == Reads::Quorum { 0 } else { options.copies };
+        Self {
+            id,
+            hints: Lock::new(Hints::new(options.hint_bytes_max)),
+            proofs: Lock::default(),
+            latest: Lock::new(Latest { map, prices: None }),
+            leaderships: Lock::default(),
+            hints_are_lacking: AtomicBool::new(false),
+            background: Arc::default(),
+            routers: AtomicU64::new(0),
+            copies: Mutex::new(Copies::new(copies_max)),
+            liveness: Mutex::default(),
+            errands: Mutex::default(),
+            options,
+        }
+    }
+
+    /// The newest map that any of the routers has seen.
+    pub fn map(&self) -> Arc<Map> {
+        Arc::clone(&self.latest.read().map)
+    }
+
+    /// Hold it once for all the keys of a query or a reply, and not once for each.
+    pub(crate) fn copies(&self) -> CopiesGuard<'_> {
+        let copies = self.copies.lock().expect(POISONED);
+        CopiesGuard { was_due: copies.due(), copies, background: &self.background }
+    }
+
+    pub(crate) fn liveness(&self, server: ServerId) -> Arc<Liveness> {
+        Arc::clone(self.liveness.lock().expect(POISONED).entry(server).or_default())
+    }
+
+    pub(crate) fn errands(&self) -> MutexGuard<'_, Errands> {
+        self.errands.lock().expect(POISONED)
+    }
+}
+
+/// Cells, each with a router that wants to hear from its leader.
+#[derive(Default)]
+pub(crate) struct Askers(pub Vec<(CellId, Arc<Signal>)>);
+
+impl Askers {
+    pub fn add(&mut self, cell: CellId, asker: &Arc<Signal>) {
+        let is_same = |it: &(CellId, Arc<Signal>)| it.0 == cell && Arc::ptr_eq(&it.1, asker);
+        if !self.0.iter().any(is_same) {
+            self.0.push((cell, Arc::clone(asker)));
+        }
+    }
+
+    /// The cell's leader has answered.
+    pub fn raise(&mut self, cell: CellId) {
+        self.0.extract_if(.., |it| it.0 == cell).for_each(|(_, asker)| asker.raise());
+    }
+}
+
+impl Errands {
+    pub fn report(&mut self, cell: CellId, report: Control) {
+        self.reports.retain(|(other, _)| *other != cell);
+        self.reports.push((cell, report));
+    }
+}
+
+/// The copies, locked. It wakes the first router if a lease has become due sooner.
+pub(crate) struct CopiesGuard<'a> {
+    copies: MutexGuard<'a, Copies>,
+    was_due: Time,
+    background: &'a Signal,
+}
+
+impl Deref for CopiesGuard<'_> {
+    type Target = Copies;
+
+    fn deref(&self) -> &Copies {
+        &self.copies
+    }
+}
+
+impl DerefMut for CopiesGuard<'_> {
+    fn deref_mut(&mut self) -> &mut Copies {
+        &mut self.copies
+    }
+}
+
+impl Drop for CopiesGuard<'_> {
+    fn drop(&mut self) {
+        if self.copies.due() < self.was_due {
+            self.background.wake();
+        }
+    }
+}
+
+/// A readers-writer lock, on a cache line of its own.
+#[derive(Default)]
+#[repr(align(128))]
+pub(crate) struct Lock<T>(RwLock<T>);
+
+impl<T> Lock<T> {
+    pub fn new(value: T) -> Self {
+        Self(RwLock::new(value))
+    }
+
+    pub fn read(&self) -> RwLockReadGuard<'_, T> {
+        self.0.read().expect(POISONED)
+    }
+
+    pub fn write(&self) -> RwLockWriteGuard<'_, T> {
+        self.0.write().expect(POISONED)
+    }
+}
+
+/// How one router asks another to advance.
+#[derive(Default)]
+pub(crate) struct Signal {
+    waker: OnceLock<Waker>,
+    is_raised: AtomicBool,
+}
+
+impl Signal {
+    pub fn set_waker(&self, waker: &Waker) {
+        self.waker.get_or_init(|| waker.clone());
+    }
+
+    pub fn wake(&self) {
+        self.waker.get().into_iter().for_each(Waker::wake_by_ref);
+    }
+
+    /// Wakes the router, and has it look at all its unfinished operations.
+    pub fn raise(&self) {
+        self.is_raised.store(true, SeqCst);
+        self.wake();
+    }
+
+    /// Says whether it was raised.
+    pub fn lower(&self) -> bool {
+        self.is_raised.load(Relaxed) && self.is_raised.swap(false, SeqCst)
+    }
+}

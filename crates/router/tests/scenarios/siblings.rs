@@ -1,0 +1,89 @@
+//! The routers of one gateway's threads, which the cluster must see as one.
+
+use bytes::Bytes;
+use huddle_router::{Change, Options, Want, Written};
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::data::{CopyOffer, CopyStamp};
+use huddle_wire::{CellId, KeyHash};
+
+use crate::assert_whole;
+use crate::fake_cluster::{FakeCluster, keys, millis};
+
+const CELL: CellId = CellId(0);
+const STAMP: CopyStamp = CopyStamp { term: 1, lease: 1, revocations: 0 };
+
+/// A sibling that has just been advised to copy an item. The first router has never read it.
+fn advised() -> (FakeCluster, Vec<Bytes>) {
+    let (mut cluster, shared) = (FakeCluster::warm(1, Options::default()).sibling(), keys("a", 1));
+    (cluster.stamp, cluster.first().stamp) = (Some(STAMP), Some(STAMP));
+    cluster.put(&shared, None);
+    cluster.items.values_mut().for_each(|item| item.offer = CopyOffer::Advised);
+    cluster.read(&shared);
+    (cluster, shared)
+}
+
+fn revoke(cluster: &mut FakeCluster, key: &Bytes) {
+    let (stamp, items) = (CopyStamp { revocations: 1, ..STAMP }, vec![KeyHash::of(key)]);
+    cluster.first().notify(CELL, Notice::Revoke { cell: CELL, stamp, items });
+    assert!(matches!(cluster.first().controls.last(), Some((_, Control::Revoked { .. }))));
+}
+
+#[test]
+fn what_a_feed_or_a_redirect_tells_one_router_serves_the_other() {
+    let mut cluster = FakeCluster::warm(8, Options::default()).sibling();
+    let (fed, found) = (keys("a", 40), keys("b", 40));
+    cluster.put(&fed, Some(CellId(3)));
+    cluster.first().feed(CellId(3), 0, &fed);
+    assert_eq!(cluster.read(&fed).fanout, 1);
+
+    cluster.put(&found, Some(CellId(5)));
+    cluster.first().put(&found, Some(CellId(5)));
+    assert!(cluster.read(&found).fanout > 1);
+    assert_eq!(cluster.first().read(&found).fanout, 1);
+    cluster.wait(millis(30_000));
+    assert_eq!(cluster.controls, []);
+}
+
+#[test]
+fn the_first_router_renews_a_siblings_copy_and_its_revocation_holds_for_both() {
+    let (mut cluster, shared) = advised();
+    assert!((0..20).any(|_| cluster.read(&shared).fanout == 0));
+    cluster.wait(millis(3000));
+    assert_eq!((cluster.read(&shared).fanout, cluster.first().read(&shared).fanout), (0, 0));
+    revoke(&mut cluster, &shared[0]);
+    assert_eq!(cluster.read(&shared).fanout, 1);
+}
+
+#[test]
+fn a_grant_that_a_revocation_overtook_on_another_thread_is_not_kept() {
+    let (mut cluster, shared) = advised();
+    cluster.wait(millis(20));
+    let ticket = cluster.begin_read(&shared, Want::Values);
+    revoke(&mut cluster, &shared[0]);
+    assert_whole(&cluster.end_read(ticket));
+    assert_eq!(cluster.first().router.counters().copies, 0);
+}
+
+#[test]
+fn a_siblings_write_to_a_quiet_leader_goes_as_soon_as_the_first_has_heard_from_it() {
+    let mut cluster = FakeCluster::warm(1, Options::default()).sibling();
+    let write = |cluster: &mut FakeCluster| cluster.write(vec![Change::set("a", "1")]);
+    write(&mut cluster);
+    cluster.wait(millis(2000));
+    let began = cluster.now;
+    assert!(matches!(write(&mut cluster)[..], [Written::Applied { .. }]));
+    assert!(cluster.now - began < millis(5));
+}
+
+#[test]
+fn a_sibling_that_meets_a_dead_leader_has_the_first_find_the_next() {
+    let mut cluster = FakeCluster::warm(1, Options::default()).sibling();
+    let (dead, next) = (cluster.leader(CELL), crate::fake_cluster::seats(CELL)[0]);
+    let replace_leader = |cluster: &mut FakeCluster| {
+        cluster.paused.insert(dead);
+        cluster.elect(CELL, Some(next));
+    };
+    replace_leader(&mut cluster);
+    replace_leader(cluster.first());
+    assert!(matches!(cluster.write(vec![Change::set("a", "1")])[..], [Written::Applied { .. }]));
+}
