@@ -112,10 +112,7 @@ pub use forecast::BINS as FORECAST_BINS;
 pub use holdings::{Held, Holdings, Kind, room_bytes};
 pub use ledger::{Explanation, Ledger, Plan};
 pub use market::{ALLOWANCE_VISITS, Bid, EXPLORATION_SHARE, Market, Round, Supply};
-pub use mirrors::{
-    FELLOW_ITEMS_MAX, MIRROR_COPIES_MAX, MIRRORED_VALUE_BYTES_MAX, MirrorChooser, MirrorUpkeep,
-    ReadWork,
-};
+pub use mirrors::{MIRROR_COPIES_MAX, MirrorChooser, MirrorUpkeep, MirrorWidth, ReadWork, Unread};
 pub use planner::Planner;
 pub use price::{FORECAST_TRUST, MOVE_PRICE_DEFAULT_VISITS, MOVE_PRICE_RANGE_VISITS};
 

@@ -220,7 +220,7 @@ impl Planner {
 }
 
 /// A key's place in MinHash order. The hash's top bits pick the home, so they can't also rank keys.
-fn rank_of(hash: KeyHash) -> u64 {
+pub(crate) fn rank_of(hash: KeyHash) -> u64 {
     hash.0.rotate_left(32)
 }
 

@@ -63,7 +63,7 @@ impl Mirrors {
         served: &[[u64; 3]],
         policy: &mut dyn Policy,
     ) -> MirrorVisit {
-        let width = self.choosers[router].width(3 * self.cells);
+        let width = self.choosers[router].width.among(3 * self.cells);
         let first = self.random.random_range(0..width);
         let seat_at = |index: usize| (self.cells - 1 - index % self.cells, 2 - index / self.cells);
         let index = (first..first + CHOICES).map(|index| index % width);
@@ -89,7 +89,7 @@ impl Mirrors {
         }
         let work = ReadWork { visits: 1, items: hits.len(), bytes: hits.len() * self.value_bytes };
         mirror.upkeep.record_read(width as u16, work);
-        chooser.record_report(mirror.upkeep.width_max(), 1.0);
+        chooser.width.record_report(mirror.upkeep.width_max(), 1.0);
         MirrorVisit { cell, seat, hits }
     }
 
@@ -101,7 +101,7 @@ impl Mirrors {
             bytes: items * self.value_bytes,
         };
         let mirrored = work(visit.map_or((0, 0), |visit| (1, visit.hits.len())));
-        self.choosers[router].record_query(mirrored, work(all));
+        self.choosers[router].width.record_query(mirrored, work(all));
     }
 
     /// Revokes every mirror's copy of an item, and says how many there were.

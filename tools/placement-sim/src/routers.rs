@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use huddle_placement::{CopyChooser, FELLOW_ITEMS_MAX};
+use huddle_placement::{CopyChooser, Unread};
 use huddle_router::{Hints, Options};
 use huddle_wire::{CellId, KeyHash, Time};
 use huddle_workload::Item;
@@ -99,13 +99,13 @@ impl Routers {
         for position in 0..items.len() {
             self.read_copy(router, position, policy);
         }
-        let mirror_visit = self.read_mirror(now, router, policy);
+        let mirror_visit = self.read_mirror(router, policy);
         for index in 0..self.unread.len() {
             let position = self.unread[index].0 as usize;
             let (item, place) = (items[position], self.places[position]);
             self.items.push(item);
             self.read(router, place);
-            self.take_advice(now, router, item, place, policy);
+            self.take_advice(router, item, place, policy);
         }
         let (asked, touched, visits) = (&self.asked, &self.touched, &self.visits);
         let query = Query { router, items: &self.items, asked, touched, visits };
@@ -155,21 +155,17 @@ impl Routers {
     }
 
     /// Serves what it can of the unread items at a mirror, if the router would ask one.
-    fn read_mirror(
-        &mut self,
-        now: Time,
-        router: usize,
-        policy: &mut dyn Policy,
-    ) -> Option<MirrorVisit> {
+    fn read_mirror(&mut self, router: usize, policy: &mut dyn Policy) -> Option<MirrorVisit> {
         let (mirrors, places, unread) = (self.mirrors.as_mut()?, &self.places, &mut self.unread);
-        let hashes = unread.iter().map(|&(at, _)| (at, places[at as usize].hash));
-        let mut chosen = mirrors.choosers[router].choose(now, hashes);
-        chosen.retain(|&at| unread.binary_search(&(at, true)).is_err());
-        let owner = |at: u32| places[at as usize].owner;
-        let is_visited = |&at: &u32| {
-            unread.iter().any(|(other, _)| owner(*other) == owner(at) && !chosen.contains(other))
+        let item = |&(position, _): &(u32, bool)| {
+            let Place { hash, owner, .. } = places[position as usize];
+            Unread { position, hash, cell: owner }
         };
-        if chosen.len() <= FELLOW_ITEMS_MAX && chosen.iter().all(is_visited) {
+        let items: Vec<_> = unread.iter().map(item).collect();
+        // A trace stands for far more queries a second than it is played at, so time stands still.
+        let mut chosen = mirrors.choosers[router].choose(Time::ZERO, self.served.len(), &items);
+        chosen.retain(|&at| unread.binary_search(&(at, true)).is_err());
+        if chosen.is_empty() {
             return None;
         }
         let visit = mirrors.read(router, &chosen, places, &self.served, policy);
@@ -179,20 +175,13 @@ impl Routers {
     }
 
     /// Only a leader has a ledger to advise from.
-    fn take_advice(
-        &mut self,
-        now: Time,
-        router: usize,
-        item: Item,
-        place: Place,
-        policy: &dyn Policy,
-    ) {
+    fn take_advice(&mut self, router: usize, item: Item, place: Place, policy: &dyn Policy) {
         let [leader, second, third] = self.served[usize::from(place.owner.0)];
         let is_heard = (self.keeps_copies || self.mirrors.is_some()) && leader <= second.min(third);
         if is_heard && policy.is_shared(item, place) {
             self.routers[router].chooser.advised(place.owner, place.hash);
             if let Some(mirrors) = &mut self.mirrors {
-                mirrors.choosers[router].advised(now, place.hash);
+                mirrors.choosers[router].advised(place.hash);
             }
         }
     }

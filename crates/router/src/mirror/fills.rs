@@ -11,7 +11,7 @@ use bytes::Bytes;
 use huddle_wire::data::{Lookup, Read, ReadMode, Request, RequestBody};
 use huddle_wire::{CellId, KeyHash, Map, RequestId, RouterId, ServerId, Time};
 
-/// The most keys in one fill. Derived: its reply is then at most 2 MiB.
+/// The most keys in one fill. Guessed: about one set.
 const FILL_KEYS_MAX: usize = 128;
 /// A fill without a reply is forgotten after this long. Guessed.
 const FILL_TIMEOUT: Duration = Duration::from_millis(200);

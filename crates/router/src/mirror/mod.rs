@@ -37,7 +37,7 @@ use huddle_wire::{CellId, KeyHash, Map, RouterId, ServerId, Time, keyspace, prob
 use self::fills::Fills;
 use crate::copies::Copies;
 
-/// The most memory for copies. Derived: the most copies, at the largest size that routers ask for.
+/// The most memory for copies. Guessed.
 const BYTES_MAX: u64 = 64 << 20;
 
 /// A mirror's present size, and its running totals.
@@ -189,6 +189,8 @@ impl Mirror {
                     if may_keep && bytes <= self.room_bytes {
                         self.counters.fills += 1;
                         self.copies.keep(cell, hash, &key, &value);
+                        // It may have been too large.
+                        self.copies.refused(hash);
                     }
                 }
                 // It is being written, expires soon, or isn't a string.

@@ -4,7 +4,7 @@
 //! is slow. A query asks one mirror at most. Mirrored keys are left out of its summary, as copied
 //! ones are, so they don't pull its other items toward their owners.
 
-use huddle_placement::{FELLOW_ITEMS_MAX, ReadWork};
+use huddle_placement::{ReadWork, Unread};
 use huddle_wire::data::RequestBody;
 use huddle_wire::limits::REQUEST_KEYS_MAX;
 use huddle_wire::mirror::{MirrorAnswer, MirrorRead, MirrorReply};
@@ -36,7 +36,10 @@ impl Query {
             key_search.stage == Stage::NOW
                 && projections_of(&self.projections, position as usize).is_empty()
         });
-        let mut chosen = shared.mirrors.choose(now, strings.map(|(at, it)| (at, it.hash)));
+        let unread =
+            |(position, it): (u32, &KeySearch)| Unread { position, hash: it.hash, cell: it.cell };
+        let unread: Vec<_> = strings.map(unread).collect();
+        let mut chosen = shared.mirrors.choose(now, shared.cluster.mirror_places() / 3, &unread);
         // The router's own copy would be better still, and only the owner can grant that.
         let mut copies = None;
         chosen.retain(|&position| {
@@ -46,13 +49,6 @@ impl Query {
         drop(copies);
         chosen.truncate(REQUEST_KEYS_MAX);
         chosen.iter().for_each(|&position| per_key[position as usize].stage = Stage::AtMirror);
-        let is_visited = |&position: &u32| {
-            let cell = per_key[position as usize].cell;
-            per_key.iter().any(|other| other.stage == Stage::NOW && other.cell == cell)
-        };
-        if chosen.len() <= FELLOW_ITEMS_MAX && chosen.iter().all(is_visited) {
-            return self.leave_mirror(&chosen);
-        }
         self.mirroring.unsent = chosen;
     }
 
@@ -61,7 +57,7 @@ impl Query {
             return;
         }
         let positions = std::mem::take(&mut self.mirroring.unsent);
-        let width = shared.mirrors.width(shared.cluster.mirror_places());
+        let width = shared.mirrors.width.among(shared.cluster.mirror_places());
         let Some((cell, server)) = shared.cluster.pick_mirror(now, width) else {
             return self.leave_mirror(&positions);
         };
@@ -79,7 +75,7 @@ impl Query {
         load: u32,
         shared: &mut Shared,
     ) {
-        shared.mirrors.record_report(reply.width_max, load as f32 / 1000.0);
+        shared.mirrors.width.record_report(reply.width_max, load as f32 / 1000.0);
         let answered = &mut self.mirroring.answered;
         answered.visits = 1;
         for (&position, answer) in sent.positions.iter().zip(reply.answers) {
@@ -120,6 +116,6 @@ impl Query {
 impl Mirroring {
     /// Tells the chooser of the mirror's part in a query that has ended.
     pub fn record(&self, all: ReadWork, shared: &mut Shared) {
-        shared.mirrors.record_query(self.answered, all);
+        shared.mirrors.width.record_query(self.answered, all);
     }
 }

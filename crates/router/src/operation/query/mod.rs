@@ -10,7 +10,7 @@ mod sending;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use huddle_placement::{MIRRORED_VALUE_BYTES_MAX, ReadWork};
+use huddle_placement::ReadWork;
 use huddle_wire::data::{Answer, CopyOffer, CopyStamp, Reply, ReplyBody};
 use huddle_wire::item::{Projection, Value};
 use huddle_wire::planted::{self, Bug};
@@ -200,8 +200,8 @@ impl Query {
             let copies = copies.get_or_insert_with(|| shared.common.copies());
             if *offer == CopyOffer::Advised {
                 copies.advised(now, sent.cell, hash);
-                if value.len() <= MIRRORED_VALUE_BYTES_MAX && shared.may_use_mirrors() {
-                    shared.mirrors.advised(now, hash);
+                if shared.may_use_mirrors() {
+                    shared.mirrors.advised(hash);
                 }
             } else if *offer == CopyOffer::Granted
                 && grant.is_some_and(|stamp| copies.accepts(now, sent.cell, stamp))

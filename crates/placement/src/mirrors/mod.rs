@@ -1,0 +1,146 @@
+//! Which items a router reads at a mirror: a server that holds leased copies, as a router does.
+//!
+//! Two kinds of item gain by that. *Shared* ones, of which their owners have said so, each cost a
+//! query a visit, and one mirror answers for all of them. The members of a *loud* set (`loudness`)
+//! would overload any one cell, and many mirrors can share that load (`width`).
+//!
+//! Nothing is agreed or announced: a mirror gets the items that it is asked for, and declines those
+//! whose copies don't pay. A mirror hides reads from the ledger, so both kinds end by themselves. A
+//! set that is no longer loud goes to its owners at once, and advice has to be renewed.
+
+mod loudness;
+mod width;
+
+use huddle_wire::{CellId, KeyHash, Time};
+use rustc_hash::FxHashMap;
+
+use self::loudness::Loudness;
+pub use self::width::{MirrorUpkeep, MirrorWidth, ReadWork};
+
+/// The most items that one mirror holds. Guessed: twice a router's copies.
+pub const MIRROR_COPIES_MAX: usize = 4096;
+/// The most items that a router remembers. Derived: some of them aren't held.
+const MARKS_MAX: usize = 2 * MIRROR_COPIES_MAX;
+
+/// Advice lasts for this many reads at mirrors. Guessed: about three more then go to the owner.
+const READS_PER_ADVICE: u8 = 128;
+/// More items than this in one cell are a gathered set, which is as well read there. Guessed.
+const SHARED_ITEMS_PER_CELL_MAX: u8 = 4;
+/// Each time that a mirror declines an item adds this to its doubt, and each read takes one away.
+/// Guessed: one mirror's bad luck with a write then changes nothing.
+const DOUBT_PER_DECLINE: u8 = 4;
+/// At this doubt, the item goes to its owner for as many reads as the next. Guessed.
+const DOUBT_MAX: u8 = 10;
+const RESTING_READS: u8 = 64;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Mark {
+    /// For how many more reads the owner's advice holds.
+    advised_reads: u8,
+    doubt: u8,
+    resting_reads: u8,
+    /// The number of the query that last read it.
+    read_by: u64,
+}
+
+/// An item that a query has to ask some server for.
+#[derive(Clone, Copy, Debug)]
+pub struct Unread {
+    /// Its place in the query.
+    pub position: u32,
+    /// Its key's hash.
+    pub hash: KeyHash,
+    /// The cell that the router takes to own it.
+    pub cell: CellId,
+}
+
+/// A router's part.
+#[derive(Debug, Default)]
+pub struct MirrorChooser {
+    /// Over how many mirrors to spread reads.
+    pub width: MirrorWidth,
+    marks: FxHashMap<KeyHash, Mark>,
+    loudness: Loudness,
+    queries: u64,
+    /// For each cell, how much reason the current query has to visit it. All zero between queries.
+    weights: Vec<u8>,
+}
+
+impl MirrorChooser {
+    /// How many items it remembers.
+    pub fn items(&self) -> usize {
+        self.marks.len()
+    }
+
+    /// An owner has answered a read of this item with the advice to copy it.
+    pub fn advised(&mut self, hash: KeyHash) {
+        self.mark(hash).advised_reads = READS_PER_ADVICE;
+    }
+
+    /// A mirror has declined this item.
+    pub fn declined(&mut self, hash: KeyHash) {
+        let mark = self.mark(hash);
+        mark.doubt += DOUBT_PER_DECLINE;
+        if mark.doubt >= DOUBT_MAX {
+            (mark.doubt, mark.resting_reads) = (DOUBT_MAX / 2, RESTING_READS);
+        }
+    }
+
+    /// The positions of a query's items to read at a mirror, in a cluster of that many `cells`.
+    pub fn choose(&mut self, now: Time, cells: usize, items: &[Unread]) -> Vec<u32> {
+        self.queries += 1;
+        let is_loud = self.loudness.observe(now, cells, items.iter().map(|item| item.hash));
+        if !is_loud && self.marks.is_empty() {
+            return Vec::new();
+        }
+        let mut chosen: Vec<_> = items.iter().filter(|it| self.admits(it.hash, is_loud)).collect();
+        if !is_loud && !chosen.is_empty() {
+            self.keep_those_that_save_a_visit(items, &mut chosen);
+        }
+        chosen.into_iter().map(|item| item.position).collect()
+    }
+
+    /// An item's first read with a loud set isn't mirrored: it may be a stray, which no mirror has.
+    fn admits(&mut self, hash: KeyHash, is_loud: bool) -> bool {
+        let Some(mark) = self.marks.get_mut(&hash) else {
+            if is_loud {
+                self.mark(hash);
+            }
+            return false;
+        };
+        mark.read_by = self.queries;
+        if mark.resting_reads > 0 {
+            mark.resting_reads -= 1;
+            return false;
+        }
+        let is_admitted = is_loud || mark.advised_reads > 0;
+        mark.advised_reads = mark.advised_reads.saturating_sub(1);
+        mark.doubt = mark.doubt.saturating_sub(1);
+        is_admitted
+    }
+
+    /// Leaves out the items of each cell that the query visits anyway, or that holds a set.
+    fn keep_those_that_save_a_visit(&mut self, items: &[Unread], chosen: &mut Vec<&Unread>) {
+        let mut still_chosen = chosen.iter().map(|item| item.position).peekable();
+        for item in items {
+            let index = usize::from(item.cell.0);
+            if index >= self.weights.len() {
+                self.weights.resize(index + 1, 0);
+            }
+            let weight =
+                if still_chosen.next_if_eq(&item.position).is_some() { 1 } else { u8::MAX };
+            self.weights[index] = self.weights[index].saturating_add(weight);
+        }
+        chosen.retain(|item| self.weights[usize::from(item.cell.0)] <= SHARED_ITEMS_PER_CELL_MAX);
+        items.iter().for_each(|item| self.weights[usize::from(item.cell.0)] = 0);
+    }
+
+    fn mark(&mut self, hash: KeyHash) -> &mut Mark {
+        if self.marks.len() >= MARKS_MAX && !self.marks.contains_key(&hash) {
+            let mut ages: Vec<_> = self.marks.values().map(|mark| mark.read_by).collect();
+            let (_, &mut median, _) = ages.select_nth_unstable(MARKS_MAX / 2);
+            self.marks.retain(|_, mark| mark.read_by > median);
+        }
+        self.marks.entry(hash).or_insert(Mark { read_by: self.queries, ..Mark::default() })
+    }
+}

@@ -1,0 +1,137 @@
+//! How many mirrors there are.
+//!
+//! All routers put the servers in one order, and use the first few: that number is the *width*. Every
+//! mirror must hear of every write to its items, so the width is a trade. It follows the mirrors' share
+//! of the read work, as long as their upkeep stays small beside that work. Routers see the same mix
+//! of queries, so they come to about the same width without a word to each other.
+
+use crate::ledger::{BYTE_MICROS, ITEM_MICROS, VISIT_MICROS};
+
+/// The shares are averaged over about this many queries. Guessed: the width then varies by a tenth.
+const SHARE_WINDOW_QUERIES: f32 = 128.0;
+/// What mirrors report is averaged over about this many replies. Guessed.
+const REPORT_WINDOW_REPLIES: f32 = 8.0;
+/// So that a query has another mirror to go to when one fails.
+const WIDTH_MIN: usize = 2;
+/// What mirroring adds to a server's work, in multiples of the mean server's: as intended, and at
+/// most, whatever the upkeep. Derived: a mirror's two peers can relieve it of the first, and the
+/// second keeps it within three times the mean.
+const ADDED_LOAD: f32 = 0.5;
+const ADDED_LOAD_MAX: f32 = 1.5;
+/// Below this utilization, that limit is relaxed in proportion: balance matters little. Guessed.
+const BUSY_UTILIZATION: f32 = 0.3;
+
+/// Upkeep may take this part of what mirrors spend on reads. Guessed.
+const UPKEEP_SHARE: f32 = 0.15;
+/// A mirror's sums are halved after this many reads and messages. Guessed.
+const UPKEEP_WINDOW_EVENTS: u32 = 512;
+
+/// Reads that servers answered.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReadWork {
+    /// Requests.
+    pub visits: u32,
+    /// Items in their answers.
+    pub items: usize,
+    /// Bytes of those items' values.
+    pub bytes: usize,
+}
+
+impl ReadWork {
+    fn micros(self) -> f32 {
+        self.visits as f32 * VISIT_MICROS
+            + self.items as f32 * ITEM_MICROS
+            + self.bytes as f32 * BYTE_MICROS
+    }
+}
+
+/// A router's part.
+#[derive(Debug)]
+pub struct MirrorWidth {
+    /// Averages for a query: the work of mirrors, and of all servers.
+    mirrored_micros: f32,
+    all_micros: f32,
+    /// Averages of what mirrors have reported.
+    width_max: f32,
+    utilization: f32,
+}
+
+impl Default for MirrorWidth {
+    fn default() -> Self {
+        Self {
+            mirrored_micros: 0.0,
+            all_micros: 0.0,
+            width_max: WIDTH_MIN as f32,
+            utilization: 0.0,
+        }
+    }
+}
+
+impl MirrorWidth {
+    /// A query has ended. `all` includes `mirrored`.
+    #[inline]
+    pub fn record_query(&mut self, mirrored: ReadWork, all: ReadWork) {
+        self.mirrored_micros += (mirrored.micros() - self.mirrored_micros) / SHARE_WINDOW_QUERIES;
+        self.all_micros += (all.micros() - self.all_micros) / SHARE_WINDOW_QUERIES;
+    }
+
+    /// A mirror has replied, with its [`MirrorUpkeep::width_max`] and the part of its CPU in use.
+    pub fn record_report(&mut self, width_max: u16, utilization: f32) {
+        // One mirror that has had no upkeep yet must not outweigh the others.
+        let width_max = f32::from(width_max).min(self.width_max * 8.0);
+        self.width_max += (width_max.max(1.0) - self.width_max) / REPORT_WINDOW_REPLIES;
+        self.utilization += (utilization - self.utilization) / REPORT_WINDOW_REPLIES;
+    }
+
+    /// How many of the cluster's `servers` to use as mirrors.
+    pub fn among(&self, servers: usize) -> usize {
+        let servers_of_work = servers as f32 * self.mirrored_micros / self.all_micros.max(1.0);
+        let urgency = (self.utilization / BUSY_UTILIZATION).min(1.0);
+        let needed = servers_of_work / ADDED_LOAD_MAX * urgency;
+        let wanted = (servers_of_work / ADDED_LOAD).min(self.width_max);
+        (wanted.max(needed).round() as usize).max(WIDTH_MIN).min(servers)
+    }
+}
+
+/// A mirror's part: it compares what its copies cost with the reads that all mirrors answer.
+#[derive(Debug, Default)]
+pub struct MirrorUpkeep {
+    /// Its own reads, times the number of mirrors.
+    all_mirrors_micros: f32,
+    upkeep_micros: f32,
+    events: u32,
+}
+
+impl MirrorUpkeep {
+    /// It has answered a router that spreads its reads over `width` mirrors.
+    pub fn record_read(&mut self, width: u16, work: ReadWork) {
+        self.all_mirrors_micros += f32::from(width) * work.micros();
+        self.count_event();
+    }
+
+    /// It has renewed a lease. That costs as much as a visit.
+    pub fn record_renewal(&mut self) {
+        self.upkeep_micros += VISIT_MICROS;
+        self.count_event();
+    }
+
+    /// It has confirmed a revocation, and will have to get the new value.
+    pub fn record_revocation(&mut self) {
+        self.upkeep_micros += 2.0 * VISIT_MICROS;
+        self.count_event();
+    }
+
+    /// The most mirrors for which the reads would still be worth this upkeep at each.
+    pub fn width_max(&self) -> u16 {
+        (UPKEEP_SHARE * self.all_mirrors_micros / self.upkeep_micros.max(1.0)) as u16
+    }
+
+    fn count_event(&mut self) {
+        self.events += 1;
+        if self.events >= UPKEEP_WINDOW_EVENTS {
+            self.events /= 2;
+            self.all_mirrors_micros /= 2.0;
+            self.upkeep_micros /= 2.0;
+        }
+    }
+}
