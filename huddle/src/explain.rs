@@ -29,6 +29,10 @@ struct Explanation {
     expected_gain: f32,
     price: f32,
     move_price: f32,
+    #[serde(default)]
+    routers_with_copies: u32,
+    #[serde(default)]
+    mirrors: Vec<u32>,
 }
 
 #[derive(Deserialize)]
@@ -44,14 +48,31 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if args.json {
         return Ok(writeln!(output, "{report}")?);
     }
-    let Explanation { key, exists, cell, home, rents, expected_gain, price, move_price } =
-        serde_json::from_str(&report)?;
+    let Explanation {
+        key,
+        exists,
+        cell,
+        home,
+        rents,
+        expected_gain,
+        price,
+        move_price,
+        routers_with_copies,
+        mirrors,
+    } = serde_json::from_str(&report)?;
     if !exists {
         return Ok(writeln!(output, "\"{key}\" doesn't exist; its home is cell {home}")?);
     }
     let place =
         if cell == home { "its home".into() } else { format!("away from cell {home}, its home") };
     writeln!(output, "\"{key}\" is in cell {cell}, {place}")?;
+    if routers_with_copies > 0 {
+        writeln!(output, "gateways or clients with a copy of it: {routers_with_copies}")?;
+    }
+    if !mirrors.is_empty() {
+        let servers: Vec<_> = mirrors.iter().map(u32::to_string).collect();
+        writeln!(output, "servers that mirror it: {}", servers.join(", "))?;
+    }
     writeln!(output, "price of a move: {move_price:.2} visits")?;
     writeln!(output, "moving it is expected to save {expected_gain:.2}, and must save {price:.2}")?;
     for Rent { cell, rent } in &rents {

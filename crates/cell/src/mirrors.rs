@@ -3,7 +3,7 @@
 
 use huddle_wire::data::{Read, ReplyBody};
 use huddle_wire::mirror::MirrorAnswer;
-use huddle_wire::{ConnectionId, RequestId, Time};
+use huddle_wire::{ConnectionId, KeyHash, RequestId, Time};
 
 use crate::Cell;
 use crate::proposal::Requester;
@@ -25,6 +25,11 @@ impl Cell {
             self.meter.count_reads(1, sizes.clone().count() as u64, sizes.sum(), false);
         }
         self.context.reply(Requester { connection, id }, body);
+    }
+
+    /// The connections of those that may hold a copy of the item; none if this replica doesn't lead.
+    pub fn copy_holders(&self, now: Time, item: KeyHash) -> Option<Vec<ConnectionId>> {
+        self.leader.as_ref().map(|_| self.copies.holders(now, item).collect())
     }
 
     /// The capacity that the cell's own items leave on this server. A lower one that an operator has

@@ -10,6 +10,7 @@ use huddle_wire::control::{Control, Notice, ServerStatus};
 use huddle_wire::coordination::{Effect, Order, Overview};
 use huddle_wire::keyspace::unqualified;
 use huddle_wire::limits::REQUEST_KEYS_MAX;
+use huddle_wire::mirror::CopyHolders;
 use huddle_wire::{CellId, CellStage, KeyHash, Map, ServerEntry, ServerId};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -135,10 +136,27 @@ impl Client {
         let found = self.read(vec![key.clone()], Want::Presence).await?.found.remove(0);
         let (exists, cell) = (matches!(found, Found::Present(_)), crate::answering_cell(&found));
         self.database.qualify(&mut key);
-        let home = self.map().home(KeyHash::of(&key));
+        let (map, item) = (self.map(), KeyHash::of(&key));
+        let (home, mut holders) = (map.home(item), CopyHolders::default());
+        let question = Control::GetCopyHolders { id: REQUEST_ID, item };
+        if map.format_version.is_at_least_0_4()
+            && let Ok(Notice::CopyHolders { holders: told, .. }) =
+                self.ask_cell(cell, &question, ANSWER_TIMEOUT).await
+        {
+            holders = told;
+        }
         match self.ask_cell(cell, &Control::Explain { id: REQUEST_ID, key }, ANSWER_TIMEOUT).await {
             Ok(Notice::Explained { rents, expected_gain, price, move_price, .. }) => {
-                Ok(Explanation { exists, cell, home, rents, expected_gain, price, move_price })
+                Ok(Explanation {
+                    exists,
+                    cell,
+                    home,
+                    rents,
+                    expected_gain,
+                    price,
+                    move_price,
+                    holders,
+                })
             }
             _ => Err(Error::Unavailable(format!("cell {cell} has no leader that answers"))),
         }

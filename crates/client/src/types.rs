@@ -133,6 +133,8 @@ pub struct Explanation {
     pub price: f32,
     /// What moving one item costs the cluster, in visits.
     pub move_price: f32,
+    /// Who holds leased copies of it. Nobody is listed until every server runs 0.4.
+    pub holders: huddle_wire::mirror::CopyHolders,
 }
 
 /// The whole cluster, as far as it answered.

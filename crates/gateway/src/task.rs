@@ -108,7 +108,8 @@ fn cluster(gateway: &Gateway, client: &Client) -> Value {
 }
 
 fn explanation(key: &Bytes, explanation: &Explanation) -> Value {
-    let Explanation { exists, cell, home, rents, expected_gain, price, move_price } = explanation;
+    let Explanation { exists, cell, home, rents, expected_gain, price, move_price, holders } =
+        explanation;
     let rents = rents.iter().map(|(cell, rent)| json!({ "cell": cell, "rent": rent }));
     json!({
         "key": key.escape_ascii().to_string(),
@@ -119,6 +120,8 @@ fn explanation(key: &Bytes, explanation: &Explanation) -> Value {
         "expected_gain": expected_gain,
         "price": price,
         "move_price": move_price,
+        "routers_with_copies": holders.routers,
+        "mirrors": holders.mirrors,
     })
 }
 

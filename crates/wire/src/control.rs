@@ -12,6 +12,7 @@ use crate::coordination::{Effect, Order, Overview};
 use crate::data::CopyStamp;
 use crate::founding::{ClusterId, FoundingStatus};
 use crate::keyspace::{DATABASES, KeyCount};
+use crate::mirror::CopyHolders;
 use crate::policy::ClusterPrices;
 use crate::{CellId, KeyHash, Map, RequestId, RouterId, ServerId, Time};
 
@@ -56,6 +57,8 @@ pub enum Control {
     /// Tells a host that `map` names to start a new coordinator from that map, in place of one that
     /// is lost. The answer is [`Notice::Ordered`].
     RebuildCoordinator { id: RequestId, map: Arc<Map> },
+    /// Asks a leader for the [`Notice::CopyHolders`] of an item. From 0.4.
+    GetCopyHolders { id: RequestId, item: KeyHash },
 }
 
 /// Which of a cell's displaced items a router wants hints for.
@@ -112,6 +115,8 @@ pub enum Notice {
     Ordered { id: RequestId, result: Result<Effect, String> },
     /// This server doesn't lead the group that was asked. `id` is the request's, if it had one.
     NotLeader { id: Option<RequestId>, leader: Option<ServerId> },
+    /// Who holds copies of an item.
+    CopyHolders { id: RequestId, holders: CopyHolders },
 }
 
 /// What a server says of itself.

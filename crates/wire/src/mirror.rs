@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::control::{Control, Notice};
 use crate::data::{Reply, Request};
-use crate::{CellId, RouterId};
+use crate::{CellId, RouterId, ServerId};
 
 /// The keys of one query that a router hopes to find at a mirror.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,6 +38,15 @@ pub enum MirrorAnswer {
     Missing,
     /// It has no copy, and one wouldn't pay or wouldn't fit.
     Declined,
+}
+
+/// Who has been granted a copy of one item, under a lease that still runs.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CopyHolders {
+    /// How many routers.
+    pub routers: u32,
+    /// Which mirrors.
+    pub mirrors: Vec<ServerId>,
 }
 
 /// Between a mirror and a replica of `cell`.

@@ -6,6 +6,7 @@ use bytes::{Buf, Bytes};
 use huddle_wire::codec::{LENGTH_BYTES, Message, Outbox};
 use huddle_wire::data::*;
 use huddle_wire::item::{Projection, Value};
+use huddle_wire::mirror::{MirrorAnswer, MirrorRead, MirrorReply};
 use huddle_wire::{CellId, MoveId, RequestId, RouterId, ServerId};
 
 const PROOF: Option<MoveId> = Some(MoveId { target: CellId(300), number: 1 << 40 });
@@ -63,6 +64,15 @@ fn check<M: Message + Debug + PartialEq>(message: M) {
             let _ = M::decode(damaged.into());
         }
     }
+}
+
+#[test]
+fn reads_at_a_mirror_round_trip_and_reject_any_other_length() {
+    let keys = vec![(CellId(300), "colour".into()), (CellId(0), "".into())];
+    check(Request { body: RequestBody::Mirror(MirrorRead { width: 200, keys }), ..read_request() });
+    let value = |length| MirrorAnswer::Value(vec![length as u8; length].into());
+    let answers = vec![value(2050), MirrorAnswer::Missing, value(0), MirrorAnswer::Declined];
+    check(reply(ReplyBody::Mirror(MirrorReply { width_max: 300, answers })));
 }
 
 #[test]

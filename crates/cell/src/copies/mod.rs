@@ -190,6 +190,12 @@ impl Copies {
         })
     }
 
+    /// The connections of those that may hold a copy of the item.
+    pub fn holders(&self, now: Time, item: KeyHash) -> impl Iterator<Item = ConnectionId> {
+        let holds = move |lease: &&Lease| now < lease.until && lease.items.contains_key(&item);
+        self.leases.values().filter(holds).map(|lease| lease.connection)
+    }
+
     /// Revokes every copy of the items.
     fn revoke(&mut self, now: Time, context: &mut Context, touched: &[KeyHash]) {
         self.wait_out(now);

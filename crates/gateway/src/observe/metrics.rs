@@ -40,10 +40,9 @@ const ROUTER_COUNTERS: [RouterMetric; 17] = [
     ("feed_items", "Moves heard of through feeds", |all| all.feed_items),
 ];
 
-const ROUTER_GAUGES: [RouterMetric; 8] = [
+const ROUTER_GAUGES: [RouterMetric; 7] = [
     ("copies", "Leased copies held", |all| all.copies),
-    ("mirrored_items", "Items that are read at mirrors", |all| all.mirrored_items),
-    ("mirror_width", "Mirrors that those reads are spread over", |all| all.mirror_width),
+    ("mirrored_items", "Items that are, or may be, read at mirrors", |all| all.mirrored_items),
     ("hints", "Hints held", |all| all.hints),
     ("hint_bytes", "Memory that hints take", |all| all.hint_bytes),
     ("keys_in_flight", "Keys in unfinished queries and writes", |all| all.keys_in_flight),
@@ -109,6 +108,11 @@ impl Routers {
         self.0.iter().map(field).sum()
     }
 
+    /// The most mirrors that any of them spreads its reads over.
+    pub fn mirror_width(&self) -> u64 {
+        self.0.iter().map(|all| all.mirror_width).max().unwrap_or(0)
+    }
+
     /// What has been refused for overload, by these routers or before it reached them.
     pub fn refusals(&self, gateway: &Gateway) -> u64 {
         self.sum(|all| all.overloaded) + gateway.total(|counters| &counters.reads_shed)
@@ -164,6 +168,7 @@ pub fn registry(gateway: &Gateway, cluster: Option<(u64, Accounts)>) -> Registry
     let own_gauges = [
         ("ready", "Whether the gateway has reached its cluster", gateway.is_ready().into()),
         ("connections", "Clients connected", gateway.connection_count() as u64),
+        ("mirror_width", "Mirrors that reads are spread over", routers.mirror_width()),
         ("buffer_bytes", "Memory in clients' buffers", memory.held_bytes() as u64),
     ];
     for (name, help, level) in ROUTER_GAUGES.map(summed).into_iter().chain(own_gauges) {

@@ -5,11 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use huddle_wire::control::Control;
+use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::{Refusal, ReplyBody, RequestBody};
-use huddle_wire::mirror::{MirrorBody, MirrorMessage, MirrorRead};
+use huddle_wire::mirror::{CopyHolders, MirrorBody, MirrorMessage, MirrorRead};
 use huddle_wire::peer::{Output, PeerMessage};
-use huddle_wire::{CellId, ConnectionId, RequestId, RouterId, ServerId, Time};
+use huddle_wire::{CellId, ConnectionId, KeyHash, RequestId, RouterId, ServerId, Time};
 
 use super::Node;
 
@@ -94,6 +94,18 @@ impl Node {
         {
             self.send(to, PeerMessage::Mirror(message));
         }
+    }
+
+    pub(super) fn copy_holders(&self, now: Time, id: RequestId, item: KeyHash) -> Notice {
+        let Some(connections) = self.cell().and_then(|cell| cell.copy_holders(now, item)) else {
+            let leader = self.cell().and_then(|cell| cell.replica().leader());
+            return Notice::NotLeader { id: Some(id), leader };
+        };
+        let routers = connections.iter().filter(|connection| connection.0 < MADE_UP).count() as u32;
+        let server_of = |connection| self.holders.0.get(connection).map(|&(server, ..)| server);
+        let mut mirrors: Vec<_> = connections.iter().filter_map(server_of).collect();
+        mirrors.sort_unstable();
+        Notice::CopyHolders { id, holders: CopyHolders { routers, mirrors } }
     }
 
     /// What its mirror holds, and has done.

@@ -92,6 +92,7 @@ impl Node {
                 return self.handle_control(now, connection, Control::GetFoundingStatus);
             }
             Control::GetStatus { id } => Some(Notice::Status { id, status: self.status(now) }),
+            Control::GetCopyHolders { id, item } => Some(self.copy_holders(now, id, item)),
             Control::GetOverview { id } => match self.coordinator().and_then(|it| it.overview(now))
             {
                 Some(overview) => Some(Notice::Overview { id, overview }),

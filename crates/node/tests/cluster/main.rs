@@ -13,6 +13,7 @@ mod hints;
 mod inbound_moves;
 mod items;
 mod leases;
+mod mirrors;
 mod moves;
 mod operator_errors;
 mod overload;

@@ -51,6 +51,8 @@ function between(earlier, later) {
   return {
     fanout: perQuery("fanout"),
     hashed: perQuery("hashed_fanout"),
+    mirrored: perQuery("mirror_visits"),
+    mirrors: later.mirror_width,
     p50: millis(later.query_latency?.p50_micros),
     p99: millis(later.query_latency?.p99_micros),
     writeP99: millis(later.write_latency?.p99_micros),
@@ -75,11 +77,12 @@ function showFigure(name, figure, note) {
   byId(`${name}-figure`).querySelector("p").textContent = note;
 }
 
-function describeFanout({ fanout, hashed }) {
+function describeFanout({ fanout, hashed, mirrored, mirrors }) {
   if (fanout == null) return "no queries just now";
   const gain = hashed / fanout;
   const comparison = fanout > 0 && gain >= 1.1 ? ` · ${gain.toFixed(1)}× as many` : "";
-  return `hashing: ${decimal(hashed)}${comparison}`;
+  const mirroring = mirrored >= 0.01 ? ` · ${percent(mirrored)} ask one of ${plural(mirrors, "mirror")}` : "";
+  return `hashing: ${decimal(hashed)}${comparison}${mirroring}`;
 }
 
 function describeMoves(status) {

@@ -1,0 +1,170 @@
+//! Servers that hold copies of much-read items for all routers. The shop checks every answer.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use huddle_node::Node;
+use huddle_router::{Change, Options, Want, Written};
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::{CellId, KeyHash, RequestId, Settings};
+
+use crate::seconds;
+use crate::shop::{Shop, hashed, key};
+
+const SET: Range<u32> = 0..40;
+const SERVERS: u32 = 15;
+/// Longer than any lease on copies.
+const LEASE: Duration = Duration::from_millis(800);
+
+/// Its router keeps no copies of its own.
+fn open(settings: Settings) -> Shop {
+    let mut shop = Shop::open_with(SERVERS, SERVERS, settings);
+    shop.wait_until("it is upgraded", |it| it.map().format_version.is_at_least_0_4());
+    shop.restart_router(Options { mirrors: true, copies: 0, ..Options::default() });
+    shop.run(seconds(1));
+    shop
+}
+
+/// Reads the set without a break, and returns the mean fan-out.
+fn read_loudly(shop: &mut Shop, times: u32) -> f32 {
+    (0..times).map(|_| shop.read(SET)).sum::<u32>() as f32 / times as f32
+}
+
+fn mirrors(shop: &Shop) -> Vec<u32> {
+    let holding = shop.nodes().filter(|(_, node)| node.mirror_counters().copies > 0);
+    holding.map(|(server, _)| server).collect()
+}
+
+#[test]
+fn a_scattered_set_that_turns_loud_is_read_in_one_visit() {
+    let mut shop = open(hashed());
+    assert_eq!(shop.read(SET), 5);
+    read_loudly(&mut shop, 300);
+    assert!(read_loudly(&mut shop, 100) < 1.1);
+}
+
+#[test]
+fn a_gathered_set_that_turns_loud_is_served_by_more_than_its_own_cell() {
+    let mut shop = open(hashed());
+    shop.gather(SET, CellId(0));
+    read_loudly(&mut shop, 300);
+    let asked: BTreeSet<_> = (0..200).flat_map(|_| shop.query(SET, Want::Values).servers).collect();
+    assert!(asked.len() > 9, "only {asked:?} were asked");
+}
+
+#[test]
+fn a_quiet_set_is_not_mirrored() {
+    let mut shop = open(hashed());
+    for _ in 0..100 {
+        assert_eq!(shop.read(SET), 5);
+        shop.run(Duration::from_millis(100));
+    }
+    assert_eq!(mirrors(&shop), [0; 0]);
+}
+
+#[test]
+fn writes_deletes_and_moves_are_seen_at_once() {
+    let mut shop = open(hashed());
+    for item in 0..20 {
+        read_loudly(&mut shop, 100);
+        match item % 3 {
+            0 => shop.write(item..item + 1),
+            1 => _ = shop.gather(item..item + 1, CellId(2)),
+            _ => {
+                shop.delete(item..item + 1);
+                read_loudly(&mut shop, 20);
+                shop.write(item..item + 1);
+            }
+        }
+    }
+    read_loudly(&mut shop, 100);
+    assert!(shop.nodes().any(|(_, node)| node.mirror_counters().revoked > 0));
+}
+
+#[test]
+fn a_set_that_is_written_at_every_read_stays_with_its_owners() {
+    let mut shop = open(hashed());
+    let fills = |shop: &Shop| shop.nodes().map(|(_, it)| it.mirror_counters().fills).sum::<u64>();
+    let trade = |shop: &mut Shop| {
+        for _ in 0..500 {
+            shop.read(SET);
+            shop.write(SET);
+        }
+    };
+    trade(&mut shop);
+    let before = fills(&shop);
+    trade(&mut shop);
+    let fills_per_write = (fills(&shop) - before) as f32 / (500 * SET.len()) as f32;
+    assert!(fills_per_write < 0.1, "{fills_per_write} fills for each write");
+}
+
+#[test]
+fn a_dead_mirror_fails_no_read_and_delays_only_writes_to_its_items_for_a_lease() {
+    let mut shop = open(hashed());
+    read_loudly(&mut shop, 300);
+    let map = shop.map();
+    let home = |item| map.home(KeyHash::of(&key(item)));
+    let follows_elsewhere = |(server, node): (u32, &Node)| {
+        let cell = node.status(shop.now).cell?;
+        (node.mirror_counters().copies > 0 && !cell.leads && cell.id != home(0)).then_some(server)
+    };
+    let mirror = shop.nodes().find_map(follows_elsewhere).expect("followers come first");
+    shop.kill(mirror);
+
+    let (began, change) = (shop.now, Change::set(key(0), "new"));
+    let held = shop.router().write(began, vec![change]).unwrap();
+    let neighbour = (100..200).find(|&item| home(item) == home(0)).expect("some are there");
+    shop.write(neighbour..neighbour + 1);
+    (0..20).for_each(|_| _ = shop.read(1..SET.end));
+    assert!(!shop.finished.contains_key(&held), "the write didn't wait for the mirror's copy");
+
+    let huddle_router::Output::Written(_, results) = shop.finish(held) else { unreachable!() };
+    assert_eq!(results, [Written::Applied { existed: true }]);
+    assert!(shop.now - began < LEASE);
+}
+
+#[test]
+fn copies_give_way_to_the_servers_own_items() {
+    const CAPACITY_BYTES: u64 = 40_000;
+    let mut shop = open(Settings { capacity_bytes: CAPACITY_BYTES, ..hashed() });
+    read_loudly(&mut shop, 300);
+    assert!(!mirrors(&shop).is_empty());
+
+    for item in 1000..5000 {
+        _ = shop.try_change(vec![Change::set(key(item), [0; 50].as_slice())]);
+        shop.read(SET);
+        for (_, node) in shop.nodes() {
+            let own_bytes = node.status(shop.now).cell.expect("none is a spare").bytes;
+            assert!(own_bytes + node.mirror_counters().bytes <= CAPACITY_BYTES);
+        }
+    }
+    assert!(shop.status_of(CellId(0)).bytes > CAPACITY_BYTES * 98 / 100);
+}
+
+#[test]
+fn a_set_that_has_quietened_gathers_and_its_mirrors_let_go() {
+    let mut shop = open(Settings::default());
+    read_loudly(&mut shop, 300);
+    assert!(!mirrors(&shop).is_empty());
+
+    for _ in 0..600 {
+        shop.read(SET);
+        shop.run(Duration::from_millis(100));
+    }
+    assert_eq!(mirrors(&shop), [0; 0]);
+    assert_eq!(shop.read(SET), 1);
+}
+
+#[test]
+fn a_leader_names_the_mirrors_of_an_item() {
+    let mut shop = open(hashed());
+    read_loudly(&mut shop, 300);
+    let item = KeyHash::of(&key(0));
+    let leader = shop.leader_of(shop.map().home(item)).expect("it has one");
+    shop.tell(leader, Control::GetCopyHolders { id: RequestId(1), item });
+    shop.wait_until("it answers", |cluster| !cluster.notices.is_empty());
+    let Notice::CopyHolders { holders, .. } = shop.notices.remove(0) else { unreachable!() };
+    assert_eq!(holders.routers, 0);
+    assert_eq!(Vec::from_iter(holders.mirrors.iter().map(|server| server.0)), mirrors(&shop));
+}
