@@ -148,7 +148,7 @@ fn a_set_that_has_quietened_gathers_and_its_mirrors_let_go() {
     read_loudly(&mut shop, 300);
     assert!(!mirrors(&shop).is_empty());
 
-    for _ in 0..600 {
+    for _ in 0..300 {
         shop.read(SET);
         shop.run(Duration::from_millis(100));
     }

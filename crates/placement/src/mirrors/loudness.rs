@@ -66,7 +66,11 @@ impl Loudness {
         let intervals = (now - self.leaked_at).as_micros() / LEAK_INTERVAL.as_micros();
         if intervals > 0 || self.queries >= queries_per_leak {
             let leak = intervals.clamp(1, COUNT_MAX.into()) as u8;
-            self.counts.iter_mut().for_each(|count| *count = count.saturating_sub(leak));
+            for count in &mut self.counts {
+                let left = count.saturating_sub(leak);
+                // A set that has quietened starts afresh, or its next query would make it loud again.
+                *count = if left < LOUD_COUNT && *count >= LOUD_COUNT { 0 } else { left };
+            }
             (self.queries, self.leaked_at) = ((self.queries - queries_per_leak).max(0.0), now);
         }
     }
