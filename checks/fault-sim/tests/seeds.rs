@@ -47,6 +47,7 @@ fn every_promise_holds_and_the_rare_paths_run() {
         "cell: it became the home of more slots",
         "cell: a follower sent a reader to the leader",
         "cell: a copy was revoked",
+        "cell: a copy was refilled",
         "cell: a change waited for a revocation",
         "cell: a revocation was waited out",
         "cell: a repeated write was ignored",
@@ -153,6 +154,7 @@ fn every_planted_bug_is_caught() {
             | Bug::PublishAfterSending
             | Bug::IgnoreLeaseHolders
             | Bug::MirrorKeepsRevoked
+            | Bug::ForgetRefill
             | Bug::SkipRevocation => &[Promise::Latest],
             Bug::DropStagedOnTimeout | Bug::CancelBeforeDecision => &[Promise::OneOwner],
             Bug::VoteFromOldDisk | Bug::CountExcludedReplica => &[Promise::ComingBack],

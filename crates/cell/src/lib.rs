@@ -114,7 +114,7 @@ use huddle_wire::peer::{CellMessage, Output};
 use huddle_wire::{CellId, ConnectionId, Map, RequestId, ServerId, Time, WallClock, probe};
 
 use context::Context;
-use copies::{Change, Copies, Waiting};
+use copies::{Change, Copies, Refills, Waiting};
 use evidence::Evidence;
 use expiry::Expiry;
 use feed::Feed;
@@ -148,6 +148,7 @@ pub struct Cell {
     last_writes: writing::LastWrites,
     copies: Copies,
     waiting: Waiting,
+    refills: Refills,
     feed: Feed,
     recent: RecentItems,
     advised: Advised,
@@ -177,6 +178,7 @@ impl Cell {
             last_writes: writing::LastWrites::default(),
             copies: Copies::default(),
             waiting: Waiting::default(),
+            refills: Refills::default(),
             evidence: Evidence::default(),
             meter: Meter::default(),
             expiry: Expiry::default(),
@@ -279,6 +281,7 @@ impl Cell {
                 let times = (now, self.wall_clock.at(now));
                 self.copies.renew(times, context, connection, router, asked_at);
             }
+            (Control::Refill { router, keys }, Some(_)) => self.refills.add(router, keys),
             (Control::GetClusterPrices, Some(leader)) => {
                 context.notify(connection, Notice::ClusterPrices(leader.prices()));
             }
@@ -318,6 +321,7 @@ impl Cell {
         self.follow_role(now);
         self.advance_waiting_reads(now);
         self.advance_expiry(now);
+        self.advance_refills(now);
         if let Some(leader) = &mut self.leader {
             leader.backpressure.note_served(now, self.evidence.items_served);
             leader.advance(now, &mut self.context);

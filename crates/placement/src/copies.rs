@@ -1,20 +1,30 @@
 //! A router's choice of items to keep leased copies of.
 //!
-//! A cell advises copying an item that no one cell claims, or whose set is too hot for one cell.
-//! From there it is rent or buy again: the router asks for a copy after some reads, and a copy that
-//! is revoked before it has paid doubles that number. When there are too many, the least read are
-//! dropped.
+//! An item is a *candidate* if its cell has advised that, since no one cell claims it, or if the
+//! router finds it loud (`loudness`). From there it is rent or buy again. Each read that a copy
+//! answers saves some part of a visit, and each write costs [`WRITE_VISITS`]. A copy that has paid for
+//! a write is wanted again at once. One that hasn't doubles the reads that the router waits before it
+//! asks for the next. When there are too many, those that save least are dropped.
 
-use huddle_wire::{CellId, KeyHash};
+use huddle_wire::{CellId, KeyHash, knob};
 use rustc_hash::FxHashMap;
 
-/// A copy pays if it answers this many reads. Derived: the grant and the revocation both fall on the
-/// leader, which is a third of its cell, so they cost six ordinary visits and replace one.
-const HITS_THAT_PAY: u32 = 5;
+use crate::Loudness;
+
+/// What a write to a copied item costs. Derived: three messages, all at the leader, which is a third
+/// of its cell. Measured: `journal/loud-copies.md`.
+const WRITE_VISITS: f32 = 4.0;
+/// A copy can save up for this many writes, since they come at random. Guessed.
+const SAVED_WRITES_MAX: f32 = 3.0;
+/// What a copy saves beside its share of a visit: finding and sending the item. Measured for values
+/// of 2 KB: `journal/move-price.md`.
+const ITEM_VISITS: f32 = 0.125;
 /// The reads that a router waits after the first copy that didn't pay. Guessed.
 const BACKOFF_READS_MIN: u32 = 2;
 /// The most reads that a router waits before it asks again for a copy that didn't pay. Guessed.
 const BACKOFF_READS_MAX: u32 = 256;
+/// Guessed: several queries may ask for a copy before the first is answered.
+const REQUESTS_BEFORE_BACKOFF: u8 = 6;
 /// How many are compared when one must be dropped. Guessed.
 const SAMPLE: usize = 8;
 /// Counts of reads are halved after this many reads for each copy that may be kept. Guessed.
@@ -24,14 +34,34 @@ const HALVING_READS_PER_COPY: usize = 32;
 struct Candidate {
     hash: KeyHash,
     /// Who advised it. An item that has moved since may have found its set, and needs new advice.
-    cell: CellId,
+    adviser: Option<CellId>,
+    /// The last query in which it was loud.
+    loud_in: Option<u64>,
     is_kept: bool,
+    /// What a copy saves at each read.
+    read_visits: f32,
     /// Reads, halved now and then.
     frequency: u32,
-    /// Reads since it was last granted or revoked.
+    /// What its copies have saved, less the cost of writes.
+    credit_visits: f32,
+    /// Reads since it was last revoked.
     reads: u32,
+    /// Requests for a copy since the last was granted.
+    requests: u8,
     /// Reads to wait for before asking for a copy.
     backoff_reads: u32,
+}
+
+impl Candidate {
+    /// What a copy has lately saved, or would have.
+    fn recent_visits(&self) -> f32 {
+        self.frequency as f32 * self.read_visits
+    }
+
+    fn back_off(&mut self) {
+        self.reads = 0;
+        self.backoff_reads = (self.backoff_reads * 2).clamp(BACKOFF_READS_MIN, BACKOFF_READS_MAX);
+    }
 }
 
 /// Decides which copies a router asks for and which it drops. The router holds the copies.
@@ -39,54 +69,117 @@ struct Candidate {
 pub struct CopyChooser {
     copies_max: usize,
     kept: usize,
-    /// Advised items: at most twice as many as may be kept.
+    /// At most twice as many as may be kept.
     candidates: Vec<Candidate>,
     positions: FxHashMap<KeyHash, usize>,
     hand: usize,
     reads_since_halving: usize,
+    loudness: Loudness,
+    queries: u64,
 }
 
 impl CopyChooser {
     /// A chooser that keeps at most `copies_max` copies.
     pub fn new(copies_max: usize) -> Self {
-        let (candidates, positions) = Default::default();
-        Self { copies_max, kept: 0, candidates, positions, hand: 0, reads_since_halving: 0 }
+        let (candidates, positions, loudness) = Default::default();
+        let (kept, hand, reads_since_halving, queries) = Default::default();
+        Self {
+            copies_max,
+            kept,
+            candidates,
+            positions,
+            hand,
+            reads_since_halving,
+            loudness,
+            queries,
+        }
     }
 
-    /// Whether to ask for a copy of an item that is about to be read at `cell`.
+    /// Takes a query's items, and makes candidates of the loud ones. `busy_cells` is the number of
+    /// cells times the mean server's utilization.
+    pub fn count_query(&mut self, busy_cells: f32, items: impl ExactSizeIterator<Item = KeyHash>) {
+        let read_visits = (ITEM_VISITS + 1.0 / items.len() as f32).min(1.0);
+        let mut loudness = std::mem::take(&mut self.loudness);
+        self.queries += 1;
+        loudness.set_busy_cells(busy_cells);
+        loudness.count(items, |hash| {
+            let query = self.queries;
+            if let Some(candidate) = self.nominate(hash, read_visits) {
+                candidate.loud_in = Some(query);
+            }
+        });
+        self.loudness = loudness;
+    }
+
+    /// The counts behind that.
+    pub fn loudness(&self) -> &Loudness {
+        &self.loudness
+    }
+
+    /// What a copy would save at each read, if it should be asked for. The item is about to be read
+    /// at `cell`.
     #[inline]
-    pub fn wants(&mut self, cell: CellId, hash: KeyHash) -> bool {
-        let Some(&Candidate { cell: adviser, frequency, reads, backoff_reads, .. }) =
-            self.count_read(hash)
-        else {
-            return false;
-        };
-        if cell != adviser || reads <= backoff_reads {
-            return false;
+    pub fn wants(&mut self, cell: CellId, hash: KeyHash) -> Option<f32> {
+        let candidate = *self.count_read(hash)?;
+        // Sibling threads may have counted a few more queries since this one.
+        let is_loud = candidate.loud_in.is_some_and(|query| self.queries - query < 64);
+        if !is_loud && candidate.adviser != Some(cell) || candidate.reads <= candidate.backoff_reads
+        {
+            return None;
         }
-        // It must be clearly hotter than what it would replace, or copies would only churn.
-        self.kept < self.copies_max
-            || self
-                .coldest(true)
-                .is_some_and(|coldest| frequency > 2 * self.candidates[coldest].frequency + 2)
+        // It must clearly save more than what it would replace, or copies would only churn.
+        let has_room = self.kept < self.copies_max
+            || self.coldest(true).is_some_and(|coldest| {
+                candidate.recent_visits()
+                    > 2.0 * (self.candidates[coldest].recent_visits() + candidate.read_visits)
+            });
+        has_room.then_some(candidate.read_visits)
+    }
+
+    /// The router has asked for a copy. Only a leader can grant one, so an item that never gets one,
+    /// such as an absent key, must not keep sending its readers there.
+    pub fn asked(&mut self, hash: KeyHash) {
+        let Some(&position) = self.positions.get(&hash) else { return };
+        let candidate = &mut self.candidates[position];
+        candidate.requests = candidate.requests.saturating_add(1);
+        if candidate.requests >= REQUESTS_BEFORE_BACKOFF {
+            candidate.back_off();
+        }
     }
 
     /// A cell answered a read of this item with the advice to copy it.
     pub fn advised(&mut self, cell: CellId, hash: KeyHash) {
+        if let Some(candidate) = self.nominate(hash, 1.0) {
+            (candidate.adviser, candidate.read_visits) = (Some(cell), 1.0);
+        }
+    }
+
+    fn nominate(&mut self, hash: KeyHash, read_visits: f32) -> Option<&mut Candidate> {
         if let Some(&position) = self.positions.get(&hash) {
-            self.candidates[position].cell = cell;
-            return;
+            return Some(&mut self.candidates[position]);
         }
-        let candidate =
-            Candidate { hash, cell, is_kept: false, frequency: 1, reads: 0, backoff_reads: 0 };
-        if self.candidates.len() < self.copies_max.saturating_mul(2) {
-            self.positions.insert(hash, self.candidates.len());
+        let candidate = Candidate {
+            hash,
+            adviser: None,
+            loud_in: None,
+            is_kept: false,
+            read_visits,
+            frequency: 1,
+            credit_visits: 0.0,
+            reads: 0,
+            requests: 0,
+            backoff_reads: 0,
+        };
+        let mut position = self.candidates.len();
+        if position < self.copies_max.saturating_mul(2) {
             self.candidates.push(candidate);
-        } else if let Some(position) = self.coldest(false) {
-            self.positions.remove(&self.candidates[position].hash);
-            self.positions.insert(hash, position);
-            self.candidates[position] = candidate;
+        } else {
+            position = self.coldest(false)?;
+            self.positions
+                .remove(&std::mem::replace(&mut self.candidates[position], candidate).hash);
         }
+        self.positions.insert(hash, position);
+        Some(&mut self.candidates[position])
     }
 
     /// The router now keeps a copy of this item. It must drop the one returned, which may be the
@@ -103,26 +196,31 @@ impl CopyChooser {
             self.dropped(self.candidates[coldest].hash);
         }
         self.kept += 1;
-        (self.candidates[position].is_kept, self.candidates[position].reads) = (true, 0);
+        (self.candidates[position].is_kept, self.candidates[position].requests) = (true, 0);
         evicted
     }
 
-    /// A read was served from this copy.
+    /// A read was served from this copy. Returns the visits that this saved.
     #[inline]
-    pub fn hit(&mut self, hash: KeyHash) {
-        self.count_read(hash);
+    pub fn hit(&mut self, hash: KeyHash) -> f32 {
+        let Some(candidate) = self.count_read(hash) else { return 0.0 };
+        candidate.credit_visits += candidate.read_visits;
+        candidate.read_visits
     }
 
-    /// A write or a move revoked this copy.
-    pub fn revoked(&mut self, hash: KeyHash) {
-        let Some(&position) = self.positions.get(&hash) else { return };
-        let Candidate { reads, backoff_reads, .. } = &mut self.candidates[position];
-        *backoff_reads = if std::mem::take(reads) >= HITS_THAT_PAY {
-            *backoff_reads / 2
-        } else {
-            (*backoff_reads * 2).clamp(BACKOFF_READS_MIN, BACKOFF_READS_MAX)
-        };
+    /// A write or a move revoked this copy. Returns whether it had paid for that.
+    pub fn revoked(&mut self, hash: KeyHash) -> bool {
         self.dropped(hash);
+        let Some(&position) = self.positions.get(&hash) else { return false };
+        let candidate = &mut self.candidates[position];
+        let write_visits = knob("K_WRITE", WRITE_VISITS);
+        let left_visits = candidate.credit_visits - write_visits;
+        candidate.credit_visits = left_visits.clamp(0.0, SAVED_WRITES_MAX * write_visits);
+        match left_visits >= 0.0 {
+            true => (candidate.reads, candidate.backoff_reads) = (0, candidate.backoff_reads / 2),
+            false => candidate.back_off(),
+        }
+        left_visits >= 0.0
     }
 
     /// The router dropped this copy for a reason that says nothing of the item, such as the end of
@@ -134,7 +232,7 @@ impl CopyChooser {
     }
 
     #[inline]
-    fn count_read(&mut self, hash: KeyHash) -> Option<&Candidate> {
+    fn count_read(&mut self, hash: KeyHash) -> Option<&mut Candidate> {
         let &position = self.positions.get(&hash)?;
         self.reads_since_halving += 1;
         if self.reads_since_halving >= self.copies_max.saturating_mul(HALVING_READS_PER_COPY) {
@@ -142,17 +240,18 @@ impl CopyChooser {
             self.candidates.iter_mut().for_each(|candidate| candidate.frequency /= 2);
         }
         let candidate = &mut self.candidates[position];
-        candidate.frequency = candidate.frequency.saturating_add(1).min(1 << 30);
+        candidate.frequency = candidate.frequency.saturating_add(1);
         candidate.reads = candidate.reads.saturating_add(1);
         Some(candidate)
     }
 
-    /// The position of the least read among the next few that are kept, or that aren't.
+    /// The position of the one that saves least, among the next few that are kept, or that aren't.
     fn coldest(&mut self, is_kept: bool) -> Option<usize> {
         let count = self.candidates.len();
         self.hand = (self.hand + SAMPLE + 1) % count.max(1);
         let next = (self.hand..count).chain(0..self.hand);
         let alike = next.filter(|&position| self.candidates[position].is_kept == is_kept);
-        alike.take(SAMPLE).min_by_key(|&position| self.candidates[position].frequency)
+        let visits = |&position: &usize| self.candidates[position].recent_visits();
+        alike.take(SAMPLE).min_by(|left, right| visits(left).total_cmp(&visits(right)))
     }
 }

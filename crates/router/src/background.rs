@@ -166,10 +166,22 @@ impl Background {
                 }
             }
             Notice::Revoke { cell, stamp, items } => {
-                shared.counters.copies_revoked +=
-                    shared.common.copies().revoke(cell, stamp, &items);
+                let revoked = shared.common.copies().revoke(cell, stamp, &items);
+                shared.counters.copies_revoked += revoked.count;
                 let acknowledged = Control::Revoked { router: shared.id, stamp };
                 shared.cluster.outputs.push_back(Output::Control(from, acknowledged));
+                let keys = revoked.to_refill;
+                if !keys.is_empty()
+                    && shared.cluster.map().format_version.is_at_least_0_4()
+                    && huddle_wire::knob("K_REFILL", 1.0) > 0.0
+                {
+                    shared.common.copies().await_refills(now, cell, &keys);
+                    let refill = Control::Refill { router: shared.id, keys };
+                    shared.cluster.outputs.push_back(Output::Control(from, refill));
+                }
+            }
+            Notice::Refilled { cell, key, copy } => {
+                shared.common.copies().refilled(now, cell, &key, copy)
             }
             // The rest answer questions that a router doesn't ask.
             _ => {}

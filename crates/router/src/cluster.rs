@@ -14,6 +14,7 @@ use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
 
 use crate::common::Common;
+use crate::copies::Workload;
 use crate::server::{Link, Need, Server};
 use crate::silence::Silences;
 use crate::slowness::MedianLatency;
@@ -31,6 +32,8 @@ const STRAY_KEYS_MAX: usize = 4;
 /// A router with a domain sends one in this many small requests to the leader. Guessed: it then
 /// gets advice on copies a fifth as often as a router without a domain.
 const STRAY_READS_PER_ADVICE: u32 = 16;
+/// How often the servers' loads are added up. Guessed: they are averages over a second.
+const WORKLOAD_INTERVAL: Duration = Duration::from_millis(100);
 /// How many mirrors are compared for each read. Guessed: as many as a cell has replicas.
 const MIRROR_CHOICES: usize = 3;
 
@@ -50,6 +53,8 @@ pub(crate) struct Cluster {
     /// It has the leaders.
     common: Arc<Common>,
     servers: FxHashMap<ServerId, Server>,
+    /// The last result of [`Self::workload`], and until when it is used.
+    workload: (Workload, Time),
     pub silences: Silences,
     pub median_latency: MedianLatency,
     pub random: SmallRng,
@@ -71,6 +76,7 @@ impl Cluster {
             mirror_cells: Vec::new(),
             common,
             servers: FxHashMap::default(),
+            workload: Default::default(),
             silences: Silences::default(),
             random: SmallRng::seed_from_u64(seed),
             leaders_to_check: Vec::new(),
@@ -83,6 +89,23 @@ impl Cluster {
 
     pub fn map(&self) -> &Arc<Map> {
         &self.map
+    }
+
+    /// How busy the cluster is, by what its servers' replies have said.
+    pub fn workload(&mut self, now: Time) -> Workload {
+        if self.workload.1 <= now {
+            let cells = self.map.live_cells().count();
+            let busy_servers: f32 = self
+                .map
+                .servers
+                .iter()
+                .filter_map(|it| self.servers.get(&it.id))
+                .map(|it| it.utilization(now))
+                .sum();
+            let utilization = busy_servers / (3 * cells.max(1)) as f32;
+            self.workload = (Workload { cells, utilization }, now + WORKLOAD_INTERVAL);
+        }
+        self.workload.0
     }
 
     pub fn set_map(&mut self, map: Arc<Map>) {

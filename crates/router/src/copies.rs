@@ -10,15 +10,18 @@
 //! - A grant is ignored if a later revocation has been seen, since that may have been for the same
 //!   item.
 //!
-//! Which items are worth copying is decided by placement's [`CopyChooser`].
+//! Which items are worth copying is decided by placement's [`CopyChooser`]. A revoked copy that had
+//! paid is *refilled*: the leader sends the new value after the write. A lease is rent-or-buy too. In
+//! a busy cluster it is kept only while its copies save more than its renewals cost.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_placement::CopyChooser;
+use huddle_placement::{CopyChooser, Loudness};
 use huddle_wire::data::CopyStamp;
-use huddle_wire::{CellId, KeyHash, Time, probe};
+use huddle_wire::limits::{COPY_BYTES_MAX, REFILL_KEYS_MAX};
+use huddle_wire::{CellId, KeyHash, Time, knob, probe};
 use rustc_hash::FxHashMap;
 
 /// A lease isn't renewed once none of its copies has been used or wanted for this long. Guessed.
@@ -27,8 +30,17 @@ const IDLE_MAX: Duration = Duration::from_secs(20);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// A lease is renewed when this much of it is left. Guessed: time for a slow round trip.
 const RENEW_AHEAD: Duration = Duration::from_millis(120);
-/// Larger values aren't copied, which bounds the memory that copies take. Guessed.
-const VALUE_BYTES_MAX: usize = 64 << 10;
+/// What a lease costs in a busy cluster. Derived: three renewals a second, each a visit to a leader,
+/// which is a third of its cell.
+const LEASE_VISITS_PER_SECOND: f32 = 9.0;
+/// A lease costs nothing below the first of these mean utilizations, and all of that at the second.
+/// Guessed.
+const LEASE_UTILIZATIONS: (f32, f32) = (0.1, 0.25);
+/// A lease begins once its copies would have saved its cost for the first of these many seconds, and
+/// can save up for the second. Guessed.
+const LEASE_CREDIT_SECONDS: (f32, f32) = (1.0, 5.0);
+/// A refill that hasn't come after this long is given up. Guessed: far longer than a write takes.
+const REFILL_TIMEOUT: Duration = Duration::from_millis(100);
 
 struct Copy {
     key: Bytes,
@@ -43,7 +55,40 @@ struct Lease {
     /// None while the lease isn't being kept up.
     ask_at: Option<Time>,
     useful_at: Time,
+    /// What its copies had saved by then, or would have, less what it cost.
+    credit_visits: f32,
     items: BTreeSet<KeyHash>,
+    /// The revoked items whose new value is awaited, and until when.
+    refilling: FxHashMap<KeyHash, Time>,
+}
+
+impl Lease {
+    fn credit_at(&self, now: Time, visits_per_second: f32) -> f32 {
+        self.credit_visits - visits_per_second * (now - self.useful_at).as_secs_f32()
+    }
+
+    fn earn(&mut self, now: Time, visits: f32, visits_per_second: f32) {
+        let credit_visits = self.credit_at(now, visits_per_second).max(0.0) + visits;
+        self.credit_visits = credit_visits.min(LEASE_CREDIT_SECONDS.1 * LEASE_VISITS_PER_SECOND);
+        self.useful_at = self.useful_at.max(now);
+    }
+}
+
+/// How busy a cluster is.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Workload {
+    pub cells: usize,
+    /// The part of its CPU that the mean server uses.
+    pub utilization: f32,
+}
+
+/// What a revocation did.
+#[derive(Default)]
+pub(crate) struct Revoked {
+    /// How many of its items were held.
+    pub count: u64,
+    /// The keys to ask a refill of.
+    pub to_refill: Vec<Bytes>,
 }
 
 pub(crate) struct Copies {
@@ -52,6 +97,7 @@ pub(crate) struct Copies {
     held: FxHashMap<KeyHash, Copy>,
     held_bytes: u64,
     leases: BTreeMap<CellId, Lease>,
+    lease_visits_per_second: f32,
     due: Time,
 }
 
@@ -63,6 +109,7 @@ impl Copies {
             held: FxHashMap::default(),
             held_bytes: 0,
             leases: BTreeMap::new(),
+            lease_visits_per_second: 0.0,
             due: Time::NEVER,
         }
     }
@@ -97,35 +144,69 @@ impl Copies {
         self.due
     }
 
+    /// Takes a query's items. A holder that never calls this finds nothing loud, and takes leases to
+    /// be free.
+    pub fn count_query(
+        &mut self,
+        Workload { cells, utilization }: Workload,
+        items: impl ExactSizeIterator<Item = KeyHash>,
+    ) {
+        let (free, busy) = LEASE_UTILIZATIONS;
+        let busyness = ((utilization - free) / (busy - free)).clamp(0.0, 1.0);
+        self.lease_visits_per_second = knob("K_LEASE", LEASE_VISITS_PER_SECOND) * busyness;
+        self.chooser.count_query(cells as f32 * utilization, items);
+    }
+
+    /// How loud each item has lately been.
+    #[expect(dead_code, reason = "mirrors will ask")]
+    pub fn loudness(&self) -> &Loudness {
+        self.chooser.loudness()
+    }
+
+    /// Whether the item's copy was revoked a moment ago, and its new value is on the way.
+    pub fn is_refilling(&self, now: Time, cell: CellId, hash: KeyHash) -> bool {
+        let until = self.leases.get(&cell).and_then(|lease| lease.refilling.get(&hash));
+        until.is_some_and(|&until| now < until)
+    }
+
     /// The item's value, if a copy holds. `now` must have been read after the query began.
     #[inline]
     pub fn get(&mut self, now: Time, hash: KeyHash, key: &Bytes) -> Option<Bytes> {
         let copy = self.held.get(&hash).filter(|copy| copy.key == key)?;
         let lease = self.leases.get_mut(&copy.cell).filter(|lease| now < lease.until)?;
-        lease.useful_at = now;
-        self.chooser.hit(hash);
+        lease.earn(now, self.chooser.hit(hash), self.lease_visits_per_second);
         Some(copy.value.clone())
     }
 
     /// Whether to ask `cell` for a copy of an item that is about to be read there.
     #[inline]
     pub fn wants(&mut self, now: Time, cell: CellId, hash: KeyHash) -> bool {
-        self.enabled && self.chooser.wants(cell, hash) && self.keep_lease(now, cell)
+        let Some(visits) = self.enabled.then(|| self.chooser.wants(cell, hash)).flatten() else {
+            return false;
+        };
+        let asks = self.keep_lease(now, cell, visits) && !self.is_refilling(now, cell, hash);
+        if asks {
+            self.chooser.asked(hash);
+        }
+        asks
     }
 
     pub fn advised(&mut self, now: Time, cell: CellId, hash: KeyHash) {
         if self.enabled {
             self.chooser.advised(cell, hash);
-            self.keep_lease(now, cell);
+            self.keep_lease(now, cell, 0.0);
         }
     }
 
-    /// Sees to it that there will be a lease from `cell`, and says whether there is one now.
-    fn keep_lease(&mut self, now: Time, cell: CellId) -> bool {
+    /// A copy from `cell` would have saved so many visits. This starts a lease once that pays, and
+    /// says whether one is being kept up now.
+    fn keep_lease(&mut self, now: Time, cell: CellId, visits: f32) -> bool {
         let lease = self.leases.entry(cell).or_default();
-        lease.useful_at = now;
-        self.due = self.due.min(*lease.ask_at.get_or_insert(now));
-        now < lease.until
+        lease.earn(now, visits, self.lease_visits_per_second);
+        if lease.credit_visits >= LEASE_CREDIT_SECONDS.0 * self.lease_visits_per_second {
+            self.due = self.due.min(*lease.ask_at.get_or_insert(now));
+        }
+        lease.ask_at.is_some() && now < lease.until
     }
 
     /// Whether a grant from `cell` under `stamp` still counts.
@@ -143,7 +224,7 @@ impl Copies {
 
     /// Keeps a copy, of a grant that [`Self::accepts`] has just passed.
     pub fn keep(&mut self, cell: CellId, hash: KeyHash, key: &[u8], value: &[u8]) {
-        if value.len() > VALUE_BYTES_MAX {
+        if value.len() > COPY_BYTES_MAX {
             return;
         }
         self.forget(hash);
@@ -154,6 +235,24 @@ impl Copies {
         self.leases.entry(cell).or_default().items.insert(hash);
         if let Some(unwanted) = self.chooser.granted(hash) {
             self.forget(unwanted);
+        }
+    }
+
+    /// Takes the answer to a request for a refill.
+    pub fn refilled(
+        &mut self,
+        now: Time,
+        cell: CellId,
+        key: &[u8],
+        copy: Option<(CopyStamp, Bytes)>,
+    ) {
+        let hash = KeyHash::of(key);
+        let was_asked = self.leases.get_mut(&cell).and_then(|lease| lease.refilling.remove(&hash));
+        if let Some((stamp, value)) = copy
+            && was_asked.is_some()
+            && self.accepts(now, cell, stamp)
+        {
+            self.keep(cell, hash, key, &value);
         }
     }
 
@@ -183,14 +282,14 @@ impl Copies {
         missed_revocations
     }
 
-    /// Carries out a revocation, and any earlier ones that were missed. Says how many of the items
-    /// were held.
-    pub fn revoke(&mut self, cell: CellId, stamp: CopyStamp, items: &[KeyHash]) -> u64 {
-        let mut revoked = 0;
+    /// Carries out a revocation, and any earlier ones that were missed.
+    pub fn revoke(&mut self, cell: CellId, stamp: CopyStamp, items: &[KeyHash]) -> Revoked {
+        let mut revoked = Revoked::default();
         for &hash in items {
-            if self.forget(hash) {
-                self.chooser.revoked(hash);
-                revoked += 1;
+            let Some(copy) = self.forget(hash) else { continue };
+            revoked.count += 1;
+            if self.chooser.revoked(hash) && revoked.to_refill.len() < REFILL_KEYS_MAX {
+                revoked.to_refill.push(copy.key);
             }
         }
         let acknowledged = self.leases.entry(cell).or_default().stamp;
@@ -205,12 +304,20 @@ impl Copies {
         revoked
     }
 
+    /// The caller is asking `cell` for refills of these keys.
+    pub fn await_refills(&mut self, now: Time, cell: CellId, keys: &[Bytes]) {
+        let awaited = keys.iter().map(|key| (KeyHash::of(key), now + REFILL_TIMEOUT));
+        self.leases.entry(cell).or_default().refilling.extend(awaited);
+    }
+
     /// The cells to ask for a lease now. It also drops the copies whose lease has run out.
     pub fn leases_to_renew(&mut self, now: Time) -> Vec<CellId> {
         let (mut asking, mut over) = (Vec::new(), Vec::new());
         self.due = Time::NEVER;
         for (&cell, lease) in &mut self.leases {
-            let idle = now - lease.useful_at > IDLE_MAX;
+            lease.refilling.retain(|_, &mut until| now < until);
+            let idle = now - lease.useful_at > IDLE_MAX
+                || lease.credit_at(now, self.lease_visits_per_second) < 0.0;
             // Asking a little early lets one wake-up serve many cells.
             if lease.ask_at.is_some_and(|ask_at| ask_at <= now + RENEW_AHEAD / 5) {
                 lease.ask_at = (!idle).then_some(now + ASK_AGAIN_AFTER);
@@ -235,10 +342,10 @@ impl Copies {
         }
     }
 
-    fn forget(&mut self, hash: KeyHash) -> bool {
-        let Some(copy) = self.held.remove(&hash) else { return false };
+    fn forget(&mut self, hash: KeyHash) -> Option<Copy> {
+        let copy = self.held.remove(&hash)?;
         self.held_bytes -= (copy.key.len() + copy.value.len()) as u64;
         self.leases.entry(copy.cell).or_default().items.remove(&hash);
-        true
+        Some(copy)
     }
 }

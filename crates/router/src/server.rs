@@ -165,6 +165,11 @@ impl Server {
         })
     }
 
+    /// The part of its CPU that it last said was in use. That halves with each second of age.
+    pub fn utilization(&self, now: Time) -> f32 {
+        (self.load.min(LOAD_MAX) >> (now - self.replied_at).as_secs().min(31)) as f32 / 1000.0
+    }
+
     pub fn replied(&mut self, now: Time, load: u32) {
         self.replied_at = now;
         self.load = load;

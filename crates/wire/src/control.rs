@@ -59,6 +59,9 @@ pub enum Control {
     RebuildCoordinator { id: RequestId, map: Arc<Map> },
     /// Asks a leader for the [`Notice::CopyHolders`] of an item. From 0.4.
     GetCopyHolders { id: RequestId, item: KeyHash },
+    /// Asks a leader for a [`Notice::Refilled`] of each key, once the change that revoked its copy
+    /// has been applied. From 0.4.
+    Refill { router: RouterId, keys: Vec<Bytes> },
 }
 
 /// Which of a cell's displaced items a router wants hints for.
@@ -117,6 +120,8 @@ pub enum Notice {
     NotLeader { id: Option<RequestId>, leader: Option<ServerId> },
     /// Who holds copies of an item.
     CopyHolders { id: RequestId, holders: CopyHolders },
+    /// A new copy that a [`Control::Refill`] asked for, unless none can be granted.
+    Refilled { cell: CellId, key: Bytes, copy: Option<(CopyStamp, Bytes)> },
 }
 
 /// What a server says of itself.

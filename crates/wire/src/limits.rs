@@ -19,6 +19,10 @@ pub const ARGUMENTS_BYTES_MAX: usize = 3 << 20;
 pub const RESULTS_BYTES_MAX: usize = 8 << 20;
 /// A reply stops adding values once it holds this many bytes; the router asks again for the rest.
 pub const REPLY_BYTES_MAX: usize = 4 << 20;
+/// Larger values aren't copied, which bounds the memory that copies take.
+pub const COPY_BYTES_MAX: usize = 64 << 10;
+/// The most keys in one request for refills of copies.
+pub const REFILL_KEYS_MAX: usize = 128;
 /// The longest frame on either port.
 pub const FRAME_BYTES_MAX: usize = 16 << 20;
 /// What an item, tombstone or pointer counts toward capacity, beside its key and value.

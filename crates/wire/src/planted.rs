@@ -47,6 +47,8 @@ pub enum Bug {
     IgnoreLeaseHolders,
     /// A leader applies a write without waiting for copies to be revoked.
     SkipRevocation,
+    /// A leader sends a holder a new copy, and doesn't note that it has one.
+    ForgetRefill,
     /// A target stages items that don't fit.
     StageBeyondCapacity,
     /// A replica answers "absent" as soon as its own clock has passed an item's expiry.
@@ -69,7 +71,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 28] = [
+    pub const ALL: [Self; 29] = [
         Self::AcknowledgeBeforeSync,
         Self::CountHeldAsSynced,
         Self::HoldWithoutPending,
@@ -89,6 +91,7 @@ impl Bug {
         Self::PublishAfterSending,
         Self::IgnoreLeaseHolders,
         Self::SkipRevocation,
+        Self::ForgetRefill,
         Self::StageBeyondCapacity,
         Self::ExpireOnOwnClock,
         Self::NeverSweep,

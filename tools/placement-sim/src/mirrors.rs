@@ -122,7 +122,7 @@ impl Mirror {
     /// Gets a copy of an item that it lacks, if one is likely to pay.
     fn fill(&mut self, Place { owner, hash, .. }: Place) -> bool {
         self.chooser.advised(owner, hash);
-        if !self.chooser.wants(owner, hash) {
+        if self.chooser.wants(owner, hash).is_none() {
             return false;
         }
         self.copies.insert(hash);

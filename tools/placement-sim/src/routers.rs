@@ -140,9 +140,10 @@ impl Routers {
         let place = self.places[position];
         let Router { chooser, copies, .. } = &mut self.routers[router];
         if self.keeps_copies && copies.contains(&place.hash) {
-            return chooser.hit(place.hash);
+            chooser.hit(place.hash);
+            return;
         }
-        let wants_copy = self.keeps_copies && chooser.wants(place.owner, place.hash);
+        let wants_copy = self.keeps_copies && chooser.wants(place.owner, place.hash).is_some();
         if wants_copy {
             copies.insert(place.hash);
             if let Some(evicted) = chooser.granted(place.hash) {

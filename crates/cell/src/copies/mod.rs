@@ -15,6 +15,7 @@
 //! soon isn't granted, and is revoked before any lease on it is renewed.
 
 mod lateness;
+mod refills;
 mod waiting;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -26,6 +27,7 @@ use huddle_wire::{ConnectionId, KeyHash, RouterId, Time, UnixMillis, probe, stre
 use rustc_hash::FxHashMap;
 
 use self::lateness::Lateness;
+pub(crate) use self::refills::Refills;
 pub(crate) use self::waiting::{Change, Waiting};
 use crate::context::Context;
 

@@ -14,8 +14,8 @@ mod waiting;
 
 use huddle_item::Stored;
 use huddle_store::Fetch;
-use huddle_wire::data::{Answer, CopyOffer, Lookup, Read, ReadMode, Refusal, ReplyBody};
-use huddle_wire::{KeyHash, Time, UnixMillis};
+use huddle_wire::data::{Answer, CopyOffer, CopyStamp, Read, ReadMode, Refusal, ReplyBody};
+use huddle_wire::{KeyHash, RouterId, Time, UnixMillis};
 
 use self::answers::{Holdings, ReadAuthority, ReadResults, is_served};
 pub(crate) use self::reader::Advised;
@@ -123,25 +123,18 @@ impl Cell {
     fn answer(&mut self, now: Time, requester: Requester, read: &Read, results: ReadResults) {
         let ReadResults { mut answers, served, .. } = results;
         let mut grant = None;
-        if let Some(leader) = &mut self.leader {
-            let term = self.context.replica.leads().then(|| self.context.replica.term());
+        if self.leader.is_some() {
             let is_skipped = read.summary.as_ref().is_some_and(|summary| summary.is_skipped);
             let found = read.lookups.iter().zip(&mut answers).filter(|(_, it)| is_served(it));
             for ((lookup, answer), &hash) in found.zip(&served) {
                 let Answer::Value { copy, .. } = answer else { continue };
-                let may_copy = lookup.wants_copy
-                    && self.pending.index_for(hash).is_none()
-                    && !self.waiting.has_write_to(hash)
-                    && !leader.deciding.contains(hash);
-                let stamp = term.filter(|_| may_copy).and_then(|term| {
-                    let expires_at = expiry_of(&self.context, lookup)
-                        .filter(|&at| Copies::may_copy(at, self.wall_clock.at(now)))?;
-                    self.copies.grant(now, term, read.router, hash, expires_at)
-                });
-                if stamp.is_some() {
-                    (grant, *copy) = (stamp, CopyOffer::Granted);
-                    leader.ledger.copied(hash);
-                } else if !is_skipped && leader.ledger.is_shared(hash) {
+                if lookup.wants_copy
+                    && let Some(stamp) = self.grant_copy(now, read.router, hash, &lookup.key)
+                {
+                    (grant, *copy) = (Some(stamp), CopyOffer::Granted);
+                } else if !is_skipped
+                    && self.leader.as_ref().is_some_and(|it| it.ledger.is_shared(hash))
+                {
                     *copy = CopyOffer::Advised;
                 }
             }
@@ -157,6 +150,39 @@ impl Cell {
         self.evidence.record(now, &mut self.leader, read.summary.as_ref(), served);
     }
 
+    /// What this replica would answer for the read's one key, if it leads under a lease.
+    pub(crate) fn answer_as_leader(&self, now: Time, read: &Read) -> Option<Answer> {
+        let authority = ReadAuthority::of(&self.context.replica);
+        authority.admit(now, read).ok().filter(|()| authority.leads)?;
+        self.look_up(read, self.wall_clock.at(now), PendingKeys::Answer).answers.pop()
+    }
+
+    /// Whether a write or a Release of the item is on its way.
+    pub(crate) fn is_changing(&self, hash: KeyHash) -> bool {
+        self.pending.index_for(hash).is_some()
+            || self.waiting.has_write_to(hash)
+            || self.leader.as_ref().is_some_and(|leader| leader.deciding.contains(hash))
+    }
+
+    /// Lets a router keep the value that the item has now, if that is safe.
+    pub(crate) fn grant_copy(
+        &mut self,
+        now: Time,
+        router: RouterId,
+        hash: KeyHash,
+        key: &[u8],
+    ) -> Option<CopyStamp> {
+        if !self.context.replica.leads() || self.is_changing(hash) {
+            return None;
+        }
+        let expires_at = expiry_of(&self.context, key)
+            .filter(|&at| Copies::may_copy(at, self.wall_clock.at(now)))?;
+        let stamp =
+            self.copies.grant(now, self.context.replica.term(), router, hash, expires_at)?;
+        self.leader.as_mut()?.ledger.copied(hash);
+        Some(stamp)
+    }
+
     fn note_recent(&mut self, now: Time, served: &[KeyHash]) {
         self.recent.record(now, served, |hash| !self.context.state.slots.is_home(hash.slot()));
     }
@@ -164,7 +190,7 @@ impl Cell {
 
 /// When an item that the cell owns expires. None for one that is still staged, which is never
 /// copied: the loss of its source would drop it without a revocation.
-fn expiry_of(context: &Context, lookup: &Lookup) -> Option<UnixMillis> {
-    let value = State::record(context.replica.table(), ItemKey::new(&lookup.key))?.value()?;
+fn expiry_of(context: &Context, key: &[u8]) -> Option<UnixMillis> {
+    let value = State::record(context.replica.table(), ItemKey::new(key))?.value()?;
     Some(Stored::parse(value).expires_at.unwrap_or(UnixMillis::NEVER))
 }

@@ -55,7 +55,9 @@ impl Node {
         let Some(seat) = self.serving_seat().filter(|seat| seat.id == message.cell) else { return };
         match message.body {
             MirrorBody::Control(
-                control @ (Control::RenewCopies { .. } | Control::Revoked { .. }),
+                control @ (Control::RenewCopies { .. }
+                | Control::Revoked { .. }
+                | Control::Refill { .. }),
             ) => seat.cell.handle_control(now, connection, control),
             MirrorBody::Fill(request) => {
                 if let RequestBody::Read(read) = request.body {

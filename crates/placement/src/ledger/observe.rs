@@ -44,7 +44,7 @@ impl Ledger {
             random,
             space_price: visit::space_price(&self.prices, self.me),
             hot_gap_millis: 1000.0 * f32::from(summary.items)
-                / (HOT_PART_OF_LIMIT * self.load.limit),
+                / (huddle_wire::knob("K_HOT", HOT_PART_OF_LIMIT) * self.load.limit),
             rent_max: self.threshold.rent_max,
             summary,
             prices: &self.prices,

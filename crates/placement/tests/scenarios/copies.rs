@@ -24,7 +24,7 @@ impl Router {
             self.chooser.hit(hash);
             return true;
         }
-        if self.chooser.wants(cell, hash) {
+        if self.chooser.wants(cell, hash).is_some() {
             self.grants += 1;
             self.copies.insert(hash);
             if let Some(evicted) = self.chooser.granted(hash) {
@@ -45,7 +45,7 @@ impl Router {
 
 #[test]
 fn only_advised_items_are_copied_and_none_when_copies_are_off() {
-    assert!(!CopyChooser::new(10).wants(CellId(0), KeyHash(1)));
+    assert!(CopyChooser::new(10).wants(CellId(0), KeyHash(1)).is_none());
     assert_eq!([(); 3].map(|()| Router::new(0).read(1)), [false; 3]);
     let mut router = Router::new(10);
     assert_eq!([(); 3].map(|()| router.read(1)), [false, false, true]);
@@ -55,9 +55,9 @@ fn only_advised_items_are_copied_and_none_when_copies_are_off() {
 fn an_item_that_has_moved_needs_new_advice() {
     let (mut chooser, item) = (CopyChooser::new(10), KeyHash(1));
     chooser.advised(CellId(0), item);
-    assert!(!chooser.wants(CellId(1), item));
+    assert!(chooser.wants(CellId(1), item).is_none());
     chooser.advised(CellId(1), item);
-    assert!(chooser.wants(CellId(1), item));
+    assert!(chooser.wants(CellId(1), item).is_some());
 }
 
 #[test]

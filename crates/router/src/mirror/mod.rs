@@ -160,7 +160,7 @@ impl Mirror {
                 let items = if planted::is_on(Bug::MirrorKeepsRevoked) { &[] } else { &items[..] };
                 probe::hit("mirror: a copy was revoked");
                 self.upkeep.record_revocation();
-                self.counters.revoked += self.copies.revoke(cell, stamp, items);
+                self.counters.revoked += self.copies.revoke(cell, stamp, items).count;
                 Some(stamp)
             }
             Notice::NotLeader { leader, .. } => {

@@ -68,11 +68,10 @@ impl Query {
         let mut found = vec![Found::Unreachable; keys.len()];
         let projections =
             projections.map(|all| Projections::new(all, &search.per_key, want == Want::Values));
-        if want == Want::Values
-            && shared.options.copies > 0
-            && let mut copies = shared.common.copies()
-            && copies.len() > 0
-        {
+        if want == Want::Values && shared.options.copies > 0 {
+            let workload = shared.cluster.workload(now);
+            let mut copies = shared.common.copies();
+            copies.count_query(workload, search.per_key.iter().map(|key_search| key_search.hash));
             for (position, (key_search, key)) in search.per_key.iter_mut().zip(&keys).enumerate() {
                 if key_search.stage == Stage::NOW
                     && projections_of(&projections, position).is_empty()
