@@ -9,6 +9,9 @@ use rustc_hash::FxHashSet;
 
 use crate::resp::push_word;
 
+/// Guessed.
+const USUAL_KEY_BYTES: usize = 16;
+
 /// What went wrong for a key, the most severe first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Failure {
@@ -41,13 +44,27 @@ pub fn name_keys<'a>(failed: impl Iterator<Item = (Failure, &'a Bytes)>) -> Opti
                 error.extend([if error.is_empty() { "" } else { " " }, word]);
             }
             if named.insert(key) {
-                let is_word = WORDS.iter().any(|(_, word)| word.as_bytes() == &key[..]);
-                error.push(' ');
-                push_word(&mut error, key, is_word || key.starts_with(b"("));
+                push_key(&mut error, key);
             }
         }
     }
     (!error.is_empty()).then_some(error)
+}
+
+/// The error for a read that is refused for overload. It must be cheap, so a key that was asked for
+/// twice is named twice.
+pub fn name_refused<'a>(keys: impl ExactSizeIterator<Item = &'a [u8]>) -> String {
+    let mut error = String::with_capacity(32 + keys.len() * USUAL_KEY_BYTES);
+    error.push_str("UNAVAILABLE");
+    keys.for_each(|key| push_key(&mut error, key));
+    error + " (overloaded)"
+}
+
+#[inline]
+fn push_key(error: &mut String, key: &[u8]) {
+    let is_word = WORDS.iter().any(|(_, word)| word.as_bytes() == key);
+    error.push(' ');
+    push_word(error, key, is_word || key.starts_with(b"("));
 }
 
 /// The error for a command that failed as a whole, for `reason`.

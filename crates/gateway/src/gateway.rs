@@ -9,7 +9,7 @@ use huddle_client::{Client, Error};
 use tokio::sync::{SetOnce, watch};
 
 use crate::Args;
-use crate::backlog::Overload;
+use crate::connection::Overload;
 use crate::info::LastClusterStats;
 use crate::memory::Memory;
 use crate::observe::{Connections, Metrics, Monitors, Sharing, ThreadCounters};

@@ -6,14 +6,13 @@
 //! 2. `connection` reads bytes, and [`resp`] cuts them into commands.
 //! 3. `session` checks the client's rights, and `command` turns each command into a `step`.
 //! 4. The steps wait in a `queue` until `pacing` takes the client's pipeline to be complete.
-//!    Under overload, `backlog` has the reads refused that have waited too long.
+//!    Under overload, reads that have waited too long are refused instead (`connection::backlog`).
 //! 5. `chunk` sends their reads to the cluster as one query, and their writes as one batch.
 //! 6. Each command's `reply_format` turns its share of the results into its reply, in order.
 //!
 //! The gateway holds nothing that can't be recomputed, so it may be killed at any time.
 
 mod args;
-mod backlog;
 mod chunk;
 mod cluster_mode;
 mod command;

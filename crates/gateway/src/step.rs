@@ -85,6 +85,11 @@ impl Step {
         if let Self::Reply(reply) = self { reply.held_bytes() } else { 0 }
     }
 
+    /// How many keys it reads, if it is a plain read.
+    pub fn read_keys(&self) -> usize {
+        if let Self::Access(_, Access::Read { keys, .. }) = self { keys.len() } else { 0 }
+    }
+
     /// Whether it is a read that forms one query with the reads sent along with it.
     pub fn is_pipelined_read(&self) -> bool {
         matches!(self, Self::Access(_, Access::Read { format, .. }) if !format.is_own_query())

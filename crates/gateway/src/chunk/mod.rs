@@ -42,11 +42,6 @@ const VALUE_BYTES_USUAL: usize = 8 << 20;
 const VALUE_BYTES_WHEN_SHORT: usize = 256 << 10;
 /// This many keys fit in a chunk whatever they hold. Derived: a value is at most 1 MiB.
 const SAFE_READ_KEYS: usize = VALUE_BYTES_USUAL >> 20;
-/// The chunks that work off backlogs on one thread share this many keys, so that none delays the
-/// others for long. Guessed: 20 ms of work.
-const TURN_KEYS_ALL: usize = 8192;
-/// But each may read this many. Guessed: one query.
-const TURN_KEYS_MIN: usize = 128;
 
 /// What a connection's chunks pass on to each other.
 #[derive(Debug, Default)]
@@ -57,8 +52,6 @@ pub struct ChunkHistory {
     query_number: u64,
     /// Whether commands have been sent while a chunk was running, since the client last caught up.
     is_backlog: bool,
-    /// The most keys for the next chunk to read, so that other connections get their turns.
-    turn_keys_max: Option<usize>,
     /// The last query that was answered, and the distinct servers that it contacted.
     answered_number: u64,
     servers: Vec<ServerId>,
@@ -86,6 +79,10 @@ impl ChunkHistory {
     /// The client has sent more without waiting for the replies of the chunk that has just run.
     pub fn note_backlog(&mut self) {
         self.is_backlog = true;
+    }
+
+    pub fn is_backlog(&self) -> bool {
+        self.is_backlog
     }
 
     fn note_answered(&mut self, answers: &Answers) {
@@ -118,8 +115,6 @@ impl Chunk<'_> {
             Box::pin(task::run(self, *database, task)).await.write(outbox);
             return 1;
         }
-        history.turn_keys_max = (history.is_backlog)
-            .then(|| self.worker.gateway.part_for_one_chunk(TURN_KEYS_ALL).max(TURN_KEYS_MIN));
         let mut has_waited = false;
         loop {
             let mut plan = Plan::new(queue.iter(), history);

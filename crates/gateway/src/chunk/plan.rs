@@ -161,7 +161,6 @@ impl<'a> Planner<'a> {
         let fits = self.plan.database == Some(database)
             && self.key_count <= KEYS_MAX
             && read_keys <= self.history.read_keys_max.unwrap_or(unknown_keys_max)
-            && self.history.turn_keys_max.is_none_or(|keys_max| read_keys <= keys_max)
             && self.projection_bytes <= ARGUMENTS_BYTES_MAX
             && self.yielding_writes <= YIELDING_WRITES_MAX;
         if !fits && !is_first {

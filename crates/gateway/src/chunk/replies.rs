@@ -4,6 +4,8 @@
 //! a transaction failed, the whole reply is one error that names those keys, and every other key was
 //! written as asked.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use bytes::Bytes;
 use huddle_client::{ItemError, Value};
 
@@ -134,6 +136,7 @@ impl<'a> Replier<'a> {
 
     fn reply_to_refused(&mut self, error: &str) {
         self.history.servers.clear();
+        self.counters.reads_shed.fetch_add(1, Relaxed);
         self.counters.count_failure(Failure::Unavailable);
         self.outbox.error(error);
     }

@@ -1,13 +1,12 @@
 //! How pipelines are cut into chunks, phases, queries and runs.
 
 use bytes::Bytes;
-use huddle_wire::Time;
 
 use super::ChunkHistory;
 use super::plan::{Phase, Plan};
 use crate::gateway::Gateway;
 use crate::observe::Record;
-use crate::queue::{Entry, Queue};
+use crate::queue::Queue;
 use crate::resp::{Reply, Words};
 use crate::session::Session;
 use crate::step::Step;
@@ -21,7 +20,7 @@ fn first_chunk(pipeline: &str, history: &ChunkHistory) -> String {
     for command in pipeline.split(", ") {
         let mut words: Words = command.split(' ').map(|word| word.to_owned().into()).collect();
         session.interpret(&words.remove(0), words, |step, held_bytes| {
-            queue.push(Entry { step, name: Bytes::new(), held_bytes, arrived_at: Time::ZERO })
+            queue.push(step, Bytes::new(), held_bytes)
         });
     }
     let plan = Plan::new(queue.iter(), history);

@@ -57,10 +57,13 @@ fn unescape(rest: &[u8]) -> Option<(u8, usize)> {
 
 /// Appends `word` as printable ASCII without spaces. It is quoted if it has to be, or if `forced`.
 pub fn push_word(line: &mut String, word: &[u8], forced: bool) {
-    let is_plain = |byte: u8| byte.is_ascii_graphic() && !b"\"'\\".contains(&byte);
-    if !forced && !word.is_empty() && word.iter().copied().all(is_plain) {
-        line.extend(word.iter().copied().map(char::from));
-        return;
+    let is_plain = |byte: u8| byte.is_ascii_graphic() && !matches!(byte, b'"' | b'\'' | b'\\');
+    if !forced
+        && !word.is_empty()
+        && word.iter().copied().all(is_plain)
+        && let Ok(text) = str::from_utf8(word)
+    {
+        return line.push_str(text);
     }
     line.push('"');
     for &byte in word {

@@ -66,7 +66,7 @@ impl Outbox {
             Some((last, count)) if last == word => *count += 1,
             _ => self.errors.push((word.to_owned(), 1)),
         }
-        if message.contains(['\r', '\n']) {
+        if message.contains('\r') || message.contains('\n') {
             self.line(b'-', &message.replace(['\r', '\n'], " "));
         } else {
             self.line(b'-', message);

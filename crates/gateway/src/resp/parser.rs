@@ -101,15 +101,32 @@ impl Parser {
         self.arguments.capacity() * size_of::<Range<u32>>()
     }
 
-    fn next_array(
-        &mut self,
-        input: &mut BytesMut,
+    /// The length and the words of the next command, if it is a whole array. It stays in the input.
+    pub fn peek<'a>(
+        &'a mut self,
+        input: &'a [u8],
         limits: Limits,
-    ) -> Result<Option<Command>, ProtocolError> {
+    ) -> Option<(usize, impl ExactSizeIterator<Item = &'a [u8]> + use<'a>)> {
+        let is_whole = input.first() == Some(&b'*') && self.scan_array(input, limits) == Ok(true);
+        let word = |range: &Range<u32>| &input[range.start as usize..range.end as usize];
+        is_whole.then(|| (self.position, self.arguments.iter().map(word)))
+    }
+
+    /// Drops the command that [`Self::peek`] has just shown.
+    pub fn skip(&mut self, input: &mut BytesMut) {
+        input.advance(std::mem::take(&mut self.position));
+        self.arguments.clear();
+        self.arguments.shrink_to(KEPT_ARGUMENTS_MAX);
+        self.declared = None;
+    }
+
+    /// Finds the arguments of the array at the front of `input`, and says whether all have come.
+    #[inline]
+    fn scan_array(&mut self, input: &[u8], limits: Limits) -> Result<bool, ProtocolError> {
         let declared = match self.declared {
             Some(declared) => declared,
             None => {
-                let Some((declared, line_bytes)) = read_length(input)? else { return Ok(None) };
+                let Some((declared, line_bytes)) = read_length(input)? else { return Ok(false) };
                 if declared > limits.arguments_max {
                     return Err(ProtocolError::TooManyArguments(limits.arguments_max));
                 }
@@ -118,9 +135,20 @@ impl Parser {
             }
         };
         while self.arguments.len() < declared {
-            let Some(argument) = read_bulk(input, self.position, limits)? else { return Ok(None) };
+            let Some(argument) = read_bulk(input, self.position, limits)? else { return Ok(false) };
             self.position = argument.end + 2;
             self.arguments.push(argument.start as u32..argument.end as u32);
+        }
+        Ok(true)
+    }
+
+    fn next_array(
+        &mut self,
+        input: &mut BytesMut,
+        limits: Limits,
+    ) -> Result<Option<Command>, ProtocolError> {
+        if !self.scan_array(input, limits)? {
+            return Ok(None);
         }
         let mut command = input.split_to(std::mem::take(&mut self.position)).freeze();
         let view = |range: Range<u32>| command.slice(range.start as usize..range.end as usize);

@@ -100,6 +100,11 @@ impl<'a> Session<'a> {
         spec.right <= self.right
     }
 
+    /// Whether a read would be carried out now, rather than queued or turned down.
+    pub fn reads_at_once(&self) -> bool {
+        !self.is_unauthenticated() && self.queued.is_none() && self.database.is_some()
+    }
+
     /// Empty if it has none.
     pub fn name(&self) -> &[u8] {
         self.name.as_deref().unwrap_or_default()

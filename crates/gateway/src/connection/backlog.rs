@@ -20,6 +20,9 @@ use huddle_wire::Time;
 const LAGGING_CONNECTIONS_MIN: usize = 4;
 /// A connection counts as lagging for this long after it was seen to. Guessed: one turn, at worst.
 const LAGGING_FOR: Duration = Duration::from_secs(1);
+/// After this many refusals a read is answered, however old, so that refusing can't take all the
+/// time. Derived: they have cost about as much as an answer.
+const REFUSALS_IN_A_ROW_MAX: u32 = 15;
 /// Arrivals closer together than this count as one. Guessed: a tenth of the shortest lag that matters.
 const ARRIVAL_GAP_MIN: Duration = Duration::from_millis(10);
 /// The most arrivals that a connection remembers. Later ones are joined. Derived: several times the
@@ -30,11 +33,12 @@ const ARRIVALS_MAX: usize = 256;
 const BULK_BYTES: u64 = 1 << 20;
 const BULK_WITHIN: Duration = Duration::from_millis(50);
 
-/// When one connection's unparsed bytes came.
+/// One connection's unparsed commands: when they came, and whether reads among them are refused.
 #[derive(Debug, Default)]
-pub struct Arrivals {
+pub struct Backlog {
+    connection_id: u64,
     /// For each arrival, the bytes received by its end, and its time. The oldest comes first.
-    marks: VecDeque<(u64, Time)>,
+    arrivals: VecDeque<(u64, Time)>,
     /// The bytes received since the client last had every reply, and when the first came.
     received_bytes: u64,
     began_at: Time,
@@ -42,44 +46,76 @@ pub struct Arrivals {
     /// Since when the socket has not been emptied. What is left in it may be that old.
     held_back_since: Option<Time>,
     is_bulk: bool,
+    /// What [`Overload`] has said since the latest arrival.
+    is_shedding: Option<bool>,
+    refusals_in_a_row: u32,
 }
 
-impl Arrivals {
-    /// `bytes` have been read. `is_held_back` says that more may have been left in the socket.
-    pub fn note_read(&mut self, now: Time, bytes: usize, is_held_back: bool) {
+impl Backlog {
+    pub fn new(connection_id: u64) -> Self {
+        Self { connection_id, ..Self::default() }
+    }
+
+    pub fn note_read(&mut self, now: Time, bytes: usize) {
         if self.received_bytes == 0 {
             self.began_at = now;
         }
         self.received_bytes += bytes as u64;
-        self.latest_at = now;
+        (self.latest_at, self.is_shedding) = (now, None);
         self.is_bulk |= self.received_bytes >= BULK_BYTES && now - self.began_at <= BULK_WITHIN;
         let arrived_at = self.held_back_since.unwrap_or(now);
-        self.held_back_since = is_held_back.then_some(arrived_at);
-        let is_full = self.marks.len() == ARRIVALS_MAX;
-        match self.marks.back_mut() {
+        let is_full = self.arrivals.len() == ARRIVALS_MAX;
+        match self.arrivals.back_mut() {
             Some((end, at)) if is_full || arrived_at - *at < ARRIVAL_GAP_MIN => {
                 *end = self.received_bytes;
             }
-            _ => self.marks.push_back((self.received_bytes, arrived_at)),
+            _ => self.arrivals.push_back((self.received_bytes, arrived_at)),
         }
     }
 
-    /// When the command that was parsed last had come whole, if `unparsed_bytes` follow it.
-    pub fn time_of_parsed(&mut self, unparsed_bytes: usize) -> Time {
-        let parsed_bytes = self.received_bytes - unparsed_bytes as u64;
-        while self.marks.pop_front_if(|&mut (end, _)| end < parsed_bytes).is_some() {}
-        self.marks.front().map_or(self.latest_at, |&(_, at)| at)
+    /// Whether the last read may have left something in the socket.
+    pub fn set_held_back(&mut self, is_held_back: bool) {
+        self.held_back_since = is_held_back.then(|| self.held_back_since.unwrap_or(self.latest_at));
     }
 
-    pub fn lag(&self, arrived_at: Time) -> Duration {
-        if self.is_bulk { Duration::ZERO } else { self.latest_at - arrived_at }
+    /// False if the next read will certainly not be refused.
+    #[inline]
+    pub fn may_refuse(&self) -> bool {
+        !self.is_bulk && self.is_shedding != Some(false) && Shedding::is_too_old(self.lag())
+    }
+
+    /// Says whether to refuse a read, which `unparsed_bytes` follow, and counts that.
+    #[inline]
+    pub fn refuse(&mut self, overload: &Overload, unparsed_bytes: usize) -> bool {
+        self.forget_parsed(unparsed_bytes);
+        let (now, id, lag) = (self.latest_at, self.connection_id, self.lag());
+        let is_refused = self.may_refuse()
+            && *self.is_shedding.get_or_insert_with(|| overload.should_shed(now, id, lag))
+            && self.refusals_in_a_row < REFUSALS_IN_A_ROW_MAX;
+        self.refusals_in_a_row += u32::from(is_refused);
+        is_refused
+    }
+
+    pub fn note_admitted(&mut self) {
+        self.refusals_in_a_row = 0;
     }
 
     /// Every command so far has been answered, and no other has come.
     pub fn note_caught_up(&mut self) {
-        self.marks.clear();
-        self.marks.shrink_to(4);
+        self.arrivals.clear();
+        self.arrivals.shrink_to(4);
         (self.received_bytes, self.held_back_since, self.is_bulk) = (0, None, false);
+    }
+
+    /// Forgets the arrivals before that of the last byte parsed.
+    #[inline]
+    pub fn forget_parsed(&mut self, unparsed_bytes: usize) {
+        let parsed_bytes = self.received_bytes - unparsed_bytes as u64;
+        while self.arrivals.pop_front_if(|&mut (end, _)| end < parsed_bytes).is_some() {}
+    }
+
+    fn lag(&self) -> Duration {
+        self.arrivals.front().map_or(Duration::ZERO, |&(_, at)| self.latest_at - at)
     }
 }
 
@@ -96,10 +132,7 @@ struct State {
 
 impl Overload {
     /// A connection's oldest read lags by `lag`. Says whether its old reads are to be refused.
-    pub fn should_shed(&self, now: Time, connection: u64, lag: Duration) -> bool {
-        if !Shedding::is_too_old(lag) {
-            return false;
-        }
+    fn should_shed(&self, now: Time, connection: u64, lag: Duration) -> bool {
         let State { lagging, shedding } =
             &mut *self.0.lock().expect("no holder of the lock panics");
         if Shedding::shows_overload(lag) {
@@ -122,30 +155,42 @@ mod tests {
         Time::ZERO + Duration::from_millis(1000 + millis)
     }
 
-    /// The lag of the first byte, in milliseconds, after these reads of (time, bytes, held back).
-    fn first_lag(reads: &[(u64, usize, bool)]) -> u128 {
-        let mut arrivals = Arrivals::default();
-        reads.iter().for_each(|&(millis, bytes, held)| arrivals.note_read(at(millis), bytes, held));
-        let unparsed_bytes = reads.iter().map(|read| read.1).sum::<usize>() - 1;
-        let arrived_at = arrivals.time_of_parsed(unparsed_bytes);
-        arrivals.lag(arrived_at).as_millis()
+    /// Which of these arrivals of (time, bytes, held back) is refused, if each is one read command
+    /// and all have come, while the gateway sheds.
+    fn refused(arrivals: &[(u64, usize, bool)]) -> Vec<bool> {
+        let (mut backlog, overload) = (Backlog::new(9), Overload::default());
+        (0..4).for_each(|other| _ = overload.should_shed(at(0), other, Duration::from_secs(1)));
+        for &(millis, bytes, is_held_back) in arrivals {
+            backlog.note_read(at(millis), bytes);
+            backlog.set_held_back(is_held_back);
+        }
+        let mut unparsed_bytes: usize = arrivals.iter().map(|arrival| arrival.1).sum();
+        let decide = |&(_, bytes, _): &(u64, usize, bool)| {
+            unparsed_bytes -= bytes;
+            backlog.refuse(&overload, unparsed_bytes)
+        };
+        arrivals.iter().map(decide).collect()
     }
 
     #[test]
-    fn a_stream_lags_and_a_pipeline_doesnt() {
-        assert_eq!(first_lag(&[(0, 100, false), (400, 100, false), (800, 100, false)]), 800);
-        assert_eq!(first_lag(&[(0, 500_000, false)]), 0);
-        assert_eq!(first_lag(&[(0, 100, false), (5, 2 << 20, true), (9000, 2 << 20, true)]), 0);
+    fn a_streams_old_reads_are_refused_and_a_pipelines_never() {
+        assert_eq!(
+            refused(&[(0, 9, false), (750, 9, false), (800, 9, false)]),
+            [true, false, false]
+        );
+        assert_eq!(refused(&[(0, 500_000, false), (5, 9, false)]), [false; 2]);
+        assert_eq!(refused(&[(0, 9, false), (5, 2 << 20, true), (900, 2 << 20, true)]), [false; 3]);
     }
 
     #[test]
-    fn what_was_left_in_the_socket_is_as_old_as_the_last_read_that_could_have_taken_it() {
-        let mut arrivals = Arrivals::default();
-        arrivals.note_read(at(0), 100, true);
-        arrivals.note_read(at(700), 100, false);
-        arrivals.note_read(at(900), 100, false);
-        assert_eq!(arrivals.time_of_parsed(100), at(0));
-        assert_eq!(arrivals.time_of_parsed(0), at(900));
+    fn what_was_left_in_the_socket_is_as_old_as_the_read_that_left_it() {
+        assert_eq!(refused(&[(0, 9, true), (850, 9, false), (900, 9, false)]), [true, true, false]);
+    }
+
+    #[test]
+    fn some_reads_are_answered_however_many_are_old() {
+        let arrivals = [[(0, 9, false); 16].as_slice(), &[(900, 9, false)]].concat();
+        assert_eq!(refused(&arrivals)[14..], [true, false, false]);
     }
 
     #[test]
@@ -156,7 +201,6 @@ mod tests {
         assert!((0..100).all(|turn| !overload.should_shed(at(turn), turn % 3, long)));
         assert!(overload.should_shed(at(100), 3, long));
         assert!(overload.should_shed(at(200), 9, short));
-        assert!(!overload.should_shed(at(200), 9, Duration::ZERO));
         assert!(!overload.should_shed(at(60_000), 9, long));
     }
 }

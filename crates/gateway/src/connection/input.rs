@@ -1,0 +1,94 @@
+//! The bytes that a client has sent and that haven't been parsed, and how many of them may wait.
+
+use std::io;
+use std::pin::pin;
+use std::task::{Context, Poll};
+
+use bytes::BytesMut;
+use huddle_net::clock;
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use super::backlog::Backlog;
+use crate::resp::{Command, Limits, Parser, ProtocolError};
+
+/// The buffer's size for ordinary commands. Guessed.
+pub const INPUT_BYTES_USUAL: usize = 8 << 10;
+/// The most read at once, which is about the most in a chunk of small commands. Guessed.
+pub const READ_BYTES_MAX: usize = 2 << 20;
+
+#[derive(Default)]
+pub struct Input {
+    pub bytes: BytesMut,
+    pub parser: Parser,
+    pub backlog: Backlog,
+    pub has_ended: bool,
+    /// The size of the allocation that `bytes` is the end of.
+    allocated_bytes: usize,
+    /// How much had come of the next command, if the parser found that it wasn't whole.
+    unfinished_bytes: usize,
+}
+
+impl Input {
+    pub fn new(connection_id: u64) -> Self {
+        Self { backlog: Backlog::new(connection_id), ..Self::default() }
+    }
+
+    /// How long it may grow: by `read_ahead_bytes`, or as the next command needs. There is room to
+    /// read past the longest command, so that a longer one is seen to be so.
+    pub fn bytes_max(&self, read_ahead_bytes: usize, limits: Limits) -> usize {
+        let wanted_bytes = read_ahead_bytes.max(2 * self.unfinished_bytes);
+        wanted_bytes.clamp(INPUT_BYTES_USUAL, limits.bytes_max + INPUT_BYTES_USUAL)
+    }
+
+    /// Reads all that has come, within bounds, so that a pipeline makes a large chunk. Gives the
+    /// number of bytes, which is zero at the end.
+    pub fn poll_read(
+        &mut self,
+        context: &mut Context,
+        stream: &mut (impl AsyncRead + Unpin),
+        bytes_max: usize,
+    ) -> Poll<io::Result<usize>> {
+        let (bytes_before, had_ended) = (self.bytes.len(), self.has_ended);
+        let bytes_max = bytes_max.min(bytes_before + READ_BYTES_MAX);
+        while !self.has_ended && self.bytes.len() < bytes_max {
+            if self.bytes.len() == self.bytes.capacity() || self.bytes.is_empty() {
+                self.bytes.reserve(self.bytes.len().max(INPUT_BYTES_USUAL / 2));
+                self.allocated_bytes = self.allocated_bytes.max(self.bytes.capacity());
+            }
+            let Poll::Ready(count) = pin!(stream.read_buf(&mut self.bytes)).poll(context)? else {
+                break;
+            };
+            self.has_ended = count == 0;
+        }
+        let count = self.bytes.len() - bytes_before;
+        if count > 0 {
+            self.backlog.forget_parsed(bytes_before);
+            self.backlog.note_read(clock::now(), count);
+        }
+        self.backlog.set_held_back(self.bytes.len() >= bytes_max.min(READ_BYTES_MAX));
+        if count > 0 || self.has_ended != had_ended {
+            Poll::Ready(Ok(count))
+        } else {
+            Poll::Pending
+        }
+    }
+
+    /// Takes the next whole command.
+    pub fn parse(&mut self, limits: Limits) -> Result<Option<Command>, ProtocolError> {
+        let parsed = self.parser.next(&mut self.bytes, limits);
+        self.unfinished_bytes = if parsed == Ok(None) { self.bytes.len() } else { 0 };
+        parsed
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.allocated_bytes + self.parser.held_bytes()
+    }
+
+    /// Lets go of a large buffer once little of it is in use.
+    pub fn shrink(&mut self) {
+        if self.allocated_bytes > (self.bytes.len() * 4).max(INPUT_BYTES_USUAL) {
+            self.bytes = BytesMut::from(&self.bytes[..]);
+            self.allocated_bytes = self.bytes.capacity();
+        }
+    }
+}
