@@ -19,6 +19,7 @@ mod library;
 mod lifecycle;
 mod load;
 mod operating;
+mod overload;
 mod pipelines;
 mod recovery;
 mod security;
