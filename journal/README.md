@@ -38,6 +38,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [upgrading](upgrading.md) | How do two releases run in one cluster? |
 | [exclusion](exclusion.md) | How can a server restart while another is dead? |
 | [seats](seats.md) | How does a seat move safely, and which two faults at once must wait? |
+| [one-death](one-death.md) | Does a cell go on if one server dies for good, during a copy or a move of a seat? |
 | [stalls](stalls.md) | How long does each fault of one server stop its cell? |
 | [transfers](transfers.md) | How is a replica rebuilt without filling or slowing the giver? |
 | [leases](leases.md) | When may one server answer alone? |

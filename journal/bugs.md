@@ -664,11 +664,37 @@ dump can end among such keys. Over 12 MiB of colliding *keys* [still stop a scan
 Found by the same review, and shown by `without_a_password_a_web_page_cannot_read_the_dashboard_by_rebinding_its_name`. Loopback doesn't keep out
 a page whose own name resolves to it. The gateway now checks the request's `Host`.
 
+## One death left a cell down
+
+Five ways were found by trying 0.3 from outside, and a sixth by the tests for those, `crates/node/tests/cluster/deaths.rs`.
+[Their entry](one-death.md) has the causes, and the check that the simulation lacked.
+
+## An order stopped every server's reads while it synced
+
+Shown by `an_order_makes_no_server_wait_for_its_disk_unless_its_own_groups_change`. Any change of a setting made every server sync its map twice, on the
+thread that runs Raft, so on slow disks all leases ran out together. Another thread now syncs such maps. A server still waits for a map that changes
+its own groups or writes a cell off, and for a new format version.
+
+## On slow disks an election needed several tries
+
+Shown by `an_election_on_slow_disks_needs_one_campaign`. A candidate counted its 0.2 s for votes from before its own sync, so with syncs of 0.35 s it gave up
+twice. It now counts from the end of that sync, and adds twice its length.
+
+## A server that was started right after SIGTERM gave up
+
+Shown by `a_server_waits_for_its_port_for_as_long_as_a_graceful_stop_may_take`. It waited 1 s for its ports, a graceful stop may take 5.5 s, and it logged nothing.
+It now waits 7 s, and logs both the wait and a failure.
+
+## A second machine with one id took over as its peers restarted
+
+Shown by `a_second_machine_stays_ignored_while_the_other_servers_restart_one_at_a_time`. A restarted server listened to whichever machine spoke first, and so did
+a new leader of the coordinator. Both now give the address in the map 3 s to speak.
+
+## Empty disks of a written-off cell were never deleted
+
+Shown by `servers_that_were_started_empty_before_a_write_off_become_spares`. A server that was started on an empty folder before the write-off opened an empty disk for the
+lost cell, and so was no spare. The coordinator can't tell that the disk is empty, but the server can, and now deletes it as it learns of the write-off.
+
 ## Open
 
-### Empty disks of a written-off cell are never deleted
-
-A server that is started on an empty folder while its map still lists the lost cell opens an empty disk for it. That takes no old map: it is
-enough to start the servers before the write-off. The coordinator never has a written-off cell's disk deleted, and can't tell that this
-one is empty. So the server is no spare, and `add-cell` is refused, until the operator empties the folder again. Three such disks never
-answer, since a cell starts from empty disks only while a confirmed map calls it new.
+None is known.

@@ -308,7 +308,7 @@ It found three things. [The list of bugs](bugs.md) has the sequences.
 |---|---|---|
 | a later term passed for the entry that moved a seat | after two elections and an old disk, the coordinator lost that entry, and had to be rebuilt | a log must contain it |
 | a peer remembered a graceful stop across an override | an old disk could then lose saved writes | the rule for graceful stops is removed |
-| empty disks of a written-off cell are kept | those servers are no spares until their folders are emptied again | [open](bugs.md#open); the guide says so |
+| empty disks of a written-off cell are kept | those servers are no spares until their folders are emptied again | [fixed in 0.4](bugs.md#empty-disks-of-a-written-off-cell-were-never-deleted) |
 
 The reviewer wrote both fixes. With the rule went the tests that a graceful restart goes on beside a death: the script now demands that it
 waits, and the test on real processes brings the dead server back. The scripts in which it had to wait remain.

@@ -42,8 +42,8 @@ the old seats can commit only leaders' empty first entries, since a leader chang
 
 What is left:
 
-- If A is dead, its disk is the group's one bad disk until N has caught up. The same holds for any new holder in a
-  *cell*: there the former holder keeps its disk, but doesn't serve it.
+- If A is dead, its disk is the group's one bad disk until N has caught up. Since 0.4 the former holder of a seat in a
+  *cell* [does as A does](one-death.md), until it restarts.
 - If B dies, and A, C or N restarts before N has joined, that is the crash beside a death described below.
 - By argument only: if N joined by the override while A and C were both cut off, they take its next incarnation for the first. The
   promises therefore ask that a server which missed an override be stopped before it returns.

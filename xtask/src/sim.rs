@@ -6,7 +6,7 @@ use crate::shell;
 
 const SIMULATION: &str = "cargo run --quiet --profile checked -p huddle-fault-sim --";
 const WORKLOADS: [&str; 2] = ["--workload strings", "--workload commands"];
-const MODES: [&str; 3] = ["", " --reading-threads", " --mirrors"];
+const MODES: [&str; 4] = ["", " --reading-threads", " --mirrors", " --death"];
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -41,6 +41,7 @@ impl Backup {
             disks: disks.collect(),
             synced_map: self.map.clone(),
             map: self.map,
+            ..Folder::default()
         }
     }
 }

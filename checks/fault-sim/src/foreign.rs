@@ -12,7 +12,7 @@ use std::rc::Rc;
 use huddle_wire::{planted, probe};
 use rand::Rng;
 
-use crate::Workload;
+use crate::Options;
 use crate::faults::Fault;
 use crate::folder::{Backup, Folder};
 use crate::world::{Event, MILLISECOND, Micros, SECOND, World};
@@ -38,7 +38,7 @@ pub(crate) fn folders(founders: usize) -> Rc<[Backup]> {
 
 fn make(founders: usize) -> Rc<[Backup]> {
     planted::plant(None);
-    let mut worlds = (FIRST_SEED..).map(|seed| World::new(seed, Workload::default(), false));
+    let mut worlds = (FIRST_SEED..).map(|seed| World::new(seed, Options::default()));
     let mut world = worlds.find(|it| it.scenario.founders == founders).expect("seeds are many");
     let scenario = &mut world.scenario;
     (scenario.faults, scenario.fault_gap) = (vec![Fault::Restart], 300 * MILLISECOND);

@@ -18,6 +18,7 @@
 mod checks;
 mod clients;
 mod commands;
+mod death;
 mod faults;
 mod folder;
 mod foreign;
@@ -98,6 +99,8 @@ pub struct Options {
     pub reading_threads: bool,
     /// Whether routers read at mirrors.
     pub mirrors: bool,
+    /// Whether one server dies for good.
+    pub death: bool,
     /// A bug to plant.
     pub bug: Option<Bug>,
     /// Print every step.
@@ -108,11 +111,10 @@ pub struct Options {
 
 /// Runs one seed.
 pub fn run(seed: u64, options: Options) -> Tally {
-    let mut world = world::World::new(seed, options.workload, options.trace);
+    let mut world = world::World::new(seed, options);
     world.foreign_folders = foreign::folders(world.scenario.founders);
     planted::plant(options.bug);
     probe::take();
-    world.has_reading_threads = options.reading_threads;
     world.scenario.routers.iter_mut().for_each(|router| router.mirrors = options.mirrors);
     let result = catch_unwind(AssertUnwindSafe(|| world.run())).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);

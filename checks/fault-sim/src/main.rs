@@ -26,6 +26,9 @@ struct Args {
     /// Let routers read at mirrors.
     #[arg(long)]
     mirrors: bool,
+    /// Let one server die for good, and require that the others go on without it.
+    #[arg(long)]
+    death: bool,
     /// How many to run at once; by default, one for each core.
     #[arg(long)]
     threads: Option<usize>,
@@ -51,6 +54,7 @@ fn main() -> ExitCode {
         workload: args.workload,
         reading_threads: args.reading_threads,
         mirrors: args.mirrors,
+        death: args.death,
         bug: args.plant,
         trace: args.trace,
         stop_at_first: false,

@@ -59,6 +59,7 @@ impl World {
     }
 
     pub fn give(&mut self, order: Order) -> Checked {
+        self.aim_death_at_order(&order);
         let leads = |node: &Node| node.coordinator().is_some_and(|coordinator| coordinator.leads());
         self.tell(leads, Control::Order { id: RequestId(self.tally.steps), order })
     }

@@ -63,7 +63,7 @@ fn entry(server: usize) -> ServerEntry {
 
 impl World {
     pub fn start_server(&mut self, server: usize) -> Checked {
-        if self.servers[server].node.is_some() {
+        if self.servers[server].node.is_some() || self.dead_server() == Some(server) {
             return Ok(());
         }
         // Spares wait for the founding, so that they don't become founders.
@@ -73,6 +73,7 @@ impl World {
         }
         self.note(format_args!("server {server} starts"));
         self.install_build(server);
+        self.note_start_for_survival(server);
         let host = |at| Host { id: entry(at).id, peer_address: entry(at).peer_address };
         // Later starts leave `--founders` at its default, as in a cluster that has grown from
         // three.
@@ -157,6 +158,7 @@ impl World {
         let offered = outputs.iter().any(carries_offer).then_some(MoveEvent::Offer);
         let step_taken = self.check_server(server)?.or(offered);
         self.follow_seat_moves(server);
+        self.note_step_for_survival(server);
         if affiliation != affiliation_before && self.crash_at_founding_step(server) {
             return Ok(());
         }
@@ -268,6 +270,7 @@ impl World {
             return Ok(());
         }
         self.note(format_args!("server {} -> server {to}: {message:?}", from.server));
+        self.note_message_for_survival(from.server.0 as usize, to, &message);
         self.step_server(to, |node, now| node.handle_peer(now, from, *message))
     }
 

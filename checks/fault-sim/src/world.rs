@@ -9,7 +9,7 @@ use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::founding::Sender;
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::{CLOCK_DRIFT_PERCENT_MAX, CellId, Time};
+use huddle_wire::{CLOCK_DRIFT_PERCENT_MAX, CellId, Group, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxBuildHasher;
@@ -17,6 +17,7 @@ use rustc_hash::FxBuildHasher;
 use crate::checks::{Checked, Checks, Promise, Violation};
 use crate::clients::Clients;
 use crate::commands::Commands;
+use crate::death::Death;
 use crate::folder::Backup;
 use crate::foreign::ForeignServer;
 use crate::network::{Network, Process};
@@ -24,7 +25,7 @@ use crate::routers::RouterHost;
 use crate::scenario::Scenario;
 use crate::servers::Server;
 use crate::stale_exclusion::StaleExclusion;
-use crate::{Tally, Workload};
+use crate::{Options, Tally, Workload};
 
 /// True time, which no process can read.
 pub(crate) type Micros = u64;
@@ -87,6 +88,8 @@ pub(crate) enum Event {
     CancelDrain(CellId),
     Fault,
     SeatMoveFault,
+    /// Of a server of this group, or of any.
+    Death(Option<Group>),
     StaleExclusion(StaleExclusion),
 }
 
@@ -104,6 +107,7 @@ pub(crate) struct World {
     pub tally: Tally,
     pub is_fault_phase: bool,
     pub has_reading_threads: bool,
+    pub death: Option<Death>,
     pub is_injecting_founding_faults: bool,
     pub foreign_folders: Rc<[Backup]>,
     pub foreign_server: Option<ForeignServer>,
@@ -113,9 +117,11 @@ pub(crate) struct World {
 }
 
 impl World {
-    pub fn new(seed: u64, workload: Workload, trace: bool) -> Self {
+    pub fn new(seed: u64, options: Options) -> Self {
+        let Options { workload, trace, .. } = options;
         let mut random = SmallRng::seed_from_u64(seed);
-        let scenario = Scenario::choose(&mut random);
+        let mut scenario = Scenario::choose(&mut random);
+        let death = options.death.then(|| Death::plan(&mut scenario, &mut random));
         let servers = scenario.founders + scenario.spares;
         let mut clients = Clients::new(seed, scenario.keys);
         let commands = (workload == Workload::Commands)
@@ -134,7 +140,8 @@ impl World {
             checks: Checks::new(&scenario),
             tally: Tally::default(),
             is_fault_phase: true,
-            has_reading_threads: false,
+            has_reading_threads: options.reading_threads,
+            death,
             is_injecting_founding_faults: false,
             foreign_folders: Rc::default(),
             foreign_server: None,
@@ -155,12 +162,15 @@ impl World {
         for event in [Event::Operation, Event::OperatorMove, Event::OperatorOrder, Event::Fault] {
             self.schedule_within(2 * SECOND, event);
         }
+        self.aim_death_at_any_instant();
         self.run_for(self.scenario.fault_phase)
     }
 
     pub fn run(&mut self) -> Checked {
         self.run_fault_phase()?;
         self.end_fault_phase();
+        self.check_survival()?;
+        self.bring_dead_server_back();
         self.await_quiescence()?;
         self.await_drains()?;
         self.await_quiescence()?;
@@ -226,6 +236,10 @@ impl World {
                 if self.is_fault_phase {
                     self.inject_seat_move_fault();
                 }
+                return Ok(());
+            }
+            Event::Death(group) => {
+                self.inject_death(group);
                 return Ok(());
             }
             Event::StaleExclusion(fault) => {

@@ -5,6 +5,7 @@ use huddle_fault_sim::{Options, Promise, Tally, Workload, run_all};
 use huddle_wire::planted::Bug;
 
 const SEEDS: u64 = 2000;
+const DEATH_SEEDS: u64 = 500;
 const COMMAND_SEEDS: u64 = 500;
 
 fn run(seeds: u64, options: Options) -> Tally {
@@ -133,6 +134,24 @@ fn reads_at_mirrors_keep_every_promise() {
 }
 
 #[test]
+fn beside_a_server_that_dies_for_good_every_group_serves_or_is_in_a_wait_that_is_promised() {
+    let tally = run(DEATH_SEEDS, Options { death: true, ..Options::default() });
+    assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
+    for probe in [
+        "sim: a death at any instant",
+        "sim: a death during a copy",
+        "sim: a death while a seat moves",
+        "sim: a death during a drain",
+        "sim: every group serves beside a dead server",
+        "sim: a restart waits for a dead server",
+        "replica: it relies on an answer from before it asked again",
+        "replica: it relies on the disk of its seat's former holder",
+    ] {
+        assert!(tally.probes.contains_key(probe) || !cfg!(debug_assertions), "never ran: {probe}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let commands = Options { workload: Workload::Commands, ..Options::default() };
     assert_eq!(run(20, commands), run(20, commands));
@@ -165,6 +184,7 @@ fn every_planted_bug_is_caught() {
             Bug::ExpireOnOwnClock | Bug::ScanSkipsPointers | Bug::RepeatUnknownWrite => {
                 &[Promise::Latest]
             }
+            Bug::ForgetAnswers => &[Promise::Survival],
             Bug::NeverSweep => &[Promise::Rest],
             Bug::StageBeyondCapacity | Bug::MirrorBeyondCapacity => &[Promise::Capacity],
             // The simulation has no real files. The store's crash test catches this one.
@@ -182,6 +202,7 @@ fn every_planted_bug_is_caught() {
             workload,
             reading_threads,
             mirrors: matches!(bug, Bug::MirrorKeepsRevoked | Bug::MirrorBeyondCapacity),
+            death: bug == Bug::ForgetAnswers,
             bug: Some(bug),
             stop_at_first: true,
             trace: false,

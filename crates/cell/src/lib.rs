@@ -370,6 +370,11 @@ impl Cell {
             .min(self.context.outbox.poll_timeout())
     }
 
+    /// Which cell this is a replica of.
+    pub fn id(&self) -> CellId {
+        self.context.state.id
+    }
+
     /// The replica that the cell runs on.
     pub fn replica(&self) -> &Replica {
         &self.context.replica
@@ -378,6 +383,11 @@ impl Cell {
     /// The same, to let it bootstrap or resign.
     pub fn replica_mut(&mut self) -> &mut Replica {
         &mut self.context.replica
+    }
+
+    /// Its replica alone, for a server that has lost its seat.
+    pub fn into_replica(self) -> Replica {
+        self.context.replica
     }
 
     fn follow_role(&mut self, now: Time) {

@@ -219,9 +219,17 @@ impl Layout {
     pub fn reseat(&mut self, group: Group, leaver: ServerId, successor: ServerId) {
         self.replaced.insert(leaver);
         self.replaced.remove(&successor);
+        let map = self.map_mut();
         let seats = match group {
-            Group::Coordinator => &mut self.map_mut().coordinator,
-            Group::Cell(cell) => &mut self.map_mut().cells[usize::from(cell.0)].seats,
+            Group::Coordinator => &mut map.coordinator,
+            Group::Cell(cell) => {
+                let entry = &mut map.cells[usize::from(cell.0)];
+                // The change is in no entry of the cell's own log, and a new cell has nothing to copy.
+                let change = SeatChange { former: leaver, successor, entry: Position::default() };
+                let is_told = map.format_version.is_at_least_0_4() && entry.stage != CellStage::New;
+                entry.seats.change = is_told.then_some(change);
+                &mut entry.seats
+            }
         };
         seats.generation += 1;
         seats.servers = seats.servers.map(|held| if held == leaver { successor } else { held });

@@ -79,4 +79,6 @@ pub trait Storage {
     fn save_map(&mut self, map: &Arc<Map>);
     /// Saves it so that no power loss brings back an older one, and returns once it is synced.
     fn sync_map(&mut self, map: &Arc<Map>);
+    /// The same, but it returns at once, and the sync follows.
+    fn sync_map_soon(&mut self, map: &Arc<Map>);
 }

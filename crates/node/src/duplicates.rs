@@ -2,7 +2,8 @@
 //!
 //! Both would hold its seat, and a group of three would have four voters. So a server listens to one
 //! address for each id, and takes another only once that one has been silent for a while. A restart
-//! at the same address isn't delayed.
+//! at the same address isn't delayed. A server that has had no chance to listen, because it has just
+//! started, been paused or begun to coordinate, counts the silence of the map's addresses from then.
 //!
 //! It leaves out a machine that falls silent without stopping, and is heard again once its successor
 //! has fallen silent too. `docs/promises.md` lists that among the assumptions.
@@ -12,7 +13,7 @@ use std::time::Duration;
 
 use huddle_coordinator::SILENCE;
 use huddle_wire::founding::Sender;
-use huddle_wire::{ServerId, Time, probe};
+use huddle_wire::{KeyHash, ServerEntry, ServerId, Time, probe};
 
 /// Derived: the most servers that a map lists.
 const SERVERS_MAX: usize = 16_384;
@@ -49,7 +50,23 @@ impl Duplicates {
         true
     }
 
+    /// Acts as if these servers had just been heard at their addresses.
+    pub fn expect<'a>(&mut self, now: Time, servers: impl Iterator<Item = &'a ServerEntry>) {
+        let heard = |it: &ServerEntry| Heard { address_hash: address_hash(it), at: now };
+        self.heard.extend(servers.map(|server| (server.id, heard(server))));
+    }
+
+    /// Takes note that this server has just stood still, so that nobody's silence counts.
+    pub fn note_pause(&mut self, now: Time) {
+        self.heard.values_mut().for_each(|heard| heard.at = now);
+    }
+
     pub fn take_warning(&mut self) -> Option<ServerId> {
         self.warning.take()
     }
+}
+
+/// What a server's handshakes say of its address.
+pub(crate) fn address_hash(server: &ServerEntry) -> u64 {
+    KeyHash::of(server.peer_address.as_bytes()).0
 }

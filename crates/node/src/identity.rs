@@ -11,12 +11,13 @@
 //! - A coordinator starts from three empty disks only in an incarnation in which `init` asked for
 //!   that, and never on a server that knows its cluster to be founded.
 //! - A server that no other member has answered since it started invites nobody, and gives no
-//!   router its map. So one folder from another cluster can't spread its id.
+//!   router its map. So one folder from another cluster can't spread its id. The exception is the
+//!   last peer of a group whose third server is excluded, once nobody else has invited it.
 //!
 //! It can't tell which of two *running* clusters an empty server was meant for, if both have the
 //! same name and both know its address. It prefers the one that `--coordinators` names.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use huddle_wire::founding::{Affiliation, ClusterId, FoundingStatus, Host, Sender};
@@ -24,6 +25,7 @@ use huddle_wire::planted::{self, Bug};
 use huddle_wire::version::{FormatVersion, Supported, Versions};
 use huddle_wire::{ServerEntry, ServerId, Time, probe};
 
+use crate::init::LISTEN_TIME;
 use crate::{Config, Storage};
 
 /// For this long after it starts, an empty server listens only to the hosts that `--coordinators`
@@ -62,6 +64,8 @@ pub(crate) struct Identity {
     /// The servers heard before the founding, this one included. At most `founders` of them.
     servers_heard: BTreeSet<ServerId>,
     last_call: Option<(Time, ServerId, ClusterId)>,
+    /// When each last peer of a group first called with an empty folder. At most two.
+    empty_peers: BTreeMap<ServerId, Time>,
 }
 
 impl Identity {
@@ -83,6 +87,7 @@ impl Identity {
             was_asked_to_found: false,
             servers_heard: BTreeSet::from([config.server.id]),
             last_call: None,
+            empty_peers: BTreeMap::new(),
         }
     }
 
@@ -111,6 +116,12 @@ impl Identity {
     /// Whether it may pass its cluster's id on to empty servers and new routers.
     pub fn may_invite(&self) -> bool {
         self.is_member() && self.was_answered
+    }
+
+    /// Notes a call from an empty server that is the only one left to answer this one, and says
+    /// whether to invite it. Any other running cluster that knows it gets the time to do so first.
+    pub fn may_invite_last_peer(&mut self, now: Time, peer: ServerId) -> bool {
+        self.is_member() && now - *self.empty_peers.entry(peer).or_insert(now) >= LISTEN_TIME
     }
 
     /// Whether the coordinator may start from three empty disks.

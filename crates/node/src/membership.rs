@@ -1,8 +1,8 @@
 //! What a server knows of the cluster: its map, where other servers are, and who coordinates.
 //!
 //! Maps spread by gossip. Every heartbeat and greeting names its sender's version, and whoever has
-//! the later one sends it. Heartbeats go to the coordinator, and greetings to the other two servers
-//! of the cell, so even a wiped server is found while the coordinator is down.
+//! the later one sends it. Heartbeats go to the coordinator, and greetings to the other servers
+//! of its groups, so even a wiped server is found while the coordinator is down.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,6 +28,17 @@ const REPLY_INTERVAL: Duration = Duration::from_secs(4);
 const HEARTBEATS_PER_ADDRESS: u32 = 3;
 /// The most addresses kept beside the map's. Derived: the most servers that a map lists.
 const ADDRESSES_MAX: usize = 16_384;
+
+/// When a new map must reach the disk. While a server waits for that, it answers nobody.
+pub(crate) enum MapSync {
+    /// Before the server acts on it: disks are made and deleted because of it, or it has a write-off
+    /// that roll calls must be told of.
+    First,
+    /// It says where the coordinator is, or has settings that a rebuilt one can learn only from a map.
+    Soon,
+    /// Whatever it changes is learnt again from the coordinator.
+    Never,
+}
 
 pub(crate) struct Membership {
     pub identity: Identity,
@@ -112,27 +123,27 @@ impl Membership {
         is_later
     }
 
-    /// Whether `map` differs from the one held in what a start needs: who sits in the coordinator
-    /// and in this server's cell, and at which addresses.
-    pub fn would_change_groups(&self, map: &Map) -> bool {
-        let groups = |map: &Map| {
-            let cell = map.cell_of(self.me.id).and_then(|id| Some((id, map.cell(id)?)));
-            let cell = cell.map(|(id, entry)| (id, entry.seats, entry.stage));
-            let holders = cell.iter().flat_map(|(_, seats, _)| seats.servers);
-            let holders = holders.chain(map.coordinator.servers);
-            (map.coordinator, cell, Vec::from_iter(holders.map(|id| map.server(id).cloned())))
+    /// How soon `map` must be synced, by how it differs from the one held.
+    pub fn sync_needed(&self, map: &Map) -> MapSync {
+        let Some(held) = self.map.as_deref() else { return MapSync::First };
+        let holders =
+            |map: &Map, seats: Seats| (seats, seats.servers.map(|id| map.server(id).cloned()));
+        let own_cell = |map: &Map| {
+            let id = map.cell_of(self.me.id)?;
+            map.cell(id).map(|entry| (id, entry.stage, holders(map, entry.seats)))
         };
-        self.map.as_deref().map(groups) != Some(groups(map))
-    }
-
-    /// Whether `map` differs from the one held in what a rebuilt coordinator can learn only from a
-    /// map: cells' reports say nothing of write-offs and settings.
-    pub fn would_change_losses_or_settings(&self, map: &Map) -> bool {
-        self.map.as_deref().is_none_or(|held| {
-            held.losses != map.losses
-                || held.settings != map.settings
-                || held.promised != map.promised
-        })
+        let changes_hosts = holders(held, held.coordinator) != holders(map, map.coordinator);
+        let is_host = [held, map].iter().any(|it| it.coordinator.servers.contains(&self.me.id));
+        if own_cell(held) != own_cell(map)
+            || (changes_hosts && is_host)
+            || held.losses != map.losses
+        {
+            MapSync::First
+        } else if changes_hosts || held.settings != map.settings || held.promised != map.promised {
+            MapSync::Soon
+        } else {
+            MapSync::Never
+        }
     }
 
     pub fn hosts(&self) -> Seats {
@@ -163,6 +174,10 @@ impl Membership {
         } else if self.addresses.len() < ADDRESSES_MAX {
             self.addresses.insert(server.id, server.peer_address.clone());
         }
+    }
+
+    pub fn forget_address(&mut self, server: ServerId) {
+        self.addresses.remove(&server);
     }
 
     /// Notes where a server is, and returns what to send it if one of the two maps is behind.

@@ -27,6 +27,8 @@ pub struct Folder {
     pub map: Option<Arc<Map>>,
     /// The last one that was synced.
     pub synced_map: Option<Arc<Map>>,
+    /// How often the server has waited for a map to be synced.
+    pub map_syncs_awaited: u64,
 }
 
 impl Folder {
@@ -82,6 +84,11 @@ impl Storage for SharedFolder {
     }
 
     fn sync_map(&mut self, map: &Arc<Map>) {
+        self.folder.borrow_mut().map_syncs_awaited += 1;
+        self.sync_map_soon(map);
+    }
+
+    fn sync_map_soon(&mut self, map: &Arc<Map>) {
         self.save_map(map);
         self.folder.borrow_mut().synced_map = Some(map.clone());
     }

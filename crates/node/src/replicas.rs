@@ -2,8 +2,8 @@
 //!
 //! They follow the map: a seat gained opens a replica, and a seat lost closes it. Its disk stays
 //! until the coordinator says that the successor has caught up, so a change of seat never leaves
-//! the group's data on only two disks. A former host of the coordinator also keeps its replica until
-//! then, so that its successor can copy that disk if another host fails.
+//! the group's data on only two disks. A seat's former holder also keeps its replica until then, so
+//! that its successor can rely on that disk if another holder fails.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,9 +13,10 @@ use huddle_cell::{Cell, CellConfig};
 use huddle_coordinator::Coordinator;
 use huddle_replica::{Event, Position, Replica};
 use huddle_wire::coordination::Heartbeat;
-use huddle_wire::peer::{Output, PeerMessage};
+use huddle_wire::peer::{CellMessage, Output, PeerMessage};
+use huddle_wire::replica::{ExclusionStage, ReplicaMessage};
 use huddle_wire::version::FormatVersion;
-use huddle_wire::{CellId, Group, Map, Seats, Time, probe};
+use huddle_wire::{CellId, Group, Map, Seats, ServerId, Time, probe};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -46,6 +47,8 @@ pub(crate) struct Replicas {
     pub coordinator: Option<Coordinator>,
     /// The coordinator's replica after its seat has gone to another server. It is in no quorum.
     pub former_host: Option<Replica>,
+    /// The same for a cell. It isn't opened again after a restart, when it could vouch for little.
+    pub former_seat: Option<(CellId, Replica)>,
     pub storage: Box<dyn Storage>,
     /// Set once the cluster uses a format that this build lacks. No replica runs after that.
     pub unsupported_version: Option<FormatVersion>,
@@ -66,6 +69,7 @@ impl Replicas {
             seat: None,
             coordinator: None,
             former_host: None,
+            former_seat: None,
             storage,
             unsupported_version: None,
             config,
@@ -86,9 +90,22 @@ impl Replicas {
         self.follow_hosts(now, membership);
         let Some(map) = membership.map() else { return };
         let seated = map.cell_of(self.config.server.id);
-        if self.seat.take_if(|seat| Some(seat.id) != seated).is_some() {
+        if let Some(seat) = self.seat.take_if(|seat| Some(seat.id) != seated) {
             probe::hit("node: lost a seat in a cell");
+            let (group, replica) = (Group::Cell(seat.id), seat.cell.into_replica());
+            // The coordinator has no disk of a written-off cell deleted, and can't see that one is empty.
+            let is_empty = replica.last_index() == 0 && !self.has_history(group);
+            self.former_seat = Some((seat.id, replica));
+            if is_empty && map.losses.cells.contains(&seat.id) {
+                self.discard(group);
+            }
         }
+        self.former_seat = self.former_seat.take().and_then(|(id, mut replica)| {
+            let seats = map.seats(Group::Cell(id)).filter(|_| seated.is_none())?;
+            seats.seat_left_by(self.config.server.id)?;
+            replica.set_seats(seats);
+            Some((id, replica))
+        });
         let Some(id) = seated else { return };
         if let Some(seat) = &mut self.seat {
             seat.cell.set_map(map.clone());
@@ -105,6 +122,7 @@ impl Replicas {
     pub fn close_as_outdated(&mut self, version: FormatVersion) {
         probe::hit("node: its build is too old for the map");
         (self.seat, self.coordinator, self.former_host) = (None, None, None);
+        self.former_seat = None;
         self.unsupported_version = Some(version);
     }
 
@@ -204,6 +222,7 @@ impl Replicas {
         if !in_use && self.disks.remove(&group) {
             probe::hit("node: discarded a disk");
             self.former_host.take_if(|_| group == Group::Coordinator);
+            self.former_seat.take_if(|(id, _)| group == Group::Cell(*id));
             self.storage.discard(group);
         }
     }
@@ -246,15 +265,22 @@ impl Replicas {
         let from_cell = self.seat.as_mut().and_then(|seat| seat.cell.poll_output());
         from_cell
             .or_else(|| self.coordinator.as_mut()?.poll_output())
-            .or_else(|| self.poll_former_host())
+            .or_else(|| self.poll_former_holders())
     }
 
-    fn poll_former_host(&mut self) -> Option<Output> {
-        loop {
-            if let Event::Send(to, message) = self.former_host.as_mut()?.poll_event()? {
-                return Some(Output::Peer(to, PeerMessage::CoordinatorReplica(message)));
-            }
+    /// The replicas whose seats have gone to other servers.
+    pub fn former_holders(&mut self) -> impl Iterator<Item = &mut Replica> {
+        self.former_host.iter_mut().chain(self.former_seat.iter_mut().map(|(_, replica)| replica))
+    }
+
+    fn poll_former_holders(&mut self) -> Option<Output> {
+        if let Some((to, message)) = self.former_host.as_mut().and_then(next_message) {
+            return Some(Output::Peer(to, PeerMessage::CoordinatorReplica(message)));
         }
+        let (cell, replica) = self.former_seat.as_mut()?;
+        let (to, message) = next_message(replica)?;
+        let message = CellMessage::Replica(message);
+        Some(Output::Peer(to, PeerMessage::Cell { cell: *cell, message }))
     }
 
     fn each(&self) -> impl Iterator<Item = (Group, &Replica)> {
@@ -262,8 +288,24 @@ impl Replicas {
         cell.chain(self.coordinator.iter().map(|it| (Group::Coordinator, it.replica())))
     }
 
-    pub fn heartbeat_state(&self) -> HeartbeatState {
-        let caught_up = self.each().filter(|(_, it)| it.joined() && it.leader().is_some());
+    /// Whether a disk here says that this server and `other` are all that is left of a group.
+    pub fn is_left_alone_with(&self, other: ServerId) -> bool {
+        self.each().any(|(_, replica)| {
+            let is_third = |holder| holder != other && holder != self.config.server.id;
+            let mut exclusions = replica.exclusions();
+            replica.seats().servers.contains(&other)
+                && exclusions.any(|(it, stage)| is_third(it) && stage == ExclusionStage::Excluded)
+        })
+    }
+
+    /// The other servers of its groups.
+    pub fn peers(&self) -> BTreeSet<ServerId> {
+        let holders = self.each().flat_map(|(_, replica)| replica.seats().servers);
+        holders.filter(|&holder| holder != self.config.server.id).collect()
+    }
+
+    pub fn heartbeat_state(&self, now: Time) -> HeartbeatState {
+        let caught_up = self.each().filter(|(_, it)| it.is_caught_up(now));
         let mut ready = caught_up.map(|(group, replica)| (group, replica.seats().generation));
         HeartbeatState {
             ready: [ready.next(), ready.next()],
@@ -272,8 +314,8 @@ impl Replicas {
         }
     }
 
-    pub fn heartbeat(&self, membership: &Membership) -> Heartbeat {
-        let heartbeat_state = self.heartbeat_state();
+    pub fn heartbeat(&self, now: Time, membership: &Membership) -> Heartbeat {
+        let heartbeat_state = self.heartbeat_state(now);
         Heartbeat {
             server: membership.me().clone(),
             incarnation: membership.incarnation(),
@@ -295,5 +337,13 @@ impl Seat {
 
     fn has_resigned(&self) -> bool {
         self.cell.replica().has_resigned() && !self.cell.owes_answers()
+    }
+}
+
+fn next_message(replica: &mut Replica) -> Option<(ServerId, ReplicaMessage)> {
+    loop {
+        if let Event::Send(to, message) = replica.poll_event()? {
+            return Some((to, message));
+        }
     }
 }

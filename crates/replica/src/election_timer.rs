@@ -18,11 +18,13 @@ pub(crate) struct ElectionTimer {
     timing: Timing,
     campaign_at: Time,
     failed_campaigns: u32,
+    /// When it voted for itself, until its disk has that vote.
+    voted_at: Option<Time>,
 }
 
 impl ElectionTimer {
     pub fn new(timing: Timing) -> Self {
-        Self { timing, campaign_at: Time::ZERO, failed_campaigns: 0 }
+        Self { timing, campaign_at: Time::ZERO, failed_campaigns: 0, voted_at: None }
     }
 
     pub fn campaign_at(&self) -> Time {
@@ -49,8 +51,20 @@ impl ElectionTimer {
 
     /// The voters' disks may be slow, and a candidate that always gave up too soon would never win.
     pub fn wait_for_votes(&mut self, now: Time, random: &mut SmallRng) {
-        let doublings = self.failed_campaigns.min(DOUBLINGS_MAX);
-        self.wait(now, self.timing.renew * (2 << doublings), random);
+        self.voted_at = Some(now);
+        self.wait(now, self.votes_wait(), random);
+    }
+
+    /// A candidate's disk has its vote, so its requests leave only now. A voter must sync too, and
+    /// is given twice as long as this disk took.
+    pub fn note_own_vote_synced(&mut self, now: Time, random: &mut SmallRng) {
+        if let Some(voted_at) = self.voted_at.take() {
+            self.wait(now, self.votes_wait() + 2 * (now - voted_at), random);
+        }
+    }
+
+    fn votes_wait(&self) -> Duration {
+        self.timing.renew * (2 << self.failed_campaigns.min(DOUBLINGS_MAX))
     }
 
     pub fn note_failed_campaign(&mut self) {

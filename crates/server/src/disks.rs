@@ -166,7 +166,11 @@ impl Storage for Disks {
     }
 
     fn sync_map(&mut self, map: &Arc<Map>) {
-        self.folder.sync_map(map).unwrap_or_else(|error| stop(error));
+        self.folder.sync_map(map, stop);
+    }
+
+    fn sync_map_soon(&mut self, map: &Arc<Map>) {
+        self.folder.sync_map_soon(map, stop);
     }
 }
 

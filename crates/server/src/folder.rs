@@ -3,7 +3,7 @@
 //! ```text
 //! identity       its format, its server, and its cluster's name and id
 //! map            the last cluster map, which a power loss may take back or damage
-//! synced-map     the last one that changed this server's groups, the settings or the losses
+//! synced-map     the last one that changed this server's groups, the coordinator, the settings or the losses
 //! cell-N/        a replica's disk, as the store lays it out
 //! coordinator/   likewise
 //! ```
@@ -15,6 +15,7 @@
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, bail, ensure};
 use huddle_node::Group;
@@ -58,6 +59,33 @@ pub struct Folder {
     path: PathBuf,
     lock: File,
     identity: Identity,
+    synced_map: Arc<SyncedMap>,
+}
+
+/// The file `synced-map`, which other threads write too.
+#[derive(Default)]
+struct SyncedMap {
+    /// The latest map that is to be written, encoded.
+    wanted: Mutex<Option<Vec<u8>>>,
+    /// Held throughout a write, so that no map replaces a later one.
+    writing: Mutex<()>,
+}
+
+impl SyncedMap {
+    /// Says whether no other map was waiting.
+    fn want(&self, encoded: Vec<u8>) -> bool {
+        self.wanted.lock().expect("nothing panics with it").replace(encoded).is_none()
+    }
+
+    /// Returns once the map that was last wanted is synced, by this thread or another. A failure is
+    /// acted on before any other writer may take the map for synced.
+    fn write(&self, folder: &Path, on_failure: fn(io::Error) -> !) {
+        let _writing = self.writing.lock().expect("nothing panics with it");
+        let wanted = self.wanted.lock().expect("nothing panics with it").take();
+        if let Some(encoded) = wanted {
+            write_and_sync(folder, SYNCED_MAP_FILE, &encoded).unwrap_or_else(|it| on_failure(it));
+        }
+    }
 }
 
 impl Folder {
@@ -68,7 +96,12 @@ impl Folder {
             let (cluster, affiliation) = (cluster.to_owned(), Affiliation::Empty);
             let identity =
                 Identity { format: FORMAT, cluster, server, affiliation, format_version: None };
-            let mut folder = Self { path: path.to_owned(), lock: File::open(path)?, identity };
+            let mut folder = Self {
+                path: path.to_owned(),
+                lock: File::open(path)?,
+                identity,
+                synced_map: Arc::default(),
+            };
             match folder.lock.try_lock() {
                 Ok(()) => {}
                 Err(TryLockError::WouldBlock) => bail!(Locked),
@@ -111,15 +144,7 @@ impl Folder {
     }
 
     fn save_identity(&self) -> io::Result<()> {
-        self.write_and_sync(IDENTITY_FILE, &serde_json::to_vec(&self.identity)?)
-    }
-
-    /// A crash leaves either the old file or the new one.
-    fn write_and_sync(&self, name: &str, contents: &[u8]) -> io::Result<()> {
-        let (file, draft) = self.draft(name, contents)?;
-        file.sync_all()?;
-        fs::rename(draft, self.path.join(name))?;
-        self.lock.sync_all()
+        write_and_sync(&self.path, IDENTITY_FILE, &serde_json::to_vec(&self.identity)?)
     }
 
     /// Where a group's disk is.
@@ -164,8 +189,19 @@ impl Folder {
     }
 
     /// Saves it with a sync, in a file that no unsynced map replaces.
-    pub fn sync_map(&self, map: &Map) -> io::Result<()> {
-        self.write_and_sync(SYNCED_MAP_FILE, &self.encode_map(map))
+    pub fn sync_map(&self, map: &Map, on_failure: fn(io::Error) -> !) {
+        self.synced_map.want(self.encode_map(map));
+        self.synced_map.write(&self.path, on_failure);
+    }
+
+    /// The same, on another thread. At most one writes and one waits, however slow the disk is.
+    pub fn sync_map_soon(&self, map: &Map, on_failure: fn(io::Error) -> !) {
+        if self.synced_map.want(self.encode_map(map)) {
+            let (synced_map, path) = (self.synced_map.clone(), self.path.clone());
+            let write = move || synced_map.write(&path, on_failure);
+            let thread = std::thread::Builder::new().name("sync-map".into());
+            thread.spawn(write).unwrap_or_else(|error| on_failure(error));
+        }
     }
 
     fn encode_map(&self, map: &Map) -> Vec<u8> {
@@ -190,16 +226,24 @@ impl Folder {
     }
 
     fn write(&self, name: &str, contents: &[u8]) -> io::Result<()> {
-        fs::rename(self.draft(name, contents)?.1, self.path.join(name))
+        fs::rename(draft(&self.path, name, contents)?.1, self.path.join(name))
     }
+}
 
-    /// Writes what is to replace a file, beside it.
-    fn draft(&self, name: &str, contents: &[u8]) -> io::Result<(File, PathBuf)> {
-        let draft = self.path.join(name).with_extension("new");
-        let mut file = File::create(&draft)?;
-        file.write_all(&[contents, checksum(contents).as_bytes()].concat())?;
-        Ok((file, draft))
-    }
+/// A crash leaves either the old file or the new one.
+fn write_and_sync(folder: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
+    let (file, draft) = draft(folder, name, contents)?;
+    file.sync_all()?;
+    fs::rename(draft, folder.join(name))?;
+    File::open(folder)?.sync_all()
+}
+
+/// Writes what is to replace a file, beside it.
+fn draft(folder: &Path, name: &str, contents: &[u8]) -> io::Result<(File, PathBuf)> {
+    let draft = folder.join(name).with_extension("new");
+    let mut file = File::create(&draft)?;
+    file.write_all(&[contents, checksum(contents).as_bytes()].concat())?;
+    Ok((file, draft))
 }
 
 /// Reads `found`, if it names the same server and cluster as `me`, in a format that can be used.

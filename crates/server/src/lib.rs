@@ -44,8 +44,9 @@ use crate::outbound::Outbound;
 use crate::ports::AcceptConfig;
 use crate::readers::{Published, Readers};
 
-/// A process that was just killed may hold its ports and its folder for a moment longer. Guessed.
-const PREDECESSOR_WAIT: Duration = Duration::from_secs(1);
+/// How long a process that is stopping may still hold its ports and its folder. Derived: a graceful
+/// stop takes at most five seconds and [`FLUSH_WAIT`].
+const PREDECESSOR_WAIT: Duration = Duration::from_secs(7);
 /// How long a server that is stopping waits for its last messages to be written. Guessed.
 const FLUSH_WAIT: Duration = Duration::from_millis(500);
 /// How often it checks what it waits for, when starting and stopping. Guessed.
@@ -158,16 +159,24 @@ async fn hand_over(server: &Shared) {
     tracing::info!("stopped");
 }
 
-/// Takes a port or a folder, waiting a moment for an earlier holder to let go.
+/// Takes a port or a folder, waiting for an earlier holder to let go.
 async fn retry_while_held<T>(take: impl Fn() -> anyhow::Result<T>) -> anyhow::Result<T> {
     let deadline = Instant::now() + PREDECESSOR_WAIT;
     let is_held = |error: &anyhow::Error| {
         let kind = error.downcast_ref().map(io::Error::kind);
         error.is::<Locked>() || kind == Some(ErrorKind::AddrInUse)
     };
+    let mut has_waited = false;
     loop {
         match take() {
-            Err(error) if is_held(&error) && Instant::now() < deadline => {
+            Err(error) if is_held(&error) => {
+                if Instant::now() >= deadline {
+                    tracing::error!("stopping: {error:#}");
+                    return Err(error);
+                }
+                if !std::mem::replace(&mut has_waited, true) {
+                    tracing::info!("waiting for an earlier process to stop: {error:#}");
+                }
                 sleep(POLL_INTERVAL).await
             }
             result => return result,

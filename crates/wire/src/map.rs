@@ -122,7 +122,7 @@ pub struct Seats {
     pub generation: u64,
     /// The holder of each seat.
     pub servers: [ServerId; 3],
-    /// How this generation began. Only the coordinator's seats say so.
+    /// How this generation began. A cell's seats say so only since 0.4.
     pub change: Option<SeatChange>,
 }
 
@@ -144,14 +144,14 @@ impl Seats {
     }
 }
 
-/// A seat has passed from one server to another, by an entry in the group's own log.
+/// A seat has passed from one server to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SeatChange {
     /// Who held it. It keeps its disk, and lets the successor copy it.
     pub former: ServerId,
     /// Who holds it now.
     pub successor: ServerId,
-    /// The entry, which is committed.
+    /// The committed entry of the group's own log that made the change. Zero in a cell.
     pub entry: Position,
 }
 

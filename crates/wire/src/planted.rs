@@ -67,11 +67,13 @@ pub enum Bug {
     MirrorKeepsRevoked,
     /// A mirror keeps its copies when the server's own items need the room.
     MirrorBeyondCapacity,
+    /// A replica that is catching up forgets both peers' answers when its source falls silent.
+    ForgetAnswers,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 29] = [
+    pub const ALL: [Self; 30] = [
         Self::AcknowledgeBeforeSync,
         Self::CountHeldAsSynced,
         Self::HoldWithoutPending,
@@ -101,6 +103,7 @@ impl Bug {
         Self::CountExcludedReplica,
         Self::MirrorKeepsRevoked,
         Self::MirrorBeyondCapacity,
+        Self::ForgetAnswers,
     ];
 
     /// The bug with this name.

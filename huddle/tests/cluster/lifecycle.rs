@@ -174,3 +174,16 @@ fn reads_stay_right_on_one_thread_and_on_three_while_the_leader_is_killed() {
         load.finish();
     }
 }
+
+#[test]
+fn a_server_waits_for_its_port_for_as_long_as_a_graceful_stop_may_take() {
+    let (mut cluster, server) = (TestCluster::start(3), Process::Server(1));
+    cluster.kill(server);
+    let address = cluster.manifest.servers[1].address.clone();
+    let predecessor = eventually("the port is free", || std::net::TcpListener::bind(&address).ok());
+    cluster.restart(server).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    drop(predecessor);
+    assert!(cluster.reap().is_empty(), "it gave up");
+    wait_until("it has rejoined", || cluster.is_ready(server));
+}

@@ -10,6 +10,7 @@ mod identity;
 mod limits;
 mod ownership;
 mod quiescence;
+pub(crate) mod survival;
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -44,6 +45,8 @@ pub enum Promise {
     Upgrade,
     /// Liveness: once faults stop, every move ends, nothing has leaked, and every key can be read.
     Rest,
+    /// Liveness: beside one server that is dead for good, every group serves or may wait.
+    Survival,
     /// No assertion in the code fails.
     Invariants,
 }

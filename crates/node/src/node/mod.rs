@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use huddle_cell::Cell;
-use huddle_coordinator::Coordinator;
+use huddle_coordinator::{Coordinator, HEARTBEAT_INTERVAL};
 use huddle_replica::Replica;
 use huddle_router::Mirror;
 use huddle_wire::control::ServerStatus;
@@ -19,14 +19,14 @@ use huddle_wire::founding::{Affiliation, FoundingStatus, Sender};
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::usage::CpuTime;
 use huddle_wire::version::FormatVersion;
-use huddle_wire::{KeyHash, Map, RouterId, ServerId, Time, WallClock};
+use huddle_wire::{Map, RouterId, ServerId, Time, WallClock};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use self::mirroring::Holders;
-use crate::duplicates::Duplicates;
+use crate::duplicates::{self, Duplicates};
 use crate::identity::Identity;
-use crate::membership::Membership;
+use crate::membership::{MapSync, Membership};
 use crate::replicas::{HeartbeatState, Replicas};
 use crate::roll_call::RollCall;
 use crate::stopping::Stopping;
@@ -66,7 +66,7 @@ impl Node {
         }
         let mut replicas = Replicas::new(config, storage);
         replicas.follow_map(now, &membership);
-        Self {
+        let mut node = Self {
             membership,
             duplicates: Duplicates::default(),
             replicas,
@@ -79,7 +79,9 @@ impl Node {
             wall_clock: WallClock::default(),
             to_self: VecDeque::new(),
             outputs: VecDeque::new(),
-        }
+        };
+        node.expect_mapped_addresses(now);
+        node
     }
 
     /// Says what the time of day is, from the next [`Node::advance`] on. Only expiries depend on
@@ -99,11 +101,13 @@ impl Node {
     /// Does whatever is due. Call it after each batch of inputs, at [`Node::poll_timeout`], and
     /// when a disk has made progress.
     pub fn advance(&mut self, now: Time) {
+        self.note_any_pause(now);
         self.advanced_at = now;
         for _ in 0..PASSES_MAX {
             while let Some(message) = self.to_self.pop_front() {
                 self.handle_peer(now, self.as_sender(), message);
             }
+            self.replicas.former_holders().for_each(|replica| replica.advance(now));
             self.advance_coordinator(now);
             self.advance_cell(now);
             self.advance_roll_call(now);
@@ -135,6 +139,7 @@ impl Node {
             Some(self.mirror.poll_timeout()),
             self.coordinator().map(Coordinator::poll_timeout),
             self.replicas.former_host.as_ref().map(Replica::poll_timeout),
+            self.replicas.former_seat.as_ref().map(|(_, replica)| replica.poll_timeout()),
         ];
         timeouts.into_iter().flatten().fold(self.membership.next_heartbeat(), Time::min)
     }
@@ -171,7 +176,7 @@ impl Node {
             server: self.id(),
             cluster_id: self.affiliation().cluster_id(),
             versions: self.membership.identity.versions(),
-            address_hash: KeyHash::of(self.membership.me().peer_address.as_bytes()).0,
+            address_hash: duplicates::address_hash(self.membership.me()),
         }
     }
 
@@ -238,21 +243,31 @@ impl Node {
         self.membership.me().id
     }
 
+    /// A running server advances at every heartbeat.
+    fn note_any_pause(&mut self, now: Time) {
+        if now - self.advanced_at >= 2 * HEARTBEAT_INTERVAL {
+            self.duplicates.note_pause(now);
+        }
+    }
+
     fn adopt(&mut self, now: Time, map: &Arc<Map>) {
         if map.format_version > self.membership.identity.versions().supported.newest {
             return self.replicas.close_as_outdated(map.format_version);
         }
-        let changes_groups = self.membership.would_change_groups(map);
-        let is_needed_for_rebuild = self.membership.would_change_losses_or_settings(map);
+        let sync = self.membership.sync_needed(map);
+        let is_first = self.map().is_none();
         if !self.membership.adopt(map) {
             return;
         }
+        if is_first {
+            self.expect_mapped_addresses(now);
+        }
         self.membership.identity.note_founded(&mut *self.replicas.storage);
         self.membership.identity.raise_version(map.format_version, &mut *self.replicas.storage);
-        // Disks are made and deleted because of this map, and only it may say where the coordinator
-        // is. Any other change is learnt again from the coordinator.
-        if changes_groups || is_needed_for_rebuild {
-            self.replicas.storage.sync_map(map);
+        match sync {
+            MapSync::First => self.replicas.storage.sync_map(map),
+            MapSync::Soon => self.replicas.storage.sync_map_soon(map),
+            MapSync::Never => {}
         }
         self.replicas.storage.save_map(map);
         // A replica that is about to close may still have answers to send.
@@ -264,13 +279,28 @@ impl Node {
     }
 
     fn advance_coordinator(&mut self, now: Time) {
-        self.replicas.former_host.iter_mut().for_each(|replica| replica.advance(now));
         let Some(coordinator) = &mut self.replicas.coordinator else { return };
+        let led_before = coordinator.leads();
         coordinator.advance(now);
+        let has_begun_to_lead = coordinator.leads() && !led_before;
         let later = coordinator.map().filter(|map| map.version > self.membership.map_version());
         if let Some(map) = later.cloned() {
             self.adopt(now, &map);
         }
+        // Until now it has heard little from the servers outside its groups.
+        if let Some(map) = self.map().filter(|_| has_begun_to_lead).cloned() {
+            let (peers, me) = (self.replicas.peers(), self.id());
+            let others = map.servers.iter().filter(|it| it.id != me && !peers.contains(&it.id));
+            others.clone().for_each(|server| self.membership.forget_address(server.id));
+            self.duplicates.expect(now, others);
+        }
+    }
+
+    /// Gives the machines that the map names the first chance to speak for their ids.
+    fn expect_mapped_addresses(&mut self, now: Time) {
+        let (me, map) = (self.id(), self.membership.map());
+        let servers = map.into_iter().flat_map(|map| &map.servers);
+        self.duplicates.expect(now, servers.filter(|server| server.id != me));
     }
 
     fn advance_cell(&mut self, now: Time) {
@@ -318,7 +348,7 @@ impl Node {
     }
 
     fn send_heartbeat(&mut self, now: Time) {
-        let heartbeat_state = self.replicas.heartbeat_state();
+        let heartbeat_state = self.replicas.heartbeat_state(now);
         if heartbeat_state != self.heartbeat_state {
             self.membership.schedule_heartbeat_soon();
         }
@@ -326,12 +356,11 @@ impl Node {
             return;
         }
         self.heartbeat_state = heartbeat_state;
-        self.send_to_coordinator(PeerMessage::Heartbeat(self.replicas.heartbeat(&self.membership)));
-        let holders = self.cell().map(|cell| cell.replica().seats().servers);
-        for holder in holders.into_iter().flatten() {
-            if holder != self.id() {
-                self.send(holder, self.membership.greeting());
-            }
+        self.send_to_coordinator(PeerMessage::Heartbeat(
+            self.replicas.heartbeat(now, &self.membership),
+        ));
+        for peer in self.replicas.peers() {
+            self.send(peer, self.membership.greeting());
         }
     }
 

@@ -5,13 +5,14 @@ use super::Node;
 use crate::identity::Relation;
 use huddle_wire::coordination::HeartbeatReply;
 use huddle_wire::founding::{ClusterId, Sender};
-use huddle_wire::peer::PeerMessage;
+use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::{Group, ServerId, Time};
 
 impl Node {
     /// Takes a message from another server.
     pub fn handle_peer(&mut self, now: Time, sender: Sender, message: PeerMessage) {
         let from = sender.server;
+        self.note_any_pause(now);
         match self.membership.identity.classify_sender(now, sender, &mut *self.replicas.storage) {
             Relation::Foreign => {}
             _ if !self.duplicates.admit(now, sender) => {}
@@ -32,7 +33,10 @@ impl Node {
         let Some(server) = message.introduction().filter(|server| server.id == from) else {
             return;
         };
-        if self.membership.identity.may_invite() {
+        let identity = &mut self.membership.identity;
+        if identity.may_invite()
+            || (self.replicas.is_left_alone_with(from) && identity.may_invite_last_peer(now, from))
+        {
             self.membership.note_address(server);
             self.send(from, PeerMessage::Invitation { server: self.membership.me().clone() });
         } else if let PeerMessage::Heartbeat(heartbeat) = message
@@ -66,6 +70,11 @@ impl Node {
                     if seat.cell.replica().was_welcomed() {
                         self.membership.identity.note_answer(from);
                     }
+                } else if let Some((id, replica)) = &mut self.replicas.former_seat
+                    && *id == cell
+                    && let CellMessage::Replica(message) = message
+                {
+                    replica.handle_message(now, from, message);
                 }
             }
             PeerMessage::CoordinatorReplica(message) => {

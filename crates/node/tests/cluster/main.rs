@@ -4,6 +4,7 @@
 
 mod capacity;
 mod cost;
+mod deaths;
 mod drains;
 mod extremes;
 mod founding;

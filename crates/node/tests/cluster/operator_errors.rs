@@ -142,6 +142,35 @@ fn a_second_machine_with_the_id_of_a_running_server_is_ignored() {
 }
 
 #[test]
+fn a_second_machine_stays_ignored_while_the_other_servers_restart_one_at_a_time() {
+    for (twin_of, empties) in (0..12).map(|case| (case % 6, case >= 6)) {
+        let mut shop = Shop::open(7, 6);
+        let map = shop.map();
+        shop.wipe(6);
+        shop.servers[6].borrowed_id = Some(ServerId(twin_of));
+        shop.start(6);
+        for server in (0..6).cycle().take(18).filter(|&server| server != twin_of) {
+            if empties {
+                shop.wipe(server)
+            } else {
+                shop.kill(server)
+            }
+            shop.start(server);
+            // The twin is the first that the restarted server hears.
+            shop.loses = Box::new(
+                move |packet| matches!(packet, Packet::Peer { from, .. } if from.0 == twin_of),
+            );
+            shop.run(seconds(1) + seconds(1) / 5);
+            heal(&mut shop);
+            shop.run(seconds(6));
+            assert!(!has_joined_cell(&mut shop, 6), "one seat has two voters");
+            assert_eq!(shop.map().servers, map.servers);
+        }
+        shop.read(ITEMS);
+    }
+}
+
+#[test]
 fn a_machine_that_returns_after_another_took_over_its_id_is_ignored() {
     let mut shop = Shop::open(4, 3);
     shop.kill(2);

@@ -400,3 +400,19 @@ fn a_server_that_restarts_beside_serving_peers_needs_no_other_cell() {
     }
     shop.read(item..item + 1);
 }
+
+#[test]
+fn servers_that_were_started_empty_before_a_write_off_become_spares() {
+    let mut shop = Shop::open(9, 9);
+    lose(&mut shop, CellId(1));
+    (3..6).for_each(|server| shop.start(server));
+    shop.run(seconds(5));
+    (3..6).for_each(|server| shop.kill(server));
+    shop.run(seconds(11));
+    order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap();
+    recover_and_refill(&mut shop);
+
+    (3..6).for_each(|server| shop.start(server));
+    shop.run(seconds(2));
+    order(&mut shop, Order::AddCell).unwrap();
+}

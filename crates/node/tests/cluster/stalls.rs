@@ -144,3 +144,21 @@ fn a_cell_and_the_coordinator_outlast_a_restart_beside_a_dead_server_and_seat_a_
     shop.kill(3);
     shop.read(ITEMS);
 }
+
+#[test]
+fn an_order_makes_no_server_wait_for_its_disk_unless_its_own_groups_change() {
+    let mut shop = Shop::open(10, 9);
+    shop.run(seconds(2));
+    let awaited = |shop: &Shop| {
+        Vec::from_iter(shop.servers.iter().map(|it| it.folder.borrow().map_syncs_awaited))
+    };
+    let before = awaited(&shop);
+    shop.order(Order::SetMoveBudget(70_000)).unwrap();
+    shop.wait_until_ready();
+    assert_eq!(awaited(&shop), before);
+    assert!(shop.servers.iter().all(|it| it.folder.borrow().synced_map == Some(shop.map())));
+
+    shop.order(Order::Replace(ServerId(0))).unwrap();
+    shop.wait_until_ready();
+    assert_eq!(awaited(&shop)[6..9], before[6..9]);
+}

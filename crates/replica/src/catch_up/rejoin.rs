@@ -8,10 +8,14 @@
 //! Failing that, the new holder of a seat may rely on the disk of the former one: see
 //! `journal/seats.md`.
 //!
+//! An answer holds for the whole incarnation. So if the peer that it copies from dies, it goes on from
+//! the other, provided that one's log is as late as both answers.
+//!
 //! Peers answer while they are rejoining themselves, so a group that lost power needs no leader.
 //! Two disks that are old at once go unnoticed; two that are empty make the group wait. A replaced
 //! server's disk counts as an old one, until that server has heard that it was replaced.
 
+use huddle_wire::planted::{self, Bug};
 use huddle_wire::replica::{Position, ReplicaStatus};
 use huddle_wire::{Time, probe};
 
@@ -36,6 +40,7 @@ pub(crate) enum Phase {
     Asking(Answers),
     /// Its synced log must reach `target`, and then contain `needed`.
     CatchingUp {
+        answers: Answers,
         source: Seat,
         target: Position,
         needed: Position,
@@ -50,6 +55,8 @@ pub(crate) struct Answers {
     by_seat: [Option<ReplicaStatus>; 3],
     /// From the former holder of this replica's own seat.
     former: Option<ReplicaStatus>,
+    /// The peers' answers from before it last asked. Those peers may have died since.
+    earlier: [Option<ReplicaStatus>; 3],
 }
 
 /// What follows from the answers.
@@ -62,7 +69,15 @@ pub(crate) struct Plan {
 
 impl Answers {
     pub fn none(now: Time) -> Self {
-        Self { asked_at: now, by_seat: [None; 3], former: None }
+        Self { asked_at: now, by_seat: [None; 3], former: None, earlier: [None; 3] }
+    }
+
+    /// Asks again, to learn which peers still run and what they hold now.
+    pub fn ask_again(self, now: Time) -> Self {
+        if planted::is_on(Bug::ForgetAnswers) {
+            return Self::none(now);
+        }
+        Self { earlier: self.with_earlier().by_seat, ..Self::none(now) }
     }
 
     pub fn note(&mut self, peer: Seat, status: ReplicaStatus) {
@@ -97,6 +112,18 @@ impl Answers {
             probe::hit("replica: it rejoins without an excluded peer's answer");
         }
         suffice
+    }
+
+    /// A plan that also counts the earlier answers of peers that haven't answered again. It fetches
+    /// nothing from those, so there is none unless a running replica is as far as they were.
+    pub fn plan_with_earlier(&self, own: ReplicaStatus, may_bootstrap: bool) -> Option<Plan> {
+        let all = self.with_earlier();
+        if !all.suffice(own, may_bootstrap, std::iter::empty()) {
+            return None;
+        }
+        let (plan, running) = (all.plan(own.term), self.plan(own.term));
+        let is_reachable = own.last.max(running.target) >= plan.target;
+        is_reachable.then_some(Plan { source: running.source, ..plan })
     }
 
     /// A plan that takes the former holder's disk for that of `seat`, as if that server had only
@@ -138,6 +165,10 @@ impl Answers {
         let source =
             answers().max_by_key(|(_, answer)| (answer.leads && answer.term == term, answer.last));
         Plan { term, target, source: source.map(|(seat, _)| seat) }
+    }
+
+    fn with_earlier(&self) -> Self {
+        Self { by_seat: [0, 1, 2].map(|seat| self.by_seat[seat].or(self.earlier[seat])), ..*self }
     }
 
     fn with(&self, own: ReplicaStatus) -> impl Iterator<Item = ReplicaStatus> {

@@ -54,7 +54,7 @@ impl Replica {
         if let Phase::Asking(answers) = self.phase {
             self.judge_answers(answers);
         }
-        let Phase::CatchingUp { source, target, needed } = self.phase else { return };
+        let Phase::CatchingUp { source, target, needed, .. } = self.phase else { return };
         if !self.receiver.is_idle() {
             return;
         }
@@ -63,8 +63,7 @@ impl Replica {
             return self.receiver.request_entries(self.now, source, self.consensus.log().last());
         }
         if self.lacks(needed) {
-            self.phase = Phase::Asking(Answers::none(self.now));
-            return;
+            return self.ask_again();
         }
         self.state.trusted = true;
         // It may have voted in this term and forgotten for whom. A vote for itself prevents another.
@@ -134,6 +133,11 @@ impl Replica {
         if let Some(plan) = suffice.then(|| answers.plan(own.term)).filter(is_recent) {
             return Some(plan);
         }
+        let with_earlier = answers.plan_with_earlier(own, self.config.may_bootstrap);
+        if let Some(plan) = with_earlier.filter(is_recent) {
+            probe::hit("replica: it relies on an answer from before it asked again");
+            return Some(plan);
+        }
         let are_overdue = answers.are_overdue(self.now, self.config.timing);
         // Beside an excluded seat, an earlier incarnation could have joined with one answer.
         let all_count = (0..3).all(|seat| self.exclusions.stage(seat) == Stage::Included);
@@ -148,13 +152,17 @@ impl Replica {
     }
 
     fn follow_plan(&mut self, Plan { term, target, source }: Plan, needed: Position) {
+        let Phase::Asking(answers) = self.phase else {
+            unreachable!("a plan follows from answers")
+        };
         self.state.term = term;
         // Counted from now, not from the start: a former holder could promise until it was fenced.
         // In term zero there has never been a leader to promise anything to.
         if term > 0 {
             self.promise_for_one_lease();
         }
-        self.phase = Phase::CatchingUp { source: source.unwrap_or(self.seat), target, needed };
+        let source = source.unwrap_or(self.seat);
+        self.phase = Phase::CatchingUp { answers, source, target, needed };
     }
 
     fn restart_consensus(&mut self) {
@@ -208,8 +216,12 @@ impl Replica {
     fn give_up_receiving(&mut self) {
         probe::hit("replica: a pull is given up");
         self.receiver.stop(&mut *self.table);
-        if let Phase::CatchingUp { .. } = self.phase {
-            self.phase = Phase::Asking(Answers::none(self.now));
+        self.ask_again();
+    }
+
+    fn ask_again(&mut self) {
+        if let Phase::CatchingUp { answers, .. } = self.phase {
+            self.phase = Phase::Asking(answers.ask_again(self.now));
         }
     }
 

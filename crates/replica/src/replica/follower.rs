@@ -18,12 +18,18 @@ const BACKLOG_FACTOR: usize = 4;
 pub(super) struct LeaderProgress {
     applied_index: u64,
     trimmed_index: u64,
+    /// One lease after the last ping at which this replica held all that the leader had applied.
+    matched_until: Time,
 }
 
 impl LeaderProgress {
     /// The highest index that any leader is known to have applied. It holds for every later term.
     pub fn applied_index(&self) -> u64 {
         self.applied_index
+    }
+
+    pub fn was_matched_lately(&self, now: Time) -> bool {
+        now < self.matched_until
     }
 
     pub fn trimmed_index(&self) -> u64 {
@@ -93,6 +99,9 @@ impl Replica {
         self.election_timer.wait_one_lease(self.now, &mut self.random);
         self.leader_progress.trimmed_index = ping.trimmed.index;
         self.handle_applied(term, ping.applied);
+        if !self.lacks(ping.applied) {
+            self.leader_progress.matched_until = self.now + self.config.timing.lease;
+        }
         if let Some(grant) = ping.grant {
             self.follower_leases.take_grant(grant);
             self.read_checks.forget_failures();
@@ -135,6 +144,9 @@ impl Replica {
     }
 
     pub(super) fn advance_follower(&mut self) {
+        if self.consensus.role() == Role::Candidate && self.writer.is_synced() {
+            self.election_timer.note_own_vote_synced(self.now, &mut self.random);
+        }
         if self.now < self.election_timer.campaign_at() {
             return;
         }

@@ -69,7 +69,11 @@ impl Replica {
                     self.adopt_exclusions(exclusions);
                     match &mut self.phase {
                         Phase::Asking(answers) if peer == self.seat => answers.note_former(status),
-                        Phase::Asking(answers) => answers.note(peer, status),
+                        Phase::Asking(answers) | Phase::CatchingUp { answers, .. }
+                            if peer != self.seat =>
+                        {
+                            answers.note(peer, status);
+                        }
                         _ => {}
                     }
                 }

@@ -2,6 +2,7 @@
 
 use huddle_store::{LogEntry, Table};
 use huddle_wire::planted::{self, Bug};
+use huddle_wire::replica::{ExclusionStage, Incarnation, Position};
 use huddle_wire::{Seats, ServerId, Time};
 
 use super::Replica;
@@ -83,6 +84,32 @@ impl Replica {
     /// Whether this replica has rejoined since it started, and so votes and acknowledges.
     pub fn joined(&self) -> bool {
         matches!(self.phase, Phase::Joined)
+    }
+
+    /// Whether the group could rely on this replica if it lost another: it has joined, holds what
+    /// the leader has applied, and its disk keeps up. A replica that has joined may be far behind.
+    pub fn is_caught_up(&self, now: Time) -> bool {
+        let is_level = self.is_leader()
+            || (self.leader_progress.was_matched_lately(now) && self.receiver.is_idle());
+        let disk_keeps_up = self.writer.delay(now) < self.config.timing.disk_stall;
+        self.leader().is_some() && is_level && disk_keeps_up
+    }
+
+    /// The seats that this replica doesn't count toward quorums, each with its holder and stage.
+    pub fn exclusions(&self) -> impl Iterator<Item = (ServerId, ExclusionStage)> {
+        let stages = self.exclusions.records().map(|record| record.stage);
+        let all = self.state.seats.servers.into_iter().zip(stages);
+        all.filter(|&(_, stage)| stage != ExclusionStage::Included)
+    }
+
+    /// The number that its hellos carry, and that the answers must.
+    pub fn incarnation(&self) -> Incarnation {
+        self.fencing.incarnation()
+    }
+
+    /// The end of its log.
+    pub fn last(&self) -> Position {
+        self.log().last()
     }
 
     /// Who leads, as far as this replica knows.

@@ -11,6 +11,23 @@ use rand::Rng;
 use crate::group::{Group, LOG_BYTES_MAX};
 
 #[test]
+fn an_election_on_slow_disks_needs_one_campaign() {
+    for seed in 0..20 {
+        let mut group = Group::unstarted(seed);
+        (0..3).for_each(|server| group.start(server));
+        group.settle();
+        // Until the tables' checkpoints are done, each of which would add a sync.
+        group.run(6000);
+        let (leader, term) = (group.leader().unwrap(), group.replica(0).term());
+        group.servers.iter_mut().for_each(|server| server.sync_millis = 350);
+        group.crash(leader);
+        let millis = group.wait_until("another leads", |group| group.leader().is_some());
+        assert_eq!(group.replica(group.leader().unwrap()).term(), term + 1, "seed {seed}");
+        assert!(millis < 2000, "seed {seed} took {millis} simulated milliseconds");
+    }
+}
+
+#[test]
 fn a_new_group_serves_without_waiting_out_a_lease() {
     for seed in 0..50 {
         let mut group = Group::unstarted(seed);

@@ -1,0 +1,264 @@
+//! With one server dead for good and all other faults over, every group serves again, or is in one
+//! of the waits that `docs/promises.md` names.
+//!
+//! Whether a group may wait is judged from what happened to it: which servers restarted, and which
+//! answers were delivered. A replica's own account of what it still needs is not asked for.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use huddle_node::Node;
+use huddle_replica::Replica;
+use huddle_wire::peer::{CellMessage, PeerMessage};
+use huddle_wire::replica::{ExclusionStage, Incarnation, ReplicaMessage, ReplicaStatus};
+use huddle_wire::{CellStage, Group, Map, Seats, ServerId, probe};
+
+use super::{Checked, Promise, Violation};
+use crate::world::{MILLISECOND, Micros, SECOND, World};
+
+/// Long enough for the last pause to end, a copy to be given up and made again, and an election.
+const SERVES_WITHIN: Micros = 30 * SECOND;
+
+/// What has happened to each group.
+#[derive(Default)]
+pub(crate) struct Survival {
+    started_at: BTreeMap<usize, Micros>,
+    /// Since when a server's present process has taken part in a group, or did until it was replaced.
+    joined_at: BTreeMap<(usize, Group), Micros>,
+    /// The latest answer to a hello, by asker, group and answerer: to whom, and what it said.
+    answers: BTreeMap<(usize, Group, usize), (Incarnation, ReplicaStatus)>,
+    seat_moves: BTreeMap<Group, SeatMove>,
+    map: Option<Arc<Map>>,
+}
+
+struct SeatMove {
+    former: usize,
+    successor: usize,
+    at: Micros,
+}
+
+/// Why a group may wait for its dead server.
+#[derive(Clone, Copy)]
+enum Wait {
+    NewCell,
+    RestartBeforeExclusion,
+    Readmission,
+    TwoEmptyDisks,
+}
+
+impl World {
+    pub fn note_start_for_survival(&mut self, server: usize) {
+        if let Some(death) = &mut self.death {
+            death.survival.started_at.insert(server, self.now);
+            death.survival.joined_at.retain(|&(at, _), _| at != server);
+        }
+    }
+
+    /// Notes a message that is about to reach a server.
+    pub fn note_message_for_survival(&mut self, from: usize, to: usize, message: &PeerMessage) {
+        let Some(death) = &mut self.death else { return };
+        let (group, message) = match message {
+            PeerMessage::CoordinatorReplica(message) => (Group::Coordinator, message),
+            PeerMessage::Cell { cell, message: CellMessage::Replica(message) } => {
+                (Group::Cell(*cell), message)
+            }
+            _ => return,
+        };
+        let asker = self.servers[to].node.as_ref().and_then(|node| replica_of(node, group));
+        if let ReplicaMessage::Welcome { incarnation, status, seats, .. } = *message
+            && asker.is_some_and(|it| (it.incarnation(), it.seats()) == (incarnation, seats))
+        {
+            death.survival.answers.insert((to, group, from), (incarnation, status));
+        }
+        self.aim_death_at_copy(group, message);
+    }
+
+    /// Notes what a server that has just worked takes part in, and which seats have moved.
+    pub fn note_step_for_survival(&mut self, server: usize) {
+        let node = self.servers[server].node.as_ref().filter(|_| !self.is_foreign(server));
+        let (Some(node), Some(death)) = (node, &mut self.death) else { return };
+        let (survival, Some(map)) = (&mut death.survival, node.map()) else { return };
+        for (group, _) in groups(map) {
+            let Some(replica) = replica_of(node, group) else { continue };
+            if replica.joined() {
+                survival.joined_at.entry((server, group)).or_insert(self.now);
+            } else if holders(replica.seats()).contains(&server) {
+                survival.joined_at.remove(&(server, group));
+            }
+        }
+        for group in survival.note_map(map, self.now) {
+            self.aim_death_at_seat_move(group);
+        }
+    }
+
+    /// Runs until every group serves, and judges those that don't.
+    pub fn check_survival(&mut self) -> Checked {
+        let Some(dead) = self.dead_server() else { return Ok(()) };
+        let deadline = self.now + SERVES_WITHIN;
+        let mut served_at = BTreeMap::new();
+        loop {
+            self.run_for(130 * MILLISECOND)?;
+            let maps = self.nodes().filter_map(|(_, node)| node.map());
+            let Some(map) = maps.max_by_key(|map| map.version).cloned() else { return Ok(()) };
+            let (up, mut down): (Vec<_>, Vec<_>) =
+                groups(&map).partition(|&(group, seats)| self.serves(group, seats));
+            if down.is_empty() {
+                probe::hit("sim: every group serves beside a dead server");
+                return Ok(());
+            }
+            served_at.extend(up.into_iter().map(|(group, _)| (group, self.now)));
+            if self.now > deadline {
+                // A group that serves has an entry under way at some instants.
+                down.retain(|(group, _)| {
+                    served_at.get(group).is_none_or(|at| at + SECOND < self.now)
+                });
+                return down
+                    .into_iter()
+                    .try_for_each(|(group, seats)| self.judge(&map, group, seats, dead));
+            }
+        }
+    }
+
+    /// Whether it has a leader with nothing left to commit, and every running holder answers.
+    fn serves(&self, group: Group, seats: Seats) -> bool {
+        let mut living = holders(seats).into_iter().filter(|&it| Some(it) != self.dead_server());
+        let is_led = living
+            .clone()
+            .filter_map(|server| self.replica(server, group))
+            .any(|it| it.leads() && it.seats() == seats && it.applied() == it.last_index());
+        is_led
+            && living.all(|server| {
+                let host = &self.servers[server];
+                let now = host.clock.read(self.now);
+                self.replica(server, group).is_some_and(|replica| replica.may_read(now))
+                    && host.node.as_ref().is_some_and(|node| !node.awaits_roll_call())
+            })
+    }
+
+    fn judge(&self, map: &Map, group: Group, seats: Seats, dead: usize) -> Checked {
+        match self.named_wait(map, group, seats, dead) {
+            Some(Wait::NewCell) => probe::hit("sim: a new cell waits for a dead server"),
+            Some(Wait::RestartBeforeExclusion) => {
+                probe::hit("sim: a restart waits for a dead server")
+            }
+            Some(Wait::Readmission) => probe::hit("sim: a readmission waits for a dead server"),
+            Some(Wait::TwoEmptyDisks) => probe::hit("sim: two empty disks wait for a dead server"),
+            None => {
+                let states = holders(seats).map(|server| {
+                    let it = self.replica(server, group)?;
+                    Some((it.joined(), it.last(), Vec::from_iter(it.exclusions())))
+                });
+                let why =
+                    format!("{group:?} stays down without server {dead}: {seats:?}, {states:?}");
+                return Err(Violation::new(Promise::Survival, why));
+            }
+        }
+        Ok(())
+    }
+
+    fn named_wait(&self, map: &Map, group: Group, seats: Seats, dead: usize) -> Option<Wait> {
+        if let Group::Cell(cell) = group
+            && map.cell(cell).is_some_and(|entry| entry.stage == CellStage::New)
+        {
+            return Some(Wait::NewCell);
+        }
+        if self.has_two_empty_disks(group, seats, dead) {
+            return Some(Wait::TwoEmptyDisks);
+        }
+        let seat = seats.seat_of(ServerId(dead as u32))?;
+        let survivors = [1, 2].map(|step| holders(seats)[(seat + step) % 3]);
+        let replicas = || survivors.into_iter().filter_map(|server| self.replica(server, group));
+        let exclusions = Vec::from_iter(replicas().flat_map(Replica::exclusions));
+        if exclusions.iter().any(|(holder, _)| holder.0 as usize != dead) {
+            return Some(Wait::Readmission);
+        }
+        if exclusions.iter().any(|&(_, stage)| stage == ExclusionStage::Excluded) {
+            return None;
+        }
+        let survival = &self.death.as_ref()?.survival;
+        if exclusions.is_empty() && survival.is_handed_over(group, survivors) {
+            return None;
+        }
+        // The dead server never answered a survivor's latest start, or took entries with it.
+        let longest = replicas().map(Replica::last).max()?;
+        let still_needs_dead = |server| {
+            let Some(replica) = self.replica(server, group) else { return true };
+            let answer = survival.answers.get(&(server, group, dead));
+            !replica.joined()
+                && answer
+                    .is_none_or(|&(to, said)| to != replica.incarnation() || said.last > longest)
+        };
+        survivors.into_iter().any(still_needs_dead).then_some(Wait::RestartBeforeExclusion)
+    }
+
+    /// Whether a survivor's disk is empty, and so is a second one as far as it can know: the dead
+    /// server's when it last answered, or that of the dead server's successor.
+    fn has_two_empty_disks(&self, group: Group, seats: Seats, dead: usize) -> bool {
+        let is_empty = |&server: &usize| {
+            self.replica(server, group).is_some_and(|it| !it.joined() && it.last_index() == 0)
+        };
+        let empty = Vec::from_iter(holders(seats).into_iter().filter(is_empty));
+        let heard_dead_is_empty = |&server: &usize| {
+            let answer =
+                self.death.as_ref().and_then(|it| it.survival.answers.get(&(server, group, dead)));
+            answer.is_some_and(|(_, said)| !said.trusted)
+        };
+        match seats.change.filter(|change| change.former.0 as usize == dead) {
+            Some(change) => empty.len() == 2 && empty.contains(&(change.successor.0 as usize)),
+            None => empty.iter().any(heard_dead_is_empty),
+        }
+    }
+
+    fn replica(&self, server: usize, group: Group) -> Option<&Replica> {
+        replica_of(self.servers[server].node.as_ref().filter(|_| !self.is_foreign(server))?, group)
+    }
+}
+
+impl Survival {
+    /// Takes the map if it is the latest, and returns the groups in which a seat has moved.
+    fn note_map(&mut self, map: &Arc<Map>, now: Micros) -> Vec<Group> {
+        if self.map.as_ref().is_some_and(|known| known.version >= map.version) {
+            return Vec::new();
+        }
+        let Some(before) = self.map.replace(map.clone()) else { return Vec::new() };
+        let moved = groups(map).filter_map(|(group, seats)| {
+            let mut pairs = holders(before.seats(group)?).into_iter().zip(holders(seats));
+            let (former, successor) = pairs.find(|(former, successor)| former != successor)?;
+            self.seat_moves.remove(&group);
+            if group == Group::Coordinator || before.format_version.is_at_least_0_4() {
+                self.seat_moves.insert(group, SeatMove { former, successor, at: now });
+            }
+            Some(group)
+        });
+        moved.collect()
+    }
+
+    /// Whether one survivor took its seat from a running server, and no fault has met either of them
+    /// or the other survivor since.
+    fn is_handed_over(&self, group: Group, survivors: [usize; 2]) -> bool {
+        let Some(&SeatMove { former, successor, at }) = self.seat_moves.get(&group) else {
+            return false;
+        };
+        let took_part = |server| self.joined_at.get(&(server, group)).is_some_and(|&it| it < at);
+        survivors.contains(&successor)
+            && self.started_at[&successor] < at
+            && took_part(former)
+            && survivors.into_iter().all(|server| server == successor || took_part(server))
+    }
+}
+
+fn groups(map: &Map) -> impl Iterator<Item = (Group, Seats)> {
+    let cells = map.live_cells().map(|(cell, entry)| (Group::Cell(cell), entry.seats));
+    cells.chain([(Group::Coordinator, map.coordinator)])
+}
+
+fn holders(seats: Seats) -> [usize; 3] {
+    seats.servers.map(|server| server.0 as usize)
+}
+
+fn replica_of(node: &Node, group: Group) -> Option<&Replica> {
+    match group {
+        Group::Coordinator => Some(node.coordinator()?.replica()),
+        Group::Cell(id) => Some(node.cell().filter(|cell| cell.id() == id)?.replica()),
+    }
+}
