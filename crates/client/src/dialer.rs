@@ -33,7 +33,7 @@ impl Dialer {
     /// Asks the seeds in turn, over and over, until one has a map or the time is up.
     pub async fn discover(seeds: &[String], options: &Options) -> Result<(Self, Arc<Map>), Error> {
         let deadline = Instant::now() + options.connect_timeout;
-        let mut problem = String::from("no seed answered");
+        let mut problem = format!("no answer from {}", seeds.join(", "));
         let mut attempts = JoinSet::new();
         for seed in seeds.iter().cycle() {
             attempts.spawn(ask_seed(seed.clone(), options.clone()));

@@ -10,6 +10,7 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
+use huddle_wire::redis_cluster::{REDIS_SLOTS as SLOTS, redis_slot, tag};
 use rustc_hash::FxHashMap;
 
 use crate::Args;
@@ -17,7 +18,6 @@ use crate::command::Refusal;
 use crate::command::words::{echoed, is, unknown_subcommand};
 use crate::resp::Reply;
 
-const SLOTS: u16 = 16_384;
 const DISABLED: &str = "ERR This instance has cluster support disabled; \
     start the gateway with --cluster-mode, or use a standalone client";
 
@@ -72,7 +72,7 @@ pub fn run(arguments: &[Bytes], args: &Args, reached: SocketAddr) -> Result<Repl
         [verb] if is(verb, "nodes") => nodes(&node),
         [verb] if is(verb, "info") => info(),
         [verb] if is(verb, "myid") || is(verb, "myshardid") => Reply::bulk(node.node_id()),
-        [verb, key] if is(verb, "keyslot") => Reply::Integer(slot(key).into()),
+        [verb, key] if is(verb, "keyslot") => Reply::Integer(redis_slot(key).into()),
         [verb, _] if is(verb, "replicas") || is(verb, "slaves") => Reply::Array(Vec::new()),
         _ => return Err(unknown_subcommand("CLUSTER", &arguments[0])),
     })
@@ -140,19 +140,6 @@ pub fn check_tags<'a>(args: &Args, keys: impl Iterator<Item = &'a Bytes>) -> Res
     Ok(())
 }
 
-/// The part of a key that Redis Cluster hashes: what is in its first braces, or else all of it.
-fn tag(key: &[u8]) -> &[u8] {
-    let in_braces = || {
-        let rest = &key[key.iter().position(|&byte| byte == b'{')? + 1..];
-        Some(&rest[..rest.iter().position(|&byte| byte == b'}')?])
-    };
-    in_braces().filter(|tag| !tag.is_empty()).unwrap_or(key)
-}
-
-fn slot(key: &[u8]) -> u16 {
-    crc16::State::<crc16::XMODEM>::calculate(tag(key)) % SLOTS
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -161,7 +148,7 @@ mod tests {
     fn slots_are_those_of_another_implementation() {
         for key in ["", "tea", "{a}b", "a{b}{c}", "{}a", "a{}{b}", "{{a}}", "a{b", "}a{"] {
             assert_eq!(
-                slot(key.as_bytes()),
+                redis_slot(key.as_bytes()),
                 redis_protocol::redis_keyslot(key.as_bytes()),
                 "{key}"
             );

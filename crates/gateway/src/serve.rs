@@ -30,6 +30,8 @@ const FIRST_CONNECT_TIMEOUT: Duration = Duration::from_millis(400);
 /// A client whose machine has gone is noticed after about this long. Guessed.
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(120);
 
+const SEED_ADVICE: &str = "each seed must be a server's --peer-listen address, and --certs must be given if the servers have it";
+
 /// Runs a gateway until SIGINT or SIGTERM.
 pub fn run(args: Args) -> anyhow::Result<()> {
     let passwords =
@@ -133,7 +135,7 @@ async fn connect(gateway: Arc<Gateway>, options: Options) {
         match Client::connect(&gateway.args.seeds, options).await {
             Ok(client) => break client,
             Err(error) => {
-                tracing::warn!(%error, "can't reach the cluster yet");
+                tracing::warn!(%error, "can't reach the cluster yet ({SEED_ADVICE})");
                 gateway.seed_problem.send_replace(error.to_string());
             }
         }

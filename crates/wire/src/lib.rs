@@ -30,6 +30,7 @@ pub mod policy;
 pub mod probe;
 mod read_limit;
 pub mod recovery;
+pub mod redis_cluster;
 pub mod replica;
 mod time;
 pub mod usage;

@@ -29,3 +29,4 @@ mod talk;
 mod transactions;
 mod upgrading;
 mod watching_clients;
+mod what_if;

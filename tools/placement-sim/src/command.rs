@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use huddle_workload::{Input, InputOptions};
 
+use crate::capture::Given;
 use crate::verdict::verdict;
 use crate::{Causes, Config, Outcome, Sample, replay, report};
 
@@ -19,11 +20,17 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
   huddle simulate queries.trace --servers 120 --html report.html
   huddle simulate queries.trace --servers 120 --policy hash --json
   timeout 60 redis-cli MONITOR | huddle simulate - --servers 39
+  huddle simulate node1.txt node2.txt node3.txt --servers 39
   huddle simulate builtin:tallow --servers 399 --move-price 2")]
 pub struct Args {
     /// A file with one query a line, a Redis MONITOR capture or CSV, each plain, gzip or xz; `-` for
-    /// standard input; or a workload such as builtin:tallow,scale=0.1.
-    trace: String,
+    /// standard input; or a workload such as builtin:tallow,scale=0.1. Give one capture for each
+    /// node of a Redis Cluster, all made at the same time. Other inputs are played in turn.
+    #[arg(required = true, value_name = "TRACE")]
+    traces: Vec<String>,
+    // It must come before `config`, which takes the options out of what it looks at.
+    #[command(flatten)]
+    given: Given,
     #[command(flatten)]
     config: Config,
     #[command(flatten)]
@@ -45,9 +52,10 @@ struct Json<'a> {
 }
 
 /// Runs `huddle simulate`.
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(mut args: Args) -> anyhow::Result<()> {
     args.config.check()?;
-    let input = Input::open(&args.trace, &args.input)?;
+    let input = Input::open_all(&args.traces, &args.input)?;
+    args.given.fit(&mut args.config, &input);
     let understood = input.describe();
     if args.json {
         eprintln!("{understood}");
@@ -65,10 +73,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     })?;
     let pace = outcome.queries as f64 / started.elapsed().as_secs_f64();
     eprintln!("replayed {} queries, {pace:.0} a second", outcome.queries);
-    let verdict = verdict(&args.config, &outcome);
+    let verdict = verdict(&args.config, &input, &outcome)?;
     let details = format!("{understood}\n\n{}", describe(&args.config, &outcome));
     if let Some(mut file) = html {
-        let page = report::page(&args.trace, &args.config, &outcome, &verdict, &details)?;
+        let page =
+            report::page(&args.traces.join(" "), &args.config, &outcome, &verdict, &details)?;
         file.write_all(page.as_bytes()).context("cannot write the report")?;
     }
     let text = if args.json {

@@ -1,9 +1,11 @@
 //! What a replay is asked to model.
 
+use std::sync::Arc;
+
 use anyhow::ensure;
 use clap::Parser;
 use huddle_placement::{MOVE_PRICE_DEFAULT_VISITS, MOVE_PRICE_RANGE_VISITS};
-use huddle_wire::{MoveBudget, ReadLimit, Settings};
+use huddle_wire::{MoveBudget, ReadLimit, Settings, Time};
 
 use crate::PolicyName;
 
@@ -18,14 +20,15 @@ pub struct Config {
     /// What decides where items go.
     #[arg(long, value_enum, default_value_t = PolicyName::Adaptive)]
     pub policy: PolicyName,
-    /// Queries a second.
+    /// Queries a second. Unless this is given, a MONITOR capture is played by its own clock.
     #[arg(long, default_value_t = 300.0)]
     pub rate: f64,
     /// Items that the whole cluster may move in any 60 seconds. As in a real cluster, auto is 7500
     /// for each server in a cell, and at least 60000.
     #[arg(long, default_value_t = Settings::default().move_budget, value_name = "auto|N")]
     pub move_budget: MoveBudget,
-    /// Capacity above the mean holding, or the fullest cell under hashing if that is more.
+    /// Capacity above the mean holding, or the fullest cell under hashing if that is more. Unless this
+    /// is given, a MONITOR capture gets the default capacity of a real cluster.
     #[arg(long, default_value_t = 0.25)]
     pub slack: f64,
     /// Items a second that placement may steer onto one server; or a multiple of the mean, such as
@@ -33,7 +36,7 @@ pub struct Config {
     #[arg(long, default_value_t = Settings::default().read_limit, value_name = "auto|off|N|Nx")]
     pub read_limit: ReadLimit,
     /// What moving one item costs, in visits to a server. A real cluster starts with this default,
-    /// and then measures its own.
+    /// and then measures its own. Unless this is given, a MONITOR capture gets the usual result, 4.
     #[arg(long, default_value_t = MOVE_PRICE_DEFAULT_VISITS, value_name = "VISITS")]
     pub move_price: f32,
     /// Leased copies that one router may keep; 0 is off.
@@ -53,6 +56,7 @@ pub struct Config {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(2..))]
     pub unseen_every: Option<u32>,
     /// Routers, each with its own hints and copies. Each operation goes to one at random.
+    /// Unless this is given, a MONITOR capture gets one for each host of its clients.
     #[arg(long, default_value_t = 8)]
     pub routers: usize,
     /// The size of every value.
@@ -67,6 +71,12 @@ pub struct Config {
     /// Seeds the shuffles and the choice of routers.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// When each query comes, if not evenly. `rate` is then the mean.
+    #[arg(skip)]
+    pub query_micros: Option<Arc<[u64]>>,
+    /// Whether `move_price` only stands for the one that a real cluster would measure.
+    #[arg(skip)]
+    pub is_price_assumed: bool,
 }
 
 impl Config {
@@ -77,6 +87,16 @@ impl Config {
     /// The move budget, as a number of items.
     pub fn move_budget_items(&self) -> u64 {
         self.move_budget.items(self.cells())
+    }
+
+    /// When the query with this number comes. Each pass follows the same clock.
+    pub(crate) fn time_of(&self, query: u64) -> Time {
+        let even_micros = |queries: u64| (queries as f64 * 1e6 / self.rate) as u64;
+        let micros = self.query_micros.as_ref().map_or(even_micros(query), |times| {
+            let within_pass = query % times.len() as u64;
+            even_micros(query - within_pass) + times[within_pass as usize]
+        });
+        Time { micros }
     }
 
     /// The read limit, with `auto` replaced by what it means here.

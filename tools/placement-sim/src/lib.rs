@@ -8,10 +8,12 @@
 //! It leaves out faults, queueing and the size of values: all are alike. A run is deterministic.
 
 mod budget;
+mod capture;
 mod causes;
 mod cluster;
 mod command;
 mod config;
+mod limits;
 mod mirrors;
 mod outcome;
 mod policies;

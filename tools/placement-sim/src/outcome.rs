@@ -85,6 +85,7 @@ pub struct Sample {
 /// Running totals at one moment.
 #[derive(Clone, Debug, Default)]
 struct Totals {
+    at: Time,
     queries: u64,
     visits: u64,
     visits_hashed: u64,
@@ -98,13 +99,14 @@ struct Totals {
 }
 
 impl Totals {
-    fn since(&self, start: &Self, rate: f64) -> Sample {
+    fn since(&self, start: &Self) -> Sample {
         let queries = (self.queries - start.queries).max(1) as f64;
-        let reads_per_second = |items: u64| items as f64 * rate / queries;
+        let seconds = self.at.micros.saturating_sub(start.at.micros).max(1) as f64 / 1e6;
+        let reads_per_second = |items: u64| items as f64 / seconds;
         let earlier = start.served.iter().chain(std::iter::repeat(&0));
         let served = self.served.iter().zip(earlier).map(|(now, then)| now - then);
         Sample {
-            seconds: self.queries as f64 / rate,
+            seconds: self.at.micros as f64 / 1e6,
             fanout: (self.visits - start.visits) as f64 / queries,
             fanout_hashed: (self.visits_hashed - start.visits_hashed) as f64 / queries,
             moves_last_minute: self.moves_last_minute,
@@ -117,7 +119,7 @@ impl Totals {
 
 /// Counts queries as they are replayed.
 pub(crate) struct Tally {
-    rate: f64,
+    config: Config,
     queries_in_all: u64,
     current: Totals,
     at_half: Totals,
@@ -131,7 +133,7 @@ pub(crate) struct Tally {
 impl Tally {
     pub fn new(config: &Config, queries_in_all: u64) -> Self {
         Self {
-            rate: config.rate,
+            config: config.clone(),
             queries_in_all,
             current: Totals::default(),
             at_half: Totals::default(),
@@ -142,9 +144,9 @@ impl Tally {
         }
     }
 
-    /// The trace's time: queries come evenly.
+    /// When the next query comes.
     pub fn now(&self) -> Time {
-        Time { micros: (self.current.queries as f64 * 1e6 / self.rate) as u64 }
+        self.current.at
     }
 
     pub fn is_at_half(&self) -> bool {
@@ -175,6 +177,7 @@ impl Tally {
             *last = self.current.queries;
         }
         self.current.queries += 1;
+        self.current.at = self.config.time_of(self.current.queries).max(self.current.at);
         self.current.visits += fanout as u64;
         let queries = self.current.queries;
         let stretch_ends = queries == self.queries_in_all
@@ -190,7 +193,7 @@ impl Tally {
             self.at_half = self.current.clone();
         }
         stretch_ends.then(|| {
-            let sample = self.current.since(&self.at_sample, self.rate);
+            let sample = self.current.since(&self.at_sample);
             self.at_sample = self.current.clone();
             self.timeline.push(sample);
             (queries as f64 / self.queries_in_all as f64, sample)
@@ -204,7 +207,7 @@ impl Tally {
             (end.revocations - half.revocations) as f64 / (end.queries - half.queries) as f64;
         let writes_delayed = (end.writes_delayed - half.writes_delayed) as f64
             / (end.writes - half.writes).max(1) as f64;
-        let second_half = self.current.since(&self.at_half, self.rate);
+        let second_half = self.current.since(&self.at_half);
         Outcome {
             policy: config.policy,
             queries: self.current.queries,
@@ -225,7 +228,7 @@ impl Tally {
             causes,
             busiest_server_reads: second_half.busiest_server_reads,
             mean_server_reads: second_half.mean_server_reads,
-            fanout_whole: self.current.since(&Totals::default(), self.rate).fanout,
+            fanout_whole: self.current.since(&Totals::default()).fanout,
             moves: cluster.moves(),
             peak_moves_per_minute: cluster.budget.peak_per_minute(),
             peak_fill: cluster.peak_fill(),

@@ -62,7 +62,7 @@ pub fn page(
         "<!doctype html><html lang=en><meta charset=utf-8><title>Huddle: {trace}</title>
 <style>{STYLE}</style><h1>Huddle on {trace}</h1>
 <p><strong>{}</strong></p>
-<p>{} queries at {rate} a second, on {servers} simulated servers with a slack of {slack}.
+<p>{} queries at {rate:.0} a second, on {servers} simulated servers with a slack of {slack:.2}.
 Policy {policy}, with {copies} copies a router.</p><pre>{}</pre>{}</html>\n",
         escape(verdict),
         outcome.queries,

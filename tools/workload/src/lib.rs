@@ -6,7 +6,7 @@
 //! The output of Redis's `MONITOR`, and CSV, are read too: see [`Input`].
 //!
 //! Invariants: items are numbered densely from 0; a query is never empty and never names an item
-//! twice. A trace has no clock: whoever replays it chooses the rate.
+//! twice. A trace has no clock: whoever replays it chooses the rate, or follows a [`Capture`].
 
 mod bazaar;
 pub mod command;
@@ -19,6 +19,6 @@ mod shop;
 mod trace;
 mod workload;
 
-pub use input::{Format, Input, InputOptions, LineError, TraceError};
+pub use input::{Capture, Format, Input, InputOptions, LineError, TraceError};
 pub use trace::{Catalogue, Item, Operation, Trace};
 pub use workload::{Mix, Workload};

@@ -38,8 +38,22 @@ const CAPTURE: &str = r#"OK
 fn reads_that_a_connection_sent_together_are_one_query() {
     let expected = "a b\"A | other | p1 p2 | alone | m1 m2 | !db3:a | !db3:b";
     assert_eq!(read(CAPTURE).unwrap(), expected);
-    let said = Input::read(CAPTURE.as_bytes(), &InputOptions::default()).unwrap().describe();
-    assert!(said.contains("MONITOR") && said.contains("1 LPUSH"), "{said}");
+    let input = Input::read(CAPTURE.as_bytes(), &InputOptions::default()).unwrap();
+    assert!(input.describe().contains("MONITOR"), "{}", input.describe());
+    assert_eq!(input.capture.unwrap().lacking, [("LPUSH".to_owned(), 1)]);
+}
+
+#[test]
+fn several_traces_are_played_in_turn_but_not_beside_captures() {
+    let folder = tempfile::tempdir().unwrap();
+    let files = [("first", "a b\n"), ("second", "c b\n!set a\n"), ("capture", CAPTURE)];
+    let [first, second, capture] = files.map(|(name, text)| {
+        std::fs::write(folder.path().join(name), text).unwrap();
+        folder.path().join(name)
+    });
+    let trace = Input::open_all(&[&first, &second], &InputOptions::default()).unwrap().trace;
+    assert_eq!(trace, huddle_workload::Trace::read(&b"a b\nc b\n!set a\n"[..]).unwrap());
+    assert!(Input::open_all(&[&first, &capture], &InputOptions::default()).is_err());
 }
 
 #[test]

@@ -36,6 +36,20 @@ impl Builder {
         self.trace.push(Operation::Write(item));
     }
 
+    /// Adds all of another trace. Keys with the same name are the same item.
+    pub fn append(&mut self, other: &Trace) {
+        let intern = |key: &[u8]| self.keys.insert_full(key.into()).0 as Item;
+        let items: Vec<_> = other.catalogue().keys().map(intern).collect();
+        for operation in other.operations() {
+            match operation {
+                Operation::Query(own) => {
+                    self.query(own.iter().map(|&it| items[it as usize]).collect())
+                }
+                Operation::Write(own) => self.write(items[own as usize]),
+            }
+        }
+    }
+
     pub fn finish(mut self) -> Trace {
         self.keys.iter().for_each(|key| self.trace.catalogue.push(key));
         self.trace

@@ -32,6 +32,12 @@ pub enum TraceError {
          in `--columns order,product`; or give one column that lists each query's keys"
     )]
     Columns(String),
+    /// One of several inputs is refused.
+    #[error("{0}: {1}")]
+    InOneOf(String, Box<TraceError>),
+    /// Some inputs have a clock, and some have none.
+    #[error("give either MONITOR captures or other files, not both")]
+    MixedKinds,
     /// There is nothing to replay.
     #[error("the trace has no queries")]
     NoQueries,

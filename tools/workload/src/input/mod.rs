@@ -18,7 +18,10 @@ use flate2::bufread::MultiGzDecoder;
 use liblzma::bufread::XzDecoder;
 
 use crate::{Trace, Workload};
+use builder::Builder;
 pub use error::{LineError, TraceError};
+pub use monitor::Capture;
+use monitor::Recording;
 
 const XZ_MAGIC: &[u8] = b"\xfd7zXZ\0";
 const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
@@ -26,9 +29,6 @@ const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 /// How much of the input decides its format.
 const SAMPLE_BYTES: usize = 256 << 10;
-/// Measured: Redis 7 logs pipelined reads 1 to 15 µs apart, and a client on the same machine that
-/// waits for each reply 80 µs apart or more.
-const PIPELINE_GAP_MICROS: u64 = 30;
 
 /// The kinds of input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -42,7 +42,7 @@ pub enum Format {
 }
 
 /// Overrides for what is otherwise worked out from the input.
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, Default, clap::Args)]
 pub struct InputOptions {
     /// The format of the input [default: detected].
     #[arg(long, value_enum)]
@@ -52,15 +52,9 @@ pub struct InputOptions {
     #[arg(long, value_name = "QUERY,KEY")]
     pub columns: Option<String>,
     /// In a MONITOR capture, a connection's reads are one query while they are at most this many
-    /// microseconds apart.
-    #[arg(long, value_name = "MICROS", default_value_t = PIPELINE_GAP_MICROS)]
-    pub pipeline_gap: u64,
-}
-
-impl Default for InputOptions {
-    fn default() -> Self {
-        Self { format: None, columns: None, pipeline_gap: PIPELINE_GAP_MICROS }
-    }
+    /// microseconds apart [default: found for each client host, from 30 to 2000].
+    #[arg(long, value_name = "MICROS")]
+    pub pipeline_gap: Option<u32>,
 }
 
 /// A trace, and how the input was understood.
@@ -70,58 +64,48 @@ pub struct Input {
     pub trace: Trace,
     /// For the user to check: the format, what was taken for a query, and what was left out.
     pub understood_as: String,
+    /// What is known beside the trace, if the input was `MONITOR`'s.
+    pub capture: Option<Capture>,
+}
+
+/// The inputs that have been read so far.
+struct Reader<'a> {
+    options: &'a InputOptions,
+    captures: Recording,
+    others: Vec<Input>,
 }
 
 impl Input {
     /// Reads a file, or standard input for `-`, or generates
     /// `builtin:NAME[,scale=X][,seed=N][,hours=N]`.
     pub fn open(source: impl AsRef<Path>, options: &InputOptions) -> Result<Self, TraceError> {
-        let path = source.as_ref();
-        if let Some(name) = path.to_str().and_then(|text| text.strip_prefix("builtin:")) {
-            let trace = name.parse::<Workload>().map_err(TraceError::Builtin)?.trace();
-            return Ok(Self { trace, understood_as: format!("the built-in workload {name}") });
+        Self::open_all(&[source], options)
+    }
+
+    /// Reads the captures of several nodes as one, or else several traces one after another.
+    pub fn open_all(
+        sources: &[impl AsRef<Path>],
+        options: &InputOptions,
+    ) -> Result<Self, TraceError> {
+        let mut reader = Reader::new(options);
+        for path in sources.iter().map(AsRef::as_ref) {
+            reader.open(path).map_err(|error| match sources.len() {
+                1 => error,
+                _ => TraceError::InOneOf(path.display().to_string(), Box::new(error)),
+            })?;
         }
-        if path == Path::new("-") {
-            return Self::read(io::stdin().lock(), options);
-        }
-        let named =
-            |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
-        let mut file = BufReader::new(File::open(path).map_err(named)?);
-        // A folder opens, and fails only here.
-        file.fill_buf().map_err(named)?;
-        Self::read(file, options)
+        reader.finish()
     }
 
     /// Parses any of the formats: plain, or compressed with xz or gzip.
-    pub fn read(mut input: impl BufRead, options: &InputOptions) -> Result<Self, TraceError> {
-        // A pipe may deliver the first bytes one at a time, so one `fill_buf` is not enough.
-        let magic = read_up_to(&mut input, XZ_MAGIC.len())?;
-        let input = magic.as_slice().chain(input);
-        if magic.starts_with(XZ_MAGIC) {
-            Self::read_plain(BufReader::new(XzDecoder::new_multi_decoder(input)), options)
-        } else if magic.starts_with(GZIP_MAGIC) {
-            Self::read_plain(BufReader::new(MultiGzDecoder::new(input)), options)
-        } else {
-            Self::read_plain(input, options)
-        }
+    pub fn read(input: impl BufRead, options: &InputOptions) -> Result<Self, TraceError> {
+        let mut reader = Reader::new(options);
+        reader.read(input)?;
+        reader.finish()
     }
 
-    fn read_plain(mut input: impl BufRead, options: &InputOptions) -> Result<Self, TraceError> {
-        let mut sample = read_up_to(&mut input, SAMPLE_BYTES)?;
-        detect::refuse_binary(&sample)?;
-        input.read_until(b'\n', &mut sample)?;
-        let sample = sample.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&sample);
-        let given = options.format.or(options.columns.as_ref().map(|_| Format::Csv));
-        let whole = sample.chain(input);
-        let read = match given.map_or_else(|| detect::format(sample), Ok)? {
-            Format::Monitor => monitor::read(whole, options.pipeline_gap)?,
-            Format::Csv => table::read(whole, sample, options.columns.as_deref())?,
-            Format::Trace => Self {
-                trace: text::read(whole)?,
-                understood_as: "a trace, with the keys of one query on each line".into(),
-            },
-        };
-        if read.trace.query_count() == 0 { Err(TraceError::NoQueries) } else { Ok(read) }
+    fn new(trace: Trace, understood_as: impl Into<String>) -> Self {
+        Self { trace, understood_as: understood_as.into(), capture: None }
     }
 
     /// How the input was understood, what it holds, and its first query.
@@ -141,6 +125,82 @@ impl Input {
             shown.collect::<Vec<_>>().join(", "),
             if first.len() > 3 { format!(" and {} more", first.len() - 3) } else { String::new() },
         )
+    }
+}
+
+impl<'a> Reader<'a> {
+    fn new(options: &'a InputOptions) -> Self {
+        Self { options, captures: Recording::default(), others: Vec::new() }
+    }
+
+    fn open(&mut self, path: &Path) -> Result<(), TraceError> {
+        if let Some(name) = path.to_str().and_then(|text| text.strip_prefix("builtin:")) {
+            let trace = name.parse::<Workload>().map_err(TraceError::Builtin)?.trace();
+            self.others.push(Input::new(trace, format!("the built-in workload {name}")));
+            return Ok(());
+        }
+        if path == Path::new("-") {
+            return self.read(io::stdin().lock());
+        }
+        let named =
+            |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
+        let mut file = BufReader::new(File::open(path).map_err(named)?);
+        // A folder opens, and fails only here.
+        file.fill_buf().map_err(named)?;
+        self.read(file)
+    }
+
+    fn read(&mut self, mut input: impl BufRead) -> Result<(), TraceError> {
+        // A pipe may deliver the first bytes one at a time, so one `fill_buf` is not enough.
+        let magic = read_up_to(&mut input, XZ_MAGIC.len())?;
+        let input = magic.as_slice().chain(input);
+        if magic.starts_with(XZ_MAGIC) {
+            self.read_plain(BufReader::new(XzDecoder::new_multi_decoder(input)))
+        } else if magic.starts_with(GZIP_MAGIC) {
+            self.read_plain(BufReader::new(MultiGzDecoder::new(input)))
+        } else {
+            self.read_plain(input)
+        }
+    }
+
+    fn read_plain(&mut self, mut input: impl BufRead) -> Result<(), TraceError> {
+        let mut sample = read_up_to(&mut input, SAMPLE_BYTES)?;
+        detect::refuse_binary(&sample)?;
+        input.read_until(b'\n', &mut sample)?;
+        let sample = sample.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&sample);
+        // This is the capture of a node that nobody asked, such as an idle replica.
+        if sample.trim_ascii() == b"OK" {
+            return Ok(());
+        }
+        let InputOptions { format, columns, .. } = self.options;
+        let given = format.or(columns.as_ref().map(|_| Format::Csv));
+        let whole = sample.chain(input);
+        self.others.push(match given.map_or_else(|| detect::format(sample), Ok)? {
+            Format::Monitor => return self.captures.add_node(whole),
+            Format::Csv => table::read(whole, sample, columns.as_deref())?,
+            Format::Trace => {
+                Input::new(text::read(whole)?, "a trace, with the keys of one query on each line")
+            }
+        });
+        Ok(())
+    }
+
+    fn finish(mut self) -> Result<Input, TraceError> {
+        let input = match (self.captures.nodes, self.others.len()) {
+            (_, 0) => self.captures.finish(self.options.pipeline_gap),
+            (0, 1) => self.others.remove(0),
+            (0, count) => {
+                let mut builder = Builder::default();
+                self.others.iter().for_each(|input| builder.append(&input.trace));
+                let first = &self.others[0].understood_as;
+                Input::new(
+                    builder.finish(),
+                    format!("{count} inputs in turn, the first as {first}"),
+                )
+            }
+            _ => return Err(TraceError::MixedKinds),
+        };
+        if input.trace.query_count() == 0 { Err(TraceError::NoQueries) } else { Ok(input) }
     }
 }
 

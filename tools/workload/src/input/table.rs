@@ -59,7 +59,7 @@ pub fn read(input: impl Read, sample: &[u8], columns: Option<&str>) -> Result<In
     }
     queries.into_values().for_each(|items| builder.query(items));
     let understood_as = describe(layout, has_header.then_some(first_row));
-    Ok(Input { trace: builder.finish(), understood_as })
+    Ok(Input::new(builder.finish(), understood_as))
 }
 
 /// The rows of one query need not be next to each other, so pairs are collected in `queries`.
