@@ -124,6 +124,7 @@ fn reads_at_mirrors_keep_every_promise() {
             "mirror: answered from a copy",
             "mirror: a copy was revoked",
             "mirror: declined an item",
+            "mirror: a read waited for a refill",
             "mirror: ignored a message for an earlier incarnation",
             "router: a mirrored key went to its owner",
         ] {

@@ -127,13 +127,6 @@ impl Copies {
         self.leases.get(&cell).is_some_and(|lease| now < lease.until)
     }
 
-    /// A copy was asked for and not granted. That counts as one that didn't pay.
-    pub fn refused(&mut self, hash: KeyHash) {
-        if !self.held.contains_key(&hash) {
-            self.chooser.revoked(hash);
-        }
-    }
-
     pub fn drop_all(&mut self) {
         let cells: Vec<_> = self.leases.keys().copied().collect();
         cells.into_iter().for_each(|cell| self.flush(cell));
@@ -158,7 +151,6 @@ impl Copies {
     }
 
     /// How loud each item has lately been.
-    #[expect(dead_code, reason = "mirrors will ask")]
     pub fn loudness(&self) -> &Loudness {
         self.chooser.loudness()
     }

@@ -1,7 +1,6 @@
 //! The modelled mirrors: which servers hold copies of what, and which of them a query asks.
 //!
-//! The choices are the production ones. A fill takes no time, leases cost nothing, and every server
-//! counts as busy, since a modelled one has no CPU to measure.
+//! The choices are the production ones. Fills and refills take no time, and leases cost nothing.
 
 use huddle_placement::{CopyChooser, MIRROR_COPIES_MAX, MirrorChooser, MirrorUpkeep, ReadWork};
 use huddle_wire::KeyHash;
@@ -11,6 +10,7 @@ use rustc_hash::FxHashSet;
 
 use crate::cluster::Place;
 use crate::policies::Policy;
+use crate::routers::UTILIZATION;
 use crate::{Config, PolicyName};
 
 /// As live: how many mirrors a router compares.
@@ -89,7 +89,7 @@ impl Mirrors {
         }
         let work = ReadWork { visits: 1, items: hits.len(), bytes: hits.len() * self.value_bytes };
         mirror.upkeep.record_read(width as u16, work);
-        chooser.width.record_report(mirror.upkeep.width_max(), 1.0);
+        chooser.width.record_report(mirror.upkeep.width_max(), UTILIZATION);
         MirrorVisit { cell, seat, hits }
     }
 
@@ -104,12 +104,15 @@ impl Mirrors {
         self.choosers[router].width.record_query(mirrored, work(all));
     }
 
-    /// Revokes every mirror's copy of an item, and says how many there were.
-    pub fn revoke(&mut self, hash: KeyHash) -> u64 {
+    /// Revokes every mirror's copy of an item, and says how many there were. After a write, those
+    /// that had paid are refilled.
+    pub fn revoke(&mut self, hash: KeyHash, is_written: bool) -> u64 {
         let mut revoked = 0;
         for mirror in &mut self.mirrors {
             if mirror.copies.remove(&hash) {
-                mirror.chooser.revoked(hash);
+                if mirror.chooser.revoked(hash) && is_written {
+                    mirror.keep(hash);
+                }
                 mirror.upkeep.record_revocation();
                 revoked += 1;
             }
@@ -125,8 +128,12 @@ impl Mirror {
         if self.chooser.wants(owner, hash).is_none() {
             return false;
         }
+        self.keep(hash);
+        true
+    }
+
+    fn keep(&mut self, hash: KeyHash) {
         self.copies.insert(hash);
         self.chooser.granted(hash).inspect(|evicted| _ = self.copies.remove(evicted));
-        true
     }
 }

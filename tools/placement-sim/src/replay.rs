@@ -58,7 +58,7 @@ pub fn replay(
                     let place = cluster.place(item);
                     cluster.write(item);
                     let revoked = routers.revocations;
-                    routers.revoke(place.hash);
+                    routers.revoke(place.hash, true);
                     tally.count_write(routers.revocations > revoked);
                     policy.written(now, place.owner, place.hash);
                 }

@@ -12,14 +12,17 @@ use huddle_wire::{CellId, KeyHash, Time};
 use huddle_workload::Item;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::Config;
 use crate::causes::Blame;
 use crate::cluster::{Cluster, Move, Place};
 use crate::mirrors::{MirrorVisit, Mirrors};
 use crate::policies::{Policy, Query, Visit};
+use crate::{Config, PolicyName};
 
 /// From a Release until routers have it from the target's move feed.
 const FEED_DELAY: Duration = Duration::from_millis(100);
+/// A modelled server has no CPU to measure, so routers take the mean one to be this busy. Derived: one
+/// at the default read limit, three times the mean, is then nearly full.
+pub const UTILIZATION: f32 = 0.25;
 
 struct Router {
     /// What redirects have taught it, and the feeds haven't yet.
@@ -36,6 +39,7 @@ pub struct Routers {
     pub revocations: u64,
     routers: Vec<Router>,
     keeps_copies: bool,
+    finds_loud_items: bool,
     mirrors: Option<Mirrors>,
     /// All routers hear the same feeds, so one table stands for all of theirs.
     hints: Hints,
@@ -64,6 +68,8 @@ impl Routers {
             routers: (0..config.routers).map(router).collect(),
             revocations: 0,
             keeps_copies: config.copies > 0,
+            finds_loud_items: config.policy == PolicyName::Adaptive
+                && (config.mirrors || huddle_wire::knob("K_SIMLOUD", 0.0) > 0.0),
             mirrors: Mirrors::new(config),
             unread: Vec::new(),
             hints: Hints::new(Options::default().hint_bytes_max),
@@ -95,6 +101,11 @@ impl Routers {
         self.places.clear();
         self.places.extend(items.iter().map(|&item| cluster.place(item)));
         self.hints.prefetch(self.places.iter().map(|place| place.hash));
+        if self.finds_loud_items {
+            let busy_cells = self.served.len() as f32 * huddle_wire::knob("K_UTIL", UTILIZATION);
+            let hashes = self.places.iter().map(|place| place.hash);
+            self.routers[router].chooser.count_query(busy_cells, hashes);
+        }
         self.unread.clear();
         for position in 0..items.len() {
             self.read_copy(router, position, policy);
@@ -158,13 +169,13 @@ impl Routers {
     /// Serves what it can of the unread items at a mirror, if the router would ask one.
     fn read_mirror(&mut self, router: usize, policy: &mut dyn Policy) -> Option<MirrorVisit> {
         let (mirrors, places, unread) = (self.mirrors.as_mut()?, &self.places, &mut self.unread);
+        let loudness = self.routers[router].chooser.loudness();
         let item = |&(position, _): &(u32, bool)| {
             let Place { hash, owner, .. } = places[position as usize];
-            Unread { position, hash, cell: owner }
+            Unread { position, hash, cell: owner, times_loud: loudness.times_loud(hash) }
         };
         let items: Vec<_> = unread.iter().map(item).collect();
-        // A trace stands for far more queries a second than it is played at, so time stands still.
-        let mut chosen = mirrors.choosers[router].choose(Time::ZERO, self.served.len(), &items);
+        let mut chosen = mirrors.choosers[router].choose(&items);
         chosen.retain(|&at| unread.binary_search(&(at, true)).is_err());
         if chosen.is_empty() {
             return None;
@@ -213,12 +224,20 @@ impl Routers {
         visit
     }
 
-    /// A write or a Release revokes every copy of the item.
-    pub fn revoke(&mut self, hash: KeyHash) {
-        self.revocations += self.mirrors.as_mut().map_or(0, |mirrors| mirrors.revoke(hash));
+    /// A write or a Release revokes every copy of the item. After a write, those that had paid are
+    /// refilled.
+    pub fn revoke(&mut self, hash: KeyHash, is_written: bool) {
+        self.revocations +=
+            self.mirrors.as_mut().map_or(0, |mirrors| mirrors.revoke(hash, is_written));
         for router in &mut self.routers {
             if router.copies.remove(&hash) {
-                router.chooser.revoked(hash);
+                if router.chooser.revoked(hash) && is_written {
+                    router.copies.insert(hash);
+                    router
+                        .chooser
+                        .granted(hash)
+                        .inspect(|evicted| _ = router.copies.remove(evicted));
+                }
                 self.revocations += 1;
             }
         }
@@ -227,7 +246,7 @@ impl Routers {
     pub fn released(&mut self, now: Time, released: &Move, cluster: &Cluster) {
         for &(item, _) in &released.items {
             let place = cluster.place(item);
-            self.revoke(place.hash);
+            self.revoke(place.hash, false);
             self.feed.push_back((now + FEED_DELAY, place));
         }
     }

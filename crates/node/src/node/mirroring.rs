@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use huddle_wire::control::{Control, Notice};
-use huddle_wire::data::{Refusal, ReplyBody, RequestBody};
+use huddle_wire::data::{ReplyBody, RequestBody};
 use huddle_wire::mirror::{CopyHolders, MirrorBody, MirrorMessage, MirrorRead};
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::{CellId, ConnectionId, KeyHash, RequestId, RouterId, ServerId, Time};
@@ -75,15 +75,12 @@ impl Node {
         (connection, id): (ConnectionId, RequestId),
         read: MirrorRead,
     ) {
-        let body = match self.mirror.read(now, read) {
-            Some(reply) => ReplyBody::Mirror(reply),
-            None => ReplyBody::Refused(Refusal::Invalid),
-        };
-        if let Some(cell) = self.cell_mut() {
-            cell.reply_for_mirror(connection, id, body);
+        if let Err(refusal) = self.mirror.read(now, (connection, id), read)
+            && let Some(cell) = self.cell_mut()
+        {
+            cell.reply_for_mirror(connection, id, ReplyBody::Refused(refusal));
         }
         self.advance_mirror(now);
-        self.collect_outputs();
     }
 
     /// Call it whenever the cell may have grown, so that the copies give way in the same step.
@@ -96,6 +93,12 @@ impl Node {
         {
             self.send(to, PeerMessage::Mirror(message));
         }
+        while let Some(((connection, id), reply)) = self.mirror.poll_reply(now) {
+            // A server that has lost its seat leaves the router to time out.
+            let Some(cell) = self.cell_mut() else { continue };
+            cell.reply_for_mirror(connection, id, ReplyBody::Mirror(reply));
+        }
+        self.collect_outputs();
     }
 
     pub(super) fn copy_holders(&self, now: Time, id: RequestId, item: KeyHash) -> Notice {

@@ -5,8 +5,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use huddle_node::Node;
-use huddle_router::{Change, Options, Want, Written};
+use huddle_router::{Change, Found, Options, Want, Written};
 use huddle_wire::control::{Control, Notice};
+use huddle_wire::usage::CpuTime;
 use huddle_wire::{CellId, KeyHash, RequestId, Settings};
 
 use crate::seconds;
@@ -22,13 +23,29 @@ fn open(settings: Settings) -> Shop {
     let mut shop = Shop::open_with(SERVERS, SERVERS, settings);
     shop.wait_until("it is upgraded", |it| it.map().format_version.is_at_least_0_4());
     shop.restart_router(Options { mirrors: true, copies: 0, ..Options::default() });
-    shop.run(seconds(1));
+    for _ in 0..4 {
+        shop.run(seconds(1));
+        look_half_busy(&mut shop);
+    }
     shop
+}
+
+/// Nothing is loud in a cluster that has little to do. Servers keep this load until they get another.
+fn look_half_busy(shop: &mut Shop) {
+    let now = shop.now;
+    let cpu = CpuTime { busy_micros: now.micros / 2, ..CpuTime::default() };
+    (0..SERVERS).for_each(|server| shop.node(server).handle_cpu_time(now, cpu));
 }
 
 /// Reads the set without a break, and returns the mean fan-out.
 fn read_loudly(shop: &mut Shop, times: u32) -> f32 {
     (0..times).map(|_| shop.read(SET)).sum::<u32>() as f32 / times as f32
+}
+
+/// Makes the set a small share of the queries, with others that are each new.
+fn read_others(shop: &mut Shop) {
+    let first = shop.now.micros as u32;
+    (first..first + 100).for_each(|absent| _ = shop.read(absent..absent + 1));
 }
 
 fn mirrors(shop: &Shop) -> Vec<u32> {
@@ -58,7 +75,7 @@ fn a_quiet_set_is_not_mirrored() {
     let mut shop = open(hashed());
     for _ in 0..100 {
         assert_eq!(shop.read(SET), 5);
-        shop.run(Duration::from_millis(100));
+        read_others(&mut shop);
     }
     assert_eq!(mirrors(&shop), [0; 0]);
 }
@@ -80,6 +97,26 @@ fn writes_deletes_and_moves_are_seen_at_once() {
     }
     read_loudly(&mut shop, 100);
     assert!(shop.nodes().any(|(_, node)| node.mirror_counters().revoked > 0));
+}
+
+#[test]
+fn reads_of_an_item_that_is_being_written_wait_at_the_mirror_for_its_new_value() {
+    let mut shop = open(hashed());
+    let mut sent_to_the_owner = 0;
+    for round in 0..20 {
+        read_loudly(&mut shop, 300);
+        let now = shop.now;
+        let write =
+            shop.router().write(now, vec![Change::set(key(0), format!("{round}"))]).unwrap();
+        shop.run(Duration::from_millis(2));
+        let answered = shop.query(SET, Want::Values);
+        assert_eq!(answered.found[0], Found::Value(format!("{round}").into()));
+        sent_to_the_owner += answered.fanout - 1;
+        shop.finish(write);
+        shop.write(0..1);
+    }
+    // The last of the mirrors is asked too seldom to keep a copy.
+    assert!(sent_to_the_owner <= 4, "{sent_to_the_owner} of 20");
 }
 
 #[test]
@@ -150,7 +187,7 @@ fn a_set_that_has_quietened_gathers_and_its_mirrors_let_go() {
 
     for _ in 0..300 {
         shop.read(SET);
-        shop.run(Duration::from_millis(100));
+        read_others(&mut shop);
     }
     assert_eq!(mirrors(&shop), [0; 0]);
     assert_eq!(shop.read(SET), 1);

@@ -1,20 +1,18 @@
 //! Which items a router reads at a mirror: a server that holds leased copies, as a router does.
 //!
 //! Two kinds of item gain by that. *Shared* ones, of which their owners have said so, each cost a
-//! query a visit, and one mirror answers for all of them. The members of a *loud* set (`loudness`)
+//! query a visit, and one mirror answers for all of them. The members of a *loud* set (`crate::loudness`)
 //! would overload any one cell, and many mirrors can share that load (`width`).
 //!
 //! Nothing is agreed or announced: a mirror gets the items that it is asked for, and declines those
 //! whose copies don't pay. A mirror hides reads from the ledger, so both kinds end by themselves. A
 //! set that is no longer loud goes to its owners at once, and advice has to be renewed.
 
-mod loudness;
 mod width;
 
-use huddle_wire::{CellId, KeyHash, Time};
+use huddle_wire::{CellId, KeyHash};
 use rustc_hash::FxHashMap;
 
-use self::loudness::Loudness;
 pub use self::width::{MirrorUpkeep, MirrorWidth, ReadWork};
 
 /// The most items that one mirror holds. Guessed: twice a router's copies.
@@ -22,6 +20,12 @@ pub const MIRROR_COPIES_MAX: usize = 4096;
 /// The most items that a router remembers. Derived: some of them aren't held.
 const MARKS_MAX: usize = 2 * MIRROR_COPIES_MAX;
 
+/// An item is mirrored at this loudness. It is more than a router's own copy needs, since a gathered
+/// set costs one visit either way. Guessed.
+const TIMES_LOUD: f32 = 1.5;
+/// If most of a query is that loud, this is enough for the rest. Derived: it has been read twice
+/// before, and so is a new member rather than a stray, which no mirror would have.
+const MEMBER_TIMES_LOUD: f32 = 0.375;
 /// Advice lasts for this many reads at mirrors. Guessed: about three more then go to the owner.
 const READS_PER_ADVICE: u8 = 128;
 /// More items than this in one cell are a gathered set, which is as well read there. Guessed.
@@ -52,6 +56,8 @@ pub struct Unread {
     pub hash: KeyHash,
     /// The cell that the router takes to own it.
     pub cell: CellId,
+    /// As [`Loudness::times_loud`](crate::Loudness::times_loud) says.
+    pub times_loud: f32,
 }
 
 /// A router's part.
@@ -60,7 +66,6 @@ pub struct MirrorChooser {
     /// Over how many mirrors to spread reads.
     pub width: MirrorWidth,
     marks: FxHashMap<KeyHash, Mark>,
-    loudness: Loudness,
     queries: u64,
     /// For each cell, how much reason the current query has to visit it. All zero between queries.
     weights: Vec<u8>,
@@ -86,28 +91,26 @@ impl MirrorChooser {
         }
     }
 
-    /// The positions of a query's items to read at a mirror, in a cluster of that many `cells`.
-    pub fn choose(&mut self, now: Time, cells: usize, items: &[Unread]) -> Vec<u32> {
+    /// The positions of a query's items to read at a mirror.
+    pub fn choose(&mut self, items: &[Unread]) -> Vec<u32> {
         self.queries += 1;
-        let is_loud = self.loudness.observe(now, cells, items.iter().map(|item| item.hash));
-        if !is_loud && self.marks.is_empty() {
+        let times_loud = huddle_wire::knob("K_MLOUD", TIMES_LOUD);
+        let loud_items = items.iter().filter(|item| item.times_loud >= times_loud).count();
+        if loud_items == 0 && self.marks.is_empty() {
             return Vec::new();
         }
-        let mut chosen: Vec<_> = items.iter().filter(|it| self.admits(it.hash, is_loud)).collect();
-        if !is_loud && !chosen.is_empty() {
+        let is_loud_set = 2 * loud_items > items.len();
+        let least_loudness = if is_loud_set { MEMBER_TIMES_LOUD } else { times_loud };
+        let admits = |item: &&Unread| self.admits(item.hash, item.times_loud >= least_loudness);
+        let mut chosen: Vec<_> = items.iter().filter(admits).collect();
+        if !is_loud_set && !chosen.is_empty() {
             self.keep_those_that_save_a_visit(items, &mut chosen);
         }
         chosen.into_iter().map(|item| item.position).collect()
     }
 
-    /// An item's first read with a loud set isn't mirrored: it may be a stray, which no mirror has.
     fn admits(&mut self, hash: KeyHash, is_loud: bool) -> bool {
-        let Some(mark) = self.marks.get_mut(&hash) else {
-            if is_loud {
-                self.mark(hash);
-            }
-            return false;
-        };
+        let Some(mark) = self.marks.get_mut(&hash) else { return is_loud };
         mark.read_by = self.queries;
         if mark.resting_reads > 0 {
             mark.resting_reads -= 1;

@@ -27,6 +27,12 @@ struct Owner {
     sent: Option<Fill>,
 }
 
+impl Owner {
+    fn outstanding(&self, now: Time) -> Option<&Fill> {
+        self.sent.as_ref().filter(|fill| now - fill.sent_at < FILL_TIMEOUT)
+    }
+}
+
 #[derive(Debug)]
 struct Fill {
     id: RequestId,
@@ -52,6 +58,11 @@ impl Fills {
         }
     }
 
+    pub fn is_under_way(&self, now: Time, cell: CellId, hash: KeyHash) -> bool {
+        let Some(owner) = self.owners.get(&cell) else { return false };
+        owner.outstanding(now).is_some_and(|fill| fill.keys.contains_key(&hash))
+    }
+
     /// A request to each cell that has none outstanding, and would grant copies.
     pub fn requests(
         &mut self,
@@ -62,8 +73,7 @@ impl Fills {
         let mut requests = Vec::new();
         self.wanting.retain(|&cell| {
             let owner = self.owners.entry(cell).or_default();
-            let is_busy = owner.sent.as_ref().is_some_and(|it| now - it.sent_at < FILL_TIMEOUT);
-            if is_busy || !has_lease(cell) {
+            if owner.outstanding(now).is_some() || !has_lease(cell) {
                 return true;
             }
             if !owner.wanted.is_empty() {

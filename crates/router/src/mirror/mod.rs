@@ -11,7 +11,8 @@
 //! It is a read-through cache that never makes a query wait for a fill. For a key that it lacks it
 //! says so at once, and the router asks the owner. Meanwhile it asks the owner's leader for a copy
 //! (`fills`). It keeps copies with a router's own code (`crate::copies`), so to a leader it is one
-//! more holder, and the same rent-or-buy rule drops an item that is written too often.
+//! more holder, and the same rent-or-buy rule drops an item that is written too often. One that
+//! pays is refilled after each write, and its readers wait a moment for that (`waiting`).
 //!
 //! Routers choose the mirrors (`crate::operation::query::mirroring`). Any server with a seat answers
 //! as one when it is asked, and holds nothing otherwise.
@@ -23,22 +24,27 @@
 //! - Its copies never take more than the room that the server's own items leave.
 
 mod fills;
+mod waiting;
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use huddle_placement::{MIRROR_COPIES_MAX, MirrorUpkeep, ReadWork};
 use huddle_wire::control::{Control, Notice};
-use huddle_wire::data::{Answer, CopyOffer, Reply, ReplyBody};
+use huddle_wire::data::{Answer, CopyOffer, CopyStamp, Refusal, Reply, ReplyBody};
 use huddle_wire::limits::{REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
 use huddle_wire::mirror::{MirrorAnswer, MirrorBody, MirrorMessage, MirrorRead, MirrorReply};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{CellId, KeyHash, Map, RouterId, ServerId, Time, keyspace, probe};
 
 use self::fills::Fills;
-use crate::copies::Copies;
+use self::waiting::{Asker, OpenRead, Waiting};
+use crate::copies::{Copies, Revoked};
 
 /// The most memory for copies. Guessed.
 const BYTES_MAX: u64 = 64 << 20;
+/// The most refills that one read waits for, which bounds its reply. Guessed.
+const AWAITED_KEYS_MAX: usize = 32;
 
 /// A mirror's present size, and its running totals.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -59,11 +65,13 @@ pub struct MirrorCounters {
     pub revoked: u64,
 }
 
-/// One server's mirror. Hand it inputs, call [`Mirror::advance`], and drain [`Mirror::poll_message`].
+/// One server's mirror. Hand it inputs, call [`Mirror::advance`], and drain [`Mirror::poll_reply`]
+/// and [`Mirror::poll_message`].
 pub struct Mirror {
     id: RouterId,
     copies: Copies,
     fills: Fills,
+    waiting: Waiting,
     upkeep: MirrorUpkeep,
     room_bytes: u64,
     counters: MirrorCounters,
@@ -77,6 +85,7 @@ impl Mirror {
             id,
             copies: Copies::new(MIRROR_COPIES_MAX),
             fills: Fills::default(),
+            waiting: Waiting::default(),
             upkeep: MirrorUpkeep::default(),
             room_bytes: 0,
             counters: MirrorCounters::default(),
@@ -93,32 +102,46 @@ impl Mirror {
         }
     }
 
-    /// Answers a router, or returns none if the read breaks a limit. `now` must have been read after
-    /// the request came.
-    pub fn read(&mut self, now: Time, read: MirrorRead) -> Option<MirrorReply> {
-        let fits = |(_, key): &(CellId, bytes::Bytes)| keyspace::is_within_limit(key);
+    /// Takes a router's read, unless it breaks a limit. `now` must have been read after the request
+    /// came. The answer comes from [`Self::poll_reply`].
+    pub fn read(&mut self, now: Time, asker: Asker, read: MirrorRead) -> Result<(), Refusal> {
+        let fits = |(_, key): &(CellId, Bytes)| keyspace::is_within_limit(key);
         if read.keys.len() > REQUEST_KEYS_MAX || !read.keys.iter().all(fits) {
-            return None;
+            return Err(Refusal::Invalid);
         }
         let mut work = ReadWork { visits: 1, ..ReadWork::default() };
-        let answer = |(owner, key): &(CellId, bytes::Bytes)| {
-            let hash = KeyHash::of(key);
-            match self.copies.get(now, hash, key) {
-                Some(_) if work.bytes >= REPLY_BYTES_MAX => MirrorAnswer::Declined,
+        let (mut answers, mut awaited) = (Vec::with_capacity(read.keys.len()), Vec::new());
+        for (position, (owner, key)) in read.keys.into_iter().enumerate() {
+            let hash = KeyHash::of(&key);
+            answers.push(match self.copies.get(now, hash, &key) {
+                _ if work.bytes >= REPLY_BYTES_MAX => MirrorAnswer::Declined,
                 Some(value) => {
                     probe::hit("mirror: answered from a copy");
                     (work.items, work.bytes) = (work.items + 1, work.bytes + value.len());
                     MirrorAnswer::Value(value)
                 }
-                None => self.miss(now, *owner, hash, key),
-            }
-        };
-        let answers: Vec<_> = read.keys.iter().map(answer).collect();
+                None if self.copies.is_refilling(now, owner, hash) => {
+                    if awaited.len() < AWAITED_KEYS_MAX {
+                        awaited.push((position, key));
+                    }
+                    MirrorAnswer::Missing
+                }
+                None => self.miss(now, owner, hash, &key),
+            });
+        }
         self.upkeep.record_read(read.width, work);
+        self.waiting.add(now, OpenRead { asker, answers, awaited });
+        Ok(())
+    }
+
+    /// The next reply to a router.
+    pub fn poll_reply(&mut self, now: Time) -> Option<(Asker, MirrorReply)> {
+        let OpenRead { asker, answers, .. } = self.waiting.poll(now)?;
+        let hits = answers.iter().filter(|it| matches!(it, MirrorAnswer::Value(_))).count();
         self.counters.visits += 1;
-        self.counters.hits += work.items as u64;
-        self.counters.misses += (answers.len() - work.items) as u64;
-        Some(MirrorReply { width_max: self.upkeep.width_max(), answers })
+        self.counters.hits += hits as u64;
+        self.counters.misses += (answers.len() - hits) as u64;
+        Some((asker, MirrorReply { width_max: self.upkeep.width_max(), answers }))
     }
 
     /// A miss costs the router a visit to the owner. That is the rent, and a fill costs as much.
@@ -126,6 +149,9 @@ impl Mirror {
         // Half of the room stays free, or every write to this server might drop the copies.
         if self.copies.bytes() >= self.room_bytes / 2 {
             return MirrorAnswer::Declined;
+        }
+        if self.fills.is_under_way(now, owner, hash) {
+            return MirrorAnswer::Missing;
         }
         self.copies.advised(now, owner, hash);
         if self.copies.wants(now, owner, hash) || !self.copies.has_lease(now, owner) {
@@ -136,6 +162,10 @@ impl Mirror {
         MirrorAnswer::Declined
     }
 
+    fn has_room_for(&self, key: &[u8], value: &[u8]) -> bool {
+        self.copies.bytes() + (key.len() + value.len()) as u64 <= self.room_bytes
+    }
+
     /// Takes a message from a replica of a cell.
     pub fn handle_message(&mut self, now: Time, from: ServerId, message: MirrorMessage) {
         if message.holder != self.id {
@@ -143,59 +173,59 @@ impl Mirror {
         }
         match message.body {
             MirrorBody::Notice(notice) => self.handle_notice(now, from, message.cell, notice),
-            MirrorBody::Filled(reply) => self.handle_filled(now, from, message.cell, reply),
+            MirrorBody::Filled(reply) => self.handle_filled(now, message.cell, reply),
             MirrorBody::Control(_) | MirrorBody::Fill(_) => {}
         }
     }
 
     fn handle_notice(&mut self, now: Time, from: ServerId, cell: CellId, notice: Notice) {
-        let obeyed = match notice {
+        match notice {
             Notice::CopyLease { stamp, asked_at, span, .. } => {
                 self.fills.heard_from(cell, Some(from));
                 self.upkeep.record_renewal();
-                let until = asked_at.min(now) + span;
-                self.copies.handle_lease(now, cell, stamp, until).then_some(stamp)
-            }
-            Notice::Revoke { stamp, items, .. } => {
-                let items = if planted::is_on(Bug::MirrorKeepsRevoked) { &[] } else { &items[..] };
-                probe::hit("mirror: a copy was revoked");
-                self.upkeep.record_revocation();
-                self.counters.revoked += self.copies.revoke(cell, stamp, items).count;
-                Some(stamp)
-            }
-            Notice::NotLeader { leader, .. } => {
-                if self.fills.heard_from(cell, leader) {
-                    self.renew(now, cell);
+                if self.copies.handle_lease(now, cell, stamp, asked_at.min(now) + span) {
+                    self.tell(cell, Control::Revoked { router: self.id, stamp });
                 }
-                None
             }
-            _ => None,
-        };
-        if let Some(stamp) = obeyed {
-            let confirmation = Control::Revoked { router: self.id, stamp };
-            self.outbox.push_back((cell, MirrorBody::Control(confirmation)));
+            Notice::Revoke { stamp, items, .. } => self.revoke(now, cell, stamp, &items),
+            Notice::Refilled { key, copy, .. } => {
+                let copy = copy.filter(|(_, value)| self.has_room_for(&key, value));
+                self.copies.refilled(now, cell, &key, copy);
+                self.waiting.refilled(&key, || self.copies.get(now, KeyHash::of(&key), &key));
+            }
+            Notice::NotLeader { leader, .. } if self.fills.heard_from(cell, leader) => {
+                self.renew(now, cell);
+            }
+            _ => {}
         }
     }
 
-    fn handle_filled(&mut self, now: Time, from: ServerId, cell: CellId, reply: Reply) {
+    fn revoke(&mut self, now: Time, cell: CellId, stamp: CopyStamp, items: &[KeyHash]) {
+        probe::hit("mirror: a copy was revoked");
+        let items = if planted::is_on(Bug::MirrorKeepsRevoked) { &[] } else { items };
+        let Revoked { count, to_refill: keys } = self.copies.revoke(cell, stamp, items);
+        self.upkeep.record_revocation();
+        self.counters.revoked += count;
+        self.tell(cell, Control::Revoked { router: self.id, stamp });
+        if !keys.is_empty() {
+            self.copies.await_refills(now, cell, &keys);
+            self.tell(cell, Control::Refill { router: self.id, keys });
+        }
+    }
+
+    fn handle_filled(&mut self, now: Time, cell: CellId, reply: Reply) {
         let Some(keys) = self.fills.take(cell, reply.id) else { return };
         self.fills.heard_from(cell, reply.leader);
-        let ReplyBody::Read { answers, grant } = reply.body else { return };
-        let may_keep = grant.is_some_and(|stamp| self.copies.accepts(now, cell, stamp));
+        let ReplyBody::Read { answers, grant: Some(stamp) } = reply.body else { return };
+        if !self.copies.accepts(now, cell, stamp) {
+            return;
+        }
         for ((hash, key), answer) in keys.into_iter().zip(answers) {
-            match answer {
-                Answer::Value { value, copy: CopyOffer::Granted } => {
-                    let bytes = self.copies.bytes() + (key.len() + value.len()) as u64;
-                    if may_keep && bytes <= self.room_bytes {
-                        self.counters.fills += 1;
-                        self.copies.keep(cell, hash, &key, &value);
-                        // It may have been too large.
-                        self.copies.refused(hash);
-                    }
-                }
-                // It is being written, expires soon, or isn't a string.
-                _ if reply.leader == Some(from) => self.copies.refused(hash),
-                _ => {}
+            if let Answer::Value { value, copy: CopyOffer::Granted } = answer
+                && self.has_room_for(&key, &value)
+            {
+                self.counters.fills += 1;
+                self.copies.keep(cell, hash, &key, &value);
             }
         }
     }
@@ -214,8 +244,11 @@ impl Mirror {
     }
 
     fn renew(&mut self, now: Time, cell: CellId) {
-        let renewal = Control::RenewCopies { router: self.id, asked_at: now };
-        self.outbox.push_back((cell, MirrorBody::Control(renewal)));
+        self.tell(cell, Control::RenewCopies { router: self.id, asked_at: now });
+    }
+
+    fn tell(&mut self, cell: CellId, control: Control) {
+        self.outbox.push_back((cell, MirrorBody::Control(control)));
     }
 
     /// The next message, and the server that is taken to lead its cell.
@@ -230,7 +263,7 @@ impl Mirror {
 
     /// When [`Self::advance`] is next due.
     pub fn poll_timeout(&self) -> Time {
-        self.copies.due()
+        self.copies.due().min(self.waiting.poll_timeout())
     }
 
     /// Its size and totals.

@@ -62,6 +62,8 @@ pub(super) struct KeySearch {
     pub proof: Option<MoveId>,
     /// Whether a follower has said that only the leader can answer.
     pub needs_leader: bool,
+    /// Whether the router has decided already to ask that cell for a copy.
+    pub wants_copy: bool,
     redirects: u8,
     failures: u8,
     /// Whether the hinted cell knew nothing of the key.
@@ -77,6 +79,7 @@ impl KeySearch {
             stage: Stage::NOW,
             proof: None,
             needs_leader: false,
+            wants_copy: false,
             redirects: 0,
             failures: 0,
             hint_was_wrong: false,
@@ -94,6 +97,7 @@ impl KeySearch {
 
     pub fn direct_to(&mut self, cell: CellId, reason: Reason) {
         (self.cell, self.reason, self.proof, self.stage) = (cell, reason, None, Stage::NOW);
+        self.wants_copy = false;
     }
 
     /// The request came to nothing.

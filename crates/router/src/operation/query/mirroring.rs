@@ -36,15 +36,19 @@ impl Query {
             key_search.stage == Stage::NOW
                 && projections_of(&self.projections, position as usize).is_empty()
         });
-        let unread =
-            |(position, it): (u32, &KeySearch)| Unread { position, hash: it.hash, cell: it.cell };
-        let unread: Vec<_> = strings.map(unread).collect();
-        let mut chosen = shared.mirrors.choose(now, shared.cluster.mirror_places() / 3, &unread);
+        let mut copies = shared.common.copies();
+        let unread = |(position, &KeySearch { hash, cell, .. })| Unread {
+            position,
+            hash,
+            cell,
+            times_loud: copies.loudness().times_loud(hash),
+        };
+        let mut chosen = shared.mirrors.choose(&Vec::from_iter(strings.map(unread)));
         // The router's own copy would be better still, and only the owner can grant that.
-        let mut copies = None;
         chosen.retain(|&position| {
-            let KeySearch { cell, hash, .. } = per_key[position as usize];
-            !copies.get_or_insert_with(|| shared.common.copies()).wants(now, cell, hash)
+            let key_search = &mut per_key[position as usize];
+            key_search.wants_copy = copies.wants(now, key_search.cell, key_search.hash);
+            !key_search.wants_copy
         });
         drop(copies);
         chosen.truncate(REQUEST_KEYS_MAX);

@@ -68,7 +68,7 @@ impl Query {
         let mut found = vec![Found::Unreachable; keys.len()];
         let projections =
             projections.map(|all| Projections::new(all, &search.per_key, want == Want::Values));
-        if want == Want::Values && shared.options.copies > 0 {
+        if want == Want::Values && (shared.options.copies > 0 || shared.may_use_mirrors()) {
             let workload = shared.cluster.workload(now);
             let mut copies = shared.common.copies();
             copies.count_query(workload, search.per_key.iter().map(|key_search| key_search.hash));

@@ -53,7 +53,9 @@ impl Query {
         let lookups = self.lookups(&positions, |position, key_search| {
             key_search.reason != Reason::Guess
                 && projections_of(&self.projections, position).is_empty()
-                && copies.as_mut().is_some_and(|copies| copies.wants(now, cell, key_search.hash))
+                && copies.as_mut().is_some_and(|copies| {
+                    key_search.wants_copy || copies.wants(now, cell, key_search.hash)
+                })
         });
         drop(copies);
         let needs_leader = lookups.iter().any(|lookup| lookup.wants_copy)

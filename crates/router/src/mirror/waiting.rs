@@ -1,0 +1,71 @@
+//! Reads that wait at a mirror for the new value of an item that is being written.
+//!
+//! A key that is written a hundred times a second is revoked for much of the time, and its owner
+//! couldn't bear those reads. The refill was asked for because of the write, so nothing is sent for
+//! the query. Each key is linearizable by itself, so the read's other answers needn't be taken again.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_wire::mirror::MirrorAnswer;
+use huddle_wire::{ConnectionId, RequestId, Time, probe};
+
+/// After this long, a read goes to the owner for what it still lacks. Guessed: most writes are
+/// quicker, and a router takes a mirror to be slow only later.
+const WAIT_MAX: Duration = Duration::from_millis(10);
+/// Further reads don't wait. Derived: more than a server can answer in that time.
+const READS_MAX: usize = 512;
+
+/// Whom to answer.
+pub type Asker = (ConnectionId, RequestId);
+
+/// A read, with the answers that it has so far.
+#[derive(Debug)]
+pub(super) struct OpenRead {
+    pub asker: Asker,
+    pub answers: Vec<MirrorAnswer>,
+    /// The positions and keys whose refill is awaited. Their answer is "missing" until then.
+    pub awaited: Vec<(usize, Bytes)>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Waiting {
+    /// Oldest first, each with the end of its wait.
+    reads: VecDeque<(Time, OpenRead)>,
+    ended: VecDeque<OpenRead>,
+}
+
+impl Waiting {
+    pub fn add(&mut self, now: Time, read: OpenRead) {
+        if read.awaited.is_empty() || self.reads.len() >= READS_MAX {
+            return self.ended.push_back(read);
+        }
+        probe::hit("mirror: a read waited for a refill");
+        self.reads.push_back((now + huddle_wire::knob("K_MWAIT", 1.0) as u32 * WAIT_MAX, read));
+    }
+
+    /// A refill of `key` has come, or was refused. `look_up` is asked once for each read of it.
+    pub fn refilled(&mut self, key: &Bytes, mut look_up: impl FnMut() -> Option<Bytes>) {
+        for (until, mut read) in std::mem::take(&mut self.reads) {
+            for (position, _) in read.awaited.extract_if(.., |(_, awaited)| awaited == key) {
+                read.answers[position] =
+                    look_up().map_or(MirrorAnswer::Missing, MirrorAnswer::Value);
+            }
+            match read.awaited.is_empty() {
+                true => self.ended.push_back(read),
+                false => self.reads.push_back((until, read)),
+            }
+        }
+    }
+
+    /// The next read that waits no longer.
+    pub fn poll(&mut self, now: Time) -> Option<OpenRead> {
+        let has_timed_out = |(until, _): &mut (Time, OpenRead)| *until <= now;
+        self.ended.pop_front().or_else(|| Some(self.reads.pop_front_if(has_timed_out)?.1))
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.reads.front().map_or(Time::NEVER, |&(until, _)| until)
+    }
+}
