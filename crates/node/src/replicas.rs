@@ -268,9 +268,15 @@ impl Replicas {
             .or_else(|| self.poll_former_holders())
     }
 
-    /// The replicas whose seats have gone to other servers.
-    pub fn former_holders(&mut self) -> impl Iterator<Item = &mut Replica> {
-        self.former_host.iter_mut().chain(self.former_seat.iter_mut().map(|(_, replica)| replica))
+    /// Advances the replicas whose seats have gone to other servers. One that has heard from a peer
+    /// of a new seat is closed instead: the replica that the map opens must be the first to greet.
+    pub fn advance_former_holders(&mut self, now: Time) {
+        let is_seated =
+            |replica: &Replica| replica.seats().servers.contains(&self.config.server.id);
+        self.former_host.take_if(|replica| is_seated(replica));
+        self.former_seat.take_if(|(_, replica)| is_seated(replica));
+        self.former_host.iter_mut().for_each(|replica| replica.advance(now));
+        self.former_seat.iter_mut().for_each(|(_, replica)| replica.advance(now));
     }
 
     fn poll_former_holders(&mut self) -> Option<Output> {

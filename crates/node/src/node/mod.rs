@@ -107,7 +107,7 @@ impl Node {
             while let Some(message) = self.to_self.pop_front() {
                 self.handle_peer(now, self.as_sender(), message);
             }
-            self.replicas.former_holders().for_each(|replica| replica.advance(now));
+            self.replicas.advance_former_holders(now);
             self.advance_coordinator(now);
             self.advance_cell(now);
             self.advance_roll_call(now);

@@ -90,6 +90,29 @@ fn a_server_dies_before_it_has_answered_a_planned_successor() {
 }
 
 #[test]
+fn a_former_holder_takes_another_seat_of_its_cell_just_as_a_server_dies() {
+    let (mut shop, leader, [first, second]) = open();
+    // It never hears that it may delete its disk, and learns of its new seat from its peers first.
+    let is_lost = move |packet: &Packet, hides_map: bool| match packet {
+        Packet::Peer { to, message: PeerMessage::HeartbeatReply(it), .. } if to.0 == first => {
+            !it.discard.is_empty()
+        }
+        Packet::Peer { to, message: PeerMessage::Map(_), .. } => to.0 == first && hides_map,
+        _ => false,
+    };
+    shop.loses = Box::new(move |packet| is_lost(packet, false));
+    shop.order(Order::Replace(ServerId(first))).unwrap();
+    shop.wait_until_ready();
+
+    shop.loses = Box::new(move |packet| is_lost(packet, true));
+    order_replacement(&mut shop, second);
+    shop.wait_until("the seat moves", |it| it.map().cell_of(ServerId(first)).is_some());
+    shop.kill(leader);
+    shop.run(Duration::from_millis(200));
+    assert_serves_again(&mut shop);
+}
+
+#[test]
 fn the_leader_comes_back_empty_beside_a_successor_and_only_the_former_holder_has_a_write() {
     let (mut shop, leader, [replaced, other]) = open();
     order_replacement(&mut shop, replaced);
