@@ -4,6 +4,8 @@
 All clusters run at once, at one fixed rate and on the same trace, so whatever else the machine is
 doing costs them alike. That shows differences of a few percent, which alternating runs can't.
 It says nothing about the peak. Set TMPDIR to say where the data goes.
+
+PROGRAM is read through the library, and PROGRAM:N through --gateways gateways of N threads each.
 """
 
 import argparse
@@ -33,6 +35,7 @@ def measure(options, cluster, first_query):
     run = bench(options, cluster, "--load", "none", "--from", first_query, *timing, on_line=on_line)
     return {
         "program": cluster.program,
+        "threads": cluster.threads,
         "server_cpu_us": round((marks[-1] - marks[0]) / (len(marks) - 1) / options.rate * 1e6),
         **{name: round(run[name], 3) for name in ("fanout", "moves_per_query", "p50_ms", "p99_ms", "errors", "wrong_answers")},
         "most_own_mb": round(max(map(own_megabytes, cluster.servers.values())), 1),
@@ -41,8 +44,18 @@ def measure(options, cluster, first_query):
 
 def bench(options, cluster, *more, on_line=None):
     trace = f"builtin:tallow,scale={options.servers / 399:.2f},seed={options.seed},hours=2"
-    clients = ["--gateway", cluster.addresses, "--direct", "--clients", options.clients]
+    clients = ["--gateway", cluster.addresses, "--clients", options.clients] + ["--direct"] * (not cluster.threads)
     return lab.bench(cluster.program, trace, *clients, *more, on_line=on_line)
+
+
+def start(options, way):
+    program, _, threads = way.partition(":")
+    settings = ["--copies", 2000, "--move-budget", 600_000]
+    if threads:
+        settings += ["--gateways", options.gateways, f"--gateway-arg=--threads={threads}"]
+    cluster = lab.Huddle(program, options.servers, *settings)
+    cluster.threads = threads
+    return cluster
 
 
 def main():
@@ -51,14 +64,14 @@ def main():
     parser.add_argument("--servers", type=int, default=48)
     parser.add_argument("--rate", type=int, default=1500, help="queries a second")
     parser.add_argument("--clients", type=int, default=32)
+    parser.add_argument("--gateways", type=int, default=4)
     parser.add_argument("--seconds", type=int, default=12)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seed", type=int, default=7)
     options = parser.parse_args()
     lab.prepare()
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(len(options.programs)) as pool:
-        settings = ["--copies", 2000, "--move-budget", 600_000]
-        clusters = [stack.enter_context(lab.Huddle(each, options.servers, *settings)) for each in options.programs]
+        clusters = [stack.enter_context(start(options, each)) for each in options.programs]
         gathering = ["--load", "read", "--rate", options.rate, "--warmup", 0, "--seconds", 15]
         list(pool.map(lambda cluster: bench(options, cluster, *gathering), clusters))
         for number in range(options.rounds):
