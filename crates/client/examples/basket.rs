@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use huddle_client::{Bytes, Change, Client, Options};
+use huddle_client::{Bytes, Client, Options};
 
 const READS_MAX: u32 = 300;
 
@@ -17,8 +17,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let client = Client::connect(&[seed], Options::default()).await?;
 
     let basket: Vec<Bytes> = (0..50).map(|number| format!("item:{number}").into()).collect();
-    let changes = basket.iter().map(|key| Change::set(key.clone(), "in stock")).collect();
-    client.write(changes).await?;
+    client.mset(basket.iter().map(|key| (key, "in stock"))).await?;
 
     let mut last_fanout = None;
     for read in 1..=READS_MAX {

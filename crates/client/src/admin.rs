@@ -50,7 +50,82 @@ impl MoveCounts {
     }
 }
 
+/// The calls that steer or empty the whole cluster. They are apart so that none is made by mistake.
+#[derive(Clone, Copy)]
+pub struct Admin<'a> {
+    client: &'a Client,
+}
+
+impl Admin<'_> {
+    /// Has the coordinator change the cluster. An unknown effect is returned as [`Error::Unknown`].
+    pub async fn order(&self, order: Order) -> Result<Effect, Error> {
+        if order == Order::SetAutomaticMoveBudget
+            && !self.client.map().format_version.is_at_least_0_4()
+        {
+            return Err(Error::Refused("an automatic budget needs every server on 0.4".into()));
+        }
+        if order == Order::RebuildCoordinator {
+            return self.client.rebuild_coordinator().await.map(|()| Effect::Done);
+        }
+        let (map, order) = (self.client.map(), Control::Order { id: REQUEST_ID, order });
+        let deadline = Instant::now() + self.client.inner.deadline;
+        let admin = &self.client.inner.admin;
+        match admin.ask_leader(&map, map.coordinator, &order, CHANGE_TIMEOUT, deadline).await {
+            Ok(Notice::Ordered { result: Ok(Effect::Unknown), .. }) => Err(Error::Unknown(
+                "the coordinator changed leaders: the order may or may not be carried out".into(),
+            )),
+            Ok(Notice::Ordered { result, .. }) => result.map_err(Error::Refused),
+            other => Err(unanswered("the coordinator", other)),
+        }
+    }
+
+    /// Moves keys to `target` by the usual protocol, and says how many moved. A key stays if it is
+    /// absent or there already, if it is written meanwhile, or if the budget or the room runs out.
+    /// After [`Error::Unknown`] some may have moved, or may yet; after any other error none has.
+    pub async fn move_to(&self, target: CellId, keys: Vec<Bytes>) -> Result<u64, Error> {
+        if !self.client.may_take_items(target).await {
+            return Err(Error::Refused(format!("there is no cell {target} that takes items")));
+        }
+        let mut keys: Vec<Bytes> = BTreeSet::from_iter(keys).into_iter().collect();
+        let mut moved = 0;
+        for _ in 0..MOVE_ATTEMPTS_MAX {
+            let mut moving = JoinSet::new();
+            let owners = self.client.by_owner(std::mem::take(&mut keys)).await;
+            for (source, keys) in owners.map_err(|error| after_moving(moved, error))? {
+                if source != target {
+                    moving.spawn(self.client.clone().move_from(source, target, keys));
+                }
+            }
+            let mut errors = Vec::new();
+            for result in moving.join_all().await {
+                match result {
+                    Ok((count, not_owned)) => {
+                        moved += count;
+                        keys.extend(not_owned.iter().map(unqualified));
+                    }
+                    Err(error) => errors.push(error),
+                }
+            }
+            if let Some(worst) = errors.into_iter().max_by_key(|it| matches!(it, Error::Unknown(_)))
+            {
+                return Err(after_moving(moved, worst));
+            }
+        }
+        Ok(moved)
+    }
+
+    /// Like [`Client::flush_database`], for every database.
+    pub async fn flush_all(&self) -> Result<(), Error> {
+        self.client.flush(None).await
+    }
+}
+
 impl Client {
+    /// The calls for operators that change the cluster.
+    pub fn admin(&self) -> Admin<'_> {
+        Admin { client: self }
+    }
+
     /// Asks every server and the coordinator. It takes a second or two if any is silent. Its map is
     /// the newest that any of them has, so it shows an order that has just been confirmed.
     pub async fn status(&self) -> ClusterStatus {
@@ -111,26 +186,6 @@ impl Client {
         }
     }
 
-    /// Has the coordinator change the cluster. An unknown effect is returned as [`Error::Unknown`].
-    pub async fn order(&self, order: Order) -> Result<Effect, Error> {
-        if order == Order::SetAutomaticMoveBudget && !self.map().format_version.is_at_least_0_4() {
-            return Err(Error::Refused("an automatic budget needs every server on 0.4".into()));
-        }
-        if order == Order::RebuildCoordinator {
-            return self.rebuild_coordinator().await.map(|()| Effect::Done);
-        }
-        let (map, order) = (self.map(), Control::Order { id: REQUEST_ID, order });
-        let deadline = Instant::now() + self.inner.deadline;
-        let admin = &self.inner.admin;
-        match admin.ask_leader(&map, map.coordinator, &order, CHANGE_TIMEOUT, deadline).await {
-            Ok(Notice::Ordered { result: Ok(Effect::Unknown), .. }) => Err(Error::Unknown(
-                "the coordinator changed leaders: the order may or may not be carried out".into(),
-            )),
-            Ok(Notice::Ordered { result, .. }) => result.map_err(Error::Refused),
-            other => Err(unanswered("the coordinator", other)),
-        }
-    }
-
     /// Says where an item is, and the rent for moving it.
     pub async fn explain(&self, mut key: Bytes) -> Result<Explanation, Error> {
         let found = self.read(vec![key.clone()], Want::Presence).await?.found.remove(0);
@@ -160,41 +215,6 @@ impl Client {
             }
             _ => Err(Error::Unavailable(format!("cell {cell} has no leader that answers"))),
         }
-    }
-
-    /// Moves keys to `target` by the usual protocol, and says how many moved. A key stays if it is
-    /// absent or there already, if it is written meanwhile, or if the budget or the room runs out.
-    /// After [`Error::Unknown`] some may have moved, or may yet; after any other error none has.
-    pub async fn move_to(&self, target: CellId, keys: Vec<Bytes>) -> Result<u64, Error> {
-        if !self.may_take_items(target).await {
-            return Err(Error::Refused(format!("there is no cell {target} that takes items")));
-        }
-        let mut keys: Vec<Bytes> = BTreeSet::from_iter(keys).into_iter().collect();
-        let mut moved = 0;
-        for _ in 0..MOVE_ATTEMPTS_MAX {
-            let mut moving = JoinSet::new();
-            let owners = self.by_owner(std::mem::take(&mut keys)).await;
-            for (source, keys) in owners.map_err(|error| after_moving(moved, error))? {
-                if source != target {
-                    moving.spawn(self.clone().move_from(source, target, keys));
-                }
-            }
-            let mut errors = Vec::new();
-            for result in moving.join_all().await {
-                match result {
-                    Ok((count, not_owned)) => {
-                        moved += count;
-                        keys.extend(not_owned.iter().map(unqualified));
-                    }
-                    Err(error) => errors.push(error),
-                }
-            }
-            if let Some(worst) = errors.into_iter().max_by_key(|it| matches!(it, Error::Unknown(_)))
-            {
-                return Err(after_moving(moved, worst));
-            }
-        }
-        Ok(moved)
     }
 
     /// Whether a cell is active, or is starting. This client's map may be a second old, so only the

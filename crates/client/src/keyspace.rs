@@ -119,11 +119,6 @@ impl Client {
         self.flush(Some(self.database)).await
     }
 
-    /// The same, for every database.
-    pub async fn flush_all(&self) -> Result<(), Error> {
-        self.flush(None).await
-    }
-
     async fn key_counts_of(self, cell: CellId) -> Result<[KeyCount; DATABASES], Error> {
         match self.ask_cell(cell, &Control::CountKeys { id: REQUEST_ID }, ANSWER_TIMEOUT).await {
             Ok(Notice::KeyCounts { counts, .. }) => Ok(*counts),
@@ -161,7 +156,7 @@ impl Client {
         Ok(keys.into_iter().zip(kinds).filter(|(_, it)| passes(it)).map(|(key, _)| key).collect())
     }
 
-    async fn flush(&self, database: Option<Database>) -> Result<(), Error> {
+    pub(crate) async fn flush(&self, database: Option<Database>) -> Result<(), Error> {
         let (mut from, mut has_begun) = (Cursor(0), false);
         let unfinished = |error| Error::Unknown(format!("some keys may be left: {error}"));
         while from < Cursor::END {

@@ -1,53 +1,8 @@
-//! The async client library for Huddle.
-//!
-//! ```no_run
-//! use huddle_client::{Change, Client, Options};
-//!
-//! # async fn example() -> Result<(), huddle_client::Error> {
-//! let client = Client::connect(&["127.0.0.1:7001"], Options::default()).await?;
-//!
-//! client.write(vec![Change::set("tea", "4.50"), Change::set("pot", "19")]).await?;
-//!
-//! let fetched = client.fetch(vec!["tea".into(), "pot".into(), "cup".into()]).await?;
-//! assert_eq!(fetched.values, [Some("4.50".into()), Some("19".into()), None]);
-//! println!("read from {} servers", fetched.fanout);
-//! # Ok(()) }
-//! ```
-//!
-//! Hashes, counters and expiries are [`Operation`]s to write, and [`Projection`]s to read:
-//!
-//! ```no_run
-//! use huddle_client::{Change, Client, Deadline, ExpireIf, Operation, Projection};
-//!
-//! # async fn example(client: Client) -> Result<(), huddle_client::Error> {
-//! let add_tea = Operation::IncrementField { field: "tea".into(), by: 1 };
-//! let deadline = Deadline::AfterMillis(60_000);
-//! let keep_a_minute = Operation::Expire { deadline, only_if: ExpireIf::default() };
-//! let written = client.write(vec![Change::run("cart", vec![add_tea, keep_a_minute])]).await?;
-//!
-//! let cart = ("cart".into(), Projection::Fields(vec!["tea".into()]));
-//! let fetched = client.query(vec![cart, ("tea".into(), Projection::String)]).await?;
-//! # Ok(()) }
-//! ```
-//!
-//! # What it promises
-//!
-//! - Each key is linearizable. A query is not a snapshot, and a write of many keys is not atomic.
-//! - A query answers for every key, or fails naming those that it couldn't reach.
-//! - A write saves every change whose condition holds, or fails naming the keys that it didn't.
-//! - A change whose outcome is unknown is reported in [`Unsaved::unknown`], and never sent again.
-//!   Dropping a call's future doesn't withdraw it: its outcome is then unknown too.
-//! - Calls that overlap may take effect in any order.
-//!
-//! # Speed
-//!
-//! A client is one task, on the runtime that connected it. The fastest arrangement is one
-//! [sibling](Client::sibling) for each thread, on a current-thread runtime: a query then never leaves
-//! its thread. Values are
-//! slices of the reply that brought them, so copy any that you keep for long.
+#![doc = include_str!("../README.md")]
 
 mod admin;
 mod admin_connections;
+mod commands;
 mod connections;
 mod dialer;
 mod driver;
@@ -71,6 +26,7 @@ use huddle_wire::RouterId;
 use huddle_wire::keyspace::unqualified;
 use tokio::sync::oneshot;
 
+pub use admin::Admin;
 pub use bytes::Bytes;
 pub use dump::DumpPage;
 pub use glob::glob_matches;
@@ -190,21 +146,6 @@ impl Client {
     /// would own it if it were set now.
     pub async fn locate(&self, keys: Vec<Bytes>) -> Result<Fetched<CellId>, Error> {
         Ok(fetched(self.read(keys, Want::Presence).await?, |found| answering_cell(&found)))
-    }
-
-    /// Sets one key if `condition` holds.
-    pub async fn set(
-        &self,
-        key: Bytes,
-        value: Bytes,
-        condition: Condition,
-    ) -> Result<Written, Error> {
-        Ok(self.write(vec![Change::set(key, value).when(condition)]).await?.remove(0))
-    }
-
-    /// Deletes one key.
-    pub async fn delete(&self, key: Bytes) -> Result<Written, Error> {
-        Ok(self.write(vec![Change::delete(key)]).await?.remove(0))
     }
 
     /// Makes many changes, not atomically. Changes to one key are applied in order. If any is

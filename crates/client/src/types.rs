@@ -13,8 +13,9 @@ use huddle_wire::{CellId, Map, ServerId};
 
 use crate::Unsaved;
 
-/// How a client connects and behaves.
+/// How a client connects and behaves. Start from the default, and change its fields.
 #[derive(Clone, Debug)]
+#[non_exhaustive]
 pub struct Options {
     /// Plain TCP, or the cluster's mutual TLS.
     pub security: Security,
@@ -54,6 +55,7 @@ pub struct Fetched<T = Option<Bytes>> {
 
 /// Why a call failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
 pub enum Error {
     /// The call broke a limit, or the client is overloaded. Nothing was sent.
     #[error(transparent)]

@@ -39,13 +39,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     check_exposure(&args)?;
     let tls = args.tls_certificate.as_ref().zip(args.tls_key.as_ref());
     let tls = tls.map(|(certificate, key)| huddle_net::public_acceptor(certificate, key));
-    let options = Options {
-        router: args.router_options(),
-        cluster: args.cluster.clone(),
-        cluster_id: args.cluster_id,
-        security: Security::load(args.certs.as_deref())?,
-        ..Options::default()
-    };
+    let mut options = Options::default();
+    options.router = args.router_options();
+    (options.cluster, options.cluster_id) = (args.cluster.clone(), args.cluster_id);
+    options.security = Security::load(args.certs.as_deref())?;
     let gateway = Arc::new(Gateway::new(args, passwords));
     let runtime = Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(serve(gateway, options, tls.transpose()?))
@@ -128,18 +125,18 @@ fn start_thread(name: String) -> std::io::Result<Handle> {
 }
 
 /// A gateway may well be started before its cluster, so it never gives up.
-async fn connect(gateway: Arc<Gateway>, options: Options) {
-    let mut connect_timeout = FIRST_CONNECT_TIMEOUT;
+async fn connect(gateway: Arc<Gateway>, mut options: Options) {
+    options.connect_timeout = FIRST_CONNECT_TIMEOUT;
     let client = loop {
-        let options = Options { connect_timeout, ..options.clone() };
-        match Client::connect(&gateway.args.seeds, options).await {
+        match Client::connect(&gateway.args.seeds, options.clone()).await {
             Ok(client) => break client,
             Err(error) => {
                 tracing::warn!(%error, "can't reach the cluster yet ({SEED_ADVICE})");
                 gateway.seed_problem.send_replace(error.to_string());
             }
         }
-        connect_timeout = Options::default().connect_timeout.min(connect_timeout * 8);
+        options.connect_timeout =
+            Options::default().connect_timeout.min(options.connect_timeout * 8);
         sleep(RETRY_PAUSE).await;
     };
     tracing::info!(cluster_id = %client.cluster_id(), "reached the cluster");

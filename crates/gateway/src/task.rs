@@ -48,12 +48,12 @@ async fn attempt(chunk: &Chunk<'_>, database: Database, task: &Task) -> Result<R
         }
         Task::CountKeys => Reply::Integer(client.key_count().await? as i64),
         Task::FlushDatabase => client.flush_database().await.map(|()| Reply::OK)?,
-        Task::FlushAll => client.flush_all().await.map(|()| Reply::OK)?,
+        Task::FlushAll => client.admin().flush_all().await.map(|()| Reply::OK)?,
         Task::Info(_) | Task::SlowLog(_) => unreachable!("these need no cluster"),
         Task::Status => json(json!(Status::new(client.status().await))),
         Task::Cluster => json(cluster(&chunk.worker.gateway, client)),
         Task::Explain(key) => json(explanation(key, &client.explain(key.clone()).await?)),
-        Task::Move(target, keys) => match client.move_to(*target, keys.clone()).await {
+        Task::Move(target, keys) => match client.admin().move_to(*target, keys.clone()).await {
             Err(Error::Unknown(reason)) => Reply::Error(name_all(Failure::Unknown, keys, &reason)),
             moved => Reply::Integer(moved? as i64),
         },
@@ -62,7 +62,7 @@ async fn attempt(chunk: &Chunk<'_>, database: Database, task: &Task) -> Result<R
         }
         Task::Load(entries, if_exists) => dump::load(client, entries.clone(), *if_exists).await?,
         Task::Order(order) => {
-            let result = client.order(order.clone()).await;
+            let result = client.admin().order(order.clone()).await;
             tracing::info!(?order, ?result, "passed on an operator's order");
             if result? == Effect::Pending { Reply::Simple("PENDING") } else { Reply::OK }
         }

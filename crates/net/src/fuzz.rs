@@ -11,7 +11,6 @@ use huddle_wire::founding::ClusterId;
 use huddle_wire::version::Versions;
 
 use crate::hello::{Greeting, admit, receive_greeting};
-use crate::http::{Response, serve_connection};
 use crate::{Caller, Connection, Hello, Port, Welcome};
 
 #[global_allocator]
@@ -30,7 +29,10 @@ fn finish<T>(future: impl Future<Output = T>) -> T {
 }
 
 #[test]
+#[cfg(feature = "http")]
 fn fuzz_http() {
+    use crate::http::{Response, serve_connection};
+
     let examples = [
         "GET /metrics?a=b HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer secret\r\n\r\n",
         "HEAD http://x/ HTTP/1.0\r\nConnection: keep-alive\r\n\r\nGET / HTTP/1.0\r\n\r\n",

@@ -21,6 +21,7 @@ mod frames;
 #[cfg(test)]
 mod fuzz;
 mod hello;
+#[cfg(feature = "http")]
 pub mod http;
 mod password;
 mod security;

@@ -94,30 +94,28 @@ pub struct Change {
 impl Change {
     /// Makes `key` a string without an expiry, whatever it holds.
     pub fn set(key: impl Into<Bytes>, value: impl Into<Bytes>) -> Self {
-        let edit = Edit::Replace { value: Some(value.into()), condition: Condition::Always };
-        Self { key: key.into(), edit }
+        Self::set_if(key, value, Condition::Always)
+    }
+
+    /// The same, if `condition` holds.
+    pub fn set_if(key: impl Into<Bytes>, value: impl Into<Bytes>, condition: Condition) -> Self {
+        Self { key: key.into(), edit: Edit::Replace { value: Some(value.into()), condition } }
     }
 
     /// Deletes `key`, whatever it holds.
     pub fn delete(key: impl Into<Bytes>) -> Self {
-        Self { key: key.into(), edit: Edit::Replace { value: None, condition: Condition::Always } }
+        Self::delete_if(key, Condition::Always)
+    }
+
+    /// The same, if `condition` holds.
+    pub fn delete_if(key: impl Into<Bytes>, condition: Condition) -> Self {
+        Self { key: key.into(), edit: Edit::Replace { value: None, condition } }
     }
 
     /// Runs operations on `key`, in order and all at one instant. If there is no room for the
     /// result, none of them takes effect.
     pub fn run(key: impl Into<Bytes>, operations: Vec<Operation>) -> Self {
         Self { key: key.into(), edit: Edit::Run(operations) }
-    }
-
-    /// Makes a set or a delete depend on `condition`.
-    ///
-    /// # Panics
-    ///
-    /// On a change made by [`Change::run`], whose operations carry their own conditions.
-    #[must_use]
-    pub fn when(self, condition: Condition) -> Self {
-        let Edit::Replace { value, .. } = self.edit else { panic!("a run takes no condition") };
-        Self { key: self.key, edit: Edit::Replace { value, condition } }
     }
 }
 
@@ -145,6 +143,7 @@ pub enum Written {
 
 /// Why a query or write wasn't begun. Nothing was sent, and nothing changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
 pub enum Rejected {
     /// A key breaks the limit.
     #[error("a key is longer than {KEY_BYTES_MAX} bytes")]

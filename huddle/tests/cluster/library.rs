@@ -1,5 +1,7 @@
 //! The client library against real servers.
 
+use std::time::Duration;
+
 use huddle_client::*;
 use huddle_launch::{Process, Signal};
 use tokio::runtime::{Builder, Runtime};
@@ -9,7 +11,9 @@ use crate::support::{TestCluster, eventually, keys, succeeds, wait_until};
 fn connect(cluster: &TestCluster, runtime: &Runtime, router: RouterOptions) -> Client {
     let seeds: Vec<_> =
         cluster.manifest.servers.iter().map(|server| &server.peer_address).collect();
-    runtime.block_on(Client::connect(&seeds, Options { router, ..Options::default() })).unwrap()
+    let mut options = Options::default();
+    options.router = router;
+    runtime.block_on(Client::connect(&seeds, options)).unwrap()
 }
 
 /// Gives each of some new keys `value`, however long that takes.
@@ -23,6 +27,41 @@ fn fill(client: &Client, runtime: &Runtime, count: usize, value: &Bytes) -> Vec<
         unsaved.is_empty()
     });
     keys
+}
+
+#[test]
+fn the_everyday_calls_do_what_their_redis_commands_do() {
+    let (cluster, runtime) = (TestCluster::start(6), Runtime::new().unwrap());
+    let first = connect(&cluster, &runtime, RouterOptions::default());
+    fill(&first, &runtime, 20, &"ready".into());
+    let calls = runtime.spawn(async move {
+        let client = first.sibling();
+        drop(first);
+        client.mset([("tea", "4.50"), ("pot", "19")]).await?;
+        let prices = client.mget(["tea", "pot", "cup"].map(String::from)).await?;
+        assert_eq!(prices, [Some("4.50".into()), Some("19".into()), None]);
+        assert!(!client.set_if("tea", "5", Condition::Absent).await?);
+        assert!(client.set_if("tea", "5", Condition::Equals("4.50".into())).await?);
+        assert_eq!((client.incr("tea", 2).await?, client.incr("new", -1).await?), (7, -1));
+        assert_eq!((client.del("tea").await?, client.del("tea").await?), (true, false));
+
+        assert_eq!(client.hset("cart", [("tea", "2"), ("pot", "1")]).await?, 2);
+        assert_eq!(client.hget("cart", "tea").await?, Some("2".into()));
+        assert_eq!(
+            (client.hget("cart", "cup").await?, client.hget("no", "cup").await?),
+            (None, None)
+        );
+        assert!(matches!(client.hget("pot", "lid").await, Err(Error::WrongType { .. })));
+        assert!(matches!(client.incr("cart", 1).await, Err(Error::Unsaved(_))));
+
+        assert!(client.expire("pot", Duration::MAX).await?);
+        assert_eq!(client.get("pot").await?, Some("19".into()));
+        assert!(client.expire("pot", Duration::ZERO).await?);
+        assert!(!client.expire("pot", Duration::from_secs(1)).await?);
+        client.set("pot", [0, 255]).await?;
+        client.get("pot").await
+    });
+    assert_eq!(runtime.block_on(calls).unwrap(), Ok(Some(vec![0, 255].into())));
 }
 
 #[test]
@@ -64,7 +103,7 @@ fn every_way_of_reading_finds_what_another_client_moved() {
     let (value, target) = (Bytes::from("in stock"), CellId(1));
     let keys = fill(&mover, &runtime, 60, &value);
     wait_until("all has moved", || {
-        let _ = runtime.block_on(mover.move_to(target, keys.clone()));
+        let _ = runtime.block_on(mover.admin().move_to(target, keys.clone()));
         runtime.block_on(mover.locate(keys.clone())).is_ok_and(|cells| cells.values == [target; 60])
     });
 
@@ -96,8 +135,8 @@ fn a_move_is_not_refused_by_a_map_from_before_its_target_started() {
     cluster.leader(1);
     assert!(client.map().cell(CellId(1)).is_none());
 
-    stalled.block_on(client.move_to(CellId(1), keys.clone())).unwrap();
-    let refused = stalled.block_on(client.move_to(CellId(2), keys));
+    stalled.block_on(client.admin().move_to(CellId(1), keys.clone())).unwrap();
+    let refused = stalled.block_on(client.admin().move_to(CellId(2), keys));
     assert_eq!(refused, Err(Error::Refused("there is no cell 2 that takes items".into())));
 }
 
@@ -120,7 +159,7 @@ fn with_the_coordinator_and_a_cell_down_errors_are_exact_and_moves_dont_fall() {
     let [killed, paused, _] = map.coordinator.servers;
     let down = map.cell_of(killed).unwrap();
     let moves = eventually("some have moved", || {
-        let _ = runtime.block_on(client.move_to(CellId(1 - down.0), keys[..20].to_vec()));
+        let _ = runtime.block_on(client.admin().move_to(CellId(1 - down.0), keys[..20].to_vec()));
         Some(runtime.block_on(client.status()).moves).filter(|&moves| moves > 0)
     });
     let cells = eventually("all are found", || runtime.block_on(client.locate(keys.clone())).ok());
@@ -138,7 +177,7 @@ fn with_the_coordinator_and_a_cell_down_errors_are_exact_and_moves_dont_fall() {
         let error = runtime.block_on(client.exists(keys.clone())).unwrap_err();
         matches!(error, Error::Unreachable { keys, .. } if keys == lost)
     });
-    let refused = runtime.block_on(client.delete(lost[0].clone()));
+    let refused = runtime.block_on(client.del(lost[0].clone()));
     assert!(matches!(refused, Err(Error::Unsaved(it)) if it.not_applied == lost[..1]));
     let status = runtime.block_on(client.status());
     assert!(status.moves >= moves && status.overview.is_none());
@@ -156,7 +195,7 @@ fn databases_are_scanned_counted_and_flushed_apart_wherever_their_items_are() {
         fill(&ninth, &runtime, 40, &"ninth".into()),
     );
     wait_until("the ninth's have moved", || {
-        let _ = runtime.block_on(ninth.move_to(CellId(1), keys[..40].to_vec()));
+        let _ = runtime.block_on(ninth.admin().move_to(CellId(1), keys[..40].to_vec()));
         let cells = runtime.block_on(ninth.locate(keys[..40].to_vec()));
         cells.is_ok_and(|cells| cells.values == [CellId(1); 40])
     });
@@ -187,7 +226,7 @@ fn databases_are_scanned_counted_and_flushed_apart_wherever_their_items_are() {
     assert_eq!(count(&ninth), 0);
     keys.sort();
     assert_eq!(scan(&first, ScanOptions::default()), keys);
-    eventually("all is flushed", || runtime.block_on(ninth.flush_all()).ok());
+    eventually("all is flushed", || runtime.block_on(ninth.admin().flush_all()).ok());
     wait_until("nothing is counted", || {
         runtime.block_on(first.key_counts()) == Ok([KeyCount::default(); DATABASES])
     });

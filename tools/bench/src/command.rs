@@ -126,8 +126,8 @@ fn choose_target(args: &Args, trace: &Trace) -> anyhow::Result<Target> {
 
 fn direct_target(args: &Args, gateway: Endpoint) -> anyhow::Result<Target> {
     let cluster = gateway.cluster()?;
-    let security = huddle_net::Security::load(args.certs.as_deref())?;
-    let mut options = Options { security, ..Options::default() };
+    let mut options = Options::default();
+    options.security = huddle_net::Security::load(args.certs.as_deref())?;
     options.router.copies = args.copies.unwrap_or(cluster.copies);
     options.router.mirrors = args.mirrors.unwrap_or(cluster.mirrors);
     options.router.hint_bytes_max = args.hint_bytes.unwrap_or(options.router.hint_bytes_max);

@@ -149,7 +149,7 @@ fn keep_busy(shop: &mut Shop, random: &mut SmallRng) {
         8 => shop.router().read(now, keys, Want::Presence),
         9 | 10 => shop.router().write(now, keys.iter().map(set).collect()),
         11 => {
-            let swap = set(&keys[0]).when(Condition::Equals("value".into()));
+            let swap = Change::set_if(keys[0].clone(), "value", Condition::Equals("value".into()));
             shop.router().write(now, vec![swap, Change::delete(keys[1].clone())])
         }
         12 => return operate(shop, keys, random),

@@ -24,7 +24,7 @@ fn changes_follow_redirects_and_those_to_one_key_keep_their_order() {
     let (mut cluster, key) = (FakeCluster::warm(2, plain()), keys("a", 1));
     cluster.put(&key, Some(CellId(1 - cluster.home(&key[0]).0)));
     let written = cluster.write(vec![
-        Change::set("a0", "1").when(Condition::Absent),
+        Change::set_if("a0", "1", Condition::Absent),
         Change::delete("a0"),
         Change::set("b", "1"),
         Change::set("a0", "2"),
