@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 
 use crate::common::Common;
 use crate::copies::Workload;
-use crate::server::{Link, Need, Server};
+use crate::server::{InCell, Link, Need, Server};
 use crate::silence::Silences;
 use crate::slowness::MedianLatency;
 use crate::{Output, Port};
@@ -231,9 +231,12 @@ impl Cluster {
             }
         }
         let candidates = seats.into_iter().filter(|&id| Some(id) != except);
+        let reports = seats.iter().filter_map(|id| Some(self.servers.get(id)?.last_report()));
+        let (latest_load, leader) = (reports.max().unwrap_or_default().1, self.leader(cell));
         let ranked = candidates.filter_map(|id| {
-            let chance = self.random.random();
-            Some((self.connect(now, id).rank(now, need, chance)?, id))
+            let (in_cell, chance) =
+                (InCell { latest_load, leads: Some(id) == leader }, self.random.random());
+            Some((self.connect(now, id).rank(now, need, in_cell, chance)?, id))
         });
         ranked.min().map(|(_, id)| id)
     }
@@ -249,7 +252,7 @@ impl Cluster {
         let ranked = (first..first + MIRROR_CHOICES.min(width)).filter_map(|place| {
             let (cell, id) = self.mirror_at(place % width)?;
             let chance = self.random.random();
-            Some((self.connect(now, id).rank(now, Need::Any, chance)?, cell, id))
+            Some((self.connect(now, id).rank(now, Need::Any, InCell::default(), chance)?, cell, id))
         });
         ranked.min().map(|(_, cell, id)| (cell, id))
     }

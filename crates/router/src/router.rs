@@ -302,7 +302,7 @@ impl Router {
 
     fn take_in_flight(&mut self, id: RequestId) -> Option<SentRequest> {
         let sent = self.shared.in_flight.take(id)?;
-        self.shared.cluster.server(sent.server).reads_awaited -= u32::from(sent.is_read());
+        *self.shared.cluster.server(sent.server).awaited(sent.is_read()) -= 1;
         Some(sent)
     }
 

@@ -38,6 +38,9 @@ const AVOIDANCE_MAX: Duration = Duration::from_secs(3);
 /// that a leader, which alone advises copies, still gets reads. Guessed.
 const LOAD_FLOOR: u32 = 150;
 const LOAD_MAX: u32 = 1000;
+/// A leader's weight is raised by as many thousandths as its cell's load, up to this many. Routers
+/// that went by loads alone would stop avoiding it before it was as idle as its followers.
+const LEADER_HANDICAP_MAX: u32 = 500;
 /// How many reads may be outstanding at a server that has just refused one. Guessed.
 const READS_ALLOWED_MIN: u32 = 4;
 /// A server in another domain ranks as if this many more reads were outstanding, so a queue at the
@@ -45,6 +48,10 @@ const READS_ALLOWED_MIN: u32 = 4;
 const REMOTE_PENALTY_READS: u32 = 16;
 /// The same for a slow server. Derived: a healthy server in another domain comes first.
 const SLOW_PENALTY_READS: u32 = 2 * REMOTE_PENALTY_READS;
+
+/// A leader ranks as if one more read were outstanding for this many of the router's writes. Guessed:
+/// one write in flight is usual, and only waits for disks.
+const WRITES_PER_PENALTY_READ: u32 = 2;
 
 /// Which replica a request needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,13 +75,21 @@ impl Default for Link {
     }
 }
 
+/// What ranking a server needs to know of its cell.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct InCell {
+    /// The load that any of the cell's replicas reported last.
+    pub latest_load: u32,
+    pub leads: bool,
+}
+
 /// Lower is better, field by field.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Rank {
     /// Among servers that have all failed lately, this makes retries take turns.
     failed_at: Option<Time>,
     /// A paused server stops being picked at its first unanswered read, long before any timeout.
-    /// It includes the penalties for distance and slowness.
+    /// It includes the penalties for distance, slowness and a backlog of writes.
     reads_awaited: u32,
     load: u64,
 }
@@ -94,6 +109,8 @@ pub(crate) struct Server {
     pub is_remote: bool,
     pub slowness: Slowness,
     pub reads_awaited: u32,
+    /// Writes and pages of scans. A read on the same connection would wait behind them.
+    others_awaited: u32,
     /// A concurrency limit, like TCP's slow start: any refused read resets it, and each read
     /// served raises it by one. Reads beyond it wait in the router, where they cost the server
     /// nothing.
@@ -115,6 +132,11 @@ pub(crate) struct Server {
 impl Server {
     pub fn new(liveness: Arc<Liveness>) -> Self {
         Self { liveness, ..Self::default() }
+    }
+
+    /// The count of outstanding reads, or of other requests.
+    pub fn awaited(&mut self, is_read: bool) -> &mut u32 {
+        if is_read { &mut self.reads_awaited } else { &mut self.others_awaited }
     }
 
     pub fn is_stalled(&self, now: Time) -> bool {
@@ -140,7 +162,7 @@ impl Server {
     }
 
     /// How good a choice it is; none if nothing can be sent to it. `chance` is random.
-    pub fn rank(&self, now: Time, need: Need, chance: u8) -> Option<Rank> {
+    pub fn rank(&self, now: Time, need: Need, in_cell: InCell, chance: u8) -> Option<Rank> {
         let is_full = need == Need::Any && self.is_at_concurrency_limit();
         if self.link != Link::Open || self.is_stalled(now) || is_full {
             return None;
@@ -151,18 +173,31 @@ impl Server {
             }
             Need::Leader => self.refused_within(now, AVOIDANCE_MIN),
         };
-        // Every router sees much the same loads, so without a random factor all would pick one
-        // server. A load halves with each second of age, or a server that was busy once would never
-        // be asked again. It is squared, or a leader's other work would leave it a tenth busier
-        // than its followers.
-        let load = self.load.min(LOAD_MAX) >> (now - self.replied_at).as_secs().min(31);
         let penalty = u32::from(self.is_remote) * REMOTE_PENALTY_READS
-            + u32::from(self.slowness.is_avoided(now)) * SLOW_PENALTY_READS;
+            + u32::from(self.slowness.is_avoided(now)) * SLOW_PENALTY_READS
+            + (self.others_awaited / WRITES_PER_PENALTY_READ).min(REMOTE_PENALTY_READS);
         Some(Rank {
             failed_at: is_avoided.then_some(self.failed_at),
             reads_awaited: self.reads_awaited + if need == Need::Any { penalty } else { 0 },
-            load: u64::from(load + LOAD_FLOOR).pow(2) * (u64::from(chance) + 128),
+            // Every router sees much the same loads, so without a random factor all would pick one
+            // server.
+            load: self.weighted_load(now, in_cell) * (u64::from(chance) + 128),
         })
+    }
+
+    /// When it last reported its load, and that load.
+    pub fn last_report(&self) -> (Time, u32) {
+        (self.replied_at, self.load.min(LOAD_MAX))
+    }
+
+    /// With each second of age, a load moves halfway to the cell's latest, or a server that was busy
+    /// once would never be asked again. It is squared, so that a small difference moves many reads.
+    fn weighted_load(&self, now: Time, InCell { latest_load, leads }: InCell) -> u64 {
+        let (reported_at, reported) = self.last_report();
+        let halvings = (now - reported_at).as_secs().min(31);
+        let load = latest_load - (latest_load >> halvings) + (reported >> halvings);
+        let handicap = if leads { latest_load.min(LEADER_HANDICAP_MAX) } else { 0 };
+        u64::from(load + LOAD_FLOOR).pow(2) * u64::from(1000 + handicap)
     }
 
     /// The part of its CPU that it last said was in use. That halves with each second of age.

@@ -173,7 +173,7 @@ impl Search {
         let ticket = self.ticket;
         let sent =
             SentRequest { ticket, server, cell, positions, purpose, sent_at: now, late: false };
-        shared.cluster.server(server).reads_awaited += u32::from(sent.is_read());
+        *shared.cluster.server(server).awaited(sent.is_read()) += 1;
         let (id, sent) = shared.in_flight.add(sent);
         for &position in &sent.positions {
             let key_search = &mut self.per_key[position as usize];

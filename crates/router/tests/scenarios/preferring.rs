@@ -1,7 +1,7 @@
 //! Preferring replicas that are fast, and near.
 
 use bytes::Bytes;
-use huddle_router::{Options, Want};
+use huddle_router::{Change, Options, Want};
 use huddle_wire::{CellId, ServerId};
 
 use crate::assert_whole;
@@ -85,6 +85,29 @@ fn a_cell_whose_replicas_are_all_slow_is_read_as_usual() {
     let cost = run(&mut cluster, &set, 600);
     assert!(cost.reads.iter().sum::<usize>() <= 603, "{cost:?}");
     assert!(cost.reads.iter().all(|&reads| reads > 100), "{cost:?}");
+}
+
+#[test]
+fn a_router_that_seldom_reads_a_cell_still_spares_its_busy_leader() {
+    let (mut cluster, set) = one_cell(None);
+    cluster.loads.extend([(FOLLOWER, 450), (LEADER, 550), (ServerId(2), 450)]);
+    let mut at_leader = 0;
+    for _ in 0..300 {
+        at_leader += run(&mut cluster, &set, 1).reads[LEADER.0 as usize];
+        cluster.wait(millis(2000));
+    }
+    assert!((3..50).contains(&at_leader), "{at_leader}");
+}
+
+#[test]
+fn reads_do_not_queue_behind_the_routers_own_writes() {
+    let (mut cluster, set) = one_cell(None);
+    cluster.delays.insert(LEADER, millis(200));
+    for key in keys("written", 8) {
+        cluster.begin_write(vec![Change::set(key, "new")]);
+    }
+    cluster.wait(millis(1));
+    assert_eq!(run(&mut cluster, &set, 30).reads[LEADER.0 as usize], 0);
 }
 
 #[test]
