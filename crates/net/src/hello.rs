@@ -79,7 +79,8 @@ impl Hello {
 pub enum Caller {
     /// A router or an operator. It sends `Request`s to a data port, or `Control`s to a peer port.
     Router,
-    /// A server. It sends `PeerMessage`s to a peer port, and gets nothing back.
+    /// A server. It sends `PeerMessage`s to a peer port. Since 0.4 it may get back a `Sender`, and
+    /// then `PeerMessage`s.
     Server(ServerId),
 }
 

@@ -12,12 +12,13 @@
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
-use huddle_net::{Caller, Connection, Error, FrameReader, Hello, clock};
+use bytes::Bytes;
+use huddle_net::{Caller, Connection, Error, FrameReader, FrameWriter, Hello, clock};
 use huddle_node::Node;
 use huddle_store::Fetch;
 use huddle_wire::codec::{Encoded, Message};
@@ -32,13 +33,14 @@ use tokio::time::sleep_until;
 
 use crate::cpu::CpuMeter;
 use crate::data_port::RequestHandler;
-use crate::inbound::{Inbound, Totals};
-use crate::outbound::Outbound;
+use crate::inbound::Inbound;
+use crate::outbound::{Deliver, Outbound};
+use crate::ports::AcceptConfig;
 use crate::readers::{Readers, ToNode};
 use crate::status_log::StatusLog;
 
 /// The most frames taken from one connection before the others get a turn. Guessed.
-const TURN_FRAMES_MAX: usize = 64;
+pub const TURN_FRAMES_MAX: usize = 64;
 /// Requests from the reading threads get the node for this long at a time. Guessed.
 const READERS_TURN: Duration = Duration::from_millis(1);
 /// An outbound connection is closed after one to two of these without a message. Guessed.
@@ -70,16 +72,32 @@ pub struct Server {
 
 impl Server {
     /// A server without connections. The node's disks must notify `wake`.
-    pub fn new(node: Node, outbound: Outbound, wake: Arc<Notify>, totals: Arc<Totals>) -> Self {
-        let (inbound, map_frame) = (Inbound::new(0, totals), Default::default());
-        Self { node, inbound, outbound, wake, readers: None, controls: 0, map_frame }
+    pub fn new(node: Node, config: &AcceptConfig, wake: Arc<Notify>) -> Shared {
+        Rc::new_cyclic(|server: &Weak<RefCell<Self>>| {
+            let server = server.clone();
+            let deliver: Deliver = Rc::new(move |sender, frame| {
+                server.upgrade().ok_or(Error::Closed)?.borrow_mut().handle_peer(sender, frame)
+            });
+            let (cluster, security) = (config.cluster.clone(), config.security.clone());
+            let outbound = Outbound::new(cluster, node.as_sender(), security, deliver);
+            let (inbound, map_frame) = (Inbound::new(0, config.totals.clone()), Default::default());
+            RefCell::new(Self {
+                node,
+                inbound,
+                outbound,
+                wake,
+                readers: None,
+                controls: 0,
+                map_frame,
+            })
+        })
     }
 
     /// Does what can be done for one connection to the peer port. Ready once it is finished.
     fn poll_peer(
         &mut self,
         context: &mut Context,
-        (id, hello): (ConnectionId, &Hello),
+        (id, sender): (ConnectionId, Option<Sender>),
         reader: &mut FrameReader,
     ) -> Poll<Result<(), Error>> {
         for _ in 0..TURN_FRAMES_MAX {
@@ -87,26 +105,43 @@ impl Server {
                 return Poll::Pending;
             }
             let frame = ready!(reader.poll_frame(context))?;
-            let now = clock::now();
-            match hello.caller {
-                Caller::Router => {
-                    self.controls += 1;
-                    self.node.handle_control(now, id, Message::decode(frame)?);
-                }
-                Caller::Server(server) => {
-                    let Hello { cluster_id, versions, address_hash, .. } = *hello;
-                    let sender = Sender { server, cluster_id, versions, address_hash };
-                    self.node.handle_peer(now, sender, Message::decode(frame)?);
-                    if let Some(id) = self.node.poll_duplicate_id() {
-                        tracing::warn!(%id, "two machines have one --id: ignoring the later one");
-                    }
-                }
+            if let Some(sender) = sender {
+                self.handle_peer(sender, frame)?;
+            } else {
+                self.controls += 1;
+                self.node.handle_control(clock::now(), id, Message::decode(frame)?);
+                self.after_input();
             }
-            self.after_input();
         }
         // This wakes the task only after those whose sockets have become ready meanwhile.
         _ = pin!(tokio::task::yield_now()).poll(context);
         Poll::Pending
+    }
+
+    /// Takes a frame from another server, whichever of the two opened the connection.
+    pub fn handle_peer(&mut self, sender: Sender, frame: Bytes) -> Result<(), Error> {
+        self.node.handle_peer(clock::now(), sender, Message::decode(frame)?);
+        if let Some(id) = self.node.poll_duplicate_id() {
+            tracing::warn!(%id, "two machines have one --id: ignoring the later one");
+        }
+        self.after_input();
+        Ok(())
+    }
+
+    /// Adds a connection to the peer port. Its writing half may become the link to its caller.
+    fn add_peer(
+        &mut self,
+        sender: Option<Sender>,
+        writer: FrameWriter,
+        task: Waker,
+    ) -> ConnectionId {
+        let Some(caller) = sender.filter(|&it| self.outbound.wants_way_back(it)) else {
+            return self.inbound.add(writer, task);
+        };
+        let unused = Connection::new(tokio::io::empty(), tokio::io::sink()).writer;
+        let id = self.inbound.add(unused, task);
+        self.outbound.add_way_back(id, caller, writer);
+        id
     }
 
     /// Whether nothing is waiting to be written.
@@ -215,18 +250,24 @@ impl RequestHandler for Server {
 pub async fn serve_peer(server: Shared, connection: Connection, hello: Hello) {
     let Connection { mut reader, writer } = connection;
     let task = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
-    let id = server.borrow_mut().inbound.add(writer, task);
+    let Hello { caller, cluster_id, versions, address_hash, .. } = hello;
+    let sender = match caller {
+        Caller::Server(server) => Some(Sender { server, cluster_id, versions, address_hash }),
+        Caller::Router => None,
+    };
+    let id = server.borrow_mut().add_peer(sender, writer, task);
     let ended = poll_fn(|context| {
         let mut server = server.borrow_mut();
         server.inbound.flush(id);
-        let result = server.poll_peer(context, (id, &hello), &mut reader);
+        let result = server.poll_peer(context, (id, sender), &mut reader);
         server.inbound.set_receiving(id, reader.held_bytes());
         server.inbound.flush_all();
         result
     });
     if let Err(error @ (Error::Malformed(_) | Error::TooLong(_))) = ended.await {
-        tracing::debug!(caller = ?hello.caller, %error, "closing a connection to the peer port");
+        tracing::debug!(?caller, %error, "closing a connection to the peer port");
     }
+    sender.inspect(|it| server.borrow_mut().outbound.remove_way_back(id, it.server));
     server.borrow_mut().handle_closed(id);
 }
 
@@ -279,7 +320,8 @@ pub async fn drive(server: Shared, mut cpu_meter: CpuMeter) {
             continue;
         }
         if due != timer_at {
-            timer.as_mut().reset(clock::instant(due));
+            // A timer that is only reset to a later time still wakes the thread at the earlier one.
+            timer.set(sleep_until(clock::instant(due)));
             timer_at = due;
         }
         tokio::select! {

@@ -22,7 +22,6 @@ mod ports;
 mod readers;
 mod status_log;
 
-use std::cell::RefCell;
 use std::io::{self, ErrorKind};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -40,7 +39,6 @@ use crate::cpu::{CpuMeter, CpuScope};
 use crate::disks::Disks;
 use crate::event_loop::{Server, Shared};
 use crate::folder::{Folder, Locked};
-use crate::outbound::Outbound;
 use crate::ports::AcceptConfig;
 use crate::readers::{Published, Readers};
 
@@ -99,16 +97,10 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let node = Node::new(config, Box::new(disks), clock::now());
     // Only now, so that a fault in opening the disks ends the process instead of repeating.
     memory_faults::restart_on_fault()?;
-    let outbound = Outbound::new(args.cluster.clone(), node.as_sender(), security.clone());
     let open_files_max = usize::try_from(huddle_net::raise_open_file_limit()).unwrap_or(usize::MAX);
     let (cluster, threads, totals) = (args.cluster.clone(), args.threads(), Arc::default());
     let accept_config = AcceptConfig { cluster, security, open_files_max, threads, totals };
-    let server = Rc::new(RefCell::new(Server::new(
-        node,
-        outbound,
-        wake.clone(),
-        accept_config.totals.clone(),
-    )));
+    let server = Server::new(node, &accept_config, wake.clone());
     if threads > 1 {
         let (readers, from_threads) = Readers::new(threads, accept_config.clone(), wake, published);
         server.borrow_mut().readers = Some(Rc::new(readers));

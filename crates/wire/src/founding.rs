@@ -52,7 +52,7 @@ impl Affiliation {
 }
 
 /// The server that sent a message, as its handshake described it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sender {
     /// Its id.
     pub server: ServerId,

@@ -18,6 +18,7 @@ use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::control::{Control, Notice};
+use crate::founding::Sender;
 use crate::peer::PeerMessage;
 use crate::version::rehearsal;
 pub use outbox::Outbox;
@@ -95,7 +96,7 @@ macro_rules! postcard_messages {
     )*};
 }
 
-postcard_messages!(Control, Notice);
+postcard_messages!(Control, Notice, Sender);
 
 /// These end with a checksum, because what they carry is written to logs unread. Damage that TCP
 /// missed would otherwise stay on a replica's disk for good.

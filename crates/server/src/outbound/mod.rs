@@ -1,0 +1,173 @@
+//! The connections (*links*) on which this server sends to others.
+//!
+//! A link is opened by the first message for a server, and closed once it has been idle for a
+//! while. Protocol logic repeats whatever matters, so a link drops messages freely: when its queue
+//! is full, when it can't connect, and when it breaks.
+//!
+//! Two servers *share* one connection when they can: the one with the higher id sends on the
+//! connection that the other has opened, first saying who it is. TCP's acknowledgements then ride
+//! on the answers. On a connection that goes one way, each message costs a second packet.
+
+mod link;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use huddle_net::{Caller, FrameWriter, Hello, Port, Security};
+use huddle_wire::codec::Message;
+use huddle_wire::founding::Sender;
+use huddle_wire::{ConnectionId, KeyHash, ServerId};
+use rustc_hash::FxHashMap;
+use tokio::task::{JoinHandle, spawn_local};
+
+pub use self::link::Deliver;
+use self::link::{Call, Queue};
+
+/// Messages for a server that has this much unsent are dropped. Guessed.
+const QUEUED_BYTES_MAX: usize = 16 << 20;
+
+struct Link {
+    address: String,
+    queue: Rc<RefCell<Queue>>,
+    task: JoinHandle<()>,
+    /// The inbound connection that it writes on, unless it has its own.
+    shares: Option<ConnectionId>,
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+/// The unused half of a connection that another server has opened.
+struct WayBack {
+    connection: ConnectionId,
+    caller: Sender,
+    writer: FrameWriter,
+}
+
+/// This server's links.
+pub struct Outbound {
+    /// The cluster's name.
+    cluster: String,
+    me: Sender,
+    security: Security,
+    deliver: Deliver,
+    open: FxHashMap<ServerId, Link>,
+    ways_back: FxHashMap<ServerId, WayBack>,
+    /// Messages handed over, ever.
+    pub sent: u64,
+    /// Those of them that found a full queue.
+    pub dropped: u64,
+}
+
+impl Outbound {
+    /// No links yet, for the server `me` of the cluster called `cluster`.
+    pub fn new(cluster: String, me: Sender, security: Security, deliver: Deliver) -> Self {
+        let (open, ways_back) = Default::default();
+        Self { cluster, me, security, deliver, open, ways_back, sent: 0, dropped: 0 }
+    }
+
+    /// Closes every link if the handshakes that opened them no longer describe this server.
+    pub fn set_identity(&mut self, me: Sender) {
+        if std::mem::replace(&mut self.me, me) != me {
+            self.open.clear();
+        }
+    }
+
+    /// Whether to send to this caller on the connection that it has opened. Only since 0.4 does a
+    /// caller read it. Of two machines with one id, the first keeps its place.
+    pub fn wants_way_back(&self, caller: Sender) -> bool {
+        let known = self.ways_back.get(&caller.server);
+        caller.server < self.me.server
+            && caller.versions.active.is_some_and(|version| version.is_at_least_0_4())
+            && known.is_none_or(|it| it.caller.address_hash == caller.address_hash)
+    }
+
+    /// Takes the writing half of such a connection. It must be told when that has ended.
+    pub fn add_way_back(&mut self, connection: ConnectionId, caller: Sender, writer: FrameWriter) {
+        self.ways_back.insert(caller.server, WayBack { connection, caller, writer });
+    }
+
+    /// A connection that `caller` opened has ended.
+    pub fn remove_way_back(&mut self, connection: ConnectionId, caller: ServerId) {
+        if self.ways_back.get(&caller).is_some_and(|it| it.connection == connection) {
+            self.ways_back.remove(&caller);
+        }
+        if self.open.get(&caller).is_some_and(|link| link.shares == Some(connection)) {
+            self.open.remove(&caller);
+        }
+    }
+
+    /// Queues a message. It is written once the caller yields, with any others queued by then.
+    pub fn push(&mut self, to: ServerId, address: &str, message: &impl Message) {
+        if let Some(way_back) = self.take_way_back(to, address) {
+            self.open.insert(to, self.share(way_back, address));
+        } else if self.open.get(&to).is_none_or(|link| link.address != address) {
+            self.open.insert(to, self.call(to, address));
+        }
+        self.sent += 1;
+        let mut queue = self.open[&to].queue.borrow_mut();
+        queue.is_used = true;
+        if queue.unsent_bytes() > QUEUED_BYTES_MAX {
+            self.dropped += 1;
+            return;
+        }
+        queue.frames.push(message);
+        if let Some(task) = queue.task.take() {
+            task.wake();
+        }
+    }
+
+    /// Closes the links that have had no message since the last call. A shared one is its caller's
+    /// to close.
+    pub fn close_idle(&mut self) {
+        let was_used = |link: &Link| std::mem::take(&mut link.queue.borrow_mut().is_used);
+        self.open.retain(|_, link| link.shares.is_some() || was_used(link));
+    }
+
+    /// How many connections it has opened, or is opening.
+    pub fn count(&self) -> usize {
+        self.open.values().filter(|link| link.shares.is_none()).count()
+    }
+
+    /// Whether everything queued has been written or dropped.
+    pub fn is_flushed(&self) -> bool {
+        self.open.values().all(|link| link.queue.borrow().unsent_bytes() == 0)
+    }
+
+    /// The caller must be the very machine that would be called. A link of this server's own is
+    /// given up only once it has nothing left to send.
+    fn take_way_back(&mut self, to: ServerId, address: &str) -> Option<WayBack> {
+        let caller = self.ways_back.get(&to)?.caller;
+        let is_busy = |link: &Link| link.shares.is_none() && link.queue.borrow().unsent_bytes() > 0;
+        let is_fit = caller.address_hash == KeyHash::of(address.as_bytes()).0
+            && caller.cluster_id == self.me.cluster_id
+            && !self.open.get(&to).is_some_and(is_busy);
+        is_fit.then(|| self.ways_back.remove(&to))?
+    }
+
+    fn share(&self, way_back: WayBack, address: &str) -> Link {
+        let queue = Rc::<RefCell<Queue>>::default();
+        let task = spawn_local(link::write_back(way_back.writer, self.me, queue.clone()));
+        Link { address: address.to_owned(), queue, task, shares: Some(way_back.connection) }
+    }
+
+    fn call(&self, to: ServerId, address: &str) -> Link {
+        let hello = Hello {
+            cluster: Some(self.cluster.clone()),
+            cluster_id: self.me.cluster_id,
+            caller: Caller::Server(self.me.server),
+            port: Port::Peer,
+            server: Some(to),
+            versions: self.me.versions,
+            address_hash: self.me.address_hash,
+        };
+        let (security, deliver) = (self.security.clone(), self.deliver.clone());
+        let call = Call { address: address.to_owned(), security, hello, deliver };
+        let queue = Rc::<RefCell<Queue>>::default();
+        let task = spawn_local(link::run(call, queue.clone()));
+        Link { address: address.to_owned(), queue, task, shares: None }
+    }
+}
