@@ -202,7 +202,11 @@ impl Replicas {
 
     fn open(&mut self, now: Time, group: Group, seats: Seats) -> Replica {
         let trust_own_disk = self.overridden.remove(&group);
-        let config = huddle_replica::Config { trust_own_disk, ..self.replica_config(seats) };
+        let config = huddle_replica::Config {
+            trust_own_disk,
+            defers_leader_syncs: group != Group::Coordinator,
+            ..self.replica_config(seats)
+        };
         self.disks.insert(group);
         Replica::new(config, self.storage.open(group), now)
     }

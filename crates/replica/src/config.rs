@@ -22,6 +22,9 @@ pub struct Config {
     /// The operator's override: rejoin with one peer's answer, or beside two empty disks.
     /// Acknowledged writes are lost if this disk is in fact old. It lapses once the group serves.
     pub trust_own_disk: bool,
+    /// Whether a leader syncs its own log only with its pings, while both followers' disks keep
+    /// up. It is worth it where the leader is busy, and entries are many.
+    pub defers_leader_syncs: bool,
     /// The same on all three replicas.
     pub timing: Timing,
     /// The log is trimmed to about this size, in memory and on disk. For a peer that is away or
@@ -39,6 +42,7 @@ impl Config {
             seats,
             may_bootstrap: false,
             trust_own_disk: false,
+            defers_leader_syncs: false,
             timing: Timing::default(),
             log_bytes_max: 32 << 20,
             seed,

@@ -5,7 +5,9 @@
 //! the leader asks a late follower what it holds in memory. Asking always would cost a message from
 //! each follower for each entry.
 //!
-//! Nothing here bears on safety: it only decides when to send and when to write.
+//! The leader's own disk is needed only then too, so that is also when it syncs at once.
+//!
+//! Nothing here bears on safety: it only decides when to send and when to sync.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,6 +21,8 @@ const LATE_MULTIPLE: u32 = 3;
 const ALLOWANCE: Duration = Duration::from_millis(1);
 /// It is late after this long, however slow the other is. Guessed: half a ping's interval.
 const PATIENCE_MAX: Duration = Duration::from_millis(50);
+/// After this many late batches in a row, the next counts as late at once. Guessed.
+const LATE_BATCHES_FOR_NO_PATIENCE: u32 = 3;
 /// Each batch moves the median by one part in this many. Guessed: it doubles within 12 batches.
 const MEDIAN_STEPS: u32 = 16;
 /// How long the longest wait is remembered. Guessed: several syncs of a slow disk.
@@ -35,6 +39,7 @@ pub(crate) struct Stragglers {
     sent_index: u64,
     quicker_index: u64,
     median_wait: Option<Duration>,
+    late_in_a_row: u32,
     /// The longest recent wait for both, and when it ended.
     longest_wait: (Duration, Time),
 }
@@ -58,22 +63,35 @@ impl Stragglers {
         let [first, second] = synced_indexes;
         self.note_quicker_follower(now, first.max(second));
         while let Some(batch) = self.batches.pop_front_if(|it| it.last_index <= first.min(second)) {
-            if now - batch.sent_at >= self.remembered_wait(now) {
-                self.longest_wait = (now - batch.sent_at, now);
+            let wait = now - batch.sent_at;
+            let was_late = wait >= self.patience();
+            self.late_in_a_row = if was_late { self.late_in_a_row.saturating_add(1) } else { 0 };
+            if wait >= self.remembered_wait(now) {
+                self.longest_wait = (wait, now);
             }
         }
     }
 
     /// When a follower is late, or was, unless both have synced everything by then.
     pub fn late_at(&self) -> Time {
-        let patience = self.median_wait.unwrap_or_default() * LATE_MULTIPLE + ALLOWANCE;
-        self.batches.front().map_or(Time::NEVER, |it| it.sent_at + patience.min(PATIENCE_MAX))
+        let is_expected = self.late_in_a_row >= LATE_BATCHES_FOR_NO_PATIENCE;
+        let patience = if is_expected { Duration::ZERO } else { self.patience() };
+        self.batches.front().map_or(Time::NEVER, |oldest| oldest.sent_at + patience)
+    }
+
+    /// When a follower will become late.
+    pub fn timeout(&self, now: Time) -> Time {
+        if now < self.late_at() { self.late_at() } else { Time::NEVER }
     }
 
     /// The longest that an entry has lately waited for both followers' disks, or still does.
     pub fn longest_wait(&self, now: Time) -> Duration {
         let present = self.batches.front().map_or(Duration::ZERO, |oldest| now - oldest.sent_at);
         present.max(self.remembered_wait(now))
+    }
+
+    fn patience(&self) -> Duration {
+        (self.median_wait.unwrap_or_default() * LATE_MULTIPLE + ALLOWANCE).min(PATIENCE_MAX)
     }
 
     fn remembered_wait(&self, now: Time) -> Duration {

@@ -117,6 +117,9 @@ pub trait Log {
     fn recover(&mut self) -> LogContents;
     /// Queues a write. Writes that queue up share one sync.
     fn write(&mut self, write: LogWrite) -> Ticket;
+    /// The same, but it causes no sync. It soon outlasts the process, and is durable with the next
+    /// [`Log::write`].
+    fn write_without_sync(&mut self, write: LogWrite) -> Ticket;
     /// The last write that is durable.
     fn synced(&self) -> Ticket;
 }

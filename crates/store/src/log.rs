@@ -2,7 +2,7 @@
 //!
 //! Entries are stored as the engine's plain pairs, keyed by index. Its own entries would save
 //! memory, but it panics on finding a hole in them, and damage must not be a crash loop. Every
-//! commit also writes a summary: the range of indexes, a digest and the state. What is recovered
+//! append also writes a summary: the range of indexes, a digest and the state. What is recovered
 //! must match the last summary exactly, so the only loss that goes unseen is that of a whole tail.
 
 use std::collections::VecDeque;
@@ -37,7 +37,12 @@ pub(crate) struct FileLog {
     recovered: LogContents,
     issued: Ticket,
     synced: Arc<AtomicU64>,
-    worker: Worker<LogWrite>,
+    worker: Worker<Job>,
+}
+
+struct Job {
+    write: LogWrite,
+    wants_sync: bool,
 }
 
 /// A log that has been read and checked, but not yet written to.
@@ -60,6 +65,12 @@ struct Writer {
 }
 
 impl FileLog {
+    fn send(&mut self, job: Job) -> Ticket {
+        self.worker.send(job);
+        self.issued.0 += 1;
+        self.issued
+    }
+
     /// Makes a log with one durable write in it, and closes it.
     pub fn create(context: Arc<Context>, first: LogWrite) -> Result<(), DiskError> {
         let mut writer = Writer::open(context, RecoveryMode::TolerateTailCorruption)?;
@@ -102,11 +113,16 @@ impl OpenedLog {
         writer.commit()?;
         let synced = Arc::new(AtomicU64::new(0));
         let progress = synced.clone();
-        let worker = Worker::start("log", writer.context.clone(), move |writes: Vec<LogWrite>| {
-            let count = writes.len() as u64;
-            writes.into_iter().try_for_each(|write| writer.add(write))?;
+        let mut written = 0;
+        let worker = Worker::start("log", writer.context.clone(), move |jobs: Vec<Job>| {
+            let wants_sync = jobs.iter().any(|job| job.wants_sync);
+            written += jobs.len() as u64;
+            jobs.into_iter().try_for_each(|job| writer.add(job.write))?;
+            if !wants_sync {
+                return writer.append(false);
+            }
             writer.commit()?;
-            progress.fetch_add(count, Ordering::Release);
+            progress.store(written, Ordering::Release);
             (writer.context.options.on_progress)();
             writer.purge()
         })?;
@@ -120,9 +136,11 @@ impl Log for FileLog {
     }
 
     fn write(&mut self, write: LogWrite) -> Ticket {
-        self.worker.send(write);
-        self.issued.0 += 1;
-        self.issued
+        self.send(Job { write, wants_sync: true })
+    }
+
+    fn write_without_sync(&mut self, write: LogWrite) -> Ticket {
+        self.send(Job { write, wants_sync: false })
     }
 
     fn synced(&self) -> Ticket {
@@ -254,6 +272,13 @@ impl Writer {
     }
 
     fn commit(&mut self) -> Result<(), DiskError> {
+        self.append(true)?;
+        self.context.log_commits.fetch_add(1, Ordering::Release);
+        Ok(())
+    }
+
+    /// Writes what has been added, and a summary.
+    fn append(&mut self, syncs: bool) -> Result<(), DiskError> {
         report_panics_to(&self.context);
         let (commits, Range { start, end }) = (self.context.commits(), self.indexes());
         let has_state = self.state.is_some().into();
@@ -263,8 +288,7 @@ impl Writer {
         // A fresh batch each time gives back the buffer of a large one.
         let mut batch = std::mem::take(&mut self.batch);
         batch.put(GROUP, SUMMARY_KEY.to_vec(), summary)?;
-        self.engine.write(&mut batch, true)?;
-        self.context.log_commits.fetch_add(1, Ordering::Release);
+        self.engine.write(&mut batch, syncs)?;
         Ok(())
     }
 

@@ -89,6 +89,7 @@ impl MemoryDisk {
         let log = MemoryLog {
             link: link.clone(),
             recovered: hardware.durable.log.clone(),
+            without_sync: Vec::new(),
             issued: Ticket(0),
         };
         let table = MemoryTable {
@@ -228,6 +229,8 @@ struct MemoryLog {
     link: Link,
     recovered: LogContents,
     issued: Ticket,
+    /// Writes that wait for another to be synced with. A crash loses them, as a power cut may.
+    without_sync: Vec<LogWrite>,
 }
 
 impl Log for MemoryLog {
@@ -236,10 +239,16 @@ impl Log for MemoryLog {
     }
 
     fn write(&mut self, write: LogWrite) -> Ticket {
+        let ticket = self.write_without_sync(write);
         if let Some(mut hardware) = self.link.hardware() {
-            hardware.log_queue.push_back(write);
+            hardware.log_queue.extend(self.without_sync.drain(..));
             hardware.sync_if_instant();
         }
+        ticket
+    }
+
+    fn write_without_sync(&mut self, write: LogWrite) -> Ticket {
+        self.without_sync.push(write);
         self.issued.0 += 1;
         self.issued
     }

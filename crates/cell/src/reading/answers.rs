@@ -7,7 +7,6 @@ use huddle_store::{self as store, Fetch, HEADS_ONLY};
 use huddle_wire::data::{Answer, Lookup, Read, ReadMode, Refusal};
 use huddle_wire::item::{Projection, Value};
 use huddle_wire::limits::{ARGUMENTS_BYTES_MAX, REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
-use huddle_wire::planted::{self, Bug};
 use huddle_wire::{CellId, KeyHash, MoveId, Time, UnixMillis, keyspace, probe};
 
 use crate::state::{Item, ItemKey, Location, Record, Section, Slots, lend_all, missing_records};
@@ -84,7 +83,7 @@ pub(super) fn look_up(
         let Some(record) = records.next().filter(|_| reply_bytes < REPLY_BYTES_MAX) else {
             return Answer::Again;
         };
-        if is_pending(key.hash) && !planted::is_on(Bug::ReadPastPendingWrite) {
+        if is_pending(key.hash) {
             probe::hit("cell: a follower sent a reader to the leader");
             return Answer::AskLeader;
         }

@@ -36,7 +36,7 @@ const READS_PER_ADVANCE_MAX: usize = 8;
 /// What a read is told of the keys that unapplied entries touch.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum PendingKeys {
-    /// No replica had applied those entries when the read arrived, so the table's answer will do.
+    /// It has none, or no replica had applied those entries when it arrived: the table will do.
     Answer,
     /// Another replica may have.
     AskLeader,

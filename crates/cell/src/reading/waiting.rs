@@ -78,11 +78,14 @@ impl Cell {
 
     /// Takes a read for which the replica holds every entry that matters, applied or pending.
     pub(super) fn read_after_pending(&mut self, now: Time, requester: Requester, read: Read) {
-        let is_held_up = self.context.replica.applied() < self.waiting_reads.held_up_index;
-        let may_wait = !is_held_up && self.waiting_reads.has_room() && !self.pending.is_empty();
-        let Some(index) = may_wait.then(|| self.last_pending_entry(&read)).flatten() else {
-            return self.serve(now, requester, &read, PendingKeys::AskLeader);
+        let Some(index) = self.last_pending_entry(&read) else {
+            return self.serve(now, requester, &read, PendingKeys::Answer);
         };
+        self.context.replica.ask_to_apply(index);
+        let is_held_up = self.context.replica.applied() < self.waiting_reads.held_up_index;
+        if is_held_up || !self.waiting_reads.has_room() {
+            return self.serve(now, requester, &read, PendingKeys::AskLeader);
+        }
         probe::hit("cell: a read waited for a pending write");
         let (awaits, until) = (Awaited::Entry { index }, now + ENTRY_WAIT);
         self.waiting_reads.reads.push(WaitingRead { requester, read, awaits, until });
@@ -110,8 +113,10 @@ impl Cell {
     }
 
     fn last_pending_entry(&self, read: &Read) -> Option<u64> {
+        if self.pending.is_empty() || planted::is_on(Bug::ReadPastPendingWrite) {
+            return None;
+        }
         let hashes = read.lookups.iter().map(|lookup| KeyHash::of(&lookup.key));
-        let index = hashes.filter_map(|hash| self.pending.index_for(hash)).max();
-        index.filter(|_| !planted::is_on(Bug::ReadPastPendingWrite))
+        hashes.filter_map(|hash| self.pending.index_for(hash)).max()
     }
 }

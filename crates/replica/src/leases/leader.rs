@@ -33,8 +33,6 @@ pub(crate) struct LeaderLeases {
     preferred_successor: Option<Seat>,
     /// Since when its table has had no room to apply entries.
     table_full_since: Option<Time>,
-    /// The last applied entry that the followers were told of.
-    announced_index: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -68,7 +66,6 @@ impl LeaderLeases {
             handover_since: None,
             preferred_successor: None,
             table_full_since: None,
-            announced_index: 0,
         }
     }
 
@@ -78,6 +75,16 @@ impl LeaderLeases {
 
     pub fn is_ping_due(&self, now: Time) -> bool {
         now >= self.ping_due
+    }
+
+    /// Whether both followers have a lease, which one that is silent, stopping or slow has not.
+    pub fn are_followers_sound(&self, now: Time) -> bool {
+        self.followers.iter().filter(|follower| now < follower.lease_until).count() == 2
+    }
+
+    /// Whether a regular ping was sent at this very instant.
+    pub fn has_just_pinged(&self, now: Time) -> bool {
+        now + self.timing.renew == self.ping_due
     }
 
     pub fn note_pinged(&mut self, now: Time, committed: u64) {
@@ -192,11 +199,6 @@ impl LeaderLeases {
         })
     }
 
-    /// The followers are about to be told what has been applied. Says whether that is news.
-    pub fn note_announced(&mut self, applied_index: u64) -> bool {
-        std::mem::replace(&mut self.announced_index, applied_index) < applied_index
-    }
-
     pub fn note_table(&mut self, now: Time, is_full: bool) {
         self.table_full_since = is_full.then(|| self.table_full_since.unwrap_or(now));
     }
@@ -204,7 +206,7 @@ impl LeaderLeases {
     /// Whether its table has long been full while both followers have room, as their leases show.
     pub fn is_blocked_by_own_table(&self, now: Time) -> bool {
         self.table_full_since.is_some_and(|since| now - since >= self.timing.disk_stall)
-            && self.followers.iter().filter(|follower| now < follower.lease_until).count() == 2
+            && self.are_followers_sound(now)
     }
 
     pub fn timeout(&self, now: Time, committed: u64) -> Time {

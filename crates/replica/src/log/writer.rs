@@ -27,6 +27,8 @@ pub(crate) struct LogWriter {
     held: Vec<Event>,
     held_count: usize,
     unsynced: VecDeque<Write>,
+    /// Whether the latest write didn't ask for a sync.
+    owes_sync: bool,
 }
 
 /// One write, and what waits for it.
@@ -48,6 +50,7 @@ impl LogWriter {
             held: Vec::new(),
             held_count: 0,
             unsynced: VecDeque::new(),
+            owes_sync: false,
         }
     }
 
@@ -60,16 +63,29 @@ impl LogWriter {
         self.held.push(message);
     }
 
-    /// Hands all changes to the disk as one write.
-    pub fn write(&mut self, now: Time, log: &mut MemoryLog, state: &SavedState) {
+    /// Hands all changes to the disk as one write. With `puts_off_sync`, mere entries wait for a later
+    /// call's sync.
+    pub fn write(
+        &mut self,
+        now: Time,
+        log: &mut MemoryLog,
+        state: &SavedState,
+        puts_off_sync: bool,
+    ) {
         if self.is_full() {
             return;
         }
         let state_changed = self.written_state.as_ref() != Some(state);
-        let ticket = if log.is_dirty() || state_changed {
+        // The last place in the queue is kept for a write that syncs.
+        let has_room = self.unsynced.len() + 1 < WAITING_MAX;
+        let syncs = !puts_off_sync || !has_room || state_changed || !self.held.is_empty();
+        let ticket = if !syncs && log.is_dirty() {
+            self.owes_sync = true;
+            self.disk.write_without_sync(log.take_write())
+        } else if syncs && (log.is_dirty() || state_changed || self.owes_sync) {
             let mut write = log.take_write();
             write.state = state_changed.then(|| state.encode());
-            self.written_state = Some(*state);
+            (self.written_state, self.owes_sync) = (Some(*state), false);
             self.disk.write(write)
         } else if let Some(latest) = self.unsynced.back_mut() {
             return latest.held.append(&mut self.held);

@@ -13,6 +13,7 @@ use huddle_wire::replica::{Body, Ping, Position, RaftMessage};
 use huddle_wire::{ServerId, Time, probe};
 
 use super::Replica;
+use crate::announcements::Announcements;
 use crate::leases::LeaderLeases;
 use crate::stragglers::Stragglers;
 use crate::{ProposeError, Seat};
@@ -28,6 +29,20 @@ impl Replica {
     /// Adds a command to the log. It took effect if and only if the entry that is applied at that
     /// index has that term.
     pub fn propose(&mut self, command: Bytes) -> Result<Position, ProposeError> {
+        self.append(command).inspect(|position| self.announcements.note_urgent(position.index))
+    }
+
+    /// The same, but followers may apply it as much as a ping later, unless they
+    /// [ask for it](Replica::ask_to_apply). That saves a message to each.
+    pub fn propose_quietly(&mut self, command: Bytes) -> Result<Position, ProposeError> {
+        if self.format_version.is_at_least_0_4() {
+            self.append(command)
+        } else {
+            self.propose(command)
+        }
+    }
+
+    fn append(&mut self, command: Bytes) -> Result<Position, ProposeError> {
         let (now, config, log) = (self.now, &self.config, self.consensus.log());
         if !self.leader_leases.as_ref().is_some_and(|leases| leases.accepts_proposals(now)) {
             return Err(ProposeError::NotLeader);
@@ -77,6 +92,8 @@ impl Replica {
             self.election_timer.note_leader_elected();
             self.receiver.stop(&mut *self.table);
             self.stragglers = Stragglers::default();
+            self.announcements = Announcements::default();
+            self.announcements.note_urgent(self.last_index());
         }
         let (now, timing, peers) = (self.now, self.config.timing, self.peers());
         let leases = self.leader_leases.get_or_insert_with(|| LeaderLeases::new(now, timing));
@@ -114,14 +131,16 @@ impl Replica {
         let hands_over =
             !leases.accepts_proposals(now) && (has_no_more_to_apply || leases.must_hand_over(now));
         let pings = leases.is_ping_due(now) && !hands_over;
-        let has_applied_more = leases.note_announced(self.applied.index);
 
         self.peers().into_iter().for_each(|peer| self.consensus.send_entries(peer));
         self.take_raft_output();
         if pings {
             self.send_pings();
-        } else if has_applied_more {
-            self.peers().into_iter().for_each(|peer| self.send(peer, Body::Applied(self.applied)));
+        }
+        for peer in self.peers() {
+            if self.announcements.take_urgent(peer, self.applied.index) {
+                self.send(peer, Body::Applied(self.applied));
+            }
         }
         if hands_over {
             self.hand_over();
@@ -154,6 +173,17 @@ impl Replica {
             self.consensus.step_pong(peer, term, last);
         }
         self.take_raft_output();
+    }
+
+    /// Whether this leader writes new entries without syncing them. Its followers' two disks commit
+    /// them, so it syncs only when it pings, or when a follower is late. That spares the busiest
+    /// server of the three a sync and its wake-ups for each entry.
+    pub(super) fn puts_off_sync(&self) -> bool {
+        let Some(leases) = &self.leader_leases else { return false };
+        self.config.defers_leader_syncs
+            && leases.are_followers_sound(self.now)
+            && !leases.has_just_pinged(self.now)
+            && self.now < self.stragglers.late_at()
     }
 
     /// Stops counting on anything that a seat has acknowledged.
@@ -189,6 +219,7 @@ impl Replica {
                     && self.exclusions.misses_only_third(now, self.seat, peer),
                 ..self.plain_ping(peer)
             };
+            self.announcements.take_news(peer, self.applied.index);
             self.send(peer, Body::Ping(ping));
         }
         self.leader_leases.iter_mut().for_each(|leases| leases.note_pinged(now, committed));

@@ -22,6 +22,7 @@ use huddle_wire::{ServerId, Time, probe};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
+use crate::announcements::Announcements;
 use crate::catch_up::receiver::Receiver;
 use crate::catch_up::rejoin::Phase;
 use crate::catch_up::sender::Sender;
@@ -74,8 +75,9 @@ pub struct Replica {
 
     /// Present exactly while Raft says that this replica leads.
     leader_leases: Option<LeaderLeases>,
-    /// Of use only while it leads.
+    /// These two are of use only while it leads.
     stragglers: Stragglers,
+    announcements: Announcements,
     follower_leases: FollowerLeases,
     read_checks: ReadChecks,
     leader_progress: LeaderProgress,
@@ -111,6 +113,7 @@ impl Replica {
             checkpoints: Checkpoints::new(recovered.applied.index),
             leader_leases: None,
             stragglers: Stragglers::default(),
+            announcements: Announcements::default(),
             follower_leases: FollowerLeases::default(),
             read_checks: ReadChecks::default(),
             leader_progress: LeaderProgress::default(),
@@ -172,6 +175,7 @@ impl Replica {
             Body::Pong { sent, last, asked } => self.handle_pong(peer, term, sent, last, asked),
             Body::Applied(position) => self.handle_applied(term, position),
             Body::Resigned { successor } => self.handle_resigned(term, successor),
+            Body::AskApplied { index } => self.announcements.note_asked(peer, index),
             Body::AskLogEnd { check } => self.answer_read_check(peer, check),
             Body::LogEnd { check, last } => self.read_checks.note_answer(ReadCheck(check), last),
         }
@@ -212,14 +216,14 @@ impl Replica {
     pub fn poll_timeout(&self) -> Time {
         let role_timeout = match &self.leader_leases {
             Some(leases) => {
-                let late_at = Some(self.stragglers.late_at()).filter(|at| self.now < *at);
                 let timeout = leases.timeout(self.now, self.consensus.committed_index());
-                timeout.min(late_at.unwrap_or(Time::NEVER))
+                timeout.min(self.stragglers.timeout(self.now))
             }
             None if self.joined() => self.election_timer.campaign_at(),
             None => Time::NEVER,
         };
         let timeouts = [
+            if self.events.is_empty() { Time::NEVER } else { self.now },
             if self.has_unwritten() { self.now } else { Time::NEVER },
             role_timeout,
             self.peers_timeout(),
@@ -281,6 +285,9 @@ impl Replica {
         }
         for (peer, term, message) in self.consensus.take_messages() {
             let is_append = matches!(message, RaftMessage::Append { .. });
+            if is_append && self.announcements.take_news(peer, self.applied.index) {
+                self.send(peer, Body::Applied(self.applied));
+            }
             match self.address(peer, term, Body::Raft(message)) {
                 Some(event) if is_append => self.events.push_back(event),
                 Some(event) => self.writer.hold(event),
@@ -306,8 +313,8 @@ impl Replica {
 
     /// Hands the log's changes to the disk, and sends whatever was waiting for a sync.
     fn write_log(&mut self) {
-        let state = self.state_to_save();
-        self.writer.write(self.now, self.consensus.log_mut(), &state);
+        let (state, puts_off_sync) = (self.state_to_save(), self.puts_off_sync());
+        self.writer.write(self.now, self.consensus.log_mut(), &state, puts_off_sync);
         while let Some((last, held)) = self.writer.pop_synced() {
             self.vouched_index = self.vouched_index.max(last.index);
             // Raft must hear of the sync before any peer does: it may win an election next.

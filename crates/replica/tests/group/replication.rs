@@ -60,8 +60,46 @@ fn proposals_made_together_share_one_write() {
     for _ in 0..20 {
         group.propose(0).unwrap();
     }
-    group.run(1);
-    assert_eq!(group.servers[0].disk.unsynced().log, 1);
+    group.wait_until("they are written", |group| group.servers[1].disk.unsynced().log > 0);
+    assert_eq!(group.servers[1].disk.unsynced().log, 1);
+}
+
+#[test]
+fn a_leader_syncs_only_with_its_pings_while_both_followers_keep_up() {
+    let mut group = Group::unstarted(1);
+    // A small log would be trimmed, and its table synced, all the time.
+    group.servers.iter_mut().for_each(|server| server.config.log_bytes_max = 16 << 20);
+    (0..3).for_each(|server| group.start(server));
+    group.settle();
+    group.write(50);
+    let (began, syncs_before) = (group.millis, group.servers[0].syncs);
+    group.write(200);
+    assert!(group.servers[0].syncs - syncs_before <= (group.millis - began) / 100 + 1);
+
+    group.run(110);
+    assert_eq!(group.servers[0].disk.last_synced_index(), group.checker.applied());
+}
+
+#[test]
+fn followers_hear_of_a_quiet_entry_with_the_next_message_or_when_they_ask() {
+    let mut group = Group::started();
+    let write_quietly = |group: &mut Group| {
+        let write = group.replica_mut(0).propose_quietly(Bytes::from("quiet")).unwrap();
+        group.wait_until("it is applied", |group| group.checker.is_applied(write));
+        group.run(2);
+        write.index
+    };
+    let first = write_quietly(&mut group);
+    group.wait_until("a ping brings the news", |group| group.replica(1).applied() == first);
+
+    let [second, third] = [0; 2].map(|_| write_quietly(&mut group));
+    assert_eq!([1, 2].map(|server| group.replica(server).applied()), [second; 2]);
+
+    group.replica_mut(1).ask_to_apply(third);
+    group.run(3);
+    assert_eq!([1, 2].map(|server| group.replica(server).applied()), [third, second]);
+    let fourth = write_quietly(&mut group);
+    assert_eq!([1, 2].map(|server| group.replica(server).applied()), [fourth, third]);
 }
 
 #[test]

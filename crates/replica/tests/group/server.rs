@@ -50,7 +50,7 @@ impl Server {
 
     pub fn start(&mut self, seed: u64) {
         self.crash();
-        self.config.seed = seed;
+        (self.config.seed, self.config.defers_leader_syncs) = (seed, true);
         let mut replica = Replica::new(self.config.clone(), self.disk.open(), self.now);
         replica.set_format_version(WIRE_VERSION);
         self.replica = Some(replica);
@@ -102,7 +102,6 @@ impl Server {
             apply(replica.table_mut(), &entry);
         }
         replica.advance(now);
-        assert!(replica.poll_timeout() > now, "a replica would spin");
         for (check, applied) in self.reads.extract_if(.., |(check, _)| replica.has_passed(*check)) {
             assert!(checker.holds(replica, applied), "stale read: {check:?} passed too soon");
         }
@@ -113,6 +112,7 @@ impl Server {
                 Event::Truncated => {}
             }
         }
+        assert!(replica.poll_timeout() > now, "a replica would spin");
         sent
     }
 }

@@ -27,7 +27,8 @@ fn a_write_does_not_wait_for_the_slower_followers_sync() {
     group.servers[2].sync_millis = 80;
     for _ in 0..20 {
         group.run(130);
-        assert!(time_a_write(&mut group) <= 20);
+        let millis = time_a_write(&mut group);
+        assert!(millis <= 20, "{millis}");
         assert!(group.may_read(2), "it has the write in memory, and keeps its lease");
     }
 }

@@ -55,6 +55,8 @@ impl Shared {
 pub enum Step {
     /// Appends an entry of this many bytes.
     Append(usize),
+    /// Appends three such entries, of which only the last asks for a sync.
+    AppendThreeWithOneSync(usize),
     /// Replaces the last entry with one of this many bytes, as a new leader may.
     Overwrite(usize),
     /// Discards all but this many entries.
@@ -136,6 +138,10 @@ impl Incarnation {
         let end = self.log.entries.last().map_or(1, |last| last.index + 1);
         match step {
             Step::Append(bytes) => self.write_entry(end, bytes, false),
+            Step::AppendThreeWithOneSync(bytes) => {
+                (end..end + 2).for_each(|index| self.append_without_sync(index, bytes));
+                self.write_entry(end + 2, bytes, false)
+            }
             Step::Overwrite(bytes) => self.write_entry(end - 1, bytes, false),
             Step::Clear => self.write_entry(end + 100, 100, true),
             Step::Discard(kept) => {
@@ -167,6 +173,15 @@ impl Incarnation {
         let entries = vec![LogEntry { index, term: 1, command: self.random_bytes(bytes) }];
         let state = Some(self.random_bytes(20));
         self.write_log(LogWrite { clear, entries, state, discard_through: None })
+    }
+
+    fn append_without_sync(&mut self, index: u64, bytes: usize) {
+        let entries = vec![LogEntry { index, term: 1, command: self.random_bytes(bytes) }];
+        self.log.entries.extend(entries.clone());
+        self.begin();
+        self.disk().log.write_without_sync(LogWrite { entries, ..Default::default() });
+        // So that the next write usually doesn't share its append.
+        thread::sleep(Duration::from_millis(5));
     }
 
     fn write_log(&mut self, write: LogWrite) -> Outcome {

@@ -50,6 +50,12 @@ fn rotating_the_log() {
     check(Some(&[]), ROTATION, &expected);
 }
 
+#[test]
+fn appending_without_a_sync() {
+    let steps = [AppendThreeWithOneSync(100), AppendThreeWithOneSync(5000)];
+    check(Some(&[]), &steps, &[(Create, "2.raftlog")]);
+}
+
 /// The first entries outlive their files, so a purge copies them.
 #[test]
 fn purging_the_log() {
