@@ -45,6 +45,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [leases](leases.md) | When may one server answer alone? |
 | [follower-reads-and-copies](follower-reads-and-copies.md) | How do several readers never go back in time? |
 | [expiry](expiry.md) | How does a key expire for good, whatever the clocks do? |
+| [scripts](scripts.md) | How do Lua and `WATCH` work on an item that may move, with no Lua on the servers? |
 | [scanning](scanning.md) | How is every key listed while items move? |
 | [hints](hints.md) | How does a router find an item that has moved? |
 | [choosing-a-replica](choosing-a-replica.md) | Which replica is asked, and when is another? |

@@ -695,6 +695,13 @@ a new leader of the coordinator. Both now give the address in the map 3 s to spe
 Shown by `servers_that_were_started_empty_before_a_write_off_become_spares`. A server that was started on an empty folder before the write-off opened an empty disk for the
 lost cell, and so was no spare. The coordinator can't tell that the disk is empty, but the server can, and now deletes it as it learns of the write-off.
 
+## The backup test's `UNKNOWN`
+
+One run of 0.3's backup test got an `UNKNOWN` with no fault injected. We reproduced it with the test's writes, on nine servers of a debug build that shared one core
+with four busy loops. It was the *last* `HSET`, of only 9,715 fields: indexing the 200,000 before it took each replica longer than an election timeout,
+so the leader was replaced with the write in its log. The answer was right. The index is now sized once, a large `HSET` no longer searches the list
+32 times first, and debug builds optimise the crate `item`. The test is unchanged.
+
 ## Open
 
 None is known.

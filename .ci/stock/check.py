@@ -57,8 +57,8 @@ class Clients(ClusterTest):
             self.assertEqual(pipeline.execute(), [True, None, True, b"3", 1, 0])
             transaction = client.pipeline().set("k", 4, ex=100).incr("k").ttl("k").getdel("k")
             self.assertEqual(transaction.execute()[1::2], [5, b"5"])
-            with self.assertRaisesRegex(redis.ResponseError, "no WATCH"):
-                client.pipeline().watch("k")
+            with self.assertRaisesRegex(redis.ResponseError, "WATCH only one key"):
+                self.connect(protocol=protocol).pipeline().watch("k", "other")
 
             self.assertEqual(client.info()["redis_mode"], "standalone")
             self.assertIn(client.client_getname(), ["shop", b"shop"])
@@ -162,6 +162,9 @@ class Applications(ClusterTest):
 
     def test_django(self):
         self.run_python("django_site.py")
+
+    def test_locks_and_limits(self):
+        self.run_python("locks_and_limits.py")
 
     def test_feast(self):
         self.run_python("feast_store.py")

@@ -41,6 +41,8 @@ class ClusterClients(ClusterTest):
             self.assert_gathered({f"py{protocol}:{number:0100}": b"%d" % number for number in range(100)},
                                  client.mget_nonatomic)
             self.assertEqual(client.pipeline().set("a", 1).incr("a").hset(f"b{protocol}", "f", 1).execute(), [True, 2, 1])
+            with client.lock("lock", timeout=600) as lock:
+                self.assertTrue(lock.extend(1))
             self.assertGreater(client.memory_usage("a"), 0)
             self.assertEqual(len(list(client.scan_iter(f"py{protocol}:*"))), 100)
             self.assertEqual(client.cluster_keyslot("{user}:1"), client.keyslot("user"))

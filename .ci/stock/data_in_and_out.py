@@ -15,11 +15,11 @@ READER = "ACL SETUSER reader on >p@ss ~* +@read +select +multi +exec".split()
 
 
 def everything(connect):
-    """Every string and hash, with its expiry."""
+    """Every string, hash and set, with its expiry."""
     found = {}
     for database in range(16):
         client = connect(db=database)
-        for kind, read in ("string", "GET"), ("hash", "HGETALL"):
+        for kind, read in ("string", "GET"), ("hash", "HGETALL"), ("set", "SMEMBERS"):
             keys, pipeline = list(client.scan_iter(count=1000, _type=kind)), client.pipeline(transaction=False)
             for key in keys:
                 pipeline.execute_command(read, key).pexpiretime(key)
@@ -75,6 +75,7 @@ class DataInAndOut(TlsClusterTest):
             client = source(db=database)
             client.mset({b"": b"", b"\xff\x01\0\r\n": os.urandom(100), b"k" * 480: database})
             client.hset("cart", mapping={b"tea": database, b"": b"", b"\xff": b"\0"})
+            client.sadd("tags", database, b"", b"\xff"), client.expire("tags", 6000 + database)
             client.set("session", "ann", ex=5000)
             client.pexpire("cart", 7_000_000)
         client = source()
@@ -82,8 +83,10 @@ class DataInAndOut(TlsClusterTest):
         client.mset({f"large:{number}": os.urandom(MIB) for number in range(12)})
         client.hset("largest hash", "f", b"v" * (MIB - 5))
         client.hset("wide", mapping=dict.fromkeys(range(100_000), 1))
+        client.sadd("many", *range(100_000))
         expected = everything(source)
-        client.rpush("list", 1), client.sadd("set", 1), client.zadd("zset", {"a": 1}), client.xadd("stream", {"a": 1})
+        client.sadd("too many", *range(200_000))
+        client.rpush("list", 1), client.zadd("zset", {"a": 1}), client.xadd("stream", {"a": 1})
         client.mset({b"k" * 481: 1, "too long": b"v" * (MIB + 1)})
         client.hset("just too large", "f", b"v" * (MIB - 4))
         client.hset("far too large", "f", b"v" * 80 * MIB)
@@ -92,8 +95,8 @@ class DataInAndOut(TlsClusterTest):
         client.config_resetstat()
 
         report = self.report("import", "--from", f"redis://{address}")
-        reasons = {f"type_{name}": 1 for name in ["list", "set", "zset", "stream"]}
-        reasons |= {"key_too_long": 1, "value_too_long": 4, "database_above_15": 1}
+        reasons = {f"type_{name}": 1 for name in ["list", "zset", "stream"]}
+        reasons |= {"key_too_long": 1, "value_too_long": 5, "database_above_15": 1}
         self.assertEqual((report["written"], report["skipped"], report["skipped_by_reason"]),
                          (len(expected), 10, reasons))
         self.assertLess(client.info()["total_net_output_bytes"], 40 * MIB, "the huge hash was never read")

@@ -3,14 +3,15 @@
 
 Usage: PYTHONPATH=scripts .ci/stock/differential.py PROGRAM [--commands 1000000] [--seed 1]
 
-The commands come in pipelines, in RESP2 and RESP3, over three databases, with transactions and with
-bad arguments. Replies must be equal, error texts included, but for three things: an order that Redis
-doesn't promise, a time to live that has been running, and the last digits of a float sum, which the
-commands avoid. Expiries are either past or far off, so no reply depends on when it was made.
+The commands come in pipelines, in RESP2 and RESP3, over three databases, with transactions, watches, scripts
+and bad arguments. Replies must be equal, error texts included, but for an order that Redis doesn't promise
+and a time to live that has been running. The commands avoid the last digits of a float sum, random choices,
+and the differences that docs/gateway.md declares. Expiries are either past or far off, so no reply depends on when it was made.
 """
 
 import argparse
 import contextlib
+import hashlib
 import os
 import random
 import socket
@@ -19,6 +20,7 @@ import tempfile
 import threading
 import time
 
+from differential_scripts import ON_KEY, PURE, WRAPPERS
 from lab import Huddle, wait_until
 
 SERVERS = 9
@@ -28,6 +30,10 @@ FIELDS = ["a", "b", "c", "count", "", b"\x00\xff"]
 INTEGERS = [0, 1, -1, 2, 7, -30, 10**15, 2**63 - 1, -(2**63)]
 NOT_INTEGERS = ["", "x", "01", "+1", "-0", " 1", "1.5", 2**63]
 FLOATS = ["1", "0.5", "-2.25", "1e2", "inf", "nan", "x", " 1"]
+# Nothing moves these, since a move aborts a watched transaction.
+WATCHED_KEYS = [b"watched:%d" % number for number in range(3)]
+# Huddle drops a script that fails on an unknown command. The others give an order or a time that may differ.
+NOT_IN_SCRIPTS = ("NOSUCH", "TTL", "EXPIRETIME", "HKEYS", "HVALS", "HGETALL", "SCAN", "SMEMBERS", "SPOP", "SRANDMEMBER")
 YEAR_2100 = 4_102_444_800
 # Redis and Huddle are sent each pipeline at different moments, so a relative expiry differs a little.
 # The times that can be chosen lie much further apart than that, and than the whole run.
@@ -110,10 +116,48 @@ class Commands:
             lambda: [pick("HMGET", "HDEL"), key, *self.some(self.field)],
             lambda: [pick("HGETALL", "HKEYS", "HVALS", "HLEN"), key],
             lambda: ["HSCAN", key, pick(0, 0, "x"), "COUNT", pick(100, 100, 0), "MATCH", pick("*", "c*", "[ab]")],
+            lambda: [pick("SADD", "SADD", "SREM", "SMISMEMBER"), key, *self.some(self.field)],
+            lambda: pick([pick("SMEMBERS", "SCARD"), key], ["SISMEMBER", key, field]),
+            lambda: pick(["SPOP", key, pick(0, 100, -1, "x")], ["SRANDMEMBER", key, pick(0, 100, "x")]),
+            lambda: ["SSCAN", key, pick(0, 0, "x"), "COUNT", pick(100, 100, 0), "MATCH", pick("*", "c*", "[ab]")],
         )()
         if self.random.random() < 0.01:
             return pick(command[:1], ["NOSUCH", "a"], [command[0].lower(), *command[1:]], [*command, "extra"])
         return command
+
+    def on_one_key(self, key, unwanted=()):
+        """A command that names no other key."""
+        others, self.keys = self.keys, [key]
+        command = self.one()
+        while command[0].upper().endswith(unwanted) or command[-1] == "extra":
+            command = self.one()
+        self.keys = others
+        return command
+
+    def script(self):
+        key, pick = self.key(), self.pick
+        text, arguments = pick(
+            lambda: (pick(*WRAPPERS), self.on_one_key(key, NOT_IN_SCRIPTS)),
+            lambda: (pick(*ON_KEY), [self.value(), self.integer(), self.field()]),
+            lambda: (pick(*PURE), [self.value(), self.integer()]),
+        )()
+        digest = hashlib.sha1(text.encode()).hexdigest()
+        return pick(
+            [[pick("EVAL", "EVAL", "EVAL_RO"), text, pick(1, 1, 1, 1, 1, -1, 99, "x"), key, *arguments]],
+            [[pick("EVALSHA", "EVALSHA_RO"), pick(digest, digest.upper()), 1, key, *arguments]],
+            [["SCRIPT", "LOAD", text], ["EVALSHA", digest, 1, key, *arguments]],
+            [["MULTI"], ["EVAL", text, 1, key, *arguments], ["PING"], ["EXEC"]],
+            [pick(*[["SCRIPT", "EXISTS", digest, "x"]] * 20, ["SCRIPT", "FLUSH"], ["SCRIPT", "KILL"])],
+        )
+
+    def watched(self):
+        """Between WATCH and MULTI come no writes that leave the key as it was, which Redis counts and Huddle doesn't."""
+        key, pick = self.pick(*WATCHED_KEYS), self.pick
+        meanwhile = pick([], [], [["GET", key]], [["SET", key, 1]], [["DEL", key]], [["SADD", key, "a"]], [["PERSIST", key]],
+                         [["HSET", key, "a", 1], ["DEL", key]], [["SETNX", key, 2], ["WATCH", key]], [["INCR", key], ["UNWATCH"]],
+                         [["EVAL", WRAPPERS[0], 1, key, pick("GET", "INCR", "DEL"), key]])
+        inside = [self.on_one_key(key) for _ in range(pick(0, 1, 1, 3))]
+        return [["WATCH", key], *meanwhile, ["MULTI"], *inside, [pick("EXEC", "EXEC", "EXEC", "DISCARD")]]
 
     def group(self):
         chance = self.random.random()
@@ -126,6 +170,10 @@ class Commands:
             return [self.pick(["DBSIZE"], ["KEYS", self.pick("*", "key:1?", "*[3-5]")], ["EXEC"])]
         if chance < 0.04052:
             return [[self.pick("FLUSHDB", "FLUSHDB", "FLUSHALL")]]
+        if chance < 0.09:
+            return self.script()
+        if chance < 0.095:
+            return self.watched()
         return [self.one()]
 
     def pipeline(self):
@@ -155,7 +203,7 @@ class Connection:
         marker, rest = line[:1], line[1:-2]
         if marker == b"$" and rest != b"-1":
             return marker, self.replies.read(int(rest) + 2)[:-2]
-        if marker in (b"*", b"%"):
+        if marker in (b"*", b"%", b"~") and rest != b"-1":
             return marker, [self.read() for _ in range(int(rest) * (2 if marker == b"%" else 1))]
         assert line, "the connection was closed"
         return marker, rest
@@ -182,10 +230,12 @@ def comparable(command, reply, queued):
         return reply
     if name == "EXEC" and len(body) == len(queued):
         return marker, [comparable(*pair, []) for pair in zip(queued, body, strict=True)]
-    if name in ("KEYS", "HKEYS", "HVALS"):
+    if name in ("KEYS", "HKEYS", "HVALS", "SMEMBERS", "SPOP", "SRANDMEMBER"):
         return marker, sorted(body)
     if name == "HGETALL":
         return marker, sorted(zip(body[::2], body[1::2], strict=True))
+    if name == "SSCAN":
+        return marker, [body[0], comparable(["KEYS"], body[1], [])]
     if name == "HSCAN":
         return marker, [body[0], comparable(["HGETALL"], body[1], [])]
     return reply

@@ -52,7 +52,7 @@ enum Command {
     Backup(huddle_backup::backup::Args),
     /// Write the items of a backup to a cluster.
     Restore(huddle_backup::restore::Args),
-    /// Copy the strings and hashes of a running Redis to a cluster.
+    /// Copy the strings, hashes and sets of a running Redis to a cluster.
     Import(huddle_backup::import::Args),
     /// Make the certificates for TLS.
     Certs(certs::Args),
@@ -70,6 +70,9 @@ enum Command {
     /// Write the manual pages into a folder, for packaging.
     #[command(hide = true)]
     Manual { folder: PathBuf },
+    /// Run a gateway's Lua scripts. The gateway starts this itself.
+    #[command(hide = true)]
+    ScriptRunner,
 }
 
 fn run() -> anyhow::Result<()> {
@@ -85,6 +88,7 @@ fn run() -> anyhow::Result<()> {
         Command::Server(args) => huddle_server::run(args),
         Command::Init(args) => huddle_server::init::run(args),
         Command::Gateway(args) => huddle_gateway::run(args),
+        Command::ScriptRunner => Ok(huddle_gateway::serve_scripts()?),
         Command::Status(args) => status::run(args),
         Command::Explain(args) => explain::run(args),
         Command::Admin(args) => admin::run(args),

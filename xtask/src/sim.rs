@@ -5,7 +5,7 @@ use anyhow::ensure;
 use crate::shell;
 
 const SIMULATION: &str = "cargo run --quiet --profile checked -p huddle-fault-sim --";
-const WORKLOADS: [&str; 2] = ["--workload strings", "--workload commands"];
+const WORKLOADS: [&str; 3] = ["--workload strings", "--workload commands", "--workload scripts"];
 const MODES: [&str; 4] = ["", " --reading-threads", " --mirrors", " --death"];
 
 #[derive(clap::Args)]

@@ -88,6 +88,8 @@ pub enum Workload {
     Strings,
     /// They also use hashes, counters, expiries, databases and scans, while clocks jump.
     Commands,
+    /// They also take locks and add to counters by scripts, and run watched transactions.
+    Scripts,
 }
 
 /// How to run seeds.

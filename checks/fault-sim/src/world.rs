@@ -124,8 +124,9 @@ impl World {
         let death = options.death.then(|| Death::plan(&mut scenario, &mut random));
         let servers = scenario.founders + scenario.spares;
         let mut clients = Clients::new(seed, scenario.keys);
-        let commands = (workload == Workload::Commands)
-            .then(|| Commands::new(&mut random, servers, &mut clients.keys));
+        let commands = (workload != Workload::Strings).then(|| {
+            Commands::new(&mut random, servers, &mut clients.keys, workload == Workload::Scripts)
+        });
         Self {
             now: 0,
             servers: (0..servers).map(|_| Server::new(Clock::new(&mut random))).collect(),

@@ -161,6 +161,21 @@ fn a_seed_replays_exactly() {
 }
 
 #[test]
+fn scripts_and_watched_transactions_are_atomic_and_applied_at_most_once() {
+    let tally = run(COMMAND_SEEDS, Options { workload: Workload::Scripts, ..Options::default() });
+    assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
+    for probe in [
+        "sim: a script was saved",
+        "cell: a swap found its item changed",
+        "sim: a watched transaction was saved",
+        "sim: a watched key had changed",
+        "sim: a guarded write's outcome is unknown",
+    ] {
+        assert!(!cfg!(debug_assertions) || tally.probes.contains_key(probe), "never: {probe}");
+    }
+}
+
+#[test]
 #[cfg(debug_assertions)]
 fn every_planted_bug_is_caught() {
     for bug in Bug::ALL {
@@ -187,6 +202,7 @@ fn every_planted_bug_is_caught() {
                 &[Promise::Latest]
             }
             Bug::ForgetAnswers => &[Promise::Survival],
+            Bug::SwapChangedItem | Bug::WatchMissesAbsentKey => &[Promise::Latest],
             Bug::NeverSweep => &[Promise::Rest],
             Bug::StageBeyondCapacity | Bug::MirrorBeyondCapacity => &[Promise::Capacity],
             // The simulation has no real files. The store's crash test catches this one.
@@ -197,6 +213,7 @@ fn every_planted_bug_is_caught() {
             | Bug::NeverSweep
             | Bug::ScanSkipsPointers
             | Bug::RepeatUnknownWrite => Workload::Commands,
+            Bug::SwapChangedItem | Bug::WatchMissesAbsentKey => Workload::Scripts,
             _ => Workload::Strings,
         };
         let reading_threads = bug == Bug::PublishAfterSending;

@@ -4,12 +4,13 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use huddle_client::{Client, Error};
+use huddle_client::{Client, Contents, Error, Rejected};
 use huddle_wire::dump::{IfExists, LOAD_BYTES_MAX, LOAD_ENTRIES_MAX, entries};
 use huddle_wire::keyspace::Cursor;
 
 use crate::chunk::Chunk;
 use crate::resp::Reply;
+use crate::upgrade::Upgrade;
 
 /// A page is cut once its values pass this. Derived: one reply of a server.
 const PAGE_BYTES_MAX: usize = huddle_wire::limits::REPLY_BYTES_MAX;
@@ -32,7 +33,12 @@ pub async fn page(
 }
 
 /// Replies with one byte for each entry.
-pub async fn load(client: &Client, encoded: Bytes, if_exists: IfExists) -> Result<Reply, Error> {
+pub async fn load(
+    upgrade: &Upgrade,
+    client: &Client,
+    encoded: Bytes,
+    if_exists: IfExists,
+) -> Result<Reply, Error> {
     let too_many = || Error::Refused("too many entries at once".into());
     if encoded.len() > LOAD_BYTES_MAX {
         return Err(too_many());
@@ -41,6 +47,11 @@ pub async fn load(client: &Client, encoded: Bytes, if_exists: IfExists) -> Resul
     let entries = entries.map_err(|error| Error::Refused(error.to_string()))?;
     if entries.len() > LOAD_ENTRIES_MAX {
         return Err(too_many());
+    }
+    if entries.iter().any(|entry| matches!(entry.item.contents, Contents::Set(_)))
+        && !upgrade.is_complete(client).await
+    {
+        return Err(Error::Refused(Rejected::NeedsUpgrade.to_string()));
     }
     let outcomes = client.load(entries, if_exists).await?;
     Ok(Reply::Bulk(outcomes.into_iter().map(|outcome| outcome as u8).collect()))

@@ -13,6 +13,7 @@ use crate::connection::Overload;
 use crate::info::LastClusterStats;
 use crate::memory::Memory;
 use crate::observe::{Connections, Metrics, Monitors, Sharing, ThreadCounters};
+use crate::script::Scripts;
 use crate::session::Passwords;
 use crate::slow_log::SlowLog;
 use crate::upgrade::Upgrade;
@@ -31,6 +32,7 @@ pub struct Gateway {
     pub metrics: Metrics,
     pub connections: Connections,
     pub monitors: Monitors,
+    pub scripts: Scripts,
     pub sharing: Sharing,
     pub slow_log: SlowLog,
     /// The router that does all the threads' background work, and takes no query.
@@ -49,6 +51,7 @@ pub struct Gateway {
 }
 
 /// One thread's view of the gateway.
+#[derive(Clone)]
 pub struct Worker {
     pub gateway: Arc<Gateway>,
     pub index: usize,
@@ -67,6 +70,7 @@ impl Gateway {
             metrics: Metrics::default(),
             connections: Connections::default(),
             monitors: Monitors::default(),
+            scripts: Scripts::default(),
             sharing: Sharing::default(),
             slow_log: SlowLog::default(),
             first_client: SetOnce::new(),

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use crate::command::words::{is, unknown_subcommand, wrong_arity};
 use crate::command::{COMMANDS, KeyPlaces, Refusal, Spec};
 use crate::resp::{Protocol, Reply};
-use crate::{Args, cluster_mode};
+use crate::{Args, cluster_mode, script};
 
 /// The version of Redis whose commands the gateway follows. Clients choose features by it.
 pub const REDIS_VERSION: &str = "7.2.0";
@@ -46,12 +46,12 @@ pub fn role() -> Reply {
     Reply::Array(vec![Reply::bulk("master"), Reply::Integer(0), Reply::Array(Vec::new())])
 }
 
-/// Test suites begin by removing all scripts and functions. There never are any.
-pub fn flush_scripts(arguments: &[Bytes]) -> Result<Reply, Refusal> {
+/// Test suites begin by removing all functions. There never are any.
+pub fn flush_functions(arguments: &[Bytes]) -> Result<Reply, Refusal> {
     if is(&arguments[0], "flush") {
         Ok(Reply::OK)
     } else {
-        Err("ERR Huddle runs no scripts".into())
+        Err("ERR Huddle has no functions; use EVAL".into())
     }
 }
 
@@ -79,6 +79,13 @@ fn keys_of(name: &[u8], arguments: &[Bytes]) -> Result<Reply, Refusal> {
     if !spec.takes(arguments.len() + 1) {
         return Err("ERR Invalid number of arguments specified for command".into());
     }
+    if spec.keys == KeyPlaces::Counted {
+        let count =
+            script::key_count(arguments).or(Err("ERR Invalid arguments specified for command"))?;
+        return Ok(Reply::Array(
+            arguments[2..][..count].iter().cloned().map(Reply::Bulk).collect(),
+        ));
+    }
     let [first @ (1..), last, step] = first_last_and_step(spec.keys) else {
         return Err("ERR The command has no key arguments".into());
     };
@@ -89,7 +96,7 @@ fn keys_of(name: &[u8], arguments: &[Bytes]) -> Result<Reply, Refusal> {
 
 fn first_last_and_step(keys: KeyPlaces) -> [i64; 3] {
     match keys {
-        KeyPlaces::None => [0, 0, 0],
+        KeyPlaces::None | KeyPlaces::Counted => [0, 0, 0],
         KeyPlaces::First => [1, 1, 1],
         KeyPlaces::Second => [2, 2, 1],
         KeyPlaces::All => [1, -1, 1],
@@ -99,7 +106,8 @@ fn first_last_and_step(keys: KeyPlaces) -> [i64; 3] {
 
 /// A command's name, arity and flags, where its keys are, and four lists that Redis 7 adds.
 fn describe(spec: &Spec) -> Reply {
-    let flags = Reply::Array(vec![Reply::Simple(spec.flag)]);
+    let movable = (spec.keys == KeyPlaces::Counted).then_some("movablekeys");
+    let flags = Reply::Array([spec.flag].into_iter().chain(movable).map(Reply::Simple).collect());
     let mut fields = vec![Reply::bulk(spec.name), Reply::Integer(spec.arity), flags];
     fields.extend(first_last_and_step(spec.keys).map(Reply::Integer));
     fields.extend(std::iter::repeat_n(Reply::Array(Vec::new()), 4));

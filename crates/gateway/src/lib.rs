@@ -10,6 +10,8 @@
 //! 5. `chunk` sends their reads to the cluster as one query, and their writes as one batch.
 //! 6. Each command's `reply_format` turns its share of the results into its reply, in order.
 //!
+//! A `script` or a `watch` takes its own turns with the cluster, between two chunks.
+//!
 //! The gateway holds nothing that can't be recomputed, so it may be killed at any time.
 
 mod args;
@@ -27,17 +29,21 @@ mod handshake;
 mod info;
 mod memory;
 mod observe;
+mod one_key;
 mod pacing;
 mod queue;
 mod reply_format;
 pub mod resp;
+mod script;
 mod serve;
 mod session;
 mod slow_log;
 mod step;
 mod task;
 mod upgrade;
+mod watch;
 
 pub use args::Args;
 pub use observe::status;
+pub use script::serve_scripts;
 pub use serve::run;

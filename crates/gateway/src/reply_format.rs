@@ -46,7 +46,7 @@ pub enum ReplyFormat {
     StoredBytes { key_bytes: usize },
     /// `GETRANGE`, with Redis's offsets: inclusive, and from the end if negative.
     Range { start: i64, end: i64 },
-    /// `HGET`: the only entry of a list.
+    /// `HGET` and `SPOP`: the only entry of a list.
     Field,
     /// A list, or this many nulls if the key is absent.
     ListOr { nulls: usize },
@@ -54,7 +54,13 @@ pub enum ReplyFormat {
     Map,
     /// `HSCAN`: all the fields that match, in one page.
     FieldPage { pattern: Option<Bytes>, with_values: bool },
-    /// `HRANDFIELD`. A negative count allows repeats.
+    /// `SMEMBERS`.
+    Set,
+    /// `SISMEMBER`: 1 or 0. With a count, `SMISMEMBER`: a list of so many.
+    Memberships { count: Option<usize> },
+    /// `SSCAN`: all the members that match, in one page.
+    MemberPage { pattern: Option<Bytes> },
+    /// `HRANDFIELD` and `SRANDMEMBER`. A negative count allows repeats.
     RandomFields { count: Option<i64>, with_values: bool },
     /// The arguments are invalid, which Redis notices only once it has found the key.
     RefusedIfPresent(Box<(String, Reply)>),
@@ -107,6 +113,7 @@ impl ReplyFormat {
             }
             (Self::TypeName, Value::Kind(Kind::String)) => outbox.simple("string"),
             (Self::TypeName, Value::Kind(Kind::Hash)) => outbox.simple("hash"),
+            (Self::TypeName, Value::Kind(Kind::Set)) => outbox.simple("set"),
             (Self::TypeName, _) => outbox.simple("none"),
             (Self::StoredBytes { key_bytes }, item @ Value::Item(_)) => {
                 outbox.integer(key_bytes + item.size_bytes());
@@ -124,7 +131,22 @@ impl ReplyFormat {
                 entries.into_iter().for_each(|entry| outbox.value(entry));
             }
             (Self::FieldPage { pattern, with_values }, value) => {
-                write_field_page(&entries(value), pattern.as_ref(), *with_values, outbox);
+                let (pairs, shown) = (entries(value), 1 + usize::from(*with_values));
+                write_page(pairs.chunks_exact(2).map(|it| &it[..shown]), pattern.as_ref(), outbox);
+            }
+            (Self::MemberPage { pattern }, value) => {
+                write_page(entries(value).chunks(1), pattern.as_ref(), outbox);
+            }
+            (Self::Set, value) => {
+                let members = entries(value);
+                outbox.set(members.len());
+                members.into_iter().for_each(|member| outbox.value(member));
+            }
+            (&Self::Memberships { count }, value) => {
+                let mut found = entries(value);
+                found.resize(count.unwrap_or(1), None);
+                count.into_iter().for_each(|count| outbox.array(count));
+                found.iter().for_each(|member| outbox.integer(u8::from(member.is_some())));
             }
             (&Self::RandomFields { count, with_values }, value) => {
                 write_random_fields(&entries(value), count, with_values, outbox);
@@ -145,7 +167,7 @@ fn write_plain(value: Value, outbox: &mut Outbox) {
     }
 }
 
-/// An absent hash has no entries.
+/// An absent hash or set has no entries.
 fn entries(value: Value) -> Vec<Option<Bytes>> {
     if let Value::List(entries) = value { entries } else { Vec::new() }
 }
@@ -163,22 +185,18 @@ fn range(string: &[u8], start: i64, end: i64) -> &[u8] {
     if is_empty { &[] } else { &string[first as usize..=last as usize] }
 }
 
-fn write_field_page(
-    entries: &[Option<Bytes>],
+/// Each of `elements` starts with the name that `pattern` must match.
+fn write_page<'a>(
+    elements: impl Iterator<Item = &'a [Option<Bytes>]>,
     pattern: Option<&Bytes>,
-    with_values: bool,
     outbox: &mut Outbox,
 ) {
-    let matches = |pair: &&[Option<Bytes>]| {
-        pattern.zip(pair[0].as_ref()).is_none_or(|(pattern, field)| glob_matches(pattern, field))
+    let matches = |element: &&[Option<Bytes>]| {
+        pattern.zip(element[0].as_ref()).is_none_or(|(pattern, name)| glob_matches(pattern, name))
     };
-    let wanted = entries.chunks_exact(2).filter(matches);
     outbox.array(2);
     outbox.bulk("0");
-    write_list(
-        wanted.flat_map(|pair| &pair[..1 + usize::from(with_values)]).cloned().collect(),
-        outbox,
-    );
+    write_list(elements.filter(matches).flatten().cloned().collect(), outbox);
 }
 
 /// `entries` are fields, each followed by its value if `with_values`.

@@ -4,15 +4,20 @@
 //! commands that are sent to the cluster with it; and all that a step does to one key has one
 //! outcome, so what its reply says of a key covers everything that the step did to that key.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use huddle_client::{CellId, Database, Operation, Order, Projection, ScanOptions};
+use huddle_client::{
+    CellId, Database, ItemError, Operation, Order, Projection, ScanOptions, Value,
+};
 use huddle_wire::dump::IfExists;
 use huddle_wire::keyspace::Cursor;
 use rustc_hash::FxHashMap;
 
 use crate::reply_format::ReplyFormat;
-use crate::resp::{Reply, Words};
-use crate::slow_log;
+use crate::resp::{Outbox, Reply, Words};
+use crate::watch::Watch;
+use crate::{script, slow_log};
 
 /// What has to be done for one command.
 #[derive(Debug)]
@@ -53,7 +58,8 @@ pub enum Member {
     Access(Access),
 }
 
-/// A question about a whole database or the cluster, or an order to one.
+/// A question about a whole database or the cluster, an order to one, or work on one key that takes
+/// several turns with the cluster.
 #[derive(Debug)]
 pub enum Task {
     Scan {
@@ -77,6 +83,11 @@ pub enum Task {
     Dump(std::ops::Range<Cursor>, Option<Bytes>, usize),
     /// Entries in the format of [`huddle_wire::dump`], to be stored.
     Load(Bytes, IfExists),
+    Script(Box<script::Call>),
+    ScriptCache(script::CacheRequest),
+    Watch(Arc<Watch>),
+    /// An `EXEC` whose commands name no key but the watched one.
+    Watched(Arc<Watch>, Transaction),
 }
 
 impl Step {
@@ -117,12 +128,42 @@ impl Access {
         }
     }
 
+    /// Whether a cluster can't do it until its upgrade from 0.3 is complete.
+    pub fn needs_0_4(&self) -> bool {
+        match self {
+            Self::Read { projection, .. } => projection.needs_0_4(),
+            Self::Write { operations, .. } => operations.iter().any(|(_, it)| it.needs_0_4()),
+        }
+    }
+
     /// What it counts toward the limit on one query's projections.
     pub fn projection_bytes(&self) -> usize {
         match self {
             Self::Read { keys, projection, .. } => keys.len() * projection.size_bytes(),
             Self::Write { .. } => 0,
         }
+    }
+
+    /// Writes its reply, from one value for each key.
+    pub fn reply(&self, values: Vec<Value>, outbox: &mut Outbox) {
+        // `MGET` shows any error as nil, which is right only for a key of another type.
+        if values.contains(&Value::Error(ItemError::ResultsTooLarge)) {
+            return outbox.error(&ItemError::ResultsTooLarge.to_string());
+        }
+        self.format().write(values.into_iter(), 0, outbox);
+    }
+
+    /// What it does to the key at `index`.
+    pub fn operation(&self, index: usize) -> Operation {
+        match self {
+            Self::Read { projection, .. } => Operation::Read(projection.clone()),
+            Self::Write { operations, .. } => operations[index].1.clone(),
+        }
+    }
+
+    /// What it does to each key, in order.
+    pub fn operations(&self) -> impl Iterator<Item = Operation> {
+        (0..self.key_count()).map(|index| self.operation(index))
     }
 
     /// The keys, in the order given.
@@ -157,10 +198,7 @@ impl Transaction {
         for access in self.accesses() {
             for (index, key) in access.keys().enumerate() {
                 let Some(&position) = positions.get(key) else { continue };
-                runs[position].1.push(match access {
-                    Access::Read { projection, .. } => Operation::Read(projection.clone()),
-                    Access::Write { operations, .. } => operations[index].1.clone(),
-                });
+                runs[position].1.push(access.operation(index));
             }
         }
         runs

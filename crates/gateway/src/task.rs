@@ -11,9 +11,10 @@ use crate::failure::{Failure, name_all, name_keys};
 use crate::gateway::{Gateway, Worker};
 use crate::memory::Reservation;
 use crate::observe::Status;
-use crate::resp::Reply;
+use crate::queue::Queue;
+use crate::resp::{Outbox, Reply};
 use crate::step::Task;
-use crate::{dump, info};
+use crate::{dump, info, script};
 
 /// `HUDDLE.CLUSTER` lists every server's peer address only up to this many. Guessed.
 const SEEDS_MAX: usize = 32;
@@ -22,7 +23,26 @@ const SCAN_KEYS_MAX: usize = 8192;
 /// What each key of a `KEYS` reply takes beside its bytes. Derived: a reply, and its framing.
 const LISTED_KEY_OVERHEAD_BYTES: usize = size_of::<Reply>() + 16;
 
-pub async fn run(chunk: &Chunk<'_>, database: Database, task: &Task) -> Reply {
+/// Carries out `task`, which is the first step of `queue`. Says how many steps it has answered, since
+/// scripts take those that follow them along.
+pub async fn run(
+    chunk: &Chunk<'_>,
+    database: Database,
+    task: &Task,
+    queue: &Queue,
+    outbox: &mut Outbox,
+) -> usize {
+    match task {
+        Task::Script(_) => return script::run_pipeline(chunk.worker, queue, outbox).await,
+        Task::ScriptCache(request) => script::manage(chunk.worker, request).await.write(outbox),
+        Task::Watch(watch) => watch.begin(chunk.worker).await.write(outbox),
+        Task::Watched(watch, transaction) => watch.execute(chunk.worker, transaction, outbox).await,
+        _ => reply_to(chunk, database, task).await.write(outbox),
+    }
+    1
+}
+
+async fn reply_to(chunk: &Chunk<'_>, database: Database, task: &Task) -> Reply {
     let result = match task {
         Task::Info(sections) => return info::run(chunk.worker, sections).await,
         Task::SlowLog(request) => return chunk.worker.gateway.slow_log.answer(*request),
@@ -50,6 +70,9 @@ async fn attempt(chunk: &Chunk<'_>, database: Database, task: &Task) -> Result<R
         Task::FlushDatabase => client.flush_database().await.map(|()| Reply::OK)?,
         Task::FlushAll => client.admin().flush_all().await.map(|()| Reply::OK)?,
         Task::Info(_) | Task::SlowLog(_) => unreachable!("these need no cluster"),
+        Task::Script(_) | Task::ScriptCache(_) | Task::Watch(_) | Task::Watched(..) => {
+            unreachable!("`run` has dealt with these")
+        }
         Task::Status => json(json!(Status::new(client.status().await))),
         Task::Cluster => json(cluster(&chunk.worker.gateway, client)),
         Task::Explain(key) => json(explanation(key, &client.explain(key.clone()).await?)),
@@ -60,7 +83,9 @@ async fn attempt(chunk: &Chunk<'_>, database: Database, task: &Task) -> Result<R
         Task::Dump(range, after, count) => {
             dump::page(chunk, client, range.clone(), after.as_ref(), *count).await?
         }
-        Task::Load(entries, if_exists) => dump::load(client, entries.clone(), *if_exists).await?,
+        Task::Load(entries, if_exists) => {
+            dump::load(&chunk.worker.gateway.upgrade, client, entries.clone(), *if_exists).await?
+        }
         Task::Order(order) => {
             let result = client.admin().order(order.clone()).await;
             tracing::info!(?order, ?result, "passed on an operator's order");

@@ -9,6 +9,7 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use huddle_wire::UnixMillis;
+use huddle_wire::guard::Snapshot;
 use huddle_wire::item::{
     Contents, ELEMENT_OVERHEAD_BYTES, Item, ItemError, Kind, Projection, Value,
 };
@@ -25,6 +26,8 @@ pub struct Draft<'a> {
     pub(super) expires_at: Option<UnixMillis>,
     pub(super) wall_time: UnixMillis,
     pub(super) is_changed: bool,
+    /// Whether the expiry was last set as a time from now.
+    pub(super) is_expiry_relative: bool,
     pub(super) allowance: Allowance,
 }
 
@@ -32,9 +35,10 @@ pub struct Draft<'a> {
 pub(super) enum Body<'a> {
     Absent,
     String(Cow<'a, [u8]>),
-    /// A hash whose fields nothing has needed yet.
-    UnparsedHash(&'a [u8]),
-    Hash(Fields<'a>),
+    /// A hash or a set whose fields nothing has needed yet.
+    Unparsed(Kind, &'a [u8]),
+    /// A set's members are fields with empty values.
+    Parsed(Kind, Fields<'a>),
 }
 
 /// The bytes that results may still take.
@@ -60,19 +64,21 @@ impl<'a> Body<'a> {
         match self {
             Self::Absent => Ok(None),
             Self::String(string) => Ok(Some(string)),
-            Self::UnparsedHash(_) | Self::Hash(_) => Err(ItemError::WrongType),
+            Self::Unparsed(..) | Self::Parsed(..) => Err(ItemError::WrongType),
         }
     }
 
-    /// The hash; none if the key doesn't exist.
-    pub fn fields(&mut self) -> Result<Option<&mut Fields<'a>>, ItemError> {
-        if let Self::UnparsedHash(payload) = *self {
-            *self = Self::Hash(Fields::parse(payload));
+    /// The fields of a hash or a set, whichever is `wanted`; none if the key doesn't exist.
+    pub fn fields(&mut self, wanted: Kind) -> Result<Option<&mut Fields<'a>>, ItemError> {
+        if let Self::Unparsed(kind, payload) = *self
+            && kind == wanted
+        {
+            *self = Self::Parsed(kind, Fields::parse(payload));
         }
         match self {
             Self::Absent => Ok(None),
-            Self::Hash(fields) => Ok(Some(fields)),
-            Self::String(_) | Self::UnparsedHash(_) => Err(ItemError::WrongType),
+            Self::Parsed(kind, fields) if *kind == wanted => Ok(Some(fields)),
+            _ => Err(ItemError::WrongType),
         }
     }
 
@@ -80,7 +86,7 @@ impl<'a> Body<'a> {
         match self {
             Self::Absent => None,
             Self::String(_) => Some(Kind::String),
-            Self::UnparsedHash(_) | Self::Hash(_) => Some(Kind::Hash),
+            Self::Unparsed(kind, _) | Self::Parsed(kind, _) => Some(*kind),
         }
     }
 }
@@ -90,11 +96,18 @@ impl<'a> Draft<'a> {
     pub fn new(stored: Option<Stored<'a>>, wall_time: UnixMillis) -> Self {
         let body = stored.map_or(Body::Absent, |stored| match stored.kind {
             Kind::String => Body::String(Cow::Borrowed(stored.payload)),
-            Kind::Hash => Body::UnparsedHash(stored.payload),
+            kind => Body::Unparsed(kind, stored.payload),
         });
         let expires_at = stored.and_then(|stored| stored.expires_at);
         let allowance = Allowance(RESULTS_BYTES_MAX);
-        Self { body, expires_at, wall_time, is_changed: false, allowance }
+        Self {
+            body,
+            expires_at,
+            wall_time,
+            is_changed: false,
+            is_expiry_relative: false,
+            allowance,
+        }
     }
 
     /// Whether any operation has changed it.
@@ -107,13 +120,18 @@ impl<'a> Draft<'a> {
         RESULTS_BYTES_MAX - self.allowance.0
     }
 
+    /// Forgets what has been spent, for a caller that keeps no results and bounds the work itself.
+    pub fn renew_allowance(&mut self) {
+        self.allowance = Allowance(RESULTS_BYTES_MAX);
+    }
+
     /// The bytes to store; none if the key doesn't exist.
     pub fn encode(&self) -> Option<Vec<u8>> {
         let payload = match &self.body {
             Body::Absent => return None,
             Body::String(string) => Cow::Borrowed(&string[..]),
-            Body::UnparsedHash(payload) => Cow::Borrowed(*payload),
-            Body::Hash(fields) => Cow::Owned(fields.encode()),
+            Body::Unparsed(_, payload) => Cow::Borrowed(*payload),
+            Body::Parsed(_, fields) => Cow::Owned(fields.encode()),
         };
         let (kind, expires_at) = (self.body.kind()?, self.expires_at);
         Some(Stored { kind, expires_at, payload: &payload }.encode())
@@ -125,61 +143,107 @@ impl<'a> Draft<'a> {
     }
 
     pub(super) fn try_project(&mut self, projection: &Projection) -> Result<Value, ItemError> {
+        if *projection == Projection::Snapshot {
+            return self.snapshot();
+        }
         let Some(kind) = self.body.kind() else { return Ok(Value::Absent) };
         let Self { body, allowance, .. } = self;
         let (expires_at, wall_time) = (self.expires_at, self.wall_time);
         let time_left = |at: UnixMillis| at.0.saturating_sub(wall_time.0).max(0);
         Ok(match projection {
-            Projection::Kind => Value::Kind(kind),
+            Projection::KindBefore0_4 if kind == Kind::Set => Value::Kind(Kind::Hash),
+            Projection::ItemBefore0_4 if kind == Kind::Set => return Err(ItemError::WrongType),
+            Projection::Kind | Projection::KindBefore0_4 => Value::Kind(kind),
             Projection::TimeToLive => Value::Integer(expires_at.map_or(-1, time_left)),
             Projection::ExpiryTime => Value::Integer(expires_at.map_or(-1, |at| at.0)),
             Projection::String => Value::Bytes(allowance.copy(body.string()?.unwrap_or_default())?),
             Projection::Length => count(body.string()?.unwrap_or_default().len()),
-            Projection::Item => {
-                Value::Item(Box::new(Item { contents: contents(body, allowance)?, expires_at }))
-            }
-            Projection::Fields(names) => {
-                let fields = body.fields()?.expect("the key exists");
-                allowance.spend(names.len() * ELEMENT_OVERHEAD_BYTES)?;
-                let value =
-                    |name: &Bytes| fields.get(name).map(|it| allowance.copy(it)).transpose();
-                Value::List(names.iter().map(value).collect::<Result<_, _>>()?)
-            }
+            Projection::Item | Projection::ItemBefore0_4 => Value::Item(Box::new(Item {
+                contents: contents(body, kind, allowance)?,
+                expires_at,
+            })),
+            Projection::Fields(names) => look_up(existing(body, Kind::Hash)?, names, allowance)?,
+            Projection::AreMembers(names) => look_up(existing(body, Kind::Set)?, names, allowance)?,
             Projection::FieldLength(name) => {
-                let value = body.fields()?.and_then(|fields| fields.get(name));
+                let value = existing(body, Kind::Hash)?.get(name);
                 value.map_or(Value::Absent, |value| count(value.len()))
             }
-            Projection::FieldCount => count(body.fields()?.map_or(0, |fields| fields.count())),
-            Projection::FieldNames => list(body, allowance, |field, _| [field])?,
-            Projection::FieldValues => list(body, allowance, |_, value| [value])?,
-            Projection::AllFields => list(body, allowance, |field, value| [field, value])?,
+            Projection::FieldCount => count(existing(body, Kind::Hash)?.count()),
+            Projection::MemberCount => count(existing(body, Kind::Set)?.count()),
+            Projection::FieldNames => {
+                list(existing(body, Kind::Hash)?, allowance, |field, _| [field])?
+            }
+            Projection::Members => {
+                list(existing(body, Kind::Set)?, allowance, |member, _| [member])?
+            }
+            Projection::FieldValues => {
+                list(existing(body, Kind::Hash)?, allowance, |_, value| [value])?
+            }
+            Projection::AllFields => {
+                list(existing(body, Kind::Hash)?, allowance, |field, value| [field, value])?
+            }
+            Projection::Snapshot => unreachable!("it was answered above"),
         })
     }
+
+    fn snapshot(&mut self) -> Result<Value, ItemError> {
+        self.allowance.spend(match &self.body {
+            Body::Absent => 0,
+            Body::String(string) => string.len(),
+            Body::Unparsed(_, payload) => payload.len(),
+            Body::Parsed(_, fields) => fields.encoded_bytes() + fields.places(),
+        })?;
+        let snapshot =
+            Snapshot { stored: self.encode().map(Bytes::from), wall_time: self.wall_time };
+        Ok(Value::Snapshot(snapshot.into()))
+    }
+}
+
+fn existing<'a, 'b>(body: &'b mut Body<'a>, kind: Kind) -> Result<&'b mut Fields<'a>, ItemError> {
+    Ok(body.fields(kind)?.expect("the key exists"))
+}
+
+fn look_up(
+    fields: &mut Fields<'_>,
+    names: &[Bytes],
+    allowance: &mut Allowance,
+) -> Result<Value, ItemError> {
+    allowance.spend(names.len() * ELEMENT_OVERHEAD_BYTES)?;
+    fields.expect_searches(names.len());
+    let value = |name: &Bytes| fields.get(name).map(|it| allowance.copy(it)).transpose();
+    names.iter().map(value).collect::<Result<_, _>>().map(Value::List)
 }
 
 pub(super) fn count(count: usize) -> Value {
     Value::Integer(count as i64)
 }
 
-/// Lists what `pick` takes from each field of a key that exists.
+/// Lists what `pick` takes from each field.
 fn list<const PARTS: usize>(
-    body: &mut Body<'_>,
+    fields: &Fields<'_>,
     allowance: &mut Allowance,
     pick: impl for<'b> Fn(&'b [u8], &'b [u8]) -> [&'b [u8]; PARTS],
 ) -> Result<Value, ItemError> {
-    let fields = body.fields()?.expect("the key exists");
     // Passing over deleted fields yields nothing, but it must have a bound too.
     allowance.spend(fields.places() - fields.count())?;
     let parts = fields.iter().flat_map(|(field, value)| pick(field, value));
     parts.map(|part| allowance.copy(part).map(Some)).collect::<Result<_, _>>().map(Value::List)
 }
 
-fn contents(body: &mut Body<'_>, allowance: &mut Allowance) -> Result<Contents, ItemError> {
+fn contents(
+    body: &mut Body<'_>,
+    kind: Kind,
+    allowance: &mut Allowance,
+) -> Result<Contents, ItemError> {
     if let Body::String(string) = body {
         return allowance.copy(string).map(Contents::String);
     }
-    let fields = body.fields()?.expect("the key exists");
+    let fields = existing(body, kind)?;
     allowance.spend(fields.places() - fields.count())?;
+    if kind == Kind::Set {
+        let members = fields.iter().map(|(member, _)| allowance.copy(member));
+        return members.collect::<Result<_, _>>().map(Contents::Set);
+    }
     let pair = |(field, value)| Ok((allowance.copy(field)?, allowance.copy(value)?));
     fields.iter().map(pair).collect::<Result<_, _>>().map(Contents::Hash)
 }

@@ -64,6 +64,13 @@ impl<'a> Fields<'a> {
         self.pairs.iter().filter_map(|(field, value)| Some((*field, value.as_deref()?)))
     }
 
+    /// Goes straight to an index if so many look-ups would build one anyway.
+    pub fn expect_searches(&mut self, count: usize) {
+        if self.searches + count > SEARCHES_BEFORE_INDEX {
+            self.searches = self.searches.max(SEARCHES_BEFORE_INDEX);
+        }
+    }
+
     pub fn get(&mut self, field: &[u8]) -> Option<&[u8]> {
         let position = self.position(field)?;
         self.pairs[position].1.as_deref()
@@ -109,7 +116,11 @@ impl<'a> Fields<'a> {
         if self.searches <= SEARCHES_BEFORE_INDEX {
             return present.find(|(_, (name, _))| *name == field).map(|(position, _)| position);
         }
-        let build = || present.map(|(position, (name, _))| (*name, position)).collect();
+        let build = || {
+            let mut index = HashMap::with_capacity(self.count);
+            index.extend(present.map(|(position, (name, _))| (*name, position)));
+            index
+        };
         self.index.get_or_insert_with(build).get(field).copied()
     }
 }

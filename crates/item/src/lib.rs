@@ -1,4 +1,4 @@
-//! What the bytes of an item mean: a string or a hash, and perhaps an expiry.
+//! What the bytes of an item mean: a string, a hash or a set, and perhaps an expiry.
 //!
 //! A cell stores and moves these bytes without looking inside. Everything here is a
 //! pure function of the bytes and the time of day, so any thread may call it.
@@ -8,7 +8,8 @@
 //! | `stored` | the disk format |
 //! | `draft` | an item in a form that is cheap to query and change, and each projection of it |
 //! | `operations` | each operation on a draft |
-//! | `fields` | a hash's fields |
+//! | `fields` | a hash's fields, or a set's members |
+//! | `scratch` | an item that is changed outside its cell, and then swapped in |
 //! | `numbers`, `decimal` | counters' arithmetic, and reading a float exactly |
 //!
 //! Nothing here decides that an item has expired: only a delete in the log does (see the cell's `expiry`).
@@ -18,6 +19,7 @@ mod draft;
 mod fields;
 mod numbers;
 mod operations;
+mod scratch;
 mod stored;
 #[cfg(test)]
 mod tests;
@@ -29,7 +31,11 @@ use huddle_wire::item::{Kind, Projection};
 use huddle_wire::planted::{self, Bug};
 
 pub use draft::Draft;
-pub use stored::{HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored, is_placeholder, placeholder};
+pub use scratch::Scratch;
+pub use stored::{
+    HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored, is_placeholder, is_watched_placeholder, placeholder,
+    watched_placeholder,
+};
 
 /// What a read wants of one key.
 #[derive(Clone, Copy, Debug)]
@@ -70,15 +76,27 @@ pub fn answer(mut bytes: Bytes, question: Question<'_>, wall_time: UnixMillis) -
             bytes.advance(bytes.len() - stored.payload.len());
             Answer::Value { value: bytes, copy: CopyOffer::None }
         }
-        (Question::String, Kind::Hash) => Answer::NotAString,
+        (Question::String, _) => Answer::NotAString,
         (Question::Presence, _) => Answer::Present,
-        (Question::Projections(projections), _) => project(stored, projections, wall_time),
+        (Question::Projections(projections), _) => project(Some(stored), projections, wall_time),
     })
+}
+
+/// The answer for a key that doesn't exist. A snapshot of it still has the time of day.
+#[inline]
+pub fn answer_absent(question: Question<'_>, wall_time: UnixMillis) -> Answer {
+    match question {
+        Question::Projections(all) if all.contains(&Projection::Snapshot) => {
+            project(None, all, wall_time)
+        }
+        _ => Answer::Absent,
+    }
 }
 
 /// Whether [`answer`] needs more of an item for this than its first [`HEAD_BYTES_MAX`] bytes.
 pub fn needs_payload(projection: &Projection) -> bool {
-    !matches!(projection, Projection::Kind | Projection::TimeToLive | Projection::ExpiryTime)
+    use Projection::{ExpiryTime, Kind, KindBefore0_4, TimeToLive};
+    !matches!(projection, Kind | KindBefore0_4 | TimeToLive | ExpiryTime)
 }
 
 /// Whether `bytes` are a string without an expiry.
@@ -94,7 +112,11 @@ pub fn answer_plain_string(mut bytes: Bytes) -> Answer {
     Answer::Value { value: bytes, copy: CopyOffer::None }
 }
 
-fn project(stored: Stored<'_>, projections: &[Projection], wall_time: UnixMillis) -> Answer {
-    let mut draft = Draft::new(Some(stored), wall_time);
+fn project(
+    stored: Option<Stored<'_>>,
+    projections: &[Projection],
+    wall_time: UnixMillis,
+) -> Answer {
+    let mut draft = Draft::new(stored, wall_time);
     Answer::Projected(projections.iter().map(|projection| draft.project(projection)).collect())
 }

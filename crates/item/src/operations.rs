@@ -1,7 +1,7 @@
 //! What each operation does to an item, as in Redis 7.
 //!
 //! Invariants: an operation that fails changes nothing; no payload grows past [`VALUE_BYTES_MAX`];
-//! a hash is never empty; a key that doesn't exist has no expiry.
+//! a hash or a set is never empty; a key that doesn't exist has no expiry.
 
 use std::borrow::Cow;
 
@@ -9,9 +9,10 @@ use bytes::Bytes;
 use huddle_wire::UnixMillis;
 use huddle_wire::data::Condition;
 use huddle_wire::item::{
-    Contents, Deadline, ExpireIf, Expiry, Item, ItemError, Operation, Projection, Value,
+    Contents, Deadline, ExpireIf, Expiry, Item, ItemError, Kind, Operation, Projection, Value,
 };
 use huddle_wire::limits::VALUE_BYTES_MAX;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::draft::{Allowance, Body, Draft, count};
 use super::fields::Fields;
@@ -25,7 +26,7 @@ impl<'a> Draft<'a> {
         self.try_run(operation).unwrap_or_else(Value::Error)
     }
 
-    /// Whether `condition` is true of the item. A hash equals no string.
+    /// Whether `condition` is true of the item. A hash or a set equals no string.
     pub fn satisfies(&self, condition: &Condition) -> bool {
         match condition {
             Condition::Always => true,
@@ -61,16 +62,23 @@ impl<'a> Draft<'a> {
             Operation::SetRange { offset, bytes } => {
                 self.overwrite(usize::try_from(*offset).unwrap_or(usize::MAX), bytes)
             }
-            Operation::SetFields(pairs) => self.set_fields(borrowed(pairs)).map(count),
+            Operation::SetFields(pairs) => self.set_fields(Kind::Hash, borrowed(pairs)).map(count),
             Operation::AddField { field, value } => match self.field(field)? {
                 Some(_) => Ok(count(0)),
-                None => self.set_fields([(&field[..], Cow::Borrowed(&value[..]))]).map(count),
+                None => self
+                    .set_fields(Kind::Hash, [(&field[..], Cow::Borrowed(&value[..]))])
+                    .map(count),
             },
-            Operation::DeleteFields(names) => self.delete_fields(names),
+            Operation::DeleteFields(names) => self.delete_fields(Kind::Hash, names),
             Operation::IncrementField { field, by } => self.increment_field(field, *by),
             Operation::IncrementFieldFloat { field, by } => self.increment_field_float(field, by),
             Operation::PutIfAbsent(_) if self.exists() => Ok(flag(false)),
             Operation::Put(item) | Operation::PutIfAbsent(item) => self.put(item),
+            Operation::AddMembers(members) => {
+                self.set_fields(Kind::Set, as_fields(members)).map(count)
+            }
+            Operation::RemoveMembers(members) => self.delete_fields(Kind::Set, members),
+            Operation::PopMembers { count, seed } => self.pop_members(*count, *seed),
         }
     }
 
@@ -83,7 +91,7 @@ impl<'a> Draft<'a> {
     }
 
     fn field(&mut self, name: &[u8]) -> Result<Option<&[u8]>, ItemError> {
-        Ok(self.body.fields()?.and_then(|fields| fields.get(name)))
+        Ok(self.body.fields(Kind::Hash)?.and_then(|fields| fields.get(name)))
     }
 
     fn set_body(&mut self, body: Body<'a>) {
@@ -115,13 +123,8 @@ impl<'a> Draft<'a> {
     fn put(&mut self, item: &'a Item) -> Yield {
         let (body, payload_bytes) = match &item.contents {
             Contents::String(string) => (Body::String(Cow::Borrowed(string)), string.len()),
-            Contents::Hash(pairs) if pairs.is_empty() => (Body::Absent, 0),
-            Contents::Hash(pairs) => {
-                let mut fields = Fields::default();
-                borrowed(pairs).for_each(|(field, value)| drop(fields.set(field, value)));
-                let payload_bytes = fields.encoded_bytes();
-                (Body::Hash(fields), payload_bytes)
-            }
+            Contents::Hash(pairs) => body_of(Kind::Hash, borrowed(pairs)),
+            Contents::Set(members) => body_of(Kind::Set, as_fields(members)),
         };
         check_size(payload_bytes)?;
         self.delete();
@@ -143,6 +146,9 @@ impl<'a> Draft<'a> {
             Expiry::Keep => self.expires_at,
             Expiry::Set(deadline) => Some(self.time_of(deadline)),
         };
+        if expiry != Expiry::Keep {
+            self.is_expiry_relative = matches!(expiry, Expiry::Set(Deadline::AfterMillis(_)));
+        }
         if matches!(expiry, Expiry::Set(_)) && expires_at <= Some(self.wall_time) {
             self.delete();
         } else if self.exists() && expires_at != self.expires_at {
@@ -171,7 +177,7 @@ impl<'a> Draft<'a> {
 
     fn increment_field(&mut self, field: &'a [u8], by: i64) -> Yield {
         let sum = add_integer(self.field(field)?, by, ItemError::FieldNotAnInteger)?;
-        self.set_fields([(field, sum.to_string().into_bytes().into())])?;
+        self.set_fields(Kind::Hash, [(field, sum.to_string().into_bytes().into())])?;
         Ok(Value::Integer(sum))
     }
 
@@ -185,7 +191,8 @@ impl<'a> Draft<'a> {
     }
 
     fn increment_field_float(&mut self, field: &'a [u8], by: &[u8]) -> Yield {
-        let old = self.body.fields().map(|fields| fields.and_then(|fields| fields.get(field)));
+        let old =
+            self.body.fields(Kind::Hash).map(|fields| fields.and_then(|fields| fields.get(field)));
         let (parsed, by) = read_floats(old.unwrap_or_default(), by, &mut self.allowance)?;
         let by = by.ok_or(ItemError::NotAFloat)?;
         if !by.is_finite() {
@@ -195,7 +202,7 @@ impl<'a> Draft<'a> {
         let sum = parsed.ok_or(ItemError::FieldNotAFloat)?.add_as_text(by);
         let sum = sum.ok_or(ItemError::SumNotFinite)?;
         let result = self.allowance.copy(sum.as_bytes())?;
-        self.set_fields([(field, sum.into_bytes().into())])?;
+        self.set_fields(Kind::Hash, [(field, sum.into_bytes().into())])?;
         Ok(Value::Bytes(result))
     }
 
@@ -219,12 +226,15 @@ impl<'a> Draft<'a> {
     /// Sets all of the fields or none, and says how many are new.
     fn set_fields(
         &mut self,
+        kind: Kind,
         pairs: impl IntoIterator<Item = (&'a [u8], Cow<'a, [u8]>)>,
     ) -> Result<usize, ItemError> {
         let mut created = Fields::default();
-        let fields = self.body.fields()?.unwrap_or(&mut created);
+        let fields = self.body.fields(kind)?.unwrap_or(&mut created);
+        let pairs = pairs.into_iter();
+        fields.expect_searches(pairs.size_hint().0);
         let set = |(field, value)| (field, fields.set(field, value));
-        let replaced: Vec<_> = pairs.into_iter().map(set).collect();
+        let replaced: Vec<_> = pairs.map(set).collect();
         if let Err(error) = check_size(fields.encoded_bytes()) {
             for (field, old) in replaced.into_iter().rev() {
                 match old {
@@ -235,14 +245,16 @@ impl<'a> Draft<'a> {
             return Err(error);
         }
         if created.count() > 0 {
-            self.body = Body::Hash(created);
+            self.body = Body::Parsed(kind, created);
         }
-        self.is_changed |= !replaced.is_empty();
-        Ok(replaced.iter().filter(|(_, old)| old.is_none()).count())
+        let added = replaced.iter().filter(|(_, old)| old.is_none()).count();
+        self.is_changed |= added > 0 || kind == Kind::Hash && !replaced.is_empty();
+        Ok(added)
     }
 
-    fn delete_fields(&mut self, names: &[Bytes]) -> Yield {
-        let Some(fields) = self.body.fields()? else { return Ok(count(0)) };
+    fn delete_fields(&mut self, kind: Kind, names: &[Bytes]) -> Yield {
+        let Some(fields) = self.body.fields(kind)? else { return Ok(count(0)) };
+        fields.expect_searches(names.len());
         let deleted = names.iter().filter(|name| fields.delete(name)).count();
         self.is_changed |= deleted > 0;
         if fields.count() == 0 {
@@ -250,6 +262,39 @@ impl<'a> Draft<'a> {
         }
         Ok(count(deleted))
     }
+
+    fn pop_members(&mut self, count: u64, seed: u64) -> Yield {
+        let Some(fields) = self.body.fields(Kind::Set)? else { return Ok(Value::Absent) };
+        // Choosing passes over every member.
+        self.allowance.spend(fields.places())?;
+        let mut members: Vec<_> = fields.iter().map(|(member, _)| member).collect();
+        let count = count.min(members.len() as u64) as usize;
+        for place in 0..count {
+            // Every replica must choose the same, so this can't be a library's changeable generator.
+            let random = xxh3_64_with_seed(&(place as u64).to_le_bytes(), seed);
+            let chosen = place + (random % (members.len() - place) as u64) as usize;
+            members.swap(place, chosen);
+        }
+        let popped = members[..count].iter().map(|member| self.allowance.copy(member));
+        let popped: Vec<_> = popped.collect::<Result<_, _>>()?;
+        self.delete_fields(Kind::Set, &popped)?;
+        Ok(Value::List(popped.into_iter().map(Some).collect()))
+    }
+}
+
+/// A new hash or set, and the bytes that it takes.
+fn body_of<'a>(
+    kind: Kind,
+    pairs: impl Iterator<Item = (&'a [u8], Cow<'a, [u8]>)>,
+) -> (Body<'a>, usize) {
+    let mut fields = Fields::default();
+    pairs.for_each(|(field, value)| drop(fields.set(field, value)));
+    let payload_bytes = fields.encoded_bytes();
+    (if fields.count() == 0 { Body::Absent } else { Body::Parsed(kind, fields) }, payload_bytes)
+}
+
+fn as_fields(members: &[Bytes]) -> impl Iterator<Item = (&[u8], Cow<'_, [u8]>)> {
+    members.iter().map(|member| (&member[..], Cow::default()))
 }
 
 /// What adding floats counts toward a draft's allowance. Guessed: software floats take about as

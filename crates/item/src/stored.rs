@@ -6,7 +6,8 @@
 //!
 //! A *placeholder* has only flags and an expiry, and means that the key doesn't exist (see the
 //! cell's `expiry`).
-//! A string's payload is the string. A hash's is in `fields`. The bytes may have come from another
+//! A string's payload is the string. A hash's is in `fields`, and a set's is that of a hash with empty
+//! values. The bytes may have come from another
 //! cell, so parsing gives some meaning to any bytes, and never panics.
 
 use huddle_wire::UnixMillis;
@@ -15,6 +16,10 @@ use huddle_wire::item::Kind;
 const IS_HASH: u8 = 1;
 const HAS_EXPIRY: u8 = 2;
 const IS_PLACEHOLDER: u8 = 4;
+/// From 0.4.
+const IS_SET: u8 = 8;
+/// Only of a placeholder. From 0.4.
+const IS_WATCHED: u8 = 16;
 
 /// What precedes the payload of an item without an expiry.
 pub const HEAD_BYTES_MIN: usize = 1;
@@ -24,6 +29,18 @@ pub const HEAD_BYTES_MAX: usize = HEAD_BYTES_MIN + size_of::<UnixMillis>();
 /// The bytes of a placeholder that stays until `expires_at`. No item that has an expiry is smaller.
 pub fn placeholder(expires_at: UnixMillis) -> Vec<u8> {
     [&[IS_PLACEHOLDER | HAS_EXPIRY][..], &expires_at.0.to_le_bytes()].concat()
+}
+
+/// A placeholder whose version a watch relies on.
+pub fn watched_placeholder(expires_at: UnixMillis) -> Vec<u8> {
+    let mut bytes = placeholder(expires_at);
+    bytes[0] |= IS_WATCHED;
+    bytes
+}
+
+/// Whether `bytes` are such a one.
+pub fn is_watched_placeholder(bytes: &[u8]) -> bool {
+    is_placeholder(bytes) && bytes[0] & IS_WATCHED != 0
 }
 
 /// Whether `bytes` are a placeholder.
@@ -53,7 +70,11 @@ impl<'a> Stored<'a> {
     #[inline]
     pub fn parse(bytes: &'a [u8]) -> Self {
         let (&flags, rest) = bytes.split_first().unwrap_or((&0, &[]));
-        let kind = if flags & IS_HASH == 0 { Kind::String } else { Kind::Hash };
+        let kind = match flags & (IS_HASH | IS_SET) {
+            0 => Kind::String,
+            IS_SET => Kind::Set,
+            _ => Kind::Hash,
+        };
         if flags & HAS_EXPIRY != 0
             && let Some((expiry, payload)) = rest.split_first_chunk()
         {
@@ -66,8 +87,12 @@ impl<'a> Stored<'a> {
     /// The bytes to store.
     pub fn encode(self) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(HEAD_BYTES_MAX + self.payload.len());
-        let is_hash = u8::from(self.kind == Kind::Hash);
-        bytes.push(is_hash * IS_HASH + u8::from(self.expires_at.is_some()) * HAS_EXPIRY);
+        let kind = match self.kind {
+            Kind::String => 0,
+            Kind::Hash => IS_HASH,
+            Kind::Set => IS_SET,
+        };
+        bytes.push(kind + u8::from(self.expires_at.is_some()) * HAS_EXPIRY);
         bytes.extend(self.expires_at.iter().flat_map(|at| at.0.to_le_bytes()));
         bytes.extend_from_slice(self.payload);
         bytes

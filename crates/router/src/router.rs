@@ -100,7 +100,7 @@ impl Router {
     pub fn project(
         &mut self,
         now: Time,
-        asked: Vec<(Bytes, Projection)>,
+        mut asked: Vec<(Bytes, Projection)>,
         want: Want,
     ) -> Result<Ticket, Rejected> {
         if want == Want::Values && asked.iter().all(|(_, it)| *it == Projection::String) {
@@ -108,6 +108,11 @@ impl Router {
         }
         if asked.iter().map(|(_, it)| it.size_bytes()).sum::<usize>() > ARGUMENTS_BYTES_MAX {
             return Err(Rejected::ValueTooLong);
+        }
+        if !self.map().format_version.is_at_least_0_4()
+            && !asked.iter_mut().all(|(_, projection)| projection.rewrite_for_0_3())
+        {
+            return Err(Rejected::NeedsUpgrade);
         }
         let (keys, projections) = asked.into_iter().unzip();
         self.query(now, keys, want, Some(projections))
@@ -164,7 +169,14 @@ impl Router {
     }
 
     /// Begins a write. It isn't atomic, but changes to one key are applied in order.
-    pub fn write(&mut self, now: Time, changes: Vec<Change>) -> Result<Ticket, Rejected> {
+    pub fn write(&mut self, now: Time, mut changes: Vec<Change>) -> Result<Ticket, Rejected> {
+        let version = self.map().format_version;
+        if !version.is_at_least_0_4() {
+            changes.iter_mut().for_each(|change| change.edit.rewrite_for_0_3());
+        }
+        if !changes.iter().all(|change| change.edit.suits(version)) {
+            return Err(Rejected::NeedsUpgrade);
+        }
         if !changes.iter().all(|change| change.edit.is_within_limits()) {
             return Err(Rejected::ValueTooLong);
         }

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::guard::{Swap, Version};
 use crate::item::{Operation, Projection, Value};
 use crate::keyspace::{List, Page};
 use crate::limits::{ARGUMENTS_BYTES_MAX, VALUE_BYTES_MAX};
@@ -102,6 +103,13 @@ pub enum Edit {
     /// The same, unless an operation that writes passes one of Huddle's own limits. Redis would have
     /// done it, so nothing changes, and every operation yields that error. From 0.4.
     Transaction(Vec<Operation>),
+    /// Changes nothing that can be read, and yields the key's [`Value::Version`]. From 0.4.
+    Watch,
+    /// A transaction whose condition is that the key still has this version. From 0.4.
+    Watched(Version, Vec<Operation>),
+    /// Its outcome is `Applied`. Or else the item differs, and it yields a [`Value::Snapshot`] of
+    /// that. From 0.4.
+    Swap(Box<Swap>),
 }
 
 impl Edit {
@@ -111,9 +119,16 @@ impl Edit {
             Self::Replace { value, condition } => {
                 value.as_ref().map_or(0, Bytes::len) + condition.size_bytes()
             }
-            Self::Run(operations) | Self::Transaction(operations) => {
-                operations.iter().map(Operation::size_bytes).sum()
-            }
+            Self::Swap(swap) => swap.size_bytes(),
+            _ => self.operations().iter().map(Operation::size_bytes).sum(),
+        }
+    }
+
+    /// The operations that it runs, if it is of a kind that has any.
+    pub fn operations(&self) -> &[Operation] {
+        match self {
+            Self::Run(all) | Self::Transaction(all) | Self::Watched(_, all) => all,
+            Self::Replace { .. } | Self::Watch | Self::Swap(_) => &[],
         }
     }
 
@@ -123,13 +138,30 @@ impl Edit {
             Self::Replace { value, condition } => {
                 value.as_ref().map_or(0, Bytes::len).max(condition.size_bytes()) <= VALUE_BYTES_MAX
             }
-            Self::Run(_) | Self::Transaction(_) => self.size_bytes() <= ARGUMENTS_BYTES_MAX,
+            Self::Swap(swap) => swap.is_within_limits(),
+            _ => self.size_bytes() <= ARGUMENTS_BYTES_MAX,
         }
     }
 
     /// Whether a cluster at this format version may be sent it, and log it.
     pub fn suits(&self, version: FormatVersion) -> bool {
-        version.is_at_least_0_4() || !matches!(self, Self::Transaction(_))
+        let is_new = |operation: &Operation| {
+            operation.needs_0_4()
+                || matches!(operation, Operation::Read(it) if it.before_0_4().is_some())
+        };
+        version.is_at_least_0_4()
+            || matches!(self, Self::Replace { .. } | Self::Run(_))
+                && !self.operations().iter().any(is_new)
+    }
+
+    /// Puts its operations in 0.3's words, where there are any.
+    pub fn rewrite_for_0_3(&mut self) {
+        let Self::Run(operations) = self else { return };
+        for operation in operations {
+            if let Operation::Read(projection) = operation {
+                projection.rewrite_for_0_3();
+            }
+        }
     }
 }
 
@@ -219,7 +251,7 @@ pub enum Answer {
     },
     /// This cell owns the key, which exists.
     Present,
-    /// This cell owns the key, which was read as a string and is a hash.
+    /// This cell owns the key, which was read as a string and isn't one.
     NotAString,
     /// This cell owns the key, and here is the value of each of its projections.
     Projected(Vec<Value>),

@@ -13,11 +13,12 @@ use crate::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
 
 /// The most entries in one `HUDDLE.LOAD`. Guessed: enough to share each sync among many.
 pub const LOAD_ENTRIES_MAX: usize = 2048;
-/// The most bytes of entries in one `HUDDLE.LOAD`. Derived: the largest hash takes under 3 MiB.
+/// The most bytes of entries in one `HUDDLE.LOAD`. Derived: the largest hash or set takes under 3 MiB.
 pub const LOAD_BYTES_MAX: usize = 4 << 20;
 
 const IS_HASH: u8 = 1;
 const HAS_EXPIRY: u8 = 2;
+const IS_SET: u8 = 4;
 
 /// One item, and where it belongs.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -87,7 +88,11 @@ impl Entry {
     /// Appends its encoding.
     pub fn encode(&self, output: &mut Vec<u8>) {
         let Item { contents, expires_at } = &self.item;
-        let kind = if matches!(contents, Contents::Hash(_)) { IS_HASH } else { 0 };
+        let kind = match contents {
+            Contents::String(_) => 0,
+            Contents::Hash(_) => IS_HASH,
+            Contents::Set(_) => IS_SET,
+        };
         output.put_u8(self.database.number() as u8);
         output.put_u8(kind | expires_at.map_or(0, |_| HAS_EXPIRY));
         put_bytes(output, &self.key);
@@ -103,6 +108,10 @@ impl Entry {
                     put_bytes(output, value);
                 }
             }
+            Contents::Set(members) => {
+                output.put_u32_le(members.len() as u32);
+                members.iter().for_each(|member| put_bytes(output, member));
+            }
         }
     }
 
@@ -110,15 +119,16 @@ impl Entry {
     pub fn decode(input: &mut Bytes) -> Result<Self, Malformed> {
         let database = Database::new(input.try_get_u8()?.into()).ok_or(Malformed)?;
         let flags = input.try_get_u8()?;
-        if flags & !(IS_HASH | HAS_EXPIRY) != 0 {
-            return Err(Malformed);
-        }
         let key = take_bytes(input)?;
         let expires_at = (flags & HAS_EXPIRY != 0).then(|| input.try_get_i64_le().map(UnixMillis));
         let expires_at = expires_at.transpose()?;
-        let contents = match flags & IS_HASH {
+        let contents = match flags & !HAS_EXPIRY {
             0 => Contents::String(take_bytes(input)?),
-            _ => Contents::Hash(take_pairs(input)?),
+            IS_HASH => {
+                Contents::Hash(take_list(input, |it| Ok((take_bytes(it)?, take_bytes(it)?)))?)
+            }
+            IS_SET => Contents::Set(take_list(input, take_bytes)?),
+            _ => return Err(Malformed),
         };
         Ok(Self { database, key, item: Item { contents, expires_at } })
     }
@@ -130,6 +140,8 @@ impl Entry {
         let value_bytes = match &self.item.contents {
             Contents::String(value) => value.len(),
             Contents::Hash(pairs) => pairs.iter().map(|it| stored(&it.0) + stored(&it.1)).sum(),
+            // A member is stored as a field with an empty value.
+            Contents::Set(members) => members.iter().map(|it| stored(it) + 1).sum(),
         };
         self.key.len() <= KEY_BYTES_MAX && value_bytes <= VALUE_BYTES_MAX
     }
@@ -158,9 +170,12 @@ fn take_bytes(input: &mut Bytes) -> Result<Bytes, Malformed> {
     if length <= input.len() { Ok(input.split_to(length)) } else { Err(Malformed) }
 }
 
-fn take_pairs(input: &mut Bytes) -> Result<Vec<(Bytes, Bytes)>, Malformed> {
+fn take_list<T>(
+    input: &mut Bytes,
+    take: fn(&mut Bytes) -> Result<T, Malformed>,
+) -> Result<Vec<T>, Malformed> {
     match input.try_get_u32_le()? {
         0 => Err(Malformed),
-        count => (0..count).map(|_| Ok((take_bytes(input)?, take_bytes(input)?))).collect(),
+        count => (0..count).map(|_| take(input)).collect(),
     }
 }

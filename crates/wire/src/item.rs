@@ -1,6 +1,6 @@
 //! What an item can be, what a read can ask of it, and what a write can do to it.
 //!
-//! An item is a string or a hash, and may have an expiry. A [`Projection`] picks the part of it that
+//! An item is a string, a hash or a set, and may have an expiry. A [`Projection`] picks the part of it that
 //! a reader wants, so that only this part crosses the network. An [`Operation`] is one command's
 //! effect on it. Both follow Redis 7, and both yield a [`Value`]. The cell that owns the item
 //! evaluates them: this module has only the types, and their sizes.
@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::UnixMillis;
 use crate::data::Condition;
+use crate::guard::{Snapshot, Version};
 
 /// What each projection, operation, field or result counts toward a limit on bytes, beside its own
 /// bytes. Derived: no less than the tag and the length that encode it.
@@ -22,6 +23,8 @@ pub enum Kind {
     String,
     /// Fields, each with a value. It has at least one.
     Hash,
+    /// Distinct strings, its *members*. It has at least one. From 0.4.
+    Set,
 }
 
 /// A whole item, as a backup reads and writes it.
@@ -40,17 +43,20 @@ pub enum Contents {
     String(Bytes),
     /// A hash's fields and values, in the order in which the fields were added.
     Hash(Vec<(Bytes, Bytes)>),
+    /// A set's members, in the order in which they were added. From 0.4.
+    Set(Vec<Bytes>),
 }
 
-/// A question about one item. If the key doesn't exist, the answer is always [`Value::Absent`].
+/// A question about one item. If the key doesn't exist, the answer is [`Value::Absent`], but to
+/// [`Self::Snapshot`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Projection {
     /// `GET`: the string, as [`Value::Bytes`].
     String,
     /// `STRLEN`: the string's length, as [`Value::Integer`].
     Length,
-    /// `TYPE` and `EXISTS`: [`Value::Kind`].
-    Kind,
+    /// [`Self::Kind`] as 0.3 asks it. It knows no sets, so one is called a hash.
+    KindBefore0_4,
     /// `PTTL`: the milliseconds left, as [`Value::Integer`], or -1 if it has no expiry.
     TimeToLive,
     /// `PEXPIRETIME`: the expiry in Unix milliseconds, as [`Value::Integer`], or -1 if it has none.
@@ -68,8 +74,20 @@ pub enum Projection {
     FieldValues,
     /// `HGETALL`: a [`Value::List`] in which each field is followed by its value.
     AllFields,
+    /// [`Self::Item`] as 0.3 asks it. A set is of the wrong type.
+    ItemBefore0_4,
+    /// `TYPE` and `EXISTS`: [`Value::Kind`]. This and the rest are from 0.4.
+    Kind,
     /// Everything, as [`Value::Item`].
     Item,
+    /// `SMEMBERS`: [`Value::List`].
+    Members,
+    /// `SCARD`: [`Value::Integer`].
+    MemberCount,
+    /// `SISMEMBER` and `SMISMEMBER`: a [`Value::List`] with an empty string for each that is a member.
+    AreMembers(Vec<Bytes>),
+    /// What a script starts from: [`Value::Snapshot`].
+    Snapshot,
 }
 
 /// One command's effect on one item. One that yields [`Value::Error`] changes nothing.
@@ -113,6 +131,12 @@ pub enum Operation {
     Put(Box<Item>),
     /// The same if the key doesn't exist. If it does, this yields 0.
     PutIfAbsent(Box<Item>),
+    /// `SADD`: yields how many of the members are new. This and the rest are from 0.4.
+    AddMembers(Vec<Bytes>),
+    /// `SREM`: yields how many were members. Removing the last member deletes the item.
+    RemoveMembers(Vec<Bytes>),
+    /// `SPOP`: removes up to `count` members, chosen by `seed`, and yields them as a [`Value::List`].
+    PopMembers { count: u64, seed: u64 },
 }
 
 /// When an item expires. An operation whose deadline has come already deletes the item.
@@ -165,6 +189,10 @@ pub enum Value {
     Item(Box<Item>),
     /// It couldn't be done.
     Error(ItemError),
+    /// The item as it is stored. From 0.4.
+    Snapshot(Box<Snapshot>),
+    /// What a watch found. From 0.4.
+    Version(Version),
 }
 
 /// Why a projection or an operation couldn't be done. Each displays as its Redis error reply.
@@ -198,6 +226,13 @@ impl ItemError {
     pub fn is_own_limit(self) -> bool {
         matches!(self, Self::ItemTooLarge | Self::ResultsTooLarge)
     }
+
+    /// The limit that undid a transaction, if its operations yielded these values for that reason.
+    pub fn undoing(values: &[Value]) -> Option<Self> {
+        let Value::Error(first) = *values.first()? else { return None };
+        (first.is_own_limit() && values.iter().all(|it| *it == Value::Error(first)))
+            .then_some(first)
+    }
 }
 
 impl Operation {
@@ -221,20 +256,61 @@ impl Operation {
                 | Self::SetRange { bytes, .. }
                 | Self::IncrementField { field: bytes, .. } => sized(bytes),
                 Self::SetFields(pairs) => sized_pairs(pairs),
-                Self::DeleteFields(fields) => fields.iter().map(sized).sum(),
+                Self::DeleteFields(names)
+                | Self::AddMembers(names)
+                | Self::RemoveMembers(names) => names.iter().map(sized).sum(),
+                Self::PopMembers { .. } => FIXED_BYTES,
                 Self::AddField { field, value }
                 | Self::IncrementFieldFloat { field, by: value } => sized(field) + sized(value),
                 Self::Put(item) | Self::PutIfAbsent(item) => item.size_bytes(),
             }
     }
+
+    /// Whether it can never change an item.
+    pub fn only_reads(&self) -> bool {
+        matches!(self, Self::Read(_))
+    }
+
+    /// Whether 0.3 has nothing that does the same.
+    pub fn needs_0_4(&self) -> bool {
+        match self {
+            Self::Read(projection) => projection.needs_0_4(),
+            Self::Put(item) | Self::PutIfAbsent(item) => matches!(item.contents, Contents::Set(_)),
+            Self::AddMembers(_) | Self::RemoveMembers(_) | Self::PopMembers { .. } => true,
+            _ => false,
+        }
+    }
 }
 
 impl Projection {
+    /// Whether 0.3 has nothing that asks the same.
+    #[inline]
+    pub fn needs_0_4(&self) -> bool {
+        matches!(self, Self::Members | Self::MemberCount | Self::AreMembers(_) | Self::Snapshot)
+    }
+
+    /// How 0.3 asks the same, if it does so in other words.
+    pub fn before_0_4(&self) -> Option<Self> {
+        match self {
+            Self::Kind => Some(Self::KindBefore0_4),
+            Self::Item => Some(Self::ItemBefore0_4),
+            _ => None,
+        }
+    }
+
+    /// Puts it in 0.3's words, and says whether there are any.
+    pub fn rewrite_for_0_3(&mut self) -> bool {
+        if let Some(older) = self.before_0_4() {
+            *self = older;
+        }
+        !self.needs_0_4()
+    }
+
     /// No less than its encoding takes.
     pub fn size_bytes(&self) -> usize {
         ELEMENT_OVERHEAD_BYTES
             + match self {
-                Self::Fields(fields) => fields.iter().map(sized).sum(),
+                Self::Fields(names) | Self::AreMembers(names) => names.iter().map(sized).sum(),
                 Self::FieldLength(field) => sized(field),
                 _ => 0,
             }
@@ -246,6 +322,7 @@ impl Item {
         match &self.contents {
             Contents::String(value) => sized(value),
             Contents::Hash(pairs) => sized_pairs(pairs),
+            Contents::Set(members) => members.iter().map(sized).sum(),
         }
     }
 }
@@ -261,6 +338,8 @@ impl Value {
                 Self::Bytes(bytes) => bytes.len(),
                 Self::List(entries) => entries.iter().map(entry).sum(),
                 Self::Item(item) => item.size_bytes(),
+                Self::Snapshot(snapshot) => snapshot.stored.as_ref().map_or(0, sized),
+                Self::Version(_) => size_of::<Version>(),
                 Self::Absent | Self::Integer(_) | Self::Kind(_) | Self::Error(_) => 0,
             }
     }

@@ -15,6 +15,7 @@ pub mod coordination;
 pub mod data;
 pub mod dump;
 pub mod founding;
+pub mod guard;
 mod ids;
 pub mod item;
 pub mod keyspace;

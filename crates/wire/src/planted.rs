@@ -69,11 +69,15 @@ pub enum Bug {
     MirrorBeyondCapacity,
     /// A replica that is catching up forgets both peers' answers when its source falls silent.
     ForgetAnswers,
+    /// A cell writes a script's result although the item has changed since the script read it.
+    SwapChangedItem,
+    /// A watch on an absent key doesn't notice that the key has come and gone.
+    WatchMissesAbsentKey,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 30] = [
+    pub const ALL: [Self; 32] = [
         Self::AcknowledgeBeforeSync,
         Self::CountHeldAsSynced,
         Self::HoldWithoutPending,
@@ -104,6 +108,8 @@ impl Bug {
         Self::MirrorKeepsRevoked,
         Self::MirrorBeyondCapacity,
         Self::ForgetAnswers,
+        Self::SwapChangedItem,
+        Self::WatchMissesAbsentKey,
     ];
 
     /// The bug with this name.

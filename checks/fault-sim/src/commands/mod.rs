@@ -4,6 +4,7 @@
 //! Everything that they learn goes into each key's history. So does each page of a scan: a key that
 //! it should have covered and left out must have been absent at some instant meanwhile.
 
+mod guarded;
 mod translate;
 mod wall_clocks;
 
@@ -23,6 +24,7 @@ use rand::rngs::SmallRng;
 use crate::checks::{Checked, Promise, ensure};
 use crate::scenario::pick;
 use crate::world::{Event, MILLISECOND, Micros, World};
+use guarded::Guarded;
 use wall_clocks::WallClocks;
 
 /// Each key has this many writers, who wait for their answers. It bounds the checker's search.
@@ -37,6 +39,9 @@ pub(crate) struct Commands {
     histories: Vec<Vec<Call>>,
     unknown_calls: Vec<usize>,
     open: BTreeMap<(usize, Ticket), Open>,
+    has_scripts: bool,
+    /// Scripts and watched transactions that are between two steps.
+    waiting: Vec<Open>,
     /// The next page of the scan, which any router may be asked for.
     scan: List,
     keys_unreachable: u64,
@@ -55,17 +60,25 @@ enum Asked {
     Read(Vec<(usize, Vec<Command>)>),
     Write(Vec<(usize, Vec<Command>)>),
     List(List),
+    Guarded(Guarded),
 }
 
 impl Commands {
     /// Puts `keys` into their databases.
-    pub fn new(random: &mut SmallRng, servers: usize, keys: &mut [Bytes]) -> Self {
+    pub fn new(
+        random: &mut SmallRng,
+        servers: usize,
+        keys: &mut [Bytes],
+        has_scripts: bool,
+    ) -> Self {
         keys.iter_mut().for_each(|key| any_database(random).qualify(key));
         Self {
             wall_clocks: WallClocks::new(random, servers),
             histories: vec![Vec::new(); keys.len()],
             unknown_calls: vec![0; keys.len()],
             open: BTreeMap::new(),
+            has_scripts,
+            waiting: Vec::new(),
             scan: List { from: Cursor(0), database: None, count: 2 },
             keys_unreachable: 0,
             instant: 0,
@@ -77,8 +90,12 @@ impl Commands {
     }
 
     fn may_write(&self, key: usize) -> bool {
-        let writes = |open: &&Open| matches!(&open.asked, Asked::Write(all) if all.iter().any(|it| it.0 == key));
-        let writers = self.open.values().filter(writes).count();
+        let writes = |open: &&Open| match &open.asked {
+            Asked::Write(all) => all.iter().any(|it| it.0 == key),
+            Asked::Guarded(guarded) => guarded.key == key,
+            Asked::Read(_) | Asked::List(_) => false,
+        };
+        let writers = self.open.values().chain(&self.waiting).filter(writes).count();
         writers < WRITERS_PER_KEY && writers + self.unknown_calls[key] < UNKNOWN_CALLS_MAX
     }
 
@@ -101,6 +118,9 @@ impl World {
         let router = self.random.random_range(0..self.routers.len());
         if let Some(commands) = self.commands.as_mut().filter(|_| self.random.random_ratio(1, 20)) {
             commands.wall_clocks.set_one(&mut self.random);
+        }
+        if self.commands().has_scripts && self.random.random_ratio(2, 3) {
+            return self.send_guarded(router);
         }
         if self.random.random_ratio(1, 8) {
             return self.send_list(router);
@@ -137,11 +157,16 @@ impl World {
     }
 
     fn send_writes(&mut self, router: usize) -> Checked {
-        let (count, time) = (self.clients.keys.len(), WallClocks::true_time(self.now));
+        let count = self.clients.keys.len();
         let first = self.random.random_range(0..count);
         let keys =
             (0..pick(&mut self.random, &[1, 1, 1, 4])).map(|offset| (first + offset) % count);
-        let keys: Vec<_> = keys.filter(|&key| self.commands().may_write(key)).collect();
+        self.send_writes_to(router, keys.collect())
+    }
+
+    fn send_writes_to(&mut self, router: usize, mut keys: Vec<usize>) -> Checked {
+        let time = WallClocks::true_time(self.now);
+        keys.retain(|&key| self.commands().may_write(key));
         let draw = |key| (key, draw_writes(&mut self.random, key, time));
         let writes: Vec<_> = keys.into_iter().map(draw).collect();
         let change = |(key, commands): &(usize, Vec<Command>)| {
@@ -184,6 +209,10 @@ impl World {
     ) -> Checked {
         self.checks.fanout.ended(router, ticket, answered.fanout)?;
         let open = self.close(router, ticket);
+        if matches!(open.asked, Asked::Guarded(_)) {
+            self.guarded_answered(open, &answered.found[0]);
+            return Ok(());
+        }
         let Asked::Read(reads) = &open.asked else { unreachable!("a query was answered") };
         let mut found = answered.found.iter();
         for (key, commands) in reads {
@@ -209,6 +238,9 @@ impl World {
 
     pub fn commands_written(&mut self, router: usize, ticket: Ticket, results: &[Written]) {
         let open = self.close(router, ticket);
+        if matches!(open.asked, Asked::Guarded(_)) {
+            return self.guarded_written(open, &results[0]);
+        }
         let Asked::Write(writes) = &open.asked else { unreachable!("a write ended") };
         assert_eq!(writes.len(), results.len(), "each change has a result");
         for ((key, commands), result) in writes.iter().zip(results) {
@@ -277,6 +309,10 @@ impl World {
     pub fn abandon_commands(&mut self, router: usize) {
         let open = self.commands().open.extract_if(.., |&(at, _), _| at == router);
         for open in Vec::from_iter(open.map(|(_, open)| open)) {
+            if matches!(open.asked, Asked::Guarded(_)) {
+                self.guarded_written(open, &Written::Unknown);
+                continue;
+            }
             let Asked::Write(writes) = &open.asked else { continue };
             writes.iter().for_each(|(key, commands)| self.record_call(&open, *key, commands, None));
         }

@@ -101,9 +101,15 @@ pub(super) fn look_up(
             Err(pointer) => not_owned(unowned(Some(pointer))),
         };
         let answer = stored.map(|it| item::answer(it, Question::of(read, position), wall_time));
-        let Some(answer) = answer.unwrap_or_else(Some) else {
-            due.push(position);
-            return Answer::AskLeader;
+        let answer = match answer.unwrap_or_else(Some) {
+            Some(Answer::Absent) => {
+                return item::answer_absent(Question::of(read, position), wall_time);
+            }
+            Some(answer) => answer,
+            None => {
+                due.push(position);
+                return Answer::AskLeader;
+            }
         };
         reply_bytes += value_bytes(&answer);
         if read.wants_values && is_served(&answer) {

@@ -6,10 +6,13 @@
 //! Invariant: one entry's work and results are bounded. The writes that are left once it has
 //! handled [`ENTRY_WORK_BYTES_MAX`] do nothing, and their router sends them again.
 
-use huddle_item::{Draft, Stored, placeholder};
+use bytes::Bytes;
+use huddle_item::{Draft, Stored, is_watched_placeholder, placeholder, watched_placeholder};
 use huddle_wire::data::{Condition, Edit, Outcome, Write};
+use huddle_wire::guard::{Snapshot, Swap, Version};
 use huddle_wire::item::{Expiry, ItemError, Operation, Value};
-use huddle_wire::limits::REPLY_BYTES_MAX;
+use huddle_wire::limits::{REPLY_BYTES_MAX, VALUE_BYTES_MAX};
+use huddle_wire::planted::{self, Bug};
 use huddle_wire::policy::PlacementTag;
 use huddle_wire::{UnixMillis, probe};
 
@@ -21,7 +24,7 @@ use super::{Applier, State};
 const ENTRY_WORK_BYTES_MAX: usize = REPLY_BYTES_MAX;
 
 /// How long the placeholder of an expired item is kept. Guessed: an item that isn't asked for again
-/// within a minute is read too seldom for its place to be worth much.
+/// within a minute is read too seldom for its place to be worth much. Nor does a watch last longer.
 const PLACEHOLDER_MILLIS: i64 = 60_000;
 
 /// The effect that a write has, if there is room for it.
@@ -77,13 +80,33 @@ impl Applier<'_> {
             self.replace(key, Some(Record::Owned(Item { value: value.as_deref(), ..tombstone })));
             return self.write(write, room_bytes, wall_time);
         }
+        // A tombstone has no version, since it may be dropped and made again.
+        let version = old.filter(|item| item.value_bytes.is_some()).map(|item| item.version);
+        let versioned = |index| Version { cell: self.state.id, index, exists };
         let stored = exists.then(|| match reads_value(&write.edit) {
             true => State::record(self.table, key).and_then(Record::value).unwrap_or_default(),
             false => &[],
         });
-        let effect = evaluate(&write.edit, stored.map(Stored::parse), wall_time);
+        let (effect, version) = match &write.edit {
+            Edit::Watch => {
+                let index = version.unwrap_or(self.index);
+                (watch(versioned(index), wall_time), index)
+            }
+            Edit::Watched(watched, _) if !is_unchanged(*watched, version.map(versioned)) => {
+                return Outcome::ConditionFailed;
+            }
+            edit => (evaluate(edit, stored, wall_time), self.index),
+        };
         self.state.work_bytes += effect.work_bytes;
-        let Some(value) = effect.new_value.filter(|value| value.is_some() || exists) else {
+        // A watch must notice a key that came and went within this one write.
+        let ends_watch = || {
+            !matches!(write.edit, Edit::Replace { .. })
+                && State::record(self.table, key)
+                    .and_then(Record::value)
+                    .is_some_and(is_watched_placeholder)
+        };
+        let Some(value) = effect.new_value.filter(|it| it.is_some() || exists || ends_watch())
+        else {
             return effect.outcome;
         };
         let old_bytes = old.map_or(0, |item| Header::Owned(item).charge_bytes(key.bytes));
@@ -92,7 +115,8 @@ impl Applier<'_> {
             probe::hit("cell: a write found no room");
             return Outcome::Full;
         }
-        self.replace(key, Some(Record::Owned(Item { value: value.as_deref(), ..tombstone })));
+        let item = Item { value: value.as_deref(), version, ..tombstone };
+        self.replace(key, Some(Record::Owned(item)));
         effect.outcome
     }
 }
@@ -103,23 +127,54 @@ fn reads_value(edit: &Edit) -> bool {
     let is_blind = |condition: &Condition| !matches!(condition, Condition::Equals(_));
     match edit {
         Edit::Replace { condition, .. } => !is_blind(condition),
-        Edit::Run(operations) | Edit::Transaction(operations) => {
-            !operations.iter().all(|operation| match operation {
-                Operation::Set { condition, expiry, get, .. } => {
-                    is_blind(condition) && *expiry != Expiry::Keep && !get
-                }
-                other => {
-                    matches!(
-                        other,
-                        Operation::Delete | Operation::Put(_) | Operation::PutIfAbsent(_)
-                    )
-                }
-            })
-        }
+        Edit::Swap(_) => true,
+        _ => !edit.operations().iter().all(|operation| match operation {
+            Operation::Set { condition, expiry, get, .. } => {
+                is_blind(condition) && *expiry != Expiry::Keep && !get
+            }
+            other => {
+                matches!(other, Operation::Delete | Operation::Put(_) | Operation::PutIfAbsent(_))
+            }
+        }),
     }
 }
 
-fn evaluate(edit: &Edit, stored: Option<Stored<'_>>, wall_time: UnixMillis) -> Effect {
+/// An absent key gets a placeholder, whose version shows later whether the key has come and gone.
+fn watch(version: Version, wall_time: UnixMillis) -> Effect {
+    let new_value =
+        (!version.exists).then(|| Some(watched_placeholder(wall_time.plus(PLACEHOLDER_MILLIS))));
+    Effect { outcome: Outcome::Ran(vec![Value::Version(version)]), new_value, work_bytes: 0 }
+}
+
+fn is_unchanged(watched: Version, now: Option<Version>) -> bool {
+    if planted::is_on(Bug::WatchMissesAbsentKey) && !watched.exists {
+        return now.is_none_or(|now| !now.exists);
+    }
+    now == Some(watched)
+}
+
+fn swap(swap: &Swap, stored: Option<&[u8]>, wall_time: UnixMillis) -> Effect {
+    let work_bytes = stored.map_or(0, <[u8]>::len);
+    let unchanged =
+        |value| Effect { outcome: Outcome::Ran(vec![value]), new_value: None, work_bytes };
+    if swap.expected.as_deref() != stored && !planted::is_on(Bug::SwapChangedItem) {
+        probe::hit("cell: a swap found its item changed");
+        let snapshot = Snapshot { stored: stored.map(Bytes::copy_from_slice), wall_time };
+        return unchanged(Value::Snapshot(snapshot.into()));
+    }
+    let replacement = swap.replacement.as_deref().map(Stored::parse);
+    if replacement.is_some_and(|it| it.payload.len() > VALUE_BYTES_MAX) {
+        return unchanged(Value::Error(ItemError::ItemTooLarge));
+    }
+    let later = swap.lifetime_millis.map(|millis| wall_time.plus(millis));
+    let encode =
+        |item: Stored<'_>| Stored { expires_at: later.or(item.expires_at), ..item }.encode();
+    let outcome = Outcome::Applied { existed: stored.is_some() };
+    Effect { outcome, new_value: Some(replacement.map(encode)), work_bytes }
+}
+
+fn evaluate(edit: &Edit, bytes: Option<&[u8]>, wall_time: UnixMillis) -> Effect {
+    let stored = bytes.map(Stored::parse);
     let mut draft = Draft::new(stored, wall_time);
     let read_bytes = stored.map_or(0, |stored| stored.payload.len());
     match edit {
@@ -131,9 +186,11 @@ fn evaluate(edit: &Edit, stored: Option<Stored<'_>>, wall_time: UnixMillis) -> E
             new_value: Some(value.as_deref().map(|value| Stored::string(value).encode())),
             work_bytes: read_bytes,
         },
-        Edit::Run(operations) | Edit::Transaction(operations) => {
+        Edit::Swap(edit) => swap(edit, bytes, wall_time),
+        Edit::Watch => unreachable!("it needs the item's version"),
+        Edit::Run(operations) | Edit::Transaction(operations) | Edit::Watched(_, operations) => {
             let mut results: Vec<_> = operations.iter().map(|it| draft.run(it)).collect();
-            let is_transaction = matches!(edit, Edit::Transaction(_));
+            let is_transaction = !matches!(edit, Edit::Run(_));
             let limit = is_transaction.then(|| limit_passed(operations, &results)).flatten();
             if let Some(limit) = limit {
                 results.fill(Value::Error(limit));

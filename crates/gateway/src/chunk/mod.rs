@@ -112,8 +112,7 @@ impl Chunk<'_> {
         outbox: &mut Outbox,
     ) -> usize {
         if let Some(Step::Task(database, task)) = queue.iter().next() {
-            Box::pin(task::run(self, *database, task)).await.write(outbox);
-            return 1;
+            return Box::pin(task::run(self, *database, task, queue, outbox)).await;
         }
         let mut has_waited = false;
         loop {
@@ -152,6 +151,10 @@ impl Chunk<'_> {
             return results;
         }
         let client = client_of(self.worker, plan.database).await;
+        if let Some(client) = client.as_ref().ok().filter(|_| plan.needs_0_4) {
+            // If it isn't, the router refuses, and says why.
+            self.worker.gateway.upgrade.is_complete(client).await;
+        }
         for Phase { queries, runs } in std::mem::take(&mut plan.phases) {
             let read = |query| read::send(self, &client, query, bytes_max, value_bytes);
             let reads = join_all(queries.into_iter().map(read));

@@ -36,6 +36,7 @@ pub struct Plan {
     pub sources: Vec<Source>,
     pub read_keys: usize,
     pub has_writes: bool,
+    pub needs_0_4: bool,
     /// What [`ChunkHistory::query_number`] becomes.
     pub query_number: u64,
     read_steps: usize,
@@ -143,7 +144,9 @@ impl<'a> Planner<'a> {
     ) -> bool {
         let is_first = self.key_count == 0;
         let (mut read_keys, mut has_writes) = (self.plan.read_keys, self.plan.has_writes);
+        let mut needs_0_4 = self.plan.needs_0_4;
         for access in accesses {
+            needs_0_4 |= access.needs_0_4();
             self.key_count += access.key_count();
             self.projection_bytes += access.projection_bytes();
             match access {
@@ -169,6 +172,7 @@ impl<'a> Planner<'a> {
         if has_writes && !self.plan.has_writes {
             self.note_earlier_reads(steps.clone().take(self.plan.step_count));
         }
+        self.plan.needs_0_4 = needs_0_4;
         self.plan.read_steps += usize::from(read_keys > self.plan.read_keys);
         (self.plan.database, self.plan.read_keys, self.plan.has_writes) =
             (Some(database), read_keys, has_writes);
@@ -350,6 +354,9 @@ impl Query {
 
 /// Whether its result may be as large as the item.
 fn yields_string(operation: &Operation) -> bool {
-    use Operation::{GetDelete, GetExpire, Read, Set};
-    matches!(operation, Set { get: true, .. } | GetDelete | GetExpire(_) | Read(_))
+    use Operation::{GetDelete, GetExpire, PopMembers, Read, Set};
+    matches!(
+        operation,
+        Set { get: true, .. } | GetDelete | GetExpire(_) | Read(_) | PopMembers { .. }
+    )
 }

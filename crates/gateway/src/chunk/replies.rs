@@ -146,7 +146,7 @@ impl<'a> Replier<'a> {
         let sources = self.next_sources(access.key_count());
         let taken: Vec<_> = sources.iter().map(|&source| self.results.take(source)).collect();
         if !self.report_failures(access.keys(), &taken, sources) {
-            self.write(access, taken.into_iter().map(succeeded).collect());
+            access.reply(taken.into_iter().map(succeeded).collect(), self.outbox);
         }
     }
 
@@ -168,18 +168,10 @@ impl<'a> Replier<'a> {
             match member {
                 Member::Reply(reply) => reply.write(self.outbox),
                 Member::Access(access) => {
-                    self.write(access, values.by_ref().take(access.key_count()).collect());
+                    access.reply(values.by_ref().take(access.key_count()).collect(), self.outbox);
                 }
             }
         }
-    }
-
-    /// `MGET` shows any error as nil, which is right only for a key of another type.
-    fn write(&mut self, access: &Access, values: Vec<Value>) {
-        if values.contains(&Value::Error(ItemError::ResultsTooLarge)) {
-            return self.outbox.error(&ItemError::ResultsTooLarge.to_string());
-        }
-        access.format().write(values.into_iter(), 0, self.outbox);
     }
 
     /// Replies with an error if any of `keys` failed, and says whether it did.

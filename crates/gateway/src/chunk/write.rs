@@ -94,9 +94,7 @@ impl Form {
 impl Outcomes {
     fn push(&mut self, written: Written, form: Form) {
         if let (Written::Ran(values), Form::Transaction) = (&written, form)
-            && let Some(&Value::Error(limit)) = values.first()
-            && limit.is_own_limit()
-            && values.iter().all(|value| *value == Value::Error(limit))
+            && let Some(limit) = ItemError::undoing(values)
         {
             self.undone.insert(self.runs.len(), limit);
             return self.runs.push(Err(Failure::Full));

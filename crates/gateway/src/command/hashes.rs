@@ -34,7 +34,7 @@ pub fn field_length(mut arguments: Words, format: ReplyFormat) -> Result<Access,
 /// `HSCAN key cursor [MATCH pattern] [COUNT n] [NOVALUES]`. A hash is one item, so it is one page.
 pub fn scan(arguments: Words) -> Result<Access, Refusal> {
     cursor(&arguments[1])?;
-    let (format, projection) = match page_options(&arguments[2..], "novalues") {
+    let (format, projection) = match page_options(&arguments[2..], Some("novalues")) {
         Ok(options) => {
             let format = ReplyFormat::FieldPage {
                 pattern: options.pattern,

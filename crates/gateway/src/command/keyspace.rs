@@ -13,7 +13,7 @@ use crate::step::{Access, Task};
 /// Redis's default `COUNT`.
 const PAGE_KEYS_DEFAULT: usize = 10;
 
-/// The options of `SCAN` and `HSCAN`.
+/// The options of `SCAN`, `HSCAN` and `SSCAN`.
 pub struct PageOptions {
     pub pattern: Option<Bytes>,
     pub count: usize,
@@ -49,11 +49,13 @@ pub fn keys(mut arguments: Words) -> Result<Task, Refusal> {
 /// `SCAN cursor [MATCH pattern] [COUNT n] [TYPE type]`
 pub fn scan(arguments: Words) -> Result<Task, Refusal> {
     let cursor = cursor(&arguments[0])?;
-    let PageOptions { pattern, count, type_name, .. } = page_options(&arguments[1..], "type")?;
+    let PageOptions { pattern, count, type_name, .. } =
+        page_options(&arguments[1..], Some("type"))?;
     let kind = match type_name {
         None => None,
         Some(name) if is(&name, "string") => Some(Kind::String),
         Some(name) if is(&name, "hash") => Some(Kind::Hash),
+        Some(name) if is(&name, "set") => Some(Kind::Set),
         Some(_) => return Ok(Task::ScanNothing),
     };
     Ok(Task::Scan { cursor, options: ScanOptions { pattern, count, kind } })
@@ -73,7 +75,7 @@ pub fn cursor(word: &[u8]) -> Result<u64, Refusal> {
 }
 
 /// `own_option` is the one that only this command has: `type` or `novalues`.
-pub fn page_options(words: &[Bytes], own_option: &str) -> Result<PageOptions, Refusal> {
+pub fn page_options(words: &[Bytes], own_option: Option<&str>) -> Result<PageOptions, Refusal> {
     let mut options =
         PageOptions { pattern: None, count: PAGE_KEYS_DEFAULT, type_name: None, no_values: false };
     let mut words = words.iter();
@@ -86,9 +88,9 @@ pub fn page_options(words: &[Bytes], own_option: &str) -> Result<PageOptions, Re
         } else if is(word, "count") {
             let count = usize::try_from(integer(&operand()?)?).ok().filter(|&count| count > 0);
             options.count = count.ok_or_else(syntax_error)?;
-        } else if !is(word, own_option) {
+        } else if own_option.is_none_or(|own| !is(word, own)) {
             return Err(syntax_error());
-        } else if own_option == "type" {
+        } else if own_option == Some("type") {
             options.type_name = Some(operand()?);
         } else {
             options.no_values = true;

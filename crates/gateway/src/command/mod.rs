@@ -8,6 +8,7 @@ mod cluster;
 mod expiry;
 mod hashes;
 mod keyspace;
+mod sets;
 mod strings;
 mod table;
 pub mod words;
@@ -57,6 +58,8 @@ pub enum KeyPlaces {
     Second,
     All,
     Alternate,
+    /// As many as the second argument says, after it.
+    Counted,
 }
 
 /// How a command's arguments, without its name, are dealt with.

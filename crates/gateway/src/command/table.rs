@@ -7,11 +7,13 @@ use super::KeyPlaces::{All, Alternate, First};
 use super::expiry::{Unit, expire};
 use super::words::integer;
 use super::{
-    Action, KeyPlaces, Refusal, Right, SessionCommand, Spec, cluster, hashes, keyspace, strings,
+    Action, KeyPlaces, Refusal, Right, SessionCommand, Spec, cluster, hashes, keyspace, sets,
+    strings,
 };
 use crate::handshake;
 use crate::reply_format::ReplyFormat;
 use crate::resp::{Reply, Words};
+use crate::script::{self, Source};
 use crate::step::{Access, Task};
 
 type Parse<T> = fn(Words) -> Result<T, Refusal>;
@@ -54,6 +56,16 @@ pub const COMMANDS: &[Spec] = &[
         run(&words, Operation::IncrementFieldFloat { field, by })
     }),
 
+    write("sadd", -3, First, |words| run(&words, Operation::AddMembers(words[1..].to_vec()))),
+    write("srem", -3, First, |words| run(&words, Operation::RemoveMembers(words[1..].to_vec()))),
+    write("spop", -2, First, sets::pop),
+    read("smembers", 2, First, |words| ask(words, Projection::Members, ReplyFormat::Set)),
+    read("scard", 2, First, |words| ask(words, Projection::MemberCount, ReplyFormat::IntegerOr(0))),
+    read("sismember", 3, First, |words| sets::are_members(words, false)),
+    read("smismember", -3, First, |words| sets::are_members(words, true)),
+    read("srandmember", -2, First, sets::random_members),
+    read("sscan", -3, First, sets::scan),
+
     write("expire", -3, First, |words| expire(&words, Unit::Seconds, "expire")),
     write("pexpire", -3, First, |words| expire(&words, Unit::Millis, "pexpire")),
     write("expireat", -3, First, |words| expire(&words, Unit::UnixSeconds, "expireat")),
@@ -91,6 +103,12 @@ pub const COMMANDS: &[Spec] = &[
     on_database("flushdb", -1, "write", |words| keyspace::flush(&words, Task::FlushDatabase)),
     on_database("flushall", -1, "write", |words| keyspace::flush(&words, Task::FlushAll)),
 
+    eval("evalsha", "write", |words| script::parse(words, Source::Digest, true)),
+    eval("eval", "write", |words| script::parse(words, Source::Text, true)),
+    eval("evalsha_ro", "readonly", |words| script::parse(words, Source::Digest, false)),
+    eval("eval_ro", "readonly", |words| script::parse(words, Source::Text, false)),
+    on_cluster("script", -2, "fast", script::parse_cache_request),
+
     session("huddle.last", 1, SessionCommand::Last),
     read("huddle.locate", -2, All, |words| ask(words, Projection::Kind, ReplyFormat::Cells)),
     Spec { keys: First, ..on_database("huddle.explain", 2, "readonly", cluster::explain) },
@@ -126,8 +144,7 @@ pub const COMMANDS: &[Spec] = &[
     answer("time", 1, |_| Ok(handshake::time())),
     answer("role", 1, |_| Ok(handshake::role())),
     answer("command", -1, handshake::command),
-    answer("function", -2, handshake::flush_scripts),
-    answer("script", -2, handshake::flush_scripts),
+    answer("function", -2, handshake::flush_functions),
 ];
 
 /// A read whose arguments are all keys.
@@ -150,6 +167,10 @@ const fn read(name: &'static str, arity: i64, keys: KeyPlaces, parse: Parse<Acce
 
 const fn write(name: &'static str, arity: i64, keys: KeyPlaces, parse: Parse<Access>) -> Spec {
     Spec { keys, ..row(name, arity, "write", Action::Access(parse)) }
+}
+
+const fn eval(name: &'static str, flag: &'static str, parse: Parse<Task>) -> Spec {
+    Spec { keys: KeyPlaces::Counted, ..on_database(name, -3, flag, parse) }
 }
 
 const fn on_database(

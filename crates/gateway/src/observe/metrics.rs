@@ -57,6 +57,7 @@ pub struct Metrics {
     query_seconds: Histogram,
     write_seconds: Histogram,
     pub protocol_errors: Counter,
+    pub script_conflicts: Counter,
     pub connections_accepted: Counter,
     pub connections_refused: Counter,
     unsupported_commands: NameCounts,
@@ -70,6 +71,7 @@ impl Default for Metrics {
             query_seconds: seconds(),
             write_seconds: seconds(),
             protocol_errors: Counter::default(),
+            script_conflicts: Counter::default(),
             connections_accepted: Counter::default(),
             connections_refused: Counter::default(),
             unsupported_commands: NameCounts::default(),
@@ -141,6 +143,11 @@ pub fn registry(gateway: &Gateway, cluster: Option<(u64, Accounts)>) -> Registry
             gateway.total(|counters| &counters.errors),
         ),
         ("overloads", "Queries and writes refused for overload", routers.refusals(gateway)),
+        (
+            "script_conflicts",
+            "Batches of scripts run again because their item had changed",
+            metrics.script_conflicts.get(),
+        ),
         ("protocol_errors", "Clients closed for a malformed frame", metrics.protocol_errors.get()),
         ("connections_refused", "Clients closed for overload", metrics.connections_refused.get()),
     ];

@@ -20,7 +20,7 @@ const KEPT_BYTES_MAX: usize = 16 << 10;
 const KEPT_VALUES_MAX: usize = 256;
 
 /// The version of the protocol that a connection has chosen.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Protocol {
     /// Where every connection starts.
     #[default]
@@ -96,6 +96,24 @@ impl Outbox {
         match self.protocol {
             Protocol::Resp2 => self.array(length * 2),
             Protocol::Resp3 => self.header(b'%', length),
+        }
+    }
+
+    /// Starts a set. The caller adds `length` replies.
+    pub fn set(&mut self, length: usize) {
+        self.header(if self.protocol == Protocol::Resp2 { b'*' } else { b'~' }, length);
+    }
+
+    /// Nothing, where an array was expected.
+    pub fn null_array(&mut self) {
+        if self.protocol == Protocol::Resp2 { self.header(b'*', -1) } else { self.null() }
+    }
+
+    /// A whole reply that another outbox of the same protocol has made.
+    pub fn encoded(&mut self, reply: &[u8]) {
+        match reply {
+            [b'-', message @ .., b'\r', b'\n'] => self.error(&String::from_utf8_lossy(message)),
+            _ => self.text.extend_from_slice(reply),
         }
     }
 

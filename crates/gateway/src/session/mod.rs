@@ -7,6 +7,7 @@
 mod clients;
 mod login;
 mod transaction;
+mod watching;
 
 use std::sync::Arc;
 
@@ -23,6 +24,7 @@ use crate::step::Step;
 use crate::{cluster_mode, config};
 pub use login::Passwords;
 use transaction::Queued;
+use watching::Watching;
 
 /// Derived: room for an `MSET` of the most keys, or of some of the largest values.
 const CLIENT_LIMITS: Limits = Limits { arguments_max: 2 * KEYS_MAX + 1, bytes_max: 32 << 20 };
@@ -69,8 +71,7 @@ pub struct Session<'a> {
     database: Option<Database>,
     /// The commands since `MULTI`.
     queued: Option<Queued>,
-    /// Whether a `WATCH` was refused, and neither `UNWATCH` nor `MULTI` has come since.
-    relies_on_watch: bool,
+    watching: Watching,
     ended: bool,
 }
 
@@ -87,7 +88,7 @@ impl<'a> Session<'a> {
             wrong_passwords: 0,
             database: Some(Database::default()),
             queued: None,
-            relies_on_watch: false,
+            watching: Watching::Nothing,
             ended: false,
         }
     }
@@ -192,6 +193,7 @@ impl<'a> Session<'a> {
             Action::ClusterTask(parse) => Step::Task(Database::default(), parse(arguments)?),
             Action::Answer(answer) => Step::Reply(answer(&arguments)?),
             Action::Session(SessionCommand::Last) => Step::Last,
+            Action::Session(SessionCommand::Watch) => self.watch(&arguments)?,
             Action::Session(command) => Step::Reply(self.carry_out(command, &arguments)?),
         })
     }
@@ -216,9 +218,10 @@ impl<'a> Session<'a> {
             SessionCommand::Select => self.select(&arguments[0])?,
             SessionCommand::Multi => self.begin()?,
             SessionCommand::Discard => self.discard()?,
-            SessionCommand::Watch => return Err(self.refuse_watch()),
-            SessionCommand::Unwatch => self.relies_on_watch = false,
-            SessionCommand::Last | SessionCommand::Exec => unreachable!("these make steps"),
+            SessionCommand::Unwatch => self.watching = Watching::Nothing,
+            SessionCommand::Last | SessionCommand::Exec | SessionCommand::Watch => {
+                unreachable!("these make steps")
+            }
         }
         Ok(Reply::OK)
     }

@@ -1,4 +1,4 @@
-//! `MULTI`, `EXEC`, `DISCARD` and `WATCH`.
+//! `MULTI`, `EXEC` and `DISCARD`.
 //!
 //! Commands are queued as they were sent, and interpreted only at `EXEC`, as in Redis. The rule is
 //! `MSET`'s: all that a transaction does to one key is atomic, and nothing is atomic across keys.
@@ -11,6 +11,7 @@ use bytes::Bytes;
 use huddle_client::{DATABASES, Database, Operation, Rejected};
 use rustc_hash::FxHashMap;
 
+use super::watching::{Watching, guard};
 use super::{Refused, Session};
 use crate::cluster_mode;
 use crate::command::words::is;
@@ -21,9 +22,6 @@ use crate::step::{Access, Member, Step, Task, Transaction};
 
 /// The most memory for the commands of one transaction. Guessed: twice the longest command.
 const QUEUED_BYTES_MAX: usize = 64 << 20;
-
-const NO_WATCH: &str =
-    "ERR Huddle has no WATCH; SET's IFEQ and NX, INCR and HSETNX change a key atomically";
 
 /// The commands since `MULTI`.
 #[derive(Clone)]
@@ -49,7 +47,7 @@ impl Session<'_> {
         if self.queued.is_some() {
             return Err("ERR MULTI calls can not be nested".into());
         }
-        self.queued = Some(if std::mem::take(&mut self.relies_on_watch) {
+        self.queued = Some(if matches!(self.watching, Watching::Refused) {
             Queued::Aborted
         } else {
             Queued::Commands { commands: Vec::new(), held_bytes: 0, copied: 0 }
@@ -68,14 +66,9 @@ impl Session<'_> {
     }
 
     pub(super) fn discard(&mut self) -> Result<(), Refusal> {
-        self.queued.take().map(drop).ok_or_else(|| "ERR DISCARD without MULTI".into())
-    }
-
-    /// The next transaction must not run unguarded. Nothing shows whether the client has read the
-    /// refusal by then, however long it waits.
-    pub(super) fn refuse_watch(&mut self) -> Refusal {
-        self.relies_on_watch = self.queued.is_none();
-        self.abort_transaction(NO_WATCH.into())
+        self.queued.take().ok_or("ERR DISCARD without MULTI")?;
+        self.watching = Watching::Nothing;
+        Ok(())
     }
 
     /// Passes `refusal` on, and sees that an open transaction will be aborted.
@@ -111,9 +104,9 @@ impl Session<'_> {
 
     /// The steps that together reply to `EXEC`: any first ones, the last, and the memory that they keep.
     pub(super) fn execute(&mut self) -> Result<(Vec<Step>, Step, usize), Refusal> {
-        let Queued::Commands { commands, mut held_bytes, .. } =
-            self.queued.take().ok_or("ERR EXEC without MULTI")?
-        else {
+        let queued = self.queued.take().ok_or("ERR EXEC without MULTI")?;
+        let watching = std::mem::take(&mut self.watching);
+        let Queued::Commands { commands, mut held_bytes, .. } = queued else {
             return Err("EXECABORT Transaction discarded because of previous errors.".into());
         };
         // A SELECT in a transaction that is aborted must leave no trace.
@@ -132,6 +125,11 @@ impl Session<'_> {
         check_flushes(&steps).map_err(aborted)?;
         check(&steps, self.gateway.args.strict_multi).map_err(aborted)?;
         cluster_mode::check_tags(&self.gateway.args, written_keys(&steps)).map_err(aborted)?;
+        if let Watching::Key(watch) = watching {
+            let step = guard(watch, steps).map_err(aborted)?;
+            *self = tentative;
+            return Ok((Vec::new(), step, held_bytes));
+        }
         *self = tentative;
         match &mut steps[..] {
             [Step::Transaction(_, transaction)] => transaction.is_whole = true,
@@ -152,7 +150,12 @@ fn written_keys(steps: &[Step]) -> impl Iterator<Item = &Bytes> {
         _ => None,
     });
     let accesses = transactions.flat_map(Transaction::accesses);
-    accesses.filter(|access| matches!(access, Access::Write { .. })).flat_map(Access::keys)
+    let scripted = steps.iter().flat_map(|step| match step {
+        Step::Task(_, Task::Script(call)) if call.may_write => &call.keys[..],
+        _ => &[],
+    });
+    let writes = accesses.filter(|access| matches!(access, Access::Write { .. }));
+    writes.flat_map(Access::keys).chain(scripted)
 }
 
 fn check_size(held_bytes: usize) -> Result<(), Refusal> {
@@ -167,6 +170,11 @@ fn append(steps: &mut Vec<Step>, step: Step) {
     let (database, member) = match step {
         Step::Reply(reply) => (None, Member::Reply(reply)),
         Step::Access(database, access) => (Some(database), Member::Access(access)),
+        Step::Task(database, Task::Script(mut call)) => {
+            // The checks below go by the keys that it declares.
+            call.may_choose_key = false;
+            return steps.push(Step::Task(database, Task::Script(call)));
+        }
         other => return steps.push(other),
     };
     match steps.last_mut() {
@@ -190,7 +198,7 @@ fn check_flushes(steps: &[Step]) -> Result<(), Refusal> {
     for step in steps {
         let (databases, is_flush) = match step {
             Step::Task(_, Task::FlushAll) => (0..DATABASES, true),
-            Step::Task(_, Task::Info(_)) => continue,
+            Step::Task(_, Task::Info(_) | Task::ScriptCache(_)) => continue,
             Step::Task(own, task) => (only(*own), matches!(task, Task::FlushDatabase)),
             Step::Transaction(own, all) if all.accesses().next().is_some() => (only(*own), false),
             _ => continue,
@@ -214,9 +222,19 @@ fn check(steps: &[Step], is_strict: bool) -> Result<(), Refusal> {
     let mut places = FxHashMap::<(Database, &Bytes), usize>::default();
     let mut takes_every_key = false;
     for (place, step) in steps.iter().enumerate() {
-        let Step::Transaction(database, transaction) = step else {
-            takes_every_key |= !matches!(step, Step::Task(_, Task::Info(_)));
-            continue;
+        let (database, transaction) = match step {
+            Step::Transaction(database, transaction) => (database, transaction),
+            Step::Task(database, Task::Script(call)) => {
+                call.keys
+                    .iter()
+                    .try_for_each(|key| note_place(&mut places, (*database, key), place))?;
+                continue;
+            }
+            _ => {
+                takes_every_key |=
+                    !matches!(step, Step::Task(_, Task::Info(_) | Task::ScriptCache(_)));
+                continue;
+            }
         };
         if transaction.accesses().map(Access::key_count).sum::<usize>() > KEYS_MAX {
             return Err(format!("ERR {}", Rejected::TooManyKeys));
@@ -227,17 +245,29 @@ fn check(steps: &[Step], is_strict: bool) -> Result<(), Refusal> {
         }
         if is_strict || steps.len() > 1 {
             let mut keys = transaction.accesses().flat_map(Access::keys);
-            if keys.any(|key| *places.entry((*database, key)).or_insert(place) != place) {
-                return Err("ERR a key comes both before and after a SELECT or a command on a \
-                    whole database, so Huddle can't make its commands atomic"
-                    .into());
-            }
+            keys.try_for_each(|key| note_place(&mut places, (*database, key), place))?;
         }
     }
     if is_strict && (places.len() > 1 || takes_every_key) {
         return Err(
             "ERR the transaction spans keys, which --strict-multi refuses because Huddle is \
             atomic only for each key"
+                .into(),
+        );
+    }
+    Ok(())
+}
+
+/// Refuses a key that has come in another part of the transaction.
+fn note_place<'a>(
+    places: &mut FxHashMap<(Database, &'a Bytes), usize>,
+    key: (Database, &'a Bytes),
+    place: usize,
+) -> Result<(), Refusal> {
+    if *places.entry(key).or_insert(place) != place {
+        return Err(
+            "ERR a key is used both by a script and beside it, or both before and after a \
+            SELECT or a command on a whole database, so Huddle can't make its commands atomic"
                 .into(),
         );
     }

@@ -1,4 +1,4 @@
-//! `huddle import`: the strings and hashes of a running Redis, with their expiries.
+//! `huddle import`: the strings, hashes and sets of a running Redis, with their expiries.
 //!
 //! It only reads from Redis, by `SCAN` and pipelines of bounded size, over one connection to each
 //! primary. If that breaks it fails, since a cursor means nothing to a Redis that has restarted.

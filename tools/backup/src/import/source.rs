@@ -24,7 +24,7 @@ use crate::connection::{Connection, convert, error_code};
 const SCAN_KEYS: usize = 1000;
 /// The values asked for in one pipeline weigh about this much. Guessed.
 const PIPELINE_BYTES: usize = 4 << 20;
-/// A hash with more fields can't fit. Derived: nearly all of them take four bytes or more.
+/// A hash or a set with more fields can't fit. Derived: nearly all of them take four bytes or more.
 const HASH_FIELDS_MAX: usize = VALUE_BYTES_MAX / 4;
 /// A hash that takes more of Redis's memory can't fit. Derived: over 200 bytes for each such field.
 const HASH_MEMORY_BYTES_MAX: usize = 64 << 20;
@@ -54,11 +54,11 @@ type Reading = (Value, i64);
 
 type Visit<'a> = &'a mut dyn FnMut(Found) -> anyhow::Result<()>;
 
-/// A string or a hash whose value is still to be read.
+/// A string, a hash or a set whose value is still to be read.
 struct Wanted {
     key: Bytes,
     kind: Kind,
-    /// Its bytes, or at first a hash's fields.
+    /// Its bytes, or at first a hash's fields or a set's members.
     size: usize,
 }
 
@@ -199,6 +199,7 @@ impl Source {
                 _ if key.len() > KEY_BYTES_MAX => visit(Found::Skipped(key, Skip::KeyTooLong))?,
                 "string" => wanted.push(Wanted { key, kind: Kind::String, size: 0 }),
                 "hash" => wanted.push(Wanted { key, kind: Kind::Hash, size: 0 }),
+                "set" => wanted.push(Wanted { key, kind: Kind::Set, size: 0 }),
                 other => visit(Found::Skipped(key, Skip::Type(other.to_owned())))?,
             }
         }
@@ -207,12 +208,12 @@ impl Source {
 
     /// Leaves out those that certainly don't fit. A reply that is an error tells nothing.
     fn learn_sizes(&mut self, mut all: Vec<Wanted>, visit: Visit) -> anyhow::Result<Vec<Wanted>> {
-        let length = |it: &Wanted| on_key(for_kind(it.kind, "STRLEN", "HLEN"), &it.key);
+        let length = |it: &Wanted| on_key(for_kind(it.kind, ["STRLEN", "HLEN", "SCARD"]), &it.key);
         let lengths = self.connection.pipeline(all.iter().map(length))?;
         all.iter_mut().zip(lengths).for_each(|(it, reply)| it.size = convert(reply).unwrap_or(0));
 
         // Redis walks a whole hash to weigh it, so only those of few enough fields are weighed.
-        let is_weighed = |it: &Wanted| it.kind == Kind::Hash && it.size <= HASH_FIELDS_MAX;
+        let is_weighed = |it: &Wanted| it.kind != Kind::String && it.size <= HASH_FIELDS_MAX;
         let weigh = |it: &Wanted| {
             cmd("MEMORY").arg("USAGE").arg(&it.key[..]).arg("SAMPLES").arg(0).to_owned()
         };
@@ -305,7 +306,7 @@ impl Source {
 
 impl Wanted {
     fn value(&self) -> Cmd {
-        on_key(for_kind(self.kind, "GET", "HGETALL"), &self.key)
+        on_key(for_kind(self.kind, ["GET", "HGETALL", "SMEMBERS"]), &self.key)
     }
 
     fn expiry(&self, has_expiry_times: bool) -> Cmd {
@@ -319,8 +320,12 @@ fn on_key(name: &str, key: &[u8]) -> Cmd {
     command
 }
 
-fn for_kind(kind: Kind, on_string: &'static str, on_hash: &'static str) -> &'static str {
-    if kind == Kind::String { on_string } else { on_hash }
+fn for_kind(kind: Kind, [on_string, on_hash, on_set]: [&str; 3]) -> &str {
+    match kind {
+        Kind::String => on_string,
+        Kind::Hash => on_hash,
+        Kind::Set => on_set,
+    }
 }
 
 fn results_of(reply: Value) -> anyhow::Result<Reading> {
@@ -338,6 +343,9 @@ fn contents(kind: Kind, reply: Value) -> anyhow::Result<Option<Contents>> {
         return Ok(convert::<Option<Vec<u8>>>(reply)?.map(|it| Contents::String(it.into())));
     }
     let mut parts = convert::<Vec<Vec<u8>>>(reply)?.into_iter().map(Bytes::from);
+    if kind == Kind::Set {
+        return Ok((parts.len() > 0).then(|| Contents::Set(parts.collect())));
+    }
     let pairs: Vec<_> = std::iter::from_fn(|| parts.next().zip(parts.next())).collect();
     Ok((!pairs.is_empty()).then_some(Contents::Hash(pairs)))
 }

@@ -345,7 +345,7 @@ fn write(edit: Edit, proof: Option<MoveId>, wall_time: UnixMillis) -> Command {
 fn value_after(edit: &Edit) -> Option<u8> {
     match edit {
         Edit::Replace { value, .. } => value.as_ref().map(|value| value[0]),
-        Edit::Run(operations) | Edit::Transaction(operations) => match operations.first()? {
+        _ => match edit.operations().first()? {
             Operation::Set { value, .. } => Some(value[0]),
             other => unreachable!("{other:?} is never proposed"),
         },

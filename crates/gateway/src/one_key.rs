@@ -1,0 +1,72 @@
+//! One read or write of one key, for commands that take several turns with the cluster.
+//!
+//! Invariant: as in a chunk, only a write that can never be applied is called unavailable.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use huddle_client::{Change, Client, Database, Edit, Error, Projection, Rejected, Value, Written};
+use huddle_wire::guard::Snapshot;
+
+use crate::failure::{Failure, name_keys};
+use crate::gateway::Worker;
+
+/// A key of a database.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Key {
+    pub database: Database,
+    pub name: Bytes,
+}
+
+/// What went wrong, and perhaps why.
+#[derive(Clone, Debug)]
+pub struct Trouble(pub Failure, pub Option<String>);
+
+impl Trouble {
+    pub fn unavailable(reason: impl ToString) -> Self {
+        Self(Failure::Unavailable, Some(reason.to_string()))
+    }
+}
+
+impl Key {
+    pub async fn snapshot(&self, worker: &Worker) -> Result<Snapshot, Trouble> {
+        let asked = vec![(self.name.clone(), Projection::Snapshot)];
+        match self.client(worker).await?.peek(asked).await.map(|mut it| it.values.pop()) {
+            Ok(Some(Value::Snapshot(snapshot))) => Ok(*snapshot),
+            Ok(_) | Err(Error::Unreachable { .. }) => Err(Trouble(Failure::Unavailable, None)),
+            Err(error) => Err(Trouble::unavailable(error)),
+        }
+    }
+
+    /// Gives only the outcomes of a write that its cell has judged, and that found room.
+    pub async fn write(&self, worker: &Worker, edit: Edit) -> Result<Written, Trouble> {
+        let (client, started) = (self.client(worker).await?, Instant::now());
+        let written = client.write_each(vec![Change { key: self.name.clone(), edit }]).await;
+        worker.observe_write(started.elapsed());
+        match written.map(|mut written| written.remove(0)) {
+            Ok(Written::Full) => Err(Trouble(Failure::Full, None)),
+            Ok(Written::NotApplied) => Err(Trouble(Failure::Unavailable, None)),
+            Ok(Written::Unknown) => Err(Trouble(Failure::Unknown, None)),
+            Ok(judged) => Ok(judged),
+            Err(error @ (Error::Rejected(_) | Error::Unavailable(_))) => {
+                Err(Trouble::unavailable(error))
+            }
+            Err(error) => Err(Trouble(Failure::Unknown, Some(error.to_string()))),
+        }
+    }
+
+    /// Counts a failure, and returns its error.
+    pub fn report(&self, worker: &Worker, Trouble(failure, reason): &Trouble) -> String {
+        worker.counters().count_failure(*failure);
+        let named = name_keys([(*failure, &self.name)].into_iter()).expect("there is a key");
+        named + &reason.as_ref().map(|reason| format!(" ({reason})")).unwrap_or_default()
+    }
+
+    async fn client(&self, worker: &Worker) -> Result<Client, Trouble> {
+        let client = worker.client().await.map_err(Trouble::unavailable)?;
+        if !worker.gateway.upgrade.is_complete(client).await {
+            return Err(Trouble::unavailable(Rejected::NeedsUpgrade));
+        }
+        Ok(client.database(self.database))
+    }
+}

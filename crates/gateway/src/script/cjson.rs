@@ -1,0 +1,159 @@
+//! `cjson.encode`, `cjson.decode` and `cjson.null`, with the defaults that Redis's have.
+//!
+//! `serde_json` does the decoding, so the text must be UTF-8 and strictly JSON. Encoding is written out,
+//! because it follows Lua's order of keys, `%.14g` and cjson's own escapes.
+
+use mlua::{BString, Error, Function, Lua, Table, Value};
+
+use super::lua::{REPLY_BYTES_MAX, script_line};
+
+/// cjson's default.
+const DEPTH_MAX: usize = 1000;
+/// The longest text, either way. Derived: no longer one could be stored or returned.
+const TEXT_BYTES_MAX: usize = REPLY_BYTES_MAX;
+
+pub fn table(lua: &Lua) -> mlua::Result<Table> {
+    let cjson = lua.create_table()?;
+    let format: Function = lua.globals().get::<Table>("string")?.get("format")?;
+    let encode = move |lua: &Lua, value: Value| {
+        let mut encoder = Encoder { lua, format: &format, text: Vec::new() };
+        encoder.value(&value, 0)?;
+        lua.create_string(encoder.text)
+    };
+    cjson.set("encode", lua.create_function(encode)?)?;
+    cjson.set("decode", lua.create_function(decode)?)?;
+    cjson.set("null", Value::NULL)?;
+    Ok(cjson)
+}
+
+fn failure(lua: &Lua, message: impl std::fmt::Display) -> Error {
+    Error::runtime(format!("user_script:{}: {message}", script_line(lua).unwrap_or(0)))
+}
+
+fn decode(lua: &Lua, text: BString) -> mlua::Result<Value> {
+    if text.len() > TEXT_BYTES_MAX {
+        return Err(failure(lua, "the JSON is too long"));
+    }
+    to_lua(lua, serde_json::from_slice(&text).map_err(|error| failure(lua, error))?)
+}
+
+fn to_lua(lua: &Lua, json: serde_json::Value) -> mlua::Result<Value> {
+    use serde_json::Value as Json;
+    Ok(match json {
+        Json::Null => Value::NULL,
+        Json::Bool(truth) => Value::Boolean(truth),
+        Json::Number(number) => Value::Number(number.as_f64().unwrap_or_default()),
+        Json::String(text) => Value::String(lua.create_string(text)?),
+        Json::Array(elements) => {
+            let table = lua.create_table()?;
+            elements.into_iter().try_for_each(|element| table.raw_push(to_lua(lua, element)?))?;
+            Value::Table(table)
+        }
+        Json::Object(members) => {
+            let table = lua.create_table()?;
+            members.into_iter().try_for_each(|(name, it)| table.raw_set(name, to_lua(lua, it)?))?;
+            Value::Table(table)
+        }
+    })
+}
+
+struct Encoder<'a> {
+    lua: &'a Lua,
+    /// Lua's `string.format`.
+    format: &'a Function,
+    text: Vec<u8>,
+}
+
+impl Encoder<'_> {
+    fn value(&mut self, value: &Value, depth: usize) -> mlua::Result<()> {
+        match value {
+            _ if self.text.len() > TEXT_BYTES_MAX => {
+                return Err(failure(self.lua, "the JSON is too long"));
+            }
+            _ if value.is_nil() || value.is_null() => self.text.extend(b"null"),
+            Value::Boolean(truth) => self.text.extend(truth.to_string().bytes()),
+            Value::Integer(_) | Value::Number(_) => self.number(value)?,
+            Value::String(text) => self.string(&text.as_bytes()),
+            Value::Table(_) if depth == DEPTH_MAX => {
+                return Err(failure(
+                    self.lua,
+                    format!("Cannot serialise, excessive nesting ({})", depth + 1),
+                ));
+            }
+            Value::Table(table) => match self.array_length(table)? {
+                0 => self.object(table, depth + 1)?,
+                length => self.array(table, length, depth + 1)?,
+            },
+            _ => return Err(self.refusal(value, "type not supported")),
+        }
+        Ok(())
+    }
+
+    fn refusal(&self, value: &Value, reason: &str) -> Error {
+        failure(self.lua, format!("Cannot serialise {}: {reason}", value.type_name()))
+    }
+
+    fn number(&mut self, number: &Value) -> mlua::Result<()> {
+        if number.as_f64().is_some_and(|number| !number.is_finite()) {
+            return Err(self.refusal(number, "must not be NaN or Inf"));
+        }
+        self.text.extend_from_slice(&self.format.call::<BString>(("%.14g", number))?);
+        Ok(())
+    }
+
+    fn string(&mut self, bytes: &[u8]) {
+        self.text.push(b'"');
+        for &byte in bytes {
+            match byte {
+                b'"' | b'\\' | b'/' => self.text.extend([b'\\', byte]),
+                8..=10 | 12 | 13 => self.text.extend([b'\\', b"btn fr"[usize::from(byte) - 8]]),
+                0..32 | 127 => self.text.extend(format!("\\u{byte:04x}").bytes()),
+                _ => self.text.push(byte),
+            }
+        }
+        self.text.push(b'"');
+    }
+
+    /// The highest key, if all keys are whole numbers from 1 on. Otherwise zero.
+    fn array_length(&self, table: &Table) -> mlua::Result<i64> {
+        let (mut highest, mut count) = (0, 0);
+        for pair in table.pairs::<Value, Value>() {
+            let Value::Integer(index @ 1..) = pair?.0 else { return Ok(0) };
+            (highest, count) = (highest.max(index), count + 1);
+        }
+        if highest > 10.max(2 * count) {
+            return Err(failure(self.lua, "Cannot serialise table: excessively sparse array"));
+        }
+        Ok(highest)
+    }
+
+    fn array(&mut self, table: &Table, length: i64, depth: usize) -> mlua::Result<()> {
+        for index in 1..=length {
+            self.text.push(if index == 1 { b'[' } else { b',' });
+            self.value(&table.raw_get(index)?, depth)?;
+        }
+        self.text.push(b']');
+        Ok(())
+    }
+
+    fn object(&mut self, table: &Table, depth: usize) -> mlua::Result<()> {
+        self.text.push(b'{');
+        for (position, pair) in table.pairs::<Value, Value>().enumerate() {
+            let (name, value) = pair?;
+            self.text.extend((position > 0).then_some(b','));
+            match &name {
+                Value::String(name) => self.string(&name.as_bytes()),
+                Value::Integer(_) | Value::Number(_) => {
+                    self.text.push(b'"');
+                    self.number(&name)?;
+                    self.text.push(b'"');
+                }
+                _ => return Err(self.refusal(&name, "table key must be a number or string")),
+            }
+            self.text.push(b':');
+            self.value(&value, depth)?;
+        }
+        self.text.push(b'}');
+        Ok(())
+    }
+}

@@ -1,0 +1,225 @@
+//! The sandbox that one script runs in, and how its result becomes a reply, as in Redis 7.
+//!
+//! Invariants: each run has a new Lua state, so nothing passes from one script to the next. Its memory
+//! is bounded, and it reaches nothing but its item. Its time is bounded by `runner`.
+
+use std::hash::{BuildHasher, RandomState};
+
+use bytes::{Buf, Bytes};
+use huddle_item::Scratch;
+use mlua::chunk::ChunkMode;
+use mlua::{Error, Function, Lua, LuaOptions, MultiValue, StdLib, Table, Value};
+use typed_arena::Arena;
+
+use super::cache::sha1;
+use super::calls::Calls;
+use super::cjson;
+use super::runners::{Ending, Item, Script};
+use crate::handshake::REDIS_VERSION;
+use crate::resp::Outbox;
+
+/// The most that Lua may allocate. Guessed: it fits the widest hash as a table.
+const MEMORY_BYTES_MAX: usize = 64 << 20;
+/// The longest reply. Guessed: it fits the widest hash.
+pub const REPLY_BYTES_MAX: usize = 8 << 20;
+/// How deep a reply's lists may be nested. Guessed.
+const REPLY_DEPTH_MAX: usize = 256;
+const CHUNK_NAME: &str = "@user_script";
+const OUT_OF_MEMORY: &str = "not enough memory";
+
+/// Only says whether a script is valid.
+pub fn compile(text: &[u8]) -> Ending {
+    let valid = Ending::Replied { reply: Bytes::new(), changed: None };
+    new_state()
+        .map_err(stopped)
+        .and_then(|lua| load(&lua, text).map(|_| valid))
+        .unwrap_or_else(|it| it)
+}
+
+/// Runs a script, which may touch only `item`.
+pub fn run(script: &Script, item: Option<&Item>) -> Ending {
+    try_run(script, item).unwrap_or_else(|ending| ending)
+}
+
+fn try_run(script: &Script, item: Option<&Item>) -> Result<Ending, Ending> {
+    let lua = new_state().map_err(stopped)?;
+    let (function, may_write) = load(&lua, &script.text)?;
+    let operations = Arena::new();
+    let calls =
+        Calls::new(&lua, item, script.may_write && may_write, &operations).map_err(stopped)?;
+    let result = lua.scope(|scope| {
+        let redis = redis_table(&lua)?;
+        redis.set("call", scope.create_function(|lua, words| calls.call(lua, words))?)?;
+        redis
+            .set("pcall", scope.create_function(|lua, words| calls.protected_call(lua, words))?)?;
+        prepare(&lua, script, redis)?.call::<(bool, Value)>(function)
+    });
+    let draft = calls.finish(!matches!(result, Ok((true, _))))?;
+    let mut outbox = Outbox::default();
+    outbox.protocol = script.protocol;
+    match result.map_err(stopped)? {
+        (true, value) => write_reply(&value, 0, &mut outbox).map_err(stopped)?,
+        (false, error) => match text_of(&error) {
+            // Lua calls no handler for these.
+            error if error.contains(OUT_OF_MEMORY) => {
+                return Err(stopped(Error::MemoryError(error)));
+            }
+            error => outbox.error(&error),
+        },
+    }
+    let reply = outbox.copy_to_bytes(outbox.remaining());
+    Ok(Ending::Replied { reply, changed: draft.as_ref().and_then(Scratch::changed_to) })
+}
+
+fn stopped(error: Error) -> Ending {
+    Ending::Stopped(match innermost(&error) {
+        message if matches!(error, Error::MemoryError(_)) || message.contains(OUT_OF_MEMORY) => {
+            format!("ERR the script needed over {MEMORY_BYTES_MAX} bytes, and changed nothing")
+        }
+        message => format!("ERR {message}; the script changed nothing"),
+    })
+}
+
+fn new_state() -> mlua::Result<Lua> {
+    let lua = Lua::new_with(StdLib::TABLE | StdLib::STRING | StdLib::MATH, LuaOptions::new())?;
+    lua.set_memory_limit(MEMORY_BYTES_MAX)?;
+    Ok(lua)
+}
+
+/// The script as a function, and whether its `#!lua` line, if it has one, lets it write.
+fn load(lua: &Lua, text: &[u8]) -> Result<(Function, bool), Ending> {
+    let line_end = text.iter().position(|&byte| byte == b'\n').unwrap_or(text.len());
+    let (shebang, code) = text.split_at(if text.starts_with(b"#!lua") { line_end } else { 0 });
+    let may_write = !String::from_utf8_lossy(shebang).contains("no-writes");
+    match lua.load(code).set_name(CHUNK_NAME).set_mode(ChunkMode::Text).into_function() {
+        Ok(function) => Ok((function, may_write)),
+        Err(Error::SyntaxError { message, .. }) => {
+            Err(Ending::Invalid(format!("ERR Error compiling script (new function): {message}")))
+        }
+        Err(error) => Err(stopped(error)),
+    }
+}
+
+/// Sets the globals, and returns the prelude's function.
+fn prepare(lua: &Lua, script: &Script, redis: Table) -> mlua::Result<Function> {
+    let globals = lua.globals();
+    for (name, words) in [("KEYS", &script.keys), ("ARGV", &script.arguments)] {
+        let words = words.iter().map(|word| mlua::BString::from(&word[..]));
+        globals.set(name, lua.create_sequence_from(words)?)?;
+    }
+    globals.set("redis", redis)?;
+    globals.set("cjson", cjson::table(lua)?)?;
+    let seed = RandomState::new().hash_one(0) as i32;
+    globals.get::<Table>("math")?.get::<Function>("randomseed")?.call::<()>(seed)?;
+    let digest = script.digest.clone();
+    let describe = lua.create_function(move |lua, error| describe(lua, &error, &digest))?;
+    let message_of = lua.create_function(message_of)?;
+    lua.load(include_str!("prelude.lua")).set_name("=prelude").call((message_of, describe))
+}
+
+/// All of `redis` that doesn't need the item.
+fn redis_table(lua: &Lua) -> mlua::Result<Table> {
+    let redis = lua.create_table()?;
+    redis.set("sha1hex", lua.create_function(|_, text: mlua::BString| Ok(sha1(&text)))?)?;
+    let status = |lua: &Lua, text: mlua::BString| lua.create_table_from([("ok", text)]);
+    redis.set("status_reply", lua.create_function(status)?)?;
+    let error = |lua: &Lua, text: Value| {
+        let text = text_of(&text);
+        let text = text.strip_prefix('-').unwrap_or(&text);
+        let code = if text.contains(' ') { "" } else { "ERR " };
+        lua.create_table_from([("err", format!("{code}{}", text.trim_end_matches(['\r', '\n'])))])
+    };
+    redis.set("error_reply", lua.create_function(error)?)?;
+    // A script is never replicated, and may run more than once, so its log would mislead.
+    redis.set("replicate_commands", lua.create_function(|_, _: MultiValue| Ok(true))?)?;
+    redis.set("log", lua.create_function(|_, _: MultiValue| Ok(()))?)?;
+    for (level, name) in
+        ["LOG_DEBUG", "LOG_VERBOSE", "LOG_NOTICE", "LOG_WARNING"].iter().enumerate()
+    {
+        redis.set(*name, level)?;
+    }
+    redis.set("REDIS_VERSION", REDIS_VERSION)?;
+    Ok(redis)
+}
+
+/// An error that a function of ours has raised, or a table that stands for one, as a string.
+fn message_of(lua: &Lua, error: Value) -> mlua::Result<Value> {
+    Ok(match &error {
+        Value::Error(error) => Value::String(lua.create_string(innermost(error))?),
+        Value::Table(table) if let message @ Value::String(_) = table.raw_get("err")? => message,
+        _ => error,
+    })
+}
+
+/// The reply for an error that nothing caught.
+fn describe(lua: &Lua, error: &Value, digest: &str) -> mlua::Result<String> {
+    let has_code = match error {
+        Value::Error(error) => error.chain().any(|cause| cause.is::<super::calls::Raised>()),
+        other => other.is_table(),
+    };
+    let message = text_of(&message_of(lua, error.clone())?);
+    let code = if has_code { "" } else { "ERR " };
+    let place = script_line(lua).map(|line| format!(" script: {digest}, on {CHUNK_NAME}:{line}."));
+    Ok(format!("{code}{message}{}", place.unwrap_or_default()))
+}
+
+/// The line that the script itself has reached.
+pub fn script_line(lua: &Lua) -> Option<usize> {
+    let line = |level| {
+        lua.inspect_stack(level, |frame| {
+            frame.current_line().filter(|_| frame.source().source.as_deref() == Some(CHUNK_NAME))
+        })
+    };
+    (0..).map_while(line).flatten().next()
+}
+
+fn innermost(error: &Error) -> String {
+    match error {
+        Error::CallbackError { cause, .. } => innermost(cause),
+        Error::RuntimeError(message) => message.clone(),
+        other => other.to_string(),
+    }
+}
+
+fn text_of(value: &Value) -> String {
+    match value {
+        Value::String(text) => text.to_string_lossy(),
+        other => other.to_string().unwrap_or_default(),
+    }
+}
+
+fn write_reply(value: &Value, depth: usize, outbox: &mut Outbox) -> mlua::Result<()> {
+    match value {
+        Value::String(text) => outbox.bulk(text.as_bytes()),
+        Value::Boolean(true) => outbox.integer(1),
+        Value::Integer(number) => outbox.integer(*number),
+        // What C's cast gives on x86 for a number that doesn't fit.
+        Value::Number(number) if number.is_nan() || number.abs() >= 2_f64.powi(63) => {
+            outbox.integer(i64::MIN)
+        }
+        Value::Number(number) => outbox.integer(*number as i64),
+        Value::Table(table) => match (table.raw_get("err")?, table.raw_get("ok")?) {
+            (Value::String(error), _) => outbox.error(&error.to_string_lossy()),
+            (_, Value::String(status)) => {
+                outbox.simple(&status.to_string_lossy().replace(['\r', '\n'], " "))
+            }
+            _ if depth == REPLY_DEPTH_MAX => {
+                return Err(Error::runtime("the reply is nested too deeply"));
+            }
+            _ => {
+                let length = table.sequence_values::<Value>().count();
+                outbox.array(length);
+                for element in table.sequence_values().take(length) {
+                    write_reply(&element?, depth + 1, outbox)?;
+                }
+            }
+        },
+        _ => outbox.null(),
+    }
+    if outbox.remaining() > REPLY_BYTES_MAX {
+        return Err(Error::runtime(format!(
+            "a script's reply may take at most {REPLY_BYTES_MAX} bytes"
+        )));
+    }
+    Ok(())
+}

@@ -1,0 +1,252 @@
+//! Lua scripts on one key: `EVAL`, `EVALSHA`, their `_RO` forms, and `SCRIPT`.
+//!
+//! A script runs beside the gateway, on a snapshot of its item. What it changed is then written only if
+//! the item is still as it was read; if not, the script runs again. Servers never run Lua.
+//!
+//! | module | what it does |
+//! |---|---|
+//! | `cache` | scripts by their SHA-1 |
+//! | `turns` | each key's queue, and the loop of read, run and swap |
+//! | `runners` | the child processes that run Lua, and the messages to them |
+//! | `runner` | one such process: its limits on time and on what it may open |
+//! | `lua`, `calls`, `cjson` | the sandbox, `redis.call`, and JSON |
+//!
+//! Invariants: a script takes effect at one instant and at most once. One that passes a limit of
+//! Huddle's own, such as by touching a second key, changes nothing. No script runs on a gateway's thread.
+
+mod cache;
+mod calls;
+mod cjson;
+mod lua;
+mod runner;
+mod runners;
+#[cfg(test)]
+mod tests;
+mod turns;
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use bytes::Bytes;
+use huddle_client::Database;
+use huddle_wire::limits::KEY_BYTES_MAX;
+use tokio::time::Instant;
+
+use crate::command::Refusal;
+use crate::command::words::{integer, is, unknown_subcommand};
+use crate::gateway::Worker;
+use crate::one_key::Key;
+use crate::queue::Queue;
+use crate::resp::{Outbox, Protocol, Reply, Words};
+use crate::step::{Step, Task};
+use cache::{Cache, Origin};
+pub use runner::serve_scripts;
+use runners::{Ending, Runners, Script, Work};
+use turns::Turns;
+
+/// So many consecutive scripts of one pipeline run side by side. Guessed: their replies can't be refused.
+const PIPELINED_SCRIPTS_MAX: usize = 32;
+/// The most that a script's text may take. Guessed.
+const TEXT_BYTES_MAX: usize = 1 << 20;
+/// The most that its keys and arguments may take. Guessed: a few of the largest values.
+const ARGUMENTS_BYTES_MAX: usize = 8 << 20;
+
+const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
+
+/// What a gateway's threads share.
+#[derive(Default)]
+pub struct Scripts {
+    cache: Mutex<Cache>,
+    turns: Turns,
+    runners: Runners,
+}
+
+/// How a command names its script.
+#[derive(Debug)]
+pub enum Source {
+    Text(Bytes),
+    Digest(Bytes),
+}
+
+/// One `EVAL`, or one of its relatives.
+#[derive(Debug)]
+pub struct Call {
+    source: Source,
+    pub keys: Vec<Bytes>,
+    arguments: Vec<Bytes>,
+    pub may_write: bool,
+    /// Whether it may touch a key that isn't among `keys`.
+    pub may_choose_key: bool,
+}
+
+/// One `SCRIPT`.
+#[derive(Debug)]
+pub enum CacheRequest {
+    Load(Bytes),
+    Exists(Vec<Bytes>),
+    Flush,
+}
+
+/// `EVAL script count key... argument...`
+pub fn parse(words: Words, source: fn(Bytes) -> Source, may_write: bool) -> Result<Task, Refusal> {
+    let (keys, arguments) = words[2..].split_at(key_count(&words)?);
+    Ok(Task::Script(Box::new(Call {
+        source: source(words[0].clone()),
+        keys: keys.to_vec(),
+        arguments: arguments.to_vec(),
+        may_write,
+        may_choose_key: keys.is_empty(),
+    })))
+}
+
+/// How many keys the arguments of an `EVAL` declare.
+pub fn key_count(words: &[Bytes]) -> Result<usize, Refusal> {
+    match usize::try_from(integer(&words[1])?) {
+        Ok(count) if count <= words.len() - 2 => Ok(count),
+        Ok(_) => Err("ERR Number of keys can't be greater than number of args".into()),
+        Err(_) => Err("ERR Number of keys can't be negative".into()),
+    }
+}
+
+/// `SCRIPT LOAD script`, `EXISTS digest...`, `FLUSH [SYNC | ASYNC]` or `KILL`
+pub fn parse_cache_request(words: Words) -> Result<Task, Refusal> {
+    Ok(Task::ScriptCache(match &words[..] {
+        [verb, text] if is(verb, "load") => CacheRequest::Load(text.clone()),
+        [verb, _, ..] if is(verb, "exists") => CacheRequest::Exists(words[1..].to_vec()),
+        [verb] if is(verb, "flush") => CacheRequest::Flush,
+        [verb, mode] if is(verb, "flush") && (is(mode, "sync") || is(mode, "async")) => {
+            CacheRequest::Flush
+        }
+        // A script that runs for long is stopped without being asked, and holds nobody up meanwhile.
+        [verb] if is(verb, "kill") => {
+            return Err("NOTBUSY No scripts in execution right now.".into());
+        }
+        _ => return Err(unknown_subcommand("SCRIPT", &words[0])),
+    }))
+}
+
+/// Carries out a `SCRIPT`.
+pub async fn manage(worker: &Worker, request: &CacheRequest) -> Reply {
+    let scripts = &worker.gateway.scripts;
+    match request {
+        CacheRequest::Load(text) => load(worker, text).await.map_or_else(Reply::Error, Reply::bulk),
+        CacheRequest::Exists(digests) => {
+            let exists = |digest: &Bytes| lock(&scripts.cache).get(digest).is_some();
+            Reply::Array(digests.iter().map(|it| Reply::Integer(exists(it).into())).collect())
+        }
+        CacheRequest::Flush => {
+            *lock(&scripts.cache) = Cache::default();
+            Reply::OK
+        }
+    }
+}
+
+async fn load(worker: &Worker, text: &Bytes) -> Result<String, Refusal> {
+    let (scripts, deadline) = (&worker.gateway.scripts, Instant::now() + worker.gateway.deadline());
+    check_size("a script", text.len(), TEXT_BYTES_MAX)?;
+    match scripts.runners.run(&Work::Compile(text.clone()), deadline).await {
+        Ending::Invalid(error) | Ending::Stopped(error) => Err(error),
+        Ending::Replied { .. } | Ending::Wants(_) => {
+            Ok(lock(&scripts.cache).add(text, Origin::Loaded).0)
+        }
+    }
+}
+
+/// Runs and answers the scripts at the front of `queue`, and says how many. Those that declare just one
+/// key run side by side, in order for each key. Any other runs alone, since its key isn't known yet.
+pub async fn run_pipeline(worker: &Worker, queue: &Queue, outbox: &mut Outbox) -> usize {
+    let mut calls = queue.iter().map_while(|step| match step {
+        Step::Task(database, Task::Script(call)) => Some((*database, &**call)),
+        _ => None,
+    });
+    let (protocol, deadline) = (outbox.protocol, Instant::now() + worker.gateway.deadline());
+    let submit = |(database, call): (Database, &Call)| {
+        let key = Key { database, name: Bytes::copy_from_slice(call.only_key()?) };
+        Some(call.script(worker, protocol).map(|it| Turns::join(worker, key, it, deadline)))
+    };
+    let waiting: Vec<_> = calls.clone().take(PIPELINED_SCRIPTS_MAX).map_while(submit).collect();
+    let count = waiting.len();
+    for waiting in waiting {
+        write(async { waiting?.await }.await, outbox);
+    }
+    if let Some((database, call)) = calls.next().filter(|_| count == 0) {
+        write(run_alone(worker, database, call, protocol, deadline).await, outbox);
+    }
+    count.max(1)
+}
+
+/// Runs it once without any item, to see which key it touches first.
+async fn run_alone(
+    worker: &Worker,
+    database: Database,
+    call: &Call,
+    protocol: Protocol,
+    deadline: Instant,
+) -> Result<Bytes, Refusal> {
+    let (scripts, script) = (&worker.gateway.scripts, call.script(worker, protocol)?);
+    match scripts.run(&script, None, deadline).await {
+        Ending::Replied { reply, .. } => Ok(reply),
+        Ending::Invalid(error) | Ending::Stopped(error) => Err(error),
+        Ending::Wants(name) if call.may_choose_key || call.keys.contains(&name) => {
+            Turns::join(worker, Key { database, name }, script, deadline).await
+        }
+        Ending::Wants(name) => Err(calls::other_key(&name)),
+    }
+}
+
+fn write(reply: Result<Bytes, Refusal>, outbox: &mut Outbox) {
+    match reply {
+        Ok(encoded) => outbox.encoded(&encoded),
+        Err(error) => outbox.error(&error),
+    }
+}
+
+impl Scripts {
+    async fn run(
+        &self,
+        script: &Arc<Script>,
+        item: Option<runners::Item>,
+        deadline: Instant,
+    ) -> Ending {
+        let ending = self.runners.run(&Work::Run(script.clone(), item), deadline).await;
+        if matches!(ending, Ending::Invalid(_)) {
+            lock(&self.cache).remove(&script.digest);
+        }
+        ending
+    }
+}
+
+impl Call {
+    fn only_key(&self) -> Option<&Bytes> {
+        self.keys.first().filter(|key| self.keys.len() == 1 && key.len() <= KEY_BYTES_MAX)
+    }
+
+    /// Finds its text, or caches it for the commands after it.
+    fn script(&self, worker: &Worker, protocol: Protocol) -> Result<Arc<Script>, Refusal> {
+        let Self { source, keys, arguments, may_write, .. } = self;
+        let argument_bytes = keys.iter().chain(arguments).map(Bytes::len).sum();
+        check_size("a script's arguments", argument_bytes, ARGUMENTS_BYTES_MAX)?;
+        let cache = &worker.gateway.scripts.cache;
+        let (digest, text) = match source {
+            Source::Digest(digest) => lock(cache).get(digest).ok_or(NO_SCRIPT)?,
+            Source::Text(text) => {
+                check_size("a script", text.len(), TEXT_BYTES_MAX)?;
+                lock(cache).add(text, Origin::Evaluated)
+            }
+        };
+        let (keys, arguments, may_write) = (keys.clone(), arguments.clone(), *may_write);
+        Ok(Arc::new(Script { digest, text, keys, arguments, may_write, protocol }))
+    }
+}
+
+fn check_size(what: &str, bytes: usize, bytes_max: usize) -> Result<(), Refusal> {
+    if bytes > bytes_max {
+        Err(format!("ERR {what} may take at most {bytes_max} bytes"))
+    } else {
+        Ok(())
+    }
+}
+
+/// Nothing is ever left half done under these locks, so poisoning can be ignored.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

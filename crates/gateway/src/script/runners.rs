@@ -1,0 +1,144 @@
+//! The child processes that run a gateway's Lua, and the messages to and from them.
+//!
+//! Lua 5.1 can't be interrupted inside a pattern match, and a pattern can overflow its stack. In a
+//! process of its own, the worst that a script can do is to end that process.
+//!
+//! Invariants: running a script has no effect but its answer, so it may be repeated or given up at any
+//! point. There are at most [`RUNNERS_MAX`] runners, started when needed, and each exits with the gateway.
+
+use std::io;
+use std::process::Stdio;
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use huddle_item::Scratch;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::process::{Child, ChildStdin, ChildStdout, Command};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout_at};
+
+use super::lock;
+use crate::resp::Protocol;
+
+/// Guessed: a few scripts that never end leave most of them free.
+const RUNNERS_MAX: usize = 16;
+/// Derived: twice the largest reply and item.
+const ANSWER_BYTES_MAX: usize = 2 * (super::lua::REPLY_BYTES_MAX + (1 << 20));
+
+const CRASHED: &str = "ERR the script crashed its interpreter, and changed nothing";
+const LATE: &str = "UNAVAILABLE (the script couldn't be run before its deadline)";
+
+/// One call of a script.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Script {
+    pub digest: String,
+    pub text: Bytes,
+    pub keys: Vec<Bytes>,
+    pub arguments: Vec<Bytes>,
+    pub may_write: bool,
+    /// The client's, in which the reply is encoded.
+    pub protocol: Protocol,
+}
+
+/// The one key that a script may touch.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Item {
+    pub key: Bytes,
+    pub scratch: Scratch,
+}
+
+/// What a runner is asked.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Work {
+    Compile(Bytes),
+    Run(Arc<Script>, Option<Item>),
+}
+
+/// How a script ended. Only the first way can change anything.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Ending {
+    /// As it would have in Redis, perhaps with an error.
+    Replied { reply: Bytes, changed: Option<Scratch> },
+    /// It touched this key, which it wasn't given.
+    Wants(Bytes),
+    /// It doesn't compile.
+    Invalid(String),
+    /// It passed a limit of Huddle's own.
+    Stopped(String),
+}
+
+pub struct Runners {
+    idle: Mutex<Vec<Runner>>,
+    places: Semaphore,
+}
+
+struct Runner {
+    /// Dropping it kills the process.
+    _child: Child,
+    input: ChildStdin,
+    output: BufReader<ChildStdout>,
+}
+
+/// A message after its length.
+pub fn frame(message: &impl Serialize) -> Vec<u8> {
+    let mut frame = postcard::to_extend(message, vec![0; 4]).expect("plain data always encodes");
+    let length = frame.len() as u32 - 4;
+    frame[..4].copy_from_slice(&length.to_le_bytes());
+    frame
+}
+
+impl Default for Runners {
+    fn default() -> Self {
+        Self { idle: Mutex::default(), places: Semaphore::new(RUNNERS_MAX) }
+    }
+}
+
+impl Runners {
+    pub async fn run(&self, work: &Work, deadline: Instant) -> Ending {
+        let ending = timeout_at(deadline, self.run_on_any(work)).await;
+        ending.unwrap_or_else(|_| Ending::Stopped(LATE.into()))
+    }
+
+    async fn run_on_any(&self, work: &Work) -> Ending {
+        let _place = self.places.acquire().await;
+        let (request, idle) = (frame(work), lock(&self.idle).pop());
+        // An idle runner may have been killed, so only a new one's end is blamed on the script.
+        if let Some(runner) = idle
+            && let Ok(ending) = self.ask(runner, &request).await
+        {
+            return ending;
+        }
+        match Runner::start() {
+            Ok(new) => self.ask(new, &request).await.unwrap_or(Ending::Stopped(CRASHED.into())),
+            Err(error) => Ending::Stopped(format!("UNAVAILABLE (can't start Lua: {error})")),
+        }
+    }
+
+    async fn ask(&self, mut runner: Runner, request: &[u8]) -> io::Result<Ending> {
+        runner.input.write_all(request).await?;
+        let length = runner.output.read_u32_le().await? as usize;
+        if length > ANSWER_BYTES_MAX {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        let mut answer = vec![0; length];
+        runner.output.read_exact(&mut answer).await?;
+        let ending = postcard::from_bytes(&answer).map_err(io::Error::other)?;
+        lock(&self.idle).push(runner);
+        Ok(ending)
+    }
+}
+
+impl Runner {
+    fn start() -> io::Result<Self> {
+        // On Linux this is the running program, even once an upgrade has replaced its file.
+        let is_linux = cfg!(target_os = "linux");
+        let program = if is_linux { "/proc/self/exe".into() } else { std::env::current_exe()? };
+        let mut command = Command::new(program);
+        command.arg0("huddle").arg("script-runner").env_clear().kill_on_drop(true);
+        let mut child =
+            command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
+        let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
+        Ok(Self { _child: child, input, output: BufReader::new(output) })
+    }
+}

@@ -1,0 +1,189 @@
+//! Each key's queue of scripts, and the loop that reads the item, runs them and swaps the result in.
+//!
+//! Scripts on one key take turns within a gateway, so only other gateways' and plain commands' writes
+//! can make them start again. Those that have queued up form a *batch*: they run one after the other on
+//! one snapshot, and share one swap and its sync.
+//!
+//! Invariants: a batch is fixed before its snapshot is read, so one that changes nothing needs no write.
+//! Nobody is answered until the swap is saved. A swap is sent again only with a newer snapshot, which
+//! its cell gives only when it has changed nothing. Every script is answered, soon after its deadline.
+
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, VecDeque};
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use huddle_client::{Value, Written};
+use huddle_item::Scratch;
+use huddle_wire::guard::Snapshot;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use super::runners::{Ending, Item, Script};
+use super::{calls, lock};
+use crate::command::Refusal;
+use crate::failure::Failure;
+use crate::gateway::Worker;
+use crate::one_key::{Key, Trouble};
+
+/// Guessed: running so many takes about as long as a slow sync.
+const BATCH_SCRIPTS_MAX: usize = 64;
+/// A batch takes no more scripts once its replies hold this much. Guessed.
+const BATCH_REPLY_BYTES_MAX: usize = 8 << 20;
+
+/// A key has a queue exactly while a task is draining it. Each connection adds a bounded number.
+#[derive(Default)]
+pub struct Turns(Mutex<HashMap<Key, VecDeque<Job>>>);
+
+struct Job {
+    script: Arc<Script>,
+    deadline: Instant,
+    answer: oneshot::Sender<Result<Bytes, Refusal>>,
+    /// Whether it must have a batch to itself.
+    is_alone: bool,
+}
+
+/// A script that has run, and whose reply holds if its batch is saved.
+struct Tentative {
+    job: Job,
+    reply: Bytes,
+    has_written: bool,
+}
+
+/// The task that drains one key's queue.
+struct Drain {
+    worker: Worker,
+    key: Key,
+}
+
+impl Turns {
+    /// Queues a script at once. The future is its encoded reply, or an error.
+    pub fn join(
+        worker: &Worker,
+        key: Key,
+        script: Arc<Script>,
+        deadline: Instant,
+    ) -> impl Future<Output = Result<Bytes, Refusal>> + use<> {
+        let (answer, answered) = oneshot::channel();
+        let job = Job { script, deadline, answer, is_alone: false };
+        match lock(&worker.gateway.scripts.turns.0).entry(key) {
+            Entry::Occupied(mut queue) => queue.get_mut().push_back(job),
+            Entry::Vacant(place) => {
+                tokio::spawn(Drain { worker: worker.clone(), key: place.key().clone() }.run());
+                place.insert([job].into());
+            }
+        }
+        async { answered.await.unwrap_or_else(|_| Err("UNKNOWN (the gateway is stopping)".into())) }
+    }
+}
+
+impl Drain {
+    async fn run(self) {
+        while let Some(batch) = self.take_batch() {
+            self.settle(batch).await;
+        }
+    }
+
+    fn take_batch(&self) -> Option<Vec<Job>> {
+        let mut queues = lock(&self.worker.gateway.scripts.turns.0);
+        let queue = queues.get_mut(&self.key)?;
+        if queue.is_empty() {
+            queues.remove(&self.key);
+            return None;
+        }
+        let together = queue.iter().take(BATCH_SCRIPTS_MAX).take_while(|job| !job.is_alone).count();
+        Some(queue.drain(..together.max(1)).collect())
+    }
+
+    fn put_back(&self, jobs: impl DoubleEndedIterator<Item = Job>) {
+        let mut queues = lock(&self.worker.gateway.scripts.turns.0);
+        let queue = queues.get_mut(&self.key).expect("only this task removes its queue");
+        jobs.rev().for_each(|job| queue.push_front(job));
+    }
+
+    /// Answers each script of a batch, or puts it back.
+    async fn settle(&self, mut batch: Vec<Job>) {
+        let mut snapshot = match self.key.snapshot(&self.worker).await {
+            Ok(snapshot) => snapshot,
+            Err(trouble) => return self.fail_unread(batch, &trouble),
+        };
+        loop {
+            let (tentative, scratch) = self.run_all(batch, &snapshot).await;
+            let written = match scratch.into_swap(&snapshot) {
+                Some(swap) => self.key.write(&self.worker, swap).await,
+                None => Ok(Written::Applied { existed: true }),
+            };
+            snapshot = match &written {
+                Ok(Written::Applied { .. }) => {
+                    return tentative.into_iter().for_each(|it| it.job.end(Ok(it.reply)));
+                }
+                Ok(Written::Ran(values)) if let [Value::Snapshot(newer)] = &values[..] => {
+                    Snapshot::clone(newer)
+                }
+                Ok(_) => return self.fail_unsaved(tentative, &Trouble(Failure::Unknown, None)),
+                Err(trouble) => return self.fail_unsaved(tentative, trouble),
+            };
+            self.worker.gateway.metrics.script_conflicts.inc();
+            batch = tentative.into_iter().map(|it| it.job).collect();
+        }
+    }
+
+    /// A script that is late, or that passes a limit, is answered here and leaves no trace.
+    async fn run_all(&self, batch: Vec<Job>, snapshot: &Snapshot) -> (Vec<Tentative>, Scratch) {
+        let (mut tentative, mut scratch) = (Vec::new(), Scratch::of(snapshot));
+        let (mut jobs, mut reply_bytes) = (batch.into_iter(), 0);
+        while reply_bytes < BATCH_REPLY_BYTES_MAX
+            && let Some(job) = jobs.next()
+        {
+            if job.deadline <= Instant::now() {
+                self.fail(job, &Trouble::unavailable("the script didn't get its turn on this key"));
+                continue;
+            }
+            let item = Item { key: self.key.name.clone(), scratch: scratch.clone() };
+            match self.worker.gateway.scripts.run(&job.script, Some(item), job.deadline).await {
+                Ending::Replied { reply, changed } => {
+                    reply_bytes += reply.len();
+                    tentative.push(Tentative { job, reply, has_written: changed.is_some() });
+                    scratch = changed.unwrap_or(scratch);
+                }
+                Ending::Wants(other) => job.end(Err(calls::other_key(&other))),
+                Ending::Invalid(error) | Ending::Stopped(error) => job.end(Err(error)),
+            }
+        }
+        self.put_back(jobs);
+        (tentative, scratch)
+    }
+
+    /// The scripts behind the batch whose time has gone meanwhile fail with it, or a long queue would
+    /// wait for one deadline after another.
+    fn fail_unread(&self, mut batch: Vec<Job>, trouble: &Trouble) {
+        if let Some(queue) = lock(&self.worker.gateway.scripts.turns.0).get_mut(&self.key) {
+            let now = Instant::now();
+            batch.extend(std::iter::from_fn(|| queue.pop_front_if(|job| job.deadline <= now)));
+        }
+        batch.into_iter().for_each(|job| self.fail(job, trouble));
+    }
+
+    fn fail_unsaved(&self, tentative: Vec<Tentative>, trouble: &Trouble) {
+        // One script's growth must not fail another that would fit, such as a lock's release.
+        if trouble.0 == Failure::Full && tentative.len() > 1 {
+            return self.put_back(tentative.into_iter().map(|it| Job { is_alone: true, ..it.job }));
+        }
+        for Tentative { job, has_written, .. } in tentative {
+            let is_known = trouble.0 == Failure::Unknown && !has_written;
+            let failure = if is_known { Failure::Unavailable } else { trouble.0 };
+            self.fail(job, &Trouble(failure, trouble.1.clone()));
+        }
+    }
+
+    fn fail(&self, job: Job, trouble: &Trouble) {
+        job.end(Err(self.key.report(&self.worker, trouble)));
+    }
+}
+
+impl Job {
+    fn end(self, reply: Result<Bytes, Refusal>) {
+        // Its connection may have closed.
+        drop(self.answer.send(reply));
+    }
+}

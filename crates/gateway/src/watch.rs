@@ -1,0 +1,84 @@
+//! `WATCH` of one key, and the transaction on that key that follows it.
+//!
+//! The watch asks the key's cell for its version, through the log. The transaction is one write, whose
+//! condition is that version. No cell remembers who watches, so a connection that closes leaves nothing.
+//!
+//! Invariant: the transaction runs only if the key was not written, deleted or expired since the watch,
+//! even back to what it was. It may also be refused without that: if the item has moved, or if the key
+//! was absent and a minute has passed.
+
+use std::sync::OnceLock;
+
+use huddle_client::{Edit, ItemError, Operation, Value, Written};
+use huddle_wire::guard::Version;
+
+use crate::failure::Failure;
+use crate::gateway::Worker;
+use crate::one_key::{Key, Trouble};
+use crate::resp::{Outbox, Reply};
+use crate::step::{Access, Member, Transaction};
+
+const WATCH_FAILED: &str = "EXECABORT Transaction discarded because its WATCH failed.";
+
+/// A session shares it with its steps, since it interprets `EXEC` before the watch has been answered.
+#[derive(Debug)]
+pub struct Watch {
+    pub key: Key,
+    /// Empty until the cell has said.
+    version: OnceLock<Version>,
+}
+
+impl Watch {
+    pub fn new(key: Key) -> Self {
+        Self { key, version: OnceLock::new() }
+    }
+
+    /// Carries out `WATCH`. A repeat keeps the first version, as in Redis, unless there is none.
+    pub async fn begin(&self, worker: &Worker) -> Reply {
+        if self.version.get().is_some() {
+            return Reply::OK;
+        }
+        let trouble = match self.key.write(worker, Edit::Watch).await {
+            Ok(Written::Ran(values)) if let [Value::Version(version)] = values[..] => {
+                self.version.get_or_init(|| version);
+                return Reply::OK;
+            }
+            // Nothing that a client can see was written, whatever became of it.
+            Ok(_) | Err(Trouble(Failure::Unknown, _)) => Trouble(Failure::Unavailable, None),
+            Err(trouble) => trouble,
+        };
+        Reply::Error(self.key.report(worker, &trouble))
+    }
+
+    /// Carries out `EXEC`.
+    pub async fn execute(&self, worker: &Worker, transaction: &Transaction, outbox: &mut Outbox) {
+        let Some(&version) = self.version.get() else { return outbox.error(WATCH_FAILED) };
+        let operations: Vec<_> = transaction.accesses().flat_map(Access::operations).collect();
+        let (count, writes) = (operations.len(), !operations.iter().all(Operation::only_reads));
+        let trouble = match self.key.write(worker, Edit::Watched(version, operations)).await {
+            Ok(Written::ConditionFailed) => return outbox.null_array(),
+            Ok(Written::Ran(values)) if values.len() == count => {
+                match ItemError::undoing(&values).filter(|_| writes) {
+                    None => return reply(transaction, values, outbox),
+                    Some(limit) => Trouble(Failure::Full, Some(limit.to_string())),
+                }
+            }
+            Ok(_) => Trouble(Failure::Unknown, None),
+            Err(trouble) => trouble,
+        };
+        outbox.error(&self.key.report(worker, &trouble));
+    }
+}
+
+fn reply(transaction: &Transaction, values: Vec<Value>, outbox: &mut Outbox) {
+    let mut values = values.into_iter();
+    outbox.array(transaction.members.len());
+    for member in &transaction.members {
+        match member {
+            Member::Reply(reply) => reply.write(outbox),
+            Member::Access(access) => {
+                access.reply(values.by_ref().take(access.key_count()).collect(), outbox);
+            }
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! An item that is changed outside its cell, by a script, and then swapped in if it hasn't changed.
+//!
+//! The steps are: read a [`Snapshot`]; run operations on its [`Scratch`]; and send the swap. If the cell
+//! yields a newer snapshot, start again from that. If the outcome is unknown, stop: nothing is repeated.
+//!
+//! Invariants: the operations take effect at the instant of the swap, or of the read if they changed
+//! nothing. They see one time of day, the snapshot's, which is a server's. A time to live that they set
+//! runs from the swap, so it is never cut short by their own delay or by the difference of two clocks.
+
+use bytes::Bytes;
+use huddle_wire::UnixMillis;
+use huddle_wire::data::Edit;
+use huddle_wire::guard::{Snapshot, Swap};
+use serde::{Deserialize, Serialize};
+
+use crate::{Draft, Stored};
+
+/// A snapshot, with the changes so far.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Scratch {
+    stored: Option<Bytes>,
+    wall_time: UnixMillis,
+    is_changed: bool,
+    is_expiry_relative: bool,
+}
+
+impl Scratch {
+    /// Nothing is changed yet.
+    pub fn of(snapshot: &Snapshot) -> Self {
+        let Snapshot { stored, wall_time } = snapshot.clone();
+        Self { stored, wall_time, is_changed: false, is_expiry_relative: false }
+    }
+
+    /// The time of day that operations see.
+    pub fn wall_time(&self) -> UnixMillis {
+        self.wall_time
+    }
+
+    /// What to run more operations on.
+    pub fn draft(&self) -> Draft<'_> {
+        let mut draft = Draft::new(self.stored.as_deref().map(Stored::parse), self.wall_time);
+        draft.is_expiry_relative = self.is_expiry_relative;
+        draft
+    }
+
+    /// What a draft has become. None if it is unchanged.
+    pub fn changed_to(draft: &Draft<'_>) -> Option<Self> {
+        let &Draft { wall_time, is_changed, is_expiry_relative, .. } = draft;
+        is_changed.then(|| {
+            let stored = draft.encode().map(Bytes::from);
+            Self { stored, wall_time, is_changed, is_expiry_relative }
+        })
+    }
+
+    /// The write that makes the changes, given the snapshot that they began from. None if there are none.
+    pub fn into_swap(self, snapshot: &Snapshot) -> Option<Edit> {
+        let expires_at = self.stored.as_deref().and_then(|it| Stored::parse(it).expires_at);
+        let lifetime_millis = expires_at
+            .filter(|_| self.is_expiry_relative)
+            .map(|time| time.0.saturating_sub(self.wall_time.0));
+        let swap =
+            Swap { expected: snapshot.stored.clone(), replacement: self.stored, lifetime_millis };
+        self.is_changed.then(|| Edit::Swap(swap.into()))
+    }
+}

@@ -1,0 +1,58 @@
+//! Writes that take effect only if their item is still what their sender saw. All are from 0.4.
+//!
+//! A script runs in a gateway on a [`Snapshot`], and its result is written by a [`Swap`], which
+//! compares the bytes. That the item was something else in between doesn't matter, since the script
+//! would do the same again. `WATCH` must notice even that, so it compares a [`Version`].
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::VALUE_BYTES_MAX;
+use crate::{CellId, UnixMillis};
+
+/// Derived: an item's type and expiry are stored before its contents.
+const STORED_BYTES_MAX: usize = VALUE_BYTES_MAX + 9;
+
+/// A key at one instant.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// The item as its cell stores it, which only `huddle-item` understands. None if it is absent.
+    pub stored: Option<Bytes>,
+    /// The time of day on the server that read it.
+    pub wall_time: UnixMillis,
+}
+
+/// Compare-and-swap of a whole item, with its type and its expiry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Swap {
+    /// As in a [`Snapshot`].
+    pub expected: Option<Bytes>,
+    /// The same. None deletes.
+    pub replacement: Option<Bytes>,
+    /// Gives the replacement an expiry this long after the cell's leader takes the write.
+    pub lifetime_millis: Option<i64>,
+}
+
+/// Changes whenever a key is written, deleted, expires or moves, and never returns to what it was:
+/// one cell's log never uses an index twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    /// The owner.
+    pub cell: CellId,
+    /// The entry of its log that last wrote or adopted the item.
+    pub index: u64,
+    /// Whether the key exists.
+    pub exists: bool,
+}
+
+impl Swap {
+    /// What it counts toward the size of a request.
+    pub fn size_bytes(&self) -> usize {
+        self.expected.iter().chain(&self.replacement).map(Bytes::len).sum::<usize>() + 32
+    }
+
+    /// Whether neither item is larger than any can be.
+    pub fn is_within_limits(&self) -> bool {
+        self.expected.iter().chain(&self.replacement).all(|it| it.len() <= STORED_BYTES_MAX)
+    }
+}

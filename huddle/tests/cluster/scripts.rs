@@ -1,0 +1,204 @@
+//! Lua scripts on one key: their limits, and locks and counters while items move and servers die.
+
+use std::iter::{Cycle, Skip};
+use std::slice::Iter;
+use std::sync::Mutex;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use huddle_launch::{Process, Signal};
+use redis::{Commands, Connection, RedisResult, cmd};
+
+use crate::support::*;
+use crate::talk::Talk;
+
+/// Not `INCR`, so that only the script's atomicity keeps two from reading the same number.
+const INCREMENT: &str = "local sum = (redis.call('GET', KEYS[1]) or 0) + 1 \
+    redis.call('SET', KEYS[1], sum) return sum";
+const ACQUIRE: &str = "local holder = redis.call('GET', KEYS[1]) \
+    if not holder then redis.call('SET', KEYS[1], ARGV[1]) end return not holder or holder == ARGV[1]";
+const RELEASE: &str = "return redis.call('GET', KEYS[1]) == ARGV[1] and redis.call('DEL', KEYS[1])";
+
+#[test]
+fn scripts_are_cached_ordered_and_kept_to_one_key() {
+    let cluster = TestCluster::start(3);
+    let digest = "e0e1f9fabfc9d4800c877a703b823ac0578ff8db";
+    Talk::open(cluster.address()).script(&format!(
+        r#"
+        EVALSHA {digest} 0       -> -NOSCRIPT...
+        SCRIPT LOAD "return 1"   -> $40 {digest}
+        EVALSHA_RO {digest} 0    -> :1
+        SCRIPT EXISTS {digest} x -> *2 :1 :0
+        EVAL "{INCREMENT}" 1 a   -> :1
+        EVAL "{INCREMENT}" 1 a   -> :2
+        INCR a                   -> :3
+        EVAL "{INCREMENT}" 2 a b -> :4
+        EVAL "return redis.call('INCR', 'a')" 0 -> :5
+        EVAL_RO "{INCREMENT}" 1 a -> -ERR Write commands are not allowed...
+        EVAL "redis.call('DEL', KEYS[1]) redis.call('DEL', KEYS[2])" 2 a b -> -ERR a script on Huddle may touch only one key...
+        MULTI                    -> +OK
+        EVAL "{INCREMENT}" 1 a   -> +QUEUED
+        INCR b                   -> +QUEUED
+        EXEC                     -> *2 :6 :1
+        MULTI                    -> +OK
+        EVAL "{INCREMENT}" 1 a   -> +QUEUED
+        INCR a                   -> +QUEUED
+        EXEC                     -> -EXECABORT...
+        GET a                    -> $1 6
+        SELECT 1                 -> +OK
+        EVAL "{INCREMENT}" 1 a   -> :1
+        COMMAND GETKEYS EVAL x 2 a b c -> *2 $1 a $1 b
+        SCRIPT FLUSH             -> +OK
+        SCRIPT EXISTS {digest}   -> *1 :0
+        "#
+    ));
+}
+
+#[test]
+fn a_script_that_never_ends_or_crashes_changes_nothing_and_holds_nobody_up() {
+    let cluster = TestCluster::start_with(3, |options, _| {
+        options.gateway_args.push("--deadline-ms=100000".into());
+    });
+    let mut other = Talk::open(cluster.address());
+    for (hostile, error) in [
+        ("while true do pcall(function() while true do end end) end", "ran for over"),
+        ("string.rep('a', 200):find(string.rep('a*', 30) .. 'b')", "ran for over"),
+        ("string.rep('a', 4e6):find(string.rep('a?', 4e6))", "crashed"),
+    ] {
+        let mut talk = Talk::open(cluster.address());
+        talk.send(format!("EVAL \"redis.call('SET', 'k', 1) {hostile}\" 1 k\r\n"));
+        other.script(&format!("DEL a -> :... \n EVAL \"{INCREMENT}\" 1 a -> :1 \n GET k -> $-1"));
+        let reply = talk.reply();
+        assert!(reply.starts_with("-ERR") && reply.contains(error), "{hostile}: {reply}");
+        other.script(&format!("EVAL \"{INCREMENT}\" 1 k -> :1 \n DEL k -> :1"));
+    }
+}
+
+/// What the clients have been told, and who believes that it holds the lock.
+#[derive(Default)]
+struct Record {
+    sums: Mutex<Vec<u64>>,
+    unknown_increments: AtomicU64,
+    is_locked: AtomicBool,
+    turns: AtomicU64,
+    is_over: AtomicBool,
+}
+
+/// A client that goes on to the next gateway when its own has been killed.
+struct Contender<'a> {
+    addresses: Skip<Cycle<Iter<'a, String>>>,
+    connection: Option<Connection>,
+    record: &'a Record,
+}
+
+impl Contender<'_> {
+    fn eval(&mut self, script: &str, key: &str, token: usize) -> RedisResult<Option<u64>> {
+        let connect = || {
+            let address = format!("redis://{}", self.addresses.next()?);
+            redis::Client::open(address).ok()?.get_connection().ok()
+        };
+        let mut connection =
+            self.connection.take().unwrap_or_else(|| eventually("it connects", connect));
+        let reply = cmd("EVAL").arg(script).arg(1).arg(key).arg(token).query(&mut connection);
+        match reply.as_ref().map_err(|error| error.code()) {
+            Ok(_) | Err(Some("UNKNOWN" | "UNAVAILABLE")) => self.connection = Some(connection),
+            Err(code) => assert_eq!(code, None, "{reply:?}"),
+        }
+        reply
+    }
+
+    fn increment(&mut self) {
+        match self.eval(INCREMENT, "counter", 0) {
+            Ok(sum) => self.record.sums.lock().unwrap().push(sum.unwrap()),
+            Err(error) if error.code() == Some("UNAVAILABLE") => {}
+            Err(_) => _ = self.record.unknown_increments.fetch_add(1, SeqCst),
+        }
+    }
+
+    /// Each try has a token of its own, and a release follows any try that may have taken the lock. One
+    /// of unknown outcome may also take it later, so the lock is broken if its holder has given up.
+    fn try_lock(&mut self, token: usize, abandoned: &Mutex<Vec<usize>>) {
+        match self.eval(ACQUIRE, "lock", token) {
+            Ok(Some(_)) => {
+                assert!(!self.record.is_locked.swap(true, SeqCst), "two clients hold the lock");
+                self.increment();
+                self.record.turns.fetch_add(1, SeqCst);
+                self.record.is_locked.store(false, SeqCst);
+                wait_until("the lock is released", || self.eval(RELEASE, "lock", token).is_ok());
+            }
+            Ok(None) => {
+                let tokens = abandoned.lock().unwrap().clone();
+                if !tokens.is_empty() {
+                    drop(self.eval(RELEASE, "lock", tokens[token % tokens.len()]));
+                }
+            }
+            Err(error) if error.code() == Some("UNAVAILABLE") => {}
+            Err(_) => abandoned.lock().unwrap().push(token),
+        }
+    }
+}
+
+/// Ends the clients, even if the test has failed.
+struct End<'a>(&'a Record);
+
+impl Drop for End<'_> {
+    fn drop(&mut self) {
+        self.0.is_over.store(true, SeqCst);
+    }
+}
+
+#[test]
+fn under_moves_and_kills_no_two_clients_hold_a_lock_and_no_increment_is_lost_or_doubled() {
+    let mut cluster = TestCluster::start_with(9, |options, _| options.gateways = 4);
+    let (record, abandoned, tokens) = (&Record::default(), &Mutex::default(), &AtomicU64::new(1));
+    let addresses: Vec<_> = cluster.manifest.gateways.iter().map(|it| it.address.clone()).collect();
+    std::thread::scope(|scope| {
+        let _end = End(record);
+        for number in 0..32 {
+            let addresses = addresses.iter().cycle().skip(number);
+            let mut client = Contender { addresses, connection: None, record };
+            scope.spawn(move || {
+                while !record.is_over.load(SeqCst) {
+                    client.increment();
+                    client.try_lock(tokens.fetch_add(1, SeqCst) as usize, abandoned);
+                }
+            });
+        }
+        for round in 0..6 {
+            let cell = round % 3;
+            move_under_load(&cluster, record, cell);
+            let victims = [cluster.leader(cell), Process::Gateway(1 + usize::from(cell))];
+            for victim in victims {
+                cluster.signal(victim, Signal::KILL);
+                wait_for_turns(record);
+                cluster.restart(victim).unwrap();
+                wait_until("it is back", || cluster.is_ready(victim));
+            }
+        }
+    });
+    let mut sums = record.sums.lock().unwrap().clone();
+    sums.sort_unstable();
+    assert!(sums.windows(2).all(|pair| pair[0] < pair[1]), "two increments gave one sum");
+    let total: u64 = eventually("it is read", || cluster.redis().get("counter").ok());
+    let (saved, unknown) = (sums.len() as u64, record.unknown_increments.load(SeqCst));
+    println!("{saved} saved, {unknown} unknown, {total} in all, {:?} turns", record.turns);
+    assert!(sums.last() <= Some(&total), "an increment was lost");
+    assert!((saved..=saved + unknown).contains(&total), "{total} of {saved} and {unknown} unknown");
+}
+
+/// An item that is written while it is on offer stays, so this asks until both have moved.
+fn move_under_load(cluster: &TestCluster, record: &Record, cell: u16) {
+    let mut redis = cluster.redis();
+    for key in ["counter", "lock"] {
+        wait_until("the item has moved", || {
+            drop(cmd("HUDDLE.MOVE").arg(cell).arg(key).exec(&mut redis));
+            cmd("HUDDLE.LOCATE").arg(key).query(&mut redis) == Ok((cell,))
+        });
+    }
+    wait_for_turns(record);
+}
+
+fn wait_for_turns(record: &Record) {
+    let before = record.turns.load(SeqCst);
+    wait_until("the lock has changed hands", || record.turns.load(SeqCst) > before + 10);
+}
