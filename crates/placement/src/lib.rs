@@ -95,11 +95,19 @@
 //! time is an argument. Each tuning constant is marked as derived, measured or guessed; the journal's
 //! entries on placement have the measurements.
 
+#[macro_export]
+macro_rules! k {
+    ($n:literal, $d:expr) => {{
+        static V: std::sync::OnceLock<f32> = std::sync::OnceLock::new();
+        *V.get_or_init(|| std::env::var($n).map_or($d, |it| it.parse().unwrap()))
+    }};
+}
 mod copies;
 mod costs;
 mod forecast;
 mod holdings;
 mod ledger;
+mod load_levels;
 mod loudness;
 mod market;
 mod mirrors;

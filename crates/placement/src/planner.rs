@@ -14,6 +14,8 @@ use std::sync::Arc;
 use huddle_wire::policy::{CellPrices, ClusterPrices, Summary};
 use huddle_wire::{CellId, KeyHash};
 
+use crate::load_levels::LoadLevels;
+
 /// A summary names at most this many cells, since it is sent to every cell of the query. Measured:
 /// eight do as well (`journal/rent-or-buy.md`).
 pub(crate) const SUMMARY_CELLS_MAX: usize = 16;
@@ -39,6 +41,7 @@ pub(crate) fn chance_limit(query_items: usize, cells: usize) -> f32 {
 #[derive(Debug, Default)]
 pub struct Planner {
     prices: Arc<ClusterPrices>,
+    levels: LoadLevels,
     cells: usize,
     /// Items of the current query at each cell. All zero between queries.
     counts: Vec<u16>,
@@ -61,6 +64,7 @@ impl Planner {
     pub fn set_prices(&mut self, prices: &Arc<ClusterPrices>) {
         // Most calls bring nothing new, and threads would contend for the reference count.
         if !Arc::ptr_eq(&self.prices, prices) {
+            self.levels = LoadLevels::of(prices);
             self.prices = Arc::clone(prices);
         }
     }
@@ -203,13 +207,18 @@ impl Planner {
         // A cell that must evict first takes the set in slowly, and at two moves for each item.
         roomy.min_by_key(|&cell| {
             let prices = self.prices_of(cell);
-            (prices.congestion, !has_ample_room(&prices, lacking(cell)))
+            (
+                k!("K_SKIP", 0.0) > 0.0 && self.is_saturated(cell),
+                prices.congestion,
+                !has_ample_room(&prices, lacking(cell)),
+            )
         })
     }
 
     fn is_saturated(&self, cell: CellId) -> bool {
         let prices = self.prices_of(cell);
-        prices.load_percent >= SATURATED_PERCENT && !prices.invites_bursts
+        f32::from(prices.load_percent) / 100.0 >= self.levels.part(k!("K_SAT", 85.0) / 100.0) - 1e-4
+            && !prices.invites_bursts
     }
 
     /// Until it hears otherwise, a router takes a cell to be quiet and to have room.

@@ -32,7 +32,7 @@ pub struct Config {
     #[arg(long, default_value_t = 0.25)]
     pub slack: f64,
     /// Items a second that placement may steer onto one server; or a multiple of the mean, such as
-    /// 1.5x; or off. Here auto is 3x, since a modelled server has no CPU to measure.
+    /// 1.5x; or off. Without --visit-micros there is no CPU to measure, so auto is 3x.
     #[arg(long, default_value_t = Settings::default().read_limit, value_name = "auto|off|N|Nx")]
     pub read_limit: ReadLimit,
     /// What moving one item costs, in visits to a server. A real cluster starts with this default,
@@ -62,6 +62,13 @@ pub struct Config {
     /// The size of every value.
     #[arg(long, default_value_t = 2048)]
     pub value_bytes: u64,
+    /// Give each server one core, on which a visit takes this long. The read limit auto then works
+    /// as in a real cluster, and the JSON has the 99th percentile of queries' waits.
+    #[arg(long, value_name = "MICROS")]
+    pub visit_micros: Option<f64>,
+    /// With --visit-micros: what each item of a visit adds.
+    #[arg(long, default_value_t = 2.0, value_name = "MICROS", requires = "visit_micros")]
+    pub item_micros: f64,
     /// How often the `periodic` policy repartitions.
     #[arg(long, default_value_t = 60)]
     pub period_seconds: u64,
@@ -102,7 +109,9 @@ impl Config {
     /// The read limit, with `auto` replaced by what it means here.
     pub(crate) fn modelled_read_limit(&self) -> ReadLimit {
         match self.read_limit {
-            ReadLimit::Auto => ReadLimit::PercentOfMean(AUTO_PERCENT_OF_MEAN),
+            ReadLimit::Auto if self.visit_micros.is_none() => {
+                ReadLimit::PercentOfMean(AUTO_PERCENT_OF_MEAN)
+            }
             given => given,
         }
     }
@@ -115,6 +124,10 @@ impl Config {
         ensure!(
             (1..=86_400).contains(&self.period_seconds),
             "--period-seconds must be from 1 to 86400"
+        );
+        ensure!(
+            self.visit_micros.iter().chain([&self.item_micros]).all(|it| (0.0..=1e6).contains(it)),
+            "--visit-micros and --item-micros must be from 0 to 1000000"
         );
         ensure!(self.passes != Some(0), "--passes must be at least 1");
         let (least, most) = MOVE_PRICE_RANGE_VISITS;

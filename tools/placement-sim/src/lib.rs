@@ -5,7 +5,8 @@
 //! hears of a move late and pays for the redirects meanwhile, and writes revoke copies. The model
 //! enforces capacity and the budget by itself, whatever a policy asks for.
 //!
-//! It leaves out faults, queueing and the size of values: all are alike. A run is deterministic.
+//! It leaves out faults and the size of values: all are alike. Servers have a CPU and a queue only
+//! if that is asked for. A run is deterministic.
 
 mod budget;
 mod capture;
@@ -13,6 +14,7 @@ mod causes;
 mod cluster;
 mod command;
 mod config;
+mod cpu;
 mod limits;
 mod mirrors;
 mod outcome;

@@ -28,6 +28,9 @@ pub struct Outcome {
     /// What the queries that were left out would touch at the end, without copies.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fanout_unseen: Option<f64>,
+    /// How long queries waited for their slowest server, over the second half, if CPU was modelled.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub wait_p99_ms: Option<f64>,
     /// Visits that a query saves against hashing, over the second half, less the price of its moves
     /// and one visit for each copy revoked.
     pub visits_saved: f64,
@@ -177,7 +180,12 @@ impl Tally {
             *last = self.current.queries;
         }
         self.current.queries += 1;
-        self.current.at = self.config.time_of(self.current.queries).max(self.current.at);
+        let r = f64::from(huddle_placement::k!("K_RAMP", 0.0)) * self.queries_in_all as f64;
+        let q = self.current.queries as f64;
+        self.current.at = self
+            .config
+            .time_of((if q < r { 2.0 * (q * r).sqrt() } else { q + r }) as u64)
+            .max(self.current.at);
         self.current.visits += fanout as u64;
         let queries = self.current.queries;
         let stretch_ends = queries == self.queries_in_all
@@ -220,6 +228,7 @@ impl Tally {
                 - revocations_per_query,
             revocations_per_query,
             fanout_unseen: None,
+            wait_p99_ms: None,
             slack: cluster.slack,
             writes_delayed,
             moves_per_query: second_half.moves_per_query,

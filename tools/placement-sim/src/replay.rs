@@ -12,6 +12,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::causes::Blame;
 use crate::cluster::Cluster;
+use crate::cpu::Cores;
 use crate::outcome::Tally;
 use crate::policies::Policy;
 use crate::routers::Routers;
@@ -47,6 +48,7 @@ pub fn replay(
                 Operation::Query(items) => {
                     if tally.is_at_half() {
                         routers.blame.as_mut().map(Blame::take);
+                        routers.cores.as_mut().map(Cores::take_wait_p99_millis);
                     }
                     let router = random.random_range(0..config.routers);
                     let fanout = routers.query(now, router, items, cluster, policy.as_mut());
@@ -60,6 +62,9 @@ pub fn replay(
                     let revoked = routers.revocations;
                     routers.revoke(place.hash, true);
                     tally.count_write(routers.revocations > revoked);
+                    if let Some(cores) = &mut routers.cores {
+                        cores.written(now, place.owner, routers.revocations - revoked);
+                    }
                     policy.written(now, place.owner, place.hash);
                 }
             }
@@ -67,7 +72,8 @@ pub fn replay(
     }
     let causes = world.routers.blame.as_mut().map(Blame::take);
     let fanout_unseen = mean_fanout(queries(trace, &unseen), &world.cluster);
-    Ok(Outcome { fanout_unseen, ..tally.finish(config, &world.cluster, causes) })
+    let wait_p99_ms = world.routers.cores.as_mut().map(Cores::take_wait_p99_millis);
+    Ok(Outcome { fanout_unseen, wait_p99_ms, ..tally.finish(config, &world.cluster, causes) })
 }
 
 /// The queries among these operations.
@@ -109,6 +115,9 @@ impl World {
             while let Some(ended) = self.cluster.poll_ended(now) {
                 self.routers.released(now, &ended.released, &self.cluster);
                 self.policy.ended(now, &ended, &mut self.cluster);
+            }
+            if let Some(cores) = &mut self.routers.cores {
+                self.policy.utilized(cores.tick(now));
             }
             self.policy.tick(now, &mut self.cluster);
         }

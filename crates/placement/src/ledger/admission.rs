@@ -5,6 +5,7 @@ use huddle_wire::{ReadLimit, Time};
 
 use super::Ledger;
 use super::load::{self, Weights};
+use crate::load_levels::LoadLevels;
 use crate::move_history::MoveHistory;
 
 impl Ledger {
@@ -25,7 +26,7 @@ impl Ledger {
             Reason::Evict | Reason::Order | Reason::Homing => return true,
         };
         self.load.advance(now);
-        let fits = self.load.with_admitted() + reads_per_second <= ceiling * self.load.limit;
+        let fits = self.load.with_admitted() + reads_per_second <= self.load.level(ceiling);
         if fits {
             self.load.admit(reads_per_second);
             self.room.owed_items += tags.len() as u64;
@@ -40,9 +41,13 @@ impl Ledger {
             ReadLimit::Auto | ReadLimit::PercentOfMean(_) if published > 0.0 => published,
             _ => f32::INFINITY,
         };
+        // A limit that an operator has set holds however busy the other cells are.
+        let is_automatic = self.read_limit == ReadLimit::Auto;
+        self.load.levels =
+            if is_automatic { LoadLevels::of(&self.prices) } else { LoadLevels::default() };
         let allows_bursts = matches!(self.read_limit, ReadLimit::PercentOfMean(_));
         self.load.burst_credit = allows_bursts.then(|| self.load.burst_credit.unwrap_or(0.0));
-        self.load.weights = (self.read_limit == ReadLimit::Auto).then_some(Weights {
+        self.load.weights = is_automatic.then_some(Weights {
             item_bytes: self.room.mean_item_bytes,
             move_price_visits: self.threshold.price,
         });

@@ -224,8 +224,8 @@ impl Ledger {
             (self.prices_of(counter.cell), self.history_after_move(entry, counter));
         let group_load = history.reads_per_second / counter.gain_per_read().min(1.0);
         let load = f32::from(target.load_percent) / 100.0 + group_load / self.load.limit;
-        let fits =
-            load <= load::ceiling(history) || (target.invites_bursts && history.is_first_move());
+        let fits = load <= self.load.levels.part(load::ceiling(history))
+            || (target.invites_bursts && history.is_first_move());
         counter.cell != self.me && target.open && fits
     }
 }

@@ -93,6 +93,12 @@ impl Group {
         self.cells.get(&cell).map_or(0, |count| count / self.joins.max(1))
     }
 
+    /// Whether it is a whole set: nearly all of its items were read again, and at `cell`.
+    pub fn is_self_contained(&self, cell: CellId) -> bool {
+        let once = self.reads.values().filter(|&&(reads, _)| reads == 1).count();
+        self.is_whole_at(cell) && once * 4 <= self.reads.len() && self.reads.len() < ITEMS_MAX
+    }
+
     /// Whether most of what its queries read is at `cell`, so that moving it separates nothing.
     pub fn is_whole_at(&self, cell: CellId) -> bool {
         self.cells.get(&cell).is_some_and(|here| here * 4 >= self.cells.values().sum::<u32>() * 3)

@@ -8,6 +8,7 @@
 use huddle_wire::Time;
 use huddle_wire::policy::LoadReport;
 
+use crate::load_levels::LoadLevels;
 use crate::move_history::MoveHistory;
 
 /// The average reaches back over about this many visits. Derived: its noise is then near 4%.
@@ -53,7 +54,7 @@ const OVERLOAD_ENDED_BELOW: f32 = 0.7;
 /// shed: it adds little load and saves a whole visit. Anything else must leave a wide margin, or
 /// noise in the load would shed it and gather it again for ever.
 pub(super) fn ceiling(history: MoveHistory) -> f32 {
-    GATHER_CEILING + STRAGGLER_ALLOWANCE * history.straggling
+    k!("K_CEIL", 0.88) + k!("K_STRAG", 0.2) * history.straggling
         - RECENT_MOVE_MARGIN * f32::from(history.recent_moves.saturating_sub(1))
 }
 
@@ -95,6 +96,7 @@ impl Work {
 pub(super) struct Load {
     /// What the three servers may carry together; infinite if there is no limit.
     pub limit: f32,
+    pub levels: LoadLevels,
     /// None if the limit allows no bursts; else from 0 to 1, the part of the most credit that it has.
     pub burst_credit: Option<f32>,
     /// None if only item reads count.
@@ -116,6 +118,7 @@ impl Load {
     pub fn new(now: Time) -> Self {
         Self {
             limit: f32::INFINITY,
+            levels: LoadLevels::default(),
             burst_credit: None,
             weights: None,
             uncounted: Work::default(),
@@ -152,9 +155,9 @@ impl Load {
 
         let scale = if self.limit.is_finite() { self.limit } else { self.measured.max(1.0) };
         let window = WINDOW_VISITS * self.visit_items / scale;
-        let kept = (-seconds / window.clamp(WINDOW_SECONDS.0, WINDOW_SECONDS.1)).exp();
+        let kept = (-seconds / window.clamp(k!("K_WIN", 1.0), WINDOW_SECONDS.1)).exp();
         self.measured = self.measured * kept + latest * (1.0 - kept);
-        self.admitted *= kept;
+        self.admitted *= kept.powf(k!("K_ADM", 1.0));
 
         let weight = 1.0 - (-seconds / RECENT_SECONDS).exp();
         self.recent_items += (work.items as f32 / seconds - self.recent_items) * weight;
@@ -176,13 +179,23 @@ impl Load {
 
     /// Whether the load is above this part of the limit, and is neither a burst nor over.
     pub fn must_shed(&self, above: f32) -> bool {
-        self.measured > self.limit * above
+        self.measured > self.level(above)
             && self.recent_load > self.limit * OVERLOAD_ENDED_BELOW
             && self.burst_credit.is_none_or(|credit| credit < 1.0 / BURST_SECONDS_MAX)
     }
 
+    /// The load at a level that is usually this part of the limit.
+    pub fn level(&self, usual_part: f32) -> f32 {
+        self.limit * self.levels.part(usual_part)
+    }
+
     pub fn measured(&self) -> f32 {
         self.measured
+    }
+
+    /// The load, as far as it has also been there for the last few seconds.
+    pub fn lasting(&self) -> f32 {
+        self.measured.min(self.recent_load)
     }
 
     pub fn with_admitted(&self) -> f32 {
@@ -209,5 +222,6 @@ impl Load {
 
     pub fn relieve(&mut self, reads_per_second: f32) {
         self.measured = (self.measured - reads_per_second).max(0.0);
+        self.recent_load = (self.recent_load - k!("K_RELR", 0.0) * reads_per_second).max(0.0);
     }
 }

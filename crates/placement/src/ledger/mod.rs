@@ -17,6 +17,7 @@ mod evict;
 mod gather;
 mod group;
 mod holdout;
+mod levelling;
 mod load;
 mod observe;
 mod read_rate;

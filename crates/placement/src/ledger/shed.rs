@@ -45,18 +45,22 @@ type Relief = (CellId, Vec<(KeyHash, f32)>);
 
 impl Ledger {
     pub(super) fn shed(&mut self, now: Time) {
+        let above = if self.shedding.tries > 0 { 1.0 } else { SHED_ABOVE };
+        let (must_shed, is_uneven) = (self.load.must_shed(above), self.is_uneven());
         let shedding = &mut self.shedding;
-        let above = if shedding.tries > 0 { 1.0 } else { SHED_ABOVE };
-        if !self.load.must_shed(above) {
-            *shedding = Shedding { retry_at: shedding.retry_at, ..Shedding::default() };
-            return;
+        if !must_shed {
+            let group = shedding.group.take().filter(|_| is_uneven);
+            *shedding = Shedding { group, retry_at: shedding.retry_at, ..Shedding::default() };
         }
-        if now >= shedding.retry_at {
+        if is_uneven || (must_shed && now >= shedding.retry_at) {
             let is_loose = shedding.wants_loose_group;
             let visit_load = self.load.of_a_visit();
             shedding.group.get_or_insert_with(|| Group::new(self.rng.draw(), is_loose, visit_load));
         }
         let Some(group) = shedding.group.take_if(|group| group.is_found()) else { return };
+        if !must_shed || now < shedding.retry_at {
+            return self.level(now, &group);
+        }
         shedding.tries += 1;
         shedding.wants_loose_group = group.is_one_query_or_loose();
         let is_last_try = shedding.tries >= TRIES;
@@ -65,8 +69,13 @@ impl Ledger {
             for (hash, reads) in items.into_iter().filter(|it| !self.cooldowns.holds(now, it.0)) {
                 self.evictions.choose(hash, target, reads);
             }
-        } else if is_last_try {
-            (self.shedding.tries, self.shedding.retry_at) = (0, now + RETRY_AFTER);
+        } else {
+            if is_last_try {
+                (self.shedding.tries, self.shedding.retry_at) = (0, now + RETRY_AFTER);
+            }
+            if is_uneven {
+                self.level(now, &group);
+            }
         }
     }
 
@@ -75,7 +84,7 @@ impl Ledger {
         let (load, limit) = (self.load.measured(), self.load.limit);
         let mut items = group.items(load);
         let group_load: f32 = items.iter().map(|&(_, reads)| reads).sum();
-        let excess = load - limit * SHED_DOWN_TO;
+        let excess = load - self.load.level(SHED_DOWN_TO);
         let is_good =
             group_load >= excess.min(limit) * GOOD_PART_OF_EXCESS && group.is_whole_at(self.me);
         if items.is_empty() || !(is_good || is_last_try || group_load > limit * SHED_ABOVE) {
@@ -104,7 +113,9 @@ impl Ledger {
     fn quiet_target(&self, group: &Group, load: f32, items: usize) -> Option<(CellId, f32)> {
         let cells = (0..=u16::MAX).map(CellId).zip(&self.prices.cells);
         let roomy = cells.filter(|&(id, cell)| id != self.me && cell.has_room_for(items));
-        let headroom = |percent: u8| self.load.limit * (SHED_DOWN_TO - f32::from(percent) / 100.0);
+        let headroom = |percent: u8| {
+            self.load.level(k!("K_REL", 0.85)) - self.load.limit * f32::from(percent) / 100.0
+        };
         let headrooms = roomy.map(|(id, cell)| (id, headroom(cell.load_percent)));
         let quiet = headrooms.filter(|&(_, headroom)| headroom >= load);
         quiet.max_by(|a, b| {

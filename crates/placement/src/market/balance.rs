@@ -70,14 +70,12 @@ impl Balance {
         self.mean_load =
             latest.max(self.mean_load + (latest - self.mean_load) * seconds / MEAN_SECONDS);
         let utilization_limit =
-            (BUSY_TIMES_MEAN * mean(|load| load.utilization)).max(COMFORTABLE_UTILIZATION);
+            (k!("K_TIMES", 1.25) * mean(|load| load.utilization)).max(k!("K_COMF", 0.6));
         let is_idle = open.clone().all(|load| load.utilization < IDLE_UTILIZATION);
         // The load at full utilization, by least squares, so that the busiest cells count most.
         let usual_capacity =
             mean(|load| load.recent * load.utilization) / mean(|load| load.utilization.powi(2));
-        let quiet_by_mean = QUIET_TIMES_MEAN * mean(|load| load.average);
 
-        self.congestion.resize(cells.len(), 0);
         for bid in bids {
             let load = load_of(bid);
             let capacity = (load.recent + PRIOR_UTILIZATION * usual_capacity)
@@ -90,15 +88,41 @@ impl Balance {
                 ReadLimit::PercentOfMean(percent) => f32::from(percent) / 100.0 * self.mean_load,
             };
             let limit = if limit > 0.0 { limit } else { f32::INFINITY };
-            let quiet = (QUIET_PART_OF_LIMIT * limit).min(quiet_by_mean);
             let cell = &mut cells[usize::from(bid.cell.0)];
             cell.load_limit = if limit.is_finite() { limit } else { 0.0 };
             cell.invites_bursts = load.invites_bursts;
             cell.load_percent = (100.0 * load.expected / limit) as u8;
-            let (steps, before) = (
-                (load.average / quiet - 1.0) / CONGESTION_STEP,
-                &mut self.congestion[usize::from(bid.cell.0)],
-            );
+        }
+        self.rate_congestion(
+            settings.read_limit == ReadLimit::Auto && !is_idle && k!("K_QUIET", 1.0) > 0.0,
+            bids,
+            cells,
+        );
+    }
+
+    /// Says how much new sets should avoid each cell, given its limit.
+    fn rate_congestion(&mut self, is_busy: bool, bids: &[Bid<'_>], cells: &mut [CellPrices]) {
+        let limit_of = |cell: &CellPrices| {
+            if cell.load_limit > 0.0 { cell.load_limit } else { f32::INFINITY }
+        };
+        let open = bids.iter().filter(|bid| bid.open);
+        let count = open.clone().count().max(1) as f32;
+        let loads = open.map(|it| (load_of(it).average, limit_of(&cells[usize::from(it.cell.0)])));
+        let mean_load = loads.clone().map(|(load, _)| load).sum::<f32>() / count;
+        let mean_part = loads.map(|(load, limit)| load / limit).sum::<f32>() / count;
+
+        self.congestion.resize(cells.len(), 0);
+        for bid in bids {
+            let cell = &mut cells[usize::from(bid.cell.0)];
+            let (quiet, step) = match is_busy {
+                true => (k!("K_QUIET", 1.0) * mean_part * limit_of(cell), k!("K_STEP", 0.05)),
+                false => {
+                    let by_mean = QUIET_TIMES_MEAN * mean_load;
+                    (by_mean.min(QUIET_PART_OF_LIMIT * limit_of(cell)), CONGESTION_STEP)
+                }
+            };
+            let steps = (load_of(bid).average / quiet - 1.0) / step;
+            let before = &mut self.congestion[usize::from(bid.cell.0)];
             if (steps + 0.5 - f32::from(*before)).abs() > 0.5 + CONGESTION_HYSTERESIS_STEPS {
                 *before = steps.ceil() as u8;
             }

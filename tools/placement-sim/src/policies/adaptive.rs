@@ -33,6 +33,8 @@ pub struct Adaptive {
     planners: Vec<Planner>,
     leaders: Vec<Leader>,
     market: Market,
+    /// By cell. Empty unless CPU is modelled.
+    utilizations: Vec<f32>,
     prices: Arc<ClusterPrices>,
     round_at: Time,
     fetched_at: Time,
@@ -54,6 +56,7 @@ impl Adaptive {
             planners: (0..config.routers).map(|_| Planner::new(config.cells())).collect(),
             leaders: cluster.cell_ids().map(leader).collect(),
             market: Market::default(),
+            utilizations: Vec::new(),
             prices: Arc::default(),
             round_at: Time::ZERO,
             fetched_at: Time::ZERO,
@@ -108,6 +111,8 @@ impl Adaptive {
         if prompted || now - leader.reported_at >= REPORT_INTERVAL {
             let holdings = cluster.holdings(cell);
             leader.demand = leader.ledger.demand(now, &holdings);
+            leader.demand.load.utilization =
+                self.utilizations.get(usize::from(cell.0)).copied().unwrap_or(0.0);
             self.market.record(&leader.demand);
             (leader.reported_at, leader.fresh) = (now, true);
             leader.ledger.set_prices(self.prices.clone());
@@ -163,6 +168,10 @@ impl Policy for Adaptive {
 
     fn is_shared(&self, _item: Item, place: Place) -> bool {
         self.leaders[usize::from(place.owner.0)].ledger.is_shared(place.hash)
+    }
+
+    fn utilized(&mut self, utilizations: Vec<f32>) {
+        self.utilizations = utilizations;
     }
 
     fn tick(&mut self, now: Time, cluster: &mut Cluster) {

@@ -71,6 +71,9 @@ pub trait Policy {
         None
     }
 
+    /// How busy each cell is, from 0 to 1, if CPU is modelled.
+    fn utilized(&mut self, _utilizations: Vec<f32>) {}
+
     /// The chance to take permits and begin moves. It comes ten times a second.
     fn tick(&mut self, _now: Time, _cluster: &mut Cluster) {}
 

@@ -1,0 +1,195 @@
+//! Gives each modelled server one core and a queue, so that the automatic read limit works as in a
+//! real cluster, and a replay shows how long queries would wait.
+//!
+//! A query waits for the slowest of its servers. It leaves out the network, disks, and the work that
+//! a leader does for routers. So it ranks policies, and its waits are lower than real ones.
+
+use std::time::Duration;
+
+use hdrhistogram::Histogram;
+use huddle_wire::{CellId, Time};
+
+use crate::Config;
+use crate::mirrors::MirrorVisit;
+use crate::policies::Query;
+
+/// What a server uses while it has no work. Guessed.
+const IDLE_UTILIZATION: f64 = 0.1;
+/// What a write costs each replica, in visits. Measured: `journal/move-price.md`.
+const WRITE_VISITS: f64 = 4.0;
+/// What the six servers of a move each pay of its price, which counts a visit's router too.
+const MOVE_PART_OF_PRICE: f64 = 1.5 / 6.0;
+/// The work of a move comes in small steps, over about this long. Guessed.
+const MOVE_SECONDS: f64 = 0.2;
+const MOVE_STEP: Duration = Duration::from_millis(2);
+/// Work beyond this is dropped, as queries fail at their deadline.
+const QUEUE_MICROS_MAX: f64 = 2e6;
+/// Derived: the coordinator averages utilization over this long.
+const UTILIZATION_SECONDS: f64 = 5.0;
+
+#[derive(Clone, Copy, Default)]
+struct Server {
+    /// When its queue will be empty.
+    free_at_micros: f64,
+    /// All work that it has taken on, and what it had done of that at the last tick.
+    work_micros: f64,
+    done_micros: f64,
+    utilization: f64,
+    slow: f64,
+    fast: f64,
+}
+
+impl Server {
+    /// Queues some work, and returns how long that takes to be done.
+    fn work(&mut self, now: Time, micros: f64) -> f64 {
+        let queued_micros = self.queued_micros(now);
+        let micros = micros * (1.0 + self.slow);
+        let wait_micros = (queued_micros + micros / (1.0 - IDLE_UTILIZATION)).min(QUEUE_MICROS_MAX);
+        self.work_micros += wait_micros - queued_micros;
+        self.free_at_micros = now.micros as f64 + wait_micros;
+        wait_micros
+    }
+
+    fn queued_micros(&self, now: Time) -> f64 {
+        (self.free_at_micros - now.micros as f64).max(0.0)
+    }
+}
+
+/// The cores of all servers. A cell's first server leads it.
+pub struct Cores {
+    visit_micros: f64,
+    item_micros: f64,
+    move_micros: f64,
+    cells: Vec<[Server; 3]>,
+    /// By cell, the work of moves that has yet to join its queues.
+    moving_micros: Vec<f64>,
+    stepped_at: Time,
+    peak: (f64, f64, f64),
+    ticked_at: Time,
+    waits_micros: Histogram<u64>,
+}
+
+impl Cores {
+    /// None unless `--visit-micros` was given.
+    pub fn new(config: &Config) -> Option<Self> {
+        let visit_micros = config.visit_micros?;
+        Some(Self {
+            visit_micros,
+            item_micros: config.item_micros,
+            move_micros: f64::from(config.move_price) * MOVE_PART_OF_PRICE * visit_micros,
+            cells: (0..config.cells())
+                .map(|c| {
+                    [Server {
+                        slow: f64::from(huddle_placement::k!("K_HET", 0.0))
+                            * ((c * 7 % 11) as f64 / 5.0 - 1.0),
+                        ..Server::default()
+                    }; 3]
+                })
+                .collect(),
+            peak: (0.0, 0.0, 0.0),
+            moving_micros: vec![0.0; config.cells()],
+            stepped_at: Time::ZERO,
+            ticked_at: Time::ZERO,
+            waits_micros: Histogram::new(2).expect("the precision is valid"),
+        })
+    }
+
+    /// Each visit goes to the replica with the shortest queue, unless it needs the leader.
+    pub fn query(&mut self, now: Time, query: &Query<'_>, mirror_visit: Option<&MirrorVisit>) {
+        self.step_moves(now);
+        let mut slowest_micros = mirror_visit.map_or(0.0, |visit| {
+            let micros = self.visit_micros + self.item_micros * visit.hits.len() as f64;
+            self.cells[visit.cell][visit.seat].work(now, micros)
+        });
+        for (cell, visit) in query.visits() {
+            let servers = &mut self.cells[usize::from(cell.0)];
+            let choices = servers.iter_mut().take(if visit.wants_leader { 1 } else { 3 });
+            let server = choices.min_by(|a, b| a.free_at_micros.total_cmp(&b.free_at_micros));
+            let micros = self.visit_micros + self.item_micros * visit.served as f64;
+            slowest_micros = slowest_micros.max(server.map_or(0.0, |it| it.work(now, micros)));
+        }
+        self.waits_micros.record(slowest_micros as u64).expect("the histogram grows");
+    }
+
+    pub fn mirrored(&mut self, now: Time, items: usize, draw: u64) {
+        let all = self.cells.as_flattened_mut();
+        let (a, b) = (draw as usize % all.len(), (draw >> 32) as usize % all.len());
+        let s = if all[a].free_at_micros < all[b].free_at_micros { a } else { b };
+        let w = all[s].work(now, self.visit_micros + self.item_micros * items as f64 * 1.1);
+        self.waits_micros.record(w as u64).unwrap();
+    }
+
+    pub fn written(&mut self, now: Time, owner: CellId, revocations: u64) {
+        self.replicate(now, owner, WRITE_VISITS * self.visit_micros);
+        self.cells[usize::from(owner.0)][0].work(now, revocations as f64 * self.visit_micros);
+    }
+
+    pub fn moved(&mut self, cells: [CellId; 2], items: usize) {
+        for cell in cells {
+            self.moving_micros[usize::from(cell.0)] += items as f64 * self.move_micros;
+        }
+    }
+
+    fn step_moves(&mut self, now: Time) {
+        if now - self.stepped_at < MOVE_STEP {
+            return;
+        }
+        let seconds = (now - std::mem::replace(&mut self.stepped_at, now)).as_secs_f64();
+        for cell in 0..self.cells.len() {
+            let micros = self.moving_micros[cell] * (seconds / MOVE_SECONDS).min(1.0);
+            self.moving_micros[cell] -= micros;
+            self.replicate(now, CellId(cell as u16), micros);
+        }
+    }
+
+    fn replicate(&mut self, now: Time, cell: CellId, micros: f64) {
+        self.cells[usize::from(cell.0)].iter_mut().for_each(|server| _ = server.work(now, micros));
+    }
+
+    /// Brings the averages up to date. Returns the utilization of each cell's busiest server.
+    pub fn tick(&mut self, now: Time) -> Vec<f32> {
+        let seconds = (now - std::mem::replace(&mut self.ticked_at, now)).as_secs_f64();
+        let weight = 1.0 - (-seconds / UTILIZATION_SECONDS).exp();
+        for server in self.cells.as_flattened_mut() {
+            let done_micros = server.work_micros - server.queued_micros(now);
+            let busy = (done_micros - server.done_micros) / 1e6 / seconds;
+            let latest = IDLE_UTILIZATION + (1.0 - IDLE_UTILIZATION) * busy;
+            server.utilization += (latest - server.utilization) * weight;
+            server.done_micros = done_micros;
+            server.fast += (latest - server.fast) * 0.3;
+        }
+        let f: Vec<f64> =
+            self.cells.iter().map(|c| c.iter().map(|s| s.fast).sum::<f64>() / 3.0).collect();
+        self.peak = (
+            self.peak.0 + 1.0,
+            self.peak.1 + f.iter().sum::<f64>() / f.len() as f64,
+            self.peak.2 + f.iter().copied().fold(0.0, f64::max),
+        );
+        let busiest = |cell: &[Server; 3]| cell.iter().map(|it| it.utilization).fold(0.0, f64::max);
+        self.cells
+            .iter()
+            .map(|cell| busiest(cell) as f32 * huddle_placement::k!("K_FULL", 1.0))
+            .collect()
+    }
+
+    /// The 99th percentile of the waits since this was last called.
+    pub fn take_wait_p99_millis(&mut self) -> f64 {
+        let u: Vec<f64> = self.cells.as_flattened().iter().map(|it| it.utilization).collect();
+        if self.ticked_at.micros > 0 {
+            let q = |q| self.waits_micros.value_at_quantile(q) as f64 / 1000.0;
+            eprintln!(
+                "\n#? p50 {:.1} p90 {:.1} p99 {:.1} over20 {:.2}% u {:.2} max {:.2}",
+                q(0.5),
+                q(0.9),
+                q(0.99),
+                100.0 - self.waits_micros.percentile_below(20_000),
+                self.peak.1 / self.peak.0,
+                self.peak.2 / self.peak.0
+            );
+        }
+        let micros = self.waits_micros.value_at_quantile(0.99);
+        self.waits_micros.reset();
+        self.peak = (0.0, 0.0, 0.0);
+        micros as f64 / 1000.0
+    }
+}
