@@ -18,6 +18,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [space-prices](space-prices.md) | Who gets room in a full cell? |
 | [read-limit](read-limit.md) | How is gathering kept from making a hot spot? |
 | [balance](balance.md) | What should the read limit be when nobody sets one? |
+| [busy-cells](busy-cells.md) | Why did gathering stop when every cell was busy? |
 | [separate-machines](separate-machines.md) | Why did balance do nothing on separate machines, and what limits the gain there? |
 | [copy-choice](copy-choice.md) | Which items does a router copy? |
 | [best-sellers](best-sellers.md) | Why did one cell set the peak of `tallow`, and what do copies give 400 routers? |

@@ -78,7 +78,8 @@
 //!
 //! # Load and room
 //!
-//! New sets are steered to quiet cells. A cell above its read limit sends whole sets to quieter cells,
+//! New sets are steered to quiet cells, and a busy cell that is well above the mean gives whole sets
+//! away (`ledger/levelling.rs`). A cell above its read limit sends whole sets to quieter cells,
 //! and splits a set only if no cell can serve it (`ledger/shed.rs`, `market/balance.rs`). A full cell
 //! *evicts* items that nobody reads: it moves them to other cells, and never drops them. If it has
 //! none, the price of its space rises until the item that gains least by staying leaves
@@ -95,13 +96,6 @@
 //! time is an argument. Each tuning constant is marked as derived, measured or guessed; the journal's
 //! entries on placement have the measurements.
 
-#[macro_export]
-macro_rules! k {
-    ($n:literal, $d:expr) => {{
-        static V: std::sync::OnceLock<f32> = std::sync::OnceLock::new();
-        *V.get_or_init(|| std::env::var($n).map_or($d, |it| it.parse().unwrap()))
-    }};
-}
 mod copies;
 mod costs;
 mod forecast;

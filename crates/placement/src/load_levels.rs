@@ -5,12 +5,15 @@
 //! gather, although gathering is what lowers the load. So the levels then keep their places between
 //! the mean and the limit.
 //!
-//! Invariant: a cell at the mean load may always gather.
+//! Invariant: a cell at the mean load may always gather an item that has not moved lately.
 
 use huddle_wire::policy::ClusterPrices;
 
 /// Derived: the automatic limit is at most 1.25 times the mean.
 const USUAL_MEAN: f32 = 0.8;
+/// The levels are never squeezed into less than this part of the limit, or noise in the load would
+/// cross them. Guessed.
+const SPAN_MIN: f32 = 0.1;
 
 /// How the levels lie in one cluster at one time.
 #[derive(Clone, Copy, Debug, Default)]
@@ -32,8 +35,8 @@ impl LoadLevels {
 
     /// The part of the limit at which a level lies now, given its usual part.
     pub fn part(self, usual_part: f32) -> f32 {
-        let base = if k!("K_LEV", 1.0) > 0.0 { self.mean.max(USUAL_MEAN) } else { USUAL_MEAN };
-        let span = (1.0 - base).max(k!("K_GAP", 0.1));
+        let base = self.mean.max(USUAL_MEAN);
+        let span = (1.0 - base).max(SPAN_MIN);
         base + (usual_part - USUAL_MEAN) * span / (1.0 - USUAL_MEAN)
     }
 }

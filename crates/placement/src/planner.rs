@@ -25,7 +25,7 @@ pub(crate) const SUMMARY_CELLS_MAX: usize = 16;
 const RANKED_KEYS: usize = 4;
 /// A cell with this much of its load limit can take in no more of a set. Derived: ledgers gather up
 /// to 88%.
-const SATURATED_PERCENT: u8 = 85;
+const SATURATED_PART: f32 = 0.85;
 /// This few items are stragglers, which even a saturated cell may admit. Guessed.
 const STRAGGLERS_MAX: usize = 4;
 
@@ -207,17 +207,13 @@ impl Planner {
         // A cell that must evict first takes the set in slowly, and at two moves for each item.
         roomy.min_by_key(|&cell| {
             let prices = self.prices_of(cell);
-            (
-                k!("K_SKIP", 0.0) > 0.0 && self.is_saturated(cell),
-                prices.congestion,
-                !has_ample_room(&prices, lacking(cell)),
-            )
+            (prices.congestion, !has_ample_room(&prices, lacking(cell)))
         })
     }
 
     fn is_saturated(&self, cell: CellId) -> bool {
         let prices = self.prices_of(cell);
-        f32::from(prices.load_percent) / 100.0 >= self.levels.part(k!("K_SAT", 85.0) / 100.0) - 1e-4
+        f32::from(prices.load_percent) >= (100.0 * self.levels.part(SATURATED_PART)).round()
             && !prices.invites_bursts
     }
 

@@ -35,15 +35,12 @@ struct Server {
     work_micros: f64,
     done_micros: f64,
     utilization: f64,
-    slow: f64,
-    fast: f64,
 }
 
 impl Server {
     /// Queues some work, and returns how long that takes to be done.
     fn work(&mut self, now: Time, micros: f64) -> f64 {
         let queued_micros = self.queued_micros(now);
-        let micros = micros * (1.0 + self.slow);
         let wait_micros = (queued_micros + micros / (1.0 - IDLE_UTILIZATION)).min(QUEUE_MICROS_MAX);
         self.work_micros += wait_micros - queued_micros;
         self.free_at_micros = now.micros as f64 + wait_micros;
@@ -64,7 +61,6 @@ pub struct Cores {
     /// By cell, the work of moves that has yet to join its queues.
     moving_micros: Vec<f64>,
     stepped_at: Time,
-    peak: (f64, f64, f64),
     ticked_at: Time,
     waits_micros: Histogram<u64>,
 }
@@ -77,16 +73,7 @@ impl Cores {
             visit_micros,
             item_micros: config.item_micros,
             move_micros: f64::from(config.move_price) * MOVE_PART_OF_PRICE * visit_micros,
-            cells: (0..config.cells())
-                .map(|c| {
-                    [Server {
-                        slow: f64::from(huddle_placement::k!("K_HET", 0.0))
-                            * ((c * 7 % 11) as f64 / 5.0 - 1.0),
-                        ..Server::default()
-                    }; 3]
-                })
-                .collect(),
-            peak: (0.0, 0.0, 0.0),
+            cells: vec![Default::default(); config.cells()],
             moving_micros: vec![0.0; config.cells()],
             stepped_at: Time::ZERO,
             ticked_at: Time::ZERO,
@@ -109,14 +96,6 @@ impl Cores {
             slowest_micros = slowest_micros.max(server.map_or(0.0, |it| it.work(now, micros)));
         }
         self.waits_micros.record(slowest_micros as u64).expect("the histogram grows");
-    }
-
-    pub fn mirrored(&mut self, now: Time, items: usize, draw: u64) {
-        let all = self.cells.as_flattened_mut();
-        let (a, b) = (draw as usize % all.len(), (draw >> 32) as usize % all.len());
-        let s = if all[a].free_at_micros < all[b].free_at_micros { a } else { b };
-        let w = all[s].work(now, self.visit_micros + self.item_micros * items as f64 * 1.1);
-        self.waits_micros.record(w as u64).unwrap();
     }
 
     pub fn written(&mut self, now: Time, owner: CellId, revocations: u64) {
@@ -156,40 +135,15 @@ impl Cores {
             let latest = IDLE_UTILIZATION + (1.0 - IDLE_UTILIZATION) * busy;
             server.utilization += (latest - server.utilization) * weight;
             server.done_micros = done_micros;
-            server.fast += (latest - server.fast) * 0.3;
         }
-        let f: Vec<f64> =
-            self.cells.iter().map(|c| c.iter().map(|s| s.fast).sum::<f64>() / 3.0).collect();
-        self.peak = (
-            self.peak.0 + 1.0,
-            self.peak.1 + f.iter().sum::<f64>() / f.len() as f64,
-            self.peak.2 + f.iter().copied().fold(0.0, f64::max),
-        );
         let busiest = |cell: &[Server; 3]| cell.iter().map(|it| it.utilization).fold(0.0, f64::max);
-        self.cells
-            .iter()
-            .map(|cell| busiest(cell) as f32 * huddle_placement::k!("K_FULL", 1.0))
-            .collect()
+        self.cells.iter().map(|cell| busiest(cell) as f32).collect()
     }
 
     /// The 99th percentile of the waits since this was last called.
     pub fn take_wait_p99_millis(&mut self) -> f64 {
-        let u: Vec<f64> = self.cells.as_flattened().iter().map(|it| it.utilization).collect();
-        if self.ticked_at.micros > 0 {
-            let q = |q| self.waits_micros.value_at_quantile(q) as f64 / 1000.0;
-            eprintln!(
-                "\n#? p50 {:.1} p90 {:.1} p99 {:.1} over20 {:.2}% u {:.2} max {:.2}",
-                q(0.5),
-                q(0.9),
-                q(0.99),
-                100.0 - self.waits_micros.percentile_below(20_000),
-                self.peak.1 / self.peak.0,
-                self.peak.2 / self.peak.0
-            );
-        }
         let micros = self.waits_micros.value_at_quantile(0.99);
         self.waits_micros.reset();
-        self.peak = (0.0, 0.0, 0.0);
         micros as f64 / 1000.0
     }
 }

@@ -180,12 +180,7 @@ impl Tally {
             *last = self.current.queries;
         }
         self.current.queries += 1;
-        let r = f64::from(huddle_placement::k!("K_RAMP", 0.0)) * self.queries_in_all as f64;
-        let q = self.current.queries as f64;
-        self.current.at = self
-            .config
-            .time_of((if q < r { 2.0 * (q * r).sqrt() } else { q + r }) as u64)
-            .max(self.current.at);
+        self.current.at = self.config.time_of(self.current.queries).max(self.current.at);
         self.current.visits += fanout as u64;
         let queries = self.current.queries;
         let stretch_ends = queries == self.queries_in_all

@@ -44,8 +44,6 @@ pub struct Routers {
     keeps_copies: bool,
     finds_loud_items: bool,
     mirrors: Option<Mirrors>,
-    loud: FxHashMap<Item, (u64, f32)>,
-    n: u64,
     /// All routers hear the same feeds, so one table stands for all of theirs.
     hints: Hints,
     feed: VecDeque<(Time, Place)>,
@@ -73,8 +71,6 @@ impl Routers {
             routers: (0..config.routers).map(router).collect(),
             cores: Cores::new(config),
             revocations: 0,
-            loud: Default::default(),
-            n: 0,
             keeps_copies: config.copies > 0,
             finds_loud_items: config.policy == PolicyName::Adaptive
                 && (config.mirrors || huddle_wire::knob("K_SIMLOUD", 0.0) > 0.0),
@@ -108,33 +104,6 @@ impl Routers {
         // Looking everything up first lets the cache misses overlap.
         self.places.clear();
         self.places.extend(items.iter().map(|&item| cluster.place(item)));
-        let loud = huddle_placement::k!("K_IDEAL", 0.0);
-        if loud > 0.0 {
-            self.n += 1;
-            let mut r: Vec<_> = self
-                .places
-                .iter()
-                .zip(items)
-                .map(|(p, &i)| (p.hash.0.rotate_left(32), i))
-                .collect();
-            r.sort_unstable();
-            let mut second = vec![];
-            for &(_, i) in r.iter().take(4) {
-                let e = self.loud.entry(i).or_default();
-                e.1 = e.1 * (-((self.n - e.0) as f32) / 2000.0).exp() + 1.0;
-                e.0 = self.n;
-                second.push(e.1);
-            }
-            second.sort_by(|a, b| b.total_cmp(a));
-            if second.len() > 2 && second[2] > 2000.0 * loud / self.served.len() as f32 {
-                self.cores.as_mut().unwrap().mirrored(
-                    now,
-                    items.len(),
-                    KeyHash::of(&self.n.to_le_bytes()).0,
-                );
-                return 1;
-            }
-        }
         self.hints.prefetch(self.places.iter().map(|place| place.hash));
         if self.finds_loud_items {
             let busy_cells = self.served.len() as f32 * huddle_wire::knob("K_UTIL", UTILIZATION);

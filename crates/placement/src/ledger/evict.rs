@@ -1,5 +1,5 @@
 //! The items that a cell sends away for its own sake: cold ones to make room (`room`), and hot ones
-//! to keep the read limit (`shed`). One batch is under way at a time.
+//! to keep the read limit (`shed`, `levelling`). One batch is under way at a time.
 
 use std::collections::BTreeMap;
 

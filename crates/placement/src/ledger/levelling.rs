@@ -22,7 +22,7 @@ const SET_PART_MIN: f32 = 0.02;
 impl Ledger {
     /// Whether this cell should give up a set, although it is below its limit.
     pub(super) fn is_uneven(&self) -> bool {
-        let level = (k!("K_UNEVEN", 1.12) * self.load.levels.mean()).max(k!("K_FROM", 0.5));
+        let level = (UNEVEN_TIMES_MEAN * self.load.levels.mean()).max(UNEVEN_PART_OF_LIMIT);
         self.read_limit == ReadLimit::Auto
             && !self.permits_are_short()
             && self.load.lasting() > level * self.load.limit
@@ -32,7 +32,7 @@ impl Ledger {
     pub(super) fn level(&mut self, now: Time, group: &Group) {
         let items = group.items(self.load.measured());
         let set_load: f32 = items.iter().map(|&(_, load)| load).sum();
-        if set_load < k!("K_PART", 0.02) * self.load.measured()
+        if set_load < SET_PART_MIN * self.load.measured()
             || !group.is_self_contained(self.me)
             || items.iter().any(|&(hash, _)| self.cooldowns.holds(now, hash))
         {

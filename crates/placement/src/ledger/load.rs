@@ -13,7 +13,9 @@ use crate::move_history::MoveHistory;
 
 /// The average reaches back over about this many visits. Derived: its noise is then near 4%.
 const WINDOW_VISITS: f32 = 300.0;
-const WINDOW_SECONDS: (f32, f32) = (3.0, 120.0);
+/// The least and the most that this may be. A longer least keeps counting sets that have ended, which
+/// keeps new ones out. Measured: `journal/busy-cells.md`.
+const WINDOW_SECONDS: (f32, f32) = (1.0, 120.0);
 /// The window of the plain averages that the market compares between cells. Guessed.
 const RECENT_SECONDS: f32 = 5.0;
 /// The mean size of a visit is taken over about this many of them. Guessed.
@@ -54,7 +56,7 @@ const OVERLOAD_ENDED_BELOW: f32 = 0.7;
 /// shed: it adds little load and saves a whole visit. Anything else must leave a wide margin, or
 /// noise in the load would shed it and gather it again for ever.
 pub(super) fn ceiling(history: MoveHistory) -> f32 {
-    k!("K_CEIL", 0.88) + k!("K_STRAG", 0.2) * history.straggling
+    GATHER_CEILING + STRAGGLER_ALLOWANCE * history.straggling
         - RECENT_MOVE_MARGIN * f32::from(history.recent_moves.saturating_sub(1))
 }
 
@@ -96,6 +98,7 @@ impl Work {
 pub(super) struct Load {
     /// What the three servers may carry together; infinite if there is no limit.
     pub limit: f32,
+    /// Where the parts of the limit above lie now.
     pub levels: LoadLevels,
     /// None if the limit allows no bursts; else from 0 to 1, the part of the most credit that it has.
     pub burst_credit: Option<f32>,
@@ -155,9 +158,9 @@ impl Load {
 
         let scale = if self.limit.is_finite() { self.limit } else { self.measured.max(1.0) };
         let window = WINDOW_VISITS * self.visit_items / scale;
-        let kept = (-seconds / window.clamp(k!("K_WIN", 1.0), WINDOW_SECONDS.1)).exp();
+        let kept = (-seconds / window.clamp(WINDOW_SECONDS.0, WINDOW_SECONDS.1)).exp();
         self.measured = self.measured * kept + latest * (1.0 - kept);
-        self.admitted *= kept.powf(k!("K_ADM", 1.0));
+        self.admitted *= kept;
 
         let weight = 1.0 - (-seconds / RECENT_SECONDS).exp();
         self.recent_items += (work.items as f32 / seconds - self.recent_items) * weight;
@@ -222,6 +225,5 @@ impl Load {
 
     pub fn relieve(&mut self, reads_per_second: f32) {
         self.measured = (self.measured - reads_per_second).max(0.0);
-        self.recent_load = (self.recent_load - k!("K_RELR", 0.0) * reads_per_second).max(0.0);
     }
 }

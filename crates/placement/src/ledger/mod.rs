@@ -1,8 +1,8 @@
 //! A cell leader's part: counting rent, and deciding on moves.
 //!
 //! `observe` takes evidence in: each `visit` adds rent to the `entry` of each of its items, in a
-//! `table` of fixed size. `gather` turns rent into bids and plans. `room` and `shed` choose items
-//! to `evict`, and `admission` accepts other cells' moves. `survival` and `holdout` measure how
+//! `table` of fixed size. `gather` turns rent into bids and plans. `room`, `shed` and `levelling`
+//! choose items to `evict`, and `admission` accepts other cells' moves. `survival` and `holdout` measure how
 //! well rent predicts what a move saves.
 //!
 //! Invariants: serving a read never asks the store. It allocates nothing, and memory stays within

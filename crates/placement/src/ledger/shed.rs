@@ -2,7 +2,7 @@
 //!
 //! It looks for a group of items that are read together, and sends all of it to a quieter cell,
 //! which costs no fan-out. It splits a group only if that is too hot for any cell, or if several
-//! groups have been tried without success.
+//! groups have been tried without success. The same search serves `levelling`.
 
 use std::time::Duration;
 
@@ -114,7 +114,7 @@ impl Ledger {
         let cells = (0..=u16::MAX).map(CellId).zip(&self.prices.cells);
         let roomy = cells.filter(|&(id, cell)| id != self.me && cell.has_room_for(items));
         let headroom = |percent: u8| {
-            self.load.level(k!("K_REL", 0.85)) - self.load.limit * f32::from(percent) / 100.0
+            self.load.level(SHED_DOWN_TO) - self.load.limit * f32::from(percent) / 100.0
         };
         let headrooms = roomy.map(|(id, cell)| (id, headroom(cell.load_percent)));
         let quiet = headrooms.filter(|&(_, headroom)| headroom >= load);

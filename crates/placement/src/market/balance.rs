@@ -29,6 +29,9 @@ const QUIET_PART_OF_LIMIT: f32 = 0.7;
 const QUIET_TIMES_MEAN: f32 = 1.5;
 /// A cell's congestion rises by one for each such part of the quiet load that it is above it.
 const CONGESTION_STEP: f32 = 0.25;
+/// In a busy cluster the quiet load is the mean, since every cell may be above the usual one, and the
+/// steps are these. Measured: `journal/busy-cells.md`.
+const BUSY_CONGESTION_STEP: f32 = 0.05;
 /// It changes only once it is wrong by this much, since each change may give a scattered set a new
 /// anchor, toward which its rent starts again. Measured: `journal/balance.md`.
 const CONGESTION_HYSTERESIS_STEPS: f32 = 1.0;
@@ -70,7 +73,7 @@ impl Balance {
         self.mean_load =
             latest.max(self.mean_load + (latest - self.mean_load) * seconds / MEAN_SECONDS);
         let utilization_limit =
-            (k!("K_TIMES", 1.25) * mean(|load| load.utilization)).max(k!("K_COMF", 0.6));
+            (BUSY_TIMES_MEAN * mean(|load| load.utilization)).max(COMFORTABLE_UTILIZATION);
         let is_idle = open.clone().all(|load| load.utilization < IDLE_UTILIZATION);
         // The load at full utilization, by least squares, so that the busiest cells count most.
         let usual_capacity =
@@ -93,11 +96,8 @@ impl Balance {
             cell.invites_bursts = load.invites_bursts;
             cell.load_percent = (100.0 * load.expected / limit) as u8;
         }
-        self.rate_congestion(
-            settings.read_limit == ReadLimit::Auto && !is_idle && k!("K_QUIET", 1.0) > 0.0,
-            bids,
-            cells,
-        );
+        let is_busy = settings.read_limit == ReadLimit::Auto && !is_idle;
+        self.rate_congestion(is_busy, bids, cells);
     }
 
     /// Says how much new sets should avoid each cell, given its limit.
@@ -115,7 +115,7 @@ impl Balance {
         for bid in bids {
             let cell = &mut cells[usize::from(bid.cell.0)];
             let (quiet, step) = match is_busy {
-                true => (k!("K_QUIET", 1.0) * mean_part * limit_of(cell), k!("K_STEP", 0.05)),
+                true => (mean_part * limit_of(cell), BUSY_CONGESTION_STEP),
                 false => {
                     let by_mean = QUIET_TIMES_MEAN * mean_load;
                     (by_mean.min(QUIET_PART_OF_LIMIT * limit_of(cell)), CONGESTION_STEP)

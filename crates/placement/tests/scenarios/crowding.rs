@@ -83,3 +83,15 @@ fn the_part_of_a_hot_set_that_its_anchor_cannot_serve_gathers_at_other_cells() {
     read_in_turn(&mut toy, std::slice::from_ref(&(0..60)), 2000);
     assert!(toy.fanout(0..60) <= 4, "{} cells", toy.fanout(0..60));
 }
+
+#[test]
+fn a_busy_cell_below_its_limit_gives_whole_sets_to_quieter_ones() {
+    // Six sets are read at 33 items a second each, which keeps cell 0 half busy.
+    let mut toy = Toy::new(3, [0; 120]);
+    toy.cell_capacity = 400.0;
+    let sets: Vec<_> = (0..6).map(|set| set * 20..set * 20 + 20).collect();
+    read_in_turn(&mut toy, &sets, 1000);
+    assert!(sets.iter().all(|set| toy.fanout(set.clone()) == 1));
+    let left = sets.iter().filter(|set| toy.owner(set.start) == 0).count();
+    assert!(left <= 3 && toy.moves == (6 - left) * 20, "{left} sets, {} moves", toy.moves);
+}

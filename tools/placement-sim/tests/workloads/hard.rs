@@ -158,3 +158,13 @@ fn by_default_no_server_carries_much_over_three_times_the_mean() {
         run.check(holds, "a server is too busy");
     }
 }
+
+#[test]
+fn sets_gather_while_every_server_is_busy() {
+    // Hashing would need more CPU than the servers have. In 0.3 the fan-outs were 2.5 and 1.7.
+    let busy = "--servers 24 --rate 4000 --visit-micros 500 --item-micros 20 --slack 5 \
+                --move-budget auto --evidence-bytes 1048576";
+    let run = run("drift", busy);
+    let has_recovered = run.outcome.fanout_whole <= 2.0 && run.outcome.wait_p99_ms < Some(20.0);
+    run.check(has_recovered, "gathering was slow").touches_at_most(1.55);
+}
