@@ -47,9 +47,10 @@ That is judged from the restarts and the answers that the simulation saw, not fr
     cargo run --profile checked -p huddle-fault-sim -- --death --seeds 2000 --probes
     cargo run --profile checked -p huddle-fault-sim -- --death --seeds 500 --plant ForgetAnswers
 
-With the forgotten answers put back, 10 of 500 seeds fail. We expected the two waits that 0.3 named to be all. The check found three more, all of
+With the forgotten answers put back, about 10 of 500 seeds fail. We expected the two waits that 0.3 named to be all. The check found three more, all of
 which 0.3 had too, and the promises now name them: a cell that has never started; a dead server that took entries with it after it had answered; and
 an empty disk beside a dead server whose own was empty when it last answered (fewer than 1 seed in 1,000).
 
-It also found a bug, in 1 of 26,000 seeds. A former holder that was given another seat of the same group heard so from a peer before the map came. It greeted its
+It also found two bugs, each in 1 of about 25,000 seeds. We had left new cells out of the rule, since they hold nothing, but one may begin to serve
+before its successor has an answer. A former holder that was given another seat of the same group heard so from a peer before the map came. It greeted its
 peers, and was then opened afresh, so it no longer counted as the seat's first incarnation and needed the dead server's answer. Such a replica is now closed in silence.

@@ -224,10 +224,9 @@ impl Layout {
             Group::Coordinator => &mut map.coordinator,
             Group::Cell(cell) => {
                 let entry = &mut map.cells[usize::from(cell.0)];
-                // The change is in no entry of the cell's own log, and a new cell has nothing to copy.
+                // The change is in no entry of the cell's own log.
                 let change = SeatChange { former: leaver, successor, entry: Position::default() };
-                let is_told = map.format_version.is_at_least_0_4() && entry.stage != CellStage::New;
-                entry.seats.change = is_told.then_some(change);
+                entry.seats.change = map.format_version.is_at_least_0_4().then_some(change);
                 &mut entry.seats
             }
         };

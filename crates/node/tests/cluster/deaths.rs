@@ -7,7 +7,7 @@ use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::replica::{Body, RaftMessage, ReplicaMessage};
-use huddle_wire::{CellId, Group, RequestId, ServerId};
+use huddle_wire::{CellId, CellStage, Group, RequestId, ServerId};
 
 use crate::harness::Packet;
 use crate::seconds;
@@ -87,6 +87,22 @@ fn a_server_dies_before_it_has_answered_a_planned_successor() {
         shop.kill(victim);
         assert_serves_again(&mut shop);
     }
+}
+
+#[test]
+fn a_server_dies_just_as_a_seat_moves_in_a_cell_that_the_map_still_calls_new() {
+    let mut shop = Shop::open(7, 3);
+    shop.run(seconds(2));
+    shop.loses = Box::new(|it| matches!(it, Packet::Peer { message: PeerMessage::Report(_), .. }));
+    shop.order(Order::AddCell).unwrap();
+    shop.run(seconds(2));
+    order_replacement(&mut shop, 4);
+    shop.wait_until("the seat moves", |it| it.map().cell_of(ServerId(SPARE)).is_some());
+    assert_eq!(shop.map().cells[1].stage, CellStage::New);
+    shop.kill(5);
+
+    shop.loses = Box::new(|_| false);
+    shop.wait_until("the cell serves", |it| it.map().cells[1].stage == CellStage::Active);
 }
 
 #[test]
