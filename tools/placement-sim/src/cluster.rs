@@ -27,6 +27,8 @@ pub struct Place {
     pub home: CellId,
     /// The cell that last released it, and so still points to the owner.
     pub former: CellId,
+    /// How often it has been written, modulo 256.
+    pub writes: u8,
     transit: Transit,
 }
 
@@ -105,7 +107,14 @@ impl Cluster {
             let home = homes.of(hash.slot());
             let pointer_bytes = key.len() as u64 + RECORD_OVERHEAD_BYTES;
             cells[usize::from(home.0)].bytes += pointer_bytes + config.value_bytes;
-            places.push(Place { hash, owner: home, home, former: home, transit: Transit::Still });
+            places.push(Place {
+                hash,
+                owner: home,
+                home,
+                former: home,
+                writes: 0,
+                transit: Transit::Still,
+            });
             histories.push(History { pointer_bytes: pointer_bytes as u32, ..History::default() });
         }
         for (place, item) in places.iter().zip(0..) {
@@ -169,7 +178,8 @@ impl Cluster {
     }
 
     pub fn write(&mut self, item: Item) {
-        let transit = &mut self.places[item as usize].transit;
+        let Place { transit, writes, .. } = &mut self.places[item as usize];
+        *writes = writes.wrapping_add(1);
         if *transit == Transit::Staged {
             *transit = Transit::Changed;
         }

@@ -161,7 +161,10 @@ impl Routers {
             chooser.hit(place.hash);
             return;
         }
-        let wants_copy = self.keeps_copies && chooser.wants(place.owner, place.hash).is_some();
+        let allows = |mirrors: &Mirrors| mirrors.choosers[router].allows_own_copy(place.hash);
+        let wants_copy = self.keeps_copies
+            && self.mirrors.as_ref().is_none_or(allows)
+            && chooser.wants(place.owner, place.hash).is_some();
         if wants_copy {
             copies.insert(place.hash);
             if let Some(evicted) = chooser.granted(place.hash) {

@@ -36,6 +36,13 @@ const DOUBT_PER_DECLINE: u8 = 4;
 /// At this doubt, the item goes to its owner for as many reads as the next. Guessed.
 const DOUBT_MAX: u8 = 10;
 const RESTING_READS: u8 = 64;
+/// A router may ask for its own copies of shared items if mirrors give it the same value this often
+/// in a row. Derived: half as many again as the reads that pay for a write.
+const STEADY_READS: u8 = 6;
+/// That is judged over about this many reads of all items. One item alone needs twice the run. Guessed.
+const STEADY_WINDOW_READS: f32 = 64.0;
+/// A new router needs a dozen steady reads to get there. Guessed.
+const STEADINESS_MIN: f32 = 0.15;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Mark {
@@ -43,6 +50,9 @@ struct Mark {
     advised_reads: u8,
     doubt: u8,
     resting_reads: u8,
+    /// A digest of the last value from a mirror, and how often it came again.
+    digest: Option<u16>,
+    steady_reads: u8,
     /// The number of the query that last read it.
     read_by: u64,
 }
@@ -67,6 +77,8 @@ pub struct MirrorChooser {
     pub width: MirrorWidth,
     marks: FxHashMap<KeyHash, Mark>,
     queries: u64,
+    /// Above zero if values from mirrors have lately been steady enough, and one if they never change.
+    steadiness: f32,
     /// For each cell, how much reason the current query has to visit it. All zero between queries.
     weights: Vec<u8>,
 }
@@ -89,6 +101,26 @@ impl MirrorChooser {
         if mark.doubt >= DOUBT_MAX {
             (mark.doubt, mark.resting_reads) = (DOUBT_MAX / 2, RESTING_READS);
         }
+    }
+
+    /// A mirror has answered for this item, with a value whose `digest` changes when it is written.
+    #[inline]
+    pub fn answered(&mut self, hash: KeyHash, digest: impl FnOnce() -> u16) {
+        let Some(mark) = self.marks.get_mut(&hash) else { return };
+        let digest = digest();
+        let Some(last) = mark.digest.replace(digest) else { return };
+        mark.steady_reads = if last == digest { mark.steady_reads.saturating_add(1) } else { 0 };
+        let steadiness = if last == digest { 1.0 } else { 1.0 - f32::from(STEADY_READS) };
+        self.steadiness += (steadiness - self.steadiness) / STEADY_WINDOW_READS;
+    }
+
+    /// Whether the router's own copy of an item might pay. Among hundreds of routers, each reads a
+    /// best-seller only a few times between writes. Mirrors show that without costing a revocation.
+    #[inline]
+    pub fn allows_own_copy(&self, hash: KeyHash) -> bool {
+        let is_steady =
+            |mark: &Mark| mark.steady_reads >= 2 * STEADY_READS || mark.resting_reads > 0;
+        self.steadiness > STEADINESS_MIN || self.marks.get(&hash).is_none_or(is_steady)
     }
 
     /// The positions of a query's items to read at a mirror.

@@ -8,7 +8,7 @@ use huddle_placement::{ReadWork, Unread};
 use huddle_wire::data::RequestBody;
 use huddle_wire::limits::REQUEST_KEYS_MAX;
 use huddle_wire::mirror::{MirrorAnswer, MirrorRead, MirrorReply};
-use huddle_wire::{Time, probe};
+use huddle_wire::{KeyHash, Time, probe};
 
 use super::{Query, projections_of};
 use crate::in_flight::{Purpose, SentRequest};
@@ -47,7 +47,8 @@ impl Query {
         // The router's own copy would be better still, and only the owner can grant that.
         chosen.retain(|&position| {
             let key_search = &mut per_key[position as usize];
-            key_search.wants_copy = copies.wants(now, key_search.cell, key_search.hash);
+            key_search.wants_copy = shared.mirrors.allows_own_copy(key_search.hash)
+                && copies.wants(now, key_search.cell, key_search.hash);
             !key_search.wants_copy
         });
         drop(copies);
@@ -89,6 +90,7 @@ impl Query {
                     (key_search.stage, key_search.reason) = (Stage::Done, Reason::Copy);
                     (answered.items, answered.bytes) =
                         (answered.items + 1, answered.bytes + value.len());
+                    shared.mirrors.answered(key_search.hash, || KeyHash::of(&value).0 as u16);
                     self.found[position as usize] = Found::Value(value);
                 }
                 MirrorAnswer::Declined => shared.mirrors.declined(key_search.hash),

@@ -54,7 +54,9 @@ impl Query {
             key_search.reason != Reason::Guess
                 && projections_of(&self.projections, position).is_empty()
                 && copies.as_mut().is_some_and(|copies| {
-                    key_search.wants_copy || copies.wants(now, cell, key_search.hash)
+                    key_search.wants_copy
+                        || shared.mirrors.allows_own_copy(key_search.hash)
+                            && copies.wants(now, cell, key_search.hash)
                 })
         });
         drop(copies);
