@@ -29,6 +29,9 @@ const REQUESTS_BEFORE_BACKOFF: u8 = 6;
 const SAMPLE: usize = 8;
 /// Counts of reads are halved after this many reads for each copy that may be kept. Guessed.
 const HALVING_READS_PER_COPY: usize = 32;
+/// An item's reads have stopped after this many times its longest recent gap. Derived: if they come at
+/// random, that is hardly ever by chance.
+const ENDED_AFTER_GAPS: u64 = 8;
 
 #[derive(Clone, Copy, Debug)]
 struct Candidate {
@@ -42,6 +45,9 @@ struct Candidate {
     read_visits: f32,
     /// Reads, halved now and then.
     frequency: u32,
+    /// The last query that read it, and the longest recent gap between two that did.
+    read_in: u64,
+    gap_queries: u64,
     /// What its copies have saved, less the cost of writes.
     credit_visits: f32,
     /// Reads since it was last revoked.
@@ -54,8 +60,10 @@ struct Candidate {
 
 impl Candidate {
     /// What a copy has lately saved, or would have.
-    fn recent_visits(&self) -> f32 {
-        self.frequency as f32 * self.read_visits
+    /// Nothing if its reads have stopped, as those of a set do that was loud.
+    fn recent_visits(&self, query: u64) -> f32 {
+        let has_ended = query - self.read_in > ENDED_AFTER_GAPS * (self.gap_queries + 1);
+        if has_ended { 0.0 } else { self.frequency as f32 * self.read_visits }
     }
 
     fn back_off(&mut self) {
@@ -111,6 +119,11 @@ impl CopyChooser {
         self.loudness = loudness;
     }
 
+    /// A mirror calls this for each read that it answers, where a router counts a query.
+    pub fn count_visit(&mut self) {
+        self.queries += 1;
+    }
+
     /// The counts behind that.
     pub fn loudness(&self) -> &Loudness {
         &self.loudness
@@ -130,8 +143,10 @@ impl CopyChooser {
         // It must clearly save more than what it would replace, or copies would only churn.
         let has_room = self.kept < self.copies_max
             || self.coldest(true).is_some_and(|coldest| {
-                candidate.recent_visits()
-                    > 2.0 * (self.candidates[coldest].recent_visits() + candidate.read_visits)
+                candidate.recent_visits(self.queries)
+                    > 2.0
+                        * (self.candidates[coldest].recent_visits(self.queries)
+                            + candidate.read_visits)
             });
         has_room.then_some(candidate.read_visits)
     }
@@ -162,6 +177,8 @@ impl CopyChooser {
             hash,
             adviser: None,
             loud_in: None,
+            read_in: self.queries,
+            gap_queries: 0,
             is_kept: false,
             read_visits,
             frequency: 1,
@@ -240,6 +257,8 @@ impl CopyChooser {
             self.candidates.iter_mut().for_each(|candidate| candidate.frequency /= 2);
         }
         let candidate = &mut self.candidates[position];
+        let gap_queries = self.queries - std::mem::replace(&mut candidate.read_in, self.queries);
+        candidate.gap_queries = gap_queries.max(candidate.gap_queries * 7 / 8);
         candidate.frequency = candidate.frequency.saturating_add(1);
         candidate.reads = candidate.reads.saturating_add(1);
         Some(candidate)
@@ -251,7 +270,7 @@ impl CopyChooser {
         self.hand = (self.hand + SAMPLE + 1) % count.max(1);
         let next = (self.hand..count).chain(0..self.hand);
         let alike = next.filter(|&position| self.candidates[position].is_kept == is_kept);
-        let visits = |&position: &usize| self.candidates[position].recent_visits();
+        let visits = |&position: &usize| self.candidates[position].recent_visits(self.queries);
         alike.take(SAMPLE).min_by(|left, right| visits(left).total_cmp(&visits(right)))
     }
 }

@@ -150,6 +150,11 @@ impl Copies {
         self.chooser.count_query(cells as f32 * utilization, items);
     }
 
+    /// A mirror calls this instead, for each read that it answers.
+    pub fn count_visit(&mut self) {
+        self.chooser.count_visit();
+    }
+
     /// How loud each item has lately been.
     pub fn loudness(&self) -> &Loudness {
         self.chooser.loudness()

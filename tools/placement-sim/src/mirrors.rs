@@ -75,6 +75,7 @@ impl Mirrors {
             self.mirrors.push(Mirror { chooser, copies, upkeep: MirrorUpkeep::default() });
         }
         let (mirror, chooser) = (&mut self.mirrors[index], &mut self.choosers[router]);
+        mirror.chooser.count_visit();
         let mut hits = Vec::new();
         for &position in chosen {
             let place = places[position as usize];

@@ -44,6 +44,31 @@ impl Router {
 }
 
 #[test]
+fn copies_of_sets_that_have_ended_make_way_for_a_new_loud_one_at_once() {
+    let mut chooser = CopyChooser::new(1000);
+    for set in 0..30_u64 {
+        let items: Vec<_> = (0..100).map(|item| KeyHash(set * 100 + item)).collect();
+        let (mut kept, mut misses) = (std::collections::BTreeSet::new(), 0);
+        for _ in 0..150 {
+            chooser.count_visit();
+            for &item in &items {
+                if kept.contains(&item) {
+                    chooser.hit(item);
+                    continue;
+                }
+                misses += 1;
+                chooser.advised(CellId(0), item);
+                if chooser.wants(CellId(0), item).is_some() {
+                    kept.insert(item);
+                    chooser.granted(item).inspect(|evicted| _ = kept.remove(evicted));
+                }
+            }
+        }
+        assert!(misses <= 4 * items.len(), "set {set} missed {misses} times");
+    }
+}
+
+#[test]
 fn only_advised_items_are_copied_and_none_when_copies_are_off() {
     assert!(CopyChooser::new(10).wants(CellId(0), KeyHash(1)).is_none());
     assert_eq!([(); 3].map(|()| Router::new(0).read(1)), [false; 3]);

@@ -109,6 +109,7 @@ impl Mirror {
         if read.keys.len() > REQUEST_KEYS_MAX || !read.keys.iter().all(fits) {
             return Err(Refusal::Invalid);
         }
+        self.copies.count_visit();
         let mut work = ReadWork { visits: 1, ..ReadWork::default() };
         let (mut answers, mut awaited) = (Vec::with_capacity(read.keys.len()), Vec::new());
         for (position, (owner, key)) in read.keys.into_iter().enumerate() {
