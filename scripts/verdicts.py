@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Whether `huddle simulate` predicts a live cluster's fan-out from MONITOR captures of real clients.
 
-Each case plays a trace through an unmodified client, to a real Redis or Redis Cluster, and captures it with
+Each case plays a trace through an unmodified client, to a real Redis, Redis Cluster or twemproxy, and captures it with
 `redis-cli MONITOR`. The same program then plays it to a Huddle cluster. Both that cluster and `simulate`
 have default options. Fan-out is over the second half, and the live one is for each of the application's
 reads, however the gateway cut them up. Run `.ci/stock/install` first.
@@ -35,6 +35,7 @@ CASES = {
     "cluster-tiles": ("ioredis-cluster", "tiles"),
     "cluster-feed": ("node-redis-cluster", "feed"),
     "cluster-random": ("redis-py-cluster", "random"),
+    "twemproxy-tallow": ("redis-py-mget-resp2", "tallow"),
 }
 
 
@@ -79,7 +80,9 @@ def play(options, client, address, trace, at_half=lambda: None):
         for player, counter in zip(players, counters):
             player.stdin.write(b"go\n")
             counter.start()
-        lab.wait_until(lambda: len(done) >= options.rate * options.seconds / 2, "half", 10 * options.seconds)
+        while len(done) < options.rate * options.seconds / 2:
+            assert not any(player.poll() for player in players), "the application failed"
+            time.sleep(0.05)
         at_half()
         half = len(done)
         assert all(player.wait() == 0 for player in players)
@@ -88,15 +91,29 @@ def play(options, client, address, trace, at_half=lambda: None):
     return len(done) - half
 
 
+def start_twemproxy(stack, addresses, folder):
+    port, stats_port = lab.free_ports(2)
+    servers = "".join(f"   - {address}:1\n" for address in addresses)
+    (folder / "twemproxy.yml").write_text(
+        f"pool:\n  listen: 127.0.0.1:{port}\n  redis: true\n  hash: murmur\n  servers:\n{servers}")
+    options = ["-c", folder / "twemproxy.yml", "-a", "127.0.0.1", "-s", str(stats_port), "-o", os.devnull]
+    stack.callback(stack.enter_context(subprocess.Popen(["nutcracker", *options])).terminate)
+    time.sleep(1)
+    return f"127.0.0.1:{port}"
+
+
 def capture(options, client, trace, keys, folder):
-    with (lab.RedisCluster(PRIMARIES) if "cluster" in client else lab.Redis(1)) as redis, contextlib.ExitStack() as stack:
+    is_proxied = folder.name.startswith("twemproxy")
+    redis = lab.RedisCluster(PRIMARIES) if "cluster" in client else lab.Redis(PRIMARIES if is_proxied else 1)
+    with redis, contextlib.ExitStack() as stack:
         addresses = redis.addresses.split(",")
         load(addresses, keys)
+        entry = start_twemproxy(stack, addresses, folder) if is_proxied else addresses[0]
         for number, address in enumerate(addresses):
             output = stack.enter_context(open(folder / f"node{number}.txt", "w"))
             monitor = subprocess.Popen(["redis-cli", "-u", f"redis://{address}", "MONITOR"], stdout=output)
             stack.enter_context(monitor), stack.callback(monitor.terminate)
-        play(options, client, addresses[0], trace)
+        play(options, client, entry, trace)
         time.sleep(1)
 
 
@@ -142,7 +159,7 @@ def main():
             predicted = simulate(options, *sorted(folder.glob("node*.txt")))
         answer = predicted["verdict"].removeprefix("Verdict: ").splitlines()[0]
         prices = "".join(re.findall(r" At \d+ a query.*", predicted["verdict"]))
-        print(f"{name:15} {client:24} hashed {predicted['fanout_hashed']:5.2f}  live {live:5.2f} (price {price:4.1f})  "
+        print(f"{name:16} {client:24} hashed {predicted['fanout_hashed']:5.2f}  live {live:5.2f} (price {price:4.1f})  "
               f"predicted {predicted['fanout']:5.2f} ({predicted['fanout'] / live - 1:+4.0%})  "
               f"{answer}{prices}", flush=True)
 

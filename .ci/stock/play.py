@@ -12,7 +12,9 @@ from concurrent.futures import ThreadPoolExecutor
 import redis
 
 client_name, address, trace, part, parts, rate = sys.argv[1:]
-client = (redis.RedisCluster if "cluster" in client_name else redis.Redis).from_url(f"redis://{address}")
+# twemproxy has neither HELLO nor CLIENT.
+options = {"protocol": 2, "driver_info": None} if client_name.endswith("resp2") else {}
+client = (redis.RedisCluster if "cluster" in client_name else redis.Redis).from_url(f"redis://{address}", **options)
 
 
 def read_in_a_pipeline(keys):

@@ -106,12 +106,18 @@ impl Recording {
         let gaps: Vec<i64> = by_host.iter().map(gap_of).collect();
         let mut hosts = vec![Vec::new(); self.hosts.len()];
         for (index, Connection { host, reads, .. }) in connections.iter().enumerate() {
-            // A multi-key read of one Redis is most likely a whole query.
-            let may_be_part =
-                |read: &Read| are_shards || gap_micros.is_some() || read.items.len() == 1;
             let continues = |one: &Read, next: &Read| {
                 let is_near = next.micros - one.micros <= gaps[*host];
-                is_near && (may_be_part(one) && may_be_part(next) || bursts::is_tight(one, next))
+                if gap_micros.is_some() || one.items.len() == 1 && next.items.len() == 1 {
+                    return is_near;
+                }
+                match (are_shards, self.has_read_across_slots) {
+                    // A client of Redis Cluster sends one multi-key read for each slot.
+                    (true, false) => is_near,
+                    // A proxy sends one for each query, of any of its clients.
+                    (true, true) => false,
+                    (false, _) => bursts::is_tight(one, next),
+                }
             };
             hosts[*host].extend(bursts::cut(index, reads, continues));
         }
