@@ -141,13 +141,22 @@ impl Command {
                     Step::Release { items, .. } => &items[..],
                     _ => &[],
                 });
-                Some(Touched::Items(released.map(|(key, _)| KeyHash::of(key)).collect()))
+                Some(Touched::Items(
+                    released
+                        .filter(|(_, version)| *version != NO_VERSION)
+                        .map(|(key, _)| KeyHash::of(key))
+                        .collect(),
+                ))
             }
             Self::ReleaseSlots { .. } => Some(Touched::Slots),
             _ => None,
         }
     }
 }
+
+/// No item has this version. A decision names items by their positions, so a Release lists one that
+/// is to stay under it.
+pub(crate) const NO_VERSION: u64 = u64::MAX;
 
 /// What an entry did.
 #[derive(Debug, PartialEq)]

@@ -31,7 +31,7 @@ use huddle_wire::policy::PlacementTag;
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use command::{Applied, Capacity, Command, Step, Touched};
+pub(crate) use command::{Applied, Capacity, Command, NO_VERSION, Step, Touched};
 pub(crate) use home::{NoHandover, plan_handover};
 pub(crate) use items::Location;
 use key_counts::ExpiryPlace;

@@ -7,6 +7,7 @@
 use huddle_wire::CellId;
 use huddle_wire::policy::Gain;
 
+use super::copying::Copying;
 use super::read_rate::ReadRate;
 use super::rent_counter::RentCounter;
 use super::visit::Visit;
@@ -75,10 +76,7 @@ pub(super) struct Entry {
     streak: i8,
     /// The latest query's kind.
     kind: QueryKind,
-    /// Whether its latest query, at this item's rate, would be a heavy load for any one cell.
-    is_hot: bool,
-    /// Whether some router has been granted a copy.
-    pub is_copied: bool,
+    pub copying: Copying,
     /// By how much its best cell has fallen short of saving half of what it paid, in visits.
     unclaimed: SmallVisits,
     /// None until the item's tag has been looked up, which is never done while serving a read.
@@ -117,9 +115,10 @@ impl Entry {
         let gap_millis = self.rate.read(visit.millis);
         let gain = |cell| visit.gain(cell, gap_millis as f32 / 1000.0) - visit.cost * SAVING_MIN;
         self.kind = visit.kind;
-        self.is_hot = !visit.is_at_anchor
+        let is_hot = !visit.is_at_anchor
             && self.rate.gaps() >= HOT_GAPS_MIN
             && self.rate.gap_millis() < visit.hot_gap_millis;
+        self.copying.read(is_hot);
         self.pay_rent(visit, gain);
         if let Some(anchor) = visit.anchor {
             let first = 1 - visit.extra_streak as i8;
@@ -208,7 +207,7 @@ impl Entry {
     /// Whether a counter holds enough rent to be believed. It doesn't say that a move would pay.
     #[inline]
     pub fn has_enough_rent(&self, counter: &RentCounter, threshold: &MoveThreshold) -> bool {
-        if counter.rent < threshold.rent_min * self.price_factor() {
+        if counter.rent < threshold.rent_min * self.price_factor() || self.copying.should_stay() {
             return false;
         }
         if self.is_anchored(counter) {
@@ -216,7 +215,7 @@ impl Entry {
         }
         // Such items would all gather at one cell, whose leader would then make every grant and
         // every revocation. Measured: `journal/best-sellers.md`.
-        if self.is_copied && self.is_shared() {
+        if self.copying.was_copied() && self.is_shared() {
             return false;
         }
         let sigmas = SIGMAS + SIGMAS_PER_RECENT_MOVE * f32::from(self.recent_moves());
@@ -286,12 +285,12 @@ impl Entry {
     /// A copy hides the item's reads from the ledger. So one whose queries have begun to agree on
     /// an anchor gets none, unless its set is too hot to be worth gathering.
     pub fn deserves_copies(&self) -> bool {
-        self.is_hot || (self.is_shared() && self.streak < STREAK)
+        self.copying.is_hot() && huddle_wire::knob("K_ADVISE", 0.0) > 0.0
+            || (self.is_shared() && self.streak < STREAK)
     }
 
     /// A write would have revoked a copy, so it counts against advising one.
     pub fn written(&mut self) {
         self.unclaimed.add(-SHARED_VISITS);
-        self.is_hot = false;
     }
 }

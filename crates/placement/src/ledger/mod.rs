@@ -12,6 +12,7 @@
 mod admission;
 mod conflicts;
 mod cooldown;
+mod copying;
 mod entry;
 mod evict;
 mod gather;
@@ -212,7 +213,7 @@ impl Ledger {
     /// A router was granted a copy of an item.
     pub fn copied(&mut self, hash: KeyHash) {
         if let Some(entry) = self.table.get_mut(hash) {
-            entry.is_copied = true;
+            entry.copying.granted();
         }
     }
 
@@ -266,6 +267,11 @@ impl Ledger {
         let Some(entry) = self.table.get(hash) else { return 0.0 };
         let counter = entry.counters.iter().find(|it| it.cell == target && it.rent > 0.0);
         counter.map_or(0.0, |it| it.gain_per_read() * entry.rate.reads_per_second(1.0))
+    }
+
+    /// Whether an item that is on offer has turned out to be better copied than gathered.
+    pub fn should_stay(&self, hash: KeyHash) -> bool {
+        self.table.get(hash).is_some_and(|entry| entry.copying.should_stay())
     }
 
     /// Whether no one cell claims this item, so that routers should be advised to copy it.

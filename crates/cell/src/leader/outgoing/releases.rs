@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use huddle_wire::limits::QUALIFIED_KEY_BYTES_MAX;
 use huddle_wire::moves::{Decision, MoveMessage, Request, StagedContents};
 use huddle_wire::planted::{self, Bug};
+use huddle_wire::policy::Reason;
 use huddle_wire::{KeyHash, MoveId, Time, probe};
 use rustc_hash::FxHashSet;
 
@@ -18,7 +19,7 @@ use crate::context::Context;
 use crate::leader::Leader;
 use crate::proposal::Purpose;
 use crate::round::Pace;
-use crate::state::{Command, Step};
+use crate::state::{Command, NO_VERSION, Step};
 
 /// The moves whose Release is on its way through the log, each with the offer that it answers.
 #[derive(Debug, Default)]
@@ -82,7 +83,7 @@ impl Leader {
         }
         let offer = self.offers.take(id.target, request.offer);
         let pace = offer.as_ref().map_or(Pace::Ordered, |offer| self.pace_of_release(offer));
-        let items = match (offer.as_ref().map(|offer| &offer.contents), contents) {
+        let mut items = match (offer.as_ref().map(|offer| &offer.contents), contents) {
             (Some(Contents::Slots(offered)), StagedContents::Slots(handover))
                 if *offered == handover
                     && context
@@ -103,7 +104,15 @@ impl Leader {
                 Vec::new()
             }
         };
-        let released = items.iter().map(|(key, _)| KeyHash::of(key)).collect();
+        let is_gathering = offer.as_ref().is_some_and(|it| it.route.reason == Reason::Gather);
+        let mut released = Vec::new();
+        for (key, version) in &mut items {
+            let hash = KeyHash::of(key);
+            match is_gathering && self.ledger.should_stay(hash) {
+                true => *version = NO_VERSION,
+                false => released.push(hash),
+            }
+        }
         let step = Step::Release { request, items, granted_total: self.granted_total };
         self.deciding.new_releases.push((released, step, pace));
         self.deciding.insert(id, offer);
