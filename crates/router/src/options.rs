@@ -35,7 +35,7 @@ impl Default for Options {
             deadline: Duration::from_secs(3),
             reads: Reads::AnyReplica,
             domain: None,
-            copies: 2000,
+            copies: 10_000,
             mirrors: false,
             hint_bytes_max: 64 << 20,
             keys_in_flight_max: 1 << 18,
