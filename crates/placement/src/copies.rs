@@ -9,7 +9,7 @@
 use huddle_wire::{CellId, KeyHash, knob};
 use rustc_hash::FxHashMap;
 
-use crate::Loudness;
+use crate::{Loudness, Workload};
 
 /// What a write to a copied item costs. Derived: three messages, all at the leader, which is a third
 /// of its cell. Measured: `journal/loud-copies.md`.
@@ -19,6 +19,10 @@ const SAVED_WRITES_MAX: f32 = 3.0;
 /// What a copy saves beside its share of a visit: finding and sending the item. Measured for values
 /// of 2 KB: `journal/move-price.md`.
 const ITEM_VISITS: f32 = 0.125;
+/// Loud items are copied until their copies together have lost this much. Guessed: a few dozen writes.
+const LOUD_CREDIT_VISITS_MAX: f32 = 100.0;
+/// After that, this part of what they would have saved pays for another try. Guessed.
+const LOUD_RETRY_SHARE: f32 = 0.05;
 /// The reads that a router waits after the first copy that didn't pay. Guessed.
 const BACKOFF_READS_MIN: u32 = 2;
 /// The most reads that a router waits before it asks again for a copy that didn't pay. Guessed.
@@ -84,6 +88,9 @@ pub struct CopyChooser {
     reads_since_halving: usize,
     loudness: Loudness,
     queries: u64,
+    /// What copies of loud items have lately saved, less the cost of writes. With many routers, a set
+    /// is written between any two of one router's reads, and each item would have to learn that alone.
+    loud_credit_visits: f32,
 }
 
 impl CopyChooser {
@@ -100,16 +107,20 @@ impl CopyChooser {
             reads_since_halving,
             loudness,
             queries,
+            loud_credit_visits: 0.0,
         }
     }
 
-    /// Takes a query's items, and makes candidates of the loud ones. `busy_cells` is the number of
-    /// cells times the mean server's utilization.
-    pub fn count_query(&mut self, busy_cells: f32, items: impl ExactSizeIterator<Item = KeyHash>) {
+    /// Takes a query's items, and makes candidates of the loud ones.
+    pub fn count_query(
+        &mut self,
+        workload: Workload,
+        items: impl ExactSizeIterator<Item = KeyHash>,
+    ) {
         let read_visits = (ITEM_VISITS + 1.0 / items.len() as f32).min(1.0);
         let mut loudness = std::mem::take(&mut self.loudness);
         self.queries += 1;
-        loudness.set_busy_cells(busy_cells);
+        loudness.set_workload(workload);
         loudness.count(items, |hash| {
             let query = self.queries;
             if let Some(candidate) = self.nominate(hash, read_visits) {
@@ -136,6 +147,10 @@ impl CopyChooser {
         let candidate = *self.count_read(hash)?;
         // Sibling threads may have counted a few more queries since this one.
         let is_loud = candidate.loud_in.is_some_and(|query| self.queries - query < 64);
+        if is_loud && self.loud_credit_visits < -LOUD_CREDIT_VISITS_MAX {
+            self.loud_credit_visits += candidate.read_visits * LOUD_RETRY_SHARE;
+        }
+        let is_loud = is_loud && self.loud_credit_visits >= -LOUD_CREDIT_VISITS_MAX;
         if !is_loud && candidate.adviser != Some(cell) || candidate.reads <= candidate.backoff_reads
         {
             return None;
@@ -222,7 +237,12 @@ impl CopyChooser {
     pub fn hit(&mut self, hash: KeyHash) -> f32 {
         let Some(candidate) = self.count_read(hash) else { return 0.0 };
         candidate.credit_visits += candidate.read_visits;
-        candidate.read_visits
+        let Candidate { read_visits, adviser, .. } = *candidate;
+        if adviser.is_none() {
+            self.loud_credit_visits =
+                (self.loud_credit_visits + read_visits).min(LOUD_CREDIT_VISITS_MAX);
+        }
+        read_visits
     }
 
     /// A write or a move revoked this copy. Returns whether it had paid for that.
@@ -231,6 +251,9 @@ impl CopyChooser {
         let Some(&position) = self.positions.get(&hash) else { return false };
         let candidate = &mut self.candidates[position];
         let write_visits = knob("K_WRITE", WRITE_VISITS);
+        if candidate.adviser.is_none() {
+            self.loud_credit_visits -= write_visits;
+        }
         let left_visits = candidate.credit_visits - write_visits;
         candidate.credit_visits = left_visits.clamp(0.0, SAVED_WRITES_MAX * write_visits);
         match left_visits >= 0.0 {

@@ -114,7 +114,7 @@ pub use costs::{Costs, MEASURED_PRICE_RANGE_VISITS, Sample};
 pub use forecast::BINS as FORECAST_BINS;
 pub use holdings::{Held, Holdings, Kind, room_bytes};
 pub use ledger::{Explanation, Ledger, Plan};
-pub use loudness::Loudness;
+pub use loudness::{Loudness, Workload};
 pub use market::{ALLOWANCE_VISITS, Bid, EXPLORATION_SHARE, Market, Round, Supply};
 pub use mirrors::{MIRROR_COPIES_MAX, MirrorChooser, MirrorUpkeep, MirrorWidth, ReadWork, Unread};
 pub use planner::Planner;

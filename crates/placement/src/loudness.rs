@@ -17,6 +17,11 @@ use huddle_wire::KeyHash;
 
 /// An item is loud if it would take this much of a cell's time. Measured: `journal/loud-copies.md`.
 const CELL_TIME_SHARE: f32 = 0.1;
+/// It is copied if it would also take this part of the time that the mean cell has left, up to the
+/// next. Measured likewise. That is less than makes an owner keep it from gathering.
+const COPIED_PART_OF_HEADROOM: f32 = 0.7;
+/// Derived: the least utilization that the automatic read limit allows.
+const UTILIZATION_MAX: f32 = 0.6;
 /// The count at which an item is loud. Guessed: chance alone seldom reaches it.
 const LOUD_COUNT: u8 = 8;
 /// The counts are halved at least this often, which sets the least share that can be loud. Guessed.
@@ -26,6 +31,15 @@ const COUNTERS: usize = 1 << 18;
 /// The counts are also halved after this many reads, so that huge queries don't fill them. Derived.
 const WINDOW_READS_MAX: usize = COUNTERS / 2;
 
+/// How busy a cluster is.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Workload {
+    /// Its live cells.
+    pub cells: usize,
+    /// The part of its CPU that the mean server uses.
+    pub utilization: f32,
+}
+
 /// A router's counts of its recent reads.
 #[derive(Debug, Default)]
 pub struct Loudness {
@@ -33,20 +47,26 @@ pub struct Loudness {
     counters: Vec<u8>,
     /// None while nothing could be.
     window_queries: Option<u32>,
+    /// The count from which an item is worth a copy at every router.
+    copied_count: u8,
     queries: u32,
     reads: usize,
 }
 
 impl Loudness {
-    /// Says how much work the cluster has: its cells, times the mean server's utilization.
-    pub fn set_busy_cells(&mut self, busy_cells: f32) {
-        let loud_share = huddle_wire::knob("K_LOUD", CELL_TIME_SHARE) / busy_cells;
+    /// Says how much work the cluster has.
+    pub fn set_workload(&mut self, Workload { cells, utilization }: Workload) {
+        let loud_share =
+            huddle_wire::knob("K_LOUD", CELL_TIME_SHARE) / (cells as f32 * utilization);
+        let headroom =
+            huddle_wire::knob("K_CHEAD", COPIED_PART_OF_HEADROOM) * (UTILIZATION_MAX - utilization);
+        self.copied_count = (f32::from(LOUD_COUNT) * (headroom / CELL_TIME_SHARE).max(1.0)) as u8;
         // A steady count swings between one and two windows' worth.
         let window = (f32::from(LOUD_COUNT) / 2.0 / loud_share).min(WINDOW_QUERIES_MAX);
         self.window_queries = (loud_share < 0.5).then_some(window as u32);
     }
 
-    /// Counts one query, and shows its loud items to `take_loud`.
+    /// Counts one query, and shows the items that no cell has room for to `take_loud`.
     pub fn count(
         &mut self,
         items: impl Iterator<Item = KeyHash>,
@@ -59,7 +79,7 @@ impl Loudness {
             let places = places(hash);
             let count = self.counters[places[0]].min(self.counters[places[1]]).saturating_add(1);
             places.iter().for_each(|&at| self.counters[at] = self.counters[at].max(count));
-            if count >= LOUD_COUNT {
+            if count >= self.copied_count {
                 take_loud(hash);
             }
         }

@@ -8,13 +8,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use huddle_placement::Workload;
 use huddle_wire::{CellId, CellStage, KeyHash, Map, ServerId, Slot, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
 
 use crate::common::Common;
-use crate::copies::Workload;
 use crate::server::{InCell, Link, Need, Server};
 use crate::silence::Silences;
 use crate::slowness::MedianLatency;

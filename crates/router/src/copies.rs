@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_placement::{CopyChooser, Loudness};
+use huddle_placement::{CopyChooser, Loudness, Workload};
 use huddle_wire::data::CopyStamp;
 use huddle_wire::limits::{COPY_BYTES_MAX, REFILL_KEYS_MAX};
 use huddle_wire::{CellId, KeyHash, Time, knob, probe};
@@ -72,14 +72,6 @@ impl Lease {
         self.credit_visits = credit_visits.min(LEASE_CREDIT_SECONDS.1 * LEASE_VISITS_PER_SECOND);
         self.useful_at = self.useful_at.max(now);
     }
-}
-
-/// How busy a cluster is.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Workload {
-    pub cells: usize,
-    /// The part of its CPU that the mean server uses.
-    pub utilization: f32,
 }
 
 /// What a revocation did.
@@ -141,13 +133,13 @@ impl Copies {
     /// be free.
     pub fn count_query(
         &mut self,
-        Workload { cells, utilization }: Workload,
+        workload: Workload,
         items: impl ExactSizeIterator<Item = KeyHash>,
     ) {
         let (free, busy) = LEASE_UTILIZATIONS;
-        let busyness = ((utilization - free) / (busy - free)).clamp(0.0, 1.0);
+        let busyness = ((workload.utilization - free) / (busy - free)).clamp(0.0, 1.0);
         self.lease_visits_per_second = knob("K_LEASE", LEASE_VISITS_PER_SECOND) * busyness;
-        self.chooser.count_query(cells as f32 * utilization, items);
+        self.chooser.count_query(workload, items);
     }
 
     /// A mirror calls this instead, for each read that it answers.

@@ -72,8 +72,9 @@ impl Routers {
             cores: Cores::new(config),
             revocations: 0,
             keeps_copies: config.copies > 0,
+            // A capture is played at its own pace, which seldom keeps the modelled servers busy.
             finds_loud_items: config.policy == PolicyName::Adaptive
-                && (config.mirrors || huddle_wire::knob("K_SIMLOUD", 0.0) > 0.0),
+                && config.query_micros.is_none(),
             mirrors: Mirrors::new(config),
             unread: Vec::new(),
             hints: Hints::new(Options::default().hint_bytes_max),
@@ -106,9 +107,10 @@ impl Routers {
         self.places.extend(items.iter().map(|&item| cluster.place(item)));
         self.hints.prefetch(self.places.iter().map(|place| place.hash));
         if self.finds_loud_items {
-            let busy_cells = self.served.len() as f32 * huddle_wire::knob("K_UTIL", UTILIZATION);
+            let workload =
+                huddle_placement::Workload { cells: self.served.len(), utilization: UTILIZATION };
             let hashes = self.places.iter().map(|place| place.hash);
-            self.routers[router].chooser.count_query(busy_cells, hashes);
+            self.routers[router].chooser.count_query(workload, hashes);
         }
         self.unread.clear();
         for position in 0..items.len() {

@@ -13,9 +13,8 @@ const HOT_WAIT_READS: u8 = 255;
 /// The same after a grant. Guessed: more than come to the owner between a revocation and a refill.
 const COPIED_WAIT_READS: u8 = 32;
 
-const IS_HOT: u8 = 1;
-const WAS_HOT: u8 = 2;
-const WAS_COPIED: u8 = 4;
+const WAS_HOT: u8 = 1;
+const WAS_COPIED: u8 = 2;
 
 /// It is packed, since an entry must fit in a cache line.
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,9 +29,8 @@ impl Copying {
     pub fn read(&mut self, is_hot: bool) {
         self.wait_reads = self.wait_reads.saturating_sub(1);
         if is_hot && self.flags & WAS_HOT == 0 {
-            self.wait_reads = HOT_WAIT_READS;
+            (self.flags, self.wait_reads) = (self.flags | WAS_HOT, HOT_WAIT_READS);
         }
-        self.flags = if is_hot { self.flags | IS_HOT | WAS_HOT } else { self.flags & !IS_HOT };
     }
 
     pub fn granted(&mut self) {
@@ -40,10 +38,6 @@ impl Copying {
         if self.flags & WAS_HOT != 0 {
             self.wait_reads = self.wait_reads.max(COPIED_WAIT_READS);
         }
-    }
-
-    pub fn is_hot(self) -> bool {
-        self.flags & IS_HOT != 0
     }
 
     pub fn was_copied(self) -> bool {

@@ -283,10 +283,9 @@ impl Entry {
     }
 
     /// A copy hides the item's reads from the ledger. So one whose queries have begun to agree on
-    /// an anchor gets none, unless its set is too hot to be worth gathering.
+    /// an anchor gets no advice.
     pub fn deserves_copies(&self) -> bool {
-        self.copying.is_hot() && huddle_wire::knob("K_ADVISE", 0.0) > 0.0
-            || (self.is_shared() && self.streak < STREAK)
+        self.is_shared() && self.streak < STREAK
     }
 
     /// A write would have revoked a copy, so it counts against advising one.

@@ -4,7 +4,7 @@
 use std::hint::black_box;
 
 use huddle_wire::policy::Summary;
-use huddle_wire::{KeyHash, Time};
+use huddle_wire::{KeyHash, ReadLimit, Time};
 
 use super::entry::Stage;
 use super::visit::{self, Visit};
@@ -16,9 +16,10 @@ use crate::forecast::QueryKind;
 const NOMINATE_CHEAPEST_ODDS: f32 = 0.25;
 /// An item that was read lately is this many times as likely to be given an entry. Guessed.
 const RECENT_ITEM_ADMISSION_FACTOR: f32 = 4.0;
-/// A set that would take this part of a cell's load limit is better served from routers' copies.
-/// Measured: `journal/balance.md`.
-const HOT_PART_OF_LIMIT: f32 = 0.25;
+/// A set is hot if it would take this part of the load that its anchor has room for, and at least the
+/// second part of a cell's limit. Measured: `journal/loud-copies.md`.
+const HOT_PART_OF_HEADROOM: f32 = 1.0;
+const HOT_PART_OF_LIMIT_MIN: f32 = 0.25;
 
 impl Ledger {
     /// Records one query's visit, with those of its items that this cell owned and served.
@@ -43,8 +44,7 @@ impl Ledger {
             nominee: cheapest.or_else(|| visit::draw_cell(summary, self.me, nominee_draw)),
             random,
             space_price: visit::space_price(&self.prices, self.me),
-            hot_gap_millis: 1000.0 * f32::from(summary.items)
-                / (huddle_wire::knob("K_HOT", HOT_PART_OF_LIMIT) * self.load.limit),
+            hot_gap_millis: 1000.0 * f32::from(summary.items) / self.hot_load(summary),
             rent_max: self.threshold.rent_max,
             summary,
             prices: &self.prices,
@@ -95,6 +95,18 @@ impl Ledger {
                 }
             }
         }
+    }
+
+    /// Only the automatic limit says how much a cell's CPU can carry.
+    fn hot_load(&self, summary: &Summary) -> f32 {
+        if self.read_limit != ReadLimit::Auto {
+            return f32::INFINITY;
+        }
+        let anchor = summary.anchor.and_then(|cell| self.prices.cells.get(usize::from(cell.0)));
+        let headroom = 1.0 - anchor.map_or(0.0, |cell| f32::from(cell.load_percent) / 100.0);
+        (huddle_wire::knob("K_HEAD", HOT_PART_OF_HEADROOM) * headroom)
+            .max(huddle_wire::knob("K_HOT", HOT_PART_OF_LIMIT_MIN))
+            * self.load.limit
     }
 
     /// A cell that may soon evict must still know which items are being read.

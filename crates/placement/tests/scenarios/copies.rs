@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use huddle_placement::CopyChooser;
+use huddle_placement::{CopyChooser, Workload};
 use huddle_wire::{CellId, KeyHash};
 
 /// A router whose cells advise it to copy everything.
@@ -121,13 +121,13 @@ fn the_most_read_items_are_kept_through_a_flood_of_others() {
 
 /// Plays queries of which every `period`th reads one set, and the others new items. Returns how many
 /// times the set had been read when a copy of its first item was wanted.
-fn reads_until_wanted(busy_cells: f32, period: u64) -> Option<u64> {
+fn reads_until_wanted(utilization: f32, period: u64) -> Option<u64> {
     let item = |number: u64| KeyHash::of(&number.to_le_bytes());
     let mut chooser = CopyChooser::new(1000);
     (0..5000).find_map(|query| {
         let first = if query % period == 0 { 0 } else { query * 100 };
         let items: Vec<_> = (first..first + 100).map(item).collect();
-        chooser.count_query(busy_cells, items.iter().copied());
+        chooser.count_query(Workload { cells: 20, utilization }, items.iter().copied());
         let wanted = items.iter().filter(|&&hash| chooser.wants(CellId(0), hash).is_some()).count();
         assert!(first == 0 || wanted == 0, "an item that is read once was wanted");
         (wanted > 0).then_some(query / period + 1)
@@ -136,21 +136,20 @@ fn reads_until_wanted(busy_cells: f32, period: u64) -> Option<u64> {
 
 #[test]
 fn a_set_that_would_take_much_of_a_cell_is_wanted_after_a_few_reads_with_no_advice() {
-    assert!(reads_until_wanted(10.0, 5).is_some_and(|reads| reads <= 10));
+    assert!(reads_until_wanted(0.5, 5).is_some_and(|reads| reads <= 10));
 }
 
 #[test]
 fn a_set_is_not_loud_if_its_share_is_small_or_the_cluster_is_idle() {
-    assert_eq!(reads_until_wanted(10.0, 500), None);
-    assert_eq!(reads_until_wanted(0.05, 1), None);
+    assert_eq!(reads_until_wanted(0.5, 500), None);
+    assert_eq!(reads_until_wanted(0.002, 1), None);
 }
 
 #[test]
 fn an_item_that_is_never_granted_is_asked_for_less_and_less() {
     let (mut chooser, item) = (CopyChooser::new(10), KeyHash(1));
     chooser.advised(CellId(0), item);
-    let asks = (0..5000).filter(|_| {
-        chooser.wants(CellId(0), item).inspect(|_| chooser.asked(item)).is_some()
-    });
+    let asks = (0..5000)
+        .filter(|_| chooser.wants(CellId(0), item).inspect(|_| chooser.asked(item)).is_some());
     assert!(asks.count() < 40);
 }
