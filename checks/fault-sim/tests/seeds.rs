@@ -167,6 +167,7 @@ fn scripts_and_watched_transactions_are_atomic_and_applied_at_most_once() {
     for probe in [
         "sim: a script was saved",
         "cell: a swap found its item changed",
+        "cell: a script used its turn",
         "sim: a watched transaction was saved",
         "sim: a watched key had changed",
         "sim: a guarded write's outcome is unknown",

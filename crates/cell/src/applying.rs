@@ -135,6 +135,7 @@ impl Cell {
             (&mut self.context, self.leader.as_mut().filter(|it| it.term == term));
         match (own.map(|(_, purpose)| purpose), applied, leader) {
             (Some(Purpose::Write(requester)), Applied::Written(outcomes), _) => {
+                self.turns.handle_outcomes(now, requester, &outcomes);
                 context.reply(requester, ReplyBody::Write(outcomes));
             }
             (Some(Purpose::Moves), Applied::Steps(steps), Some(leader)) => {

@@ -101,6 +101,7 @@ mod reachability;
 mod reading;
 mod round;
 mod state;
+mod turns;
 mod writing;
 
 use std::sync::Arc;
@@ -146,6 +147,7 @@ pub struct Cell {
     context: Context,
     pending: Pending,
     last_writes: writing::LastWrites,
+    turns: turns::Turns,
     copies: Copies,
     waiting: Waiting,
     refills: Refills,
@@ -176,6 +178,7 @@ impl Cell {
             waiting_reads: WaitingReads::default(),
             pending: Pending::default(),
             last_writes: writing::LastWrites::default(),
+            turns: turns::Turns::default(),
             copies: Copies::default(),
             waiting: Waiting::default(),
             refills: Refills::default(),
@@ -313,6 +316,7 @@ impl Cell {
     /// when the disk has made progress.
     pub fn advance(&mut self, now: Time) {
         self.context.replica.set_table_bytes(self.context.state.totals.bytes);
+        self.advance_turns(now);
         self.advance_waiting(now);
         let shares_write = std::mem::take(&mut self.context.has_proposed);
         self.context.end_round_if_due(now, shares_write);
@@ -366,6 +370,7 @@ impl Cell {
             .min(self.waiting_reads.poll_timeout())
             .min(self.feed.poll_timeout())
             .min(self.sweep_at())
+            .min(self.turns.poll_timeout())
             .min(self.context.round.poll_timeout())
             .min(self.context.outbox.poll_timeout())
     }

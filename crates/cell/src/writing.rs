@@ -11,9 +11,9 @@ use huddle_wire::{ConnectionId, KeyHash, RequestId, Time, probe};
 use rustc_hash::FxHashMap;
 
 use crate::Cell;
-use crate::copies::Change;
 use crate::proposal::{Purpose, Requester};
 use crate::state::{Command, Phase};
+use crate::turns::Admitted;
 
 /// The last write seen on each open connection. A repeated write could undo a later one.
 #[derive(Debug, Default)]
@@ -41,7 +41,7 @@ impl Cell {
         }
         let items: Vec<_> = writes.iter().map(|write| KeyHash::of(&write.key)).collect();
         match self.admit_writes(now, &writes, &items) {
-            Ok(()) => self.change_after_revoking(now, items, Change::Writes(requester, writes)),
+            Ok(()) => self.take_turns(now, Admitted::new(now, requester, writes, items)),
             Err(refusal) => self.context.refuse(requester, refusal),
         }
     }

@@ -212,3 +212,41 @@ fn one_run_adds_few_floats_that_take_long_to_read_or_print() {
     let usual = Key::default().run_all(&vec![Operation::IncrementFloat("0.0".into()); 4096]);
     assert!(usual.iter().all(|value| *value == text("0")));
 }
+
+#[test]
+fn a_set_is_no_hash_but_to_a_router_that_knows_no_sets() {
+    let mut key = Key::default();
+    let members = vec!["b".into(), "".into(), "b".into()];
+    assert_eq!(key.run(Operation::AddMembers(members)), Value::Integer(2));
+    assert_eq!(key.read(Projection::Kind), Value::Kind(Kind::Set));
+    assert_eq!(key.read(Projection::KindBefore0_4), Value::Kind(Kind::Hash));
+    let wrong_type = Value::Error(ItemError::WrongType);
+    assert_eq!(key.read(Projection::ItemBefore0_4), wrong_type);
+    assert_eq!(key.read(Projection::AllFields), wrong_type);
+    assert_eq!(key.run(set_fields(&[("a", "1")])), wrong_type);
+
+    let Value::Item(item) = key.read(Projection::Item) else { panic!() };
+    let mut copy = Key::default();
+    copy.run(Operation::Put(item));
+    assert_eq!(copy.read(Projection::Members), list(&["b", ""]));
+}
+
+#[test]
+fn a_seed_decides_which_members_are_popped_and_any_may_be() {
+    let pop = |seed| {
+        let mut key = Key::default();
+        key.run(Operation::AddMembers(["a", "b", "c"].map(Bytes::from).into()));
+        let popped = key.run(Operation::PopMembers { count: 2, seed });
+        let Value::List(left) = key.run(Operation::PopMembers { count: u64::MAX, seed }) else {
+            panic!()
+        };
+        assert!(
+            key.0.is_none()
+                && matches!(&popped, Value::List(two) if two.len() == 2 && !two.contains(&left[0]))
+        );
+        left
+    };
+    let lasts: Vec<_> = (0..50).map(pop).collect();
+    assert_eq!(lasts, Vec::from_iter((0..50).map(pop)));
+    assert_eq!(std::collections::BTreeSet::from_iter(lasts).len(), 3);
+}

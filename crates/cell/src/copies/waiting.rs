@@ -93,6 +93,7 @@ impl Cell {
 
     /// This replica's time as leader has ended. A Release is asked for again, of the next leader.
     pub(crate) fn refuse_waiting(&mut self) {
+        self.refuse_turns();
         for (_, change) in std::mem::take(&mut self.waiting).changes {
             if let Change::Writes(requester, _) = change {
                 self.context.refuse(requester, Refusal::NotLeader);

@@ -1,8 +1,8 @@
 //! Each key's queue of scripts, and the loop that reads the item, runs them and swaps the result in.
 //!
 //! Scripts on one key take turns within a gateway, so only other gateways' and plain commands' writes
-//! can make them start again. Those that have queued up form a *batch*: they run one after the other on
-//! one snapshot, and share one swap and its sync.
+//! can make them start again. The cell then holds those back, so the second try succeeds. Scripts that
+//! have queued up form a *batch*: they run one after the other on one snapshot, and share one swap.
 //!
 //! Invariants: a batch is fixed before its snapshot is read, so one that changes nothing needs no write.
 //! Nobody is answered until the swap is saved. A swap is sent again only with a newer snapshot, which
@@ -13,7 +13,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use huddle_client::{Value, Written};
+use huddle_client::{Edit, Value, Written};
 use huddle_item::Scratch;
 use huddle_wire::guard::Snapshot;
 use tokio::sync::oneshot;
@@ -107,12 +107,18 @@ impl Drain {
             Ok(snapshot) => snapshot,
             Err(trouble) => return self.fail_unread(batch, &trouble),
         };
+        let mut has_failed = false;
         loop {
             let (tentative, scratch) = self.run_all(batch, &snapshot).await;
-            let written = match scratch.into_swap(&snapshot) {
-                Some(swap) => self.key.write(&self.worker, swap).await,
-                None => Ok(Written::Applied { existed: true }),
+            let Some(swap) = scratch.into_swap(&snapshot) else {
+                tentative.into_iter().for_each(|it| it.job.end(Ok(it.reply)));
+                if has_failed {
+                    // The cell is holding other writes back for the next try, and can stop.
+                    drop(self.key.write(&self.worker, Edit::Run(Vec::new())).await);
+                }
+                return;
             };
+            let written = self.key.write(&self.worker, swap).await;
             snapshot = match &written {
                 Ok(Written::Applied { .. }) => {
                     return tentative.into_iter().for_each(|it| it.job.end(Ok(it.reply)));
@@ -123,6 +129,7 @@ impl Drain {
                 Ok(_) => return self.fail_unsaved(tentative, &Trouble(Failure::Unknown, None)),
                 Err(trouble) => return self.fail_unsaved(tentative, trouble),
             };
+            has_failed = true;
             self.worker.gateway.metrics.script_conflicts.inc();
             batch = tentative.into_iter().map(|it| it.job).collect();
         }

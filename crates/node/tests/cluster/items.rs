@@ -10,6 +10,8 @@ use huddle_router::{Answered, Change, Found, Output, Want, Written};
 use huddle_wire::codec::Message;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
+use huddle_wire::data::Edit;
+use huddle_wire::guard::Swap;
 use huddle_wire::item::{Deadline, Expiry, Kind, Operation, Projection, Value};
 use huddle_wire::keyspace::{Cursor, Database, List, Page};
 use huddle_wire::limits::{FRAME_BYTES_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
@@ -266,4 +268,26 @@ fn a_batch_whose_results_fill_the_routers_memory_sends_no_more_changes() {
     assert!(written[applied..].iter().all(|it| *it == Written::NotApplied));
     let length = Change::run("long", vec![Operation::Read(Projection::Length)]);
     assert_eq!(run_all(&mut shop, vec![length]), [Value::Integer(VALUE_BYTES_MAX as i64 - 90)]);
+}
+
+#[test]
+fn a_swap_that_failed_gets_its_turn_on_an_item_that_is_written_without_pause() {
+    let mut shop = Shop::open(3, 3);
+    let add = || vec![Change::run("busy", vec![Operation::Increment(1)])];
+    let swap = |expected| {
+        let swap = Swap { expected, replacement: None, lifetime_millis: None };
+        vec![Change { key: "busy".into(), edit: Edit::Swap(swap.into()) }]
+    };
+    run_all(&mut shop, add());
+    let [Value::Snapshot(newer)] = &run_all(&mut shop, swap(None))[..] else { panic!() };
+    let now = shop.now;
+    let plain = shop.router().write(now, add()).unwrap();
+    shop.run(Duration::from_millis(20));
+    assert_eq!(shop.try_change(swap(newer.stored.clone())), [Written::Applied { existed: true }]);
+    let Output::Written(_, written) = shop.finish(plain) else { unreachable!() };
+    assert_eq!(written, [Written::Ran(vec![Value::Integer(1)])]);
+
+    // A turn that is never used runs out.
+    run_all(&mut shop, swap(None));
+    assert_eq!(run_all(&mut shop, add()), [Value::Integer(2)]);
 }
