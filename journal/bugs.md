@@ -664,6 +664,13 @@ dump can end among such keys. Over 12 MiB of colliding *keys* [still stop a scan
 Found by the same review, and shown by `without_a_password_a_web_page_cannot_read_the_dashboard_by_rebinding_its_name`. Loopback doesn't keep out
 a page whose own name resolves to it. The gateway now checks the request's `Host`.
 
+## A write that a roll call refused was applied when its frame came again
+
+Found by the fault simulation with `--death`, in 1 of about 80,000 seeds, and shown by
+`a_write_that_was_refused_during_a_roll_call_is_not_applied_if_its_frame_is_repeated`. It was in no release. The cell remembered each connection's last write, but the new
+roll call refused writes before the cell saw them. A repeated frame was then applied, and so was the router's next try. TCP repeats no frame, but
+a bug in our TLS once did. The node now remembers writes before anything can refuse them.
+
 ## One death left a cell down
 
 Five ways were found by trying 0.3 from outside, and a sixth by the tests for those, `crates/node/tests/cluster/deaths.rs`.

@@ -49,7 +49,7 @@ That is judged from the restarts and the answers that the simulation saw, not fr
 
 With the forgotten answers put back, about 10 of 500 seeds fail. We expected the two waits that 0.3 named to be all. The check found three more, all of
 which 0.3 had too, and the promises now name them: a cell that has never started; a dead server that took entries with it after it had answered; and
-an empty disk beside a dead server whose own was empty when it last answered (fewer than 1 seed in 1,000).
+two disks that haven't caught up, beside a death.
 
 It also found two bugs, each in 1 of about 25,000 seeds. We had left new cells out of the rule, since they hold nothing, but one may begin to serve
 before its successor has an answer. A former holder that was given another seat of the same group heard so from a peer before the map came. It greeted its

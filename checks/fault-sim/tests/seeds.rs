@@ -51,7 +51,7 @@ fn every_promise_holds_and_the_rare_paths_run() {
         "cell: a copy was refilled",
         "cell: a change waited for a revocation",
         "cell: a revocation was waited out",
-        "cell: a repeated write was ignored",
+        "node: a repeated write was ignored",
         "cell: a read that had waited too long was refused",
         "coordinator: promised a lower capacity",
         "coordinator: gave up a lower capacity",

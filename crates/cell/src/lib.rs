@@ -146,7 +146,6 @@ pub struct CellConfig {
 pub struct Cell {
     context: Context,
     pending: Pending,
-    last_writes: writing::LastWrites,
     turns: turns::Turns,
     copies: Copies,
     waiting: Waiting,
@@ -177,7 +176,6 @@ impl Cell {
             advised: Advised::default(),
             waiting_reads: WaitingReads::default(),
             pending: Pending::default(),
-            last_writes: writing::LastWrites::default(),
             turns: turns::Turns::default(),
             copies: Copies::default(),
             waiting: Waiting::default(),
@@ -309,7 +307,6 @@ impl Cell {
     /// Forgets a connection to either port.
     pub fn handle_closed(&mut self, connection: ConnectionId) {
         self.feed.unsubscribe(connection);
-        self.last_writes.forget(connection);
     }
 
     /// Does whatever is due. Call it after each batch of inputs, at [`Cell::poll_timeout`], and

@@ -7,38 +7,15 @@ use huddle_replica::ProposeError;
 use huddle_wire::data::{Refusal, Write};
 use huddle_wire::keyspace;
 use huddle_wire::limits::{REQUEST_KEYS_MAX, WRITE_BYTES_MAX};
-use huddle_wire::{ConnectionId, KeyHash, RequestId, Time, probe};
-use rustc_hash::FxHashMap;
+use huddle_wire::{KeyHash, Time, probe};
 
 use crate::Cell;
 use crate::proposal::{Purpose, Requester};
 use crate::state::{Command, Phase};
 use crate::turns::Admitted;
 
-/// The last write seen on each open connection. A repeated write could undo a later one.
-#[derive(Debug, Default)]
-pub(crate) struct LastWrites(FxHashMap<ConnectionId, RequestId>);
-
-impl LastWrites {
-    fn is_new(&mut self, requester: Requester) -> bool {
-        let is_new = self.0.get(&requester.connection).is_none_or(|&last| last < requester.id);
-        if is_new {
-            self.0.insert(requester.connection, requester.id);
-        }
-        is_new
-    }
-
-    pub fn forget(&mut self, connection: ConnectionId) {
-        self.0.remove(&connection);
-    }
-}
-
 impl Cell {
     pub(crate) fn write(&mut self, now: Time, requester: Requester, writes: Vec<Write>) {
-        if !self.last_writes.is_new(requester) {
-            // Even a refusal would be wrong: the first copy may have been applied.
-            return probe::hit("cell: a repeated write was ignored");
-        }
         let items: Vec<_> = writes.iter().map(|write| KeyHash::of(&write.key)).collect();
         match self.admit_writes(now, &writes, &items) {
             Ok(()) => self.take_turns(now, Admitted::new(now, requester, writes, items)),

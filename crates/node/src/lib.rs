@@ -8,6 +8,7 @@
 //! - `membership` keeps the map, and the server's contact with the coordinator.
 //! - `replicas` opens and closes replicas as seats are gained and lost.
 //! - `duplicates` ignores a second machine with a running server's id.
+//! - `last_writes` ignores a write whose frame comes twice.
 //! - `rebuilding` checks an order to host a new coordinator.
 //! - `roll_call` keeps a written-off cell from serving after a cold start.
 //! - `stopping` lets a server stop without failing a request.
@@ -29,6 +30,7 @@ mod config;
 mod duplicates;
 mod identity;
 pub mod init;
+mod last_writes;
 mod membership;
 pub mod memory;
 mod node;

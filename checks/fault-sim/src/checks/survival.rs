@@ -11,7 +11,7 @@ use huddle_node::Node;
 use huddle_replica::Replica;
 use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::replica::{ExclusionStage, Incarnation, ReplicaMessage, ReplicaStatus};
-use huddle_wire::{CellStage, Group, Map, Seats, ServerId, probe};
+use huddle_wire::{CellStage, Group, Map, SeatChange, Seats, ServerId, probe};
 
 use super::{Checked, Promise, Violation};
 use crate::world::{MILLISECOND, Micros, SECOND, World};
@@ -43,7 +43,7 @@ enum Wait {
     NewCell,
     RestartBeforeExclusion,
     Readmission,
-    TwoEmptyDisks,
+    TwoBadDisks,
 }
 
 impl World {
@@ -142,7 +142,7 @@ impl World {
                 probe::hit("sim: a restart waits for a dead server")
             }
             Some(Wait::Readmission) => probe::hit("sim: a readmission waits for a dead server"),
-            Some(Wait::TwoEmptyDisks) => probe::hit("sim: two empty disks wait for a dead server"),
+            Some(Wait::TwoBadDisks) => probe::hit("sim: two bad disks wait for a dead server"),
             None => {
                 let states = holders(seats).map(|server| {
                     let it = self.replica(server, group)?;
@@ -162,8 +162,8 @@ impl World {
         {
             return Some(Wait::NewCell);
         }
-        if self.has_two_empty_disks(group, seats, dead) {
-            return Some(Wait::TwoEmptyDisks);
+        if self.has_two_bad_disks(group, seats, dead) {
+            return Some(Wait::TwoBadDisks);
         }
         let seat = seats.seat_of(ServerId(dead as u32))?;
         let survivors = [1, 2].map(|step| holders(seats)[(seat + step) % 3]);
@@ -191,22 +191,21 @@ impl World {
         survivors.into_iter().any(still_needs_dead).then_some(Wait::RestartBeforeExclusion)
     }
 
-    /// Whether a survivor's disk is empty, and so is a second one as far as it can know: the dead
-    /// server's when it last answered, or that of the dead server's successor.
-    fn has_two_empty_disks(&self, group: Group, seats: Seats, dead: usize) -> bool {
-        let is_empty = |&server: &usize| {
-            self.replica(server, group).is_some_and(|it| !it.joined() && it.last_index() == 0)
-        };
-        let empty = Vec::from_iter(holders(seats).into_iter().filter(is_empty));
+    /// Whether the dead server was needed because two of the group's disks were empty or old, and
+    /// hadn't caught up. An empty survivor goes by what the dead server's disk was when it answered.
+    fn has_two_bad_disks(&self, group: Group, seats: Seats, dead: usize) -> bool {
+        let is_bad = |&server: &usize| !self.checks.current_disks.contains(&(server, group));
+        let bad = Vec::from_iter(holders(seats).into_iter().filter(is_bad));
         let heard_dead_is_empty = |&server: &usize| {
-            let answer =
-                self.death.as_ref().and_then(|it| it.survival.answers.get(&(server, group, dead)));
+            let answers = self.death.as_ref().map(|death| &death.survival.answers);
+            let answer = answers.and_then(|answers| answers.get(&(server, group, dead)));
             answer.is_some_and(|(_, said)| !said.trusted)
         };
-        match seats.change.filter(|change| change.former.0 as usize == dead) {
-            Some(change) => empty.len() == 2 && empty.contains(&(change.successor.0 as usize)),
-            None => empty.iter().any(heard_dead_is_empty),
-        }
+        let stood_in = |change: SeatChange| {
+            change.former.0 as usize == dead && is_bad(&(change.successor.0 as usize))
+        };
+        let is_needed = holders(seats).contains(&dead) || seats.change.is_some_and(stood_in);
+        is_needed && (bad.len() >= 2 || bad.iter().any(heard_dead_is_empty))
     }
 
     fn replica(&self, server: usize, group: Group) -> Option<&Replica> {

@@ -26,6 +26,7 @@ use rand::{Rng, SeedableRng};
 use self::mirroring::Holders;
 use crate::duplicates::{self, Duplicates};
 use crate::identity::Identity;
+use crate::last_writes::LastWrites;
 use crate::membership::{MapSync, Membership};
 use crate::replicas::{HeartbeatState, Replicas};
 use crate::roll_call::RollCall;
@@ -40,6 +41,7 @@ const PASSES_MAX: usize = 8;
 pub struct Node {
     membership: Membership,
     duplicates: Duplicates,
+    last_writes: LastWrites,
     replicas: Replicas,
     roll_call: RollCall,
     mirror: Mirror,
@@ -69,6 +71,7 @@ impl Node {
         let mut node = Self {
             membership,
             duplicates: Duplicates::default(),
+            last_writes: LastWrites::default(),
             replicas,
             roll_call,
             mirror: Mirror::new(RouterId(random.random())),

@@ -10,13 +10,17 @@ use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Effect;
 use huddle_wire::data::{Refusal, Reply, ReplyBody, Request, RequestBody};
 use huddle_wire::peer::Output;
-use huddle_wire::{ConnectionId, Map, RequestId, Time};
+use huddle_wire::{ConnectionId, Map, RequestId, Time, probe};
 use std::sync::Arc;
 
 impl Node {
     /// Takes a request from the data port.
     pub fn handle_request(&mut self, now: Time, connection: ConnectionId, request: Request) {
         let is_write = matches!(request.body, RequestBody::Write(_));
+        if is_write && !self.last_writes.is_new(connection, request.id) {
+            // Even a refusal would be wrong: the first copy may have been applied.
+            return probe::hit("node: a repeated write was ignored");
+        }
         if let Some(stopping) = self.stopping.as_mut().filter(|_| is_write) {
             stopping.note_write(now);
         }
@@ -116,6 +120,7 @@ impl Node {
 
     /// Forgets a connection to either port.
     pub fn handle_closed(&mut self, connection: ConnectionId) {
+        self.last_writes.forget(connection);
         if let Some(seat) = &mut self.replicas.seat {
             seat.cell.handle_closed(connection);
         }

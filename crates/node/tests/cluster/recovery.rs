@@ -8,6 +8,7 @@ use std::time::Duration;
 use huddle_router::{Change, Found, Options, Want, Written};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::{Effect, Order};
+use huddle_wire::data::{Condition, Edit, Request, RequestBody, Write};
 use huddle_wire::recovery::RecoveryStep;
 use huddle_wire::{CellId, CellStage, Group, KeyHash, RequestId, ServerId, Settings};
 use rand::rngs::SmallRng;
@@ -385,6 +386,29 @@ fn a_cell_serves_after_a_cold_start_once_the_missing_cell_is_written_off() {
 
     order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap();
     shop.wait_until_ready();
+    shop.read(item..item + 1);
+}
+
+#[test]
+fn a_write_that_was_refused_during_a_roll_call_is_not_applied_if_its_frame_is_repeated() {
+    let mut shop = Shop::open(6, 6);
+    let item = shop.native_of(CellId(0));
+    (0..6).for_each(|server| shop.kill(server));
+    (0..3).for_each(|server| shop.start(server));
+    shop.run(seconds(3));
+    let leader = shop.leader_of(CellId(0)).unwrap();
+    let write = Write {
+        key: key(item),
+        proof: None,
+        edit: Edit::Replace { value: None, condition: Condition::Always },
+    };
+    let request = Request { id: ID, cell: CellId(0), body: RequestBody::Write(vec![write]) };
+    shop.deliver(Packet::Request(Cluster::operator(leader), request.clone()));
+
+    (3..6).for_each(|server| shop.start(server));
+    shop.wait_until_ready();
+    shop.deliver(Packet::Request(Cluster::operator(leader), request));
+    shop.run(seconds(1));
     shop.read(item..item + 1);
 }
 
