@@ -156,7 +156,7 @@ class Commands:
         meanwhile = pick([], [], [["GET", key]], [["SET", key, 1]], [["DEL", key]], [["SADD", key, "a"]], [["PERSIST", key]],
                          [["HSET", key, "a", 1], ["DEL", key]], [["SETNX", key, 2], ["WATCH", key]], [["INCR", key], ["UNWATCH"]],
                          [["EVAL", WRAPPERS[0], 1, key, pick("GET", "INCR", "DEL"), key]])
-        inside = [self.on_one_key(key) for _ in range(pick(0, 1, 1, 3))]
+        inside = [self.on_one_key(key) for _ in range(pick(0, 1, 1, 3))] + pick(*[[]] * 20, [["WATCH", key]])
         return [["WATCH", key], *meanwhile, ["MULTI"], *inside, [pick("EXEC", "EXEC", "EXEC", "DISCARD")]]
 
     def group(self):

@@ -12,7 +12,8 @@ import tarfile
 import unittest
 from pathlib import Path
 
-UNITS = ["unit/type/string", "unit/type/incr", "unit/type/hash", "unit/expire", "unit/scan", "unit/keyspace"]
+UNITS = ["unit/type/string", "unit/type/incr", "unit/type/hash", "unit/expire", "unit/scan", "unit/keyspace",
+         "unit/type/set"]
 OPTIONS = ["--durable", "--clients", "1", "--ignore-encoding", "--ignore-digest", "--tags", "-needs:debug -needs:repl"]
 GUIDE = Path(__file__).parents[2] / "docs" / "gateway.md"
 CACHE = Path("target/stock/redis-source").resolve()

@@ -30,7 +30,7 @@ const SETTINGS: [(&str, &str); 11] = [
 
 /// Settings that only choose how Redis lays a value out in memory, which changes no reply. They can
 /// be set, to no effect, because Redis's test suite needs that.
-const LAYOUT_PATTERNS: [&str; 2] = ["hash-max-*", "sanitize-dump-payload"];
+const LAYOUT_PATTERNS: [&str; 3] = ["hash-max-*", "set-max-*", "sanitize-dump-payload"];
 
 pub fn run(arguments: &[Bytes], gateway: &Gateway) -> Result<Reply, Refusal> {
     let Gateway { args, slow_log, .. } = gateway;

@@ -40,8 +40,8 @@ pub struct Calls<'a> {
     format: Function,
     /// Why the script is over, whatever it goes on to do.
     ending: RefCell<Option<Ending>>,
-    /// A command that Redis may have. If the script fails after that, Redis's might not have.
-    unknown_command: RefCell<Option<String>>,
+    /// A command or a name that Redis may have. If the script fails after that, Redis's might not have.
+    lack: RefCell<Option<String>>,
 }
 
 /// The error for a script that touches a key which isn't its own.
@@ -68,19 +68,24 @@ impl<'a> Calls<'a> {
             operation_bytes: Cell::new(0),
             format: lua.globals().get::<Table>("string")?.get("format")?,
             ending: RefCell::default(),
-            unknown_command: RefCell::default(),
+            lack: RefCell::default(),
         })
     }
 
     /// What the script has made of its item, unless that must be dropped.
     pub fn finish(self, has_failed: bool) -> Result<Option<Draft<'a>>, Ending> {
-        match (self.ending.take(), self.unknown_command.take().filter(|_| has_failed)) {
+        match (self.ending.take(), self.lack.take().filter(|_| has_failed)) {
             (Some(ending), _) => Err(ending),
-            (None, Some(name)) => Err(Ending::Stopped(format!(
-                "ERR unknown command '{name}', called from a script, which changed nothing"
+            (None, Some(lack)) => Err(Ending::Stopped(format!(
+                "ERR unknown {lack}, used by a script, which changed nothing"
             ))),
             (None, None) => Ok(self.draft.take()),
         }
+    }
+
+    /// The script has asked for something that Huddle doesn't have. `what` is its kind.
+    pub fn note_lack(&self, what: &str, name: &[u8]) {
+        self.lack.replace(Some(format!("{what} '{}'", echoed(name))));
     }
 
     pub fn call(&self, lua: &Lua, words: MultiValue) -> mlua::Result<Value> {
@@ -131,7 +136,7 @@ impl<'a> Calls<'a> {
         }
         let name = words.remove(0);
         let Some(spec) = Spec::find(&name) else {
-            self.unknown_command.replace(Some(echoed(&name)));
+            self.note_lack("command", &name);
             return Err("ERR Unknown Redis command called from script".into());
         };
         if !spec.takes(words.len() + 1) {

@@ -52,7 +52,11 @@ fn try_run(script: &Script, item: Option<&Item>) -> Result<Ending, Ending> {
         redis.set("call", scope.create_function(|lua, words| calls.call(lua, words))?)?;
         redis
             .set("pcall", scope.create_function(|lua, words| calls.protected_call(lua, words))?)?;
-        prepare(&lua, script, redis)?.call::<(bool, Value)>(function)
+        let note_lack = scope.create_function(|_, name: mlua::BString| {
+            calls.note_lack("name", &name);
+            Ok(())
+        })?;
+        prepare(&lua, script, redis, note_lack)?.call::<(bool, Value)>(function)
     });
     let draft = calls.finish(!matches!(result, Ok((true, _))))?;
     let mut outbox = Outbox::default();
@@ -101,7 +105,12 @@ fn load(lua: &Lua, text: &[u8]) -> Result<(Function, bool), Ending> {
 }
 
 /// Sets the globals, and returns the prelude's function.
-fn prepare(lua: &Lua, script: &Script, redis: Table) -> mlua::Result<Function> {
+fn prepare(
+    lua: &Lua,
+    script: &Script,
+    redis: Table,
+    note_lack: Function,
+) -> mlua::Result<Function> {
     let globals = lua.globals();
     for (name, words) in [("KEYS", &script.keys), ("ARGV", &script.arguments)] {
         let words = words.iter().map(|word| mlua::BString::from(&word[..]));
@@ -114,7 +123,9 @@ fn prepare(lua: &Lua, script: &Script, redis: Table) -> mlua::Result<Function> {
     let digest = script.digest.clone();
     let describe = lua.create_function(move |lua, error| describe(lua, &error, &digest))?;
     let message_of = lua.create_function(message_of)?;
-    lua.load(include_str!("prelude.lua")).set_name("=prelude").call((message_of, describe))
+    lua.load(include_str!("prelude.lua"))
+        .set_name("=prelude")
+        .call((message_of, describe, note_lack))
 }
 
 /// All of `redis` that doesn't need the item.

@@ -30,7 +30,7 @@ pub enum Watching {
 impl Session<'_> {
     pub(super) fn watch(&mut self, keys: &[Bytes]) -> Result<Step, Refusal> {
         if self.queued.is_some() {
-            return Err(self.abort_transaction("ERR WATCH inside MULTI is not allowed".into()));
+            return Err("ERR WATCH inside MULTI is not allowed".into());
         }
         let before = std::mem::replace(&mut self.watching, Watching::Refused);
         let database = self.database.ok_or(super::NO_DATABASE)?;
