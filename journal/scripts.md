@@ -9,7 +9,7 @@ the library swallowed "unknown command": a limit of 5 let 50 calls through. Near
 |---|---|
 | In the cell, as the entry is applied | No conflicts. But every replica of every release must agree on all of Lua, and one endless loop stops a cell. Not built |
 | On a gateway's threads, with a hook that counts instructions | The hook never fires inside `string.find`. A pattern such as `a*a*a*...b` runs for years, and four million `a?` overflow the C stack, which would kill the gateway. Not built; `huddle/tests/cluster/scripts.rs` sends both |
-| **In child processes of the gateway** | Chosen. A script is a pure function of the item, so its process can be killed at any point. Stock Lua 5.1.5 is also no longer maintained, and a child holds no password and can open no file |
+| **In child processes of the gateway** | Chosen. A script is a pure function of the item, so its process can be killed at any point. Stock Lua 5.1.5 is also no longer maintained, and a child holds no password and, unless it runs as root, can open no file |
 
 Each run gets a new Lua state. Redis shares one, and patches Lua to make its globals read-only. We use Lua as it is.
 The limit on time counts CPU, so that a busy machine stops no script.

@@ -7,13 +7,14 @@
 //! |---|---|
 //! | `stored` | the disk format |
 //! | `draft` | an item in a form that is cheap to query and change, and each projection of it |
-//! | `operations` | each operation on a draft |
+//! | `operations`, `collections` | each operation on a draft |
 //! | `fields` | a hash's fields, or a set's members |
 //! | `scratch` | an item that is changed outside its cell, and then swapped in |
 //! | `numbers`, `decimal` | counters' arithmetic, and reading a float exactly |
 //!
 //! Nothing here decides that an item has expired: only a delete in the log does (see the cell's `expiry`).
 
+mod collections;
 mod decimal;
 mod draft;
 mod fields;

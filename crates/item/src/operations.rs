@@ -5,20 +5,18 @@
 
 use std::borrow::Cow;
 
-use bytes::Bytes;
 use huddle_wire::UnixMillis;
 use huddle_wire::data::Condition;
 use huddle_wire::item::{
     Contents, Deadline, ExpireIf, Expiry, Item, ItemError, Kind, Operation, Projection, Value,
 };
 use huddle_wire::limits::VALUE_BYTES_MAX;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::collections::{as_fields, body_of, borrowed};
 use super::draft::{Allowance, Body, Draft, count};
-use super::fields::Fields;
 use super::numbers::{Float, parse_integer};
 
-type Yield = Result<Value, ItemError>;
+pub(super) type Yield = Result<Value, ItemError>;
 
 impl<'a> Draft<'a> {
     /// Carries out one operation, and returns what it yields.
@@ -99,7 +97,7 @@ impl<'a> Draft<'a> {
     }
 
     /// Says whether the key existed.
-    fn delete(&mut self) -> bool {
+    pub(super) fn delete(&mut self) -> bool {
         let existed = self.exists();
         (self.body, self.expires_at) = (Body::Absent, None);
         self.is_changed |= existed;
@@ -222,79 +220,6 @@ impl<'a> Draft<'a> {
         self.set_body(Body::String(string.into()));
         Ok(count(length))
     }
-
-    /// Sets all of the fields or none, and says how many are new.
-    fn set_fields(
-        &mut self,
-        kind: Kind,
-        pairs: impl IntoIterator<Item = (&'a [u8], Cow<'a, [u8]>)>,
-    ) -> Result<usize, ItemError> {
-        let mut created = Fields::default();
-        let fields = self.body.fields(kind)?.unwrap_or(&mut created);
-        let pairs = pairs.into_iter();
-        fields.expect_searches(pairs.size_hint().0);
-        let set = |(field, value)| (field, fields.set(field, value));
-        let replaced: Vec<_> = pairs.map(set).collect();
-        if let Err(error) = check_size(fields.encoded_bytes()) {
-            for (field, old) in replaced.into_iter().rev() {
-                match old {
-                    Some(old) => drop(fields.set(field, old)),
-                    None => drop(fields.delete(field)),
-                }
-            }
-            return Err(error);
-        }
-        if created.count() > 0 {
-            self.body = Body::Parsed(kind, created);
-        }
-        let added = replaced.iter().filter(|(_, old)| old.is_none()).count();
-        self.is_changed |= added > 0 || kind == Kind::Hash && !replaced.is_empty();
-        Ok(added)
-    }
-
-    fn delete_fields(&mut self, kind: Kind, names: &[Bytes]) -> Yield {
-        let Some(fields) = self.body.fields(kind)? else { return Ok(count(0)) };
-        fields.expect_searches(names.len());
-        let deleted = names.iter().filter(|name| fields.delete(name)).count();
-        self.is_changed |= deleted > 0;
-        if fields.count() == 0 {
-            self.delete();
-        }
-        Ok(count(deleted))
-    }
-
-    fn pop_members(&mut self, count: u64, seed: u64) -> Yield {
-        let Some(fields) = self.body.fields(Kind::Set)? else { return Ok(Value::Absent) };
-        // Choosing passes over every member.
-        self.allowance.spend(fields.places())?;
-        let mut members: Vec<_> = fields.iter().map(|(member, _)| member).collect();
-        let count = count.min(members.len() as u64) as usize;
-        for place in 0..count {
-            // Every replica must choose the same, so this can't be a library's changeable generator.
-            let random = xxh3_64_with_seed(&(place as u64).to_le_bytes(), seed);
-            let chosen = place + (random % (members.len() - place) as u64) as usize;
-            members.swap(place, chosen);
-        }
-        let popped = members[..count].iter().map(|member| self.allowance.copy(member));
-        let popped: Vec<_> = popped.collect::<Result<_, _>>()?;
-        self.delete_fields(Kind::Set, &popped)?;
-        Ok(Value::List(popped.into_iter().map(Some).collect()))
-    }
-}
-
-/// A new hash or set, and the bytes that it takes.
-fn body_of<'a>(
-    kind: Kind,
-    pairs: impl Iterator<Item = (&'a [u8], Cow<'a, [u8]>)>,
-) -> (Body<'a>, usize) {
-    let mut fields = Fields::default();
-    pairs.for_each(|(field, value)| drop(fields.set(field, value)));
-    let payload_bytes = fields.encoded_bytes();
-    (if fields.count() == 0 { Body::Absent } else { Body::Parsed(kind, fields) }, payload_bytes)
-}
-
-fn as_fields(members: &[Bytes]) -> impl Iterator<Item = (&[u8], Cow<'_, [u8]>)> {
-    members.iter().map(|member| (&member[..], Cow::default()))
 }
 
 /// What adding floats counts toward a draft's allowance. Guessed: software floats take about as
@@ -322,15 +247,11 @@ fn flag(is_true: bool) -> Value {
     Value::Integer(i64::from(is_true))
 }
 
-fn check_size(payload_bytes: usize) -> Result<(), ItemError> {
+pub(super) fn check_size(payload_bytes: usize) -> Result<(), ItemError> {
     if payload_bytes <= VALUE_BYTES_MAX { Ok(()) } else { Err(ItemError::ItemTooLarge) }
 }
 
 fn add_integer(old: Option<&[u8]>, by: i64, if_malformed: ItemError) -> Result<i64, ItemError> {
     let old = old.map_or(Some(0), parse_integer).ok_or(if_malformed)?;
     old.checked_add(by).ok_or(ItemError::Overflow)
-}
-
-fn borrowed(pairs: &[(Bytes, Bytes)]) -> impl Iterator<Item = (&[u8], Cow<'_, [u8]>)> {
-    pairs.iter().map(|(field, value)| (&field[..], Cow::Borrowed(&value[..])))
 }

@@ -1,7 +1,8 @@
 //! `huddle script-runner`: a gateway's child, which runs one script at a time from its standard input.
 //!
 //! Invariants: it exits when its input ends, and when a script has used [`CPU_TIME_MAX`], so it never
-//! outlives its gateway for long. It holds no password or key, and can open no file or socket.
+//! outlives its gateway for long. It holds no password or key. Unless it is root's, it can open no file
+//! or socket.
 
 use std::io::{self, Read, Write};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, channel};
