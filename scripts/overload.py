@@ -1,15 +1,15 @@
 #!/usr/bin/env python3
 """Measures answers through surges of load, and through faults at 70% of capacity.
 
-    sudo taskset -c 0-5 scripts/overload.py gateway servers network faults crowd [--workload bazaar] [--library]
+    sudo taskset -c 0-7 scripts/overload.py gateway servers network faults crowd [--workload bazaar] [--library]
 
   gateway, servers, network   that part is the limit; it is offered 2 and 5 times its capacity, for 6 s each
   faults                      the busiest leader is paused, cut off and killed, and the gateway is paused
   crowd                       closed loops of 100 and 1,500 clients
 
-It needs six cores, and root for a network of its own. Servers, gateways and clients each get their own cores; with
+It needs eight cores, `nft`, and root for a network of its own. Servers, gateways and clients each get their own cores; with
 --library, the clients also get the gateways'. Capacity is the best of two closed loops. A query counts in the second
-in which its right answer arrives. The p99 is *back* from the first of three seconds in a row in which it is within
+in which its right answer arrives. The p99 is *back* from the first second in which it is within
 twice its usual, which is the median of the seconds before any trouble, or 5 ms if that is more.
 """
 
@@ -94,7 +94,8 @@ class Trial:
         self.position = results[0]["next_query"] * parts
         if self.options.verbose:
             print("  answers", *[round(count) for count in arrived[: loads[0][2]]])
-            print("  p99, ms", *[round(row["p99_ms"]) for row in results[0]["timeline"]])
+            print("  fan-out", *[round(row["fanout"], 1) for row in results[0]["timeline"][::3]])
+            print("  p99, ms", *["-" if row["read_errors"] else round(row["p99_ms"]) for row in results[0]["timeline"]])
         return results, arrived
 
     def terms(self):
@@ -109,9 +110,9 @@ class Trial:
 
 @contextlib.contextmanager
 def trial(options, servers=12, split=(3, 4), gateways=1, value_bytes=2048):
-    """`split` says which of the six cores are the servers', the gateways' and the clients'."""
-    cores = sorted(os.sched_getaffinity(0))[:6]
-    words = "--threads", 1, "--gateways", gateways, "--gateway-arg=--threads=1"
+    """`split` says which of the cores are the servers', the gateways' and the clients'."""
+    cores = sorted(os.sched_getaffinity(0))
+    words = "--placement", options.placement, "--threads", 1, "--gateways", gateways, "--gateway-arg=--threads=1"
     with lab.Huddle(options.program, servers, *words) as cluster:
         begun = Trial(options, cluster, (cores[: split[0]], cores[split[0] : split[1]], cores[split[1] :]), value_bytes)
         yield begun
@@ -121,10 +122,8 @@ def trial(options, servers=12, split=(3, 4), gateways=1, value_bytes=2048):
 
 def seconds_until_back(timeline, usual_ms, trouble_ends):
     limit = 2 * max(usual_ms, USUAL_P99_MS_MIN)
-    for second in range(trouble_ends, len(timeline) - 2):
-        if all(row["p99_ms"] <= limit for row in timeline[second : second + 3]):
-            return second - trouble_ends
-    return "never"
+    after = timeline[trouble_ends : trouble_ends + CALM_SECONDS]
+    return next((second for second, row in enumerate(after) if row["p99_ms"] <= limit), "never")
 
 
 def usual_p99_ms(timeline):
@@ -158,11 +157,12 @@ def servers(options):
 
 def network(options):
     with trial(options, value_bytes=512) as it:
+        subprocess.run("ip link set lo mtu 16000".split(), check=True)
         subprocess.run(f"tc qdisc add dev lo root {NETWORK}".split(), check=True)
         try:
             return surges(it)
         finally:
-            subprocess.run("tc qdisc del dev lo root".split(), check=True)
+            subprocess.run("tc qdisc del dev lo root && ip link set lo mtu 65536", shell=True, check=True)
 
 
 def pause(pid, seconds):
@@ -223,6 +223,7 @@ def main():
     parser.add_argument("cases", nargs="+", choices=cases)
     parser.add_argument("--program", default=lab.PROGRAM)
     parser.add_argument("--workload", choices=WORKLOADS, default="tallow")
+    parser.add_argument("--placement", choices=("adaptive", "hash"), default="adaptive")
     parser.add_argument("--library", action="store_true", help="give each client its own router")
     parser.add_argument("--clients", type=int, help="100 by default, and 12 with --library")
     parser.add_argument("--verbose", action="store_true", help="show each second")
@@ -231,7 +232,7 @@ def main():
     if not options.inside:
         os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv, "--inside"])
     lab.prepare()
-    subprocess.run("ip link set lo up mtu 16000".split() if "network" in options.cases else "ip link set lo up".split(), check=True)
+    subprocess.run("ip link set lo up".split(), check=True)
     for name in options.cases:
         print(f"{name} {options.workload}{' library' * options.library}: {cases[name](options)}", flush=True)
 

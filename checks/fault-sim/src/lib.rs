@@ -10,6 +10,8 @@
 //!    drain must end, and every key must be readable. Then each key's history is checked for
 //!    linearizability.
 //!
+//! Some runs then end with more load than the network or the servers can take (`surge`).
+//!
 //! The durations and odds in this crate are guessed. `tests/seeds.rs` requires that they reach the
 //! rare paths and catch every planted bug.
 //!
@@ -31,6 +33,7 @@ mod scenario;
 mod seat_moves;
 mod servers;
 mod stale_exclusion;
+mod surge;
 mod upgrading;
 mod world;
 
@@ -103,6 +106,8 @@ pub struct Options {
     pub mirrors: bool,
     /// Whether one server dies for good.
     pub death: bool,
+    /// Whether every seed ends with a surge, rather than a few.
+    pub surges: bool,
     /// A bug to plant.
     pub bug: Option<Bug>,
     /// Print every step.

@@ -29,6 +29,9 @@ struct Args {
     /// Let one server die for good, and require that the others go on without it.
     #[arg(long)]
     death: bool,
+    /// End every seed of strings with a surge of load, rather than a few.
+    #[arg(long)]
+    surges: bool,
     /// How many to run at once; by default, one for each core.
     #[arg(long)]
     threads: Option<usize>,
@@ -55,6 +58,7 @@ fn main() -> ExitCode {
         reading_threads: args.reading_threads,
         mirrors: args.mirrors,
         death: args.death,
+        surges: args.surges,
         bug: args.plant,
         trace: args.trace,
         stop_at_first: false,

@@ -42,6 +42,8 @@ pub(crate) struct Link {
 pub(crate) enum ToServer {
     Open,
     Request(Request),
+    /// One that has waited too long in its server's queue.
+    OldRequest(Request),
     Control(Control),
     Close,
 }
@@ -81,7 +83,7 @@ impl World {
         for message in repeat.into_iter().chain([message]) {
             let is_delayed = self.should_inject(self.scenario.long_delay_odds);
             let delay = if is_delayed { self.random.random_range(0..3 * SECOND) } else { 0 };
-            let at = self.now + delay + self.latency();
+            let at = self.now + delay + self.latency() + self.network_delay(false);
             self.schedule(at, Event::Peer { from, to, message: Box::new(message) });
         }
     }
@@ -105,15 +107,23 @@ impl World {
         let repeats =
             matches!(what, ToServer::Request(_)) && self.should_inject(self.scenario.repeat_odds);
         for what in repeats.then(|| what.clone()).into_iter().chain([what]) {
+            let (what, delay) = match what {
+                ToServer::Request(it) => match self.server_delay(self.network.links[link].server) {
+                    (delay, true) => (ToServer::OldRequest(it), delay),
+                    (delay, false) => (ToServer::Request(it), delay),
+                },
+                other => (other, 0),
+            };
             self.network.links[link].to_server.push_back(what);
-            let at = self.now + self.latency();
+            let at = self.now + delay + self.latency();
             self.schedule(at, Event::AtServer(link));
         }
     }
 
     pub fn send_to_router(&mut self, link: usize, what: ToRouter) {
+        let delay = self.network_delay(matches!(what, ToRouter::Reply(_)));
         self.network.links[link].to_router.push_back(what);
-        let at = self.now + self.latency();
+        let at = self.now + delay + self.latency();
         self.schedule(at, Event::AtRouter(link));
     }
 

@@ -7,7 +7,7 @@ use huddle_wire::control::Notice;
 use huddle_wire::{RouterId, ServerId, Time};
 use rand::Rng;
 
-use crate::checks::Checked;
+use crate::checks::{Checked, Promise, Violation};
 use crate::network::{Process, ToRouter, ToServer};
 use crate::world::{Clock, Event, MILLISECOND, Micros, World};
 
@@ -122,12 +122,18 @@ impl World {
             }
             Output::Request(server, request) => {
                 let link = *links.get(&(server, Port::Data)).expect("requests go on open links");
-                self.checks.fanout.saw(router, server, &request)?;
+                // A surge's queries share keys, so the observer couldn't tell them apart.
+                if self.surge.is_none() {
+                    self.checks.fanout.saw(router, server, &request)?;
+                }
                 self.send_to_server(link, ToServer::Request(request));
             }
             Output::Control(server, control) => {
                 let link = *links.get(&(server, Port::Peer)).expect("controls go on open links");
                 self.send_to_server(link, ToServer::Control(control));
+            }
+            Output::Answered(ticket, answered) if self.surge.is_some() => {
+                self.end_surge_query(router, ticket, Some(answered))?;
             }
             Output::Answered(ticket, answered) if self.commands.is_some() => {
                 self.reads_answered(router, ticket, &answered)?;
@@ -136,7 +142,12 @@ impl World {
                 self.commands_written(router, ticket, &results);
             }
             Output::Answered(ticket, answered) => self.answered(router, ticket, &answered)?,
-            Output::Refused(_) => unreachable!("the clients' few queries all fit under the limit"),
+            Output::Refused(ticket) if self.surge.is_some() => {
+                self.end_surge_query(router, ticket, None)?;
+            }
+            Output::Refused(_) => {
+                return Err(Violation::new(Promise::Overload, "a light load was refused"));
+            }
             Output::Listed(ticket, page) => self.listed(router, ticket, page)?,
             Output::Written(ticket, results) => self.written(router, ticket, &results),
         }

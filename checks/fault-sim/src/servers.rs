@@ -304,11 +304,11 @@ impl World {
                 self.send_to_router(link, ToRouter::Closed);
                 Ok(())
             }
-            ToServer::Request(request) if is_behind => self
-                .step_server(server, |node, now| node.handle_old_request(now, connection, request)),
-            ToServer::Request(request) => {
+            ToServer::Request(request) if !is_behind => {
                 self.step_server(server, |node, now| node.handle_request(now, connection, request))
             }
+            ToServer::Request(request) | ToServer::OldRequest(request) => self
+                .step_server(server, |node, now| node.handle_old_request(now, connection, request)),
             ToServer::Control(control) => {
                 self.step_server(server, |node, now| node.handle_control(now, connection, control))
             }

@@ -25,6 +25,7 @@ use crate::routers::RouterHost;
 use crate::scenario::Scenario;
 use crate::servers::Server;
 use crate::stale_exclusion::StaleExclusion;
+use crate::surge::{SEEDS_PER_SURGE, Surge};
 use crate::{Options, Tally, Workload};
 
 /// True time, which no process can read.
@@ -106,6 +107,9 @@ pub(crate) struct World {
     pub checks: Checks,
     pub tally: Tally,
     pub is_fault_phase: bool,
+    /// None until the surge begins.
+    pub surge: Option<Surge>,
+    pub ends_with_surge: bool,
     pub has_reading_threads: bool,
     pub death: Option<Death>,
     pub is_injecting_founding_faults: bool,
@@ -141,6 +145,8 @@ impl World {
             checks: Checks::new(&scenario),
             tally: Tally::default(),
             is_fault_phase: true,
+            surge: None,
+            ends_with_surge: options.surges || seed.is_multiple_of(SEEDS_PER_SURGE),
             has_reading_threads: options.reading_threads,
             death,
             is_injecting_founding_faults: false,
@@ -182,7 +188,9 @@ impl World {
         if self.scenario.empties_first_hosts {
             self.empty_first_hosts()?;
         }
-        self.check_histories()
+        self.check_histories()?;
+        let surges = self.ends_with_surge && !self.scenario.empties_first_hosts;
+        if surges { self.run_surge() } else { Ok(()) }
     }
 
     fn await_quiescence(&mut self) -> Checked {

@@ -70,6 +70,8 @@ fn every_promise_holds_and_the_rare_paths_run() {
         "cell: a leader that a router can't reach hands over",
         "router: gave up a write to a former leader",
         "router: a request never left",
+        "router: refused a query that had waited",
+        "sim: a surge was survived",
         "router: a grant came too late",
         "router: a full hint table was refreshed",
         "router: a renewal showed missed revocations",
@@ -204,6 +206,7 @@ fn every_planted_bug_is_caught() {
             }
             Bug::ForgetAnswers => &[Promise::Survival],
             Bug::SwapChangedItem | Bug::WatchMissesAbsentKey => &[Promise::Latest],
+            Bug::AdmitEverything => &[Promise::Overload],
             Bug::NeverSweep => &[Promise::Rest],
             Bug::StageBeyondCapacity | Bug::MirrorBeyondCapacity => &[Promise::Capacity],
             // The simulation has no real files. The store's crash test catches this one.
@@ -223,6 +226,7 @@ fn every_planted_bug_is_caught() {
             reading_threads,
             mirrors: matches!(bug, Bug::MirrorKeepsRevoked | Bug::MirrorBeyondCapacity),
             death: bug == Bug::ForgetAnswers,
+            surges: bug == Bug::AdmitEverything,
             bug: Some(bug),
             stop_at_first: true,
             trace: false,

@@ -30,6 +30,9 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a write waits for a server that no longer leads. Derived: an election takes about 0.7
 /// s, and a former leader that is well learns the outcome a few milliseconds after it.
 const FORMER_LEADER_TIMEOUT: Duration = Duration::from_secs(1);
+/// While queries wait for their turn, a hedge costs the budget this many requests. Measured
+/// (`journal/overload.md`).
+const CROWDED_HEDGE_PRICE: usize = 8;
 
 /// One router.
 pub struct Router {
@@ -272,6 +275,9 @@ impl Router {
             if sent.is_read() {
                 cluster.server(server).note_refused_read();
             }
+            if refusal == Refusal::Overloaded {
+                self.admission.note_overloaded_server(now);
+            }
             return self.fail(now, reply.id, Failure::Refused);
         }
         let Some(sent) = self.take_in_flight(reply.id) else { return };
@@ -372,6 +378,9 @@ impl Router {
             let Some(operation) = self.operations.get_mut(&ticket) else { continue };
             if !operation.has_ended(now) {
                 operation.advance(now, &mut self.shared);
+                if matches!(operation, Operation::Query(query) if !query.awaits_a_reply()) {
+                    self.admission.note_stranded(now, ticket);
+                }
             } else if let Some(operation) = self.operations.remove(&ticket) {
                 self.keys_in_flight -= operation.len();
                 if let Operation::Query(query) = &operation {
@@ -387,11 +396,12 @@ impl Router {
         let already_withheld = self.unhedged.len();
         self.note_late_requests(now);
         let newly_late = self.unhedged.len() - already_withheld;
+        let price = if self.admission.is_crowded(now) { CROWDED_HEDGE_PRICE } else { 1 };
         while let Some(&id) = self.unhedged.front() {
             if let Some(sent) = self.shared.in_flight.get(id)
                 && let Some(operation) = self.operations.get_mut(&sent.ticket)
             {
-                if !self.shared.hedge_budget.try_spend(now, 1) {
+                if !self.shared.hedge_budget.try_spend(now, price) {
                     probe::hit("router: a hedge waits for the budget");
                     break;
                 }

@@ -37,6 +37,8 @@ pub enum Bug {
     ForgetFormatVersion,
     /// A router answers "absent" for a key that it couldn't reach.
     OmitKey,
+    /// A router begins every query at once, however many are running.
+    AdmitEverything,
     /// A router leaves the servers that it was redirected to out of the fan-out.
     UncountedRedirect,
     /// A follower serves a key although its log holds a write to it that isn't applied yet.
@@ -77,7 +79,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 32] = [
+    pub const ALL: [Self; 33] = [
         Self::AcknowledgeBeforeSync,
         Self::CountHeldAsSynced,
         Self::HoldWithoutPending,
@@ -92,6 +94,7 @@ impl Bug {
         Self::InitWithoutListening,
         Self::ForgetFormatVersion,
         Self::OmitKey,
+        Self::AdmitEverything,
         Self::UncountedRedirect,
         Self::ReadPastPendingWrite,
         Self::PublishAfterSending,

@@ -47,6 +47,8 @@ pub enum Promise {
     Rest,
     /// Liveness: beside one server that is dead for good, every group serves or may wait.
     Survival,
+    /// Overload is survived: most of the capacity goes to answers, and they come back after it.
+    Overload,
     /// No assertion in the code fails.
     Invariants,
 }

@@ -48,6 +48,8 @@ pub struct Backlog {
     is_bulk: bool,
     /// What [`Overload`] has said since the latest arrival.
     is_shedding: Option<bool>,
+    /// Whether a read has been refused since the client last had every reply.
+    was_refused: bool,
     refusals_in_a_row: u32,
 }
 
@@ -73,6 +75,14 @@ impl Backlog {
         }
     }
 
+    /// A read has found nothing. A client that has been refused is known not to wait for replies, so
+    /// what it left behind goes on ageing.
+    pub fn note_silence(&mut self, now: impl FnOnce() -> Time) {
+        if self.was_refused {
+            (self.latest_at, self.is_shedding) = (now(), None);
+        }
+    }
+
     /// Whether the last read may have left something in the socket.
     pub fn set_held_back(&mut self, is_held_back: bool) {
         self.held_back_since = is_held_back.then(|| self.held_back_since.unwrap_or(self.latest_at));
@@ -93,6 +103,7 @@ impl Backlog {
             && *self.is_shedding.get_or_insert_with(|| overload.should_shed(now, id, lag))
             && self.refusals_in_a_row < REFUSALS_IN_A_ROW_MAX;
         self.refusals_in_a_row += u32::from(is_refused);
+        self.was_refused |= is_refused;
         is_refused
     }
 
@@ -104,7 +115,8 @@ impl Backlog {
     pub fn note_caught_up(&mut self) {
         self.arrivals.clear();
         self.arrivals.shrink_to(4);
-        (self.received_bytes, self.held_back_since, self.is_bulk) = (0, None, false);
+        (self.received_bytes, self.held_back_since) = (0, None);
+        (self.is_bulk, self.was_refused) = (false, false);
     }
 
     /// Forgets the arrivals before that of the last byte parsed.

@@ -64,6 +64,8 @@ impl Input {
         if count > 0 {
             self.backlog.forget_parsed(bytes_before);
             self.backlog.note_read(clock::now(), count);
+        } else {
+            self.backlog.note_silence(clock::now);
         }
         self.backlog.set_held_back(self.bytes.len() >= bytes_max.min(READ_BYTES_MAX));
         if count > 0 || self.has_ended != had_ended {

@@ -25,8 +25,8 @@ const QUEUE_BYTES_MIN: usize = 32 << 10;
 const STRANGER_QUEUE_BYTES: usize = 1 << 10;
 /// The chunks that work off backlogs on one thread share this many keys to read. Guessed: 20 ms.
 const TURN_KEYS_ALL: usize = 8192;
-/// Each may still go on until it has this many. Guessed: one or two queries.
-const TURN_KEYS_MIN: usize = 100;
+/// Each may still go on until it has this many. Guessed: usually one query.
+const TURN_KEYS_MIN: usize = 64;
 
 impl<S> Connection<'_, S> {
     /// What the queue may hold.

@@ -30,6 +30,12 @@ pub struct Point {
     unknown: u64,
     unavailable: u64,
     full: u64,
+    /// Queries and writes refused for overload, and reads repeated because a server was slow.
+    refusals: u64,
+    hedges: u64,
+    /// As they are now, summed over the threads.
+    queries_waiting: u64,
+    in_flight_limit_bytes: u64,
     /// Not totals, but over the time since the point before; none if there was nothing to time.
     query_latency: Option<Percentiles>,
     write_latency: Option<Percentiles>,
@@ -83,6 +89,10 @@ impl History {
             unknown: failures(Failure::Unknown),
             unavailable: failures(Failure::Unavailable),
             full: failures(Failure::Full),
+            refusals: routers.refusals(gateway),
+            hedges: routers.sum(|all| all.hedges),
+            queries_waiting: routers.sum(|all| all.queries_waiting),
+            in_flight_limit_bytes: routers.sum(|all| all.in_flight_limit_bytes),
             query_latency: Percentiles::of(&latencies.queries),
             write_latency: Percentiles::of(&latencies.writes),
             writes: routers.sum(|all| all.changes),

@@ -1,8 +1,14 @@
 //! The queries that wait for room under the limit, and what the running ones count toward it.
 //!
 //! Queries are admitted in the order in which they came. Nothing is done for one that waits, so
-//! refusing it wastes nothing. A running query stops counting once it is late: otherwise those that
-//! need a dead cell would keep all the others waiting.
+//! refusing it wastes nothing.
+//!
+//! Queries that need a dead cell must not keep all the others waiting. So a query stops counting:
+//!
+//! - when it can send nothing, unless that is because servers are overloaded;
+//! - when it is late and a later one has been answered promptly, which shows that it isn't held up
+//!   by a queue that all share;
+//! - when it is the oldest of several late ones, now and then, so that a later one can be tried.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -26,6 +32,8 @@ const VALUE_BYTES_DIVISOR: usize = 8;
 /// The limit stays under this part of the memory for values. Derived: a query that can be asked
 /// again in parts is cut short at a half.
 const MEMORY_DIVISOR: usize = 4;
+/// How long after a server's refusal queries are taken to wait for busy servers. Guessed.
+const OVERLOAD_REMEMBERED_FOR: Duration = Duration::from_millis(500);
 
 /// A query as it was asked.
 pub(crate) struct WaitingQuery {
@@ -44,15 +52,20 @@ struct RunningQuery {
 
 pub(crate) struct Admission {
     waiting: VecDeque<WaitingQuery>,
-    running: BTreeMap<Ticket, RunningQuery>,
-    /// The running queries before this one are late. The totals are of the others.
-    first_counted: Ticket,
-    counted_queries: usize,
+    /// The running queries that count toward the limit, and those that no longer do.
+    counted: BTreeMap<Ticket, RunningQuery>,
+    uncounted: BTreeMap<Ticket, RunningQuery>,
+    /// The latest query that has been answered promptly, and when the last probe was let through.
+    latest_prompt: Ticket,
+    probed_at: Time,
+    servers_overloaded_until: Time,
     counted_bytes: usize,
     usual_value_bytes: usize,
     limit: Limit,
     /// None if the caller sheds its own backlog.
     shedding: Option<Shedding>,
+    /// Whether a query has been shed since none was waiting.
+    has_shed: bool,
     wait_max: Duration,
 }
 
@@ -60,13 +73,16 @@ impl Admission {
     pub fn new(options: &Options) -> Self {
         Self {
             waiting: VecDeque::new(),
-            running: BTreeMap::new(),
-            first_counted: Ticket(0),
-            counted_queries: 0,
+            counted: BTreeMap::new(),
+            uncounted: BTreeMap::new(),
+            latest_prompt: Ticket(0),
+            probed_at: Time::ZERO,
+            servers_overloaded_until: Time::ZERO,
             counted_bytes: 0,
             usual_value_bytes: FIRST_VALUE_BYTES,
             limit: Limit::new(options.value_bytes_max / MEMORY_DIVISOR),
             shedding: options.sheds_backlog.then(Shedding::default),
+            has_shed: false,
             // The rest is enough for an election.
             wait_max: options.deadline * 2 / 3,
         }
@@ -83,50 +99,86 @@ impl Admission {
 
     /// Takes the oldest query if it has waited too long.
     pub fn pop_refused(&mut self, now: Time) -> Option<WaitingQuery> {
+        self.has_shed &= !self.waiting.is_empty();
         let oldest_at = self.waiting.front()?.arrived_at;
-        let lag = self.waiting.back()?.arrived_at - oldest_at;
+        // Callers who have been refused are known not to wait for their answers.
+        let lag = if self.has_shed { now } else { self.waiting.back()?.arrived_at } - oldest_at;
         let is_shed = self.shedding.as_mut().is_some_and(|shedding| {
             if Shedding::shows_overload(lag) {
                 shedding.begin(now);
             }
             shedding.is_in_spell(now) && Shedding::is_too_old(lag)
         });
+        self.has_shed |= is_shed;
         self.waiting.pop_front_if(|_| is_shed || now - oldest_at > self.wait_max)
     }
 
     /// Takes the oldest query if there is room for it. It then counts as running.
     pub fn pop_admitted(&mut self, now: Time) -> Option<WaitingQuery> {
-        let (queries, bytes) = (self.counted_queries, self.counted_bytes);
+        let (queries, bytes) = (self.counted.len(), self.counted_bytes);
         let query = self.waiting.pop_front_if(|_| self.limit.has_room(queries, bytes))?;
         let bytes = QUERY_BYTES + query.keys.len() * (KEY_BYTES + self.usual_value_bytes);
-        self.running.insert(query.ticket, RunningQuery { admitted_at: now, bytes });
-        self.counted_queries += 1;
+        self.counted.insert(query.ticket, RunningQuery { admitted_at: now, bytes });
         self.counted_bytes += bytes;
+        self.limit.note_running(self.counted.len(), self.counted_bytes);
         Some(query)
     }
 
-    /// Stops counting the queries that have run for `age`.
+    /// A running query has no request out, since no server is fit for one.
+    pub fn note_stranded(&mut self, now: Time, ticket: Ticket) {
+        if now >= self.servers_overloaded_until {
+            self.stop_counting(ticket);
+        }
+    }
+
+    /// Stops counting the queries that have run for `age` and been overtaken, or else one.
     pub fn release_late(&mut self, now: Time, age: Duration) {
-        let counted = self.running.range(self.first_counted..);
-        for (ticket, query) in counted.take_while(|(_, query)| now - query.admitted_at >= age) {
-            self.first_counted = Ticket(ticket.0 + 1);
-            self.counted_queries -= 1;
+        while let Some((&ticket, query)) = self.counted.first_key_value()
+            && now - query.admitted_at >= age
+        {
+            if ticket > self.latest_prompt {
+                if self.waiting.is_empty() || now - self.probed_at < age {
+                    return;
+                }
+                self.probed_at = now;
+            }
+            self.stop_counting(ticket);
+        }
+    }
+
+    fn stop_counting(&mut self, ticket: Ticket) {
+        if let Some(query) = self.counted.remove(&ticket) {
             self.counted_bytes -= query.bytes;
+            self.uncounted.insert(ticket, query);
         }
     }
 
     /// A running query has ended. `value_bytes` is its mean for a key, if every key was answered.
     pub fn finish(&mut self, now: Time, ticket: Ticket, value_bytes: Option<usize>) {
-        let query = self.running.remove(&ticket).expect("every query is admitted");
-        if ticket >= self.first_counted {
-            self.counted_queries -= 1;
-            self.counted_bytes -= query.bytes;
-        }
+        self.limit.note_running(self.counted.len(), self.counted_bytes);
+        let counted = self.counted.remove(&ticket).inspect(|it| self.counted_bytes -= it.bytes);
+        let query = counted.or_else(|| self.uncounted.remove(&ticket)).expect("it was admitted");
         if let Some(value_bytes) = value_bytes {
             self.usual_value_bytes -= self.usual_value_bytes / VALUE_BYTES_DIVISOR;
             self.usual_value_bytes += value_bytes / VALUE_BYTES_DIVISOR;
-            self.limit.observe(now, now - query.admitted_at);
+            let latency = now - query.admitted_at;
+            if latency <= self.limit.target() {
+                self.latest_prompt = self.latest_prompt.max(ticket);
+            }
+            self.limit.observe(now, latency, query.bytes, !self.waiting.is_empty());
         }
+    }
+
+    /// A server has refused a read for overload.
+    pub fn note_overloaded_server(&mut self, now: Time) {
+        self.servers_overloaded_until = now + OVERLOAD_REMEMBERED_FOR;
+        self.limit.note_refusal();
+    }
+
+    /// Whether queries have long been waiting, so that any extra request is at the cost of one.
+    pub fn is_crowded(&self, now: Time) -> bool {
+        self.has_shed
+            || self.waiting.front().is_some_and(|it| Shedding::is_too_old(now - it.arrived_at))
     }
 
     pub fn waiting_queries(&self) -> usize {

@@ -10,9 +10,9 @@ use huddle_wire::Time;
 /// This many replies pay for one extra request. Guessed.
 const REPLIES_PER_REQUEST: i64 = 20;
 /// So does this much time, so that a router that gets no replies still tries. Guessed.
-const TIME_PER_REQUEST: Duration = Duration::from_millis(20);
+const TIME_PER_REQUEST: Duration = Duration::from_millis(200);
 /// The most extra requests that can be saved up. Guessed: more than one server is ever owed.
-const REQUESTS_MAX: i64 = 200;
+const REQUESTS_MAX: i64 = 64;
 const CREDIT_MAX: i64 = REQUESTS_MAX * REPLIES_PER_REQUEST;
 
 #[derive(Debug)]

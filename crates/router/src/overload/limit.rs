@@ -3,6 +3,8 @@
 //! Whatever is full, be it this thread, the servers or the network, more queries at once only make
 //! each take longer. So once a *round* the limit is cut if the median query took longer than the
 //! *target*, and raised otherwise. The median ignores one slow cell that most queries don't need.
+//! As in TCP's slow start, each query that met no queue also raises it at once, so a burst waits
+//! for only a few round trips.
 //!
 //! The target is a little above the *unloaded* latency, so distant servers or slow disks aren't
 //! taken for a queue.
@@ -10,17 +12,29 @@
 use std::time::Duration;
 
 use huddle_wire::Time;
+use huddle_wire::planted::{self, Bug};
 
 /// The queueing that is allowed. Measured (`journal/overload.md`).
 const QUEUE_DELAY: Duration = Duration::from_millis(20);
-/// Derived: a request is hedged after this long at the latest.
-const TARGET_MAX: Duration = Duration::from_millis(250);
-/// Guessed: a few dozen small queries.
-const BYTES_MIN: usize = 128 << 10;
-/// The limit at first, and whenever queries have been fast for a while. Guessed.
-const BYTES_USUAL: usize = 4 << 20;
-/// The unloaded latency rises by this part of the difference in a round. Guessed.
+/// The unloaded latency is taken to be this at first, and never to be more than the second. Guessed;
+/// derived: a queue in the network of twice the highest target still lets leases be renewed.
+const UNLOADED_FIRST: Duration = Duration::from_millis(10);
+const UNLOADED_MAX: Duration = Duration::from_millis(100);
+/// In a round, it rises by this part of the difference. Guessed.
 const UNLOADED_RISE_DIVISOR: u32 = 8;
+/// Guessed: a few small queries.
+const BYTES_MIN: usize = 32 << 10;
+/// While the limit isn't reached, it drifts to this many times what is used, by this part in a
+/// round, and to no less than this. A high limit that was never tried would let the first moments
+/// of a surge fill the network. Guessed.
+const HEADROOM: usize = 3;
+const UNUSED_FALL_DIVISOR: usize = 16;
+const BYTES_IDLE: usize = 512 << 10;
+/// A limit that is reached grows by one of these parts in the first round, by two in the next, and
+/// so on up to the most. It grows by the bytes too, which evens out routers' shares. Guessed.
+const GROWTH_DIVISOR: usize = 32;
+const GROWTH_PARTS_MAX: usize = 8;
+const GROWTH_BYTES: usize = 8 << 10;
 /// The most latencies that are kept for one round's median. Guessed.
 const SAMPLES_MAX: usize = 256;
 
@@ -28,8 +42,8 @@ const SAMPLES_MAX: usize = 256;
 pub(super) struct Limit {
     bytes: usize,
     bytes_max: usize,
-    /// None until the first round has ended.
-    unloaded_latency: Option<Duration>,
+    unloaded_latency: Duration,
+    growth_parts: usize,
     round: Round,
 }
 
@@ -37,6 +51,7 @@ pub(super) struct Limit {
 struct Round {
     ends_at: Time,
     latencies: Vec<Duration>,
+    refusals: usize,
     peak_bytes: usize,
     /// Whether more queries ran at once than the lowest limit allows.
     was_loaded: bool,
@@ -46,56 +61,95 @@ struct Round {
 impl Limit {
     pub fn new(bytes_max: usize) -> Self {
         let bytes_max = bytes_max.max(BYTES_MIN);
-        let bytes = BYTES_USUAL.min(bytes_max);
-        Self { bytes, bytes_max, unloaded_latency: None, round: Round::default() }
+        let bytes = BYTES_IDLE.min(bytes_max);
+        Self {
+            bytes,
+            bytes_max,
+            unloaded_latency: UNLOADED_FIRST,
+            growth_parts: 0,
+            round: Round::default(),
+        }
     }
 
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
+    /// How long a query may take before it counts as slow.
+    pub fn target(&self) -> Duration {
+        self.unloaded_latency * 3 / 2 + QUEUE_DELAY
+    }
+
     /// Whether another query may begin beside `queries` that have asked for `bytes`. Two always
     /// may, so that one is served while the other's values are used.
     pub fn has_room(&mut self, queries: usize, bytes: usize) -> bool {
-        let has_room = queries < 2 || bytes < self.bytes;
-        self.round.peak_bytes = self.round.peak_bytes.max(bytes);
-        self.round.was_loaded |= has_room && queries >= 2 && bytes >= BYTES_MIN;
+        let has_room = queries < 2 || bytes < self.bytes || planted::is_on(Bug::AdmitEverything);
         self.round.was_reached |= !has_room;
         has_room
     }
 
-    /// A query has been answered, `latency` after it was admitted.
-    pub fn observe(&mut self, now: Time, latency: Duration) {
+    /// So many queries count toward the limit now, as `bytes`.
+    pub fn note_running(&mut self, queries: usize, bytes: usize) {
+        self.round.peak_bytes = self.round.peak_bytes.max(bytes);
+        self.round.was_loaded |= queries > 2 && bytes - bytes / queries >= BYTES_MIN;
+    }
+
+    /// A server has refused a read for overload.
+    pub fn note_refusal(&mut self) {
+        self.round.refusals += 1;
+    }
+
+    /// A query of `bytes` has been answered, `latency` after it was admitted.
+    pub fn observe(&mut self, now: Time, latency: Duration, bytes: usize, others_wait: bool) {
+        if others_wait && self.met_no_queue(latency) {
+            self.bytes = self.bytes_max.min(self.bytes + bytes);
+        }
         if self.round.latencies.len() < SAMPLES_MAX {
             self.round.latencies.push(latency);
         }
         if now >= self.round.ends_at {
-            self.end_round(now);
+            self.end_round();
+            self.round.ends_at = now + self.target();
         }
     }
 
-    fn end_round(&mut self, now: Time) {
+    fn met_no_queue(&self, latency: Duration) -> bool {
+        latency < self.unloaded_latency + QUEUE_DELAY / 4
+    }
+
+    fn end_round(&mut self) {
         let mut round = std::mem::take(&mut self.round);
         let middle = round.latencies.len() / 2;
         let median = *round.latencies.select_nth_unstable(middle).1;
-        let unloaded = self.unloaded_latency.get_or_insert(median);
-        if median < *unloaded {
-            *unloaded = median;
-        } else if !round.was_loaded {
-            *unloaded += (median - *unloaded) / UNLOADED_RISE_DIVISOR;
-        }
-        let target = (*unloaded * 3 / 2 + QUEUE_DELAY).min(TARGET_MAX);
-        let bytes = if median > target {
-            let share = target.div_duration_f64(median).clamp(0.5, 0.9);
-            (self.bytes.min(round.peak_bytes) as f64 * share) as usize
-        } else if !round.was_reached {
-            self.bytes.max(BYTES_USUAL.min(2 * self.bytes))
-        } else if median < target / 2 {
-            self.bytes + self.bytes / 2
+        let was_refused = round.refusals > middle;
+        self.follow_unloaded_latency(median, round.was_loaded || was_refused);
+        let is_slow = median > self.target() || was_refused;
+        let grows = round.was_reached && !is_slow;
+        self.growth_parts = if grows { GROWTH_PARTS_MAX.min(self.growth_parts + 1) } else { 0 };
+        let bytes = if is_slow {
+            let share = self.target().div_duration_f64(median).clamp(0.5, 0.9);
+            let bytes = (self.bytes.min(round.peak_bytes) as f64 * share) as usize;
+            // A stall under a light load is no reason to hold queries back afterwards.
+            if round.was_reached { bytes } else { bytes.max(self.bytes.min(BYTES_IDLE)) }
+        } else if grows {
+            self.bytes + self.bytes / GROWTH_DIVISOR * self.growth_parts + GROWTH_BYTES
         } else {
-            self.bytes + self.bytes / 16 + BYTES_MIN / 8
+            let highest = if self.met_no_queue(median) { 2 * self.bytes } else { self.bytes };
+            let lowest = self.bytes - self.bytes / UNUSED_FALL_DIVISOR;
+            BYTES_IDLE.max(HEADROOM * round.peak_bytes).clamp(lowest, highest)
         };
         self.bytes = bytes.clamp(BYTES_MIN, self.bytes_max);
-        self.round.ends_at = now + target;
+    }
+
+    /// It falls quickly. It rises slowly, and only if this router can't have made a queue.
+    fn follow_unloaded_latency(&mut self, median: Duration, may_be_queue: bool) {
+        let unloaded = self.unloaded_latency;
+        if median < unloaded {
+            self.unloaded_latency = ((unloaded + median) / 2).min(2 * median);
+        } else if !may_be_queue {
+            // One long stall says nothing of distance.
+            let rise = (median - unloaded).min(unloaded + QUEUE_DELAY) / UNLOADED_RISE_DIVISOR;
+            self.unloaded_latency = (unloaded + rise).min(UNLOADED_MAX);
+        }
     }
 }

@@ -39,6 +39,12 @@ const errorsChart = new Chart(byId("errors-chart"), [
   { field: "errors", colour: "limit" },
   { field: "failures", colour: "down", filled: true },
 ], whole);
+const overloadChart = new Chart(byId("overload-chart"), [
+  { field: "hedges", colour: "moved" },
+  { field: "waiting", colour: "filled" },
+  { field: "refusals", colour: "down", filled: true },
+], short);
+const limitChart = new Chart(byId("limit-chart"), [{ field: "limit", colour: "gathered", filled: true }], decimal);
 
 let secondsShown = 180;
 let points = [];
@@ -59,6 +65,10 @@ function between(earlier, later) {
     queries: perSecond("queries"),
     errors: perSecond("errors"),
     failures: sum(FAILURES.map(perSecond)),
+    refusals: perSecond("refusals"),
+    hedges: perSecond("hedges"),
+    waiting: later.queries_waiting,
+    limit: later.in_flight_limit_bytes / 2 ** 20,
     writes: perSecond("writes"),
     moved: later.moves_last_minute,
     budget: later.move_budget,
@@ -69,7 +79,8 @@ function showCharts() {
   for (const button of byId("spans").children) {
     button.setAttribute("aria-pressed", Number(button.dataset.seconds) === secondsShown);
   }
-  for (const chart of [fanoutChart, movesChart, latencyChart, errorsChart]) chart.show(points, secondsShown);
+  const charts = [fanoutChart, movesChart, latencyChart, errorsChart, overloadChart, limitChart];
+  for (const chart of charts) chart.show(points, secondsShown);
 }
 
 function showFigure(name, figure, note) {

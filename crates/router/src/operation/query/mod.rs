@@ -129,6 +129,10 @@ impl Query {
         (self.unanswered == 0).then(|| self.value_bytes / self.keys.len().max(1))
     }
 
+    pub fn awaits_a_reply(&self) -> bool {
+        self.search.per_key.iter().any(|key_search| matches!(key_search.stage, Stage::Sent(_)))
+    }
+
     pub fn has_ended(&self, now: Time) -> bool {
         self.unanswered == 0 || self.too_large || self.search.deadline <= now
     }
