@@ -71,6 +71,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [scale](scale.md) | What broke on the way to a thousand servers? |
 | [storms](storms.md) | What do reads wait for when every cell aims at one? |
 | [full-network](full-network.md) | Why do answers collapse when the network is offered more than it carries? |
+| [overload](overload.md) | How do gateways and routers stay useful when they are offered too much? |
 
 ## The checks
 

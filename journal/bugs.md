@@ -709,6 +709,21 @@ with four busy loops. It was the *last* `HSET`, of only 9,715 fields: indexing t
 so the leader was replaced with the write in its log. The answer was right. The index is now sized once, a large `HSET` no longer searches the list
 32 times first, and debug builds optimise the crate `item`. The test is unchanged.
 
+## Overload never ended
+
+Shown by `many_streams_that_outrun_the_gateway_are_refused_and_a_waiting_client_is_not` and the simulation's `--surges`. Late requests caused hedges, and waiting
+commands took the memory that their own values needed. [The journal](overload.md) has the cure.
+
+## A long pipeline waited in a circle
+
+Shown by `a_client_that_sends_a_long_pipeline_before_it_reads_is_answered`. The gateway stopped running commands at 8 MiB of unread replies, and stopped reading at 32 MiB of
+commands, so both sides waited for a minute. It now sees that state, and lets replies pile up while it has room.
+
+## Strangers used up the buffers
+
+Shown by `strangers_that_dont_read_their_errors_take_nothing_from_a_client_that_has_logged_in`. 8 KB of nonsense made 200 KB of errors, which counted toward everybody's
+budget. Connections that haven't logged in now have their own, and only a few of their commands are parsed at a time.
+
 ## Open
 
 None is known.

@@ -1,6 +1,8 @@
 # What happens when the network is full?
 
-**The problem, which is not solved.** A rehearsal of the large run offered 48 machines more bytes than their network
+This is how things stood in 0.3. [Overload](overload.md) has the cure, and the script that has replaced the one below.
+
+**The problem.** A rehearsal of the large run offered 48 machines more bytes than their network
 carried: 36,000 queries a second, with values of 1 KB. The answers didn't level off at what it could carry. They rose to
 28,000 a second, and then fell to 200, while servers answered seven times as many requests as usual. Some cells elected new
 leaders. No answer was wrong.
