@@ -1,7 +1,8 @@
-/* Makes one process's disk hang or fill up. stalls.py builds this and loads it with LD_PRELOAD.
+/* Makes one process's disk slow, hang or fill up. stalls.py and writes.py build this and load it with LD_PRELOAD.
  *
  * While the file named by HANG_SYNCS_WHILE exists, syncs don't return. While the one named by
- * FAIL_WRITES_WHILE exists, writes to files fail with ENOSPC. */
+ * FAIL_WRITES_WHILE exists, writes to files fail with ENOSPC. With SLOW_SYNCS_WHILE each sync takes
+ * 200 ms longer, and with STALL_SYNCS_WHILE one in a hundred takes 20 ms longer. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -18,6 +19,8 @@ static int is_on(const char *variable) {
 static int hangs_first(int file) {
     (void)file;
     while (is_on("HANG_SYNCS_WHILE")) usleep(10000);
+    if (is_on("SLOW_SYNCS_WHILE")) usleep(200000);
+    if (is_on("STALL_SYNCS_WHILE") && arc4random_uniform(100) == 0) usleep(20000);
     return 0;
 }
 
