@@ -44,6 +44,9 @@ Where an option lost by argument and was never built, its entry says so.
 | [stalls](stalls.md) | How long does each fault of one server stop its cell? |
 | [transfers](transfers.md) | How is a replica rebuilt without filling or slowing the giver? |
 | [leases](leases.md) | When may one server answer alone? |
+| [slow-disks](slow-disks.md) | How does a slow disk slow only what needs it? |
+| [reads-without-a-leader](reads-without-a-leader.md) | How do reads go on during an election, and why is that safe? |
+| [cheap-entries](cheap-entries.md) | Which of a log entry's packets, syncs and wake-ups can go? |
 | [follower-reads-and-copies](follower-reads-and-copies.md) | How do several readers never go back in time? |
 | [expiry](expiry.md) | How does a key expire for good, whatever the clocks do? |
 | [scripts](scripts.md) | How do Lua and `WATCH` work on an item that may move, with no Lua on the servers? |

@@ -723,6 +723,11 @@ commands, so both sides waited for a minute. It now sees that state, and lets re
 
 Shown by `strangers_that_dont_read_their_errors_take_nothing_from_a_client_that_has_logged_in`. 8 KB of nonsense made 200 KB of errors, which counted toward everybody's
 budget. Connections that haven't logged in now have their own, and only a few of their commands are parsed at a time.
+## One slow follower slowed the other two, and three slow disks stopped reads
+
+Found by trying 0.3 from outside, and shown by `crates/replica/tests/group/slow_disks.rs`. The follower was sent 32 appends for each of its
+syncs, fell behind the log, and was rebuilt, for which writes are throttled. With three slow disks, the leader took a follower's lucky
+sync for a sign that its own disk was worse, and handed over again and again. [The cures](slow-disks.md).
 
 ## Open
 

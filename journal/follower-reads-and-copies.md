@@ -15,7 +15,8 @@ reads at the leader, answers of "absent", conditions of later writes, and proofs
    table only ever holds what everybody may see, and no path has anything to check.
 
 We built only the second. For an item that an unapplied entry touches, a follower sends the router
-to the leader. At first it held the read back instead: [speed.md](speed.md) says why that lost.
+to the leader. At first it held the read back instead: [speed.md](speed.md) says why that lost. Since 0.4 it
+[waits briefly](choosing-a-replica.md#sparing-the-leader-04) again.
 
 ## What it costs
 

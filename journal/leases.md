@@ -60,4 +60,6 @@ Since 0.3 the last row is the time until another leads, and [writes don't wait](
 The last three are bounds that the tests assert. The worst election misses the aim of 850 ms. The
 third row is the price of follower reads: without them, a dead follower would delay nothing.
 
+Since 0.4 a [slow follower](slow-disks.md) delays no write, and [reads go on](reads-without-a-leader.md) while no lease does.
+
 The planted bugs `ReadOnExpiredLease` and `IgnoreLeaseHolders` are both caught by the first seed.

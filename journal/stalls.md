@@ -53,7 +53,7 @@ have a trickle of their own.
 
 It applied an entry only once its own disk had it, because the Raft library asserts that. Two followers'
 disks are enough, so it now applies the entry, and tells the library later. It may run a log's size
-(16 MiB) ahead of its disk, and still hands over after 1 s. That bound is the 1.15 s under bulk writes.
+(16 MiB; 64 since 0.4) ahead of its disk, and still hands over after 1 s. That bound is the 1.15 s under bulk writes.
 A leader whose *table* has had no room for 1 s, while both followers have, hands over too; it took 10 s.
 
 ## What is left
