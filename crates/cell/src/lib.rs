@@ -127,7 +127,7 @@ use pending::Pending;
 use proposal::Requester;
 use reachability::Reachability;
 use reading::{Advised, WaitingReads};
-pub use reading::{Reader, Served};
+pub use reading::{Reader, Served, WaitCounts};
 use round::Round;
 
 /// Which replica this is.

@@ -95,6 +95,17 @@ fn measure(server: &Server) -> Registry {
         ("mirror_fills", "Copies that it has fetched", mirror.fills),
         ("mirror_revoked", "Copies that a write or a move has revoked", mirror.revoked),
     ]);
+    if let Some(waits) = node.cell().map(|cell| cell.wait_counts()) {
+        counters.extend([
+            ("reads_vouched", "Reads without a lease, for which a peer vouched", waits.vouched),
+            ("reads_met_write", "Reads of a key with a pending write", waits.met_write),
+            (
+                "reads_sent_to_leader",
+                "Those that waited in vain, or not at all",
+                waits.sent_to_leader,
+            ),
+        ]);
+    }
     if let Some(cell) = status.cell {
         gauges.extend([
             ("cell", "The cell in which it has a seat", cell.id.0.into()),

@@ -20,6 +20,7 @@ use huddle_wire::{KeyHash, RouterId, Time, UnixMillis};
 use self::answers::{Holdings, ReadAuthority, ReadResults, is_served};
 pub(crate) use self::reader::Advised;
 pub use self::reader::{Reader, Served};
+pub use self::waiting::WaitCounts;
 pub(crate) use self::waiting::WaitingReads;
 use crate::Cell;
 use crate::context::Context;

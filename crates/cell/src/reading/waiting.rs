@@ -35,6 +35,18 @@ pub(crate) struct WaitingReads {
     reads: Vec<WaitingRead>,
     /// An entry that a read has waited for in vain.
     held_up_index: u64,
+    counts: WaitCounts,
+}
+
+/// How many reads have met each wait, since the process started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WaitCounts {
+    /// Those that came without a lease, and for which a peer vouched.
+    pub vouched: u64,
+    /// Those that had a key with a pending write.
+    pub met_write: u64,
+    /// Those of them that were sent to the leader.
+    pub sent_to_leader: u64,
 }
 
 #[derive(Debug)]
@@ -66,6 +78,11 @@ impl WaitingReads {
 }
 
 impl Cell {
+    /// For the server's metrics.
+    pub fn wait_counts(&self) -> WaitCounts {
+        self.waiting_reads.counts
+    }
+
     /// Takes a read that no lease covers.
     pub(super) fn read_after_check(&mut self, now: Time, requester: Requester, read: Read) {
         let check = self.context.replica.request_read_check(now);
@@ -81,10 +98,11 @@ impl Cell {
         let Some(index) = self.last_pending_entry(&read) else {
             return self.serve(now, requester, &read, PendingKeys::Answer);
         };
+        self.waiting_reads.counts.met_write += 1;
         self.context.replica.ask_to_apply(index);
         let is_held_up = self.context.replica.applied() < self.waiting_reads.held_up_index;
         if is_held_up || !self.waiting_reads.has_room() {
-            return self.serve(now, requester, &read, PendingKeys::AskLeader);
+            return self.serve_all_but_pending(now, requester, &read);
         }
         probe::hit("cell: a read waited for a pending write");
         let (awaits, until) = (Awaited::Entry { index }, now + ENTRY_WAIT);
@@ -97,6 +115,7 @@ impl Cell {
             let (requester, replica) = (waiting.requester, &self.context.replica);
             match waiting.awaits {
                 Awaited::Check(check) if replica.has_passed(check) => {
+                    self.waiting_reads.counts.vouched += 1;
                     self.read_after_pending(now, requester, waiting.read);
                 }
                 Awaited::Entry { index } if index <= replica.applied() => {
@@ -106,10 +125,15 @@ impl Cell {
                 Awaited::Check(_) => self.context.refuse(requester, Refusal::NotReady),
                 Awaited::Entry { index } => {
                     self.waiting_reads.held_up_index = index;
-                    self.serve(now, requester, &waiting.read, PendingKeys::AskLeader);
+                    self.serve_all_but_pending(now, requester, &waiting.read);
                 }
             }
         }
+    }
+
+    fn serve_all_but_pending(&mut self, now: Time, requester: Requester, read: &Read) {
+        self.waiting_reads.counts.sent_to_leader += 1;
+        self.serve(now, requester, read, PendingKeys::AskLeader);
     }
 
     fn last_pending_entry(&self, read: &Read) -> Option<u64> {
