@@ -121,3 +121,30 @@ read went target, home, source, target: worse than having learned nothing. They 
 Through a gateway with 4 threads, at 48 servers and 3,000 queries a second, `huddle_redirects_total` for 24,000
 queries went from 4,372 to 2,134 on `tallow`, and from 31,035 to 28,057 on `bazaar` (`scale=0.1`; one run each,
 on a crowded machine, with other changes between the two builds). We didn't find what `bazaar`'s rest is.
+
+## Sparing the leader (0.4)
+
+On separate machines, full leaders still answered half as many reads as their followers. We changed three things:
+
+- **An old report of load moves toward the cell's latest,** and no longer toward zero. Before, the replica that a router had asked least
+  looked idlest, so a router that seldom reads a cell gave its leader a third, however busy.
+- **A leader's weight has a handicap,** of up to a half, that grows with the cell's load. A router steers by the difference in load, so without
+  one, some difference always remains.
+- **A follower holds a read for up to 5 ms** while a write to one of its keys ends (`cell/src/reading/waiting.rs`). That [lost in 0.1](speed.md),
+  when a read that had waited in vain was refused. Now it gets the other keys, and later readers of a write that is held up don't wait.
+
+48 one-core machines, at about 70% of 0.3's peak, with `scripts/peak.py`: `tallow,scale=0.5,hours=2` at 15,000 queries a second, and
+`bazaar,scale=0.3,hours=2` at 7,500. Each cell is the median leader's and follower's CPU in percent, and then the p99 in ms. Each is one run.
+
+| | `tallow` | `bazaar` |
+|---|---|---|
+| with only the last of the three (`700b9c7`) | 50, 43; 26 | 51, 42; 43 |
+| and [cheaper entries](cheap-entries.md), and the first | 45, 42; 32 | 46, 40; 30 |
+| **and the handicap** | 42, 45; 41, and again 39, 41; 20 | 43, 39; 34, and again 43, 40; 46 |
+| instead, the leader only if both followers owe a read | 25, 47; 27 | 39, 40; 82 |
+| instead, only if both owe four | | 41, 41; 32 |
+
+The aim was a leader at most 1.15 times as busy as a follower. That went from 1.16 and 1.21 to about 0.94 and 1.09. **The p99 shows no gain:** it differs more
+between two runs of one build than between builds. The last two rows were never committed. They leave a quarter of a cell's CPU unused on `tallow`.
+On `bazaar` a leader still got 650 reads a second, which ask for copies or for advice on them, and 760 other messages from routers. In every variant
+there, three quarters of the slow queries had waited for a leader.

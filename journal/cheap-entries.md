@@ -1,0 +1,56 @@
+# Fewer packets, syncs and wake-ups for a log entry
+
+## The problem
+
+On separate machines, leaders were full while their followers weren't, and a leader sent 600 messages a second to its peers for 80 entries.
+A profile of a cell that only takes writes was flat: switching threads 18%, syncs 20%, sends 7%, and no function of ours above 0.5%. An entry
+costs what it costs to wake a cold process, so we counted what wakes one:
+
+- six messages: an append, an acknowledgement and the news that it is applied, for each follower;
+- **a second packet for each,** which we had never counted. Links went one way, so TCP had no answer to put its acknowledgement on;
+- three syncs, each of which wakes the log's thread, sleeps up to three times for the disk, and wakes the node's thread.
+
+## What we do
+
+- **The leader syncs only with its pings.** A write waits for both followers anyway, and their two disks commit it. If one is
+  [late](slow-disks.md) or has no lease, the leader syncs at once. The coordinator, which has few entries, always does.
+- **News of an applied write rides with the next append or ping** (`replica/src/announcements.rs`). A follower whose reader waits for it
+  asks, and is then told at once of the next eight entries too. Steps of moves are always announced at once, since proofs depend on them.
+- **Two servers share one connection** (`server/src/outbound`). The one with the higher id answers on the connection that the other opened.
+
+## Figures
+
+    scripts/writes.py cost --program PROGRAM
+
+100 single writes a second, on a quiet machine with a real disk, old and new in turn. Pings and the reply to the router are included.
+
+| for each write | 0.3 (`a543db7`) | now |
+|---|---|---|
+| packets, from all three | 14.4, 13.8, 14.4 | 6.4, 6.6, 6.6 |
+| the leader's wake-ups | 7.7, 7.7, 7.9 | 4.5, 4.6, 4.6 |
+| a follower's | 7.2, 7.1, 7.2 | 6.5, 6.5, 6.5 |
+| the leader's CPU, ms | 0.71, 0.72, 0.73 | 0.52, 0.49, 0.53 |
+| a follower's | 0.47, 0.46, 0.47 | 0.45, 0.44, 0.47 |
+| p99 of writes, ms | 2.7, 3.0, 2.9 | 3.1, 2.7, 3.2 |
+
+Packets fell by 54%, but **CPU on loopback by only 14%**: a follower's cost is its sync, which is still there. Step by step, riding news took the
+packets from 13.9 to 10.0, and sharing to 6.0. The count of *messages* hardly changed, since news that rides is still a message.
+[Choosing a replica](choosing-a-replica.md#sparing-the-leader-04) has the effect on separate machines, where packets are dear.
+
+## What lost
+
+- **The leader doesn't even write until its ping.** That was one wake-up less. But a test of the override failed: it kills all three servers, and
+  trusts only the leader's disk, which then lacked the last write. No promise covers that, but the slack is worth a wake-up. The leader now
+  writes at once, so only a power cut can leave its disk 0.1 s behind.
+- **A lazy follower instead of a lazy leader.** As many syncs and wake-ups in all, by our count, but more of them on the leader. Not built.
+- **Delaying TCP's acknowledgements** with `TCP_QUICKACK`. Linux still acknowledges every second small message, and the option must be set again
+  after each read. Not built.
+- **Log files filled with zeros ahead,** so that a sync changes no extent. In a loop of small appends on ext4, a sync slept 3.0 times instead of 3.5,
+  and took no less CPU.
+
+A trap: tokio's timer, once reset to a later time, still wakes the thread at the earlier one. The deadline for a late follower would thus
+have cost a wake-up for each entry. The server now replaces its timer.
+
+## What is left
+
+A follower wakes six times for an entry: five are its sync. Only waiting for more entries to share it would help, and a write would wait as long.
