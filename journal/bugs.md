@@ -671,6 +671,11 @@ Found by the fault simulation with `--death`, in 1 of about 80,000 seeds, and sh
 roll call refused writes before the cell saw them. A repeated frame was then applied, and so was the router's next try. TCP repeats no frame, but
 a bug in our TLS once did. The node now remembers writes before anything can refuse them.
 
+## A full cell kept a new one from getting any slots
+
+Found by the fault simulation, in a cluster whose cells were nearly full. A cell offers one run of slots at a time, the longest, and its target declined it for ever. The run
+for a new cell waited behind it. Runs for a cell that is home to nothing now come first (`a_cell_that_is_home_to_nothing_gets_slots_first`). A full target still delays other runs.
+
 ## One death left a cell down
 
 Five ways were found by trying 0.3 from outside, and a sixth by the tests for those, `crates/node/tests/cluster/deaths.rs`.

@@ -149,7 +149,8 @@ impl Bids {
 
     fn directive(&self, now: Time, latest: &LatestReport, state: &State) -> Option<Output> {
         let (cell, layout) = (latest.report.cell, state.layout.as_ref()?);
-        let handover = homes::next_handover(&layout.goal, cell, &latest.report.slots);
+        let handover =
+            homes::next_handover(&layout.goal, &layout.map.homes, cell, &latest.report.slots);
         let mut drain = Drain::default();
         if layout.map.cell(cell)?.stage == CellStage::Draining {
             let recent = self.latest.keys().filter_map(|&other| self.recent(now, other));

@@ -62,14 +62,18 @@ pub(crate) fn slot_count(slots: SlotRange) -> usize {
 }
 
 /// The longest run of slots that `cell` holds and the goal puts elsewhere. A slot that is too
-/// crowded to be handed over thus comes last, and doesn't hold up the rest.
+/// crowded to be handed over thus comes last, and doesn't hold up the rest. Runs for a cell that is
+/// in none of `homes` come first, so that a full cell doesn't keep a new one from getting any.
 pub(crate) fn next_handover(
     goal: &Homes,
+    homes: &Homes,
     cell: CellId,
     held: &[(SlotRange, u32)],
 ) -> Option<(SlotRange, CellId)> {
     let runs = held.iter().flat_map(|&(slots, _)| goal.runs_within(slots));
-    runs.filter(|&(_, home)| home != cell).max_by_key(|(slots, _)| slots.last.0 - slots.first.0)
+    let has_none = |target| homes.runs().all(|(_, home)| home != target);
+    let due = runs.filter(|&(_, target)| target != cell);
+    due.max_by_key(|&(slots, target)| (has_none(target), slot_count(slots)))
 }
 
 /// How often each slot had been handed to a new home when the map last followed it. Reports may
@@ -127,6 +131,15 @@ mod tests {
 
     fn range(first: u16, last: u16) -> SlotRange {
         SlotRange { first: Slot(first), last: Slot(last) }
+    }
+
+    #[test]
+    fn a_cell_that_is_home_to_nothing_gets_slots_first() {
+        let (homes, mut goal) = (Homes::even(2), Homes::even(2));
+        goal.assign(range(0, 99), CellId(1));
+        goal.assign(range(100, 109), CellId(2));
+        let next = next_handover(&goal, &homes, CellId(0), &[(range(0, 999), 0)]);
+        assert_eq!(next, Some((range(100, 109), CellId(2))));
     }
 
     fn homes_of(homes: &Homes) -> impl Iterator<Item = CellId> {
