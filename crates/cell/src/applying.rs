@@ -100,7 +100,10 @@ impl Cell {
                     let Applied::Decided(id) = step else { continue };
                     let released =
                         self.context.state.outgoing.get(id).into_iter().flat_map(|it| &it.released);
-                    released.for_each(|(key, _)| self.recent.forget(KeyHash::of(key)));
+                    for hash in released.map(|(key, _)| KeyHash::of(key)) {
+                        self.recent.forget(hash);
+                        self.feed.forget(hash);
+                    }
                 }
             }
             self.meter.work.items_arrived += arrived.len() as u64;

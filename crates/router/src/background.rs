@@ -10,13 +10,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use huddle_wire::control::{Control, HintList, Notice};
+use huddle_wire::data::News;
 use huddle_wire::{CellId, KeyHash, Map, Placement, ServerId, Time, probe};
 
 use crate::Output;
 use crate::common::Askers;
 use crate::hints::fetch::{Cursor, HintFetch};
 use crate::hints::refresh::HintRefresh;
-use crate::shared::{Shared, Sighting};
+use crate::hints::{HINTS_PER_LOCK, news};
+use crate::shared::Shared;
 use crate::subscriptions::Subscriptions;
 
 /// How often the router asks for the cluster's prices and for a newer map. Guessed: as often as
@@ -26,9 +28,6 @@ const PRICES_INTERVAL: Duration = Duration::from_secs(1);
 const MAP_INTERVAL_MIN: Duration = Duration::from_millis(50);
 /// With fewer cells, sampling could cost more round trips than it saves servers. Guessed.
 const SAMPLING_CELLS_MIN: usize = 5;
-/// The most hints that are changed under one hold of their lock. Guessed: a query then waits about
-/// as long as its own look-ups take.
-const HINTS_PER_LOCK: usize = 128;
 
 #[derive(Default)]
 pub(crate) struct Background {
@@ -142,11 +141,12 @@ impl Background {
                 if cell == subscribed_cell =>
             {
                 shared.cluster.map_is_old |= map_version > shared.cluster.map().version;
-                if self.subscriptions.handle_feed(now, cell, after, through) {
+                self.subscriptions.handle_feed(now, cell);
+                let seen_through = shared.common.feeds.read().seen_through(cell);
+                if seen_through.is_none_or(|seen| after > seen) {
                     self.begin_fetch(cell, shared);
                 }
-                shared.counters.feed_items += arrived.len() as u64;
-                take_arrivals(cell, &arrived, shared);
+                news::take(now, News { cell, through, arrived }, shared);
             }
             Notice::Hints { cell, list, owned, next } if cell == subscribed_cell => {
                 take_page(cell, list, &owned, shared);
@@ -245,15 +245,6 @@ impl Background {
         self.live_cells = shared.cluster.map().live_cells().count();
         self.subscriptions.follow_map(now, &mut shared.cluster);
         self.fetch.retain(|cursor| shared.cluster.seats(cursor.cell).is_some());
-    }
-}
-
-fn take_arrivals(cell: CellId, arrived: &[KeyHash], shared: &mut Shared) {
-    for hashes in arrived.chunks(HINTS_PER_LOCK) {
-        shared.common.hints.read().prefetch(hashes.iter().copied());
-        let sighting = |&hash| Sighting { hash, cell, hint_was_wrong: false };
-        shared.sightings.extend(hashes.iter().map(sighting));
-        shared.learn_places();
     }
 }
 

@@ -51,7 +51,7 @@ pub(crate) struct Cluster {
     /// The cells that give mirrors, in the order that all routers share.
     mirror_cells: Vec<CellId>,
     /// It has the leaders.
-    common: Arc<Common>,
+    pub common: Arc<Common>,
     servers: FxHashMap<ServerId, Server>,
     /// The last result of [`Self::workload`], and until when it is used.
     workload: (Workload, Time),

@@ -18,6 +18,7 @@ use huddle_wire::{Map, RequestId, RouterId, ServerId, Time, probe};
 
 use crate::background::Background;
 use crate::common::Common;
+use crate::hints::news;
 use crate::in_flight::{Purpose, SentRequest};
 use crate::operation::{Batch, Failure, Listing, Operation, Query};
 use crate::overload::{Admission, WaitingQuery};
@@ -255,6 +256,13 @@ impl Router {
 
     /// A reply has come.
     pub fn handle_reply(&mut self, now: Time, server: ServerId, reply: Reply) {
+        // It says nothing of the server's health: one whose disk hangs still has news.
+        if reply.id == news::QUESTION_ID {
+            if let ReplyBody::News(news) = reply.body {
+                news::take(now, news, &mut self.shared);
+            }
+            return;
+        }
         let Shared { cluster, in_flight, .. } = &mut self.shared;
         cluster.server(server).replied(now, reply.load);
         let Some(sent) = in_flight.get(reply.id).filter(|sent| sent.server == server) else {

@@ -56,8 +56,6 @@ struct Subscription {
     /// answer.
     timeouts: u32,
     subscribed: bool,
-    /// The log index up to which the cell's feed has been seen.
-    feed_seen_through: Option<u64>,
 }
 
 impl Subscription {
@@ -150,7 +148,6 @@ impl Subscriptions {
                 misses: 0,
                 timeouts: 0,
                 subscribed: false,
-                feed_seen_through: None,
             });
         }
         for (cell, subscription) in (0..=u16::MAX).map(CellId).zip(&mut self.subscriptions) {
@@ -272,10 +269,8 @@ impl Subscriptions {
                     (subscription.phase, subscription.due, subscription.misses) =
                         (Phase::Leading, now + SILENCE_MAX, 0);
                     if !std::mem::replace(&mut subscription.subscribed, true) {
-                        subscription.send(
-                            cluster,
-                            Control::Subscribe { after: subscription.feed_seen_through },
-                        );
+                        let after = cluster.common.feeds.read().seen_through(cell);
+                        subscription.send(cluster, Control::Subscribe { after });
                     }
                     return;
                 }
@@ -292,18 +287,14 @@ impl Subscriptions {
         });
     }
 
-    /// Notes a part of the feed. Says whether anything before it was missed.
-    pub fn handle_feed(&mut self, now: Time, cell: CellId, after: u64, through: u64) -> bool {
-        let mut missed = false;
+    /// A notice of the feed has come.
+    pub fn handle_feed(&mut self, now: Time, cell: CellId) {
         self.change(cell, |subscription| {
-            missed = subscription.feed_seen_through.is_none_or(|seen| after > seen);
-            subscription.feed_seen_through = subscription.feed_seen_through.max(Some(through));
             // The feed postpones the next check, unless a suspicion has made that check imminent.
             if subscription.phase == Phase::Leading && subscription.due - now > SEARCH_PAUSE {
                 subscription.due = now + SILENCE_MAX;
             }
         });
-        missed
     }
 
     /// Asks soon whether the cell's leader still leads.
