@@ -185,6 +185,10 @@ impl World {
         self.step_router(router, |running, now| match what {
             ToRouter::Opened => running.handle_connected(now, server, port),
             ToRouter::Reply(reply) => running.handle_reply(now, server, reply),
+            // So that routers but the first take themselves for one of many, and use relays.
+            ToRouter::Notice(Notice::Subscribers(count)) => {
+                running.handle_notice(now, server, Notice::Subscribers(count + 20 * router as u32))
+            }
             ToRouter::Notice(notice) => running.handle_notice(now, server, notice),
             ToRouter::Closed => running.handle_closed(now, server, port),
         })

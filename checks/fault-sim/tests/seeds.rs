@@ -57,6 +57,8 @@ fn every_promise_holds_and_the_rare_paths_run() {
         "coordinator: gave up a lower capacity",
         "coordinator: a lower budget waited for permits",
         "node: lost a seat in a cell",
+        "node: a relay turned to another replica",
+        "router: lost its relay",
         "replica: a key that a transfer has passed is sent again",
         "replica: a late follower is asked what it holds",
         "replica: a peer vouches for a read without a lease",

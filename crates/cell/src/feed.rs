@@ -4,44 +4,39 @@
 //! hints, so no answer depends on it. It therefore keeps only the latest arrivals, in memory, and a
 //! router that falls behind is told of the gap.
 //!
-//! News reaches a router in two ways, and neither takes more packets as routers are added:
-//!
-//! - A router that is reading asks for it in the packet of a read, at whichever replica that goes to.
-//! - Subscribers are sent it in a *pass*, a few at a time and at a fixed rate. The more there are,
-//!   the less often each hears.
+//! Subscribers are told in a *pass*, a few at a time and at a fixed rate, so a leader's work doesn't
+//! grow with their number. When they are many, each hears seldom, and a *relay* brings them the same
+//! news sooner (`node/src/relay`).
 //!
 //! So news may be seconds old. It leaves out the items that have left again, since it would
 //! otherwise undo what the router has heard from their next cell.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use huddle_wire::control::Notice;
-use huddle_wire::data::News;
-use huddle_wire::{CellId, ConnectionId, KeyHash, Time, probe};
+use huddle_wire::feed::News;
+use huddle_wire::{ConnectionId, KeyHash, Time};
 use rustc_hash::FxHashMap;
 
+use crate::Cell;
 use crate::context::Context;
 
 /// Notices are sent at most this often. Guessed.
 const BATCH_INTERVAL: Duration = Duration::from_millis(40);
-/// They then go to this many subscribers. Derived: 200 notices a second, at 15 µs each, are under
-/// half a percent of a core, and 2,000 routers each get one before they suspect the leader.
-const SUBSCRIBERS_AT_ONCE: usize = 8;
+/// They then go to this many subscribers. Derived: 300 notices a second, at 15 µs each, are under
+/// half a percent of a core, and 3,000 routers each get one before they suspect the leader.
+const SUBSCRIBERS_AT_ONCE: usize = 12;
 /// Without arrivals, an empty notice is sent this often as a heartbeat. Guessed.
 const IDLE_INTERVAL: Duration = Duration::from_secs(3);
 /// How many arrivals are kept. Guessed.
 const TAIL_ITEMS_MAX: usize = 16_384;
-/// A router that lacks more arrivals than this gets none with its read, and waits for its notice.
-/// Guessed: they would delay the read by a third of a millisecond.
-const ITEMS_WITH_A_READ_MAX: usize = 2048;
 
 #[derive(Debug, Default)]
 pub(crate) struct Feed {
     /// Each with the log index through which it has been told.
     subscribers: BTreeMap<ConnectionId, u64>,
-    pub tail: SharedTail,
+    tail: Tail,
     /// As of the start of the latest pass.
     sent_map_version: u64,
     sent_at: Time,
@@ -50,10 +45,7 @@ pub(crate) struct Feed {
     has_news: bool,
 }
 
-/// The latest arrivals. Reading threads use them too.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct SharedTail(Arc<Mutex<Tail>>);
-
+/// The latest arrivals.
 #[derive(Debug, Default)]
 struct Tail {
     /// Every arrival after the entry `starts_after`, with its index; none for an item that has left.
@@ -67,9 +59,7 @@ struct Tail {
 
 impl Feed {
     pub fn new(applied: u64) -> Self {
-        let feed = Self::default();
-        feed.tail.lock().starts_after = applied;
-        feed
+        Self { tail: Tail { starts_after: applied, ..Tail::default() }, ..Self::default() }
     }
 
     /// The table has jumped to `applied`, and what arrived meanwhile is unknown.
@@ -90,14 +80,18 @@ impl Feed {
         self.subscribers.remove(&connection);
     }
 
+    pub fn subscriber_count(&self) -> u32 {
+        self.subscribers.len() as u32
+    }
+
     pub fn record(&mut self, index: u64, arrived: KeyHash) {
         self.has_news = true;
-        self.tail.lock().push(index, arrived);
+        self.tail.push(index, arrived);
     }
 
     /// The item has left this cell.
     pub fn forget(&mut self, item: KeyHash) {
-        self.tail.lock().forget(item);
+        self.tail.forget(item);
     }
 
     pub fn advance(&mut self, now: Time, context: &mut Context) {
@@ -129,29 +123,24 @@ impl Feed {
 
     fn notify(&mut self, context: &mut Context, connection: ConnectionId, after: u64) {
         let (cell, through) = (context.state.id, context.replica.applied());
-        let tail = self.tail.lock();
-        let after = after.max(tail.starts_after).min(through);
-        let arrived = tail.between(after, through).flatten().collect();
+        let after = after.max(self.tail.starts_after).min(through);
+        let arrived = self.tail.since(after);
         let map_version = context.map.version;
         context.notify(connection, Notice::Feed { cell, map_version, after, through, arrived });
         self.subscribers.insert(connection, through);
     }
 }
 
-impl SharedTail {
-    /// What to send with a read, to a router that has heard of the arrivals up to `after`.
-    pub fn news(&self, cell: CellId, after: u64, applied: u64) -> News {
-        let tail = self.lock();
-        let arrivals = tail.between(after, applied);
-        if after < tail.starts_after || arrivals.len() > ITEMS_WITH_A_READ_MAX {
-            probe::hit("cell: a router lacked too much news to get it with a read");
-            return News { cell, through: after, arrived: Vec::new() };
-        }
-        News { cell, through: applied, arrived: arrivals.flatten().collect() }
+impl Cell {
+    /// The items that have arrived since the log index `after`, as far as they are still known.
+    pub fn news(&self, after: u64) -> News {
+        let (cell, through) = (self.context.state.id, self.context.replica.applied());
+        News { cell, through, arrived: self.feed.tail.since(after) }
     }
 
-    fn lock(&self) -> MutexGuard<'_, Tail> {
-        self.0.lock().expect("nothing panics under this lock")
+    /// The log index of the latest arrival that is known, or zero.
+    pub fn last_arrival(&self) -> u64 {
+        self.feed.tail.arrivals.back().map_or(0, |&(index, _)| index)
     }
 }
 
@@ -173,10 +162,9 @@ impl Tail {
         }
     }
 
-    fn between(&self, after: u64, through: u64) -> impl ExactSizeIterator<Item = Option<KeyHash>> {
-        let [first, end] = [after, through.max(after)]
-            .map(|bound| self.arrivals.partition_point(|&(index, _)| index <= bound));
-        self.arrivals.range(first..end).map(|&(_, item)| item)
+    fn since(&self, after: u64) -> Vec<KeyHash> {
+        let first = self.arrivals.partition_point(|&(index, _)| index <= after);
+        self.arrivals.range(first..).filter_map(|&(_, item)| item).collect()
     }
 }
 
@@ -184,35 +172,14 @@ impl Tail {
 mod tests {
     use super::*;
 
-    /// The item `n` arrived in the entry `n`.
-    fn having_taken(count: u64) -> Feed {
-        let mut feed = Feed::new(0);
-        (1..=count).for_each(|index| feed.record(index, KeyHash(index)));
-        feed
-    }
-
-    fn news(feed: &Feed, after: u64, applied: u64) -> (u64, Vec<u64>) {
-        let News { through, arrived, .. } = feed.tail.news(CellId(0), after, applied);
-        (through, arrived.into_iter().map(|hash| hash.0).collect())
-    }
-
     #[test]
     fn news_leaves_out_an_item_that_has_left_until_it_comes_back() {
-        let mut feed = having_taken(20_000);
-        feed.forget(KeyHash(19_999));
-        assert_eq!(news(&feed, 19_997, 20_000), (20_000, vec![19_998, 20_000]));
-        feed.record(20_001, KeyHash(19_999));
-        assert_eq!(news(&feed, 19_997, 20_001), (20_001, vec![19_998, 20_000, 19_999]));
-        assert!(feed.tail.lock().positions.len() <= TAIL_ITEMS_MAX);
-    }
-
-    #[test]
-    fn news_never_takes_a_router_past_an_arrival_that_it_wasnt_told_of() {
-        let mut feed = having_taken(5000);
-        assert_eq!(news(&feed, 10, 5000), (10, vec![]));
-        assert_eq!(news(&feed, 10, 12), (12, vec![11, 12]));
-        assert_eq!(news(&feed, 10, 8), (8, vec![]));
-        feed.restart(6000);
-        assert_eq!(news(&feed, 5000, 6000), (5000, vec![]));
+        let mut tail = Tail::default();
+        (1..=20_000).for_each(|index| tail.push(index, KeyHash(index)));
+        tail.forget(KeyHash(19_999));
+        assert_eq!(tail.since(19_997), [19_998, 20_000].map(KeyHash));
+        tail.push(20_001, KeyHash(19_999));
+        assert_eq!(tail.since(19_997), [19_998, 20_000, 19_999].map(KeyHash));
+        assert!(tail.positions.len() <= TAIL_ITEMS_MAX);
     }
 }

@@ -110,7 +110,7 @@ use huddle_replica::Replica;
 use huddle_store::Fetch;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Report;
-use huddle_wire::data::{Refusal, ReplyBody, Request, RequestBody};
+use huddle_wire::data::{Refusal, Request, RequestBody};
 use huddle_wire::peer::{CellMessage, Output};
 use huddle_wire::{CellId, ConnectionId, Map, RequestId, ServerId, Time, WallClock, probe};
 
@@ -256,11 +256,6 @@ impl Cell {
             RequestBody::Read(read) => self.read(now, requester, read),
             RequestBody::Write(writes) => self.write(now, requester, writes),
             RequestBody::List(list) => self.list(now, requester, list),
-            RequestBody::News { after } => {
-                let Context { state, replica, .. } = &self.context;
-                let news = self.feed.tail.news(state.id, after, replica.applied());
-                self.context.reply(requester, ReplyBody::News(news));
-            }
             RequestBody::Mirror(_) => self.context.refuse(requester, Refusal::Invalid),
         }
     }
@@ -276,6 +271,9 @@ impl Cell {
         let context = &mut self.context;
         match (control, &mut self.leader) {
             (Control::Subscribe { after }, _) => self.feed.subscribe(context, connection, after),
+            (Control::CountSubscribers, Some(_)) => {
+                context.notify(connection, Notice::Subscribers(self.feed.subscriber_count()));
+            }
             (Control::GetHints { list, from }, _) => {
                 context.notify(connection, hints::page(context, &self.recent, list, from));
             }

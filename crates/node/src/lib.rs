@@ -35,6 +35,7 @@ mod membership;
 pub mod memory;
 mod node;
 mod rebuilding;
+mod relay;
 mod replicas;
 mod roll_call;
 mod stopping;

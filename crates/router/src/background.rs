@@ -2,7 +2,8 @@
 //! leases fresh. None of it counts toward fan-out.
 //!
 //! It only sends when a timer is due or a notice arrives, and no query waits for it. The
-//! connections themselves are in `subscriptions`. Of a gateway's routers only the first does this
+//! connections themselves are in `subscriptions` and `relay`.
+//! Of a gateway's routers only the first does this
 //! work, for them all (`common`).
 
 use std::sync::Arc;
@@ -10,15 +11,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use huddle_wire::control::{Control, HintList, Notice};
-use huddle_wire::data::News;
 use huddle_wire::{CellId, KeyHash, Map, Placement, ServerId, Time, probe};
 
 use crate::Output;
+use crate::cluster::Cluster;
 use crate::common::Askers;
 use crate::hints::fetch::{Cursor, HintFetch};
 use crate::hints::refresh::HintRefresh;
-use crate::hints::{HINTS_PER_LOCK, news};
-use crate::shared::Shared;
+use crate::relay::RelayChoice;
+use crate::shared::{Shared, Sighting};
 use crate::subscriptions::Subscriptions;
 
 /// How often the router asks for the cluster's prices and for a newer map. Guessed: as often as
@@ -28,10 +29,14 @@ const PRICES_INTERVAL: Duration = Duration::from_secs(1);
 const MAP_INTERVAL_MIN: Duration = Duration::from_millis(50);
 /// With fewer cells, sampling could cost more round trips than it saves servers. Guessed.
 const SAMPLING_CELLS_MIN: usize = 5;
+/// The most hints that are changed under one hold of their lock. Guessed: a query then waits about
+/// as long as its own look-ups take.
+const HINTS_PER_LOCK: usize = 128;
 
 #[derive(Default)]
 pub(crate) struct Background {
     pub subscriptions: Subscriptions,
+    relay: RelayChoice,
     fetch: HintFetch,
     refresh: HintRefresh,
     /// The routers that wait to hear from each cell's leader.
@@ -59,7 +64,7 @@ impl Background {
 
     pub fn due(&self, shared: &Shared) -> Time {
         let map_at = if shared.cluster.map_is_old { self.map_at } else { Time::NEVER };
-        let hints_at = self.fetch.due().min(self.refresh.due());
+        let hints_at = self.fetch.due().min(self.refresh.due()).min(self.relay.due());
         let timers = [self.subscriptions.due(), hints_at, shared.common.copies().due(), map_at];
         timers.into_iter().fold(self.prices_at, Time::min)
     }
@@ -71,6 +76,7 @@ impl Background {
             self.waiting.add(cell, &asker);
         }
         self.subscriptions.advance(now, &mut shared.cluster);
+        self.relay.advance(now, &self.subscriptions, &mut shared.cluster);
         self.ask_for_hints(now, shared);
         self.judge_hints(shared);
         let Shared { cluster, common, .. } = shared;
@@ -92,6 +98,9 @@ impl Background {
             self.prices_at = now + PRICES_INTERVAL;
             if let Some(cell) = subscriptions.any_open(cluster) {
                 subscriptions.send(cell, Control::GetClusterPrices, cluster);
+                if cluster.map().format_version.is_at_least_0_4() {
+                    subscriptions.send(cell, Control::CountSubscribers, cluster);
+                }
             }
             // Asking costs nothing if the map is the newest, since there is then no answer.
             cluster.map_is_old = true;
@@ -105,6 +114,22 @@ impl Background {
         }
     }
 
+    pub fn handle_connected(&mut self, now: Time, server: ServerId, cluster: &mut Cluster) {
+        if cluster.relay == Some(server) {
+            cluster.outputs.push_back(Output::Control(server, Control::SubscribeToRelay));
+        } else if let Some(cell) = self.subscriptions.cell_at(server) {
+            self.subscriptions.handle_connected(now, cell, cluster);
+        }
+    }
+
+    pub fn handle_closed(&mut self, now: Time, server: ServerId, cluster: &mut Cluster) {
+        if cluster.relay == Some(server) {
+            self.relay.handle_closed(now, cluster);
+        } else if let Some(cell) = self.subscriptions.cell_at(server) {
+            self.subscriptions.handle_closed(now, cell, cluster);
+        }
+    }
+
     pub fn handle_notice(
         &mut self,
         now: Time,
@@ -112,11 +137,18 @@ impl Background {
         notice: Notice,
         shared: &mut Shared,
     ) {
+        if let Notice::Relayed(parts) = &notice {
+            self.relay.note_heard(now);
+            return parts.iter().for_each(|news| take_arrivals(news.cell, &news.arrived, shared));
+        }
         let Some(subscribed_cell) = self.subscriptions.cell_at(from) else { return };
         shared.cluster.server(from).clear_stall();
         match notice {
             Notice::Map(map) => self.handle_map(now, map, shared),
             Notice::ClusterPrices(prices) => shared.common.latest.write().prices = Some(prices),
+            Notice::Subscribers(routers) => {
+                self.relay.handle_count(now, routers, shared.id, &mut shared.cluster);
+            }
             Notice::Status { status, .. } => {
                 shared.cluster.server(from).note_alive(now);
                 self.subscriptions.handle_status(
@@ -141,12 +173,10 @@ impl Background {
                 if cell == subscribed_cell =>
             {
                 shared.cluster.map_is_old |= map_version > shared.cluster.map().version;
-                self.subscriptions.handle_feed(now, cell);
-                let seen_through = shared.common.feeds.read().seen_through(cell);
-                if seen_through.is_none_or(|seen| after > seen) {
+                if self.subscriptions.handle_feed(now, cell, after, through) {
                     self.begin_fetch(cell, shared);
                 }
-                news::take(now, News { cell, through, arrived }, shared);
+                take_arrivals(cell, &arrived, shared);
             }
             Notice::Hints { cell, list, owned, next } if cell == subscribed_cell => {
                 take_page(cell, list, &owned, shared);
@@ -245,6 +275,16 @@ impl Background {
         self.live_cells = shared.cluster.map().live_cells().count();
         self.subscriptions.follow_map(now, &mut shared.cluster);
         self.fetch.retain(|cursor| shared.cluster.seats(cursor.cell).is_some());
+    }
+}
+
+fn take_arrivals(cell: CellId, arrived: &[KeyHash], shared: &mut Shared) {
+    shared.counters.feed_items += arrived.len() as u64;
+    for hashes in arrived.chunks(HINTS_PER_LOCK) {
+        shared.common.hints.read().prefetch(hashes.iter().copied());
+        let sighting = |&hash| Sighting { hash, cell, hint_was_wrong: false };
+        shared.sightings.extend(hashes.iter().map(sighting));
+        shared.learn_places();
     }
 }
 

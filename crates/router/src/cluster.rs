@@ -51,7 +51,7 @@ pub(crate) struct Cluster {
     /// The cells that give mirrors, in the order that all routers share.
     mirror_cells: Vec<CellId>,
     /// It has the leaders.
-    pub common: Arc<Common>,
+    common: Arc<Common>,
     servers: FxHashMap<ServerId, Server>,
     /// The last result of [`Self::workload`], and until when it is used.
     workload: (Workload, Time),
@@ -62,6 +62,8 @@ pub(crate) struct Cluster {
     pub leaders_to_check: Vec<CellId>,
     /// Whether something has shown that the map is old.
     pub map_is_old: bool,
+    /// The relay to which a peer connection is open, or opening.
+    pub relay: Option<ServerId>,
     pub outputs: VecDeque<Output>,
 }
 
@@ -81,6 +83,7 @@ impl Cluster {
             random: SmallRng::seed_from_u64(seed),
             leaders_to_check: Vec::new(),
             map_is_old: false,
+            relay: None,
             outputs: VecDeque::new(),
         };
         cluster.set_map(map);
@@ -150,6 +153,10 @@ impl Cluster {
     pub fn leader(&self, cell: CellId) -> Option<ServerId> {
         let leader = self.common.leaderships.read().get(usize::from(cell.0))?.leader?;
         self.seats(cell)?.contains(&leader).then_some(leader)
+    }
+
+    pub fn close_relay(&mut self) {
+        self.outputs.extend(self.relay.take().map(|relay| Output::Close(relay, Port::Peer)));
     }
 
     pub fn suspect_leader(&mut self, cell: CellId) {

@@ -26,7 +26,6 @@ use rustc_hash::FxHashMap;
 
 use crate::cluster::Leadership;
 use crate::copies::Copies;
-use crate::hints::news::FeedPositions;
 use crate::proofs::Proofs;
 use crate::server::Liveness;
 use crate::{Hints, Options, Reads};
@@ -38,7 +37,6 @@ pub struct Common {
     pub(crate) id: RouterId,
     pub(crate) options: Options,
     pub(crate) hints: Lock<Hints>,
-    pub(crate) feeds: Lock<FeedPositions>,
     pub(crate) proofs: Lock<Proofs>,
     pub(crate) latest: Lock<Latest>,
     /// Indexed by cell.
@@ -76,7 +74,6 @@ impl Common {
         Self {
             id,
             hints: Lock::new(Hints::new(options.hint_bytes_max)),
-            feeds: Lock::default(),
             proofs: Lock::default(),
             latest: Lock::new(Latest { map, prices: None }),
             leaderships: Lock::default(),

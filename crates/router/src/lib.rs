@@ -83,7 +83,7 @@
 //! | `hints`, `proofs`, `copies` | where moved items are, and leased copies of shared ones |
 //! | `mirror` | the same copies, held by a server for all routers |
 //! | `common` | what the routers of one gateway's threads share |
-//! | `background`, `subscriptions` | keeping all that fresh, over peer ports |
+//! | `background`, `subscriptions`, `relay` | keeping all that fresh, over peer ports |
 
 mod background;
 mod cluster;
@@ -96,6 +96,7 @@ mod operation;
 mod options;
 mod overload;
 mod proofs;
+mod relay;
 mod router;
 mod server;
 mod shared;

@@ -18,7 +18,6 @@ use huddle_wire::{Map, RequestId, RouterId, ServerId, Time, probe};
 
 use crate::background::Background;
 use crate::common::Common;
-use crate::hints::news;
 use crate::in_flight::{Purpose, SentRequest};
 use crate::operation::{Batch, Failure, Listing, Operation, Query};
 use crate::overload::{Admission, WaitingQuery};
@@ -225,10 +224,8 @@ impl Router {
         if port == Port::Data {
             cluster.server(server).opened();
             self.sweep_at = now;
-        } else if let Some(Background { subscriptions, .. }) = &mut self.background
-            && let Some(cell) = subscriptions.cell_at(server)
-        {
-            subscriptions.handle_connected(now, cell, cluster);
+        } else if let Some(background) = &mut self.background {
+            background.handle_connected(now, server, cluster);
         }
     }
 
@@ -241,10 +238,8 @@ impl Router {
             for id in self.shared.in_flight.to_server(server) {
                 self.fail(now, id, Failure::Lost);
             }
-        } else if let Some(Background { subscriptions, .. }) = &mut self.background
-            && let Some(cell) = subscriptions.cell_at(server)
-        {
-            subscriptions.handle_closed(now, cell, cluster);
+        } else if let Some(background) = &mut self.background {
+            background.handle_closed(now, server, cluster);
         }
     }
 
@@ -256,13 +251,6 @@ impl Router {
 
     /// A reply has come.
     pub fn handle_reply(&mut self, now: Time, server: ServerId, reply: Reply) {
-        // It says nothing of the server's health: one whose disk hangs still has news.
-        if reply.id == news::QUESTION_ID {
-            if let ReplyBody::News(news) = reply.body {
-                news::take(now, news, &mut self.shared);
-            }
-            return;
-        }
         let Shared { cluster, in_flight, .. } = &mut self.shared;
         cluster.server(server).replied(now, reply.load);
         let Some(sent) = in_flight.get(reply.id).filter(|sent| sent.server == server) else {

@@ -56,6 +56,8 @@ struct Subscription {
     /// answer.
     timeouts: u32,
     subscribed: bool,
+    /// The log index up to which the cell's feed has been seen.
+    feed_seen_through: Option<u64>,
 }
 
 impl Subscription {
@@ -81,6 +83,9 @@ impl Subscription {
         let [next, last] = [1, 2].map(|step| seats[(seat + step) % seats.len()]);
         let other = if cluster.server(next).is_stalled(now) { last } else { next };
         self.server = live_leader(now, cell, cluster).unwrap_or(other);
+        if cluster.relay == Some(self.server) {
+            cluster.close_relay();
+        }
         cluster.outputs.push_back(Output::Connect(self.server, Port::Peer));
         (self.phase, self.due) = (Phase::Opening, now + self.first_answer_timeout());
     }
@@ -148,6 +153,7 @@ impl Subscriptions {
                 misses: 0,
                 timeouts: 0,
                 subscribed: false,
+                feed_seen_through: None,
             });
         }
         for (cell, subscription) in (0..=u16::MAX).map(CellId).zip(&mut self.subscriptions) {
@@ -269,8 +275,10 @@ impl Subscriptions {
                     (subscription.phase, subscription.due, subscription.misses) =
                         (Phase::Leading, now + SILENCE_MAX, 0);
                     if !std::mem::replace(&mut subscription.subscribed, true) {
-                        let after = cluster.common.feeds.read().seen_through(cell);
-                        subscription.send(cluster, Control::Subscribe { after });
+                        subscription.send(
+                            cluster,
+                            Control::Subscribe { after: subscription.feed_seen_through },
+                        );
                     }
                     return;
                 }
@@ -287,14 +295,18 @@ impl Subscriptions {
         });
     }
 
-    /// A notice of the feed has come.
-    pub fn handle_feed(&mut self, now: Time, cell: CellId) {
+    /// Notes a part of the feed. Says whether anything before it was missed.
+    pub fn handle_feed(&mut self, now: Time, cell: CellId, after: u64, through: u64) -> bool {
+        let mut missed = false;
         self.change(cell, |subscription| {
+            missed = subscription.feed_seen_through.is_none_or(|seen| after > seen);
+            subscription.feed_seen_through = subscription.feed_seen_through.max(Some(through));
             // The feed postpones the next check, unless a suspicion has made that check imminent.
             if subscription.phase == Phase::Leading && subscription.due - now > SEARCH_PAUSE {
                 subscription.due = now + SILENCE_MAX;
             }
         });
+        missed
     }
 
     /// Asks soon whether the cell's leader still leads.

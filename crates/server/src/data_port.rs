@@ -18,7 +18,7 @@ use std::time::Duration;
 use huddle_net::{Connection, Error, FrameReader, clock};
 use huddle_store::Fetch;
 use huddle_wire::codec::Message;
-use huddle_wire::data::{Request, RequestBody};
+use huddle_wire::data::Request;
 use huddle_wire::{ConnectionId, Time};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinSet, spawn_local};
@@ -149,10 +149,7 @@ impl<A: RequestHandler> DataPort<A> {
             }
             let arrival = std::task::ready!(source.poll_arrival(context))?;
             let totals = &handler.inbound().totals;
-            let is_news = matches!(arrival.request.body, RequestBody::News { .. });
-            totals
-                .requests
-                .fetch_add(u64::from(arrival.fetches == 0 && !is_news), Ordering::Relaxed);
+            totals.requests.fetch_add(u64::from(arrival.fetches == 0), Ordering::Relaxed);
             self.try_request(handler, source, arrival);
             let has_more = source.reader.has_frame() || !source.parked.is_empty();
             if has_more && clock::now() >= ends {
@@ -222,6 +219,7 @@ impl Source {
 #[cfg(test)]
 mod tests {
     use huddle_wire::codec::Encoded;
+    use huddle_wire::data::RequestBody;
     use huddle_wire::{CellId, RequestId};
     use tokio::io::{duplex, split};
 

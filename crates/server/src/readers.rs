@@ -232,11 +232,6 @@ impl RequestHandler for ReadingThread {
     fn answer(&mut self, connection: ConnectionId, request: Request, frame_bytes: usize) {
         // The request has been received, so first comes the reader, and then the clock.
         let published = self.shared.published.load();
-        if let RequestBody::News { after } = request.body
-            && let Some(reader) = published.as_ref().filter(|it| it.cell() == request.cell)
-        {
-            return self.inbound.push(connection, &reader.news(request.id, after));
-        }
         let answered = read_for(published.as_deref(), &request)
             .and_then(|(reader, read)| reader.answer(clock::now(), request.id, read));
         if let Some((reply, served)) = answered {

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::coordination::{Effect, Order, Overview};
 use crate::data::CopyStamp;
+use crate::feed::News;
 use crate::founding::{ClusterId, FoundingStatus};
 use crate::keyspace::{DATABASES, KeyCount};
 use crate::mirror::CopyHolders;
@@ -62,6 +63,10 @@ pub enum Control {
     /// Asks a leader for a [`Notice::Refilled`] of each key, once the change that revoked its copy
     /// has been applied. From 0.4.
     Refill { router: RouterId, keys: Vec<Bytes> },
+    /// Asks a leader for the number of its [`Notice::Subscribers`]. From 0.4.
+    CountSubscribers,
+    /// Asks any server for [`Notice::Relayed`], for as long as the connection lasts. From 0.4.
+    SubscribeToRelay,
 }
 
 /// Which of a cell's displaced items a router wants hints for.
@@ -122,6 +127,11 @@ pub enum Notice {
     CopyHolders { id: RequestId, holders: CopyHolders },
     /// A new copy that a [`Control::Refill`] asked for, unless none can be granted.
     Refilled { cell: CellId, key: Bytes, copy: Option<(CopyStamp, Bytes)> },
+    /// How many routers subscribe to this replica's feed.
+    Subscribers(u32),
+    /// The latest parts of any cells' feeds, though some may have been lost. Without news, an empty
+    /// one comes every second.
+    Relayed(Arc<[News]>),
 }
 
 /// What a server says of itself.

@@ -10,7 +10,7 @@ use crate::limits::{ARGUMENTS_BYTES_MAX, VALUE_BYTES_MAX};
 use crate::mirror::{MirrorRead, MirrorReply};
 use crate::policy::Summary;
 use crate::version::FormatVersion;
-use crate::{CellId, KeyHash, MoveId, RequestId, RouterId, ServerId};
+use crate::{CellId, MoveId, RequestId, RouterId, ServerId};
 
 /// A router's request to one server.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,11 +35,6 @@ pub enum RequestBody {
     List(List),
     /// Keys of a query that the server may hold copies of, as a mirror. From 0.4.
     Mirror(MirrorRead),
-    /// Asks any replica which items have arrived in its cell. It travels only with a read. From 0.4.
-    News {
-        /// The log index up to which the router has heard.
-        after: u64,
-    },
 }
 
 /// One cell's share of a query.
@@ -227,19 +222,6 @@ pub enum ReplyBody {
     Unknown,
     /// What a mirror holds of the keys that it was asked for.
     Mirror(MirrorReply),
-    /// The arrivals that were asked for, or none if the replica can't give them all.
-    News(News),
-}
-
-/// A part of a cell's feed.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct News {
-    /// The cell.
-    pub cell: CellId,
-    /// The log index at which the part ends.
-    pub through: u64,
-    /// The items that arrived in it, and haven't left.
-    pub arrived: Vec<KeyHash>,
 }
 
 /// Why a request was refused.

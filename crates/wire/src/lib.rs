@@ -14,6 +14,7 @@ pub mod control;
 pub mod coordination;
 pub mod data;
 pub mod dump;
+pub mod feed;
 pub mod founding;
 pub mod guard;
 mod ids;

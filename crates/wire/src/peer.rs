@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::control::Notice;
 use crate::coordination::{Directive, Heartbeat, HeartbeatReply, Report};
 use crate::data::Reply;
+use crate::feed::FeedMessage;
 use crate::mirror::MirrorMessage;
 use crate::moves::MoveMessage;
 use crate::replica::ReplicaMessage;
@@ -45,6 +46,8 @@ pub enum PeerMessage {
     RollCallAnswer { cell: CellId, incarnation: u64, has_passed: bool },
     /// Between a mirror and a cell. From 0.4.
     Mirror(MirrorMessage),
+    /// Between a relay and a cell. From 0.4.
+    Feed(FeedMessage),
 }
 
 impl PeerMessage {

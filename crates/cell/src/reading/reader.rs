@@ -25,7 +25,6 @@ use rustc_hash::FxHashSet;
 
 use super::answers::{self, Holdings, ReadAuthority, ReadResults, is_served};
 use crate::Cell;
-use crate::feed::SharedTail;
 use crate::leader::Leader;
 use crate::meter::value_bytes;
 use crate::pending::PendingItems;
@@ -47,8 +46,6 @@ pub struct Reader {
     /// None if there are too many to share, or if whole slots are being given away.
     pending: Option<PendingItems>,
     advised: Arc<FxHashSet<KeyHash>>,
-    feed_tail: SharedTail,
-    applied: u64,
     wall_clock: WallClock,
     term: u64,
     quorum_stamp: Option<u64>,
@@ -92,8 +89,6 @@ impl Cell {
                 self.pending.items()
             },
             advised: self.advised.items.clone(),
-            feed_tail: self.feed.tail.clone(),
-            applied: replica.applied(),
             wall_clock: self.wall_clock,
             term: replica.term(),
             quorum_stamp: replica.quorum_stamp(),
@@ -164,11 +159,6 @@ impl Reader {
         let (summary, value_bytes) = (read.summary.clone(), value_bytes(&answers));
         let served = Served { summary, items: served, more_items: 0, visits: 1, value_bytes };
         Some((reply(answers), served))
-    }
-
-    /// Says which items have arrived since the log index `after`.
-    pub fn news(&self, id: RequestId, after: u64) -> Reply {
-        self.reply(id, ReplyBody::News(self.feed_tail.news(self.cell, after, self.applied)))
     }
 
     /// Says that nothing was done.

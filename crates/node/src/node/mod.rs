@@ -5,6 +5,7 @@
 
 mod mirroring;
 mod peers;
+mod relaying;
 mod requests;
 
 use std::collections::VecDeque;
@@ -28,6 +29,7 @@ use crate::duplicates::{self, Duplicates};
 use crate::identity::Identity;
 use crate::last_writes::LastWrites;
 use crate::membership::{MapSync, Membership};
+use crate::relay::{Relay, Supplier};
 use crate::replicas::{HeartbeatState, Replicas};
 use crate::roll_call::RollCall;
 use crate::stopping::Stopping;
@@ -45,6 +47,8 @@ pub struct Node {
     replicas: Replicas,
     roll_call: RollCall,
     mirror: Mirror,
+    relay: Relay,
+    supplier: Supplier,
     holders: Holders,
     /// What the last heartbeat said.
     heartbeat_state: HeartbeatState,
@@ -74,6 +78,8 @@ impl Node {
             last_writes: LastWrites::default(),
             replicas,
             roll_call,
+            relay: Relay::default(),
+            supplier: Supplier::default(),
             mirror: Mirror::new(RouterId(random.random())),
             holders: Holders::default(),
             heartbeat_state: HeartbeatState::default(),
@@ -115,6 +121,7 @@ impl Node {
             self.advance_cell(now);
             self.advance_roll_call(now);
             self.advance_mirror(now);
+            self.advance_relaying(now);
             self.send_heartbeat(now);
             if self.to_self.is_empty() {
                 break;
@@ -140,6 +147,8 @@ impl Node {
             self.cell().map(Cell::poll_timeout),
             self.cell().and(self.roll_call.poll_timeout()),
             Some(self.mirror.poll_timeout()),
+            self.relay.poll_timeout(),
+            self.cell().and_then(|cell| self.supplier.poll_timeout(cell)),
             self.coordinator().map(Coordinator::poll_timeout),
             self.replicas.former_host.as_ref().map(Replica::poll_timeout),
             self.replicas.former_seat.as_ref().map(|(_, replica)| replica.poll_timeout()),

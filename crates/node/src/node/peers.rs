@@ -128,6 +128,7 @@ impl Node {
             PeerMessage::HeartbeatReply(reply) => self.handle_heartbeat_reply(now, from, reply),
             PeerMessage::CoordinatorLeads => self.membership.handle_new_leader(from),
             PeerMessage::Mirror(message) => self.handle_mirror_message(now, from, message),
+            PeerMessage::Feed(message) => self.handle_feed_message(now, from, message),
             PeerMessage::Map(map) => self.adopt(now, &map),
         }
     }

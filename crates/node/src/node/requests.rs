@@ -96,6 +96,12 @@ impl Node {
                 return self.handle_control(now, connection, Control::GetFoundingStatus);
             }
             Control::GetStatus { id } => Some(Notice::Status { id, status: self.status(now) }),
+            Control::SubscribeToRelay => {
+                if self.map_for_routers().is_some_and(|map| map.format_version.is_at_least_0_4()) {
+                    self.relay.subscribe(connection);
+                }
+                None
+            }
             Control::GetCopyHolders { id, item } => Some(self.copy_holders(now, id, item)),
             Control::GetOverview { id } => match self.coordinator().and_then(|it| it.overview(now))
             {
@@ -121,6 +127,7 @@ impl Node {
     /// Forgets a connection to either port.
     pub fn handle_closed(&mut self, connection: ConnectionId) {
         self.last_writes.forget(connection);
+        self.relay.unsubscribe(connection);
         if let Some(seat) = &mut self.replicas.seat {
             seat.cell.handle_closed(connection);
         }

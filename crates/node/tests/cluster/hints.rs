@@ -88,6 +88,6 @@ fn hundreds_of_subscribers_each_hear_of_every_arrival_but_not_all_at_once() {
         _ => 0,
     });
     assert_eq!(arrivals.sum::<u64>(), 40 * SUBSCRIBERS);
-    assert!((1..10).contains(&most_at_once), "{most_at_once} at once");
-    assert!(heard.len() <= 4 * 200 + 10, "{} notices in four seconds", heard.len());
+    assert!((1..15).contains(&most_at_once), "{most_at_once} at once");
+    assert!(heard.len() <= 4 * 300 + 15, "{} notices in four seconds", heard.len());
 }

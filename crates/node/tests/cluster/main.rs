@@ -19,6 +19,7 @@ mod moves;
 mod operator_errors;
 mod overload;
 mod recovery;
+mod relays;
 mod replay;
 mod seats;
 mod shop;

@@ -242,29 +242,3 @@ fn a_redirects_proof_is_shown_again_for_that_key_alone_and_only_for_a_while() {
     assert_eq!(proven(millis(100)), redirected);
     assert!(proven(millis(3000)).is_empty());
 }
-
-#[test]
-fn news_of_moves_comes_with_reads_of_other_items_and_never_alone() {
-    let (mut cluster, target) = (FakeCluster::warm(8, plain()), CellId(3));
-    let (settled, moved) = (keys("a", 10), keys("b", 40));
-    cluster.put(&settled, Some(target));
-    cluster.feed(target, 0, &settled);
-    cluster.put(&moved, Some(target));
-    cluster.arrivals.extend(moved.iter().map(|key| (target, key.clone())));
-    cluster.wait(millis(1000));
-    assert_eq!(cluster.questions, []);
-
-    cluster.read(&settled);
-    assert_eq!([cluster.questions[0].0], *Vec::from_iter(cluster.servers_asked()));
-    assert_eq!(cluster.read(&moved).fanout, 1);
-    assert_eq!(cluster.questions.len(), 1);
-}
-
-#[test]
-fn a_cluster_that_has_not_been_upgraded_is_not_asked_for_news() {
-    let (mut cluster, set) = (FakeCluster::warm(2, plain()), keys("a", 10));
-    (cluster.map.version, cluster.map.format_version) = (2, huddle_wire::version::FormatVersion(5));
-    cluster.wait(millis(2000));
-    cluster.read(&set);
-    assert_eq!(cluster.questions, []);
-}

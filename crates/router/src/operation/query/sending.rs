@@ -6,7 +6,6 @@ use huddle_wire::limits::REQUEST_KEYS_MAX;
 use huddle_wire::policy::Summary;
 use huddle_wire::{CellId, Placement, Time, probe};
 
-use crate::hints::news;
 use crate::in_flight::Purpose;
 use crate::operation::key_search::{KeySearch, Reason, Stage};
 use crate::operation::search::SubRequest;
@@ -108,7 +107,6 @@ impl Query {
     }
 
     fn send_read(&mut self, now: Time, part: SubRequest, read: Read, shared: &mut Shared) {
-        news::ask(now, part.cell, part.server, shared);
         let purpose = Purpose::Read { carries_summary: read.summary.is_some() };
         self.search.send(now, part, purpose, RequestBody::Read(read), shared);
     }

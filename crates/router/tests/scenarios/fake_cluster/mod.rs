@@ -52,8 +52,6 @@ pub struct FakeCluster {
     pub items: BTreeMap<Bytes, Item>,
     /// The items that cells list as being read.
     pub recent: Vec<Bytes>,
-    /// What the cells tell a router that asks for news, one item to a log entry.
-    pub arrivals: Vec<(CellId, Bytes)>,
     /// The most hints in one page.
     pub page_items: usize,
     /// Each cell's term and leader.
@@ -73,7 +71,6 @@ pub struct FakeCluster {
     pub stamp: Option<CopyStamp>,
     /// Everything written to a socket.
     pub requests: Vec<(ServerId, Request)>,
-    pub questions: Vec<(ServerId, Request)>,
     pub controls: Vec<(ServerId, Control)>,
     /// The queries that were refused for overload.
     pub refused: BTreeSet<Ticket>,
@@ -125,7 +122,6 @@ impl FakeCluster {
             leaders: (0..cells).map(|cell| (1, Some(seats(CellId(cell))[1]))).collect(),
             items: BTreeMap::new(),
             recent: Vec::new(),
-            arrivals: Vec::new(),
             page_items: 16,
             dead: BTreeSet::new(),
             paused: BTreeSet::new(),
@@ -137,7 +133,6 @@ impl FakeCluster {
             handshake: Duration::ZERO,
             stamp: None,
             requests: Vec::new(),
-            questions: Vec::new(),
             controls: Vec::new(),
             refused: BTreeSet::new(),
             open: BTreeSet::new(),
@@ -293,9 +288,7 @@ impl FakeCluster {
                 Output::Request(server, request) => {
                     assert!(self.open.contains(&(*server, Port::Data)));
                     self.requested_at.insert(request.id, self.now);
-                    let is_news = matches!(request.body, RequestBody::News { .. });
-                    let log = if is_news { &mut self.questions } else { &mut self.requests };
-                    log.push((*server, request.clone()));
+                    self.requests.push((*server, request.clone()));
                 }
                 Output::Control(server, control) => self.controls.push((*server, control.clone())),
                 Output::Close(server, port) => {

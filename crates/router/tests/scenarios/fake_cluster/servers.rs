@@ -1,7 +1,7 @@
 //! What the fake servers answer.
 
 use huddle_wire::control::{CellStatus, HintList, ServerStatus};
-use huddle_wire::data::{Edit, News};
+use huddle_wire::data::Edit;
 
 use super::*;
 
@@ -42,12 +42,6 @@ impl FakeCluster {
                     ReplyBody::Read { answers, grant: self.stamp }
                 }
             },
-            RequestBody::News { after } => {
-                let all = self.arrivals.iter().filter(|(to, _)| *to == cell);
-                let arrived: Vec<_> =
-                    all.skip(after as usize).map(|(_, key)| KeyHash::of(key)).collect();
-                ReplyBody::News(News { cell, through: after + arrived.len() as u64, arrived })
-            }
             RequestBody::List(_) => ReplyBody::Refused(Refusal::Invalid),
             RequestBody::Write(_) if !leads => ReplyBody::Refused(Refusal::NotLeader),
             RequestBody::Write(writes) => {

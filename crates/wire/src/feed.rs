@@ -1,0 +1,29 @@
+//! News of moves, on its way from cells to a *relay*: a server that merges every cell's feed into
+//! one stream for some of the routers. All of it is from 0.4, and no answer depends on any of it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CellId, KeyHash};
+
+/// A part of a cell's feed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct News {
+    /// The cell.
+    pub cell: CellId,
+    /// The log index at which the part ends.
+    pub through: u64,
+    /// The items that arrived in it, and haven't left.
+    pub arrived: Vec<KeyHash>,
+}
+
+/// Between a relay and a replica of some cell.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum FeedMessage {
+    /// The relay wants the news of `cell` for the next few seconds. A replica that isn't sending it
+    /// yet begins after the log index `after`, or else now.
+    Ask { cell: CellId, after: Option<u64> },
+    /// Sent at once for each `Ask`, and then as items arrive. If the sender `leads`, the relay had
+    /// better ask another replica.
+    Tell { news: News, leads: bool },
+}
