@@ -4,14 +4,13 @@
 //! hints, so no answer depends on it. It therefore keeps only the latest arrivals, in memory, and a
 //! router that falls behind is told of the gap.
 //!
-//! Subscribers are told in a *pass*, a few at a time and at a fixed rate, so a leader's work doesn't
-//! grow with their number. When they are many, each hears seldom, and a *relay* brings them the same
-//! news sooner (`node/src/relay`).
+//! News goes to the subscribers in a *pass*, a few at a time, so that they don't hold up the leader's
+//! reads. When they are many, they turn to *relays* (`node/src/relay`), and are sent nothing from here.
 //!
-//! So news may be seconds old. It leaves out the items that have left again, since it would
-//! otherwise undo what the router has heard from their next cell.
+//! News may be seconds old when a router resumes. It leaves out the items that have left again, since
+//! it would otherwise undo what the router has heard from their next cell.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use huddle_wire::control::Notice;
@@ -22,11 +21,12 @@ use rustc_hash::FxHashMap;
 use crate::Cell;
 use crate::context::Context;
 
-/// Notices are sent at most this often. Guessed.
+/// Arrivals wait at most this long, to share a message. Guessed.
 const BATCH_INTERVAL: Duration = Duration::from_millis(40);
-/// They then go to this many subscribers. Derived: 300 notices a second, at 15 µs each, are under
-/// half a percent of a core, and 3,000 routers each get one before they suspect the leader.
-const SUBSCRIBERS_AT_ONCE: usize = 12;
+/// A pass sends to this many subscribers, and then pauses. Derived: at 15 µs a message the leader
+/// is held up for half a millisecond, and up to 128 routers get news every [`BATCH_INTERVAL`].
+const SUBSCRIBERS_AT_ONCE: usize = 32;
+const PAUSE_IN_A_PASS: Duration = Duration::from_millis(10);
 /// Without arrivals, an empty notice is sent this often as a heartbeat. Guessed.
 const IDLE_INTERVAL: Duration = Duration::from_secs(3);
 /// How many arrivals are kept. Guessed.
@@ -36,12 +36,14 @@ const TAIL_ITEMS_MAX: usize = 16_384;
 pub(crate) struct Feed {
     /// Each with the log index through which it has been told.
     subscribers: BTreeMap<ConnectionId, u64>,
+    /// Former subscribers that now use a relay. They are only counted.
+    relayed: BTreeSet<ConnectionId>,
     tail: Tail,
-    /// As of the start of the latest pass.
+    /// These two are as of the start of the latest pass.
     sent_map_version: u64,
     sent_at: Time,
-    /// Where an unfinished pass goes on.
-    rest_of_pass: Option<ConnectionId>,
+    /// Where and when an unfinished pass goes on.
+    rest_of_pass: Option<(ConnectionId, Time)>,
     has_news: bool,
 }
 
@@ -64,7 +66,8 @@ impl Feed {
 
     /// The table has jumped to `applied`, and what arrived meanwhile is unknown.
     pub fn restart(&mut self, applied: u64) {
-        *self = Self { subscribers: std::mem::take(&mut self.subscribers), ..Self::new(applied) };
+        let Self { subscribers, relayed, .. } = std::mem::take(self);
+        *self = Self { subscribers, relayed, ..Self::new(applied) };
     }
 
     pub fn subscribe(
@@ -73,15 +76,22 @@ impl Feed {
         connection: ConnectionId,
         after: Option<u64>,
     ) {
+        self.relayed.remove(&connection);
         self.notify(context, connection, after.unwrap_or(u64::MAX));
     }
 
     pub fn unsubscribe(&mut self, connection: ConnectionId) {
         self.subscribers.remove(&connection);
+        self.relayed.remove(&connection);
+    }
+
+    pub fn leave_to_relay(&mut self, connection: ConnectionId) {
+        self.subscribers.remove(&connection);
+        self.relayed.insert(connection);
     }
 
     pub fn subscriber_count(&self) -> u32 {
-        self.subscribers.len() as u32
+        (self.subscribers.len() + self.relayed.len()) as u32
     }
 
     pub fn record(&mut self, index: u64, arrived: KeyHash) {
@@ -99,25 +109,32 @@ impl Feed {
         if now < self.poll_timeout() {
             return;
         }
-        self.sent_at = now;
         let waiting = match self.rest_of_pass.take() {
-            Some(next) => self.subscribers.range(next..),
+            Some((next, _)) => self.subscribers.range(next..),
             None => {
-                (self.sent_map_version, self.has_news) = (context.map.version, false);
+                (self.sent_at, self.sent_map_version) = (now, context.map.version);
+                self.has_news = false;
                 self.subscribers.range(..)
             }
         };
-        let mut waiting = waiting.map(|(&connection, &after)| (connection, after));
-        let batch: Vec<_> = waiting.by_ref().take(SUBSCRIBERS_AT_ONCE).collect();
-        self.rest_of_pass = waiting.next().map(|(next, _)| next);
-        batch.into_iter().for_each(|(connection, after)| self.notify(context, connection, after));
+        let waiting = waiting.map(|(&connection, &after)| (connection, after));
+        let mut waiting: Vec<_> = waiting.take(SUBSCRIBERS_AT_ONCE + 1).collect();
+        if waiting.len() > SUBSCRIBERS_AT_ONCE {
+            self.rest_of_pass = waiting.pop().map(|(next, _)| (next, now + PAUSE_IN_A_PASS));
+        }
+        for (connection, after) in waiting {
+            self.notify(context, connection, after);
+        }
     }
 
     pub fn poll_timeout(&self) -> Time {
-        match (self.has_news || self.rest_of_pass.is_some(), self.subscribers.is_empty()) {
-            (true, false) => self.sent_at + BATCH_INTERVAL,
+        if let Some((_, at)) = self.rest_of_pass {
+            return at;
+        }
+        match (self.has_news, self.subscribers.is_empty()) {
+            (true, _) => self.sent_at + BATCH_INTERVAL,
             (false, false) => self.sent_at + IDLE_INTERVAL,
-            (_, true) => Time::NEVER,
+            (false, true) => Time::NEVER,
         }
     }
 

@@ -271,6 +271,7 @@ impl Cell {
         let context = &mut self.context;
         match (control, &mut self.leader) {
             (Control::Subscribe { after }, _) => self.feed.subscribe(context, connection, after),
+            (Control::UsesRelay, _) => self.feed.leave_to_relay(connection),
             (Control::CountSubscribers, Some(_)) => {
                 context.notify(connection, Notice::Subscribers(self.feed.subscriber_count()));
             }

@@ -77,6 +77,8 @@ impl Background {
         }
         self.subscriptions.advance(now, &mut shared.cluster);
         self.relay.advance(now, &self.subscriptions, &mut shared.cluster);
+        let is_relayed = self.relay.is_working(&shared.cluster);
+        self.subscriptions.set_relayed(now, is_relayed, &mut shared.cluster);
         self.ask_for_hints(now, shared);
         self.judge_hints(shared);
         let Shared { cluster, common, .. } = shared;
@@ -97,13 +99,14 @@ impl Background {
             common.proofs.write().forget_old(now);
             self.prices_at = now + PRICES_INTERVAL;
             if let Some(cell) = subscriptions.any_open(cluster) {
+                // These share a packet. `GetMap` gets no answer if the map is the newest.
+                let known_version = cluster.map().version;
+                subscriptions.send(cell, Control::GetMap { known_version }, cluster);
                 subscriptions.send(cell, Control::GetClusterPrices, cluster);
                 if cluster.map().format_version.is_at_least_0_4() {
                     subscriptions.send(cell, Control::CountSubscribers, cluster);
                 }
             }
-            // Asking costs nothing if the map is the newest, since there is then no answer.
-            cluster.map_is_old = true;
         }
         if cluster.map_is_old && self.map_at <= now {
             (cluster.map_is_old, self.map_at) = (false, now + MAP_INTERVAL_MIN);
@@ -138,8 +141,12 @@ impl Background {
         shared: &mut Shared,
     ) {
         if let Notice::Relayed(parts) = &notice {
-            self.relay.note_heard(now);
-            return parts.iter().for_each(|news| take_arrivals(news.cell, &news.arrived, shared));
+            self.relay.note_heard(now, from);
+            for news in parts.iter() {
+                self.subscriptions.handle_relayed(news.cell, news.through);
+                take_arrivals(news.cell, &news.arrived, shared);
+            }
+            return;
         }
         let Some(subscribed_cell) = self.subscriptions.cell_at(from) else { return };
         shared.cluster.server(from).clear_stall();
@@ -177,6 +184,11 @@ impl Background {
                     self.begin_fetch(cell, shared);
                 }
                 take_arrivals(cell, &arrived, shared);
+                if self.relay.is_working(&shared.cluster) {
+                    // So that it is resumed if the relay fails before the next `advance`.
+                    self.subscriptions.set_relayed(now, true, &mut shared.cluster);
+                    self.subscriptions.send(cell, Control::UsesRelay, &mut shared.cluster);
+                }
             }
             Notice::Hints { cell, list, owned, next } if cell == subscribed_cell => {
                 take_page(cell, list, &owned, shared);

@@ -1,9 +1,9 @@
 //! The router's subscription to a *relay*: a follower that merges every cell's feed into one stream.
 //!
-//! A leader sends its feed at a fixed rate, so among many routers each hears seldom. A router that
-//! learns that it is one of many therefore subscribes to a relay too. All routers draw from the
-//! first few cells of one order, so there are no more relays than they need. A relay that fails or
-//! falls silent is left for the cell's other follower, and then for the next cell.
+//! A router that learns that it is one of many subscribes to a relay, and then tells leaders to stop
+//! their own feeds. All routers draw from the first few cells of one order, so there are no more relays
+//! than they need. If a relay fails or falls silent, the router resumes the leaders' feeds where it left
+//! off, and tries the cell's other follower, and then the next cell.
 //!
 //! Invariant: a server has at most one peer connection from a router. If `subscriptions` needs the
 //! relay's server, in its search for a leader, it takes it, and another relay is chosen.
@@ -16,9 +16,7 @@ use crate::cluster::Cluster;
 use crate::subscriptions::Subscriptions;
 use crate::{Output, Port};
 
-/// Derived: a leader's feed reaches this many routers without delay.
-const ROUTERS_WITHOUT_RELAYS: u32 = 12;
-/// Derived: a relay reaches this many without delay.
+/// Derived: a relay reaches this many without delay. Fewer do without relays, which add a step.
 const ROUTERS_PER_RELAY: u32 = 16;
 /// Guessed: each costs every cell a message for each batch of its news.
 const RELAYS_MAX: u32 = 16;
@@ -33,6 +31,8 @@ const FAILURES_FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 pub(crate) struct RelayChoice {
     /// Which of the cluster's relays is this router's; none while the routers are few.
     number: Option<u32>,
+    /// The relay that it last heard from.
+    heard: Option<ServerId>,
     failures: usize,
     failed_at: Time,
     /// When to give the relay up, or to try one if there is none.
@@ -48,7 +48,7 @@ impl RelayChoice {
     pub fn handle_count(&mut self, now: Time, routers: u32, me: RouterId, cluster: &mut Cluster) {
         // A power of two changes seldom, and then leaves half of the routers where they are.
         let relays = routers.div_ceil(ROUTERS_PER_RELAY).clamp(1, RELAYS_MAX).next_power_of_two();
-        let number = (routers > ROUTERS_WITHOUT_RELAYS).then_some(me.0 as u32 % relays);
+        let number = (routers > ROUTERS_PER_RELAY).then_some(me.0 as u32 % relays);
         let may_return = self.failures > 0 && now - self.failed_at > FAILURES_FORGOTTEN_AFTER;
         if number != self.number || may_return {
             cluster.close_relay();
@@ -62,8 +62,13 @@ impl RelayChoice {
         (self.failures, self.failed_at, self.due) = (self.failures + 1, now, now + RETRY_PAUSE);
     }
 
-    pub fn note_heard(&mut self, now: Time) {
-        self.due = now + SILENCE_MAX;
+    pub fn note_heard(&mut self, now: Time, from: ServerId) {
+        (self.heard, self.due) = (Some(from), now + SILENCE_MAX);
+    }
+
+    /// Whether a relay has answered, and its connection is still open.
+    pub fn is_working(&self, cluster: &Cluster) -> bool {
+        self.heard.is_some() && self.heard == cluster.relay
     }
 
     pub fn advance(&mut self, now: Time, subscriptions: &Subscriptions, cluster: &mut Cluster) {
@@ -72,6 +77,7 @@ impl RelayChoice {
             cluster.close_relay();
             return self.handle_closed(now, cluster);
         }
+        self.heard = None;
         let (number, cells) = (number as usize, cluster.map().live_cells().count().max(1));
         let followers = followers_from(number, cluster);
         let free: Vec<_> = followers.filter(|&it| subscriptions.cell_at(it).is_none()).collect();

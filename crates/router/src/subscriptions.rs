@@ -21,6 +21,9 @@ const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(400);
 /// A leader that has sent nothing for this long is asked whether it still leads. Guessed.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
+/// The same while a relay brings the news, so that the leader sends no heartbeat. Guessed. A write to
+/// a quiet leader is preceded by a question in any case.
+const RELAYED_SILENCE_MAX: Duration = Duration::from_secs(60);
 /// The pause between questions while an election may be under way. Guessed.
 const SEARCH_PAUSE: Duration = Duration::from_millis(100);
 /// After this many misses in a row the cell is taken to be down, and the pauses grow. Derived: two
@@ -132,6 +135,8 @@ fn live_leader(now: Time, cell: CellId, cluster: &mut Cluster) -> Option<ServerI
 #[derive(Debug, Default)]
 pub(crate) struct Subscriptions {
     subscriptions: Vec<Subscription>,
+    /// Whether a relay stands in for their feeds.
+    is_relayed: bool,
     /// No subscription is due before this.
     due: Time,
 }
@@ -260,7 +265,7 @@ impl Subscriptions {
         status: Option<CellStatus>,
         cluster: &mut Cluster,
     ) {
-        let status = status.filter(|status| status.id == cell);
+        let (status, silence_max) = (status.filter(|status| status.id == cell), self.silence_max());
         self.change(cell, |subscription| {
             subscription.timeouts = 0;
             if let Some(status) = status.filter(|status| status.leads) {
@@ -273,7 +278,7 @@ impl Subscriptions {
                 );
                 if cluster.leader(cell).is_none_or(|leader| leader == subscription.server) {
                     (subscription.phase, subscription.due, subscription.misses) =
-                        (Phase::Leading, now + SILENCE_MAX, 0);
+                        (Phase::Leading, now + silence_max, 0);
                     if !std::mem::replace(&mut subscription.subscribed, true) {
                         subscription.send(
                             cluster,
@@ -297,16 +302,39 @@ impl Subscriptions {
 
     /// Notes a part of the feed. Says whether anything before it was missed.
     pub fn handle_feed(&mut self, now: Time, cell: CellId, after: u64, through: u64) -> bool {
-        let mut missed = false;
+        let (mut missed, silence_max) = (false, self.silence_max());
         self.change(cell, |subscription| {
             missed = subscription.feed_seen_through.is_none_or(|seen| after > seen);
             subscription.feed_seen_through = subscription.feed_seen_through.max(Some(through));
             // The feed postpones the next check, unless a suspicion has made that check imminent.
             if subscription.phase == Phase::Leading && subscription.due - now > SEARCH_PAUSE {
-                subscription.due = now + SILENCE_MAX;
+                subscription.due = now + silence_max;
             }
         });
         missed
+    }
+
+    /// Notes a part of the feed that came through a relay.
+    pub fn handle_relayed(&mut self, cell: CellId, through: u64) {
+        self.change(cell, |it| {
+            it.feed_seen_through = it.feed_seen_through.map(|seen| seen.max(through))
+        });
+    }
+
+    /// Resumes every leader's feed if the relay has stopped working.
+    pub fn set_relayed(&mut self, now: Time, is_relayed: bool, cluster: &mut Cluster) {
+        if std::mem::replace(&mut self.is_relayed, is_relayed) && !is_relayed {
+            for subscription in self.subscriptions.iter_mut().filter(|it| it.subscribed) {
+                subscription
+                    .send(cluster, Control::Subscribe { after: subscription.feed_seen_through });
+                subscription.due = subscription.due.min(now + SILENCE_MAX);
+            }
+            self.due = self.due.min(now + SILENCE_MAX);
+        }
+    }
+
+    fn silence_max(&self) -> Duration {
+        if self.is_relayed { RELAYED_SILENCE_MAX } else { SILENCE_MAX }
     }
 
     /// Asks soon whether the cell's leader still leads.

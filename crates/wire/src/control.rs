@@ -67,6 +67,8 @@ pub enum Control {
     CountSubscribers,
     /// Asks any server for [`Notice::Relayed`], for as long as the connection lasts. From 0.4.
     SubscribeToRelay,
+    /// Stops a replica's feed until the next `Subscribe`, since a relay brings the same. From 0.4.
+    UsesRelay,
 }
 
 /// Which of a cell's displaced items a router wants hints for.
@@ -127,7 +129,7 @@ pub enum Notice {
     CopyHolders { id: RequestId, holders: CopyHolders },
     /// A new copy that a [`Control::Refill`] asked for, unless none can be granted.
     Refilled { cell: CellId, key: Bytes, copy: Option<(CopyStamp, Bytes)> },
-    /// How many routers subscribe to this replica's feed.
+    /// How many routers subscribe to this replica's feed, or have left it for a relay.
     Subscribers(u32),
     /// The latest parts of any cells' feeds, though some may have been lost. Without news, an empty
     /// one comes every second.

@@ -1,11 +1,11 @@
 //! Relays: a few followers that merge every cell's feed into one stream.
 //!
-//! A leader's own feed reaches only a dozen routers promptly. When there are more, each router also
-//! subscribes to one relay, which it picks by itself (`router/src/relay.rs`). Messages then number
+//! Leaders' own feeds take cells times routers messages. So when routers are many, each leaves those
+//! for one relay, which it picks by itself (`router/src/relay.rs`). Messages then number
 //! cells times relays, plus routers, and no leader sends them.
 //!
 //! Any server is a relay for as long as a router subscribes to it. Relays agree on nothing and store
-//! nothing. What they lose, the leaders' own feeds bring later. This file is the relay's side, and
+//! nothing. News that they lose costs a router a redirect. This file is the relay's side, and
 //! `supplier` is the cell's.
 //!
 //! Invariant: the messages that a server sends and takes for this each second are bounded, however

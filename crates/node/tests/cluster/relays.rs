@@ -8,7 +8,7 @@ use std::time::Duration;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::feed::FeedMessage;
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::{CellId, ConnectionId, ServerId};
+use huddle_wire::{CellId, ConnectionId, Port, ServerId};
 
 use crate::harness::{Cluster, Packet};
 use crate::shop::{ITEMS, Shop};
@@ -16,13 +16,12 @@ use crate::shop::{ITEMS, Shop};
 /// The sender and the receiver of each message of news for a relay.
 type Told = Rc<RefCell<BTreeSet<(ServerId, ServerId)>>>;
 
-/// Each server has `others` more subscribers. The router hears nothing of leaders' own feeds.
+/// Each server counts `others` more routers. The router hears of no arrival from a leader.
 fn among(others: u64) -> (Shop, Told) {
     let (mut shop, told) = (Shop::open(9, 9), Told::default());
     for (server, number) in (0..9).flat_map(|server| (0..others).map(move |it| (server, it))) {
         let (now, connection) = (shop.now, Cluster::operator(server).0 + 1000 + number);
-        let subscribe = Control::Subscribe { after: None };
-        shop.node(server).handle_control(now, ConnectionId(connection), subscribe);
+        shop.node(server).handle_control(now, ConnectionId(connection), Control::UsesRelay);
     }
     let log = Rc::clone(&told);
     shop.loses = Box::new(move |packet| {
@@ -31,7 +30,7 @@ fn among(others: u64) -> (Shop, Told) {
         {
             log.borrow_mut().insert((*from, *to));
         }
-        matches!(packet, Packet::Notice(_, Notice::Feed { .. }))
+        matches!(packet, Packet::Notice(_, Notice::Feed { arrived, .. }) if !arrived.is_empty())
     });
     shop.run(Duration::from_secs(10));
     (shop, told)
@@ -61,6 +60,26 @@ fn one_of_many_routers_hears_of_every_cell_through_one_relay_and_no_leader() {
     let told = told.borrow();
     assert!(told.iter().all(|(from, to)| !leaders.contains(from) && !leaders.contains(to)));
     assert_eq!(told.iter().map(|&(_, relay)| relay).collect::<BTreeSet<_>>().len(), 1);
+}
+
+#[test]
+fn leaders_send_no_feed_to_a_router_with_a_relay_but_tell_it_what_it_missed_when_that_fails() {
+    let (mut shop, told) = among(40);
+    assert!((0..3).all(|target| hears_of_a_move(&mut shop, CellId(target))));
+    let (_, relay) = *told.borrow().first().unwrap();
+    let notices = Rc::new(RefCell::new(0));
+    let count = Rc::clone(&notices);
+    shop.loses = Box::new(move |packet| {
+        let is_feed =
+            matches!(packet, Packet::Notice(to, Notice::Feed { .. }) if *to < Cluster::operator(0));
+        *count.borrow_mut() += u32::from(is_feed);
+        false
+    });
+    assert!(hears_of_a_move(&mut shop, CellId(0)));
+    assert_eq!(*notices.borrow(), 0);
+
+    shop.cut_from_router.push((relay, Port::Peer));
+    assert!(hears_of_a_move(&mut shop, CellId(1)));
 }
 
 #[test]
