@@ -15,7 +15,7 @@
 //! 1. a *copy*: a value that it caches under a lease, and that the cell revokes before any write
 //!    (`copies`);
 //! 2. a *hint*: an entry in a cache of locations, which keeps fingerprints as a cuckoo filter does,
-//!    and evicts by CLOCK (`hints`). Each cell's change feed keeps it fresh (`subscriptions`);
+//!    and evicts by CLOCK (`hints`). Each cell's change feed keeps it fresh (`subscriptions`, `relay`);
 //! 3. the home, which owns the item, or redirects to its owner, or says that it is absent.
 //!
 //! If the hints are incomplete, the router samples: it asks one home first, and tries the other
