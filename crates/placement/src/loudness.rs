@@ -19,7 +19,7 @@ use huddle_wire::KeyHash;
 const CELL_TIME_SHARE: f32 = 0.1;
 /// It is copied if it would also take this part of the time that the mean cell has left, up to the
 /// next. Measured likewise. That is less than makes an owner keep it from gathering.
-const COPIED_PART_OF_HEADROOM: f32 = 0.7;
+const COPIED_PART_OF_HEADROOM: f32 = 0.4;
 /// Derived: the least utilization that the automatic read limit allows.
 const UTILIZATION_MAX: f32 = 0.6;
 /// The count at which an item is loud. Guessed: chance alone seldom reaches it.

@@ -5,16 +5,17 @@
 //! waits for some reads before it may move, and each copy that is granted makes it wait again. If no
 //! copy is taken, as of a hash, it is gathered after all.
 
-use huddle_wire::knob;
-
-/// The reads that a hot item waits for. Derived: eight for each of thirty routers, by which they find
-/// it loud.
+/// A wait is counted in reads, but in no more than one for this long. Many routers need many reads.
+const COUNTED_GAP_MILLIS: f32 = 8.0;
+/// The reads that a hot item waits for. Guessed: that is two seconds or more, in which it costs what
+/// it would under hashing.
 const HOT_WAIT_READS: u8 = 255;
 /// The same after a grant. Guessed: more than come to the owner between a revocation and a refill.
 const COPIED_WAIT_READS: u8 = 32;
 
 const WAS_HOT: u8 = 1;
-const WAS_COPIED: u8 = 2;
+const IS_HOT: u8 = 2;
+const WAS_COPIED: u8 = 4;
 
 /// It is packed, since an entry must fit in a cache line.
 #[derive(Clone, Copy, Debug, Default)]
@@ -26,11 +27,13 @@ pub(super) struct Copying {
 impl Copying {
     /// `is_hot` says whether this query, at the item's rate, would be a heavy load for any one cell.
     #[inline]
-    pub fn read(&mut self, is_hot: bool) {
-        self.wait_reads = self.wait_reads.saturating_sub(1);
+    pub fn read(&mut self, is_hot: bool, gap_millis: f32, random: f32) {
+        let counts = random * COUNTED_GAP_MILLIS < gap_millis;
+        self.wait_reads = self.wait_reads.saturating_sub(counts.into());
         if is_hot && self.flags & WAS_HOT == 0 {
             (self.flags, self.wait_reads) = (self.flags | WAS_HOT, HOT_WAIT_READS);
         }
+        self.flags = if is_hot { self.flags | IS_HOT } else { self.flags & !IS_HOT };
     }
 
     pub fn granted(&mut self) {
@@ -46,6 +49,7 @@ impl Copying {
 
     #[inline]
     pub fn should_stay(self) -> bool {
-        self.wait_reads > 0 && knob("K_STAY", 1.0) > 0.0
+        // Followers' reads arrive in batches, so an item may seem hot only for a moment.
+        self.wait_reads > 0 && self.flags & (IS_HOT | WAS_COPIED) != 0
     }
 }

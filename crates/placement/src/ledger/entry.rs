@@ -118,7 +118,7 @@ impl Entry {
         let is_hot = !visit.is_at_anchor
             && self.rate.gaps() >= HOT_GAPS_MIN
             && self.rate.gap_millis() < visit.hot_gap_millis;
-        self.copying.read(is_hot);
+        self.copying.read(is_hot, self.rate.gap_millis(), visit.random);
         self.pay_rent(visit, gain);
         if let Some(anchor) = visit.anchor {
             let first = 1 - visit.extra_streak as i8;

@@ -18,7 +18,7 @@ const NOMINATE_CHEAPEST_ODDS: f32 = 0.25;
 const RECENT_ITEM_ADMISSION_FACTOR: f32 = 4.0;
 /// A set is hot if it would take this part of the load that its anchor has room for, and at least the
 /// second part of a cell's limit. Measured: `journal/loud-copies.md`.
-const HOT_PART_OF_HEADROOM: f32 = 1.0;
+const HOT_PART_OF_HEADROOM: f32 = 0.5;
 const HOT_PART_OF_LIMIT_MIN: f32 = 0.25;
 
 impl Ledger {

@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 use huddle_placement::{CopyChooser, Workload};
 use huddle_wire::{CellId, KeyHash};
 
+use crate::toy::Toy;
+
 /// A router whose cells advise it to copy everything.
 struct Router {
     chooser: CopyChooser,
@@ -152,4 +154,31 @@ fn an_item_that_is_never_granted_is_asked_for_less_and_less() {
     let asks = (0..5000)
         .filter(|_| chooser.wants(CellId(0), item).inspect(|_| chooser.asked(item)).is_some());
     assert!(asks.count() < 40);
+}
+
+/// A set of 40 that takes over a third of a cell, and is seen to be hot before it may move.
+fn hot_set() -> Toy {
+    let mut toy = Toy::dealt(8, 40);
+    (toy.cell_capacity, toy.settings.moves_paused) = (1000.0, true);
+    let budget = std::mem::replace(&mut toy.settings.move_budget, 0.into());
+    (0..100).for_each(|_| _ = toy.read(0..40));
+    (toy.settings.move_budget, toy.settings.moves_paused) = (budget, false);
+    toy
+}
+
+#[test]
+fn a_hot_set_stays_where_it_is_for_as_long_as_it_is_copied() {
+    let mut toy = hot_set();
+    for _ in 0..60 {
+        (0..40).for_each(|item| toy.copy(item));
+        (0..10).for_each(|_| _ = toy.read(0..40));
+    }
+    assert_eq!(toy.moves, 0);
+}
+
+#[test]
+fn a_hot_set_that_nobody_copies_is_gathered_in_the_end() {
+    let mut toy = hot_set();
+    (0..600).for_each(|_| _ = toy.read(0..40));
+    assert!(toy.fanout(0..40) <= 2, "{}", toy.fanout(0..40));
 }

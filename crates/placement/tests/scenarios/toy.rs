@@ -93,9 +93,13 @@ impl Toy {
 
     pub fn copy_if_advised(&mut self, item: usize) {
         if self.is_shared(item) {
-            let owner = self.owner(item);
-            self.ledgers[usize::from(owner)].copied(hash(item));
+            self.copy(item);
         }
+    }
+
+    pub fn copy(&mut self, item: usize) {
+        let owner = self.owner(item);
+        self.ledgers[usize::from(owner)].copied(hash(item));
     }
 
     pub fn write(&mut self, item: usize) {
