@@ -30,6 +30,8 @@ const IDLE_MAX: Duration = Duration::from_secs(20);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// A lease is renewed when this much of it is left. Guessed: time for a slow round trip.
 const RENEW_AHEAD: Duration = Duration::from_millis(120);
+/// No more copies are kept once they take this much memory. Guessed.
+const HELD_BYTES_MAX: u64 = 64 << 20;
 /// What a lease costs in a busy cluster. Derived: three renewals a second, each a visit to a leader,
 /// which is a third of its cell.
 const LEASE_VISITS_PER_SECOND: f32 = 9.0;
@@ -213,7 +215,7 @@ impl Copies {
 
     /// Keeps a copy, of a grant that [`Self::accepts`] has just passed.
     pub fn keep(&mut self, cell: CellId, hash: KeyHash, key: &[u8], value: &[u8]) {
-        if value.len() > COPY_BYTES_MAX {
+        if value.len() > COPY_BYTES_MAX || self.held_bytes >= HELD_BYTES_MAX {
             return;
         }
         self.forget(hash);

@@ -156,14 +156,19 @@ fn an_item_that_is_never_granted_is_asked_for_less_and_less() {
     assert!(asks.count() < 40);
 }
 
-/// A set of 40 that takes over a third of a cell, and is seen to be hot before it may move.
+/// Items 0 to 39 are scattered, and would take half of a cell. Another set keeps the last cell
+/// busy, since an idle cluster has no read limit.
 fn hot_set() -> Toy {
-    let mut toy = Toy::dealt(8, 40);
-    (toy.cell_capacity, toy.settings.moves_paused) = (1000.0, true);
+    let mut toy = Toy::new(8, (0..80).map(|item| if item < 40 { item % 7 } else { 7 }));
+    toy.cell_capacity = 320.0;
     let budget = std::mem::replace(&mut toy.settings.move_budget, 0.into());
-    (0..100).for_each(|_| _ = toy.read(0..40));
-    (toy.settings.move_budget, toy.settings.moves_paused) = (budget, false);
+    read_both(&mut toy, 100);
+    toy.settings.move_budget = budget;
     toy
+}
+
+fn read_both(toy: &mut Toy, times: usize) {
+    (0..times).for_each(|_| _ = (toy.read(0..40), toy.read(40..80)));
 }
 
 #[test]
@@ -171,7 +176,7 @@ fn a_hot_set_stays_where_it_is_for_as_long_as_it_is_copied() {
     let mut toy = hot_set();
     for _ in 0..60 {
         (0..40).for_each(|item| toy.copy(item));
-        (0..10).for_each(|_| _ = toy.read(0..40));
+        read_both(&mut toy, 10);
     }
     assert_eq!(toy.moves, 0);
 }
@@ -179,6 +184,6 @@ fn a_hot_set_stays_where_it_is_for_as_long_as_it_is_copied() {
 #[test]
 fn a_hot_set_that_nobody_copies_is_gathered_in_the_end() {
     let mut toy = hot_set();
-    (0..600).for_each(|_| _ = toy.read(0..40));
-    assert!(toy.fanout(0..40) <= 2, "{}", toy.fanout(0..40));
+    read_both(&mut toy, 600);
+    assert!(toy.fanout(0..40) <= 2, "as far as the read limit allows");
 }
