@@ -177,6 +177,11 @@ impl CopyChooser {
         }
     }
 
+    /// Whether an earlier request than the latest has brought no copy.
+    pub fn was_asked_in_vain(&self, hash: KeyHash) -> bool {
+        self.positions.get(&hash).is_some_and(|&position| self.candidates[position].requests > 1)
+    }
+
     /// A cell answered a read of this item with the advice to copy it.
     pub fn advised(&mut self, cell: CellId, hash: KeyHash) {
         if let Some(candidate) = self.nominate(hash, 1.0) {
@@ -230,6 +235,13 @@ impl CopyChooser {
         self.kept += 1;
         (self.candidates[position].is_kept, self.candidates[position].requests) = (true, 0);
         evicted
+    }
+
+    /// Chooses a copy for the router to drop.
+    pub fn drop_coldest(&mut self) -> Option<KeyHash> {
+        let hash = self.coldest(true).map(|position| self.candidates[position].hash)?;
+        self.dropped(hash);
+        Some(hash)
     }
 
     /// A read was served from this copy. Returns the visits that this saved.

@@ -89,6 +89,9 @@ impl Background {
         }
         let mut copies = common.copies();
         if copies.due() <= now {
+            for (cell, keys) in copies.take_fills() {
+                subscriptions.send(cell, Control::Refill { router: shared.id, keys }, cluster);
+            }
             for cell in copies.leases_to_renew(now) {
                 let renewal = Control::RenewCopies { router: shared.id, asked_at: now };
                 subscriptions.send(cell, renewal, cluster);

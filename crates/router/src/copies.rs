@@ -30,7 +30,7 @@ const IDLE_MAX: Duration = Duration::from_secs(20);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// A lease is renewed when this much of it is left. Guessed: time for a slow round trip.
 const RENEW_AHEAD: Duration = Duration::from_millis(120);
-/// No more copies are kept once they take this much memory. Guessed.
+/// The most memory that copies take. Guessed.
 const HELD_BYTES_MAX: u64 = 64 << 20;
 /// What a lease costs in a busy cluster. Derived: three renewals a second, each a visit to a leader,
 /// which is a third of its cell.
@@ -41,6 +41,8 @@ const LEASE_UTILIZATIONS: (f32, f32) = (0.1, 0.25);
 /// A lease begins once its copies would have saved its cost for the first of these many seconds, and
 /// can save up for the second. Guessed.
 const LEASE_CREDIT_SECONDS: (f32, f32) = (1.0, 5.0);
+/// A fill waits this long for others to share its message. Guessed: a loud set's next reads.
+const FILL_DELAY: Duration = Duration::from_millis(5);
 /// A refill that hasn't come after this long is given up. Guessed: far longer than a write takes.
 const REFILL_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -60,8 +62,10 @@ struct Lease {
     /// What its copies had saved by then, or would have, less what it cost.
     credit_visits: f32,
     items: BTreeSet<KeyHash>,
-    /// The revoked items whose new value is awaited, and until when.
+    /// The items whose value is awaited, and until when.
     refilling: FxHashMap<KeyHash, Time>,
+    /// Those of them that are yet to be asked for.
+    to_fill: Vec<Bytes>,
 }
 
 impl Lease {
@@ -182,6 +186,25 @@ impl Copies {
         asks
     }
 
+    /// Has a copy that is wanted fetched in the background, so that the query needn't go to the
+    /// leader for it. It doesn't if that has been tried, since a leader fills only from memory.
+    pub fn fill_later(&mut self, now: Time, cell: CellId, hash: KeyHash, key: &[u8]) -> bool {
+        let lease = self.leases.entry(cell).or_default();
+        if self.chooser.was_asked_in_vain(hash) || lease.to_fill.len() >= REFILL_KEYS_MAX {
+            return lease.to_fill.len() >= REFILL_KEYS_MAX;
+        }
+        lease.to_fill.push(Bytes::copy_from_slice(key));
+        lease.refilling.insert(hash, now + REFILL_TIMEOUT);
+        self.due = self.due.min(now + FILL_DELAY);
+        true
+    }
+
+    /// The keys to ask each cell for.
+    pub fn take_fills(&mut self) -> Vec<(CellId, Vec<Bytes>)> {
+        let waiting = self.leases.iter_mut().filter(|(_, lease)| !lease.to_fill.is_empty());
+        waiting.map(|(&cell, lease)| (cell, std::mem::take(&mut lease.to_fill))).collect()
+    }
+
     pub fn advised(&mut self, now: Time, cell: CellId, hash: KeyHash) {
         if self.enabled {
             self.chooser.advised(cell, hash);
@@ -215,7 +238,7 @@ impl Copies {
 
     /// Keeps a copy, of a grant that [`Self::accepts`] has just passed.
     pub fn keep(&mut self, cell: CellId, hash: KeyHash, key: &[u8], value: &[u8]) {
-        if value.len() > COPY_BYTES_MAX || self.held_bytes >= HELD_BYTES_MAX {
+        if value.len() > COPY_BYTES_MAX {
             return;
         }
         self.forget(hash);
@@ -225,6 +248,11 @@ impl Copies {
         self.held.insert(hash, Copy { key, value, cell });
         self.leases.entry(cell).or_default().items.insert(hash);
         if let Some(unwanted) = self.chooser.granted(hash) {
+            self.forget(unwanted);
+        }
+        while self.held_bytes > HELD_BYTES_MAX
+            && let Some(unwanted) = self.chooser.drop_coldest()
+        {
             self.forget(unwanted);
         }
     }

@@ -60,6 +60,8 @@ pub(crate) enum Need {
     Leader,
     /// Any that holds a lease.
     Any,
+    /// The same, but the leader only if the followers have more reads outstanding.
+    Follower,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,6 +93,7 @@ pub(crate) struct Rank {
     /// A paused server stops being picked at its first unanswered read, long before any timeout.
     /// It includes the penalties for distance, slowness and a backlog of writes.
     reads_awaited: u32,
+    is_spared: bool,
     load: u64,
 }
 
@@ -163,12 +166,12 @@ impl Server {
 
     /// How good a choice it is; none if nothing can be sent to it. `chance` is random.
     pub fn rank(&self, now: Time, need: Need, in_cell: InCell, chance: u8) -> Option<Rank> {
-        let is_full = need == Need::Any && self.is_at_concurrency_limit();
+        let is_full = need != Need::Leader && self.is_at_concurrency_limit();
         if self.link != Link::Open || self.is_stalled(now) || is_full {
             return None;
         }
         let is_avoided = match need {
-            Need::Any => {
+            Need::Any | Need::Follower => {
                 self.refused_within(now, backoff(AVOIDANCE_MIN, AVOIDANCE_MAX, self.failures))
             }
             Need::Leader => self.refused_within(now, AVOIDANCE_MIN),
@@ -177,8 +180,9 @@ impl Server {
             + u32::from(self.slowness.is_avoided(now)) * SLOW_PENALTY_READS
             + (self.others_awaited / WRITES_PER_PENALTY_READ).min(REMOTE_PENALTY_READS);
         Some(Rank {
+            is_spared: need == Need::Follower && in_cell.leads,
             failed_at: is_avoided.then_some(self.failed_at),
-            reads_awaited: self.reads_awaited + if need == Need::Any { penalty } else { 0 },
+            reads_awaited: self.reads_awaited + if need == Need::Leader { 0 } else { penalty },
             // Every router sees much the same loads, so without a random factor all would pick one
             // server.
             load: self.weighted_load(now, in_cell) * (u64::from(chance) + 128),

@@ -5,6 +5,7 @@ use huddle_wire::data::{Lookup, Read, ReadMode, RequestBody};
 use huddle_wire::limits::REQUEST_KEYS_MAX;
 use huddle_wire::policy::Summary;
 use huddle_wire::{CellId, Placement, Time, probe};
+use rand::Rng;
 
 use crate::in_flight::Purpose;
 use crate::operation::key_search::{KeySearch, Reason, Stage};
@@ -14,6 +15,13 @@ use crate::shared::Shared;
 use crate::{Reads, Want};
 
 use super::{Query, projections_of};
+
+/// A query that asks this many cells at once is *wide*. It waits for the slowest of them, and leaders
+/// are slow most often, since their work comes in bursts. So its requests go to followers, and leaders
+/// take their share of the load from narrow queries. Measured: `journal/loud-copies.md`.
+const WIDE_CELLS_MIN: usize = 4;
+/// One in this many may use leaders all the same, since only they advise what to copy. Guessed.
+const WIDE_QUERIES_PER_ADVICE: u32 = 16;
 
 impl Query {
     /// Sends whatever can be sent.
@@ -27,9 +35,13 @@ impl Query {
         self.ask_witnesses(now, shared);
         let mut summary = None;
         let ready = self.search.ready(now, shared);
-        for keys in ready.chunk_by(|left, right| left.0 == right.0) {
+        let by_cell = ready.chunk_by(|left, right| left.0 == right.0);
+        let is_wide = by_cell.clone().count()
+            >= huddle_wire::knob("K_WIDE", WIDE_CELLS_MIN as f32) as usize
+            && !shared.cluster.random.random_ratio(1, WIDE_QUERIES_PER_ADVICE);
+        for keys in by_cell {
             for keys in keys.chunks(REQUEST_KEYS_MAX) {
-                self.ask(now, keys, &mut summary, shared);
+                self.ask(now, keys, is_wide, &mut summary, shared);
             }
         }
     }
@@ -39,6 +51,7 @@ impl Query {
         &mut self,
         now: Time,
         keys: &[(CellId, u32)],
+        is_wide: bool,
         summary: &mut Option<Option<Summary>>,
         shared: &mut Shared,
     ) {
@@ -49,14 +62,17 @@ impl Query {
             && slow.is_none()
             && (shared.options.reads != Reads::AnyReplica || !shared.cluster.has_slow_leader(cell));
         let positions: Vec<u32> = keys.iter().map(|&(_, position)| position).collect();
+        let may_fill = shared.cluster.map().format_version.is_at_least_0_4()
+            && huddle_wire::knob("K_FILL", 1.0) > 0.0;
         let mut copies = may_copy.then(|| shared.common.copies());
         let lookups = self.lookups(&positions, |position, key_search| {
             key_search.reason != Reason::Guess
                 && projections_of(&self.projections, position).is_empty()
                 && copies.as_mut().is_some_and(|copies| {
-                    key_search.wants_copy
-                        || shared.mirrors.allows_own_copy(key_search.hash)
-                            && copies.wants(now, cell, key_search.hash)
+                    let (hash, key) = (key_search.hash, &self.keys[position]);
+                    let is_wanted = key_search.wants_copy
+                        || shared.mirrors.allows_own_copy(hash) && copies.wants(now, cell, hash);
+                    is_wanted && !(may_fill && copies.fill_later(now, cell, hash, key))
                 })
         });
         drop(copies);
@@ -67,6 +83,9 @@ impl Query {
             || may_copy && shared.cluster.should_seek_advice(cell, keys.len(), self.keys.len());
         let (need, mode, except) = match shared.options.reads {
             Reads::Quorum => (Need::Leader, ReadMode::Quorum, None),
+            Reads::AnyReplica if !needs_leader && is_wide => {
+                (Need::Follower, ReadMode::Lease, slow)
+            }
             Reads::AnyReplica if !needs_leader => (Need::Any, ReadMode::Lease, slow),
             Reads::AnyReplica | Reads::Leader => (Need::Leader, ReadMode::Lease, slow),
         };
@@ -88,7 +107,7 @@ impl Query {
             positions.iter().map(|&position| all.of(position as usize).to_vec()).collect()
         });
         let read = Read { router: shared.id, mode, wants_values, lookups, projections, summary };
-        if need == Need::Any
+        if need != Need::Leader
             && except.is_none()
             && let Some(other) = shared.cluster.begin_probe(now, cell, server)
         {
