@@ -13,7 +13,7 @@ use crate::{Loudness, Workload};
 
 /// What a write to a copied item costs. Derived: three messages, all at the leader, which is a third
 /// of its cell. Measured: `journal/loud-copies.md`.
-const WRITE_VISITS: f32 = 4.0;
+const WRITE_VISITS: f32 = 2.0;
 /// A copy can save up for this many writes, since they come at random. Guessed.
 const SAVED_WRITES_MAX: f32 = 3.0;
 /// What a copy saves beside its share of a visit: finding and sending the item. Measured for values

@@ -105,7 +105,8 @@ impl Cell {
             return self.serve_all_but_pending(now, requester, &read);
         }
         probe::hit("cell: a read waited for a pending write");
-        let (awaits, until) = (Awaited::Entry { index }, now + ENTRY_WAIT);
+        let (awaits, until) =
+            (Awaited::Entry { index }, now + ENTRY_WAIT * huddle_wire::knob("K_FWAIT", 4.0) as u32);
         self.waiting_reads.reads.push(WaitingRead { requester, read, awaits, until });
     }
 

@@ -2,16 +2,14 @@
 //!
 //! Gathering a loud set brings its reads, its writes and its revocations to one cell, within a tenth
 //! of a second. Copied where it lies, it spreads that work over all cells. So an item that turns *hot*
-//! waits for some reads before it may move, and each copy that is granted makes it wait again. If no
-//! copy is taken, as of a hash, it is gathered after all.
+//! waits for some reads before it may move, and each write or granted copy makes it wait again. If
+//! there is neither, as with a hash that is only read, it is gathered after all.
 
 /// A wait is counted in reads, but in no more than one for this long. Many routers need many reads.
 const COUNTED_GAP_MILLIS: f32 = 8.0;
 /// The reads that a hot item waits for. Guessed: that is two seconds or more, in which it costs what
 /// it would under hashing.
 const HOT_WAIT_READS: u8 = 255;
-/// The same after a grant. Guessed: more than come to the owner between a revocation and a refill.
-const COPIED_WAIT_READS: u8 = 32;
 
 const WAS_HOT: u8 = 1;
 const IS_HOT: u8 = 2;
@@ -39,7 +37,15 @@ impl Copying {
     pub fn granted(&mut self) {
         self.flags |= WAS_COPIED;
         if self.flags & WAS_HOT != 0 {
-            self.wait_reads = self.wait_reads.max(COPIED_WAIT_READS);
+            self.wait_reads =
+                self.wait_reads.max(huddle_wire::knob("K_CWAIT", HOT_WAIT_READS.into()) as u8);
+        }
+    }
+
+    /// A hot set's writes would all fall on one leader.
+    pub fn written(&mut self) {
+        if self.flags & IS_HOT != 0 && huddle_wire::knob("K_CWAIT", 255.0) > 32.0 {
+            self.wait_reads = HOT_WAIT_READS;
         }
     }
 

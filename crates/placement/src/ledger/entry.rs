@@ -291,5 +291,6 @@ impl Entry {
     /// A write would have revoked a copy, so it counts against advising one.
     pub fn written(&mut self) {
         self.unclaimed.add(-SHARED_VISITS);
+        self.copying.written();
     }
 }

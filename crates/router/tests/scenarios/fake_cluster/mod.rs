@@ -69,6 +69,8 @@ pub struct FakeCluster {
     pub handshake: Duration,
     /// The stamp of every lease and grant; none refuses leases.
     pub stamp: Option<CopyStamp>,
+    /// Whether a request for a refill gets a copy. Otherwise only a read does.
+    pub refills: bool,
     /// Everything written to a socket.
     pub requests: Vec<(ServerId, Request)>,
     pub controls: Vec<(ServerId, Control)>,
@@ -132,6 +134,7 @@ impl FakeCluster {
             loads: BTreeMap::new(),
             handshake: Duration::ZERO,
             stamp: None,
+            refills: false,
             requests: Vec::new(),
             controls: Vec::new(),
             refused: BTreeSet::new(),

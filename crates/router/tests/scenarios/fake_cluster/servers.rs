@@ -119,6 +119,12 @@ impl FakeCluster {
             Control::RenewCopies { asked_at, .. } => {
                 Notice::CopyLease { cell, stamp: self.stamp?, asked_at, span: LEASE }
             }
+            // One key is enough here. The router asks for any others with a later read.
+            Control::Refill { mut keys, .. } => {
+                let key = keys.pop()?;
+                let copy = self.stamp.zip(self.items.get(&key).map(|item| item.value.clone()));
+                Notice::Refilled { cell, key, copy: copy.filter(|_| self.refills) }
+            }
             _ => return None,
         })
     }
