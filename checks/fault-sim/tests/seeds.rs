@@ -49,6 +49,7 @@ fn every_promise_holds_and_the_rare_paths_run() {
         "cell: a follower sent a reader to the leader",
         "cell: a copy was revoked",
         "cell: a copy was refilled",
+        "router: a read waited for a refill",
         "cell: a change waited for a revocation",
         "cell: a revocation was waited out",
         "node: a repeated write was ignored",

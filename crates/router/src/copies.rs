@@ -15,6 +15,7 @@
 //! a busy cluster it is kept only while its copies save more than its renewals cost.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,6 +24,8 @@ use huddle_wire::data::CopyStamp;
 use huddle_wire::limits::{COPY_BYTES_MAX, REFILL_KEYS_MAX};
 use huddle_wire::{CellId, KeyHash, Time, knob, probe};
 use rustc_hash::FxHashMap;
+
+use crate::common::Signal;
 
 /// A lease isn't renewed once none of its copies has been used or wanted for this long. Guessed.
 const IDLE_MAX: Duration = Duration::from_secs(20);
@@ -62,10 +65,17 @@ struct Lease {
     /// What its copies had saved by then, or would have, less what it cost.
     credit_visits: f32,
     items: BTreeSet<KeyHash>,
-    /// The items whose value is awaited, and until when.
-    refilling: FxHashMap<KeyHash, Time>,
+    /// The items whose value is awaited.
+    refilling: FxHashMap<KeyHash, Refill>,
     /// Those of them that are yet to be asked for.
     to_fill: Vec<Bytes>,
+}
+
+#[derive(Clone, Copy)]
+struct Refill {
+    until: Time,
+    /// Whether it replaces a copy that a write has revoked. Otherwise it is the item's first.
+    follows_write: bool,
 }
 
 impl Lease {
@@ -96,6 +106,8 @@ pub(crate) struct Copies {
     held_bytes: u64,
     leases: BTreeMap<CellId, Lease>,
     lease_visits_per_second: f32,
+    /// The siblings with a query that waits for a refill.
+    waiting_routers: Vec<Arc<Signal>>,
     due: Time,
 }
 
@@ -108,6 +120,7 @@ impl Copies {
             held_bytes: 0,
             leases: BTreeMap::new(),
             lease_visits_per_second: 0.0,
+            waiting_routers: Vec::new(),
             due: Time::NEVER,
         }
     }
@@ -160,8 +173,29 @@ impl Copies {
 
     /// Whether the item's copy was revoked a moment ago, and its new value is on the way.
     pub fn is_refilling(&self, now: Time, cell: CellId, hash: KeyHash) -> bool {
-        let until = self.leases.get(&cell).and_then(|lease| lease.refilling.get(&hash));
-        until.is_some_and(|&until| now < until)
+        self.refill(now, cell, hash).is_some()
+    }
+
+    fn refill(&self, now: Time, cell: CellId, hash: KeyHash) -> Option<Refill> {
+        self.leases.get(&cell)?.refilling.get(&hash).copied().filter(|refill| now < refill.until)
+    }
+
+    /// Whether the item's value is about to come, after a write. If so, `signal` is raised at the next
+    /// refill of any item.
+    #[inline]
+    pub fn wait_for_refill(
+        &mut self,
+        now: Time,
+        cell: CellId,
+        hash: KeyHash,
+        signal: &Arc<Signal>,
+    ) -> bool {
+        let waits = self.refill(now, cell, hash).is_some_and(|refill| refill.follows_write)
+            && knob("K_RWAIT", 1.0) > 0.0;
+        if waits && !self.waiting_routers.iter().any(|it| Arc::ptr_eq(it, signal)) {
+            self.waiting_routers.push(Arc::clone(signal));
+        }
+        waits
     }
 
     /// The item's value, if a copy holds. `now` must have been read after the query began.
@@ -194,7 +228,7 @@ impl Copies {
             return lease.to_fill.len() >= REFILL_KEYS_MAX;
         }
         lease.to_fill.push(Bytes::copy_from_slice(key));
-        lease.refilling.insert(hash, now + REFILL_TIMEOUT);
+        lease.refilling.insert(hash, Refill { until: now + REFILL_TIMEOUT, follows_write: false });
         self.due = self.due.min(now + FILL_DELAY);
         true
     }
@@ -273,6 +307,7 @@ impl Copies {
         {
             self.keep(cell, hash, key, &value);
         }
+        self.waiting_routers.drain(..).for_each(|signal| signal.raise());
     }
 
     /// Starts or extends a lease. Says whether its stamp showed missed revocations: the leader is
@@ -325,7 +360,8 @@ impl Copies {
 
     /// The caller is asking `cell` for refills of these keys.
     pub fn await_refills(&mut self, now: Time, cell: CellId, keys: &[Bytes]) {
-        let awaited = keys.iter().map(|key| (KeyHash::of(key), now + REFILL_TIMEOUT));
+        let refill = Refill { until: now + REFILL_TIMEOUT, follows_write: true };
+        let awaited = keys.iter().map(|key| (KeyHash::of(key), refill));
         self.leases.entry(cell).or_default().refilling.extend(awaited);
     }
 
@@ -334,7 +370,7 @@ impl Copies {
         let (mut asking, mut over) = (Vec::new(), Vec::new());
         self.due = Time::NEVER;
         for (&cell, lease) in &mut self.leases {
-            lease.refilling.retain(|_, &mut until| now < until);
+            lease.refilling.retain(|_, refill| now < refill.until);
             let idle = now - lease.useful_at > IDLE_MAX
                 || lease.credit_at(now, self.lease_visits_per_second) < 0.0;
             // Asking a little early lets one wake-up serve many cells.

@@ -374,6 +374,8 @@ impl Router {
             let Some(operation) = self.operations.get_mut(&ticket) else { continue };
             if !operation.has_ended(now) {
                 operation.advance(now, &mut self.shared);
+            }
+            if !operation.has_ended(now) {
                 if matches!(operation, Operation::Query(query) if !query.awaits_a_reply()) {
                     self.admission.note_stranded(now, ticket);
                 }

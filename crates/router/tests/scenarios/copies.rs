@@ -114,3 +114,57 @@ fn a_lease_that_nobody_uses_is_let_go() {
     assert!(!cluster.controls.iter().any(|(_, sent)| matches!(sent, Control::RenewCopies { .. })));
     assert_eq!(cluster.router.counters().copies, 0);
 }
+
+/// The router has read the first item often enough for its copy to have paid, which is then revoked.
+fn awaiting_a_refill() -> (FakeCluster, Bytes) {
+    let (mut cluster, shared) = holding();
+    (0..10).for_each(|_| _ = cluster.read(&shared));
+    let stamp = CopyStamp { revocations: 1, ..FIRST };
+    (cluster.stamp, cluster.answers_refills) = (Some(stamp), false);
+    let items = vec![KeyHash::of(&shared[0])];
+    cluster.notify(CELL, Notice::Revoke { cell: CELL, stamp, items });
+    assert!(matches!(cluster.controls.last(), Some((_, Control::Refill { .. }))));
+    (cluster, shared[0].clone())
+}
+
+fn refill(cluster: &mut FakeCluster, key: &Bytes, revocations: u64) {
+    let copy = Some((CopyStamp { revocations, ..FIRST }, "refilled".into()));
+    cluster.notify(CELL, Notice::Refilled { cell: CELL, key: key.clone(), copy });
+}
+
+#[test]
+fn a_read_waits_for_the_refill_of_a_copy_that_paid_and_asks_no_server() {
+    let (mut cluster, key) = awaiting_a_refill();
+    let ticket = cluster.begin_read(std::slice::from_ref(&key), Want::Values);
+    cluster.wait(millis(3));
+    refill(&mut cluster, &key, 1);
+    let answered = cluster.end_read(ticket);
+    assert_eq!((answered.found, answered.fanout), (vec![Found::Value("refilled".into())], 0));
+}
+
+#[test]
+fn a_read_goes_to_the_owner_if_the_refill_does_not_come() {
+    let (mut cluster, key) = awaiting_a_refill();
+    assert_eq!(cluster.read(&[key]).fanout, 1);
+}
+
+#[test]
+fn a_refill_overtaken_by_a_revocation_is_ignored() {
+    let (mut cluster, key) = awaiting_a_refill();
+    revoke(&mut cluster, &key, 2);
+    refill(&mut cluster, &key, 1);
+    assert_ne!(cluster.read(&[key]).found, [Found::Value("refilled".into())]);
+}
+
+#[test]
+fn a_copy_is_filled_without_a_read_that_asks_for_it() {
+    let (mut cluster, _) = holding();
+    let key = keys("b", 1);
+    cluster.refills = true;
+    cluster.put(&key, None);
+    cluster.items.get_mut(&key[0]).unwrap().offer = CopyOffer::Advised;
+    (0..2).for_each(|_| _ = cluster.read(&key));
+    cluster.wait(millis(20));
+    assert!(matches!(cluster.controls.last(), Some((_, Control::Refill { .. }))));
+    assert_eq!(cluster.read(&key).fanout, 0);
+}

@@ -25,7 +25,7 @@ fn advised() -> (FakeCluster, Vec<Bytes>) {
 fn revoke(cluster: &mut FakeCluster, key: &Bytes) {
     let (stamp, items) = (CopyStamp { revocations: 1, ..STAMP }, vec![KeyHash::of(key)]);
     cluster.first().notify(CELL, Notice::Revoke { cell: CELL, stamp, items });
-    assert!(matches!(cluster.first().controls.last(), Some((_, Control::Revoked { .. }))));
+    assert!(cluster.first().controls.iter().any(|(_, it)| matches!(it, Control::Revoked { .. })));
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! be dropped silently. Any answer to any of the query's requests counts, however late, because
 //! each was sent after the query began. Each cell is sent the query's summary at most once.
 
+mod copied;
 mod mirroring;
 mod sending;
 
@@ -37,6 +38,8 @@ pub(crate) struct Query {
     projections: Option<Projections>,
     /// Distinct keys without an answer.
     unanswered: usize,
+    /// The positions of those that wait for a refill of their copy.
+    awaiting_refills: Vec<u32>,
     hashed_fanout: u32,
     value_bytes: usize,
     /// Its own limit, beside the one on all queries together.
@@ -65,28 +68,11 @@ impl Query {
     ) -> Self {
         let mut search = Search::new(now, ticket, keys.len(), |position| &keys[position], shared);
         let hashed_fanout = count_cells(&search.per_key, shared.cluster.map().cells.len());
-        let mut found = vec![Found::Unreachable; keys.len()];
+        let found = vec![Found::Unreachable; keys.len()];
         let projections =
             projections.map(|all| Projections::new(all, &search.per_key, want == Want::Values));
-        if want == Want::Values && (shared.options.copies > 0 || shared.may_use_mirrors()) {
-            let workload = shared.cluster.workload(now);
-            let mut copies = shared.common.copies();
-            copies.count_query(workload, search.per_key.iter().map(|key_search| key_search.hash));
-            for (position, (key_search, key)) in search.per_key.iter_mut().zip(&keys).enumerate() {
-                if key_search.stage == Stage::NOW
-                    && projections_of(&projections, position).is_empty()
-                    && let Some(value) = copies.get(now, key_search.hash, key)
-                {
-                    shared.counters.copy_hits += 1;
-                    (key_search.stage, key_search.reason) = (Stage::Done, Reason::Copy);
-                    found[position] = Found::Value(value);
-                }
-            }
-        }
         search.consult_hints(shared);
         search.attach_proofs(&keys, shared);
-        let unanswered =
-            search.per_key.iter().filter(|key_search| key_search.is_under_way()).count();
         let (summarized_to, slow, unwitnessed) = Default::default();
         let mut query = Self {
             search,
@@ -94,7 +80,8 @@ impl Query {
             found,
             want,
             projections,
-            unanswered,
+            unanswered: 0,
+            awaiting_refills: Vec::new(),
             hashed_fanout,
             value_bytes: 0,
             value_bytes_max: usize::MAX,
@@ -107,6 +94,8 @@ impl Query {
             slow,
             unwitnessed,
         };
+        query.read_copies(now, shared);
+        query.unanswered = query.search.per_key.iter().filter(|it| it.is_under_way()).count();
         query.choose_mirrored(now, shared);
         if shared.common.hints_are_lacking.load(Relaxed) {
             query.sampling = Sampling::begin(&mut query.search.per_key);

@@ -71,6 +71,8 @@ pub struct FakeCluster {
     pub stamp: Option<CopyStamp>,
     /// Whether a request for a refill gets a copy. Otherwise only a read does.
     pub refills: bool,
+    /// Whether it is answered at all.
+    pub answers_refills: bool,
     /// Everything written to a socket.
     pub requests: Vec<(ServerId, Request)>,
     pub controls: Vec<(ServerId, Control)>,
@@ -135,6 +137,7 @@ impl FakeCluster {
             handshake: Duration::ZERO,
             stamp: None,
             refills: false,
+            answers_refills: true,
             requests: Vec::new(),
             controls: Vec::new(),
             refused: BTreeSet::new(),

@@ -120,7 +120,7 @@ impl FakeCluster {
                 Notice::CopyLease { cell, stamp: self.stamp?, asked_at, span: LEASE }
             }
             // One key is enough here. The router asks for any others with a later read.
-            Control::Refill { mut keys, .. } => {
+            Control::Refill { mut keys, .. } if self.answers_refills => {
                 let key = keys.pop()?;
                 let copy = self.stamp.zip(self.items.get(&key).map(|item| item.value.clone()));
                 Notice::Refilled { cell, key, copy: copy.filter(|_| self.refills) }

@@ -1,0 +1,75 @@
+//! The part of a query that the router's own copies answer.
+//!
+//! A key whose copy was revoked a moment ago waits for its refill, and sends nothing. A follower would
+//! make it wait for the same write, and all of a loud key's readers would be there together.
+//!
+//! A copy that holds at a time read after the query began was the latest value at some instant of the
+//! query: then, or when it was granted.
+
+use std::time::Duration;
+
+use huddle_wire::{Time, probe};
+
+use super::{Query, projections_of};
+use crate::operation::key_search::{Reason, Stage};
+use crate::shared::Shared;
+use crate::{Found, Want};
+
+/// After this long the owner is asked. Guessed: a few round trips and a sync.
+const REFILL_WAIT: Duration = Duration::from_millis(15);
+
+impl Query {
+    /// Answers what it can from copies, and sets aside the keys whose refill is near. Hints must have
+    /// been consulted.
+    pub(super) fn read_copies(&mut self, now: Time, shared: &mut Shared) {
+        if self.want != Want::Values || shared.options.copies == 0 && !shared.may_use_mirrors() {
+            return;
+        }
+        let workload = shared.cluster.workload(now);
+        let mut copies = shared.common.copies();
+        copies.count_query(workload, self.search.per_key.iter().map(|key_search| key_search.hash));
+        for (position, key_search) in self.search.per_key.iter_mut().enumerate() {
+            if key_search.stage != Stage::NOW
+                || !projections_of(&self.projections, position).is_empty()
+            {
+                continue;
+            }
+            if let Some(value) = copies.get(now, key_search.hash, &self.keys[position]) {
+                (key_search.stage, key_search.reason) = (Stage::Done, Reason::Copy);
+                self.found[position] = Found::Value(value);
+                shared.counters.copy_hits += 1;
+            } else if copies.wait_for_refill(now, key_search.cell, key_search.hash, &shared.signal)
+            {
+                probe::hit("router: a read waited for a refill");
+                key_search.stage = Stage::Ready(now + REFILL_WAIT);
+                self.awaiting_refills.push(position as u32);
+            }
+        }
+    }
+
+    /// Takes the refills that have come, and lets the keys go whose refill won't.
+    pub(super) fn read_refills(&mut self, now: Time, shared: &mut Shared) {
+        if self.awaiting_refills.is_empty() {
+            return;
+        }
+        let mut copies = shared.common.copies();
+        self.awaiting_refills.retain(|&position| {
+            let (position, key_search) =
+                (position as usize, &mut self.search.per_key[position as usize]);
+            let Stage::Ready(until) = key_search.stage else { return false };
+            if let Some(value) = copies.get(now, key_search.hash, &self.keys[position]) {
+                (key_search.stage, key_search.reason) = (Stage::Done, Reason::Copy);
+                self.found[position] = Found::Value(value);
+                self.unanswered -= 1;
+                shared.counters.copy_hits += 1;
+                return false;
+            }
+            let waits = now < until
+                && copies.wait_for_refill(now, key_search.cell, key_search.hash, &shared.signal);
+            if !waits {
+                key_search.stage = Stage::NOW;
+            }
+            waits
+        });
+    }
+}
