@@ -8,8 +8,9 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 
-use huddle_wire::{planted, probe};
+use huddle_wire::{Map, planted, probe};
 use rand::Rng;
 
 use crate::Options;
@@ -26,17 +27,25 @@ pub(crate) struct ForeignServer {
     own_folder: Folder,
 }
 
+/// What the earlier cluster left.
+#[derive(Default)]
+pub(crate) struct Folders {
+    pub of_servers: Vec<Backup>,
+    /// Every map that it had, by version.
+    pub maps: BTreeMap<u64, Arc<Map>>,
+}
+
 thread_local! {
-    static FOLDERS: RefCell<BTreeMap<usize, Rc<[Backup]>>> = RefCell::default();
+    static FOLDERS: RefCell<BTreeMap<usize, Rc<Folders>>> = RefCell::default();
 }
 
 /// The folders of a cluster with this many founders. Call it before planting a bug or counting
 /// probes.
-pub(crate) fn folders(founders: usize) -> Rc<[Backup]> {
+pub(crate) fn folders(founders: usize) -> Rc<Folders> {
     FOLDERS.with_borrow_mut(|made| made.entry(founders).or_insert_with(|| make(founders)).clone())
 }
 
-fn make(founders: usize) -> Rc<[Backup]> {
+fn make(founders: usize) -> Rc<Folders> {
     planted::plant(None);
     let mut worlds = (FIRST_SEED..).map(|seed| World::new(seed, Options::default()));
     let mut world = worlds.find(|it| it.scenario.founders == founders).expect("seeds are many");
@@ -48,7 +57,9 @@ fn make(founders: usize) -> Rc<[Backup]> {
     if let Err(violation) = world.run_fault_phase() {
         panic!("the earlier cluster broke a promise: {violation}");
     }
-    world.servers[..founders].iter().map(|server| Backup::of(&server.folder.borrow())).collect()
+    let backups =
+        world.servers[..founders].iter().map(|server| Backup::of(&server.folder.borrow()));
+    Rc::new(Folders { of_servers: backups.collect(), maps: world.checks.identity.maps().clone() })
 }
 
 impl World {
@@ -58,7 +69,8 @@ impl World {
 
     /// Starts a server on its folder from the earlier cluster. An operator corrects that later.
     pub fn install_foreign_folder(&mut self, server: usize, span: Micros) {
-        let foreign = self.foreign_folders.get(server).filter(|_| self.foreign_server.is_none());
+        let foreign =
+            self.foreign_folders.of_servers.get(server).filter(|_| self.foreign_server.is_none());
         let Some(foreign) = foreign.cloned() else { return };
         if let Some(own_folder) = self.replace_disk(server, foreign, 20 * MILLISECOND) {
             probe::hit("sim: a foreign disk");

@@ -18,7 +18,6 @@ use crate::checks::{Checked, Checks, Promise, Violation};
 use crate::clients::Clients;
 use crate::commands::Commands;
 use crate::death::Death;
-use crate::folder::Backup;
 use crate::foreign::ForeignServer;
 use crate::network::{Network, Process};
 use crate::routers::RouterHost;
@@ -113,7 +112,7 @@ pub(crate) struct World {
     pub has_reading_threads: bool,
     pub death: Option<Death>,
     pub is_injecting_founding_faults: bool,
-    pub foreign_folders: Rc<[Backup]>,
+    pub foreign_folders: Rc<crate::foreign::Folders>,
     pub foreign_server: Option<ForeignServer>,
     queue: BTreeMap<(Micros, u64), Event>,
     events_scheduled: u64,

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use huddle_node::Node;
-use huddle_wire::Map;
 use huddle_wire::founding::{Affiliation, ClusterId};
+use huddle_wire::{Group, Map};
 
 use super::{Checked, Promise, ensure};
+use crate::foreign::Folders;
 
 #[derive(Default)]
 pub(crate) struct Identity {
@@ -21,6 +22,10 @@ pub(crate) struct Identity {
 impl Identity {
     pub fn founded(&self) -> Option<ClusterId> {
         self.founded
+    }
+
+    pub fn maps(&self) -> &BTreeMap<u64, Arc<Map>> {
+        &self.maps
     }
 
     pub fn init_has_succeeded(&self) -> bool {
@@ -55,11 +60,17 @@ impl Identity {
     }
 }
 
-/// A server on a foreign folder keeps the map that it had, and takes part in nothing.
-pub(super) fn check_foreign(node: &Node, its_map: Option<&Arc<Map>>) -> Checked {
+/// A server on a foreign folder keeps the map that it had, and takes part in nothing. If it hosted the
+/// coordinator, it may find a later map of that earlier cluster in the coordinator's table.
+pub(super) fn check_foreign(node: &Node, server: usize, folders: &Folders) -> Checked {
+    let folder = &folders.of_servers[server];
     let has_joined = node.cell().is_some_and(|cell| cell.replica().joined())
         || node.coordinator().is_some_and(|coordinator| coordinator.replica().joined());
-    let has_new_map = node.map().map(|map| map.version) > its_map.map(|map| map.version);
+    let is_from_own_table = folder.images.contains_key(&Group::Coordinator)
+        && node.map().is_some_and(|map| folders.maps.get(&map.version) == Some(map));
+    let version = |map: &Arc<Map>| map.version;
+    let has_new_map =
+        node.map().map(version) > folder.map.as_ref().map(version) && !is_from_own_table;
     ensure(!has_joined && !has_new_map, Promise::OneCluster, || {
         "a server with a foreign folder takes part".into()
     })

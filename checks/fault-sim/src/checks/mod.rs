@@ -119,7 +119,7 @@ impl World {
         let (host, checks) = (&self.servers[server], &mut self.checks);
         let Some(node) = &host.node else { return Ok(None) };
         if is_foreign {
-            identity::check_foreign(node, self.foreign_folders[server].map.as_ref())?;
+            identity::check_foreign(node, server, &self.foreign_folders)?;
             return Ok(None);
         }
         checks.identity.check_server(node)?;
