@@ -8,7 +8,7 @@ use huddle_workload::Input;
 use crate::Config;
 
 /// What a move usually costs, in visits, once a cluster has measured it. Measured (journal/verdicts.md).
-const USUAL_MOVE_PRICE: f32 = 4.0;
+const USUAL_MOVE_PRICE: f32 = 5.0;
 
 /// Which options the user gave, of those that a capture otherwise sets.
 #[derive(Debug)]

@@ -36,7 +36,7 @@ pub struct Config {
     #[arg(long, default_value_t = Settings::default().read_limit, value_name = "auto|off|N|Nx")]
     pub read_limit: ReadLimit,
     /// What moving one item costs, in visits to a server. A real cluster starts with this default,
-    /// and then measures its own. Unless this is given, a MONITOR capture gets the usual result, 4.
+    /// and then measures its own. Unless this is given, a MONITOR capture gets a usual result, 5.
     #[arg(long, default_value_t = MOVE_PRICE_DEFAULT_VISITS, value_name = "VISITS")]
     pub move_price: f32,
     /// Leased copies that one router may keep; 0 is off.
