@@ -118,17 +118,18 @@ def capture(options, client, trace, keys, folder):
 
 
 def live_fanout(options, client, trace, keys):
-    """Also gives the price of a move that the cluster had measured at the end."""
+    """Also gives the gateway's queries for each read, and the price of a move that the cluster measured."""
     mode = ["--gateway-arg=--cluster-mode"] if "cluster" in client else []
     with lab.Huddle(options.program, options.servers, *mode) as cluster:
-        def count_visits():
-            visits.append(int(cluster.call("INFO", "huddle").split("huddle_fanout:")[1].split()[0]))
+        def count():
+            info = cluster.call("INFO", "huddle")
+            counts.append([int(re.search(rf"huddle_{name}:(\d+)", info)[1]) for name in ("fanout", "queries")])
 
-        visits = []
+        counts = []
         load([cluster.addresses], keys)
-        reads = play(options, client, cluster.addresses, trace, count_visits)
-        count_visits()
-        return (visits[1] - visits[0]) / reads, cluster.status()["move_price"]
+        reads = play(options, client, cluster.addresses, trace, count)
+        count()
+        return *((end - half) / reads for half, end in zip(*counts)), cluster.status()["move_price"]
 
 
 def simulate(options, *paths):
@@ -155,13 +156,12 @@ def main():
             keys = write_trace(options, traffic, trace := folder / "trace")
             if not any(folder.glob("node*.txt")):
                 capture(options, client, trace, keys, folder)
-            live, price = live_fanout(options, client, trace, keys)
+            live, parts, price = live_fanout(options, client, trace, keys)
             predicted = simulate(options, *sorted(folder.glob("node*.txt")))
         answer = predicted["verdict"].removeprefix("Verdict: ").splitlines()[0]
         prices = "".join(re.findall(r" At \d+ a query.*", predicted["verdict"]))
-        print(f"{name:16} {client:24} hashed {predicted['fanout_hashed']:5.2f}  live {live:5.2f} (price {price:4.1f})  "
-              f"predicted {predicted['fanout']:5.2f} ({predicted['fanout'] / live - 1:+4.0%})  "
-              f"{answer}{prices}", flush=True)
+        print(f"{name:16} live {live:5.2f} ({parts:.2f} queries, price {price:4.1f})  predicted {predicted['fanout']:5.2f} "
+              f"({predicted['fanout'] / live - 1:+4.0%}; hashed {predicted['fanout_hashed']:.1f})  {answer}{prices}", flush=True)
 
 
 if __name__ == "__main__":

@@ -14,8 +14,12 @@ const TIGHT_GAP_MICROS: i64 = 30;
 /// Nor can this many reads, to any nodes, that are this close together on average. Guessed from the same.
 const DENSE_READS_MIN: usize = 8;
 const DENSE_GAP_MICROS: i64 = 60;
-/// The gaps that are tried as the longest. Derived: a gateway waits no longer for more of a pipeline.
+/// The gaps that are tried as the longest.
 const GAPS_TRIED_MICROS: [i64; 6] = [60, 125, 250, 500, 1000, 2000];
+/// Derived: a gateway waits no longer for more of a pipeline.
+const GAP_MICROS_MAX: i64 = 1000;
+/// One node of several sees only some of a client's commands, and so longer gaps. Guessed.
+const FRAGMENT_GAP_MICROS_MAX: i64 = 2000;
 /// A gap is long enough once half of it would cut only this part of the queries. Guessed.
 const CUT_SHARE_MAX: f64 = 0.03;
 /// Derived: a gateway holds a burst up no longer. A gap that makes longer ones joins a whole stream.
@@ -36,18 +40,16 @@ pub fn longest_gap(connections: &[&Connection], fragments: usize) -> i64 {
     let pairs = connections.iter().flat_map(|connection| connection.reads.windows(2));
     let gaps: Vec<_> = pairs.map(|pair| pair[1].micros - pair[0].micros).collect();
     let bursts = |longest| connections.len() + gaps.iter().filter(|&&gap| gap > longest).count();
-    let (mut best, mut fewest) = (TIGHT_GAP_MICROS, usize::MAX);
-    for longest in GAPS_TRIED_MICROS {
+    let mut best = TIGHT_GAP_MICROS;
+    let gap_max = if fragments > 1 { FRAGMENT_GAP_MICROS_MAX } else { GAP_MICROS_MAX };
+    for longest in GAPS_TRIED_MICROS.into_iter().filter(|&gap| gap <= gap_max) {
         let (count, inside) = (bursts(longest), gaps.iter().filter(|&&gap| gap <= longest));
         if inside.sum::<i64>() / count as i64 > MEAN_BURST_MICROS_MAX {
             break;
         }
-        let nearly_as_long = bursts(longest / 2) - count;
-        if (nearly_as_long * fragments) as f64 <= CUT_SHARE_MAX * count as f64 {
-            return longest;
-        }
-        if nearly_as_long < fewest {
-            (best, fewest) = (longest, nearly_as_long);
+        best = longest;
+        if ((bursts(longest / 2) - count) * fragments) as f64 <= CUT_SHARE_MAX * count as f64 {
+            break;
         }
     }
     best
