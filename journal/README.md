@@ -70,6 +70,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [reading-threads](reading-threads.md) | How do reads use every core, and never wait for the disk? |
 | [handshakes](handshakes.md) | Why did TLS swamp a large cluster? |
 | [gateway-protocol](gateway-protocol.md) | How are Redis commands parsed, pipelined and bounded? |
+| [cluster-mode](cluster-mode.md) | How do clients of Redis Cluster connect, and what may an operator see of clients? |
 | [gateway-pipelines](gateway-pipelines.md) | When is a pipeline one query, and what bounds its memory? |
 | [speed](speed.md) | Where did the time go? |
 | [scale](scale.md) | What broke on the way to a thousand servers? |

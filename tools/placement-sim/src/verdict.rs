@@ -35,8 +35,8 @@ pub fn verdict(config: &Config, input: &Input, outcome: &Outcome) -> anyhow::Res
          of moves and copies counted, that saves {}% of the visits to servers.",
         (100.0 * visits_saved / fanout_hashed).round() as i64
     ));
-    if doubts.is_empty() && config.policy == PolicyName::Adaptive {
-        if fanout >= FANOUT_GATHERED {
+    if config.policy == PolicyName::Adaptive {
+        if fanout >= FANOUT_GATHERED && doubts.is_empty() {
             lines.extend(limits::explain(config, &input.trace, outcome)?);
         }
         lines.extend(limits::doubt_price(config, &input.trace, outcome)?);

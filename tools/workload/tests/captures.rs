@@ -121,7 +121,8 @@ fn a_client_that_writes_each_command_by_itself_is_told_from_one_that_waits_for_e
         for page in 0..200 {
             nodes.one_by_one(page, page * 20_000, || random.random_range(gaps_micros.clone()));
         }
-        let (pages, _) = nodes.read(0);
+        let (pages, capture) = nodes.read(0);
+        assert_eq!(capture.doubts.concat().contains("paused"), gaps_micros == (10..150));
         assert!((pages - expected).abs() < 0.1, "{node_count} nodes, {gaps_micros:?}: {pages}");
     }
 }

@@ -14,6 +14,8 @@ const TIGHT_GAP_MICROS: i64 = 30;
 /// Nor can this many reads, to any nodes, that are this close together on average. Guessed from the same.
 const DENSE_READS_MIN: usize = 8;
 const DENSE_GAP_MICROS: i64 = 60;
+/// Derived: a gateway takes reads that come this far apart, on average, to be independent.
+const PAUSE_MICROS: i64 = 100;
 /// The gaps that are tried as the longest.
 const GAPS_TRIED_MICROS: [i64; 6] = [60, 125, 250, 500, 1000, 2000];
 /// Derived: a gateway waits no longer for more of a pipeline.
@@ -85,6 +87,14 @@ pub fn are_pipelined(bursts: &[Burst], connections: &[Connection]) -> bool {
     let took_micros = end_micros(bursts) - bursts[0].start_micros;
     reads >= DENSE_READS_MIN && took_micros <= DENSE_GAP_MICROS * reads as i64
         || bursts.iter().any(has_pipeline)
+}
+
+/// Whether the client paused in the middle of these reads, for longer than a gateway may wait.
+pub fn has_pause(reads: &[Read]) -> bool {
+    let is_pause = |two: &[Read]| {
+        !two[1].continues_transaction && two[1].micros - two[0].micros > PAUSE_MICROS
+    };
+    reads.windows(2).any(is_pause)
 }
 
 pub fn end_micros(bursts: &[Burst]) -> i64 {

@@ -28,6 +28,9 @@ const SLOT_COVERAGE_MIN: f64 = 0.9;
 /// in doubt. Guessed: one wrong fragment adds a server to its query.
 const DOUBTFUL_SHARE: f64 = 0.03;
 
+/// With pauses in more of the queries, a live cluster's fan-out is higher. Measured (journal/verdicts.md).
+const PAUSED_SHARE_MAX: f64 = 0.1;
+
 /// What a capture says beyond its trace.
 #[derive(Debug)]
 pub struct Capture {
@@ -55,6 +58,8 @@ struct Events {
     /// The commands that were joined with others, and the queries that they made.
     joined_commands: usize,
     joined_queries: usize,
+    /// Those that came over one connection, with a pause.
+    paused_queries: usize,
     doubts: Vec<String>,
 }
 
@@ -79,7 +84,8 @@ impl Recording {
             let event = |&(micros, item)| (micros - skews[*node], Event::Write(item));
             events.all.extend(writes.iter().map(event));
         }
-        events.doubts.extend(self.doubt_coverage());
+        let more_doubts = [self.doubt_coverage(), events.doubt_pauses()];
+        events.doubts.extend(more_doubts.into_iter().flatten());
         self.into_input(events, longest_gap, are_shards)
     }
 
@@ -216,11 +222,28 @@ impl Recording {
 }
 
 impl Events {
+    fn doubt_pauses(&self) -> Option<String> {
+        let queries = self.all.iter().filter(|(_, event)| matches!(event, Event::Query(_))).count();
+        let share = self.paused_queries as f64 / queries.max(1) as f64;
+        (share >= PAUSED_SHARE_MAX).then(|| {
+            format!(
+                "The client paused in the middle of {:.0}% of its pipelines. A gateway would cut some \
+                 of those in two, and they would touch more servers than this says. Send each as one \
+                 MGET, or as an explicit pipeline.",
+                100.0 * share
+            )
+        })
+    }
+
     /// Unless some of its reads were certainly sent together, a client may have waited for each reply.
     fn add_query(&mut self, query: &[Burst], connections: &[Connection], is_certain: bool) {
         let commands: usize = query.iter().map(|burst| burst.reads.len()).sum();
         if is_certain {
             self.all.push((bursts::end_micros(query), Event::Query(items_of(query, connections))));
+            if let [Burst { connection, reads, .. }] = query {
+                let reads = &connections[*connection].reads[reads.clone()];
+                self.paused_queries += usize::from(bursts::has_pause(reads));
+            }
             self.joined_queries += usize::from(commands > 1);
             self.joined_commands += if commands > 1 { commands } else { 0 };
             return;

@@ -1,0 +1,37 @@
+# Clients of Redis Cluster, and what operators see of clients
+
+**The problem.** Those who have our problem run Redis Cluster, and none of its clients could connect. Their keys with one `{tag}` changed
+atomically, and here 11% of racing reads saw half a `MULTI`. Libraries also swallowed "unknown command", so a limit of 5 let 50 calls through.
+
+## One node with every slot
+
+The options were weighed on paper, and only the first was built.
+
+| option | why |
+|---|---|
+| **Each gateway is a cluster of one node** | A client's per-slot commands all come over one connection, where a pipeline is already a query. |
+| Gateways share the slots | Clients would cut every query into one part for each gateway, which is the fan-out that Huddle removes. |
+| Gateways list each other as replicas | It would give clients failover, but gateways don't know of each other. A load balancer and `--advertise` do that. |
+
+We expected to change how pipelines are joined, since a multi-key read that arrives during an earlier one is a query of its own. It wasn't needed:
+redis-py, ioredis and node-redis all end with 100 keys on one cell and one server asked (`.ci/stock/run target/debug/huddle ClusterClients`).
+
+The node's address is the one that the client reached, so `--listen 0.0.0.0` needs no further option.
+
+## Tags
+
+Placing a tag's keys on one cell, and changing them in one log entry, would keep Redis's promise. But a tag would have to move as one item, of any
+size. So an `MSET` or `MULTI` that writes two keys with one tag is refused. `DEL` is allowed: cluster clients batch deletes by slot on their own,
+so its keys often share a tag only by that. Reads are allowed, since no two such keys are ever written together.
+
+## Operators' commands
+
+- **A monitor is closed, and never skips lines.** `simulate` reads its output, and would take a query with holes for a smaller one.
+  Monitors collect their lines every 10 ms, so no command wakes one. Values are cut to the length of the longest key.
+- **A pipeline's commands share its time equally** in `INFO commandstats`, since they are carried out together. That takes two
+  readings of the clock for a pipeline, not for each command.
+- **`CLIENT KILL` drops the connection's task.** Shutting its socket down would be gentler, but needs a second descriptor for every connection.
+- **Names that clients choose are bounded,** at 128, and only clients that have logged in can add one.
+
+In a profile of a one-thread gateway under `huddle bench builtin:steady,scale=0.01`, the functions of all this had 0.2% of the samples
+(`perf record -p PID`, then `Activity`, `Record`, `Notified` and `find_row` in `perf report`). We didn't time it against a build without them.
