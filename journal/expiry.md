@@ -97,6 +97,8 @@ We had blamed only the software float's parser. Rust's own, which we called firs
 and ran even after the allowance was gone. Neither is called now.
 
 `cargo run --release -p huddle-item --example worst_cases` times the costliest request of each kind that we could make.
+In three runs at `bd510bc`, the floats that had stopped a cell for seconds took 25 to 27 ms (long) and 93 to 94 ms (short). The worst was no float: reading
+all of the widest hash until the allowance is gone took 143 to 150 ms. A client can still keep a cell busy with such requests, as it can with large values.
 
 ## The check
 

@@ -29,6 +29,33 @@ snapshot and share one swap, so a key isn't limited to one script for each sync.
 script computed. But the snapshot may come from a follower whose clock is behind, and a lock would then run out early. So a relative expiry is sent as a
 duration, and starts at the leader.
 
+## Who wins a busy key
+
+We expected gateways to win in turn by chance, and plain writes to matter only if they were very many. Both guesses were wrong. One client that sent
+`INCR`s in a loop always had one in the log, and so starved every script on that key. Backing off can't help with that. So the leader now holds other writes
+to the item back from a swap until its next try, for at most 50 ms after the failure (`crates/cell/src/turns.rs`). That is only an order of writes, and is in no log.
+
+`scripts/contended_key.py --seconds 6` has 32 clients increment one key by a script, on nine servers and 16 cores. These are the ranges of three runs,
+without turns (`bd510bc`) and with them (that commit plus `6148658`).
+
+| gateways, plain writers | turns | scripts a second | p99, ms | errors | `INCR`s a second |
+|---|---|---|---|---|---|
+| 1, 0 | no | 1,855 to 1,986 | 19 to 21 | 0 | |
+| | yes | 1,778 to 2,086 | 18 to 23 | 0 | |
+| 4, 0 | no | 1,249 to 1,279 | 235 to 309 | 0 | |
+| | yes | 1,297 to 1,373 | 27 to 32 | 0 | |
+| 4, 1 | no | 6 | 2,970 | 32 | 756 to 767 |
+| | yes | 1,353 to 1,434 | 27 to 32 | 0 | 122 to 130 |
+| 4, 8 | no | 6 | 2,970 | 32 | 5,315 to 5,499 |
+| | yes | 1,260 to 1,274 | 29 to 36 | 0 | 917 to 964 |
+
+The price is that a plain write to such a key waits for the scripts ahead of it, here six times as long. A script that takes over 50 ms loses its turn,
+and can still be starved: it then fails with `UNAVAILABLE` at its deadline.
+
+`MGET` is no slower for any of this: 18,485 to 20,456 queries a second before (`429790a`), and 18,519 to 19,976 after. That is
+`huddle bench builtin:steady,scale=0.02 --warmup 2 --seconds 10 --value-bytes 100`, against
+`huddle up --servers 9 --placement hash --copies 0 --gateway-arg=--threads=2`.
+
 ## `WATCH` can't compare bytes
 
 A client reads *after* its `WATCH`. If the key goes from A to B and back, the client may have seen B, and would write something made from B over A.
@@ -49,3 +76,7 @@ choose alike. A router of 0.3 can't decode a third type, so its questions keep t
     .ci/stock/run target/debug/huddle Applications.test_locks_and_limits AgainstRedis
 
 The simulation takes the gateway's steps with the same `Scratch`, but has neither Lua nor the gateway's batches. Only the test on real processes has those.
+At `b6d5d50`, seeds 10,000 to 14,999 passed in each of its four modes.
+
+We also ran Redis's own tests of scripting once. Most failures were the declared differences, but one was a hole: a script that failed for want of
+`cmsgpack` kept its earlier writes. It now changes nothing. And `unpack` with a huge range crashes stock Lua, which costs one child process and one error.
