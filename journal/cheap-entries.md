@@ -14,8 +14,6 @@ costs what it costs to wake a cold process, so we counted what wakes one:
 
 - **The leader syncs only with its pings.** A write waits for both followers anyway, and their two disks commit it. If one is
   [late](slow-disks.md) or has no lease, the leader syncs at once. The coordinator, which has few entries, always does.
-- **News of an applied write rides with the next append or ping** (`replica/src/announcements.rs`). A follower whose reader waits for it
-  asks, and is then told at once of the next eight entries too. Steps of moves are always announced at once, since proofs depend on them.
 - **Two servers share one connection** (`server/src/outbound`). The one with the higher id answers on the connection that the other opened.
 
 ## Figures
@@ -38,6 +36,20 @@ packets from 13.9 to 10.0, and sharing to 6.0. The count of *messages* hardly ch
 [Choosing a replica](choosing-a-replica.md#sparing-the-leader-04) has the effect on separate machines, where packets are dear.
 
 ## What lost
+
+**News of an applied write rides with the next append or ping** (`429790a`), unless a follower asks because a reader waits. On writes alone that
+saved a third of the packets that were left, and we landed it. But applications write what they have just read, so somebody soon waits. Worse, a key
+stays pending at the followers for longer, and if the leader fails meanwhile, it [can't be read](reads-without-a-leader.md) until the election.
+
+    scripts/writes.py pauses --workload tallow      # and bazaar
+
+| on `tallow` and `bazaar`, one run each on a busy machine | a leader's packets a second | reads a second that met a write | pauses of 20 that stuck a read |
+|---|---|---|---|
+| **news at once** | 755; 1,320 | 50; 114 | 6; 7 |
+| it rides, but the eight entries after a question are announced at once | 742; 1,268 | 83; 156 | 7; 11 |
+| it always rides (`PROMPT_AFTER_ASKING` of 0) | 654; 1,053 | 216; 241 | 17; 17 |
+
+So it either saves next to nothing, or turns most failures of a leader into a stall of 0.7 s. We took it out. Also:
 
 - **The leader doesn't even write until its ping.** That was one wake-up less. But a test of the override failed: it kills all three servers, and
   trusts only the leader's disk, which then lacked the last write. No promise covers that, but the slack is worth a wake-up. The leader now

@@ -139,7 +139,7 @@ On separate machines, full leaders still answered half as many reads as their fo
 | | `tallow` | `bazaar` |
 |---|---|---|
 | with only the last of the three (`700b9c7`) | 50, 43; 26 | 51, 42; 43 |
-| and [cheaper entries](cheap-entries.md), and the first | 45, 42; 32 | 46, 40; 30 |
+| and [cheaper entries](cheap-entries.md) as of `429790a`, and the first | 45, 42; 32 | 46, 40; 30 |
 | **and the handicap** | 42, 45; 41, and again 39, 41; 20 | 43, 39; 34, and again 43, 40; 46 |
 | instead, the leader only if both followers owe a read | 25, 47; 27 | 39, 40; 82 |
 | instead, only if both owe four | | 41, 41; 32 |

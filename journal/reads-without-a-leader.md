@@ -40,7 +40,11 @@ The first step needs both to have all that their seats ever acknowledged, and so
 
 **A key with a write in flight when the leader dies** can't be read until the election has ended. The followers can't tell a dead leader
 from one that is cut off, and that one may be serving either value until its lease ends. A query with such a key takes about 0.7 s.
-Since followers [hear lazily](cheap-entries.md) of what is applied, the last write before the death counts as in flight too, unless somebody has read it.
+So do those behind it on its connection, and some may be refused. At 80 to 150 writes a second in a cell, on a busy machine, that was
+13 of 40 pauses of a leader (`scripts/writes.py pauses`).
+
+We see no cheap cure. The followers could apply an entry that both have synced, if the leader never served the old value of a pending key. But then
+a dead *follower* would stop the reads of every key that is written during its lease.
 
 The follower with the shorter log can't read, and its router goes to the other. A replica that is cut off delays its first reads by 50 ms,
 and then refuses at once.
@@ -49,7 +53,7 @@ and then refuses at once.
 
     sudo taskset -c 0-5 scripts/overload.py faults [--workload bazaar]
 
-The longest read in ms, at 70% of a gateway's capacity, in three runs on a quiet machine. No read failed. 0.3 collapses in this test, and didn't finish it.
+The longest read in ms, with the [riding news](cheap-entries.md#what-lost) that we later took out, at 70% of a gateway's capacity, in three runs on a quiet machine. No read failed. 0.3 collapses in this test, and didn't finish it.
 
 | the busiest leader is | `tallow` | `bazaar` |
 |---|---|---|

@@ -8,6 +8,8 @@
   slow-follower  16 MiB/s of writes, while one follower's syncs take 200 ms longer
   slow-disks     the same, with all three disks
   flood          as many writes as redis-benchmark can send, of 100 KB each
+  pauses         four cells serve --workload: packets a second, and in how many of 20 pauses of a leader
+                 a read waits for the election, because one of its keys had a write in flight
 
 Waits count from when a request was due. Reads go through the writers' gateway, and through another.
 It needs a C compiler. Set TMPDIR to say where the data goes.
@@ -30,6 +32,7 @@ import lab
 VALUE = "v" * 2048
 BULK_KEYS, BULK_RATE = 64, 128
 FAILURE_SECONDS = 5
+PAUSES, PAUSE_PERIOD_SECONDS = 20, 3
 
 
 class Stream:
@@ -132,6 +135,33 @@ def flood(cluster):
     return reads_during(cluster, send)
 
 
+def pauses(program, workload):
+    def pause_leaders():
+        for number in range(PAUSES):
+            time.sleep(max(0, began + 2 + number * PAUSE_PERIOD_SECONDS - time.monotonic()))
+            leaders = [server["id"] for server in cluster.status()["servers"] if server.get("leads")]
+            leader = leaders[number % len(leaders)]
+            cluster.signal(leader, signal.SIGSTOP)
+            time.sleep(1.2)
+            cluster.signal(leader, signal.SIGCONT)
+
+    def play(seconds, before=None):
+        words = ["--gateway", cluster.addresses, "--clients", 40, "--value-bytes", 256, "--rate", 3000, "--warmup", 0]
+        words += ["--load", "none", "--from", before["next_query"]] if before else []
+        return lab.bench(program, f"builtin:{workload},scale=0.03,hours=12", *words, "--seconds", seconds, "--histograms")
+
+    with lab.Huddle(program, 12, "--threads", 1, "--gateways", 2, "--gateway-arg=--threads=1") as cluster:
+        run = play(8)
+        first, run, last = cpu_cost.counters(cluster), play(10, run), cpu_cost.counters(cluster)
+        began, pausing = time.monotonic(), threading.Thread(target=pause_leaders)
+        pausing.start()
+        timeline = play((PAUSES + 1) * PAUSE_PERIOD_SECONDS, run)["timeline"]
+        pausing.join()
+    seconds = [second for second, row in enumerate(timeline) if any(micros > 350_000 for micros, _ in row["read_waits"])]
+    stuck = {(second - 1) // PAUSE_PERIOD_SECONDS for second in seconds}
+    return f"a leader sends {cpu_cost.mean_rates(first, last, leads=True)['packets']:.0f} packets; {len(stuck)} of {PAUSES}"
+
+
 def switch_on(cluster, fault, servers):
     for server in servers:
         Path(cluster.folder, f"{fault}.{server}").touch()
@@ -157,12 +187,16 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("cases", nargs="*", metavar="CASE")
     parser.add_argument("--program", default=lab.PROGRAM)
+    parser.add_argument("--workload", default="tallow")
     options = parser.parse_args()
     lab.prepare()
     with tempfile.TemporaryDirectory() as folder:
         library, source = os.path.join(folder, "disk_faults.so"), Path(__file__).with_name("disk_faults.c")
         subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
-        for name in options.cases or cases:
+        for name in options.cases or [*cases, "pauses"]:
+            if name == "pauses":
+                print(f"{name}: {pauses(options.program, options.workload)}", flush=True)
+                continue
             with cell(options.program, library) as cluster:
                 print(f"{name}: {cases[name](cluster)}", flush=True)
 

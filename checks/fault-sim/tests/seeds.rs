@@ -64,7 +64,6 @@ fn every_promise_holds_and_the_rare_paths_run() {
         "replica: a late follower is asked what it holds",
         "replica: a peer vouches for a read without a lease",
         "cell: a read waited for a pending write",
-        "replica: a follower asks whether an entry is applied",
         "replica: a silent peer is excluded",
         "replica: an excluded peer is readmitted",
         "replica: it rejoins without an excluded peer's answer",

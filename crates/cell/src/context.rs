@@ -58,11 +58,7 @@ impl Context {
     }
 
     pub fn propose(&mut self, command: &Command, purpose: Purpose) -> Result<(), ProposeError> {
-        // Only readers of its keys wait for a follower to apply a write, and they make it ask.
-        let position = match purpose {
-            Purpose::Write(_) => self.replica.propose_quietly(command.encode())?,
-            _ => self.replica.propose(command.encode())?,
-        };
+        let position = self.replica.propose(command.encode())?;
         self.proposals.push_back((position, purpose));
         self.has_proposed = true;
         Ok(())

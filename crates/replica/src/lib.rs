@@ -106,7 +106,6 @@
 //! | `leases` | a leader's lease and grants; a follower's promise and read lease |
 //! | `election_timer`, `resignation` | when to campaign; how far a graceful stop has got |
 //! | `read_checks` | reads without a lease, for which a peer vouches |
-//! | `announcements` | when a leader tells its followers what it has applied |
 //! | `stragglers` | how long followers take to sync, and whether one is late |
 //! | `fencing` | incarnations and tokens |
 //! | `exclusion` | which seats count toward a quorum |
@@ -116,7 +115,6 @@
 //! The journal has the reasons: `leases.md`, `coming-back.md`, `exclusion.md`, `seats.md` and
 //! `transfers.md`.
 
-mod announcements;
 mod catch_up;
 mod config;
 mod consensus;

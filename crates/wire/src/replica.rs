@@ -130,8 +130,6 @@ pub enum Body {
     AskLogEnd { check: u64 },
     /// The answer: the sender's log ends at `last`, synced or not. Since 0.4.
     LogEnd { check: u64, last: Position },
-    /// To the leader: send `Applied` as soon as this entry is. Since 0.4.
-    AskApplied { index: u64 },
 }
 
 /// Raft's messages.

@@ -99,7 +99,6 @@ impl Cell {
             return self.serve(now, requester, &read, PendingKeys::Answer);
         };
         self.waiting_reads.counts.met_write += 1;
-        self.context.replica.ask_to_apply(index);
         let is_held_up = self.context.replica.applied() < self.waiting_reads.held_up_index;
         if is_held_up || !self.waiting_reads.has_room() {
             return self.serve_all_but_pending(now, requester, &read);

@@ -33,6 +33,8 @@ pub(crate) struct LeaderLeases {
     preferred_successor: Option<Seat>,
     /// Since when its table has had no room to apply entries.
     table_full_since: Option<Time>,
+    /// The last applied entry that the followers were told of.
+    announced_index: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -66,6 +68,7 @@ impl LeaderLeases {
             handover_since: None,
             preferred_successor: None,
             table_full_since: None,
+            announced_index: 0,
         }
     }
 
@@ -197,6 +200,11 @@ impl LeaderLeases {
             let follower = &self.followers[peer];
             (follower.held_index, self.preferred_successor == Some(peer), follower.answered)
         })
+    }
+
+    /// The followers are about to be told what has been applied. Says whether that is news.
+    pub fn note_announced(&mut self, applied_index: u64) -> bool {
+        std::mem::replace(&mut self.announced_index, applied_index) < applied_index
     }
 
     pub fn note_table(&mut self, now: Time, is_full: bool) {

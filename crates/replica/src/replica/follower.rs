@@ -20,8 +20,6 @@ pub(super) struct LeaderProgress {
     trimmed_index: u64,
     /// One lease after the last ping at which this replica held all that the leader had applied.
     matched_until: Time,
-    /// The last entry that this follower has asked to hear of, with its term at that time.
-    asked: Position,
 }
 
 impl LeaderProgress {
@@ -54,20 +52,6 @@ impl Replica {
         } else {
             Resignation::done()
         };
-    }
-
-    /// A reader waits for this follower to apply an entry. The leader is asked to say at once when
-    /// it has applied it, which it wouldn't do for one that was [quiet](Replica::propose_quietly).
-    pub fn ask_to_apply(&mut self, index: u64) {
-        let asked = Position { term: self.state.term, index };
-        let is_new =
-            self.leader_progress.asked < asked && self.leader_progress.applied_index < index;
-        let leader = self.consensus.leader().filter(|_| self.joined() && !self.is_leader());
-        if let Some(leader) = leader.filter(|_| is_new && self.format_version.is_at_least_0_4()) {
-            probe::hit("replica: a follower asks whether an entry is applied");
-            self.leader_progress.asked = asked;
-            self.send(leader, Body::AskApplied { index });
-        }
     }
 
     pub(super) fn handle_raft(&mut self, peer: Seat, term: u64, message: RaftMessage) {

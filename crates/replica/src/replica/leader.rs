@@ -13,7 +13,6 @@ use huddle_wire::replica::{Body, Ping, Position, RaftMessage};
 use huddle_wire::{ServerId, Time, probe};
 
 use super::Replica;
-use crate::announcements::Announcements;
 use crate::leases::LeaderLeases;
 use crate::stragglers::Stragglers;
 use crate::{ProposeError, Seat};
@@ -29,20 +28,6 @@ impl Replica {
     /// Adds a command to the log. It took effect if and only if the entry that is applied at that
     /// index has that term.
     pub fn propose(&mut self, command: Bytes) -> Result<Position, ProposeError> {
-        self.append(command).inspect(|position| self.announcements.note_urgent(position.index))
-    }
-
-    /// The same, but followers may apply it as much as a ping later, unless they
-    /// [ask for it](Replica::ask_to_apply). That saves a message to each.
-    pub fn propose_quietly(&mut self, command: Bytes) -> Result<Position, ProposeError> {
-        if self.format_version.is_at_least_0_4() {
-            self.append(command)
-        } else {
-            self.propose(command)
-        }
-    }
-
-    fn append(&mut self, command: Bytes) -> Result<Position, ProposeError> {
         let (now, config, log) = (self.now, &self.config, self.consensus.log());
         if !self.leader_leases.as_ref().is_some_and(|leases| leases.accepts_proposals(now)) {
             return Err(ProposeError::NotLeader);
@@ -92,8 +77,6 @@ impl Replica {
             self.election_timer.note_leader_elected();
             self.receiver.stop(&mut *self.table);
             self.stragglers = Stragglers::default();
-            self.announcements = Announcements::default();
-            self.announcements.note_urgent(self.last_index());
         }
         let (now, timing, peers) = (self.now, self.config.timing, self.peers());
         let leases = self.leader_leases.get_or_insert_with(|| LeaderLeases::new(now, timing));
@@ -131,16 +114,14 @@ impl Replica {
         let hands_over =
             !leases.accepts_proposals(now) && (has_no_more_to_apply || leases.must_hand_over(now));
         let pings = leases.is_ping_due(now) && !hands_over;
+        let has_applied_more = leases.note_announced(self.applied.index);
 
         self.peers().into_iter().for_each(|peer| self.consensus.send_entries(peer));
         self.take_raft_output();
         if pings {
             self.send_pings();
-        }
-        for peer in self.peers() {
-            if self.announcements.take_urgent(peer, self.applied.index) {
-                self.send(peer, Body::Applied(self.applied));
-            }
+        } else if has_applied_more {
+            self.peers().into_iter().for_each(|peer| self.send(peer, Body::Applied(self.applied)));
         }
         if hands_over {
             self.hand_over();
@@ -219,7 +200,6 @@ impl Replica {
                     && self.exclusions.misses_only_third(now, self.seat, peer),
                 ..self.plain_ping(peer)
             };
-            self.announcements.take_news(peer, self.applied.index);
             self.send(peer, Body::Ping(ping));
         }
         self.leader_leases.iter_mut().for_each(|leases| leases.note_pinged(now, committed));

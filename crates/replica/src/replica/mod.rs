@@ -22,7 +22,6 @@ use huddle_wire::{ServerId, Time, probe};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use crate::announcements::Announcements;
 use crate::catch_up::receiver::Receiver;
 use crate::catch_up::rejoin::Phase;
 use crate::catch_up::sender::Sender;
@@ -75,9 +74,8 @@ pub struct Replica {
 
     /// Present exactly while Raft says that this replica leads.
     leader_leases: Option<LeaderLeases>,
-    /// These two are of use only while it leads.
+    /// Of use only while it leads.
     stragglers: Stragglers,
-    announcements: Announcements,
     follower_leases: FollowerLeases,
     read_checks: ReadChecks,
     leader_progress: LeaderProgress,
@@ -113,7 +111,6 @@ impl Replica {
             checkpoints: Checkpoints::new(recovered.applied.index),
             leader_leases: None,
             stragglers: Stragglers::default(),
-            announcements: Announcements::default(),
             follower_leases: FollowerLeases::default(),
             read_checks: ReadChecks::default(),
             leader_progress: LeaderProgress::default(),
@@ -175,7 +172,6 @@ impl Replica {
             Body::Pong { sent, last, asked } => self.handle_pong(peer, term, sent, last, asked),
             Body::Applied(position) => self.handle_applied(term, position),
             Body::Resigned { successor } => self.handle_resigned(term, successor),
-            Body::AskApplied { index } => self.announcements.note_asked(peer, index),
             Body::AskLogEnd { check } => self.answer_read_check(peer, check),
             Body::LogEnd { check, last } => self.read_checks.note_answer(ReadCheck(check), last),
         }
@@ -223,7 +219,6 @@ impl Replica {
             None => Time::NEVER,
         };
         let timeouts = [
-            if self.events.is_empty() { Time::NEVER } else { self.now },
             if self.has_unwritten() { self.now } else { Time::NEVER },
             role_timeout,
             self.peers_timeout(),
@@ -285,9 +280,6 @@ impl Replica {
         }
         for (peer, term, message) in self.consensus.take_messages() {
             let is_append = matches!(message, RaftMessage::Append { .. });
-            if is_append && self.announcements.take_news(peer, self.applied.index) {
-                self.send(peer, Body::Applied(self.applied));
-            }
             match self.address(peer, term, Body::Raft(message)) {
                 Some(event) if is_append => self.events.push_back(event),
                 Some(event) => self.writer.hold(event),

@@ -81,28 +81,6 @@ fn a_leader_syncs_only_with_its_pings_while_both_followers_keep_up() {
 }
 
 #[test]
-fn followers_hear_of_a_quiet_entry_with_the_next_message_or_when_they_ask() {
-    let mut group = Group::started();
-    let write_quietly = |group: &mut Group| {
-        let write = group.replica_mut(0).propose_quietly(Bytes::from("quiet")).unwrap();
-        group.wait_until("it is applied", |group| group.checker.is_applied(write));
-        group.run(2);
-        write.index
-    };
-    let first = write_quietly(&mut group);
-    group.wait_until("a ping brings the news", |group| group.replica(1).applied() == first);
-
-    let [second, third] = [0; 2].map(|_| write_quietly(&mut group));
-    assert_eq!([1, 2].map(|server| group.replica(server).applied()), [second; 2]);
-
-    group.replica_mut(1).ask_to_apply(third);
-    group.run(3);
-    assert_eq!([1, 2].map(|server| group.replica(server).applied()), [third, second]);
-    let fourth = write_quietly(&mut group);
-    assert_eq!([1, 2].map(|server| group.replica(server).applied()), [fourth, third]);
-}
-
-#[test]
 fn proposals_are_refused_while_too_many_wait() {
     let mut group = Group::started();
     assert_eq!(group.propose(1), Err(ProposeError::NotLeader));
