@@ -28,7 +28,7 @@ const LEADER_RETRY_WAIT: Duration = Duration::from_millis(50);
 const LEADER_CONNECT_WAIT: Duration = Duration::from_millis(200);
 /// A request for more keys than this is taken to be for a gathered set, and not for a few shared
 /// items that might be worth copying. Guessed.
-const STRAY_KEYS_MAX: usize = 4;
+pub(crate) const STRAY_KEYS_MAX: usize = 4;
 /// A router with a domain sends one in this many small requests to the leader. Guessed: it then
 /// gets advice on copies a fifth as often as a router without a domain.
 const STRAY_READS_PER_ADVICE: u32 = 16;

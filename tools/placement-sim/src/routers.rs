@@ -201,7 +201,11 @@ impl Routers {
     /// Only a leader has a ledger to advise from.
     fn take_advice(&mut self, router: usize, item: Item, place: Place, policy: &dyn Policy) {
         let [leader, second, third] = self.served[usize::from(place.owner.0)];
-        let is_heard = (self.keeps_copies || self.mirrors.is_some()) && leader <= second.min(third);
+        let seeks = |mirrors: &mut Mirrors| mirrors.choosers[router].seeks_advice(place.hash);
+        let is_sought = self.mirrors.as_mut().is_some_and(seeks);
+        self.visits[usize::from(place.owner.0)].wants_leader |= is_sought;
+        let is_heard = is_sought
+            || (self.keeps_copies || self.mirrors.is_some()) && leader <= second.min(third);
         if is_heard && policy.is_shared(item, place) {
             self.routers[router].chooser.advised(place.owner, place.hash);
             if let Some(mirrors) = &mut self.mirrors {

@@ -26,7 +26,7 @@ const TIMES_LOUD: f32 = 1.5;
 /// If most of a query is that loud, this is enough for the rest. Derived: it has been read twice
 /// before, and so is a new member rather than a stray, which no mirror would have.
 const MEMBER_TIMES_LOUD: f32 = 0.375;
-/// Advice lasts for this many reads at mirrors. Guessed: about three more then go to the owner.
+/// Advice lasts for this many reads at mirrors. The next goes to the owner. Guessed.
 const READS_PER_ADVICE: u8 = 128;
 /// More items than this in one cell are a gathered set, which is as well read there. Guessed.
 const SHARED_ITEMS_PER_CELL_MAX: u8 = 4;
@@ -48,6 +48,8 @@ const STEADINESS_MIN: f32 = 0.15;
 struct Mark {
     /// For how many more reads the owner's advice holds.
     advised_reads: u8,
+    /// Whether that advice has run out, and the leader hasn't been asked since.
+    needs_advice: bool,
     doubt: u8,
     resting_reads: u8,
     /// A digest of the last value from a mirror, and how often it came again.
@@ -92,6 +94,13 @@ impl MirrorChooser {
     /// An owner has answered a read of this item with the advice to copy it.
     pub fn advised(&mut self, hash: KeyHash) {
         self.mark(hash).advised_reads = READS_PER_ADVICE;
+    }
+
+    /// Whether to send this read of an item to its leader, which alone can renew the advice. Left to
+    /// chance, that would be slowest when the leader is busy, and the item's reads would add to that.
+    #[inline]
+    pub fn seeks_advice(&mut self, hash: KeyHash) -> bool {
+        self.marks.get_mut(&hash).is_some_and(|mark| std::mem::take(&mut mark.needs_advice))
     }
 
     /// A mirror has declined this item.
@@ -149,6 +158,7 @@ impl MirrorChooser {
             return false;
         }
         let is_admitted = is_loud || mark.advised_reads > 0;
+        mark.needs_advice |= mark.advised_reads == 1;
         mark.advised_reads = mark.advised_reads.saturating_sub(1);
         mark.doubt = mark.doubt.saturating_sub(1);
         is_admitted

@@ -16,7 +16,7 @@ const WIDTH_MIN: usize = 2;
 /// What mirroring adds to a server's work, in multiples of the mean server's: as intended, and at
 /// most, whatever the upkeep. Derived: a mirror's two peers can relieve it of the first, and the
 /// second keeps it within three times the mean.
-const ADDED_LOAD: f32 = 0.5;
+const ADDED_LOAD: f32 = 0.25;
 const ADDED_LOAD_MAX: f32 = 1.5;
 /// Below this utilization, that limit is relaxed in proportion: balance matters little. Guessed.
 const BUSY_UTILIZATION: f32 = 0.3;
@@ -88,7 +88,8 @@ impl MirrorWidth {
         let servers_of_work = servers as f32 * self.mirrored_micros / self.all_micros.max(1.0);
         let urgency = (self.utilization / BUSY_UTILIZATION).min(1.0);
         let needed = servers_of_work / ADDED_LOAD_MAX * urgency;
-        let wanted = (servers_of_work / ADDED_LOAD).min(self.width_max);
+        let wanted =
+            (servers_of_work / huddle_wire::knob("K_ADDED", ADDED_LOAD)).min(self.width_max);
         (wanted.max(needed).round() as usize).max(WIDTH_MIN).min(servers)
     }
 }
@@ -123,7 +124,8 @@ impl MirrorUpkeep {
 
     /// The most mirrors for which the reads would still be worth this upkeep at each.
     pub fn width_max(&self) -> u16 {
-        (UPKEEP_SHARE * self.all_mirrors_micros / self.upkeep_micros.max(1.0)) as u16
+        (huddle_wire::knob("K_UPKEEP", UPKEEP_SHARE) * self.all_mirrors_micros
+            / self.upkeep_micros.max(1.0)) as u16
     }
 
     fn count_event(&mut self) {

@@ -7,6 +7,7 @@ use huddle_wire::policy::Summary;
 use huddle_wire::{CellId, Placement, Time, probe};
 use rand::Rng;
 
+use crate::cluster::STRAY_KEYS_MAX;
 use crate::in_flight::Purpose;
 use crate::operation::key_search::{KeySearch, Reason, Stage};
 use crate::operation::search::SubRequest;
@@ -81,6 +82,10 @@ impl Query {
             || positions
                 .iter()
                 .any(|&position| self.search.per_key[position as usize].needs_leader)
+            || keys.len() <= STRAY_KEYS_MAX
+                && positions
+                    .iter()
+                    .any(|&at| shared.mirrors.seeks_advice(self.search.per_key[at as usize].hash))
             || may_copy && shared.cluster.should_seek_advice(cell, keys.len(), self.keys.len());
         let (need, mode, except) = match shared.options.reads {
             Reads::Quorum => (Need::Leader, ReadMode::Quorum, None),
