@@ -90,11 +90,11 @@ impl Loudness {
         }
     }
 
-    /// About how many times louder the item is than the least that counts as loud.
+    /// About how many times louder the item is than the least that is copied.
     pub fn times_loud(&self, hash: KeyHash) -> f32 {
         let counts = places(hash).map(|at| self.counters.get(at).copied().unwrap_or(0));
         let count = self.window_queries.map_or(0, |_| counts[0].min(counts[1]));
-        f32::from(count) / f32::from(LOUD_COUNT)
+        f32::from(count) / f32::from(self.copied_count.max(LOUD_COUNT))
     }
 }
 

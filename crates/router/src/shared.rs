@@ -9,6 +9,7 @@ use huddle_wire::{CellId, KeyHash, RouterId, Time};
 
 use crate::cluster::Cluster;
 use crate::common::{Common, Signal};
+use crate::copies::Copies;
 use crate::in_flight::InFlight;
 use crate::overload::Budget;
 use crate::{Counters, Options, Reads};
@@ -43,6 +44,20 @@ pub(crate) struct Sighting {
 }
 
 impl Shared {
+    /// Whether to ask `cell` for the router's own copy of an item that is about to be read.
+    #[inline]
+    pub fn wants_own_copy(
+        &self,
+        now: Time,
+        copies: &mut Copies,
+        cell: CellId,
+        hash: KeyHash,
+    ) -> bool {
+        let times_loud = || copies.loudness().times_loud(hash);
+        (!self.may_use_mirrors() || self.mirrors.allows_own_copy(hash, times_loud()))
+            && copies.wants(now, cell, hash)
+    }
+
     /// In a cluster of one cell, a mirror could only be one of the owners.
     pub fn may_use_mirrors(&self) -> bool {
         self.options.mirrors

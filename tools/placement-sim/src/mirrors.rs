@@ -81,7 +81,7 @@ impl Mirrors {
             let place = places[position as usize];
             if mirror.copies.contains(&place.hash) {
                 mirror.chooser.hit(place.hash);
-                chooser.answered(place.hash, || place.writes.into());
+                chooser.answered(place.hash, place.writes.into());
                 hits.push(position);
             } else if mirror.fill(place) {
                 policy.copied(place);

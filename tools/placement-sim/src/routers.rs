@@ -163,7 +163,9 @@ impl Routers {
             chooser.hit(place.hash);
             return;
         }
-        let allows = |mirrors: &Mirrors| mirrors.choosers[router].allows_own_copy(place.hash);
+        let times_loud = chooser.loudness().times_loud(place.hash);
+        let allows =
+            |mirrors: &Mirrors| mirrors.choosers[router].allows_own_copy(place.hash, times_loud);
         let wants_copy = self.keeps_copies
             && self.mirrors.as_ref().is_none_or(allows)
             && chooser.wants(place.owner, place.hash).is_some();
@@ -210,6 +212,7 @@ impl Routers {
             self.routers[router].chooser.advised(place.owner, place.hash);
             if let Some(mirrors) = &mut self.mirrors {
                 mirrors.choosers[router].advised(place.hash);
+                mirrors.choosers[router].answered(place.hash, place.writes.into());
             }
         }
     }

@@ -4,15 +4,20 @@
 //! query a visit, and one mirror answers for all of them. The members of a *loud* set (`crate::loudness`)
 //! would overload any one cell, and many mirrors can share that load (`width`).
 //!
+//! A router's own copy is better than either, if it reads the item often enough between writes
+//! (`steadiness`).
+//!
 //! Nothing is agreed or announced: a mirror gets the items that it is asked for, and declines those
 //! whose copies don't pay. A mirror hides reads from the ledger, so both kinds end by themselves. A
 //! set that is no longer loud goes to its owners at once, and advice has to be renewed.
 
+mod steadiness;
 mod width;
 
 use huddle_wire::{CellId, KeyHash};
 use rustc_hash::FxHashMap;
 
+use self::steadiness::{Run, Steadiness};
 pub use self::width::{MirrorUpkeep, MirrorWidth, ReadWork};
 
 /// The most items that one mirror holds. Guessed: twice a router's copies.
@@ -20,12 +25,11 @@ pub const MIRROR_COPIES_MAX: usize = 4096;
 /// The most items that a router remembers. Derived: some of them aren't held.
 const MARKS_MAX: usize = 2 * MIRROR_COPIES_MAX;
 
-/// An item is mirrored at this loudness. It is more than a router's own copy needs, since a gathered
-/// set costs one visit either way. Guessed.
-const TIMES_LOUD: f32 = 1.5;
-/// If most of a query is that loud, this is enough for the rest. Derived: it has been read twice
+/// An item is mirrored as soon as it is loud, so that a router sees how steady it is.
+const TIMES_LOUD: f32 = 1.0;
+/// If most of a query is that loud, this is enough for the rest. Guessed: it has been read a few times
 /// before, and so is a new member rather than a stray, which no mirror would have.
-const MEMBER_TIMES_LOUD: f32 = 0.375;
+const MEMBER_TIMES_LOUD: f32 = 0.2;
 /// Advice lasts for this many reads at mirrors. The next goes to the owner. Guessed.
 const READS_PER_ADVICE: u8 = 128;
 /// More items than this in one cell are a gathered set, which is as well read there. Guessed.
@@ -36,13 +40,6 @@ const DOUBT_PER_DECLINE: u8 = 4;
 /// At this doubt, the item goes to its owner for as many reads as the next. Guessed.
 const DOUBT_MAX: u8 = 10;
 const RESTING_READS: u8 = 64;
-/// A router may ask for its own copies of shared items if mirrors give it the same value this often
-/// in a row. Derived: half as many again as the reads that pay for a write.
-const STEADY_READS: u8 = 6;
-/// That is judged over about this many reads of all items. One item alone needs twice the run. Guessed.
-const STEADY_WINDOW_READS: f32 = 64.0;
-/// A new router needs a dozen steady reads to get there. Guessed.
-const STEADINESS_MIN: f32 = 0.15;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Mark {
@@ -52,9 +49,7 @@ struct Mark {
     needs_advice: bool,
     doubt: u8,
     resting_reads: u8,
-    /// A digest of the last value from a mirror, and how often it came again.
-    digest: Option<u16>,
-    steady_reads: u8,
+    run: Run,
     /// The number of the query that last read it.
     read_by: u64,
 }
@@ -79,8 +74,7 @@ pub struct MirrorChooser {
     pub width: MirrorWidth,
     marks: FxHashMap<KeyHash, Mark>,
     queries: u64,
-    /// Above zero if values from mirrors have lately been steady enough, and one if they never change.
-    steadiness: f32,
+    steadiness: Steadiness,
     /// For each cell, how much reason the current query has to visit it. All zero between queries.
     weights: Vec<u8>,
 }
@@ -112,24 +106,19 @@ impl MirrorChooser {
         }
     }
 
-    /// A mirror has answered for this item, with a value whose `digest` changes when it is written.
+    /// A mirror, or an owner that advises a copy, has answered with a value that has this digest.
     #[inline]
-    pub fn answered(&mut self, hash: KeyHash, digest: impl FnOnce() -> u16) {
-        let Some(mark) = self.marks.get_mut(&hash) else { return };
-        let digest = digest();
-        let Some(last) = mark.digest.replace(digest) else { return };
-        mark.steady_reads = if last == digest { mark.steady_reads.saturating_add(1) } else { 0 };
-        let steadiness = if last == digest { 1.0 } else { 1.0 - f32::from(STEADY_READS) };
-        self.steadiness += (steadiness - self.steadiness) / STEADY_WINDOW_READS;
+    pub fn answered(&mut self, hash: KeyHash, digest: u16) {
+        let mut run = self.mark(hash).run;
+        self.steadiness.record(&mut run, digest);
+        self.mark(hash).run = run;
     }
 
-    /// Whether the router's own copy of an item might pay. Among hundreds of routers, each reads a
-    /// best-seller only a few times between writes. Mirrors show that without costing a revocation.
+    /// Whether the router's own copy of an item might pay.
     #[inline]
-    pub fn allows_own_copy(&self, hash: KeyHash) -> bool {
-        let is_steady =
-            |mark: &Mark| mark.steady_reads >= 2 * STEADY_READS || mark.resting_reads > 0;
-        self.steadiness > STEADINESS_MIN || self.marks.get(&hash).is_none_or(is_steady)
+    pub fn allows_own_copy(&self, hash: KeyHash, times_loud: f32) -> bool {
+        let run = self.marks.get(&hash).map(|mark| mark.run);
+        self.steadiness.is_enough(run.unwrap_or_default(), times_loud)
     }
 
     /// The positions of a query's items to read at a mirror.

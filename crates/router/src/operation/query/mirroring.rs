@@ -17,6 +17,11 @@ use crate::operation::search::SubRequest;
 use crate::shared::Shared;
 use crate::{Found, Want};
 
+/// It changes with nearly every write. One that doesn't only makes an item seem steadier.
+pub(super) fn digest_of(value: &[u8]) -> u16 {
+    KeyHash::of(value).0 as u16
+}
+
 /// What a mirror does for one query.
 #[derive(Debug, Default)]
 pub(super) struct Mirroring {
@@ -44,12 +49,13 @@ impl Query {
             times_loud: copies.loudness().times_loud(hash),
         };
         let mut chosen = shared.mirrors.choose(&Vec::from_iter(strings.map(unread)));
-        // The router's own copy would be better still, and only the owner can grant that.
+        // The router's own copy is better still, and only the owner can grant that. While such a copy
+        // is being refilled, so is a mirror's.
         chosen.retain(|&position| {
             let key_search = &mut per_key[position as usize];
-            key_search.wants_copy = shared.mirrors.allows_own_copy(key_search.hash)
-                && copies.wants(now, key_search.cell, key_search.hash);
-            !key_search.wants_copy
+            let KeySearch { cell, hash, .. } = *key_search;
+            key_search.wants_copy = shared.wants_own_copy(now, &mut copies, cell, hash);
+            !key_search.wants_copy && !copies.is_refilling(now, cell, hash)
         });
         drop(copies);
         chosen.truncate(REQUEST_KEYS_MAX);
@@ -90,7 +96,7 @@ impl Query {
                     (key_search.stage, key_search.reason) = (Stage::Done, Reason::Copy);
                     (answered.items, answered.bytes) =
                         (answered.items + 1, answered.bytes + value.len());
-                    shared.mirrors.answered(key_search.hash, || KeyHash::of(&value).0 as u16);
+                    shared.mirrors.answered(key_search.hash, digest_of(&value));
                     self.found[position as usize] = Found::Value(value);
                 }
                 MirrorAnswer::Declined => shared.mirrors.declined(key_search.hash),

@@ -194,6 +194,7 @@ impl Query {
                 copies.advised(now, sent.cell, hash);
                 if shared.may_use_mirrors() {
                     shared.mirrors.advised(hash);
+                    shared.mirrors.answered(hash, mirroring::digest_of(value));
                 }
             } else if *offer == CopyOffer::Granted
                 && grant.is_some_and(|stamp| copies.accepts(now, sent.cell, stamp))

@@ -73,7 +73,7 @@ impl Query {
                 && copies.as_mut().is_some_and(|copies| {
                     let (hash, key) = (key_search.hash, &self.keys[position]);
                     let is_wanted = key_search.wants_copy
-                        || shared.mirrors.allows_own_copy(hash) && copies.wants(now, cell, hash);
+                        || shared.wants_own_copy(now, copies, cell, hash);
                     is_wanted && !(may_fill && copies.fill_later(now, cell, hash, key))
                 })
         });
