@@ -122,7 +122,9 @@ pub fn run(seed: u64, options: Options) -> Tally {
     world.foreign_folders = foreign::folders(world.scenario.founders);
     planted::plant(options.bug);
     probe::take();
-    world.scenario.routers.iter_mut().for_each(|router| router.mirrors = options.mirrors);
+    if options.mirrors {
+        world.scenario.routers.iter_mut().for_each(|it| it.mirrors = huddle_router::Mirrors::On);
+    }
     let result = catch_unwind(AssertUnwindSafe(|| world.run())).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic");

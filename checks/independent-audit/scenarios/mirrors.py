@@ -16,7 +16,7 @@ from scenarios.leases import stale_reads
 
 
 def start(run):
-    run.start("--servers", 12, "--copies", 0, "--gateway-arg=--mirrors=true", copies=0)
+    run.start("--servers", 12, "--copies", 0, "--gateway-arg=--mirrors=on", copies=0)
 
 
 @contextlib.contextmanager

@@ -32,8 +32,8 @@ pub use dump::DumpPage;
 pub use glob::glob_matches;
 pub use huddle_net::Security;
 pub use huddle_router::{
-    Change, Counters, LongestWait, Options as RouterOptions, Reads, Rejected, Shedding, Waits,
-    Written,
+    Change, Counters, LongestWait, Mirrors, Options as RouterOptions, Reads, Rejected, Shedding,
+    Waits, Written,
 };
 pub use huddle_wire::coordination::{Effect, Order};
 pub use huddle_wire::data::{Condition, Edit};

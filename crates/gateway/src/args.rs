@@ -46,10 +46,9 @@ pub struct Args {
     /// Leased copies of shared items that the whole gateway may keep; 0 is off
     #[arg(long, value_name = "N", default_value_t = RouterOptions::default().copies)]
     pub copies: usize,
-    /// Whether to read much-read items at mirrors: quiet servers that hold leased copies of them
-    #[arg(long, value_name = "true|false", action = clap::ArgAction::Set)]
-    #[arg(default_value_t = RouterOptions::default().mirrors)]
-    pub mirrors: bool,
+    /// When to read much-read items at servers that mirror them; auto is above 64 gateways and clients
+    #[arg(long, value_name = "auto|on|off", default_value_t = RouterOptions::default().mirrors)]
+    pub mirrors: huddle_client::Mirrors,
     /// Memory for the whole gateway's hints
     #[arg(long, value_name = "BYTES", default_value_t = RouterOptions::default().hint_bytes_max)]
     pub hint_bytes: usize,

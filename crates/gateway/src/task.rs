@@ -128,7 +128,7 @@ fn cluster(gateway: &Gateway, client: &Client) -> Value {
         "cluster_id": client.cluster_id().to_string(),
         "seeds": seeds.collect::<Vec<_>>(),
         "copies": gateway.args.copies,
-        "mirrors": gateway.args.mirrors,
+        "mirrors": gateway.args.mirrors.to_string(),
     })
 }
 

@@ -15,7 +15,7 @@
 
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::task::Waker;
 
@@ -47,6 +47,8 @@ pub struct Common {
     pub(crate) background: Arc<Signal>,
     /// How many routers have been made.
     pub(crate) routers: AtomicU64,
+    /// How many the whole cluster has, as a leader last said. Siblings count as one.
+    pub(crate) cluster_routers: AtomicU32,
     copies: Mutex<Copies>,
     liveness: Mutex<FxHashMap<ServerId, Arc<Liveness>>>,
     errands: Mutex<Errands>,
@@ -80,6 +82,7 @@ impl Common {
             hints_are_lacking: AtomicBool::new(false),
             background: Arc::default(),
             routers: AtomicU64::new(0),
+            cluster_routers: AtomicU32::new(0),
             copies: Mutex::new(Copies::new(copies_max)),
             liveness: Mutex::default(),
             errands: Mutex::default(),

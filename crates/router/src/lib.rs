@@ -109,7 +109,7 @@ pub use common::Common;
 pub use hints::Hints;
 pub use huddle_wire::Port;
 pub use mirror::{Mirror, MirrorCounters};
-pub use options::{Options, Reads};
+pub use options::{Mirrors, Options, Reads};
 pub use overload::Shedding;
 pub use router::Router;
 pub use types::*;

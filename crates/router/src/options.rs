@@ -1,6 +1,12 @@
 //! What the user of a router may choose.
 
+use std::fmt;
+use std::str::FromStr;
 use std::time::Duration;
+
+/// With no more routers than this, their own copies do better than mirrors. Measured at 12 and 396,
+/// and modelled between: `journal/mirrors.md`.
+const FEW_ROUTERS: u32 = 64;
 
 /// How a router behaves.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,7 +22,7 @@ pub struct Options {
     pub copies: usize,
     /// Whether to read much-read items at mirrors: servers that hold leased copies of them. Only
     /// [`Reads::AnyReplica`] does.
-    pub mirrors: bool,
+    pub mirrors: Mirrors,
     /// The most memory for hints. Zero is off: items are then found by sampling alone.
     pub hint_bytes_max: usize,
     /// The most keys in all unfinished queries and writes. Beyond it, new ones are refused.
@@ -36,7 +42,7 @@ impl Default for Options {
             reads: Reads::AnyReplica,
             domain: None,
             copies: 10_000,
-            mirrors: false,
+            mirrors: Mirrors::Auto,
             hint_bytes_max: 64 << 20,
             keys_in_flight_max: 1 << 18,
             value_bytes_max: 512 << 20,
@@ -54,4 +60,41 @@ pub enum Reads {
     AnyReplica,
     /// The leader and then a witness. It doubles the fan-out, and assumes nothing about clocks.
     Quorum,
+}
+
+/// When a router reads at mirrors.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mirrors {
+    /// If the cluster has more than 64 routers. A gateway counts as one.
+    Auto,
+    /// Always.
+    On,
+    /// Never.
+    Off,
+}
+
+impl Mirrors {
+    /// Whether they are used in a cluster that has so many routers.
+    pub fn are_used_among(self, routers: u32) -> bool {
+        self == Self::On || self == Self::Auto && routers > FEW_ROUTERS
+    }
+}
+
+impl FromStr for Mirrors {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let named = [Self::Auto, Self::On, Self::Off].into_iter().find(|it| it.to_string() == text);
+        named.ok_or("it must be auto, on or off")
+    }
+}
+
+impl fmt::Display for Mirrors {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Auto => "auto",
+            Self::On => "on",
+            Self::Off => "off",
+        })
+    }
 }

@@ -53,14 +53,16 @@ impl Shared {
         cell: CellId,
         hash: KeyHash,
     ) -> bool {
+        // The first of several takes no queries.
+        let siblings = self.common.routers.load(Relaxed).max(2) as f32 - 1.0;
         let times_loud = || copies.loudness().times_loud(hash);
-        (!self.may_use_mirrors() || self.mirrors.allows_own_copy(hash, times_loud()))
+        (!self.may_use_mirrors() || self.mirrors.allows_own_copy(hash, times_loud(), siblings))
             && copies.wants(now, cell, hash)
     }
 
     /// In a cluster of one cell, a mirror could only be one of the owners.
     pub fn may_use_mirrors(&self) -> bool {
-        self.options.mirrors
+        self.options.mirrors.are_used_among(self.common.cluster_routers.load(Relaxed))
             && self.options.reads == Reads::AnyReplica
             && self.cluster.map().format_version.is_at_least_0_4()
             && self.cluster.mirror_places() > 3

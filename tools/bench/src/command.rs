@@ -129,7 +129,8 @@ fn direct_target(args: &Args, gateway: Endpoint) -> anyhow::Result<Target> {
     let mut options = Options::default();
     options.security = huddle_net::Security::load(args.certs.as_deref())?;
     options.router.copies = args.copies.unwrap_or(cluster.copies);
-    options.router.mirrors = args.mirrors.unwrap_or(cluster.mirrors);
+    let mirrors = args.mirrors.or_else(|| cluster.mirrors.as_ref()?.parse().ok());
+    options.router.mirrors = mirrors.unwrap_or(options.router.mirrors);
     options.router.hint_bytes_max = args.hint_bytes.unwrap_or(options.router.hint_bytes_max);
     options.router.reads = match args.reads {
         None => options.router.reads,

@@ -45,8 +45,8 @@ impl Usage {
 pub struct Cluster {
     pub seeds: Vec<String>,
     pub copies: usize,
-    #[serde(default)]
-    pub mirrors: bool,
+    /// An older gateway doesn't say.
+    pub mirrors: Option<String>,
 }
 
 /// The parts of a gateway's answer to `HUDDLE.STATUS` that are used here.

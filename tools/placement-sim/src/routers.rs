@@ -164,8 +164,9 @@ impl Routers {
             return;
         }
         let times_loud = chooser.loudness().times_loud(place.hash);
-        let allows =
-            |mirrors: &Mirrors| mirrors.choosers[router].allows_own_copy(place.hash, times_loud);
+        let allows = |mirrors: &Mirrors| {
+            mirrors.choosers[router].allows_own_copy(place.hash, times_loud, 1.0)
+        };
         let wants_copy = self.keeps_copies
             && self.mirrors.as_ref().is_none_or(allows)
             && chooser.wants(place.owner, place.hash).is_some();

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use huddle_node::Node;
-use huddle_router::{Change, Found, Options, Want, Written};
+use huddle_router::{Change, Found, Mirrors, Options, Want, Written};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::usage::CpuTime;
 use huddle_wire::{CellId, KeyHash, RequestId, Settings};
@@ -22,7 +22,7 @@ const LEASE: Duration = Duration::from_millis(800);
 fn open(settings: Settings) -> Shop {
     let mut shop = Shop::open_with(SERVERS, SERVERS, settings);
     shop.wait_until("it is upgraded", |it| it.map().format_version.is_at_least_0_4());
-    shop.restart_router(Options { mirrors: true, copies: 0, ..Options::default() });
+    shop.restart_router(Options { mirrors: Mirrors::On, copies: 0, ..Options::default() });
     for _ in 0..4 {
         shop.run(seconds(1));
         look_half_busy(&mut shop);

@@ -114,11 +114,11 @@ impl MirrorChooser {
         self.mark(hash).run = run;
     }
 
-    /// Whether the router's own copy of an item might pay.
+    /// Whether the router's own copy of an item might pay, if so many `siblings` would share it.
     #[inline]
-    pub fn allows_own_copy(&self, hash: KeyHash, times_loud: f32) -> bool {
+    pub fn allows_own_copy(&self, hash: KeyHash, times_loud: f32, siblings: f32) -> bool {
         let run = self.marks.get(&hash).map(|mark| mark.run);
-        self.steadiness.is_enough(run.unwrap_or_default(), times_loud)
+        self.steadiness.is_enough(run.unwrap_or_default(), times_loud, siblings)
     }
 
     /// The positions of a query's items to read at a mirror.

@@ -6,6 +6,8 @@
 
 /// An own copy needs this many reads between changes. Derived: half as many again as pay for a write.
 const READS_PER_CHANGE_MIN: f32 = 6.0;
+/// It needs this many more for each multiple of the least loudness. Guessed.
+const READS_PER_CHANGE_FOR_LOUDNESS: f32 = 3.0;
 /// A new router acts as if it had seen this many changes. Guessed: a dozen steady reads outweigh them.
 const PRIOR_CHANGES: f32 = 2.0;
 /// The sums are halved at this many reads. Guessed: enough for a change in fifty reads to show.
@@ -41,8 +43,11 @@ impl Steadiness {
     /// A louder item must be steadier: all of its revocations fall on one leader, while its reads at
     /// mirrors are spread. One item's run is a small sample, so it must be three times as long.
     #[inline]
-    pub fn is_enough(&self, run: Run, times_loud: f32) -> bool {
-        let reads_needed = READS_PER_CHANGE_MIN + times_loud * huddle_wire::knob("K_STEADY", 3.0);
+    pub fn is_enough(&self, run: Run, times_loud: f32, siblings: f32) -> bool {
+        let reads_needed =
+            (READS_PER_CHANGE_MIN + times_loud * READS_PER_CHANGE_FOR_LOUDNESS) / siblings;
+        // Several writes between two reads look like one, so fewer reads than this say nothing.
+        let reads_needed = reads_needed.max(2.0);
         self.reads >= reads_needed * (self.changes + PRIOR_CHANGES)
             || f32::from(run.reads) >= 3.0 * reads_needed
     }
