@@ -506,8 +506,6 @@ impl Router {
     pub fn counters(&self) -> Counters {
         let mut counters = Counters {
             mirrored_items: self.shared.mirrors.items() as u64,
-            mirror_width: self.shared.mirrors.width.among(self.shared.cluster.mirror_places())
-                as u64,
             keys_in_flight: self.keys_in_flight as u64,
             queries_waiting: self.admission.waiting_queries() as u64,
             in_flight_limit_bytes: self.admission.limit_bytes() as u64,

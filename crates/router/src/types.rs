@@ -229,7 +229,7 @@ pub struct Counters {
     pub copies: u64,
     /// Items that it now reads at mirrors, or is considering for that.
     pub mirrored_items: u64,
-    /// The mirrors that it now spreads those reads over.
+    /// The mirrors that it last spread those reads over.
     pub mirror_width: u64,
     /// Hints held now.
     pub hints: u64,

@@ -2,7 +2,9 @@
 //!
 //! The choices are the production ones. Fills and refills take no time, and leases cost nothing.
 
-use huddle_placement::{CopyChooser, MIRROR_COPIES_MAX, MirrorChooser, MirrorUpkeep, ReadWork};
+use huddle_placement::{
+    CopyChooser, MIRROR_COPIES_MAX, MirrorChooser, MirrorUpkeep, ReadWork, Workload,
+};
 use huddle_wire::KeyHash;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -65,7 +67,9 @@ impl Mirrors {
         served: &[[u64; 3]],
         policy: &mut dyn Policy,
     ) -> MirrorVisit {
-        let width = self.choosers[router].width.among(3 * self.cells);
+        let width = self.choosers[router]
+            .width
+            .among(Workload { cells: self.cells, utilization: UTILIZATION });
         let first = self.random.random_range(0..width);
         let seat_at = |index: usize| (self.cells - 1 - index % self.cells, 2 - index / self.cells);
         let index = (first..first + CHOICES).map(|index| index % width);
@@ -93,7 +97,7 @@ impl Mirrors {
         }
         let work = ReadWork { visits: 1, items: hits.len(), bytes: hits.len() * self.value_bytes };
         mirror.upkeep.record_read(width as u16, work);
-        chooser.width.record_report(mirror.upkeep.width_max(), UTILIZATION);
+        chooser.width.record_report(mirror.upkeep.width_max());
         MirrorVisit { cell, seat, hits }
     }
 
@@ -110,14 +114,14 @@ impl Mirrors {
 
     /// Revokes every mirror's copy of an item, and says how many there were. After a write, those
     /// that had paid are refilled.
-    pub fn revoke(&mut self, hash: KeyHash, is_written: bool) -> u64 {
+    pub fn revoke(&mut self, Place { hash, owner, .. }: Place, is_written: bool) -> u64 {
         let mut revoked = 0;
         for mirror in &mut self.mirrors {
             if mirror.copies.remove(&hash) {
                 if mirror.chooser.revoked(hash) && is_written {
                     mirror.keep(hash);
                 }
-                mirror.upkeep.record_revocation();
+                mirror.upkeep.record_revocation(owner);
                 revoked += 1;
             }
         }

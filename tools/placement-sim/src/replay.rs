@@ -60,7 +60,7 @@ pub fn replay(
                     let place = cluster.place(item);
                     cluster.write(item);
                     let revoked = routers.revocations;
-                    routers.revoke(place.hash, true);
+                    routers.revoke(place, true);
                     tally.count_write(routers.revocations > revoked);
                     if let Some(cores) = &mut routers.cores {
                         cores.written(now, place.owner, routers.revocations - revoked);

@@ -246,9 +246,10 @@ impl Routers {
 
     /// A write or a Release revokes every copy of the item. After a write, those that had paid are
     /// refilled.
-    pub fn revoke(&mut self, hash: KeyHash, is_written: bool) {
+    pub fn revoke(&mut self, place: Place, is_written: bool) {
+        let hash = place.hash;
         self.revocations +=
-            self.mirrors.as_mut().map_or(0, |mirrors| mirrors.revoke(hash, is_written));
+            self.mirrors.as_mut().map_or(0, |mirrors| mirrors.revoke(place, is_written));
         for router in &mut self.routers {
             if router.copies.remove(&hash) {
                 if router.chooser.revoked(hash) && is_written {
@@ -269,7 +270,7 @@ impl Routers {
         }
         for &(item, _) in &released.items {
             let place = cluster.place(item);
-            self.revoke(place.hash, false);
+            self.revoke(place, false);
             self.feed.push_back((now + FEED_DELAY, place));
         }
     }

@@ -5,6 +5,10 @@
 //! of the read work, as long as their upkeep stays small beside that work. Routers see the same mix
 //! of queries, so they come to about the same width without a word to each other.
 
+use huddle_wire::CellId;
+use rustc_hash::FxHashMap;
+
+use crate::Workload;
 use crate::ledger::{BYTE_MICROS, ITEM_MICROS, VISIT_MICROS};
 
 /// The shares are averaged over about this many queries. Guessed: the width then varies by a tenth.
@@ -13,16 +17,17 @@ const SHARE_WINDOW_QUERIES: f32 = 128.0;
 const REPORT_WINDOW_REPLIES: f32 = 8.0;
 /// So that a query has another mirror to go to when one fails.
 const WIDTH_MIN: usize = 2;
-/// What mirroring adds to a server's work, in multiples of the mean server's: as intended, and at
-/// most, whatever the upkeep. Derived: a mirror's two peers can relieve it of the first, and the
-/// second keeps it within three times the mean.
+/// While upkeep allows, mirroring adds this part of the mean server's work to each mirror. Guessed:
+/// its two peers can then relieve it of that.
 const ADDED_LOAD: f32 = 0.25;
-const ADDED_LOAD_MAX: f32 = 1.5;
-/// Below this utilization, that limit is relaxed in proportion: balance matters little. Guessed.
-const BUSY_UTILIZATION: f32 = 0.3;
+/// Whatever the upkeep, it takes no more than this part of a mirror's CPU. Guessed.
+const UTILIZATION_MAX: f32 = 0.45;
 
 /// Upkeep may take this part of what mirrors spend on reads. Guessed.
 const UPKEEP_SHARE: f32 = 0.15;
+/// The part that one cell's revocations may take, since its leader deals with every mirror.
+/// Measured: `journal/mirrors.md`.
+const ONE_CELL_UPKEEP_SHARE: f32 = 0.02;
 /// A mirror's sums are halved after this many reads and messages. Guessed.
 const UPKEEP_WINDOW_EVENTS: u32 = 512;
 
@@ -51,19 +56,13 @@ pub struct MirrorWidth {
     /// Averages for a query: the work of mirrors, and of all servers.
     mirrored_micros: f32,
     all_micros: f32,
-    /// Averages of what mirrors have reported.
+    /// The average of what mirrors have reported.
     width_max: f32,
-    utilization: f32,
 }
 
 impl Default for MirrorWidth {
     fn default() -> Self {
-        Self {
-            mirrored_micros: 0.0,
-            all_micros: 0.0,
-            width_max: WIDTH_MIN as f32,
-            utilization: 0.0,
-        }
+        Self { mirrored_micros: 0.0, all_micros: 0.0, width_max: WIDTH_MIN as f32 }
     }
 }
 
@@ -75,21 +74,19 @@ impl MirrorWidth {
         self.all_micros += (all.micros() - self.all_micros) / SHARE_WINDOW_QUERIES;
     }
 
-    /// A mirror has replied, with its [`MirrorUpkeep::width_max`] and the part of its CPU in use.
-    pub fn record_report(&mut self, width_max: u16, utilization: f32) {
+    /// A mirror has replied, with its [`MirrorUpkeep::width_max`].
+    pub fn record_report(&mut self, width_max: u16) {
         // One mirror that has had no upkeep yet must not outweigh the others.
         let width_max = f32::from(width_max).min(self.width_max * 8.0);
         self.width_max += (width_max.max(1.0) - self.width_max) / REPORT_WINDOW_REPLIES;
-        self.utilization += (utilization - self.utilization) / REPORT_WINDOW_REPLIES;
     }
 
-    /// How many of the cluster's `servers` to use as mirrors.
-    pub fn among(&self, servers: usize) -> usize {
+    /// How many of the cluster's servers to use as mirrors.
+    pub fn among(&self, Workload { cells, utilization }: Workload) -> usize {
+        let servers = 3 * cells;
         let servers_of_work = servers as f32 * self.mirrored_micros / self.all_micros.max(1.0);
-        let urgency = (self.utilization / BUSY_UTILIZATION).min(1.0);
-        let needed = servers_of_work / ADDED_LOAD_MAX * urgency;
-        let wanted =
-            (servers_of_work / huddle_wire::knob("K_ADDED", ADDED_LOAD)).min(self.width_max);
+        let needed = servers_of_work * utilization / huddle_wire::knob("K_MUTIL", UTILIZATION_MAX);
+        let wanted = (servers_of_work / ADDED_LOAD).min(self.width_max);
         (wanted.max(needed).round() as usize).max(WIDTH_MIN).min(servers)
     }
 }
@@ -100,6 +97,9 @@ pub struct MirrorUpkeep {
     /// Its own reads, times the number of mirrors.
     all_mirrors_micros: f32,
     upkeep_micros: f32,
+    /// The part of that for each cell's revocations, and the largest.
+    revocation_micros: FxHashMap<CellId, f32>,
+    busiest_cell_micros: f32,
     events: u32,
 }
 
@@ -117,15 +117,19 @@ impl MirrorUpkeep {
     }
 
     /// It has confirmed a revocation, and will have to get the new value.
-    pub fn record_revocation(&mut self) {
+    pub fn record_revocation(&mut self, cell: CellId) {
+        let micros = self.revocation_micros.entry(cell).or_default();
+        *micros += 2.0 * VISIT_MICROS;
+        self.busiest_cell_micros = self.busiest_cell_micros.max(*micros);
         self.upkeep_micros += 2.0 * VISIT_MICROS;
         self.count_event();
     }
 
     /// The most mirrors for which the reads would still be worth this upkeep at each.
     pub fn width_max(&self) -> u16 {
-        (huddle_wire::knob("K_UPKEEP", UPKEEP_SHARE) * self.all_mirrors_micros
-            / self.upkeep_micros.max(1.0)) as u16
+        let micros_needed = (self.upkeep_micros / UPKEEP_SHARE)
+            .max(self.busiest_cell_micros / ONE_CELL_UPKEEP_SHARE);
+        (self.all_mirrors_micros / micros_needed.max(1.0)) as u16
     }
 
     fn count_event(&mut self) {
@@ -134,6 +138,8 @@ impl MirrorUpkeep {
             self.events /= 2;
             self.all_mirrors_micros /= 2.0;
             self.upkeep_micros /= 2.0;
+            self.busiest_cell_micros /= 2.0;
+            self.revocation_micros.values_mut().for_each(|micros| *micros /= 2.0);
         }
     }
 }

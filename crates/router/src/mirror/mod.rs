@@ -205,7 +205,7 @@ impl Mirror {
         probe::hit("mirror: a copy was revoked");
         let items = if planted::is_on(Bug::MirrorKeepsRevoked) { &[] } else { items };
         let Revoked { count, to_refill: keys } = self.copies.revoke(cell, stamp, items);
-        self.upkeep.record_revocation();
+        self.upkeep.record_revocation(cell);
         self.counters.revoked += count;
         self.tell(cell, Control::Revoked { router: self.id, stamp });
         if !keys.is_empty() {

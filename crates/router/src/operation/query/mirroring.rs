@@ -68,7 +68,8 @@ impl Query {
             return;
         }
         let positions = std::mem::take(&mut self.mirroring.unsent);
-        let width = shared.mirrors.width.among(shared.cluster.mirror_places());
+        let width = shared.mirrors.width.among(shared.cluster.workload(now));
+        shared.counters.mirror_width = width as u64;
         let Some((cell, server)) = shared.cluster.pick_mirror(now, width) else {
             return self.leave_mirror(&positions);
         };
@@ -83,10 +84,9 @@ impl Query {
         &mut self,
         sent: &SentRequest,
         reply: MirrorReply,
-        load: u32,
         shared: &mut Shared,
     ) {
-        shared.mirrors.width.record_report(reply.width_max, load as f32 / 1000.0);
+        shared.mirrors.width.record_report(reply.width_max);
         let answered = &mut self.mirroring.answered;
         answered.visits = 1;
         for (&position, answer) in sent.positions.iter().zip(reply.answers) {

@@ -139,7 +139,7 @@ impl Query {
             (ReplyBody::Mirror(body), Purpose::Mirror)
                 if body.answers.len() == sent.positions.len() =>
             {
-                return self.take_mirrored(&sent, body, reply.load, shared);
+                return self.take_mirrored(&sent, body, shared);
             }
             _ => return self.handle_failure(now, reply.id, &sent, Failure::Lost),
         };
