@@ -185,10 +185,11 @@ The audit's own timer was never over 0.2 s late, so the machine's load explains 
 | 1. They survive a power cut to one server, a cell or all | `power_cuts` | the same, on ext4 images that are shut down without a flush |
 | 1. A lone server, or a full disk, acknowledges nothing | `two_down`, `full_disks` | the same; a full disk's server exits with code 1 |
 | 2. Reads return the latest value; each key is returned or named; "absent" is true | all with load; `cut_off`, `overload`, `saturation` | the same; every byte is compared |
+| 2. A mirror is never stale | `failing_mirrors`, `mirror_leases`; `sabotaged_mirror_leases` must be noticed | the same |
 | `UNAVAILABLE` and `FULL` change nothing; `UNKNOWN` applies at most once | all with load | part of linearizability |
 | 3. One owner; a move's reply is true | all with load; `move_orders` | a census at rest; mid-move, only through linearizability |
 | 4. Capacity, budget and inbound rate, also while they are changed | `tight`, `steering`, `capacities`, `ebb`, `budgets`, `storm` | statuses, servers' metrics, and changes of owner seen from outside |
-| 5. Fan-out is what an observer counts | `fanout`, `fanout_with_copies`, `fanout_of_pipelines`, `cold_gateways`, `overload` | a packet capture |
+| 5. Fan-out is what an observer counts | `fanout`, `fanout_with_copies`, `fanout_with_mirrors`, `fanout_of_pipelines`, `cold_gateways`, `overload` | a packet capture |
 | 6. Old, empty and damaged disks heal by themselves | `chaos`, `live_damage`, `single_files` | every process is ready again, and no answer is wrong |
 | 6. Foreign and strange folders are refused and kept | `foreign_folders`, `foreign_map`, `foreign_groups`, `strange_folders` | fixed items and settings are unchanged |
 | Only `init` founds, once; a gateway stays with its cluster | `racing_inits`, `init_again`, the three `foreign_` ones | the ids printed; errors rather than nil |

@@ -157,6 +157,9 @@ impl Background {
             Notice::Map(map) => self.handle_map(now, map, shared),
             Notice::ClusterPrices(prices) => shared.common.latest.write().prices = Some(prices),
             Notice::Subscribers(routers) => {
+                // A new leader has few subscribers at first, so the count falls only slowly.
+                let known = &shared.common.cluster_routers;
+                known.store(routers.max(known.load(Relaxed) / 8 * 7), Relaxed);
                 self.relay.handle_count(now, routers, shared.id, &mut shared.cluster);
             }
             Notice::Status { status, .. } => {

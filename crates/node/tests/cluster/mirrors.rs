@@ -8,7 +8,7 @@ use huddle_node::Node;
 use huddle_router::{Change, Found, Mirrors, Options, Want, Written};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::usage::CpuTime;
-use huddle_wire::{CellId, KeyHash, RequestId, Settings};
+use huddle_wire::{CellId, ConnectionId, KeyHash, RequestId, Settings};
 
 use crate::seconds;
 use crate::shop::{Shop, hashed, key};
@@ -68,6 +68,23 @@ fn a_gathered_set_that_turns_loud_is_served_by_more_than_its_own_cell() {
     read_loudly(&mut shop, 300);
     let asked: BTreeSet<_> = (0..200).flat_map(|_| shop.query(SET, Want::Values).servers).collect();
     assert!(asked.len() > 9, "only {asked:?} were asked");
+}
+
+#[test]
+fn by_default_mirrors_are_used_only_while_the_cluster_has_many_routers() {
+    let mut shop = open(hashed());
+    shop.restart_router(Options { copies: 0, ..Options::default() });
+    shop.run(seconds(3));
+    assert_eq!(read_loudly(&mut shop, 300), 5.0);
+
+    let now = shop.now;
+    for (server, router) in (0..SERVERS).flat_map(|server| (0..100).map(move |it| (server, it))) {
+        let subscription = Control::Subscribe { after: None };
+        shop.node(server).handle_control(now, ConnectionId(1_000_000 + router), subscription);
+    }
+    shop.run(seconds(3));
+    read_loudly(&mut shop, 300);
+    assert!(read_loudly(&mut shop, 100) < 1.1);
 }
 
 #[test]

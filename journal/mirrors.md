@@ -1,0 +1,1 @@
+# Who should hold copies when there are hundreds of routers?
