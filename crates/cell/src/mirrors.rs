@@ -1,7 +1,7 @@
 //! What a cell does for mirrors, its own server's and others'. They hold copies as routers do, so
 //! `copies` needs to know nothing of them.
 
-use huddle_wire::data::{Read, ReplyBody};
+use huddle_wire::data::ReplyBody;
 use huddle_wire::mirror::MirrorAnswer;
 use huddle_wire::{ConnectionId, KeyHash, RequestId, Time};
 
@@ -9,12 +9,6 @@ use crate::Cell;
 use crate::proposal::Requester;
 
 impl Cell {
-    /// Takes a mirror's request for copies. Unlike a router's, it doesn't show that routers can reach
-    /// this server.
-    pub fn handle_fill(&mut self, now: Time, connection: ConnectionId, id: RequestId, read: Read) {
-        self.read(now, Requester { connection, id }, read);
-    }
-
     /// Sends what this server's mirror has answered, and counts that as this server's work.
     pub fn reply_for_mirror(&mut self, connection: ConnectionId, id: RequestId, body: ReplyBody) {
         if let ReplyBody::Mirror(reply) = &body {

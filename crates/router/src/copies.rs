@@ -176,6 +176,11 @@ impl Copies {
         self.refill(now, cell, hash).is_some()
     }
 
+    /// The same, if a write has revoked the copy: this is no first fill.
+    pub fn is_being_written(&self, now: Time, cell: CellId, hash: KeyHash) -> bool {
+        self.refill(now, cell, hash).is_some_and(|refill| refill.follows_write)
+    }
+
     fn refill(&self, now: Time, cell: CellId, hash: KeyHash) -> Option<Refill> {
         self.leases.get(&cell)?.refilling.get(&hash).copied().filter(|refill| now < refill.until)
     }
@@ -190,8 +195,7 @@ impl Copies {
         hash: KeyHash,
         signal: &Arc<Signal>,
     ) -> bool {
-        let waits = self.refill(now, cell, hash).is_some_and(|refill| refill.follows_write)
-            && knob("K_RWAIT", 1.0) > 0.0;
+        let waits = self.is_being_written(now, cell, hash) && knob("K_RWAIT", 1.0) > 0.0;
         if waits && !self.waiting_routers.iter().any(|it| Arc::ptr_eq(it, signal)) {
             self.waiting_routers.push(Arc::clone(signal));
         }
@@ -227,10 +231,20 @@ impl Copies {
         if self.chooser.was_asked_in_vain(hash) || lease.to_fill.len() >= REFILL_KEYS_MAX {
             return lease.to_fill.len() >= REFILL_KEYS_MAX;
         }
-        lease.to_fill.push(Bytes::copy_from_slice(key));
-        lease.refilling.insert(hash, Refill { until: now + REFILL_TIMEOUT, follows_write: false });
-        self.due = self.due.min(now + FILL_DELAY);
+        self.fill(now, cell, hash, key);
         true
+    }
+
+    /// Adds a key to the next request to `cell`, if that has room.
+    pub fn fill(&mut self, now: Time, cell: CellId, hash: KeyHash, key: &[u8]) {
+        let lease = self.leases.entry(cell).or_default();
+        if lease.to_fill.len() < REFILL_KEYS_MAX {
+            lease.to_fill.push(Bytes::copy_from_slice(key));
+            lease
+                .refilling
+                .insert(hash, Refill { until: now + REFILL_TIMEOUT, follows_write: false });
+            self.due = self.due.min(now + FILL_DELAY);
+        }
     }
 
     /// The keys to ask each cell for.

@@ -92,7 +92,7 @@ fn measure(server: &Server) -> Registry {
         ("mirror_visits", "Reads that it has answered as a mirror", mirror.visits),
         ("mirror_hits", "Keys of those reads that it had a copy of", mirror.hits),
         ("mirror_misses", "Keys of those reads that it had no copy of", mirror.misses),
-        ("mirror_fills", "Copies that it has fetched", mirror.fills),
+        ("mirror_fills", "Copies that it has been sent, first or after a write", mirror.fills),
         ("mirror_revoked", "Copies that a write or a move has revoked", mirror.revoked),
     ]);
     if let Some(waits) = node.cell().map(|cell| cell.wait_counts()) {

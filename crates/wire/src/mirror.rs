@@ -8,7 +8,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::control::{Control, Notice};
-use crate::data::{Reply, Request};
 use crate::{CellId, RouterId, ServerId};
 
 /// The keys of one query that a router hopes to find at a mirror.
@@ -60,15 +59,11 @@ pub struct MirrorMessage {
     pub body: MirrorBody,
 }
 
-/// The first two go to the cell, and the others to the mirror.
+/// What a router and a leader would say about copies.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum MirrorBody {
-    /// About the lease.
+    /// To the cell.
     Control(Control),
-    /// A read that asks for copies.
-    Fill(Request),
-    /// About the lease.
+    /// To the mirror.
     Notice(Notice),
-    /// The reply to a fill.
-    Filled(Reply),
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use huddle_wire::control::{Control, Notice};
-use huddle_wire::data::{ReplyBody, RequestBody};
+use huddle_wire::data::ReplyBody;
 use huddle_wire::mirror::{CopyHolders, MirrorBody, MirrorMessage, MirrorRead};
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::{CellId, ConnectionId, KeyHash, RequestId, RouterId, ServerId, Time};
@@ -32,7 +32,6 @@ impl Holders {
     /// Addresses the cell's output to a mirror if it is for one. None if that mirror has restarted.
     pub fn redirect(&self, output: Output) -> Option<Output> {
         let (connection, body) = match output {
-            Output::Reply(to, reply) if to.0 >= MADE_UP => (to, MirrorBody::Filled(reply)),
             Output::Notice(to, notice) if to.0 >= MADE_UP => (to, MirrorBody::Notice(notice)),
             output => return Some(output),
         };
@@ -48,23 +47,15 @@ impl Node {
         from: ServerId,
         message: MirrorMessage,
     ) {
-        if matches!(message.body, MirrorBody::Notice(_) | MirrorBody::Filled(_)) {
+        let MirrorBody::Control(control) = message.body else {
             return self.mirror.handle_message(now, from, message);
-        }
+        };
         let connection = self.holders.connection_of(from, message.holder, message.cell);
-        let Some(seat) = self.serving_seat().filter(|seat| seat.id == message.cell) else { return };
-        match message.body {
-            MirrorBody::Control(
-                control @ (Control::RenewCopies { .. }
-                | Control::Revoked { .. }
-                | Control::Refill { .. }),
-            ) => seat.cell.handle_control(now, connection, control),
-            MirrorBody::Fill(request) => {
-                if let RequestBody::Read(read) = request.body {
-                    seat.cell.handle_fill(now, connection, request.id, read);
-                }
-            }
-            _ => {}
+        if let Control::RenewCopies { .. } | Control::Revoked { .. } | Control::Refill { .. } =
+            control
+            && let Some(seat) = self.serving_seat().filter(|seat| seat.id == message.cell)
+        {
+            seat.cell.handle_control(now, connection, control);
         }
     }
 

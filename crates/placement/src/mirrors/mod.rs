@@ -35,10 +35,10 @@ const READS_PER_ADVICE: u8 = 128;
 /// More items than this in one cell are a gathered set, which is as well read there. Guessed.
 const SHARED_ITEMS_PER_CELL_MAX: u8 = 4;
 /// Each time that a mirror declines an item adds this to its doubt, and each read takes one away.
-/// Guessed: one mirror's bad luck with a write then changes nothing.
-const DOUBT_PER_DECLINE: u8 = 4;
+/// Derived: it grows only if most mirrors decline, and not for one that is new or unlucky.
+const DOUBT_PER_DECLINE: u8 = 2;
 /// At this doubt, the item goes to its owner for as many reads as the next. Guessed.
-const DOUBT_MAX: u8 = 10;
+const DOUBT_MAX: u8 = 8;
 const RESTING_READS: u8 = 64;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -124,13 +124,12 @@ impl MirrorChooser {
     /// The positions of a query's items to read at a mirror.
     pub fn choose(&mut self, items: &[Unread]) -> Vec<u32> {
         self.queries += 1;
-        let times_loud = huddle_wire::knob("K_MLOUD", TIMES_LOUD);
-        let loud_items = items.iter().filter(|item| item.times_loud >= times_loud).count();
+        let loud_items = items.iter().filter(|item| item.times_loud >= TIMES_LOUD).count();
         if loud_items == 0 && self.marks.is_empty() {
             return Vec::new();
         }
         let is_loud_set = 2 * loud_items > items.len();
-        let least_loudness = if is_loud_set { MEMBER_TIMES_LOUD } else { times_loud };
+        let least_loudness = if is_loud_set { MEMBER_TIMES_LOUD } else { TIMES_LOUD };
         let admits = |item: &&Unread| self.admits(item.hash, item.times_loud >= least_loudness);
         let mut chosen: Vec<_> = items.iter().filter(admits).collect();
         if !is_loud_set && !chosen.is_empty() {

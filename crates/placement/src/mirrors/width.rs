@@ -21,7 +21,7 @@ const WIDTH_MIN: usize = 2;
 /// its two peers can then relieve it of that.
 const ADDED_LOAD: f32 = 0.25;
 /// Whatever the upkeep, it takes no more than this part of a mirror's CPU. Guessed.
-const UTILIZATION_MAX: f32 = 0.45;
+const UTILIZATION_MAX: f32 = 0.5;
 
 /// Upkeep may take this part of what mirrors spend on reads. Guessed.
 const UPKEEP_SHARE: f32 = 0.15;
@@ -85,7 +85,7 @@ impl MirrorWidth {
     pub fn among(&self, Workload { cells, utilization }: Workload) -> usize {
         let servers = 3 * cells;
         let servers_of_work = servers as f32 * self.mirrored_micros / self.all_micros.max(1.0);
-        let needed = servers_of_work * utilization / huddle_wire::knob("K_MUTIL", UTILIZATION_MAX);
+        let needed = servers_of_work * utilization / UTILIZATION_MAX;
         let wanted = (servers_of_work / ADDED_LOAD).min(self.width_max);
         (wanted.max(needed).round() as usize).max(WIDTH_MIN).min(servers)
     }

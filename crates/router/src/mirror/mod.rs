@@ -9,8 +9,8 @@
 //! # How it works
 //!
 //! It is a read-through cache that never makes a query wait for a fill. For a key that it lacks it
-//! says so at once, and the router asks the owner. Meanwhile it asks the owner's leader for a copy
-//! (`fills`). It keeps copies with a router's own code (`crate::copies`), so to a leader it is one
+//! says so at once, and the router asks the owner. Meanwhile it asks the owner's leader for a copy.
+//! It keeps copies with a router's own code (`crate::copies`), so to a leader it is one
 //! more holder, and the same rent-or-buy rule drops an item that is written too often. One that
 //! pays is refilled after each write, and its readers wait a moment for that (`waiting`).
 //!
@@ -23,7 +23,7 @@
 //! - It ignores whatever was meant for an earlier incarnation, whose clock was another.
 //! - Its copies never take more than the room that the server's own items leave.
 
-mod fills;
+mod leaders;
 mod waiting;
 
 use std::collections::VecDeque;
@@ -31,13 +31,13 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use huddle_placement::{MIRROR_COPIES_MAX, MirrorUpkeep, ReadWork};
 use huddle_wire::control::{Control, Notice};
-use huddle_wire::data::{Answer, CopyOffer, CopyStamp, Refusal, Reply, ReplyBody};
+use huddle_wire::data::{CopyStamp, Refusal};
 use huddle_wire::limits::{REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
 use huddle_wire::mirror::{MirrorAnswer, MirrorBody, MirrorMessage, MirrorRead, MirrorReply};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{CellId, KeyHash, Map, RouterId, ServerId, Time, keyspace, probe};
 
-use self::fills::Fills;
+use self::leaders::Leaders;
 use self::waiting::{Asker, OpenRead, Waiting};
 use crate::copies::{Copies, Revoked};
 
@@ -59,7 +59,7 @@ pub struct MirrorCounters {
     pub hits: u64,
     /// Keys that it had none of.
     pub misses: u64,
-    /// Copies that it has fetched.
+    /// Copies that it has been sent, whether first ones or after a write.
     pub fills: u64,
     /// Copies that a write or a move has revoked.
     pub revoked: u64,
@@ -70,12 +70,12 @@ pub struct MirrorCounters {
 pub struct Mirror {
     id: RouterId,
     copies: Copies,
-    fills: Fills,
+    leaders: Leaders,
     waiting: Waiting,
     upkeep: MirrorUpkeep,
     room_bytes: u64,
     counters: MirrorCounters,
-    outbox: VecDeque<(CellId, MirrorBody)>,
+    outbox: VecDeque<(CellId, Control)>,
 }
 
 impl Mirror {
@@ -84,7 +84,7 @@ impl Mirror {
         Self {
             id,
             copies: Copies::new(MIRROR_COPIES_MAX),
-            fills: Fills::default(),
+            leaders: Leaders::default(),
             waiting: Waiting::default(),
             upkeep: MirrorUpkeep::default(),
             room_bytes: 0,
@@ -121,7 +121,7 @@ impl Mirror {
                     (work.items, work.bytes) = (work.items + 1, work.bytes + value.len());
                     MirrorAnswer::Value(value)
                 }
-                None if self.copies.is_refilling(now, owner, hash) => {
+                None if self.copies.is_being_written(now, owner, hash) => {
                     if awaited.len() < AWAITED_KEYS_MAX {
                         awaited.push((position, key));
                     }
@@ -151,12 +151,12 @@ impl Mirror {
         if self.copies.bytes() >= self.room_bytes / 2 {
             return MirrorAnswer::Declined;
         }
-        if self.fills.is_under_way(now, owner, hash) {
+        self.copies.advised(now, owner, hash);
+        if self.copies.is_refilling(now, owner, hash) || !self.copies.has_lease(now, owner) {
             return MirrorAnswer::Missing;
         }
-        self.copies.advised(now, owner, hash);
-        if self.copies.wants(now, owner, hash) || !self.copies.has_lease(now, owner) {
-            self.fills.want(owner, hash, key);
+        if self.copies.wants(now, owner, hash) {
+            self.copies.fill(now, owner, hash, key);
             return MirrorAnswer::Missing;
         }
         probe::hit("mirror: declined an item");
@@ -172,17 +172,15 @@ impl Mirror {
         if message.holder != self.id {
             return probe::hit("mirror: ignored a message for an earlier incarnation");
         }
-        match message.body {
-            MirrorBody::Notice(notice) => self.handle_notice(now, from, message.cell, notice),
-            MirrorBody::Filled(reply) => self.handle_filled(now, message.cell, reply),
-            MirrorBody::Control(_) | MirrorBody::Fill(_) => {}
+        if let MirrorBody::Notice(notice) = message.body {
+            self.handle_notice(now, from, message.cell, notice);
         }
     }
 
     fn handle_notice(&mut self, now: Time, from: ServerId, cell: CellId, notice: Notice) {
         match notice {
             Notice::CopyLease { stamp, asked_at, span, .. } => {
-                self.fills.heard_from(cell, Some(from));
+                self.leaders.heard_from(cell, Some(from));
                 self.upkeep.record_renewal();
                 if self.copies.handle_lease(now, cell, stamp, asked_at.min(now) + span) {
                     self.tell(cell, Control::Revoked { router: self.id, stamp });
@@ -191,10 +189,11 @@ impl Mirror {
             Notice::Revoke { stamp, items, .. } => self.revoke(now, cell, stamp, &items),
             Notice::Refilled { key, copy, .. } => {
                 let copy = copy.filter(|(_, value)| self.has_room_for(&key, value));
+                self.counters.fills += u64::from(copy.is_some());
                 self.copies.refilled(now, cell, &key, copy);
                 self.waiting.refilled(&key, || self.copies.get(now, KeyHash::of(&key), &key));
             }
-            Notice::NotLeader { leader, .. } if self.fills.heard_from(cell, leader) => {
+            Notice::NotLeader { leader, .. } if self.leaders.heard_from(cell, leader) => {
                 self.renew(now, cell);
             }
             _ => {}
@@ -214,34 +213,18 @@ impl Mirror {
         }
     }
 
-    fn handle_filled(&mut self, now: Time, cell: CellId, reply: Reply) {
-        let Some(keys) = self.fills.take(cell, reply.id) else { return };
-        self.fills.heard_from(cell, reply.leader);
-        let ReplyBody::Read { answers, grant: Some(stamp) } = reply.body else { return };
-        if !self.copies.accepts(now, cell, stamp) {
+    /// Renews leases, and asks for the copies that it has missed.
+    pub fn advance(&mut self, now: Time) {
+        if now < self.copies.due() {
             return;
         }
-        for ((hash, key), answer) in keys.into_iter().zip(answers) {
-            if let Answer::Value { value, copy: CopyOffer::Granted } = answer
-                && self.has_room_for(&key, &value)
-            {
-                self.counters.fills += 1;
-                self.copies.keep(cell, hash, &key, &value);
-            }
+        for (cell, keys) in self.copies.take_fills() {
+            self.tell(cell, Control::Refill { router: self.id, keys });
         }
-    }
-
-    /// Renews leases, and sends the fills that may go.
-    pub fn advance(&mut self, now: Time) {
-        if self.copies.due() <= now {
-            for cell in self.copies.leases_to_renew(now) {
-                self.fills.note_renewal(cell);
-                self.renew(now, cell);
-            }
+        for cell in self.copies.leases_to_renew(now) {
+            self.leaders.note_renewal(cell);
+            self.renew(now, cell);
         }
-        let has_lease = |cell| self.copies.has_lease(now, cell);
-        let requests = self.fills.requests(now, self.id, has_lease);
-        self.outbox.extend(requests.into_iter().map(|it| (it.cell, MirrorBody::Fill(it))));
     }
 
     fn renew(&mut self, now: Time, cell: CellId) {
@@ -249,14 +232,15 @@ impl Mirror {
     }
 
     fn tell(&mut self, cell: CellId, control: Control) {
-        self.outbox.push_back((cell, MirrorBody::Control(control)));
+        self.outbox.push_back((cell, control));
     }
 
     /// The next message, and the server that is taken to lead its cell.
     pub fn poll_message(&mut self, map: &Map) -> Option<(ServerId, MirrorMessage)> {
         loop {
-            let (cell, body) = self.outbox.pop_front()?;
-            if let Some(to) = self.fills.leader_of(map, cell) {
+            let (cell, control) = self.outbox.pop_front()?;
+            if let Some(to) = self.leaders.of(map, cell) {
+                let body = MirrorBody::Control(control);
                 return Some((to, MirrorMessage { holder: self.id, cell, body }));
             }
         }

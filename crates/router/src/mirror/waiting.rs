@@ -11,10 +11,11 @@ use bytes::Bytes;
 use huddle_wire::mirror::MirrorAnswer;
 use huddle_wire::{ConnectionId, RequestId, Time, probe};
 
-/// After this long, a read goes to the owner for what it still lacks. Guessed: most writes are
-/// quicker, and a router takes a mirror to be slow only later.
-const WAIT_MAX: Duration = Duration::from_millis(10);
-/// Further reads don't wait. Derived: more than a server can answer in that time.
+/// After this long, a read goes to the owner for what it still lacks. Measured: at 10 ms, one slow
+/// write sent a hot key's readers to its leader, which made the next write slow (`journal/mirrors.md`).
+/// A router that tires of waiting sooner goes there by itself.
+const WAIT_MAX: Duration = Duration::from_millis(50);
+/// Further reads don't wait. Guessed.
 const READS_MAX: usize = 512;
 
 /// Whom to answer.
@@ -42,7 +43,7 @@ impl Waiting {
             return self.ended.push_back(read);
         }
         probe::hit("mirror: a read waited for a refill");
-        self.reads.push_back((now + WAIT_MAX.mul_f32(huddle_wire::knob("K_MWAIT", 1.0)), read));
+        self.reads.push_back((now + WAIT_MAX, read));
     }
 
     /// A refill of `key` has come, or was refused. `look_up` is asked once for each read of it.

@@ -72,8 +72,8 @@ impl Query {
                 && projections_of(&self.projections, position).is_empty()
                 && copies.as_mut().is_some_and(|copies| {
                     let (hash, key) = (key_search.hash, &self.keys[position]);
-                    let is_wanted = key_search.wants_copy
-                        || shared.wants_own_copy(now, copies, cell, hash);
+                    let is_wanted =
+                        key_search.wants_copy || shared.wants_own_copy(now, copies, cell, hash);
                     is_wanted && !(may_fill && copies.fill_later(now, cell, hash, key))
                 })
         });
