@@ -14,7 +14,7 @@ use huddle_wire::{ConnectionId, RequestId, Time, probe};
 /// After this long, a read goes to the owner for what it still lacks. Measured: at 10 ms, one slow
 /// write sent a hot key's readers to its leader, which made the next write slow (`journal/mirrors.md`).
 /// A router that tires of waiting sooner goes there by itself.
-const WAIT_MAX: Duration = Duration::from_millis(50);
+const WAIT_MAX: Duration = Duration::from_millis(10);
 /// Further reads don't wait. Guessed.
 const READS_MAX: usize = 512;
 
@@ -43,7 +43,7 @@ impl Waiting {
             return self.ended.push_back(read);
         }
         probe::hit("mirror: a read waited for a refill");
-        self.reads.push_back((now + WAIT_MAX, read));
+        self.reads.push_back((now + WAIT_MAX.mul_f32(huddle_wire::knob("K_MWAIT", 1.0)), read));
     }
 
     /// A refill of `key` has come, or was refused. `look_up` is asked once for each read of it.
