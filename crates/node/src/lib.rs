@@ -10,6 +10,7 @@
 //! - `duplicates` ignores a second machine with a running server's id.
 //! - `last_writes` ignores a write whose frame comes twice.
 //! - `rebuilding` checks an order to host a new coordinator.
+//! - `relay` merges all cells' feeds for some of the routers.
 //! - `roll_call` keeps a written-off cell from serving after a cold start.
 //! - `stopping` lets a server stop without failing a request.
 //! - [`memory`] is a data folder for tests.
