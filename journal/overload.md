@@ -43,7 +43,8 @@ slow one, and a writer that waits for each reply can't be told from one that doe
 - **That the limit could rest at 4 MiB.** At five times capacity the queue grows four times as fast as news of it returns, and the first moments caused
   elections. It now rests at three times what is used, and doubles in each round trip that meets no queue.
 - **That long latencies are always a queue.** With the target held under 100 ms, routers with distant servers stayed at two queries for ever.
-  The unloaded latency may now rise to 100 ms, but only while the router runs at most two queries. Servers that are further away than that get two at a time.
+  The unloaded latency of a round trip may now rise, but only while the router runs at most two queries, and only to 100 ms or twice the lowest ever seen.
+  If every round trip becomes slower than 170 ms for another reason than load, a router still runs only two queries at a time.
 - **That 5% of hedges is harmless.** The late requests are the large ones, and 24 routers each also had 50 hedges a second for free. A full network
   answered 68% of its capacity. With 5 a second, and eight times the price while queries wait, it answered 80%.
 - **That a sender who stops has no more lag.** Its last 0.6 s were then all served, which at five times capacity took over 5 s. Once a sender has been refused, its backlog ages by the clock.

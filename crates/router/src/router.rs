@@ -382,7 +382,7 @@ impl Router {
             } else if let Some(operation) = self.operations.remove(&ticket) {
                 self.keys_in_flight -= operation.len();
                 if let Operation::Query(query) = &operation {
-                    self.admission.finish(now, ticket, query.mean_value_bytes());
+                    self.admission.finish(now, ticket, query.sample());
                 }
                 let output = operation.end(now, &mut self.shared);
                 self.shared.cluster.outputs.push_back(output);

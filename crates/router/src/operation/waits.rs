@@ -1,4 +1,4 @@
-//! What a query waited for, so that a slow one can be explained. Nothing is decided by it.
+//! What a query waited for, so that a slow one can be explained.
 
 use huddle_wire::{CellId, ServerId, Time};
 
@@ -30,6 +30,10 @@ impl WaitRecord {
         let wait = self.note_outcome(now, sent);
         self.late.take_if(|late| (late.server, late.sent_at) == (sent.server, sent.sent_at));
         self.keep_longest(wait);
+    }
+
+    pub fn rounds(&self) -> u32 {
+        self.rounds
     }
 
     pub fn note_late(&mut self, now: Time, sent: &SentRequest) {

@@ -11,6 +11,7 @@
 //! - when it is the oldest of several late ones, now and then, so that a later one can be tried.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -43,6 +44,12 @@ pub(crate) struct WaitingQuery {
     pub want: Want,
     pub projections: Option<Vec<Projection>>,
     pub value_bytes_max: usize,
+}
+
+/// What a query that servers have answered shows of the load.
+pub(crate) struct Sample {
+    pub round_trips: NonZeroU32,
+    pub mean_value_bytes: usize,
 }
 
 struct RunningQuery {
@@ -153,15 +160,15 @@ impl Admission {
         }
     }
 
-    /// A running query has ended. `value_bytes` is its mean for a key, if every key was answered.
-    pub fn finish(&mut self, now: Time, ticket: Ticket, value_bytes: Option<usize>) {
+    /// A running query has ended.
+    pub fn finish(&mut self, now: Time, ticket: Ticket, sample: Option<Sample>) {
         self.limit.note_running(self.counted.len(), self.counted_bytes);
         let counted = self.counted.remove(&ticket).inspect(|it| self.counted_bytes -= it.bytes);
         let query = counted.or_else(|| self.uncounted.remove(&ticket)).expect("it was admitted");
-        if let Some(value_bytes) = value_bytes {
+        if let Some(Sample { round_trips, mean_value_bytes }) = sample {
             self.usual_value_bytes -= self.usual_value_bytes / VALUE_BYTES_DIVISOR;
-            self.usual_value_bytes += value_bytes / VALUE_BYTES_DIVISOR;
-            let latency = now - query.admitted_at;
+            self.usual_value_bytes += mean_value_bytes / VALUE_BYTES_DIVISOR;
+            let latency = (now - query.admitted_at) / round_trips.get();
             if latency <= self.limit.target() {
                 self.latest_prompt = self.latest_prompt.max(ticket);
             }

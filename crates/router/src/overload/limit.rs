@@ -1,7 +1,7 @@
 //! An adaptive concurrency limit: how many bytes running queries may have asked for.
 //!
 //! Whatever is full, be it this thread, the servers or the network, more queries at once only make
-//! each take longer. So once a *round* the limit is cut if the median query took longer than the
+//! each take longer. So once a *round* the limit is cut if the median query's round trips took longer than the
 //! *target*, and raised otherwise. The median ignores one slow cell that most queries don't need.
 //! As in TCP's slow start, each query that met no queue also raises it at once, so a burst waits
 //! for only a few round trips.
@@ -16,8 +16,8 @@ use huddle_wire::planted::{self, Bug};
 
 /// The queueing that is allowed. Measured (`journal/overload.md`).
 const QUEUE_DELAY: Duration = Duration::from_millis(20);
-/// The unloaded latency is taken to be this at first, and never to be more than the second. Guessed;
-/// derived: a queue in the network of twice the highest target still lets leases be renewed.
+/// The unloaded latency is taken to be this at first, and no more than the second unless no
+/// reply has ever been nearly as fast. Guessed; derived: a queue in the network of twice the highest target still lets leases be renewed.
 const UNLOADED_FIRST: Duration = Duration::from_millis(10);
 const UNLOADED_MAX: Duration = Duration::from_millis(100);
 /// In a round, it rises by this part of the difference. Guessed.
@@ -43,6 +43,7 @@ pub(super) struct Limit {
     bytes: usize,
     bytes_max: usize,
     unloaded_latency: Duration,
+    lowest_latency: Duration,
     growth_parts: usize,
     round: Round,
 }
@@ -66,6 +67,7 @@ impl Limit {
             bytes,
             bytes_max,
             unloaded_latency: UNLOADED_FIRST,
+            lowest_latency: Duration::MAX,
             growth_parts: 0,
             round: Round::default(),
         }
@@ -99,8 +101,9 @@ impl Limit {
         self.round.refusals += 1;
     }
 
-    /// A query of `bytes` has been answered, `latency` after it was admitted.
+    /// A query of `bytes` has been answered. `latency` is its mean for one round trip.
     pub fn observe(&mut self, now: Time, latency: Duration, bytes: usize, others_wait: bool) {
+        self.lowest_latency = self.lowest_latency.min(latency);
         if others_wait && self.met_no_queue(latency) {
             self.bytes = self.bytes_max.min(self.bytes + bytes);
         }
@@ -149,7 +152,8 @@ impl Limit {
         } else if !may_be_queue {
             // One long stall says nothing of distance.
             let rise = (median - unloaded).min(unloaded + QUEUE_DELAY) / UNLOADED_RISE_DIVISOR;
-            self.unloaded_latency = (unloaded + rise).min(UNLOADED_MAX);
+            self.unloaded_latency =
+                (unloaded + rise).min(UNLOADED_MAX.max(2 * self.lowest_latency));
         }
     }
 }

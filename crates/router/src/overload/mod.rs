@@ -15,6 +15,6 @@ mod budget;
 mod limit;
 mod shedding;
 
-pub(crate) use admission::{Admission, WaitingQuery};
+pub(crate) use admission::{Admission, Sample, WaitingQuery};
 pub(crate) use budget::Budget;
 pub use shedding::Shedding;

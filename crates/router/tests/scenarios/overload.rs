@@ -90,6 +90,15 @@ fn servers_that_have_become_distant_arent_taken_for_a_queue() {
 }
 
 #[test]
+fn a_router_that_has_always_been_far_away_isnt_held_to_two_queries() {
+    let mut cluster = FakeCluster::warm(1, plain());
+    delay_cell(&mut cluster, CellId(0), 220);
+    let set = known_set(&mut cluster, "a", CellId(0));
+    stream(&mut cluster, &set, 1, 4000);
+    assert_eq!(cluster.router.counters().queries_waiting, 0);
+}
+
+#[test]
 fn when_every_read_is_late_few_are_hedged() {
     let mut cluster = FakeCluster::warm(1, plain());
     let set = known_set(&mut cluster, "a", CellId(0));

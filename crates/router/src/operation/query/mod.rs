@@ -10,6 +10,8 @@ mod sending;
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use std::num::NonZeroU32;
+
 use bytes::Bytes;
 use huddle_placement::ReadWork;
 use huddle_wire::data::{Answer, CopyOffer, CopyStamp, Reply, ReplyBody};
@@ -26,6 +28,7 @@ use crate::operation::redirects::Redirects;
 use crate::operation::sampling::Sampling;
 use crate::operation::search::Search;
 use crate::operation::waits::WaitRecord;
+use crate::overload::Sample;
 use crate::shared::Shared;
 use crate::{Answered, Found, Output, Reads, Ticket, Want};
 
@@ -113,9 +116,10 @@ impl Query {
         self.search.deadline = Search::deadline_after(arrived_at, shared);
     }
 
-    /// The mean bytes of a key's value, if every key has been answered.
-    pub fn mean_value_bytes(&self) -> Option<usize> {
-        (self.unanswered == 0).then(|| self.value_bytes / self.keys.len().max(1))
+    /// None if it failed, or needed no server: it then says nothing of the load.
+    pub fn sample(&self) -> Option<Sample> {
+        let round_trips = NonZeroU32::new(self.waits.rounds()).filter(|_| self.unanswered == 0)?;
+        Some(Sample { round_trips, mean_value_bytes: self.value_bytes / self.keys.len() })
     }
 
     pub fn awaits_a_reply(&self) -> bool {
