@@ -734,6 +734,12 @@ Found by trying 0.3 from outside, and shown by `crates/replica/tests/group/slow_
 syncs, fell behind the log, and was rebuilt, for which writes are throttled. With three slow disks, the leader took a follower's lucky
 sync for a sign that its own disk was worse, and handed over again and again. [The cures](slow-disks.md).
 
+## A new cluster refused its first transaction
+
+Found when two tests on real processes each failed once, just after founding, and shown by `an_idle_thread_uses_the_new_formats_as_soon_as_its_gateway_has_heard_of_them`.
+The gateway saw format 6 in the map that its threads share, but the thread's own router took that map over only at its next turn. It refused the write
+as needing an upgrade, with `UNAVAILABLE`. A router whose map is of an older format now looks for a newer one first.
+
 ## Open
 
 None is known.

@@ -112,7 +112,7 @@ impl Router {
         if asked.iter().map(|(_, it)| it.size_bytes()).sum::<usize>() > ARGUMENTS_BYTES_MAX {
             return Err(Rejected::ValueTooLong);
         }
-        if !self.map().format_version.is_at_least_0_4()
+        if !self.shared.format_version().is_at_least_0_4()
             && !asked.iter_mut().all(|(_, projection)| projection.rewrite_for_0_3())
         {
             return Err(Rejected::NeedsUpgrade);
@@ -173,7 +173,7 @@ impl Router {
 
     /// Begins a write. It isn't atomic, but changes to one key are applied in order.
     pub fn write(&mut self, now: Time, mut changes: Vec<Change>) -> Result<Ticket, Rejected> {
-        let version = self.map().format_version;
+        let version = self.shared.format_version();
         if !version.is_at_least_0_4() {
             changes.iter_mut().for_each(|change| change.edit.rewrite_for_0_3());
         }

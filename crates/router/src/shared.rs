@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use huddle_placement::{MirrorChooser, Planner};
+use huddle_wire::version::{FormatVersion, WIRE_VERSION};
 use huddle_wire::{CellId, KeyHash, RouterId, Time};
 
 use crate::cluster::Cluster;
@@ -115,6 +116,15 @@ impl Shared {
             self.planner.set_cells(map.live_cells().count());
             self.cluster.set_map(map);
         }
+    }
+
+    /// The version that requests may use. An idle thread's map may be older than the one that its
+    /// caller has seen, and must not make it refuse what that one allows.
+    pub fn format_version(&mut self) -> FormatVersion {
+        if self.cluster.map().format_version < WIRE_VERSION {
+            self.catch_up();
+        }
+        self.cluster.map().format_version
     }
 
     /// Leaves for the first router what needs a peer connection. Says whether there was anything.

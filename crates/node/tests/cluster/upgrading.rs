@@ -1,9 +1,11 @@
 //! When the format version rises. The next release is [`rehearsal`]'s, which only debug builds have.
 #![cfg(debug_assertions)]
 
-use huddle_wire::ServerId;
+use huddle_router::{Change, Options, Router, Want};
+use huddle_wire::item::{Operation, Projection};
 use huddle_wire::version::rehearsal::{self, NEXT_VERSION};
 use huddle_wire::version::{FormatVersion, WIRE_VERSION};
+use huddle_wire::{Map, RouterId, ServerId};
 
 use crate::seconds;
 use crate::shop::{ITEMS, Shop};
@@ -80,4 +82,18 @@ fn a_server_that_goes_back_just_as_the_version_is_raised_takes_no_part_until_it_
         shop.read(ITEMS);
     }
     assert!(has_applied_the_raise, "the older build was never the first to apply it");
+}
+
+#[test]
+fn an_idle_thread_uses_the_new_formats_as_soon_as_its_gateway_has_heard_of_them() {
+    let shop = Shop::open(3, 3);
+    let map = |version, format_version| Map { version, format_version, ..Map::clone(&shop.map()) };
+    let old = map(1, FormatVersion(5)).into();
+    let mut first = Router::new(RouterId(1), Options::default(), old, shop.now);
+    let mut idle = [(); 2].map(|()| Router::sibling(first.common().clone(), shop.now));
+    first.handle_map(shop.now, map(2, WIRE_VERSION).into());
+
+    let add = Change::run("set", vec![Operation::AddMembers(vec!["member".into()])]);
+    idle[0].write(shop.now, vec![add]).unwrap();
+    idle[1].project(shop.now, vec![("set".into(), Projection::Members)], Want::Values).unwrap();
 }
