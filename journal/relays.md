@@ -4,7 +4,7 @@
 
 In 0.3 each leader sent each router its feed, up to 25 times a second and at most 3,200 notices a second. That is the all-to-all
 traffic that Huddle exists to remove, on the servers that are busiest. We wanted a leader's CPU to rise by at most a tenth from 12 routers
-to 400, with no higher fan-out. **We reached 13% without copies and 23% with them,** from 29 to 43%. Most of the rest isn't the feed.
+to 400, with no higher fan-out. **We reached 13% without copies and 23% with them,** where 0.3's feed had 31 to 43% without. Most of the rest isn't the feed.
 
 ## The options
 
@@ -54,7 +54,7 @@ Up to 16 routers use no relay. Nor do 0.3's routers, which get the feed as fast 
   a second. It hears of a new set's cell only by chance, or too late. Gateways of 700 queries a second would have done well.
 - **That a ration makes a leader's work flat.** Items arrive in about three batches a second at each cell, not 25. So 12 routers
   never used the ration, and 396 used all of it.
-- **That the feed was most of the rise.** It is a few points of CPU. With 0.3's feed, followers sent none, and still rose by 4 to 7 points.
+- **That the feed was most of the rise.** It is a few points of CPU. With 0.3's feed, followers sent none, and still rose by 4 to 6 points.
 
 For the same reason **relays save little in all at 16 cells:** their 32 notices a second merge about 48. They move the work from leaders to followers, whose CPU
 is now the higher. By arithmetic, 133 cells would have 400 batches a second, and a router would still get 32 notices.
