@@ -740,6 +740,11 @@ Found when two tests on real processes each failed once, just after founding, an
 The gateway saw format 6 in the map that its threads share, but the thread's own router took that map over only at its next turn. It refused the write
 as needing an upgrade, with `UNAVAILABLE`. A router whose map is of an older format now looks for a newer one first.
 
+## A script could catch its limit on memory
+
+Found by the independent audit, and shown by `a_script_that_passes_one_of_our_limits_changes_nothing_even_if_it_catches_the_error`. Under `pcall` it went on,
+and its writes were kept, though Redis would have done what it skipped. `pcall` and `xpcall` now note that error.
+
 ## Open
 
 None is known.

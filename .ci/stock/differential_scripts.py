@@ -44,6 +44,7 @@ PURE = [
     "error({err = 'CUSTOM failure'})",
     "error('plain', 0)",
     "return {pcall(error, 'caught')}",
+    "return {xpcall(function() error('inner', 0) end, function(failure) return failure .. '!' end)}",
     "return 1 +",
     "#!lua flags=no-writes\nreturn redis.pcall('del', KEYS[1])",
     "return {string.format('%5.2f %q', math.pi, 'a'), ('abc'):gsub('%a', '%0%0'), table.concat({1, 2}, '-'), math.fmod(7, 4)}",

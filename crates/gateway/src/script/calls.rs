@@ -186,7 +186,8 @@ impl<'a> Calls<'a> {
         Ok(())
     }
 
-    fn stop(&self, error: Refusal) -> Refusal {
+    /// Ends the script, whatever it goes on to do. Returns the error to raise in it.
+    pub fn stop(&self, error: Refusal) -> Refusal {
         let ending = Ending::Stopped(format!("{error}; the script changed nothing"));
         self.ending.borrow_mut().get_or_insert(ending);
         STOPPED.into()

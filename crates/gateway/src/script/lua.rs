@@ -56,7 +56,14 @@ fn try_run(script: &Script, item: Option<&Item>) -> Result<Ending, Ending> {
             calls.note_lack("name", &name);
             Ok(())
         })?;
-        prepare(&lua, script, redis, note_lack)?.call::<(bool, Value)>(function)
+        let note_error = scope.create_function(|_, error: Value| {
+            if error.as_string().is_some_and(|it| it.as_bytes().ends_with(OUT_OF_MEMORY.as_bytes()))
+            {
+                calls.stop(out_of_memory());
+            }
+            Ok(())
+        })?;
+        prepare(&lua, script, redis, [note_lack, note_error])?.call::<(bool, Value)>(function)
     });
     let draft = calls.finish(!matches!(result, Ok((true, _))))?;
     let mut outbox = Outbox::default();
@@ -78,10 +85,14 @@ fn try_run(script: &Script, item: Option<&Item>) -> Result<Ending, Ending> {
 fn stopped(error: Error) -> Ending {
     Ending::Stopped(match innermost(&error) {
         message if matches!(error, Error::MemoryError(_)) || message.contains(OUT_OF_MEMORY) => {
-            format!("ERR the script needed over {MEMORY_BYTES_MAX} bytes, and changed nothing")
+            format!("{}; the script changed nothing", out_of_memory())
         }
         message => format!("ERR {message}; the script changed nothing"),
     })
+}
+
+fn out_of_memory() -> String {
+    format!("ERR a script may allocate at most {MEMORY_BYTES_MAX} bytes")
 }
 
 fn new_state() -> mlua::Result<Lua> {
@@ -109,7 +120,7 @@ fn prepare(
     lua: &Lua,
     script: &Script,
     redis: Table,
-    note_lack: Function,
+    [note_lack, note_error]: [Function; 2],
 ) -> mlua::Result<Function> {
     let globals = lua.globals();
     for (name, words) in [("KEYS", &script.keys), ("ARGV", &script.arguments)] {
@@ -125,7 +136,7 @@ fn prepare(
     let message_of = lua.create_function(message_of)?;
     lua.load(include_str!("prelude.lua"))
         .set_name("=prelude")
-        .call((message_of, describe, note_lack))
+        .call((message_of, describe, note_lack, note_error))
 }
 
 /// All of `redis` that doesn't need the item.

@@ -1,13 +1,26 @@
 -- Runs before each script, and returns the function that runs the script itself.
-local message_of, describe, note_lack = ...
-local raw_pcall, xpcall, error, tostring = pcall, xpcall, error, tostring
+local message_of, describe, note_lack, note_error = ...
+local raw_pcall, raw_xpcall, error, tostring = pcall, xpcall, error, tostring
 
--- As in Redis, a command's error is caught as a string.
+-- As in Redis, a command's error is caught as a string. Catching a lack of memory doesn't undo it.
+local function caught(failure)
+  local message = message_of(failure)
+  note_error(message)
+  return message
+end
 local function plain(ok, ...)
   if ok then return ok, ... end
-  return ok, message_of((...))
+  return ok, caught((...))
 end
 function pcall(...) return plain(raw_pcall(...)) end
+
+local function noted(ok, ...)
+  if not ok then note_error((...)) end
+  return ok, ...
+end
+function xpcall(body, handler)
+  return noted(raw_xpcall(body, function(failure) return handler(caught(failure)) end))
+end
 
 -- These reach files or the standard output, load bytecode, or run code while collecting garbage.
 dofile, loadfile, load, loadstring, print, newproxy = nil
@@ -26,4 +39,4 @@ setmetatable(_G, {
   __newindex = function() error("Attempt to modify a readonly table", 2) end,
 })
 
-return function(script) return xpcall(script, describe) end
+return function(script) return raw_xpcall(script, describe) end

@@ -76,6 +76,8 @@ fn a_script_that_passes_one_of_our_limits_changes_nothing_even_if_it_catches_the
         "pcall(redis.call, 'SELECT', 1)",
         "pcall(redis.call, 'HUDDLE.LOCATE', 'k')",
         "redis.call('LPUSH', 'k', 1)",
+        "pcall(string.rep, 'x', 1e8)",
+        "xpcall(function() return string.rep('x', 1e8) end, function() end)",
         "return cmsgpack.pack(1)",
         "redis.setresp(3)",
         "local all = {} for i = 1, 100 do all[i] = string.rep('x', 1e6) .. i end",
