@@ -744,6 +744,16 @@ as needing an upgrade, with `UNAVAILABLE`. A router whose map is of an older for
 
 Found by the independent audit, and shown by `a_script_that_passes_one_of_our_limits_changes_nothing_even_if_it_catches_the_error`. Under `pcall` it went on,
 and its writes were kept, though Redis would have done what it skipped. `pcall` and `xpcall` now note that error.
+## An answer from before a restart vouched for a stale read
+
+Found by review, and shown by `an_answer_to_a_check_from_before_a_restart_passes_none_after_it`. Every process numbered its [read checks](reads-without-a-leader.md) from 1. A peer
+can learn a new process's token before it fences the old one's messages, so it answered an old check under the new token. Delayed until the new
+process had joined and lost its lease, that answer passed the check with the same number. Each process now numbers its checks from a random start.
+
+## A candidate that had been paused waited twice as long again
+
+Found by review, and shown by `a_candidate_that_stood_still_for_long_soon_campaigns_again`. A candidate gave its voters twice as long as its own sync had taken, without a
+limit. After a pause or a hung sync of 20 s, one lost request left the cell without a leader for 40 s more. Its own sync now counts as one second at most.
 
 ## Open
 

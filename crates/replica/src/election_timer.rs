@@ -11,6 +11,9 @@ use crate::Timing;
 /// The wait for votes doubles after each election without a result, up to this many times.
 /// Guessed: 3.2 s lets voters whose syncs take over a second still elect somebody.
 const DOUBLINGS_MAX: u32 = 4;
+/// A candidate's own sync counts as at most this many ping intervals. One that took longer met a pause
+/// or a hang, which says nothing of its voters' disks. Guessed: the doublings cover slower ones.
+const OWN_SYNC_PINGS_MAX: u32 = 10;
 /// How many times in one ping interval a new group's first seat campaigns. Guessed.
 const FIRST_CAMPAIGNS_PER_PING: u32 = 4;
 
@@ -59,7 +62,8 @@ impl ElectionTimer {
     /// is given twice as long as this disk took.
     pub fn note_own_vote_synced(&mut self, now: Time, random: &mut SmallRng) {
         if let Some(voted_at) = self.voted_at.take() {
-            self.wait(now, self.votes_wait() + 2 * (now - voted_at), random);
+            let own_sync = (now - voted_at).min(self.timing.renew * OWN_SYNC_PINGS_MAX);
+            self.wait(now, self.votes_wait() + 2 * own_sync, random);
         }
     }
 

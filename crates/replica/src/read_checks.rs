@@ -16,8 +16,9 @@
 //! made, answered and believed under exactly the conditions of a vote:
 //!
 //! - **Old and empty disks.** Both must have rejoined since they started.
-//! - **Late messages.** An answer carries a fencing token, so none from or to an earlier incarnation
-//!   counts, and it names the check, so none to an earlier check does.
+//! - **Late messages.** An answer carries a fencing token, so none from an earlier incarnation counts.
+//!   It names the check, so none to an earlier check does. That includes the checks of an earlier
+//!   process, since each numbers its own from a random start.
 //! - **Exclusion and seat moves.** Neither may have excluded or replaced the other. A quorum that
 //!   leaves one of them out includes the other, or began only after the other had fenced it.
 //!
@@ -32,7 +33,7 @@ use std::time::Duration;
 
 use huddle_wire::Time;
 use huddle_wire::planted::{self, Bug};
-use huddle_wire::replica::Position;
+use huddle_wire::replica::{Incarnation, Position};
 
 /// How long a check may take. After that, reads are refused at once until one passes, so that a
 /// replica which is cut off delays no more of them. Guessed: twice a router's shortest hedge.
@@ -56,6 +57,12 @@ pub(crate) struct ReadChecks {
 }
 
 impl ReadChecks {
+    /// A peer may answer an earlier process's check with this one's token, so their numbers must differ.
+    pub fn new(first: Incarnation) -> Self {
+        let start = ReadCheck(first.0 / 2);
+        Self { sent: start, passed: start, ..Self::default() }
+    }
+
     /// The check that a read arriving now must wait for, unless checks are failing.
     pub fn request(&mut self, now: Time) -> Option<ReadCheck> {
         self.is_next_wanted = true;

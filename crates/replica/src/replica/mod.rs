@@ -92,6 +92,7 @@ impl Replica {
     pub fn new(config: Config, mut disk: Disk, now: Time) -> Self {
         let recovered = recovery::recover(&mut disk, &config);
         let mut random = SmallRng::seed_from_u64(config.seed);
+        let fencing = Fencing::new(&mut random);
         let mut replica = Self {
             format_version: Supported::by_this_build().oldest,
             now,
@@ -99,7 +100,8 @@ impl Replica {
             seat: 0,
             phase: Phase::Unseated,
             state: recovered.state.hard,
-            fencing: Fencing::new(&mut random),
+            read_checks: ReadChecks::new(fencing.incarnation()),
+            fencing,
             exclusions: Exclusions::new(now, config.timing, recovered.state.exclusions),
             vouched_index: recovered.log.last().index,
             was_welcomed: false,
@@ -112,7 +114,6 @@ impl Replica {
             leader_leases: None,
             stragglers: Stragglers::default(),
             follower_leases: FollowerLeases::default(),
-            read_checks: ReadChecks::default(),
             leader_progress: LeaderProgress::default(),
             election_timer: ElectionTimer::new(config.timing),
             resignation: Resignation::default(),

@@ -28,6 +28,27 @@ fn an_election_on_slow_disks_needs_one_campaign() {
 }
 
 #[test]
+fn a_candidate_that_stood_still_for_long_soon_campaigns_again() {
+    let mut group = Group::started();
+    // Only server 1 can be elected.
+    group.cut(0, 2);
+    group.write(3);
+    let term = group.replica(1).term();
+    group.crash(0);
+    group.wait_until("it votes for itself", |group| group.replica(1).term() > term);
+    group.servers[1].paused = true;
+    group.run(20_000);
+
+    // Its first request for a vote is lost.
+    group.cut(1, 2);
+    group.servers[1].paused = false;
+    group.run(10);
+    group.heal();
+    let millis = group.wait_until("it leads", |group| group.leader() == Some(1));
+    assert!(millis < 3000, "it took {millis} simulated milliseconds");
+}
+
+#[test]
 fn a_new_group_serves_without_waiting_out_a_lease() {
     for seed in 0..50 {
         let mut group = Group::unstarted(seed);
