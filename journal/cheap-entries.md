@@ -22,7 +22,7 @@ costs what it costs to wake a cold process, so we counted what wakes one:
 
 100 single writes a second, on a quiet machine with a real disk, old and new in turn. Pings and the reply to the router are included.
 
-| for each write | 0.3 (`a543db7`) | now |
+| for each write | 0.3 (`a543db7`) | with riding news (`429790a`), which we then took out |
 |---|---|---|
 | packets, from all three | 14.4, 13.8, 14.4 | 6.4, 6.6, 6.6 |
 | the leader's wake-ups | 7.7, 7.7, 7.9 | 4.5, 4.6, 4.6 |
@@ -31,8 +31,8 @@ costs what it costs to wake a cold process, so we counted what wakes one:
 | a follower's | 0.47, 0.46, 0.47 | 0.45, 0.44, 0.47 |
 | p99 of writes, ms | 2.7, 3.0, 2.9 | 3.1, 2.7, 3.2 |
 
-Packets fell by 54%, but **CPU on loopback by only 14%**: a follower's cost is its sync, which is still there. Step by step, riding news took the
-packets from 13.9 to 10.0, and sharing to 6.0. The count of *messages* hardly changed, since news that rides is still a message.
+**CPU on loopback fell by only 14%**: a follower's cost is its sync, which is still there. Without riding news, which is what we kept,
+a write takes 9.6 packets, 5.4 wake-ups of the leader and 6.9 of a follower (one run on a busy machine). It still takes six *messages*.
 [Choosing a replica](choosing-a-replica.md#sparing-the-leader-04) has the effect on separate machines, where packets are dear.
 
 ## What lost
@@ -65,4 +65,4 @@ have cost a wake-up for each entry. The server now replaces its timer.
 
 ## What is left
 
-A follower wakes six times for an entry: five are its sync. Only waiting for more entries to share it would help, and a write would wait as long.
+A follower wakes seven times for an entry: five are its sync. Only waiting for more entries to share it would help, and a write would wait as long.
