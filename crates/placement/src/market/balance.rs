@@ -72,9 +72,11 @@ impl Balance {
         let latest = mean(|load| load.recent);
         self.mean_load =
             latest.max(self.mean_load + (latest - self.mean_load) * seconds / MEAN_SECONDS);
-        let utilization_limit =
-            (BUSY_TIMES_MEAN * mean(|load| load.utilization)).max(COMFORTABLE_UTILIZATION);
-        let is_idle = open.clone().all(|load| load.utilization < IDLE_UTILIZATION);
+        let utilization_limit = (BUSY_TIMES_MEAN * mean(|load| load.utilization))
+            .max(huddle_wire::knob("K_COMF", COMFORTABLE_UTILIZATION));
+        let is_idle = open
+            .clone()
+            .all(|load| load.utilization < huddle_wire::knob("K_IDLE", IDLE_UTILIZATION));
         // The load at full utilization, by least squares, so that the busiest cells count most.
         let usual_capacity =
             mean(|load| load.recent * load.utilization) / mean(|load| load.utilization.powi(2));
