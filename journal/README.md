@@ -13,6 +13,8 @@ Where an option lost by argument and was never built, its entry says so.
 | [remaining-gain](remaining-gain.md) | How much will a move still save, and how is the cost kept below hashing's? |
 | [move-price](move-price.md) | What does a move really cost, and how does the cluster find out? |
 | [sampling](sampling.md) | What if learning costs more than it saves? |
+| [small-clusters](small-clusters.md) | How does placement notice that it can't win? |
+| [shared-connections](shared-connections.md) | Why did merged pipelines put nearly every key on one cell? |
 | [short-budget](short-budget.md) | Who gets permits when there are too few? |
 | [automatic-budget](automatic-budget.md) | What should the budget be when nobody sets one? |
 | [space-prices](space-prices.md) | Who gets room in a full cell? |

@@ -68,6 +68,25 @@ The busiest cell on 48 servers of uneven speed (`K_HET=0.15 K_FULL=0.68`, `scale
 
 Levelling does little for `tallow` at this speed: a cell gains or loses a set every few seconds, and one set may be half of its load.
 
+## On separate machines
+
+48 one-core servers, through 12 gateways, with the rate rising evenly for 40 s (`scripts/peak.py`, `--climb`). **One run each,** in this
+order, on one build of 0.4 with the options above. Each entry is the p99 in ms, and the fan-out.
+
+| `tallow,scale=0.5,hours=2`, a second | 11,400 | 14,600 | 17,900 | 21,100 | 24,400 |
+|---|---|---|---|---|---|
+| 0.3's policy | 11, 1.6 | 38, 1.7 | 110, 1.7 | 69, 1.9 | 594, 2.9 |
+| **now** | 19, 1.7 | 12, 1.7 | 24, 1.7 | 77, 2.0 | 1,600, 2.4 |
+| `K_COMF=0.42` | 8, 1.9 | 15, 2.2 | 14, 2.0 | 104, 2.1 | 279, 2.5 |
+
+A lower limit holds 20 ms a little longer, for a fifth more fan-out. These machines are full at 68% as seen from inside, so it
+would suit others less, and we kept 60%.
+
+On `bazaar,scale=0.3,hours=2` the fan-out fell, and moves went on: at 11,400 a second, from 10.5 with 0.08 moves a query to 9.4 with 0.14.
+**Its p99 did not improve:** it was over 50 ms from 4,400 a second with either policy. In an earlier pair, nine in ten of the slow queries
+waited for a leader, at a third of the mean CPU. That is the work of loud sets' copies and writes, and not the mean load.
+That earlier pair had no levelling, and on `tallow` the new policy was then no better than the old.
+
 ## What lost
 
 | option | what happened |

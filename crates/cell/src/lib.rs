@@ -237,6 +237,10 @@ impl Cell {
                 });
             }
             (CellMessage::Directive(directive), Some(leader)) => leader.direct(now, directive),
+            (CellMessage::DirectiveWithShare { directive, share_items }, Some(leader)) => {
+                leader.ledger.set_share(share_items);
+                leader.direct(now, directive);
+            }
             (CellMessage::LeaderUnreachable { silent_for }, Some(_)) => {
                 self.handle_complaint(now, from, self.context.config.me, silent_for);
             }

@@ -37,6 +37,8 @@ pub(crate) struct Bids {
     market: Market,
     pub accounting: Accounting,
     prices: Arc<ClusterPrices>,
+    /// The items of all cells, as of the last cycle. None until each has reported.
+    items_total: Option<u64>,
 }
 
 pub(crate) fn wants_permits(report: &Report) -> bool {
@@ -83,6 +85,9 @@ impl Bids {
         let mut permits = permits.clone();
         permits.apply(&update);
         self.accounting.advance(now, permits.moved_total());
+        let mut items =
+            map.live_cells().map(|(cell, _)| Some(self.latest.get(&cell)?.report.items));
+        self.items_total = items.try_fold(0, |total, items| Some(items?.saturating_add(total)));
         let settings = &map.settings;
         let mut free =
             if settings.moves_paused { 0 } else { permits.free(map.asked_move_budget()) };
@@ -164,7 +169,16 @@ impl Bids {
             prices: Arc::clone(&self.prices),
             drain,
         };
-        let message = CellMessage::Directive(directive);
+        let message = match self.items_total.filter(|_| layout.map.format_version.is_at_least_0_4())
+        {
+            Some(items) => {
+                let slots = latest.report.slots.iter().map(|&(slots, _)| homes::slot_count(slots));
+                let part = slots.sum::<usize>() as f64 / homes::SLOT_COUNT as f64;
+                let share_items = (items as f64 * part) as u64;
+                CellMessage::DirectiveWithShare { directive, share_items }
+            }
+            None => CellMessage::Directive(directive),
+        };
         Some(Output::Peer(latest.from, PeerMessage::Cell { cell, message }))
     }
 }

@@ -8,6 +8,9 @@ pub trait Holdings {
     /// Bytes that count toward capacity, staged ones included.
     fn bytes(&self) -> u64;
 
+    /// How many items it owns.
+    fn items(&self) -> u64;
+
     /// The capacity in force.
     fn capacity_bytes(&self) -> u64;
 

@@ -27,6 +27,7 @@
 //! **Rent.** The `m` items that a query reads at one cell pay `1/m` of that visit each. At another
 //! cell, where it reads `n` items, an item would pay `1/(n+1)`; at the anchor, nothing. The difference
 //! is added to the item's *rent* toward that cell. It can be negative, and rent stops at zero.
+//! A visit that also reads an item which is new to the ledger pays none: it would be made anyway.
 //!
 //! **The forecast.** Ledgers watch a sample of items, and count how often a set is read again and how
 //! often it ends. They count separately for each *class*: the kind of query, the time between
@@ -83,7 +84,8 @@
 //! and splits a set only if no cell can serve it (`ledger/shed.rs`, `market/balance.rs`). A full cell
 //! *evicts* items that nobody reads: it moves them to other cells, and never drops them. If it has
 //! none, the price of its space rises until the item that gains least by staying leaves
-//! (`ledger/room.rs`, `market/space.rs`).
+//! (`ledger/room.rs`, `market/space.rs`). A cell with nearly twice its share of the items counts as full
+//! too (`ledger/share.rs`).
 //!
 //! An item that many sets share gains nothing by moving, and a very hot set overloads any one cell.
 //! For both, the ledger advises routers to keep leased copies. A shared item that routers do copy

@@ -73,7 +73,9 @@ impl CpuMeter {
         let (process_micros, thread_micros) = clock::cpu_micros();
         let process_used = process_micros.saturating_sub(self.total.process_micros);
         let thread_used = thread_micros.saturating_sub(self.node_thread_micros);
-        let own_micros = thread_used.max(process_used / self.cores);
+        // Reading threads can be full while the node's own has time to spare.
+        let others_used = process_used.saturating_sub(thread_used) / self.threads.max(1) as u64;
+        let own_micros = thread_used.max(others_used).max(process_used / self.cores);
         let busy_micros =
             self.total.busy_micros + combined_busy_micros(own_micros, self.machine_busy_micros());
         self.node_thread_micros = thread_micros;

@@ -77,6 +77,8 @@ pub enum CellMessage {
     LeaderUnreachable { silent_for: Duration },
     /// From the coordinator.
     Directive(Directive),
+    /// From the coordinator, from 0.4 on: also how many items the cell would own with hashing.
+    DirectiveWithShare { directive: Directive, share_items: u64 },
 }
 
 /// Something for the shell to send.

@@ -117,3 +117,33 @@ fn the_status_says_when_the_capacity_holds_the_gain_back() {
         cluster.status()["held_back"][0]["command"] == "huddle admin capacity 2MiB"
     });
 }
+
+#[test]
+fn pages_that_a_shared_connection_merges_do_not_all_end_on_one_cell() {
+    let cluster = TestCluster::start_without_copies(12);
+    let (mut redis, mut random) = (cluster.redis(), SmallRng::seed_from_u64(1));
+    let pages: Vec<_> = (0..100).map(|page| keys(&format!("page-{page}"), 15)).collect();
+    fill(&mut redis, &pages.concat());
+    let mut read = || {
+        for _ in 0..50 {
+            let merged: Vec<_> =
+                pages.choose_multiple(&mut random, 14).flatten().cloned().collect();
+            fetch(&mut redis, &merged);
+        }
+        let status = cluster.status();
+        let cells = status["cells"].as_array().unwrap().iter();
+        cells.map(|cell| cell["items"].as_u64().unwrap()).max().unwrap()
+    };
+    wait_until("a cell has gathered all that it may", || read() > 600);
+    assert!((0..40).all(|_| read() <= 750));
+}
+
+#[test]
+fn a_large_set_gathers_although_it_is_all_that_the_cluster_holds() {
+    let cluster = TestCluster::start_without_copies(12);
+    let (mut redis, keys) = (cluster.redis(), keys("item", 600));
+    fill(&mut redis, &keys);
+    wait_until("the set has gathered", || {
+        (0..20).map(|_| fetch(&mut redis, &keys)).min() == Some(1)
+    });
+}

@@ -68,6 +68,7 @@ pub struct Ended {
 
 #[derive(Debug, Default)]
 struct Cell {
+    items: u64,
     bytes: u64,
     guests: BTreeMap<KeyHash, Item>,
     /// The items whose home it is, in order of hash.
@@ -119,6 +120,7 @@ impl Cluster {
         }
         for (place, item) in places.iter().zip(0..) {
             cells[usize::from(place.home.0)].natives.push((place.hash, item));
+            cells[usize::from(place.home.0)].items += 1;
         }
         cells.iter_mut().for_each(|cell| cell.natives.sort_unstable());
         let by_hash = places.iter().map(|place| place.hash).zip(0..).collect();
@@ -235,12 +237,14 @@ impl Cluster {
         let pointer_bytes = u64::from(history.pointer_bytes);
         let source = &mut self.cells[usize::from(place.owner.0)];
         source.guests.remove(&place.hash);
+        source.items -= 1;
         source.bytes -= item_bytes - if place.owner == place.home { pointer_bytes } else { 0 };
         if target == place.home {
             self.cells[usize::from(target.0)].bytes -= pointer_bytes;
         } else {
             self.cells[usize::from(target.0)].guests.insert(place.hash, item);
         }
+        self.cells[usize::from(target.0)].items += 1;
         (place.former, place.owner) = (place.owner, target);
         history.tag = tag;
         history.moves += 1;
@@ -260,6 +264,16 @@ impl Cluster {
 
     pub fn most_moves_of_one_item(&self) -> u32 {
         self.histories.iter().map(|history| history.moves).max().unwrap_or(0)
+    }
+
+    /// The items that a cell owns with hashing, on average.
+    pub fn share_items(&self) -> f64 {
+        self.places.len() as f64 / self.cells.len() as f64
+    }
+
+    /// The most items that a cell owns now, in multiples of its share.
+    pub fn most_shares(&self) -> f64 {
+        self.cells.iter().map(|cell| cell.items).max().unwrap_or(0) as f64 / self.share_items()
     }
 
     /// The most that any cell has held, as a part of its capacity.
@@ -299,6 +313,10 @@ impl CellHoldings<'_> {
 impl Holdings for CellHoldings<'_> {
     fn bytes(&self) -> u64 {
         self.cluster.cells[usize::from(self.cell.0)].bytes
+    }
+
+    fn items(&self) -> u64 {
+        self.cluster.cells[usize::from(self.cell.0)].items
     }
 
     fn capacity_bytes(&self) -> u64 {

@@ -57,6 +57,8 @@ pub struct Outcome {
     pub peak_moves_per_minute: u64,
     /// The most that any cell held; 1.0 is its capacity.
     pub peak_fill: f64,
+    /// The most items that any cell owned at the end; 1.0 is an even share.
+    pub most_shares: f64,
     /// How far capacity was above the mean holding: more than was asked for if hashing needed that.
     pub slack: f64,
     /// How often the most moved item moved.
@@ -235,6 +237,7 @@ impl Tally {
             fanout_whole: self.current.since(&Totals::default()).fanout,
             moves: cluster.moves(),
             peak_moves_per_minute: cluster.budget.peak_per_minute(),
+            most_shares: cluster.most_shares(),
             peak_fill: cluster.peak_fill(),
             most_moves_of_one_item: cluster.most_moves_of_one_item(),
             timeline: self.timeline,

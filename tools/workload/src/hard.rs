@@ -53,6 +53,7 @@ fn shape(mix: Mix) -> (usize, RangeInclusive<usize>) {
         Mix::Tiny => (10_000, 2..=4),
         Mix::Huge => (40, 2000..=2000),
         Mix::LongTail => (20_000, 100..=100),
+        Mix::Merged => (133_333, 15..=15),
         _ => (600, 40..=200),
     }
 }
@@ -80,6 +81,7 @@ impl Crowd {
         let set_count = workload.scaled(shape(workload.mix).0);
         let item_ranking = match workload.mix {
             Mix::Skewed => Ranking::new(items.len(), 0.9, 100),
+            Mix::Unrelated => Ranking::new(items.len(), 1.0, 1),
             _ => Ranking::new(workload.scaled(BEST_SELLERS), 1.0, 1),
         };
         let mut crowd = Self {
@@ -155,6 +157,8 @@ impl Crowd {
             Mix::Tiny => query.extend(&self.sets[set]),
             Mix::Chain => self.read_stretch(query),
             Mix::Overlap => self.read_three_sets(query),
+            Mix::Merged => self.read_pages(query),
+            Mix::Unrelated => self.add_ranked(100..=100, query),
             Mix::Skewed => self.add_ranked(20..=200, query),
             Mix::Contended => {
                 self.read_most(set, query);
@@ -204,6 +208,15 @@ impl Crowd {
         for same in sets.chunk_by(|a, b| a == b) {
             self.read_most(same[0], query);
         }
+    }
+
+    fn read_pages(&mut self, query: &mut Vec<Item>) {
+        let count = self.random.random_range(8..=20);
+        let mut pages: Vec<_> =
+            (0..count).map(|_| self.set_ranking.draw(&mut self.random)).collect();
+        pages.sort_unstable();
+        pages.dedup();
+        pages.into_iter().for_each(|page| query.extend(&self.sets[page]));
     }
 
     fn add_ranked(&mut self, counts: RangeInclusive<usize>, query: &mut Vec<Item>) {

@@ -63,6 +63,10 @@ pub enum Mix {
     Skewed,
     /// Every item is in a set, and most sets are seldom read.
     LongTail,
+    /// A query merges 8 to 20 users' pages of 15 items, as a shared connection does.
+    Merged,
+    /// A pipeline of 100 unrelated keys, of which a few are very popular.
+    Unrelated,
     /// Each seed draws its own sizes, overlap, noise and kinds of drift.
     Drawn,
     /// A shop's lasting category pages, beside carts that are read in one quick burst.

@@ -38,6 +38,10 @@ impl Holdings for View<'_> {
         self.context.state.totals.bytes
     }
 
+    fn items(&self) -> u64 {
+        self.context.state.totals.items
+    }
+
     fn capacity_bytes(&self) -> u64 {
         self.context.capacity_bytes()
     }

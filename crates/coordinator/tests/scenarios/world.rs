@@ -291,7 +291,12 @@ impl World {
 
     fn deliver(&mut self, from: ServerId, to: ServerId, message: PeerMessage) {
         match message {
-            PeerMessage::Cell { cell, message: CellMessage::Directive(directive) } => {
+            PeerMessage::Cell {
+                cell,
+                message:
+                    CellMessage::Directive(directive)
+                    | CellMessage::DirectiveWithShare { directive, .. },
+            } => {
                 self.cell(cell.0).directive = Some(directive);
             }
             PeerMessage::HeartbeatReply(reply) => {

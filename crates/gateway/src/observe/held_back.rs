@@ -51,7 +51,13 @@ fn by_budget(map: &Map, overview: &Overview) -> Option<HeldBack> {
 }
 
 fn by_capacity(map: &Map, reports: &[Report]) -> Option<HeldBack> {
-    let is_full = |it: &&Report| it.demand.room_items < SET_ITEMS && !it.demand.holds_cold_items;
+    // A cell also has no room once it holds too large a share of the items, whatever its capacity.
+    let is_full = |it: &&Report| {
+        let set_bytes = (it.bytes / it.items.max(1)).saturating_mul(SET_ITEMS.into());
+        let is_near_capacity =
+            it.bytes.saturating_add(set_bytes) > map.settings.capacity_bytes / 10 * 9;
+        is_near_capacity && it.demand.room_items < SET_ITEMS && !it.demand.holds_cold_items
+    };
     let full: Vec<_> = reports.iter().filter(is_full).map(|report| report.cell).collect();
     let mut queues = reports.iter().flat_map(|report| &report.demand.queues);
     // Routers choose no anchor that is full, so nothing queues once most cells are.

@@ -12,6 +12,12 @@ impl Ledger {
     /// Whether the cell has enough spare load to stage the items of a move, given their tags. The
     /// cell checks [`crate::room_bytes`] and its inbound rate by itself.
     pub fn admits(&mut self, now: Time, reason: Reason, tags: &[PlacementTag]) -> bool {
+        let is_relief = tags.iter().any(|&tag| MoveHistory::of(tag).is_read());
+        let is_bounded = reason == Reason::Gather || (reason == Reason::Evict && !is_relief);
+        // One move may pass the share by a little, or a cell could never take the last of a set.
+        if is_bounded && self.room.share.room_items() < tags.len().div_ceil(2) as i64 {
+            return false;
+        }
         let histories = tags.iter().map(|&tag| MoveHistory::of(tag));
         let reads_per_second: f32 = histories.clone().map(|it| it.reads_per_second).sum();
         let ceiling = match reason {
@@ -22,13 +28,17 @@ impl Ledger {
                 f32::INFINITY
             }
             Reason::Gather => histories.map(load::ceiling).fold(0.0, f32::max),
-            Reason::Evict if histories.clone().any(MoveHistory::is_read) => load::RELIEF_CEILING,
-            Reason::Evict | Reason::Order | Reason::Homing => return true,
+            Reason::Evict if is_relief => load::RELIEF_CEILING,
+            Reason::Evict | Reason::Order | Reason::Homing => {
+                self.room.share.admit(tags.len());
+                return true;
+            }
         };
         self.load.advance(now);
         let fits = self.load.with_admitted() + reads_per_second <= self.load.level(ceiling);
         if fits {
             self.load.admit(reads_per_second);
+            self.room.share.admit(tags.len());
             self.room.owed_items += tags.len() as u64;
         }
         fits

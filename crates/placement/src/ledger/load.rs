@@ -192,6 +192,10 @@ impl Load {
         self.limit * self.levels.part(usual_part)
     }
 
+    pub fn visit_items(&self) -> f32 {
+        self.visit_items
+    }
+
     pub fn measured(&self) -> f32 {
         self.measured
     }

@@ -26,6 +26,7 @@ mod recency_filter;
 mod rent_counter;
 mod rng;
 mod room;
+mod share;
 mod shed;
 mod survival;
 mod table;
@@ -196,6 +197,11 @@ impl Ledger {
         self.update_load_limit();
     }
 
+    /// Tells how many items the cell would own with hashing.
+    pub fn set_share(&mut self, items: u64) {
+        self.room.share.items = Some(items);
+    }
+
     /// Counts items served by any of the cell's three servers, whether or not they were observed.
     pub fn served(&mut self, items: u64) {
         self.load.uncounted.items = self.load.uncounted.items.saturating_add(items);
@@ -220,6 +226,7 @@ impl Ledger {
     /// An item was adopted.
     pub fn arrived(&mut self, now: Time, hash: KeyHash, tag: PlacementTag) {
         self.load.uncounted.moves += 1;
+        self.room.share.arrived();
         self.recency.touch(hash);
         let history = MoveHistory::of(tag);
         self.cooldowns.begin(now, hash, history.recent_moves);
@@ -303,6 +310,7 @@ impl Ledger {
             return demand;
         }
         self.recency.age(now);
+        self.room.share.count(now, holdings.items(), self.load.visit_items());
         self.survey(now, holdings);
         if self.evictions.is_idle() {
             self.shed(now);
@@ -316,7 +324,7 @@ impl Ledger {
         self.demand_gathering(now, holdings, &mut demand);
         Demand {
             permits: demand.bids.iter().map(|&(_, count)| count).sum(),
-            room_items: self.room.items(holdings).clamp(0, u16::MAX.into()) as u16,
+            room_items: self.room_items(holdings).clamp(0, u16::MAX.into()) as u16,
             holds_cold_items: self.room.holds_cold_items,
             survival: self.survival.report(millis(now)),
             holdout: self.holdout.report(millis(now)),

@@ -20,6 +20,11 @@ const RECENT_ITEM_ADMISSION_FACTOR: f32 = 4.0;
 /// second part of a cell's limit. Measured: `journal/loud-copies.md`.
 const HOT_PART_OF_HEADROOM: f32 = 0.5;
 const HOT_PART_OF_LIMIT_MIN: f32 = 0.25;
+/// With fewer known items than this in a visit, an unknown one is probably of the same, new, set.
+/// A ledger also forgets items, and among many cells a set that is held back by mistake loses more. So
+/// the least rises with the cells. Measured: `journal/small-clusters.md`.
+const KNOWN_ITEMS_MIN: usize = 3;
+const KNOWN_ITEMS_PER_CELL: f32 = 0.67;
 
 impl Ledger {
     /// Records one query's visit, with those of its items that this cell owned and served.
@@ -31,12 +36,16 @@ impl Ledger {
         if summary.is_skipped {
             return self.note_skipped(items);
         }
+        self.room.share.queried(summary.items);
         let [random, nominee_draw, cheapest_draw, admission_draw] = self.rng.draw_four();
         let is_at_anchor = summary.anchor == Some(self.me);
+        black_box(items.iter().filter(|&&hash| self.recency.is_cold(hash)).count());
+        self.table.prefetch(items);
+        let is_needed_anyway = !is_at_anchor && self.is_needed_anyway(items);
         let cheapest = self.cheapest.filter(|_| cheapest_draw < NOMINATE_CHEAPEST_ODDS);
         let visit = Visit {
             millis: millis(now),
-            cost: 1.0 / items.len() as f32,
+            cost: if is_needed_anyway { 0.0 } else { 1.0 / items.len() as f32 },
             anchor: summary.anchor.filter(|_| !is_at_anchor),
             is_at_anchor,
             kind: QueryKind::of(summary),
@@ -55,8 +64,6 @@ impl Ledger {
         let items_away = summary.items.saturating_sub(summary.items_at_anchor());
         let watch_odds = survival::ITEMS_PER_SET / f32::from(items_away.max(1));
 
-        black_box(items.iter().filter(|&&hash| self.recency.is_cold(hash)).count());
-        self.table.prefetch(items);
         for &hash in items {
             let factor = if self.recency.touch(hash) { RECENT_ITEM_ADMISSION_FACTOR } else { 1.0 };
             self.survival.read(hash, &visit);
@@ -84,7 +91,7 @@ impl Ledger {
                     visit.kind,
                     counter.reads,
                     entry.rate,
-                    counter.gain_per_read() / visit.cost,
+                    counter.gain_per_read() * items.len() as f32,
                 );
             }
             if !is_due {
@@ -107,6 +114,20 @@ impl Ledger {
         (huddle_wire::knob("K_HEAD", HOT_PART_OF_HEADROOM) * headroom)
             .max(huddle_wire::knob("K_HOT", HOT_PART_OF_LIMIT_MIN))
             * self.load.limit
+    }
+
+    /// Whether the visit would be made even if all the items that pay rent moved away, because it also
+    /// reads one that the ledger doesn't know. Such a visit pays no rent. Among few cells nearly every
+    /// visit of noisy traffic is like that, and moves would save nothing.
+    #[inline]
+    fn is_needed_anyway(&self, items: &[KeyHash]) -> bool {
+        let known_min =
+            KNOWN_ITEMS_MIN.max((KNOWN_ITEMS_PER_CELL * self.prices.cells.len() as f32) as usize);
+        if items.len() <= known_min {
+            return false;
+        }
+        let known = items.iter().filter(|&&hash| self.table.find(hash).is_some()).count();
+        (known_min..items.len()).contains(&known)
     }
 
     /// A cell that may soon evict must still know which items are being read.

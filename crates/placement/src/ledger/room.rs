@@ -10,6 +10,7 @@ use huddle_wire::policy::{CellPrices, Reason};
 use huddle_wire::{CellId, KeyHash, Time};
 
 use super::Ledger;
+use super::share::Share;
 use crate::move_history::MoveHistory;
 use crate::{Held, Holdings, Kind, room_bytes};
 
@@ -40,27 +41,26 @@ pub(super) struct Room {
     pub mean_item_bytes: u64,
     /// Whether it had room for more than [`ROOMY_ITEMS`] at the last report.
     pub is_ample: bool,
+    pub share: Share,
     /// Where the next sample of natives starts.
     sweep: KeyHash,
     surveyed_at: Option<Time>,
 }
 
-impl Room {
+impl Ledger {
     /// How many more items the cell could gather; less than zero if it is past that fill.
-    pub fn items(&self, holdings: &impl Holdings) -> i64 {
+    pub(super) fn room_items(&self, holdings: &impl Holdings) -> i64 {
         let limit_bytes = room_bytes(holdings.capacity_bytes(), Some(Reason::Gather));
         let free_bytes = i128::from(limit_bytes) - i128::from(holdings.bytes());
-        let items = free_bytes.div_euclid(self.mean_item_bytes.max(1).into());
-        i64::try_from(items).unwrap_or(i64::MAX)
+        let items = free_bytes.div_euclid(self.room.mean_item_bytes.max(1).into());
+        i64::try_from(items).unwrap_or(i64::MAX).min(self.room.share.room_items())
     }
-}
 
-impl Ledger {
     /// Now and then, finds how big the items are and whether many are cold. A few cold ones are
     /// probably read, only not lately, so they don't count.
     pub(super) fn survey(&mut self, now: Time, holdings: &impl Holdings) {
         self.room.is_ample =
-            self.room.mean_item_bytes > 0 && self.room.items(holdings) > ROOMY_ITEMS;
+            self.room.mean_item_bytes > 0 && self.room_items(holdings) > ROOMY_ITEMS;
         let interval = if self.room.is_ample { ROOMY_SURVEY_INTERVAL } else { SURVEY_INTERVAL };
         if self.room.surveyed_at.is_some_and(|at| now - at < interval) {
             return;
@@ -78,7 +78,7 @@ impl Ledger {
         let headroom = (capacity_items / HEADROOM_PART).clamp(1, HEADROOM_ITEMS);
         let queued = u64::from(self.prices_of(self.me).queued_items);
         let owed = std::mem::take(&mut self.room.owed_items).max(queued);
-        let wanted = match self.room.items(holdings) {
+        let wanted = match self.room_items(holdings) {
             over @ ..0 => over.unsigned_abs() + owed.min(headroom),
             room => owed.min(headroom.saturating_sub(room.unsigned_abs())),
         };

@@ -17,7 +17,7 @@ const FEW_CELLS: [usize; 3] = [48, 7, 4];
 /// What is the same for all items of one visit.
 pub(super) struct Visit<'a> {
     pub millis: u32,
-    /// What each item pays here, in visits.
+    /// What each item pays here, in visits. Zero if moving them could not end this visit.
     pub cost: f32,
     /// The query's anchor, unless that is this cell.
     pub anchor: Option<CellId>,
@@ -45,7 +45,8 @@ impl Visit<'_> {
     #[inline]
     pub fn gain(&self, cell: CellId, seconds: f32) -> f32 {
         let space_price = space_price(self.prices, cell);
-        self.cost - self.cost_at(cell) + (self.space_price - space_price) * seconds
+        let saved = if self.cost > 0.0 { self.cost - self.cost_at(cell) } else { 0.0 };
+        saved + (self.space_price - space_price) * seconds
     }
 
     /// Whether the query is gathering at `cell`, or has more items there than chance would give.

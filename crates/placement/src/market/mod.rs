@@ -99,6 +99,7 @@ impl Market {
         let affordable = self.savings.affordable_permits(seconds, move_price);
         let outcome = self.auction.hold(seconds, supply, affordable, bids);
         self.savings.debit(outcome.sold as f64, move_price);
+        self.sampling.debit((outcome.sold as f32 - returned as f32) * move_price);
 
         self.survival.advance(seconds);
         self.noise.advance(seconds, move_price);

@@ -3,7 +3,7 @@
 //! Rent is counted for every item of a query, so with few cells and many queries a second the
 //! ledgers can cost more than there are visits to save. They are therefore allowed a number of
 //! items a second: a fixed one that costs next to nothing, and more for each visit that placement
-//! is saving. If more are read, routers mark some queries as skipped.
+//! is saving, after the price of its moves. If more are read, routers mark some queries as skipped.
 //!
 //! The sample is of sets, not of single reads: a query is chosen by its first key in MinHash order
 //! (`planner.rs`). So a chosen set gathers as fast as ever, its savings pay for a larger sample, and
@@ -17,8 +17,8 @@ use huddle_wire::policy::{QuerySample, Traffic};
 /// What each cell may observe whatever is saved. Derived: about 1% of one core of its leader.
 const FREE_ITEMS_PER_SECOND: f32 = 10_000.0;
 /// What each saved visit pays for. Measured: an item costs about a fortieth of a visit, so this
-/// spends about 60% of the saving at most (`journal/sampling.md`).
-const ITEMS_PER_SAVED_VISIT: f32 = 25.0;
+/// spends about half of the saving at most (`journal/sampling.md`).
+const ITEMS_PER_SAVED_VISIT: f32 = 20.0;
 /// Derived: observing everything has cost up to a quarter of the rate, so this costs under 2%.
 const SHARE_MIN: f32 = 1.0 / 16.0;
 /// The share rises at once, but takes this long to halve, which gives new traffic the time to begin
@@ -56,6 +56,11 @@ impl Sampling {
             self.saved_visits += traffic.visits_if_hashed - traffic.visits as f32;
             self.scattered_items += traffic.scattered_items as f32;
         }
+    }
+
+    /// Takes what moves cost off what they saved.
+    pub fn debit(&mut self, visits: f32) {
+        self.saved_visits -= visits;
     }
 
     /// Lets so many seconds pass in a cluster of that many cells.

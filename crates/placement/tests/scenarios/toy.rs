@@ -213,6 +213,10 @@ impl Holdings for View<'_> {
         self.held().map(|held| held.bytes).sum()
     }
 
+    fn items(&self) -> u64 {
+        self.held().count() as u64
+    }
+
     fn capacity_bytes(&self) -> u64 {
         self.2.capacity_bytes
     }

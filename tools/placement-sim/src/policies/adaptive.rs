@@ -110,6 +110,7 @@ impl Adaptive {
         let prompted = !leader.fresh && leader.permits == 0 && leader.ledger.is_urgent();
         if prompted || now - leader.reported_at >= REPORT_INTERVAL {
             let holdings = cluster.holdings(cell);
+            leader.ledger.set_share(cluster.share_items() as u64);
             leader.demand = leader.ledger.demand(now, &holdings);
             leader.demand.load.utilization =
                 self.utilizations.get(usize::from(cell.0)).copied().unwrap_or(0.0);

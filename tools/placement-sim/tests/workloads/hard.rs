@@ -168,3 +168,28 @@ fn sets_gather_while_every_server_is_busy() {
     let has_recovered = run.outcome.fanout_whole <= 2.0 && run.outcome.wait_p99_ms < Some(20.0);
     run.check(has_recovered, "gathering was slow").touches_at_most(1.55);
 }
+
+#[test]
+fn merged_pipelines_put_no_more_than_twice_its_share_of_the_keys_on_a_cell() {
+    // In 0.3 one cell of ten ended with 94% of the keys of either.
+    for workload in ["merged,scale=0.0015,hours=8", "unrelated,scale=0.005,hours=4"] {
+        let trace = Trace::open(format!("builtin:{workload}")).unwrap();
+        let options = "--servers 30 --rate 1000 --slack 20 --read-limit off --move-price 3 \
+                       --move-budget auto --evidence-bytes 1048576";
+        let run = run_trace(&trace, options).does_as_well_as_hashing();
+        let holds = run.outcome.most_shares <= 2.0;
+        run.check(holds, "a cell has too many of the keys");
+    }
+}
+
+#[test]
+fn among_few_cells_nothing_moves_while_strays_keep_every_visit() {
+    // In 0.3 each made over 12,000 moves, and saved nothing.
+    for workload in ["skewed,hours=1", "unrelated,hours=1"] {
+        let options = "--servers 12 --rate 20000 --move-price 4 --move-budget auto \
+                       --evidence-bytes 1048576";
+        let run = run(workload, options);
+        let holds = run.outcome.moves <= 3000;
+        run.check(holds, "too many moves");
+    }
+}
