@@ -1,5 +1,6 @@
 """Network faults. They change the firewall, so each scenario has a network namespace of its own."""
 
+import contextlib
 import itertools
 import subprocess
 import time
@@ -21,16 +22,24 @@ def cut(senders, receivers):
     return f"meta skgid {{ {groups} }} tcp dport {{ {ports} }} ct mark set MARK"
 
 
-def lose(*cuts, per_cent=100):
-    """For 4 s, drops the marked connections' packets, both ways."""
+@contextlib.contextmanager
+def losing(*cuts, per_cent=100):
+    """Drops the marked connections' packets, both ways."""
     mark = str(next(MARKS))
     marks = "; ".join(cuts).replace("MARK", mark)
     nft(f"""table ip audit {{
         chain leaving {{ type filter hook output priority 0; {marks}; }}
         chain arriving {{ type filter hook input priority 0; ct mark {mark} numgen random mod 100 <= {per_cent - 1} drop; }}
     }}""")
-    time.sleep(4)
-    nft("delete table ip audit")
+    try:
+        yield
+    finally:
+        nft("delete table ip audit")
+
+
+def lose(*cuts, per_cent=100):
+    with losing(*cuts, per_cent=per_cent):
+        time.sleep(4)
 
 
 def isolate_leader(cluster, rng):

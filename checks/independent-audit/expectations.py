@@ -38,6 +38,36 @@ def copies_in_use(run):
     run.expect("copies were really in use", sum(hits) >= 1000, f"{sum(hits)} hits")
 
 
+@contextlib.contextmanager
+def counting(run, processes, *names, at_least=0):
+    """Adds up counters over every life of each process, to show that a path was really taken."""
+    stopping, first, last = threading.Event(), {}, {}
+
+    def sample(process):
+        pid = process.pid
+        while True:
+            life, text = process.pid, process.get("/metrics") or ""
+            for name, _, value in (line.partition(" ") for line in text.splitlines()):
+                if name in names and life == process.pid:
+                    first.setdefault((name, life), float(value) if life == pid else 0)
+                    last[name, life] = float(value)
+            if stopping.wait(0.5):
+                return
+
+    threads = [threading.Thread(target=sample, args=[process], daemon=True) for process in processes]
+    for thread in threads:
+        thread.start()
+    try:
+        yield
+    finally:
+        stopping.set()
+        for thread in threads:
+            thread.join()
+    for name in names:
+        run.counts[name] = total = round(sum(last[key] - first[key] for key in last if key[0] == name))
+        run.expect("what the scenario is about really happened", total >= at_least, f"{name} rose by {total}")
+
+
 def check_pipelines(run):
     run.stop_load()
     piped = [line for line in lines_of(run.record) if line.get("piped")]

@@ -64,13 +64,15 @@ def compare(commands, captured):
 class Observer:
     """Runs tcpdump and the probing client until `finish`."""
 
+    also_filter = ""
+
     def __init__(self, cluster, folder, cells):
         self.gateways = [gateway.address for gateway in cluster.gateways]
         self.path, self.cells = folder / "capture.pcap", cells
         self.commands, self.counts, self.breaches = [], Counter(), []
         self.client = Client(folder / "record", "prober")
         self.ports = {int(server.address.rsplit(":")[1]) for server in cluster.servers}
-        has_payload = "ip[2:2] - ((ip[0] & 15) << 2) - ((tcp[12] & 240) >> 2) > 0"
+        has_payload = "ip[2:2] - ((ip[0] & 15) << 2) - ((tcp[12] & 240) >> 2) > 0" + self.also_filter
         with open(self.path, "wb") as file:
             self.tcpdump = subprocess.Popen(
                 ["tcpdump", "-i", "lo", "-B", "131072", "-w", "-", f"{bound_for(self.ports)} and {has_payload}"],

@@ -164,11 +164,16 @@ class Client:
         return self.connections.get(gateway)
 
     def call(self, gateway, *command, **notes):
-        """Sends one command, and returns its line of the record; {} if it couldn't connect."""
+        """Sends one command, and returns its line of the record; {} if it couldn't connect.
+
+        With the note `script`, that script is sent in its place, with the same key and arguments.
+        """
         command = [str(word) for word in command]
         if not self.connect(gateway):
             return {}
         words = expand(command)
+        if "script" in notes:
+            words = ["EVAL", notes["script"], "1", *words[1:]]
         line = {"start": time.monotonic(), "gateway": gateway, "command": command, **notes}
         try:
             reply = self.connections[gateway].call(words)

@@ -1,4 +1,4 @@
-/* Preloaded into a process, so that a scenario can shift or stop its clocks, and make its syncs hang or fail.
+/* Preloaded into a process, so that a scenario can shift or stop its clocks, and make its syncs hang, fail or lag.
    The file that AUDIT_SHIM names holds three 64-bit numbers, which `shim.py` changes while the process runs. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -11,7 +11,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { WORK, HANG, FAIL };
+enum { WORK, HANG, FAIL, SLOW };
 static volatile struct { int64_t shift_millis, syncs, is_stopped; } *control;
 
 static int changed_clock(clockid_t clock, struct timespec *time) {
@@ -41,6 +41,7 @@ __attribute__((constructor)) static void start(void) {
 }
 
 static int sync_by(long call, int file) {
+    if (control->syncs == SLOW) usleep(20000 + random() % 200000);
     while (control->syncs == HANG) usleep(1000);
     if (control->syncs != FAIL) return syscall(call, file);
     errno = EIO;

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import faults
 
-WORK, HANG, FAIL = range(3)
+WORK, HANG, FAIL, SLOW = range(4)
 
 
 def install(run):

@@ -39,9 +39,9 @@ class Run:
             time.sleep(0.05)
             self.counts[name] = max(self.counts.get(name, 0), round(1000 * (time.monotonic() - start - 0.05)))
 
-    def start(self, *arguments, threads=3, copies=200):
+    def start(self, *arguments, threads=3, copies=200, program=None):
         arguments = ["--gateways", 3, "--threads", threads, *arguments]
-        self.cluster = Cluster(self.options.program, self.folder / "cluster", self.options.port, arguments)
+        self.cluster = Cluster(program or self.options.program, self.folder / "cluster", self.options.port, arguments)
         processes = self.cluster.servers + self.cluster.gateways
         self.cluster.gateways[1].command += ["--copies", str(copies)] if copies else []
         self.cluster.gateways[2].command += ["--reads", "quorum"]

@@ -104,7 +104,12 @@ def imports(run):
     run.start("--servers", 12)
     catalogue, url = Catalogue(run, 3000, size=3000), f"redis://127.0.0.1:{REDIS_PORT}"
     run.start_load("--clients", "3", "--write-once", "0.01", census=False)
-    unfit = [["RPUSH", "list", "a"], ["SADD", "set", "a"], ["SET", "k" * 481, "v"], ["SET", "big", "v" * (2**20 + 1)]]
+    unfit = [
+        ["RPUSH", "list", "a"],
+        ["ZADD", "z", "1", "a"],
+        ["SET", "k" * 481, "v"],
+        ["SET", "big", "v" * (2**20 + 1)],
+    ]
 
     def importer(session, gateway, rng):
         spoil(catalogue, session, gateway, rng)

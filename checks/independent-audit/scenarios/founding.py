@@ -165,7 +165,9 @@ def mix_folders(run, pattern):
         time.sleep(4)
         catalogue.expect(SAME_ANSWERS)
         budget = cluster.status()["move_budget"]
-        run.expect("a foreign disk changes no setting", budget == 60_000, f"the budget is {budget}")
+        run.expect(
+            "a foreign disk changes no setting", budget == 7500 * len(cluster.servers), f"the budget is {budget}"
+        )
         faults.restart([server], 0, server.wipe)
 
     run.inflict_all([foreign_part])

@@ -59,14 +59,16 @@ def give_disks(run, options):
     run.await_everyone("the move to new disks")
 
 
-def cut_power(servers, options):
+def cut_power(servers, options, meanwhile=lambda: None):
     """The disks go first, so that for a moment the servers also see their syncs fail."""
     disks = [Path(server.dir).parent for server in servers]
     for disk in disks:
         shut_down(disk)
     faults.stop_all(servers)
-    for server, disk in zip(servers, disks):
+    for disk in disks:
         mount_again(disk, options)
+    meanwhile()
+    for server in servers:
         server.start()
 
 

@@ -87,7 +87,7 @@ def limits(run):
         ["APPEND", "k", "v"],
         ["HSET", "new", "a", "v" * 600_000, "b", "v" * 600_000],
         ["MSETNX", "new", "v"],
-        ["WATCH", "new"],
+        ["WATCH", "new", "k"],
     ):  # fmt: skip
         run.expect(promise, refusal(connection, *words), f"{str(words)[:60]} was obeyed")
     run.expect(promise, connection.call(["GET", "new"]) is None, "a refused command wrote a key")

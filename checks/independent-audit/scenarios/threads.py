@@ -97,7 +97,7 @@ def few_copies(run):
         time.sleep(10)
         run.inflict_all(faults.ALL + cuts.ALL)
     most = max(run.counts[f"most copies in {gateway.name}"] for gateway in run.cluster.gateways[:2])
-    run.expect("the tables of copies were full, and no more", most == room * threads, f"{most} at most")
+    run.expect("the tables of copies were full, and no more", most == room, f"{most} at most")
 
 
 ALL = [frozen_threads, few_copies]
