@@ -5,7 +5,7 @@
 //! of the read work, as long as their upkeep stays small beside that work. Routers see the same mix
 //! of queries, so they come to about the same width without a word to each other.
 
-use huddle_wire::CellId;
+use huddle_wire::{CellId, Time};
 use rustc_hash::FxHashMap;
 
 use crate::Workload;
@@ -22,6 +22,10 @@ const WIDTH_MIN: usize = 2;
 const ADDED_LOAD: f32 = 0.25;
 /// Whatever the upkeep, it takes no more than this part of a mirror's CPU. Guessed.
 const UTILIZATION_MAX: f32 = 0.5;
+/// Mirrors may be this many times as busy as the mean server in any case. Guessed.
+const TIMES_MEAN_UTILIZATION: f32 = 1.1;
+/// Derived: a server averages the load in its replies over this long.
+const LOAD_SECONDS: f32 = 1.0;
 
 /// Upkeep may take this part of what mirrors spend on reads. Guessed.
 const UPKEEP_SHARE: f32 = 0.15;
@@ -58,11 +62,22 @@ pub struct MirrorWidth {
     all_micros: f32,
     /// The average of what mirrors have reported.
     width_max: f32,
+    /// The same for their utilization, and the width that it is the result of.
+    utilization: f32,
+    recent_width: f32,
+    reported_at: Time,
 }
 
 impl Default for MirrorWidth {
     fn default() -> Self {
-        Self { mirrored_micros: 0.0, all_micros: 0.0, width_max: WIDTH_MIN as f32 }
+        Self {
+            mirrored_micros: 0.0,
+            all_micros: 0.0,
+            width_max: WIDTH_MIN as f32,
+            utilization: 0.0,
+            recent_width: 0.0,
+            reported_at: Time::ZERO,
+        }
     }
 }
 
@@ -81,12 +96,23 @@ impl MirrorWidth {
         self.width_max += (width_max.max(1.0) - self.width_max) / REPORT_WINDOW_REPLIES;
     }
 
+    /// A mirror has said how busy it is, while the router's reads were spread over `width` of them.
+    pub fn record_utilization(&mut self, now: Time, width: usize, utilization: f32) {
+        let seconds = (now - std::mem::replace(&mut self.reported_at, now)).as_secs_f32();
+        self.recent_width += (width as f32 - self.recent_width) * (seconds / LOAD_SECONDS).min(1.0);
+        self.utilization += (utilization - self.utilization) / REPORT_WINDOW_REPLIES;
+    }
+
     /// How many of the cluster's servers to use as mirrors.
     pub fn among(&self, Workload { cells, utilization }: Workload) -> usize {
         let servers = 3 * cells;
         let servers_of_work = servers as f32 * self.mirrored_micros / self.all_micros.max(1.0);
+        // The first estimate is there at once. The second corrects it, since a visit costs far more on
+        // some machines than on others.
         let needed = servers_of_work * utilization / UTILIZATION_MAX;
-        let wanted = (servers_of_work / ADDED_LOAD).min(self.width_max);
+        let bearable = UTILIZATION_MAX.max(utilization * TIMES_MEAN_UTILIZATION);
+        let measured = self.recent_width * self.utilization / bearable;
+        let wanted = (servers_of_work / ADDED_LOAD).min(self.width_max.max(measured));
         (wanted.max(needed).round() as usize).max(WIDTH_MIN).min(servers)
     }
 }

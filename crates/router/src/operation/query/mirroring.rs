@@ -82,11 +82,14 @@ impl Query {
 
     pub(super) fn take_mirrored(
         &mut self,
+        now: Time,
         sent: &SentRequest,
-        reply: MirrorReply,
+        (reply, load): (MirrorReply, u32),
         shared: &mut Shared,
     ) {
         shared.mirrors.width.record_report(reply.width_max);
+        let width = shared.counters.mirror_width as usize;
+        shared.mirrors.width.record_utilization(now, width, load as f32 / 1000.0);
         let answered = &mut self.mirroring.answered;
         answered.visits = 1;
         for (&position, answer) in sent.positions.iter().zip(reply.answers) {

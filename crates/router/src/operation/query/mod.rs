@@ -143,7 +143,7 @@ impl Query {
             (ReplyBody::Mirror(body), Purpose::Mirror)
                 if body.answers.len() == sent.positions.len() =>
             {
-                return self.take_mirrored(&sent, body, shared);
+                return self.take_mirrored(now, &sent, (body, reply.load), shared);
             }
             _ => return self.handle_failure(now, reply.id, &sent, Failure::Lost),
         };
