@@ -102,3 +102,24 @@ nothing: only 4 of 15 corruptions were noticed. The table and the log are now fa
 - Two owners for only an instant, unless a client is given a wrong answer.
 - Learned moves and held bytes are counted by the servers. The audit checks only that, at the end,
   clients find no more bytes than were counted.
+
+## A short run of the independent audit
+
+**The problem.** There were two audits of real processes. This one had found no bug in Huddle, and
+[the independent one](independent-audit.md) many. But only this one ran in CI, and only it was tried on planted bugs.
+
+This audit left each bug to random faults, so one that needs a rare race could slip through, and CI tried only two of the 14.
+So each bug now has a *drill*, in `checks/independent-audit/scenarios/drills.py`, that sets up its moment on purpose. For
+example, a gateway is left only one follower to ask; that follower is cut off; a key is written, and read there at once. Each drill runs
+on the sound build, and must keep every promise. With its bug it must break one named promise: a crash or a timeout doesn't count.
+Two more scenarios draw faults at random, on the sound build only.
+
+    cargo build && sudo checks/independent-audit/short.py target/debug/huddle
+
+**What went wrong first.** Of the first 30 runs, 28 ended as they should.
+
+- `AcknowledgeBeforeSync` was missed. We hung every sync, wrote, and killed every server, expecting lost writes. But they had
+  reached the kernel's cache. The drill now objects to the acknowledgement itself.
+- The sound build failed: while a gateway was cut off, two queries reported 6 and 4 servers, and the capture saw 4 and 3. Behind
+  a lost packet TCP holds later requests back, so they appear late or never. A capture can't judge fan-out while a gateway's own link
+  loses packets, so those three cuts now run after the capture has ended. This audit's proxies could judge it, and the simulation does.

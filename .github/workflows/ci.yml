@@ -18,8 +18,8 @@ jobs:
     container:
       # The minimum Rust version, on the Debian whose packages `.ci/run` installs.
       image: rust:1.95-bookworm
-      # The store's crash test installs a seccomp filter of its own.
-      options: --init --shm-size 4g --security-opt seccomp=unconfined
+      # The store's crash test installs a seccomp filter of its own, and the audit makes namespaces.
+      options: --init --shm-size 4g --privileged
     steps:
       - uses: actions/checkout@v4
       - run: git config --global --add safe.directory "$GITHUB_WORKSPACE"
