@@ -14,7 +14,7 @@ use huddle_wire::{ConnectionId, RequestId, Time, probe};
 /// After this long, a read goes to the owner for what it still lacks. Measured: at 10 ms, one slow
 /// write sent a hot key's readers to its leader, which made the next write slow (`journal/mirrors.md`).
 /// A router that tires of waiting sooner goes there by itself.
-const WAIT_MAX: Duration = Duration::from_millis(10);
+const WAIT_MAX: Duration = Duration::from_millis(50);
 /// Further reads don't wait. Guessed.
 const READS_MAX: usize = 512;
 
