@@ -18,6 +18,16 @@ and changes the promised one by [the usual rule](lowering-limits.md): up at once
 
 None of these was built.
 
+In the simulator, with a modelled CPU, it gathers as well as ten times as much. These are fan-outs, with the visits saved after moves.
+**We did not compare rates on 120 real machines.**
+
+| 120 servers | 60,000 | `auto`: 900,000 | 9,000,000 |
+|---|---|---|---|
+| `tallow,scale=0.5,hours=2` at 25,000 a second | 11.3 (65%) | 2.6 (89.5%) | 2.6 (89.8%) |
+| `bazaar` at 18,000 | 22.2 (25%) | 17.8 (34.3%) | 17.7 (34.6%) |
+
+    huddle simulate builtin:NAME --servers 120 --rate RATE --slack 5 --routers 24 --visit-micros 110 --item-micros 16 --move-price 8
+
 ## The savings account
 
 It held up to a minute's budget, so a large budget let old savings pay for a long run of losses. `bait` is made to do that.
