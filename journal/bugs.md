@@ -755,6 +755,22 @@ process had joined and lost its lease, that answer passed the check with the sam
 Found by review, and shown by `a_candidate_that_stood_still_for_long_soon_campaigns_again`. A candidate gave its voters twice as long as its own sync had taken, without a
 limit. After a pause or a hung sync of 20 s, one lost request left the cell without a leader for 40 s more. Its own sync now counts as one second at most.
 
+## A script was left half applied by limits that Redis doesn't have
+
+Found by review, and shown by `a_script_that_passes_one_of_our_limits_changes_nothing_even_if_it_catches_the_error`. A script that deleted a set and added 7,990
+members left it deleted: the call failed as an ordinary error, after which earlier writes are kept. So did JSON that only our `cjson` refuses, and returning the error of a
+command that Huddle lacks. A reply of `{map = ...}` or `{double = ...}` came back as an empty list. Each now stops the script, which changes nothing.
+
+## `unpack` wrote beyond Lua's stack
+
+Found by review, and shown by `unpacking_a_range_whose_length_overflows_is_an_error`. Lua 5.1.5 checks for a signed overflow after it has happened, and the compiler
+drops the check. So `unpack(list, 0, 2^31 - 1)` wrote the script's own values over the runner's heap. The prelude now checks the range first.
+
+## A transaction ran without its script, and an aborted one changed a setting
+
+Found by review, and shown by `a_script_beyond_a_limit_aborts_its_transaction_which_then_changes_no_setting`. A script's sizes were checked only as it ran, so the rest of its
+transaction ran without it. `CONFIG SET` of the slow log acted while `EXEC` was still checking. The sizes are now checked first, and that `CONFIG SET` is refused inside `MULTI`.
+
 ## Open
 
 None is known.

@@ -62,6 +62,13 @@ pub fn run(arguments: &[Bytes], gateway: &Gateway) -> Result<Reply, Refusal> {
     }
 }
 
+/// Whether this `CONFIG` would have any effect.
+pub fn changes_a_setting(arguments: &[Bytes]) -> bool {
+    let is_slow_logs = |[name, value]: &[Bytes; 2]| SlowLog::check_setting(name, value).is_some();
+    matches!(arguments, [verb, pairs @ ..]
+        if is(verb, "set") && pairs.as_chunks().0.iter().any(is_slow_logs))
+}
+
 fn check_setting(name: &[u8], value: &[u8], settings: &[(&str, String)]) -> Result<(), Refusal> {
     if let Some(checked) = SlowLog::check_setting(name, value) {
         return checked.map(drop);

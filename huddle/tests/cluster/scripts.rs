@@ -55,6 +55,25 @@ fn scripts_are_cached_ordered_and_kept_to_one_key() {
 }
 
 #[test]
+fn a_script_beyond_a_limit_aborts_its_transaction_which_then_changes_no_setting() {
+    let cluster = TestCluster::start(3);
+    let long_key = "k".repeat(481);
+    Talk::open(cluster.address()).script(&format!(
+        r#"
+        MULTI                           -> +OK
+        SET a 1                         -> +QUEUED
+        EVAL "{INCREMENT}" 1 {long_key} -> +QUEUED
+        EXEC                            -> -EXECABORT...
+        GET a                           -> $-1
+        MULTI                           -> +OK
+        CONFIG SET slowlog-max-len 0    -> -ERR Command not allowed inside a transaction
+        EXEC                            -> -EXECABORT...
+        CONFIG GET slowlog-max-len      -> *2 $15 slowlog-max-len $3 128
+        "#
+    ));
+}
+
+#[test]
 fn a_script_that_never_ends_or_crashes_changes_nothing_and_holds_nobody_up() {
     let cluster = TestCluster::start_with(3, |options, _| {
         options.gateway_args.push("--deadline-ms=100000".into());

@@ -4,6 +4,7 @@
 //! because it follows Lua's order of keys, `%.14g` and cjson's own escapes.
 
 use mlua::{BString, Error, Function, Lua, Table, Value};
+use serde::de::IgnoredAny;
 
 use super::lua::{REPLY_BYTES_MAX, script_line};
 
@@ -11,6 +12,10 @@ use super::lua::{REPLY_BYTES_MAX, script_line};
 const DEPTH_MAX: usize = 1000;
 /// The longest text, either way. Derived: no longer one could be stored or returned.
 const TEXT_BYTES_MAX: usize = REPLY_BYTES_MAX;
+
+/// The error for JSON that Redis's `cjson` would have taken. It stops the script.
+pub const BEYOND_LIMITS: &str = "Huddle's cjson takes only UTF-8 with its control characters \
+    escaped and its numbers finite, of at most 8 MiB, and nested at most 127 deep";
 
 pub fn table(lua: &Lua) -> mlua::Result<Table> {
     let cjson = lua.create_table()?;
@@ -32,9 +37,19 @@ fn failure(lua: &Lua, message: impl std::fmt::Display) -> Error {
 
 fn decode(lua: &Lua, text: BString) -> mlua::Result<Value> {
     if text.len() > TEXT_BYTES_MAX {
-        return Err(failure(lua, "the JSON is too long"));
+        return Err(failure(lua, BEYOND_LIMITS));
     }
-    to_lua(lua, serde_json::from_slice(&text).map_err(|error| failure(lua, error))?)
+    match serde_json::from_slice(&text) {
+        Ok(json) => to_lua(lua, json),
+        Err(_) if has_json_syntax(&text) => Err(failure(lua, BEYOND_LIMITS)),
+        Err(error) => Err(failure(lua, error)),
+    }
+}
+
+/// Whatever its depth, the bytes in its strings, and the size of its numbers.
+fn has_json_syntax(text: &[u8]) -> bool {
+    let without_controls: Vec<u8> = text.iter().map(|&byte| byte.max(b' ')).collect();
+    serde_json::from_slice::<IgnoredAny>(&without_controls).is_ok()
 }
 
 fn to_lua(lua: &Lua, json: serde_json::Value) -> mlua::Result<Value> {
@@ -68,7 +83,7 @@ impl Encoder<'_> {
     fn value(&mut self, value: &Value, depth: usize) -> mlua::Result<()> {
         match value {
             _ if self.text.len() > TEXT_BYTES_MAX => {
-                return Err(failure(self.lua, "the JSON is too long"));
+                return Err(failure(self.lua, BEYOND_LIMITS));
             }
             _ if value.is_nil() || value.is_null() => self.text.extend(b"null"),
             Value::Boolean(truth) => self.text.extend(truth.to_string().bytes()),

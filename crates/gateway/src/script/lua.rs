@@ -26,6 +26,8 @@ pub const REPLY_BYTES_MAX: usize = 8 << 20;
 const REPLY_DEPTH_MAX: usize = 256;
 const CHUNK_NAME: &str = "@user_script";
 const OUT_OF_MEMORY: &str = "not enough memory";
+/// How `mlua` says that a call has more arguments than it can hold. Redis takes a few more.
+const OUT_OF_STACK: &str = "out of Lua stack";
 
 /// Only says whether a script is valid.
 pub fn compile(text: &[u8]) -> Ending {
@@ -57,24 +59,20 @@ fn try_run(script: &Script, item: Option<&Item>) -> Result<Ending, Ending> {
             Ok(())
         })?;
         let note_error = scope.create_function(|_, error: Value| {
-            if error.as_string().is_some_and(|it| it.as_bytes().ends_with(OUT_OF_MEMORY.as_bytes()))
-            {
-                calls.stop(out_of_memory());
+            if let Some(limit) = error.as_string().and_then(|it| own_limit(&it.to_string_lossy())) {
+                calls.stop(limit);
             }
             Ok(())
         })?;
         prepare(&lua, script, redis, [note_lack, note_error])?.call::<(bool, Value)>(function)
     });
-    let draft = calls.finish(!matches!(result, Ok((true, _))))?;
+    let draft = calls.finish(!matches!(&result, Ok((true, value)) if !is_error_reply(value)))?;
     let mut outbox = Outbox::default();
     outbox.protocol = script.protocol;
     match result.map_err(stopped)? {
         (true, value) => write_reply(&value, 0, &mut outbox).map_err(stopped)?,
         (false, error) => match text_of(&error) {
-            // Lua calls no handler for these.
-            error if error.contains(OUT_OF_MEMORY) => {
-                return Err(stopped(Error::MemoryError(error)));
-            }
+            error if own_limit(&error).is_some() => return Err(stopped(Error::runtime(error))),
             error => outbox.error(&error),
         },
     }
@@ -82,17 +80,28 @@ fn try_run(script: &Script, item: Option<&Item>) -> Result<Ending, Ending> {
     Ok(Ending::Replied { reply, changed: draft.as_ref().and_then(Scratch::changed_to) })
 }
 
-fn stopped(error: Error) -> Ending {
-    Ending::Stopped(match innermost(&error) {
-        message if matches!(error, Error::MemoryError(_)) || message.contains(OUT_OF_MEMORY) => {
-            format!("{}; the script changed nothing", out_of_memory())
-        }
-        message => format!("ERR {message}; the script changed nothing"),
-    })
+fn is_error_reply(value: &Value) -> bool {
+    value.as_table().is_some_and(|table| matches!(table.raw_get("err"), Ok(Value::String(_))))
 }
 
-fn out_of_memory() -> String {
-    format!("ERR a script may allocate at most {MEMORY_BYTES_MAX} bytes")
+fn stopped(error: Error) -> Ending {
+    let message = match error {
+        Error::MemoryError(_) => OUT_OF_MEMORY.into(),
+        other => innermost(&other),
+    };
+    let reason = own_limit(&message).unwrap_or_else(|| format!("ERR {message}"));
+    Ending::Stopped(format!("{reason}; the script changed nothing"))
+}
+
+/// The limit of Huddle's own that an error inside Lua speaks of, if any. Redis would have gone on.
+fn own_limit(message: &str) -> Option<String> {
+    if message.contains(OUT_OF_MEMORY) {
+        Some(format!("ERR a script may allocate at most {MEMORY_BYTES_MAX} bytes"))
+    } else if message.contains(OUT_OF_STACK) {
+        Some("ERR a call in a script may have at most about 7,900 arguments".into())
+    } else {
+        message.contains(cjson::BEYOND_LIMITS).then(|| format!("ERR {}", cjson::BEYOND_LIMITS))
+    }
 }
 
 fn new_state() -> mlua::Result<Lua> {
@@ -210,6 +219,14 @@ fn text_of(value: &Value) -> String {
     }
 }
 
+/// Redis doesn't take such a table for a list, even in RESP2.
+fn stands_for_resp3_type(table: &Table) -> bool {
+    let field = |name| table.raw_get(name).unwrap_or(Value::Nil);
+    matches!(field("double"), Value::Integer(_) | Value::Number(_))
+        || field("big_number").is_string()
+        || ["map", "set", "verbatim_string"].into_iter().any(|name| field(name).is_table())
+}
+
 fn write_reply(value: &Value, depth: usize, outbox: &mut Outbox) -> mlua::Result<()> {
     match value {
         Value::String(text) => outbox.bulk(text.as_bytes()),
@@ -224,6 +241,9 @@ fn write_reply(value: &Value, depth: usize, outbox: &mut Outbox) -> mlua::Result
             (Value::String(error), _) => outbox.error(&error.to_string_lossy()),
             (_, Value::String(status)) => {
                 outbox.simple(&status.to_string_lossy().replace(['\r', '\n'], " "))
+            }
+            _ if stands_for_resp3_type(table) => {
+                return Err(Error::runtime("Huddle has no RESP3 types in a script's reply"));
             }
             _ if depth == REPLY_DEPTH_MAX => {
                 return Err(Error::runtime("the reply is nested too deeply"));

@@ -27,7 +27,7 @@ mod turns;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
-use huddle_client::Database;
+use huddle_client::{Database, Rejected};
 use huddle_wire::limits::KEY_BYTES_MAX;
 use tokio::time::Instant;
 
@@ -217,21 +217,28 @@ impl Scripts {
 
 impl Call {
     fn only_key(&self) -> Option<&Bytes> {
-        self.keys.first().filter(|key| self.keys.len() == 1 && key.len() <= KEY_BYTES_MAX)
+        self.keys.first().filter(|_| self.keys.len() == 1)
+    }
+
+    /// Checks the limits that show before it runs.
+    pub fn check_limits(&self) -> Result<(), Refusal> {
+        if let Source::Text(text) = &self.source {
+            check_size("a script", text.len(), TEXT_BYTES_MAX)?;
+        }
+        if self.keys.iter().any(|key| key.len() > KEY_BYTES_MAX) {
+            return Err(format!("ERR {}", Rejected::KeyTooLong));
+        }
+        let argument_bytes = self.keys.iter().chain(&self.arguments).map(Bytes::len).sum();
+        check_size("a script's arguments", argument_bytes, ARGUMENTS_BYTES_MAX)
     }
 
     /// Finds its text, or caches it for the commands after it.
     fn script(&self, worker: &Worker, protocol: Protocol) -> Result<Arc<Script>, Refusal> {
         let Self { source, keys, arguments, may_write, .. } = self;
-        let argument_bytes = keys.iter().chain(arguments).map(Bytes::len).sum();
-        check_size("a script's arguments", argument_bytes, ARGUMENTS_BYTES_MAX)?;
         let cache = &worker.gateway.scripts.cache;
         let (digest, text) = match source {
             Source::Digest(digest) => lock(cache).get(digest).ok_or(NO_SCRIPT)?,
-            Source::Text(text) => {
-                check_size("a script", text.len(), TEXT_BYTES_MAX)?;
-                lock(cache).add(text, Origin::Evaluated)
-            }
+            Source::Text(text) => lock(cache).add(text, Origin::Evaluated),
         };
         let (keys, arguments, may_write) = (keys.clone(), arguments.clone(), *may_write);
         Ok(Arc::new(Script { digest, text, keys, arguments, may_write, protocol }))

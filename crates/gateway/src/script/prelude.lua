@@ -2,7 +2,7 @@
 local message_of, describe, note_lack, note_error = ...
 local raw_pcall, raw_xpcall, error, tostring = pcall, xpcall, error, tostring
 
--- As in Redis, a command's error is caught as a string. Catching a lack of memory doesn't undo it.
+-- As in Redis, a command's error is caught as a string. Catching a limit of Huddle's own doesn't undo it.
 local function caught(failure)
   local message = message_of(failure)
   note_error(message)
@@ -20,6 +20,18 @@ local function noted(ok, ...)
 end
 function xpcall(body, handler)
   return noted(raw_xpcall(body, function(failure) return handler(caught(failure)) end))
+end
+
+-- Lua 5.1 counts the results in a signed integer, and writes beyond its stack if that overflows.
+local raw_unpack, tonumber, type = unpack, tonumber, type
+function unpack(list, first, last)
+  if type(list) == "table" then
+    local from, to = tonumber(first) or 1, tonumber(last) or #list
+    if not (-2^29 < from and from < 2^29 and -2^29 < to and to < 2^29) then
+      error("too many results to unpack", 2)
+    end
+  end
+  return raw_unpack(list, first, last)
 end
 
 -- These reach files or the standard output, load bytecode, or run code while collecting garbage.

@@ -84,6 +84,17 @@ fn a_script_that_passes_one_of_our_limits_changes_nothing_even_if_it_catches_the
         "local v = string.rep('x', 1e6) for i = 1, 100 do redis.call('SET', 'k', v) end",
         "local v = string.rep('x', 1e6) return {v, v, v, v, v, v, v, v, v}",
         "local cycle = {} cycle[1] = cycle return cycle",
+        "local all = {} for i = 1, 7990 do all[i] = i .. '' end \
+            pcall(redis.call, 'SREM', 'k', unpack(all))",
+        "local all = {} for i = 1, 7990 do all[i] = i .. '' end redis.call('SREM', 'k', unpack(all))",
+        r#"cjson.decode('"\255"')"#,
+        r#"pcall(cjson.decode, '"a\nb"')"#,
+        "pcall(cjson.decode, string.rep('[', 200) .. string.rep(']', 200))",
+        "cjson.decode('[1e999]')",
+        "local v = string.rep('x', 1e6) pcall(cjson.encode, {v, v, v, v, v, v, v, v, v, v})",
+        "return redis.pcall('LPUSH', 'k', 1)",
+        "return {map = {a = 1}}",
+        "return {1, {double = 3.5}}",
     ] {
         let ending = run(&format!("redis.call('SET', 'k', 1) {passing}"));
         assert!(matches!(ending, Ending::Wants(_) | Ending::Stopped(_)), "{passing}: {ending:?}");
@@ -99,4 +110,21 @@ fn a_script_reaches_nothing_outside_and_leaves_nothing_behind() {
     assert!(matches!(run("\x1bLuaQ"), Ending::Invalid(_)));
     reply("string.len = nil rawset(_G, 'left', 1)");
     assert_eq!(reply("return {string.len('ab'), type(rawget(_G, 'left'))}").0, "*2 :2 $3 nil");
+}
+
+#[test]
+fn what_is_not_json_to_redis_either_can_be_caught() {
+    let text = r"redis.call('SET', 'k', 1) return tostring(pcall(cjson.decode, '\128\4{'))";
+    assert_eq!(reply(text), ("$5 false".into(), true));
+}
+
+/// Lua 5.1 counts these results in a signed integer, and then writes beyond its stack.
+#[test]
+fn unpacking_a_range_whose_length_overflows_is_an_error() {
+    for range in ["0, 2^31 - 1", "-2^31, 2^31 - 1", "'-2', '2147483647'", "2^32, 2^32 + 2^31 - 1"] {
+        let (text, _) = reply(&format!("return unpack({{1, 2}}, {range})"));
+        assert!(text.contains("too many results to unpack"), "{range}: {text}");
+    }
+    assert_eq!(reply("return {unpack({1, 2, 3}, 2)}").0, "*2 :2 :3");
+    assert_eq!(reply("return {select('#', unpack({}, -1, 1)), unpack({7})}").0, "*2 :3 :7");
 }

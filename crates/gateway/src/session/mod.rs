@@ -20,7 +20,7 @@ use crate::gateway::Gateway;
 use crate::observe::{Library, Monitor, Record};
 use crate::queue::held_bytes_of;
 use crate::resp::{Limits, Protocol, Reply, Words};
-use crate::step::Step;
+use crate::step::{Step, Task};
 use crate::{cluster_mode, config};
 pub use login::Passwords;
 use transaction::Queued;
@@ -189,7 +189,13 @@ impl<'a> Session<'a> {
                 command::check_limits(&access).map_err(Refused::OwnRule)?;
                 Step::Access(database?, access)
             }
-            Action::DatabaseTask(parse) => Step::Task(database?, parse(arguments)?),
+            Action::DatabaseTask(parse) => {
+                let (database, task) = (database?, parse(arguments)?);
+                if let Task::Script(call) = &task {
+                    call.check_limits().map_err(Refused::OwnRule)?;
+                }
+                Step::Task(database, task)
+            }
             Action::ClusterTask(parse) => Step::Task(Database::default(), parse(arguments)?),
             Action::Answer(answer) => Step::Reply(answer(&arguments)?),
             Action::Session(SessionCommand::Last) => Step::Last,

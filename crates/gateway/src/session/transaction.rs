@@ -13,12 +13,12 @@ use rustc_hash::FxHashMap;
 
 use super::watching::{Watching, guard};
 use super::{Refused, Session};
-use crate::cluster_mode;
 use crate::command::words::is;
 use crate::command::{self, Action, KEYS_MAX, Refusal, SessionCommand, Spec};
 use crate::queue::held_bytes_of;
 use crate::resp::{Reply, Words};
 use crate::step::{Access, Member, Step, Task, Transaction};
+use crate::{cluster_mode, config};
 
 /// The most memory for the commands of one transaction. Guessed: twice the longest command.
 const QUEUED_BYTES_MAX: usize = 64 << 20;
@@ -87,7 +87,8 @@ impl Session<'_> {
         }
         // These act as they are interpreted, which an aborted transaction couldn't undo.
         let kills = spec.name == "client" && is(&arguments[0], "kill");
-        if spec.name.starts_with("huddle.") || spec.name == "monitor" || kills {
+        let configures = spec.name == "config" && config::changes_a_setting(&arguments);
+        if spec.name.starts_with("huddle.") || spec.name == "monitor" || kills || configures {
             return Err(
                 self.abort_transaction("ERR Command not allowed inside a transaction".into())
             );
