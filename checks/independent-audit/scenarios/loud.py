@@ -242,7 +242,7 @@ class LoudObserver(Observer):
 
 def loud_fanout(run, *arguments, proof=COPIES[0]):
     """Fan-out is counted from a capture, while loud sets are copied and rewritten, and servers fail."""
-    start(run, "--read-limit", 1000, *arguments)
+    start(run, "--read-limit", 3000, *arguments)
     watched, *others = run.cluster.gateways
     cuts.nft(f"""table ip marks {{
         chain leaving {{ type filter hook output priority 0; meta skgid {watched.group} ip dscp set cs1; }}
@@ -250,9 +250,11 @@ def loud_fanout(run, *arguments, proof=COPIES[0]):
 
     def rewrite(client, _gateway, rng):
         client.call(rng.choice(others).address, "SET", rng.choice(WRITTEN), client.fresh(200))
-        time.sleep(0.1)
+        time.sleep(0.4)
 
     write_all(run, Client(run.record, "starter"), sum(SETS, HOT), 200)
+    for number, keys in enumerate(SETS):
+        run.cluster.call("HUDDLE.MOVE", number % 4, *keys)
     observer = LoudObserver(run.cluster, run.folder, cells=4)
     try:
         with noise(run, [query(run.rng) for _ in range(2000)], others[:1], "--clients", 4), beside(run, rewrite):
