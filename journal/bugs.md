@@ -771,6 +771,12 @@ drops the check. So `unpack(list, 0, 2^31 - 1)` wrote the script's own values ov
 Found by review, and shown by `a_script_beyond_a_limit_aborts_its_transaction_which_then_changes_no_setting`. A script's sizes were checked only as it ran, so the rest of its
 transaction ran without it. `CONFIG SET` of the slow log acted while `EXEC` was still checking. The sizes are now checked first, and that `CONFIG SET` is refused inside `MULTI`.
 
+## Small scripts could take gigabytes
+
+Found by review, and shown by `scripts_whose_replies_find_no_room_are_refused_and_change_nothing`. Each connection could have 32 replies of 8 MiB on their way, outside
+every budget: 30 connections took a gateway to 2.2 GB. A reply's size is known before the swap, so one that finds no room is now refused. In the runner, `cjson.decode` built a
+tree that Lua's limit didn't count, and sorted each object's names, so encoding it again gave another order than Redis. It now builds Lua's tables as it reads.
+
 ## Open
 
 None is known.

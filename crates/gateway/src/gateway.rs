@@ -70,7 +70,7 @@ impl Gateway {
             metrics: Metrics::default(),
             connections: Connections::default(),
             monitors: Monitors::default(),
-            scripts: Scripts::default(),
+            scripts: Scripts::new(args.buffer_bytes),
             sharing: Sharing::default(),
             slow_log: SlowLog::default(),
             first_client: SetOnce::new(),

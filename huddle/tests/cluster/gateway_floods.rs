@@ -270,3 +270,22 @@ fn slow_http_requests_dont_keep_a_health_check_out() {
         assert!(matches!(slow[0].0.read(&mut [0]), Ok(0) | Err(_)), "the oldest has been closed");
     }
 }
+
+#[test]
+fn scripts_whose_replies_find_no_room_are_refused_and_change_nothing() {
+    let cluster = TestCluster::start_with(3, |options, _| {
+        options
+            .gateway_args
+            .extend(["--buffer-bytes=16000000".into(), "--deadline-ms=100000".into()]);
+    });
+    let script = "redis.call('SET', KEYS[1], 1) return string.rep(string.rep('v', 1000), 6000)";
+    let mut talk = Talk::open(cluster.address());
+    talk.send(String::from_iter((0..32).map(|key| format!("EVAL \"{script}\" 1 {key}\r\n"))));
+    let replies: Vec<_> = (0..32).map(|_| talk.reply()).collect();
+    for (key, reply) in replies.iter().enumerate() {
+        let has_run = reply.starts_with("$6000000 ");
+        assert!(has_run || reply.starts_with("-UNAVAILABLE"), "{reply:.99}");
+        talk.script(&format!("EXISTS {key} -> :{}", u8::from(has_run)));
+    }
+    assert!(talk.ask(&format!("EVAL \"{script}\" 1 later")).starts_with("$6000000 "));
+}

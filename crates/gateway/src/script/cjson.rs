@@ -3,8 +3,10 @@
 //! `serde_json` does the decoding, so the text must be UTF-8 and strictly JSON. Encoding is written out,
 //! because it follows Lua's order of keys, `%.14g` and cjson's own escapes.
 
+use std::fmt;
+
 use mlua::{BString, Error, Function, Lua, Table, Value};
-use serde::de::IgnoredAny;
+use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
 
 use super::lua::{REPLY_BYTES_MAX, script_line};
 
@@ -31,7 +33,7 @@ pub fn table(lua: &Lua) -> mlua::Result<Table> {
     Ok(cjson)
 }
 
-fn failure(lua: &Lua, message: impl std::fmt::Display) -> Error {
+fn failure(lua: &Lua, message: impl fmt::Display) -> Error {
     Error::runtime(format!("user_script:{}: {message}", script_line(lua).unwrap_or(0)))
 }
 
@@ -39,9 +41,13 @@ fn decode(lua: &Lua, text: BString) -> mlua::Result<Value> {
     if text.len() > TEXT_BYTES_MAX {
         return Err(failure(lua, BEYOND_LIMITS));
     }
-    match serde_json::from_slice(&text) {
-        Ok(json) => to_lua(lua, json),
-        Err(_) if has_json_syntax(&text) => Err(failure(lua, BEYOND_LIMITS)),
+    let mut json = serde_json::Deserializer::from_slice(&text);
+    match Decoder(lua).deserialize(&mut json).and_then(|value| json.end().map(|()| value)) {
+        Ok(value) => Ok(value),
+        // An error about the data is Lua's own: it has run out of memory.
+        Err(error) if !error.is_data() && has_json_syntax(&text) => {
+            Err(failure(lua, BEYOND_LIMITS))
+        }
         Err(error) => Err(failure(lua, error)),
     }
 }
@@ -52,24 +58,64 @@ fn has_json_syntax(text: &[u8]) -> bool {
     serde_json::from_slice::<IgnoredAny>(&without_controls).is_ok()
 }
 
-fn to_lua(lua: &Lua, json: serde_json::Value) -> mlua::Result<Value> {
-    use serde_json::Value as Json;
-    Ok(match json {
-        Json::Null => Value::NULL,
-        Json::Bool(truth) => Value::Boolean(truth),
-        Json::Number(number) => Value::Number(number.as_f64().unwrap_or_default()),
-        Json::String(text) => Value::String(lua.create_string(text)?),
-        Json::Array(elements) => {
-            let table = lua.create_table()?;
-            elements.into_iter().try_for_each(|element| table.raw_push(to_lua(lua, element)?))?;
-            Value::Table(table)
+/// Builds Lua's values as it reads. A tree of its own would escape the limit on Lua's memory.
+#[derive(Clone, Copy)]
+struct Decoder<'a>(&'a Lua);
+
+impl<'de> DeserializeSeed<'de> for Decoder<'_> {
+    type Value = Value;
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Value, D::Error> {
+        deserializer.deserialize_any(self)
+    }
+}
+
+impl<'de> Visitor<'de> for Decoder<'_> {
+    type Value = Value;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("JSON")
+    }
+
+    fn visit_unit<E>(self) -> Result<Value, E> {
+        Ok(Value::NULL)
+    }
+
+    fn visit_bool<E>(self, truth: bool) -> Result<Value, E> {
+        Ok(Value::Boolean(truth))
+    }
+
+    fn visit_i64<E>(self, number: i64) -> Result<Value, E> {
+        Ok(Value::Number(number as f64))
+    }
+
+    fn visit_u64<E>(self, number: u64) -> Result<Value, E> {
+        Ok(Value::Number(number as f64))
+    }
+
+    fn visit_f64<E>(self, number: f64) -> Result<Value, E> {
+        Ok(Value::Number(number))
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<Value, E> {
+        self.0.create_string(text).map(Value::String).map_err(E::custom)
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<Value, A::Error> {
+        let table = self.0.create_table().map_err(de::Error::custom)?;
+        while let Some(element) = elements.next_element_seed(self)? {
+            table.raw_push(element).map_err(de::Error::custom)?;
         }
-        Json::Object(members) => {
-            let table = lua.create_table()?;
-            members.into_iter().try_for_each(|(name, it)| table.raw_set(name, to_lua(lua, it)?))?;
-            Value::Table(table)
+        Ok(Value::Table(table))
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<Value, A::Error> {
+        let table = self.0.create_table().map_err(de::Error::custom)?;
+        while let Some((name, value)) = members.next_entry_seed(self, self)? {
+            table.raw_set(name, value).map_err(de::Error::custom)?;
         }
-    })
+        Ok(Value::Table(table))
+    }
 }
 
 struct Encoder<'a> {

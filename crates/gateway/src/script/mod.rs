@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `cache` | scripts by their SHA-1 |
 //! | `turns` | each key's queue, and the loop of read, run and swap |
+//! | `reply_room` | the limit on replies that are on their way |
 //! | `runners` | the child processes that run Lua, and the messages to them |
 //! | `runner` | one such process: its limits on time and on what it may open |
 //! | `lua`, `calls`, `cjson` | the sandbox, `redis.call`, and JSON |
@@ -18,6 +19,7 @@ mod cache;
 mod calls;
 mod cjson;
 mod lua;
+mod reply_room;
 mod runner;
 mod runners;
 #[cfg(test)]
@@ -39,11 +41,12 @@ use crate::queue::Queue;
 use crate::resp::{Outbox, Protocol, Reply, Words};
 use crate::step::{Step, Task};
 use cache::{Cache, Origin};
+use reply_room::ReplyRoom;
 pub use runner::serve_scripts;
 use runners::{Ending, Runners, Script, Work};
 use turns::Turns;
 
-/// So many consecutive scripts of one pipeline run side by side. Guessed: their replies can't be refused.
+/// So many consecutive scripts of one pipeline run side by side. Guessed.
 const PIPELINED_SCRIPTS_MAX: usize = 32;
 /// The most that a script's text may take. Guessed.
 const TEXT_BYTES_MAX: usize = 1 << 20;
@@ -51,13 +54,14 @@ const TEXT_BYTES_MAX: usize = 1 << 20;
 const ARGUMENTS_BYTES_MAX: usize = 8 << 20;
 
 const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
+const NO_ROOM: &str = "UNAVAILABLE (the gateway has no room for the script's reply just now)";
 
 /// What a gateway's threads share.
-#[derive(Default)]
 pub struct Scripts {
     cache: Mutex<Cache>,
     turns: Turns,
     runners: Runners,
+    reply_room: ReplyRoom,
 }
 
 /// How a command names its script.
@@ -165,9 +169,12 @@ pub async fn run_pipeline(worker: &Worker, queue: &Queue, outbox: &mut Outbox) -
     };
     let waiting: Vec<_> = calls.clone().take(PIPELINED_SCRIPTS_MAX).map_while(submit).collect();
     let count = waiting.len();
+    // Each keeps its room until all have come, since only then is the outbox charged to its budget.
+    let mut replies = Vec::new();
     for waiting in waiting {
-        write(async { waiting?.await }.await, outbox);
+        replies.push(async { waiting?.await }.await);
     }
+    replies.into_iter().for_each(|reply| write(reply, outbox));
     if let Some((database, call)) = calls.next().filter(|_| count == 0) {
         write(run_alone(worker, database, call, protocol, deadline).await, outbox);
     }
@@ -201,17 +208,28 @@ fn write(reply: Result<Bytes, Refusal>, outbox: &mut Outbox) {
 }
 
 impl Scripts {
+    pub fn new(reply_bytes_max: usize) -> Self {
+        let (cache, turns, runners) = Default::default();
+        Self { cache, turns, runners, reply_room: ReplyRoom::new(reply_bytes_max) }
+    }
+
     async fn run(
         &self,
         script: &Arc<Script>,
         item: Option<runners::Item>,
         deadline: Instant,
     ) -> Ending {
-        let ending = self.runners.run(&Work::Run(script.clone(), item), deadline).await;
-        if matches!(ending, Ending::Invalid(_)) {
-            lock(&self.cache).remove(&script.digest);
+        match self.runners.run(&Work::Run(script.clone(), item), deadline).await {
+            Ending::Replied { reply, changed } => match self.reply_room.admit(reply) {
+                Some(reply) => Ending::Replied { reply, changed },
+                None => Ending::Stopped(NO_ROOM.into()),
+            },
+            invalid @ Ending::Invalid(_) => {
+                lock(&self.cache).remove(&script.digest);
+                invalid
+            }
+            other => other,
         }
-        ending
     }
 }
 

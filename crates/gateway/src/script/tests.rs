@@ -91,6 +91,7 @@ fn a_script_that_passes_one_of_our_limits_changes_nothing_even_if_it_catches_the
         r#"pcall(cjson.decode, '"a\nb"')"#,
         "pcall(cjson.decode, string.rep('[', 200) .. string.rep(']', 200))",
         "cjson.decode('[1e999]')",
+        r#"pcall(cjson.decode, '[' .. string.rep('{"":0},', 1e6) .. '0]')"#,
         "local v = string.rep('x', 1e6) pcall(cjson.encode, {v, v, v, v, v, v, v, v, v, v})",
         "return redis.pcall('LPUSH', 'k', 1)",
         "return {map = {a = 1}}",
@@ -116,6 +117,17 @@ fn a_script_reaches_nothing_outside_and_leaves_nothing_behind() {
 fn what_is_not_json_to_redis_either_can_be_caught() {
     let text = r"redis.call('SET', 'k', 1) return tostring(pcall(cjson.decode, '\128\4{'))";
     assert_eq!(reply(text), ("$5 false".into(), true));
+}
+
+/// The order of a table's keys depends on the order in which they were added.
+#[test]
+fn json_is_decoded_straight_into_lua_in_the_order_of_its_text() {
+    let text = r#"local all = {}
+        for _, name in ipairs({'z', 'y', 'x', 'k', 'c', 'b', 'a'}) do all[name] = 1 end
+        return cjson.encode(cjson.decode('{"z":1,"y":1,"x":1,"k":1,"c":1,"b":1,"a":1}')) == cjson.encode(all)"#;
+    assert_eq!(reply(text).0, ":1");
+    let text = r#"return cjson.encode(cjson.decode('[null, true, -1, 1.5, "\\n", [[7]]]'))"#;
+    assert_eq!(reply(text).0, r#"$29 [null,true,-1,1.5,"\n",[[7]]]"#);
 }
 
 /// Lua 5.1 counts these results in a signed integer, and then writes beyond its stack.
