@@ -29,6 +29,7 @@ The first step needs both to have all that their seats ever acknowledged, and so
 |---|---|
 | either has an old or empty disk | it neither asks nor answers until it has rejoined |
 | an answer is late, or from an earlier incarnation | it names its check, and carries a fencing token |
+| an answer is *to* an earlier incarnation | each process numbers its checks from a random start. We first trusted the token here, [wrongly](bugs.md#an-answer-from-before-a-restart-vouched-for-a-stale-read), and no seed showed it |
 | the other two have excluded the asker | the peer is one of them, and ignores it |
 | they have excluded the peer | the asker is one of them, and ignores the answer |
 | the asker was replaced, and doesn't know | its successor joined only after the peer had fenced the asker, or while the asker itself had excluded that peer |
