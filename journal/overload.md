@@ -53,8 +53,8 @@ A queue delay of 50 ms in place of 20 was no better or worse than the noise betw
 
 ## The simulation
 
-One seed in 40 ends with a surge of two or five times what a limited network, or limited servers, can take (`checks/fault-sim/src/surge.rs`). It must answer 70% of
-its capacity meanwhile, hold no election, and answer every query two seconds later. One of 900 surges answered under 80%, with 79%. The planted bug `AdmitEverything` is caught.
+One seed in 40 ends with a surge of two or five times what a limited network, or limited servers, can take (`checks/fault-sim/src/surge.rs`). It must answer 80% of
+its capacity meanwhile, hold no election, and answer every query two seconds later. All of 900 do. The planted bug `AdmitEverything` is caught.
 
     cargo run --profile checked -p huddle-fault-sim -- --surges --seeds 900
 

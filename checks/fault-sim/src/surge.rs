@@ -31,9 +31,8 @@ const QUERY_KEYS: usize = 200;
 /// So many of those keys are absent and new, so that no copy can answer the whole query.
 const ABSENT_KEYS: usize = 8;
 const CLOSED_LOOP_QUERIES_PER_ROUTER: usize = 6;
-/// The share of capacity that must go to answers. The aim is 0.8, but one second of a closed loop
-/// measures capacity only roughly. A collapse leaves far less.
-const ANSWERED_SHARE_MIN: f64 = 0.7;
+/// The share of capacity that must go to answers.
+const ANSWERED_SHARE_MIN: f64 = 0.8;
 const PROMPT: Micros = 500 * MILLISECOND;
 
 enum Bottleneck {

@@ -67,6 +67,7 @@ pub(super) fn check_foreign(node: &Node, server: usize, folders: &Folders) -> Ch
     let has_joined = node.cell().is_some_and(|cell| cell.replica().joined())
         || node.coordinator().is_some_and(|coordinator| coordinator.replica().joined());
     let is_from_own_table = folder.images.contains_key(&Group::Coordinator)
+        && node.coordinator().is_none_or(|coordinator| coordinator.map() == node.map())
         && node.map().is_some_and(|map| folders.maps.get(&map.version) == Some(map));
     let version = |map: &Arc<Map>| map.version;
     let has_new_map =

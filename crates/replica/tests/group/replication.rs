@@ -83,6 +83,9 @@ fn proposals_made_together_share_one_write() {
     }
     group.wait_until("they are written", |group| group.servers[1].disk.unsynced().log > 0);
     assert_eq!(group.servers[1].disk.unsynced().log, 1);
+    // The leader's write reaches its disk along with a later, empty one that asks for the sync.
+    group.wait_until("the leader syncs", |group| group.servers[0].disk.unsynced().log > 0);
+    assert_eq!(group.servers[0].disk.unsynced().log, 2);
 }
 
 #[test]
