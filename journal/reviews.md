@@ -327,3 +327,37 @@ It also judged each fault test that changed since `2557c3d`.
 | `8918466`: the independent audit ignores the order of a hash, and exact expiries | As strict. That applies only to eight commands that it never sent before, and `PEXPIRETIME` is still exact. It wouldn't notice a `TTL` in the wrong unit. Only the new scenario that sets clocks has a wider margin. `thousand` and `--copies 200` are back. |
 | `919147c`: the uncounted redirect | **Weaker, and restored** by the drill above. |
 | `41ca775`, renamed probes and metrics, shared helpers | The same faults and assertions. |
+
+## The replicas, copies and routers of 0.4
+
+A reviewer who wrote none of it read all that changed since `a543db7` in `replica`, `node`, `cell`, `router`, `coordinator`, `server`, `wire`
+and `item`, and looked mostly at how the new parts meet. It found two faults, showed each with a failing test, and fixed both (`3dc498b`).
+A [late answer from before a restart](bugs.md#an-answer-from-before-a-restart-vouched-for-a-stale-read) could vouch for a stale read, and a
+[candidate that had been paused](bugs.md#a-candidate-that-had-been-paused-waited-twice-as-long-again) could leave its cell without a leader for twice as long again.
+
+It found nothing in the leader's late syncs, applying before a sync, former holders, roll calls, waiting writes, refills, mirrors, relays, refusals,
+the automatic budget, or what is sent and applied beside 0.3. Those it only read, and then ran in a mix that no test uses: 7,000 seeds break no promise.
+
+    cargo run --profile checked -p huddle-fault-sim -- --mirrors --death --reading-threads --first 800000 --seeds 4000
+    cargo run --profile checked -p huddle-fault-sim -- --mirrors --death --reading-threads --workload scripts --first 700000 --seeds 3000
+
+It also ran 12,000 more seeds of the replicas' `no_read_without_a_lease_is_stale`, with handovers that name no entry, as a cell's don't. Two fail, with
+the usual handovers too (`HUDDLE_SEEDS=11757..11758`, `18002..18003` at `3dc498b`), and the test is left as it is. In the first, a server comes back with an
+old disk and meets only a replaced server that hasn't heard so, while the third is excluded. Together they answer a stale read. That is two old disks,
+which [the promises](../docs/promises.md#what-the-promises-assume) don't cover and the test's faults should not draw. In the second, a replica asks for one more turn at once, which the test takes for spinning.
+
+Left as it is: a query that waits only for a mirror or a refill doesn't count toward its router's limit on running queries.
+
+It also judged each fault test that changed.
+
+| change | judgement |
+|---|---|
+| a follower's first read of a pending key may wait | As strict: both that read and the next must be sent to the leader. |
+| the replicas' checker | Stricter: an unapplied entry counts only if readers are kept from its keys. |
+| proposals share one write | It had moved from the leader's disk to a follower's. It now checks both. |
+| a server on a foreign folder may have a later map | The old check was wrong. The new one allowed any map of the earlier cluster; it must now also be the one in that server's table. |
+| `Survival` excuses two disks that haven't caught up | Right: that is the wait that the promises name. |
+| a surge must answer 70% of capacity | **Lowered from 80% after a failure, and restored.** All of 900 seeds pass. |
+| four expectations of the independent audit | As exact. Each follows a documented change. |
+| the drills for syncs and for hints | Stricter, and as strict. |
+| the short audit counts no fan-out while a gateway's link is cut | A capture can't see what TCP holds back, so the old check was wrong. But **nothing there replaces it**, so `huddle audit`, whose proxies can, has to stay. |
