@@ -6,7 +6,7 @@
 //! a write is wanted again at once. One that hasn't doubles the reads that the router waits before it
 //! asks for the next. When there are too many, those that save least are dropped.
 
-use huddle_wire::{CellId, KeyHash, knob};
+use huddle_wire::{CellId, KeyHash};
 use rustc_hash::FxHashMap;
 
 use crate::{Loudness, Workload};
@@ -262,12 +262,11 @@ impl CopyChooser {
         self.dropped(hash);
         let Some(&position) = self.positions.get(&hash) else { return false };
         let candidate = &mut self.candidates[position];
-        let write_visits = knob("K_WRITE", WRITE_VISITS);
         if candidate.adviser.is_none() {
-            self.loud_credit_visits -= write_visits;
+            self.loud_credit_visits -= WRITE_VISITS;
         }
-        let left_visits = candidate.credit_visits - write_visits;
-        candidate.credit_visits = left_visits.clamp(0.0, SAVED_WRITES_MAX * write_visits);
+        let left_visits = candidate.credit_visits - WRITE_VISITS;
+        candidate.credit_visits = left_visits.clamp(0.0, SAVED_WRITES_MAX * WRITE_VISITS);
         match left_visits >= 0.0 {
             true => (candidate.reads, candidate.backoff_reads) = (0, candidate.backoff_reads / 2),
             false => candidate.back_off(),

@@ -15,13 +15,13 @@
 
 use huddle_wire::KeyHash;
 
+use crate::market::COMFORTABLE_UTILIZATION;
+
 /// An item is loud if it would take this much of a cell's time. Measured: `journal/loud-copies.md`.
-const CELL_TIME_SHARE: f32 = 0.1;
-/// It is copied if it would also take this part of the time that the mean cell has left, up to the
-/// next. Measured likewise. That is less than makes an owner keep it from gathering.
-const COPIED_PART_OF_HEADROOM: f32 = 0.4;
-/// Derived: the least utilization that the automatic read limit allows.
-const UTILIZATION_MAX: f32 = 0.6;
+const CELL_TIME_SHARE: f32 = 0.05;
+/// It is copied if it would also take this part of the time that the mean cell has left below the
+/// automatic read limit. Measured likewise. That is less than makes an owner keep it from gathering.
+const COPIED_PART_OF_HEADROOM: f32 = 0.5;
 /// The count at which an item is loud. Guessed: chance alone seldom reaches it.
 const LOUD_COUNT: u8 = 8;
 /// The counts are halved at least this often, which sets the least share that can be loud. Guessed.
@@ -56,10 +56,8 @@ pub struct Loudness {
 impl Loudness {
     /// Says how much work the cluster has.
     pub fn set_workload(&mut self, Workload { cells, utilization }: Workload) {
-        let loud_share =
-            huddle_wire::knob("K_LOUD", CELL_TIME_SHARE) / (cells as f32 * utilization);
-        let headroom =
-            huddle_wire::knob("K_CHEAD", COPIED_PART_OF_HEADROOM) * (UTILIZATION_MAX - utilization);
+        let loud_share = CELL_TIME_SHARE / (cells as f32 * utilization);
+        let headroom = COPIED_PART_OF_HEADROOM * (COMFORTABLE_UTILIZATION - utilization);
         self.copied_count = (f32::from(LOUD_COUNT) * (headroom / CELL_TIME_SHARE).max(1.0)) as u8;
         // A steady count swings between one and two windows' worth.
         let window = (f32::from(LOUD_COUNT) / 2.0 / loud_share).min(WINDOW_QUERIES_MAX);

@@ -219,10 +219,7 @@ impl Background {
                 let acknowledged = Control::Revoked { router: shared.id, stamp };
                 shared.cluster.outputs.push_back(Output::Control(from, acknowledged));
                 let keys = revoked.to_refill;
-                if !keys.is_empty()
-                    && shared.cluster.map().format_version.is_at_least_0_4()
-                    && huddle_wire::knob("K_REFILL", 1.0) > 0.0
-                {
+                if !keys.is_empty() && shared.cluster.map().format_version.is_at_least_0_4() {
                     shared.common.copies().await_refills(now, cell, &keys);
                     let refill = Control::Refill { router: shared.id, keys };
                     shared.cluster.outputs.push_back(Output::Control(from, refill));

@@ -22,7 +22,7 @@ use bytes::Bytes;
 use huddle_placement::{CopyChooser, Loudness, Workload};
 use huddle_wire::data::CopyStamp;
 use huddle_wire::limits::{COPY_BYTES_MAX, REFILL_KEYS_MAX};
-use huddle_wire::{CellId, KeyHash, Time, knob, probe};
+use huddle_wire::{CellId, KeyHash, Time, probe};
 use rustc_hash::FxHashMap;
 
 use crate::common::Signal;
@@ -157,7 +157,7 @@ impl Copies {
     ) {
         let (free, busy) = LEASE_UTILIZATIONS;
         let busyness = ((workload.utilization - free) / (busy - free)).clamp(0.0, 1.0);
-        self.lease_visits_per_second = knob("K_LEASE", LEASE_VISITS_PER_SECOND) * busyness;
+        self.lease_visits_per_second = LEASE_VISITS_PER_SECOND * busyness;
         self.chooser.count_query(workload, items);
     }
 
@@ -195,7 +195,7 @@ impl Copies {
         hash: KeyHash,
         signal: &Arc<Signal>,
     ) -> bool {
-        let waits = self.is_being_written(now, cell, hash) && knob("K_RWAIT", 1.0) > 0.0;
+        let waits = self.is_being_written(now, cell, hash);
         if waits && !self.waiting_routers.iter().any(|it| Arc::ptr_eq(it, signal)) {
             self.waiting_routers.push(Arc::clone(signal));
         }

@@ -44,13 +44,3 @@ pub use move_budget::MoveBudget;
 pub use move_price::MovePrice;
 pub use read_limit::ReadLimit;
 pub use time::*;
-
-/// A figure that an experiment may override through the environment.
-pub fn knob(name: &str, default: f32) -> f32 {
-    use std::sync::LazyLock;
-    static KNOBS: LazyLock<Vec<(String, f32)>> = LazyLock::new(|| {
-        let named = std::env::vars().filter(|(name, _)| name.starts_with("K_"));
-        named.filter_map(|(name, value)| Some((name, value.parse().ok()?))).collect()
-    });
-    KNOBS.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
-}

@@ -25,8 +25,9 @@ use super::PendingKeys;
 use crate::Cell;
 use crate::proposal::Requester;
 
-/// How long a read waits for an entry. Guessed: a few round trips and syncs.
-const ENTRY_WAIT: Duration = Duration::from_millis(5);
+/// How long a read waits for an entry. Less sends a loud key's readers to a leader that is slow
+/// already. Measured: `journal/loud-copies.md`.
+const ENTRY_WAIT: Duration = Duration::from_millis(20);
 /// Guessed. Any more are refused, or sent to the leader.
 const WAITING_READS_MAX: usize = 128;
 
@@ -104,8 +105,7 @@ impl Cell {
             return self.serve_all_but_pending(now, requester, &read);
         }
         probe::hit("cell: a read waited for a pending write");
-        let (awaits, until) =
-            (Awaited::Entry { index }, now + ENTRY_WAIT * huddle_wire::knob("K_FWAIT", 4.0) as u32);
+        let (awaits, until) = (Awaited::Entry { index }, now + ENTRY_WAIT);
         self.waiting_reads.reads.push(WaitingRead { requester, read, awaits, until });
     }
 

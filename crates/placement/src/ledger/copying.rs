@@ -2,8 +2,8 @@
 //!
 //! Gathering a loud set brings its reads, its writes and its revocations to one cell, within a tenth
 //! of a second. Copied where it lies, it spreads that work over all cells. So an item that turns *hot*
-//! waits for some reads before it may move, and each write or granted copy makes it wait again. If
-//! there is neither, as with a hash that is only read, it is gathered after all.
+//! waits for some reads before it may move, and again after each write, or each grant of a copy that has
+//! cooled it. With neither, as for a hash that is only read, it is gathered after all.
 
 /// A wait is counted in reads, but in no more than one for this long. Many routers need many reads.
 const COUNTED_GAP_MILLIS: f32 = 8.0;
@@ -36,15 +36,15 @@ impl Copying {
 
     pub fn granted(&mut self) {
         self.flags |= WAS_COPIED;
-        if self.flags & WAS_HOT != 0 {
-            self.wait_reads =
-                self.wait_reads.max(huddle_wire::knob("K_CWAIT", HOT_WAIT_READS.into()) as u8);
+        // If it is still hot, copies hide too few of its reads, as when there are hundreds of routers.
+        if self.flags & (WAS_HOT | IS_HOT) == WAS_HOT {
+            self.wait_reads = HOT_WAIT_READS;
         }
     }
 
     /// A hot set's writes would all fall on one leader.
     pub fn written(&mut self) {
-        if self.flags & IS_HOT != 0 && huddle_wire::knob("K_CWAIT", 255.0) > 32.0 {
+        if self.flags & IS_HOT != 0 {
             self.wait_reads = HOT_WAIT_READS;
         }
     }

@@ -18,8 +18,8 @@ const NOMINATE_CHEAPEST_ODDS: f32 = 0.25;
 const RECENT_ITEM_ADMISSION_FACTOR: f32 = 4.0;
 /// A set is hot if it would take this part of the load that its anchor has room for, and at least the
 /// second part of a cell's limit. Measured: `journal/loud-copies.md`.
-const HOT_PART_OF_HEADROOM: f32 = 0.5;
-const HOT_PART_OF_LIMIT_MIN: f32 = 0.25;
+const HOT_PART_OF_HEADROOM: f32 = 0.6;
+const HOT_PART_OF_LIMIT_MIN: f32 = 0.12;
 /// With fewer known items than this in a visit, an unknown one is probably of the same, new, set.
 /// A ledger also forgets items, and among many cells a set that is held back by mistake loses more. So
 /// the least rises with the cells. Measured: `journal/small-clusters.md`.
@@ -111,9 +111,7 @@ impl Ledger {
         }
         let anchor = summary.anchor.and_then(|cell| self.prices.cells.get(usize::from(cell.0)));
         let headroom = 1.0 - anchor.map_or(0.0, |cell| f32::from(cell.load_percent) / 100.0);
-        (huddle_wire::knob("K_HEAD", HOT_PART_OF_HEADROOM) * headroom)
-            .max(huddle_wire::knob("K_HOT", HOT_PART_OF_LIMIT_MIN))
-            * self.load.limit
+        (HOT_PART_OF_HEADROOM * headroom).max(HOT_PART_OF_LIMIT_MIN) * self.load.limit
     }
 
     /// Whether the visit would be made even if all the items that pay rent moved away, because it also

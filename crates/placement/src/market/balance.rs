@@ -10,11 +10,12 @@ use huddle_wire::{ReadLimit, Settings};
 use super::Bid;
 use crate::SERVERS_PER_CELL;
 
-/// The automatic limit is at least this utilization. Guessed: queues are still short there.
-const COMFORTABLE_UTILIZATION: f32 = 0.6;
+/// The automatic limit is at least this utilization. Work comes in bursts, so queues form well before
+/// the mean is high. Measured: `journal/loud-copies.md`.
+pub(crate) const COMFORTABLE_UTILIZATION: f32 = 0.45;
 /// While every cell is below this utilization, there is no automatic limit. Much of so little CPU
 /// goes to heartbeats and wake-ups, so it would understate the capacity several times. Guessed.
-const IDLE_UTILIZATION: f32 = COMFORTABLE_UTILIZATION / 2.0;
+const IDLE_UTILIZATION: f32 = COMFORTABLE_UTILIZATION / 3.0;
 /// Above the comfortable utilization, the limit is this many times the mean.
 /// Measured: `journal/balance.md`.
 const BUSY_TIMES_MEAN: f32 = 1.25;
@@ -72,11 +73,9 @@ impl Balance {
         let latest = mean(|load| load.recent);
         self.mean_load =
             latest.max(self.mean_load + (latest - self.mean_load) * seconds / MEAN_SECONDS);
-        let utilization_limit = (BUSY_TIMES_MEAN * mean(|load| load.utilization))
-            .max(huddle_wire::knob("K_COMF", COMFORTABLE_UTILIZATION));
-        let is_idle = open
-            .clone()
-            .all(|load| load.utilization < huddle_wire::knob("K_IDLE", IDLE_UTILIZATION));
+        let utilization_limit =
+            (BUSY_TIMES_MEAN * mean(|load| load.utilization)).max(COMFORTABLE_UTILIZATION);
+        let is_idle = open.clone().all(|load| load.utilization < IDLE_UTILIZATION);
         // The load at full utilization, by least squares, so that the busiest cells count most.
         let usual_capacity =
             mean(|load| load.recent * load.utilization) / mean(|load| load.utilization.powi(2));

@@ -14,6 +14,7 @@ use huddle_wire::{CellId, Settings, Time};
 
 use self::auction::Auction;
 use self::balance::Balance;
+pub(crate) use self::balance::COMFORTABLE_UTILIZATION;
 use self::noise::Noise;
 use self::sampling::Sampling;
 use self::savings::Savings;

@@ -174,16 +174,21 @@ fn read_both(toy: &mut Toy, times: usize) {
 #[test]
 fn a_hot_set_stays_where_it_is_for_as_long_as_it_is_copied() {
     let mut toy = hot_set();
-    for _ in 0..60 {
+    for _ in 0..300 {
+        // Copies answer nine reads in ten.
         (0..40).for_each(|item| toy.copy(item));
-        read_both(&mut toy, 10);
+        (0..10).for_each(|_| _ = toy.read(40..80));
+        read_both(&mut toy, 1);
     }
     assert_eq!(toy.moves, 0);
 }
 
 #[test]
-fn a_hot_set_that_nobody_copies_is_gathered_in_the_end() {
+fn a_hot_set_that_copies_do_not_cool_is_gathered_in_the_end() {
     let mut toy = hot_set();
-    read_both(&mut toy, 600);
+    for _ in 0..60 {
+        (0..40).for_each(|item| toy.copy(item));
+        read_both(&mut toy, 10);
+    }
     assert!(toy.fanout(0..40) <= 2, "as far as the read limit allows");
 }

@@ -43,7 +43,7 @@ impl Waiting {
             return self.ended.push_back(read);
         }
         probe::hit("mirror: a read waited for a refill");
-        self.reads.push_back((now + WAIT_MAX.mul_f32(huddle_wire::knob("K_MWAIT", 1.0)), read));
+        self.reads.push_back((now + WAIT_MAX, read));
     }
 
     /// A refill of `key` has come, or was refused. `look_up` is asked once for each read of it.

@@ -15,8 +15,8 @@ use crate::operation::key_search::{Reason, Stage};
 use crate::shared::Shared;
 use crate::{Found, Want};
 
-/// After this long the owner is asked. Guessed: a few round trips and a sync.
-const REFILL_WAIT: Duration = Duration::from_millis(15);
+/// After this long the owner is asked. Guessed: a little more than a follower would wait.
+const REFILL_WAIT: Duration = Duration::from_millis(30);
 
 impl Query {
     /// Answers what it can from copies, and sets aside the keys whose refill is near. Hints must have

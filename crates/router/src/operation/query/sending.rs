@@ -38,8 +38,7 @@ impl Query {
         let mut summary = None;
         let ready = self.search.ready(now, shared);
         let by_cell = ready.chunk_by(|left, right| left.0 == right.0);
-        let is_wide = by_cell.clone().count()
-            >= huddle_wire::knob("K_WIDE", WIDE_CELLS_MIN as f32) as usize
+        let is_wide = by_cell.clone().count() >= WIDE_CELLS_MIN
             && !shared.cluster.random.random_ratio(1, WIDE_QUERIES_PER_ADVICE);
         for keys in by_cell {
             for keys in keys.chunks(REQUEST_KEYS_MAX) {
@@ -64,8 +63,7 @@ impl Query {
             && slow.is_none()
             && (shared.options.reads != Reads::AnyReplica || !shared.cluster.has_slow_leader(cell));
         let positions: Vec<u32> = keys.iter().map(|&(_, position)| position).collect();
-        let may_fill = shared.cluster.map().format_version.is_at_least_0_4()
-            && huddle_wire::knob("K_FILL", 1.0) > 0.0;
+        let may_fill = shared.cluster.map().format_version.is_at_least_0_4();
         let mut copies = may_copy.then(|| shared.common.copies());
         let lookups = self.lookups(&positions, |position, key_search| {
             key_search.reason != Reason::Guess
