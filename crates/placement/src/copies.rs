@@ -29,6 +29,9 @@ const BACKOFF_READS_MIN: u32 = 2;
 const BACKOFF_READS_MAX: u32 = 256;
 /// Guessed: several queries may ask for a copy before the first is answered.
 const REQUESTS_BEFORE_BACKOFF: u8 = 6;
+/// Guessed: above it, the visits hurt more than a wait for a write does. `journal/loud-copies.md` has
+/// what waiting costs.
+const CROWDING_CELL_TIME_SHARE: f32 = 0.3;
 /// How many are compared when one must be dropped. Guessed.
 const SAMPLE: usize = 8;
 /// Counts of reads are halved after this many reads for each copy that may be kept. Guessed.
@@ -133,6 +136,12 @@ impl CopyChooser {
     /// A mirror calls this for each read that it answers, where a router counts a query.
     pub fn count_visit(&mut self) {
         self.queries += 1;
+    }
+
+    /// Whether a visit for this one item, from each query that reads it, would crowd its owner.
+    pub fn would_crowd_owner(&self, hash: KeyHash, query_items: usize) -> bool {
+        let query_visits = 1.0 + query_items as f32 * ITEM_VISITS;
+        self.loudness.cell_time_share(hash) / query_visits >= CROWDING_CELL_TIME_SHARE
     }
 
     /// The counts behind that.

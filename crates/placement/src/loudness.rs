@@ -88,11 +88,19 @@ impl Loudness {
         }
     }
 
+    /// About how much of a cell's time the queries that read the item take.
+    pub(crate) fn cell_time_share(&self, hash: KeyHash) -> f32 {
+        self.count_of(hash) / f32::from(LOUD_COUNT) * CELL_TIME_SHARE
+    }
+
     /// About how many times louder the item is than the least that is copied.
     pub fn times_loud(&self, hash: KeyHash) -> f32 {
+        self.count_of(hash) / f32::from(self.copied_count.max(LOUD_COUNT))
+    }
+
+    fn count_of(&self, hash: KeyHash) -> f32 {
         let counts = places(hash).map(|at| self.counters.get(at).copied().unwrap_or(0));
-        let count = self.window_queries.map_or(0, |_| counts[0].min(counts[1]));
-        f32::from(count) / f32::from(self.copied_count.max(LOUD_COUNT))
+        self.window_queries.map_or(0.0, |_| counts[0].min(counts[1]).into())
     }
 }
 

@@ -185,17 +185,18 @@ impl Copies {
         self.leases.get(&cell)?.refilling.get(&hash).copied().filter(|refill| now < refill.until)
     }
 
-    /// Whether the item's value is about to come, after a write. If so, `signal` is raised at the next
-    /// refill of any item.
+    /// Whether a query should wait for the item's value, which is about to come after a write. If so,
+    /// `signal` is raised at the next refill of any item.
     #[inline]
     pub fn wait_for_refill(
         &mut self,
         now: Time,
         cell: CellId,
-        hash: KeyHash,
+        (hash, query_keys): (KeyHash, usize),
         signal: &Arc<Signal>,
     ) -> bool {
-        let waits = self.is_being_written(now, cell, hash);
+        let waits = self.is_being_written(now, cell, hash)
+            && self.chooser.would_crowd_owner(hash, query_keys);
         if waits && !self.waiting_routers.iter().any(|it| Arc::ptr_eq(it, signal)) {
             self.waiting_routers.push(Arc::clone(signal));
         }

@@ -62,6 +62,8 @@ pub struct Cores {
     moving_micros: Vec<f64>,
     stepped_at: Time,
     ticked_at: Time,
+    /// The mean server's, as of then.
+    pub utilization: f32,
     waits_micros: Histogram<u64>,
 }
 
@@ -72,6 +74,7 @@ impl Cores {
         Some(Self {
             visit_micros,
             item_micros: config.item_micros,
+            utilization: 0.0,
             move_micros: f64::from(config.move_price) * MOVE_PART_OF_PRICE * visit_micros,
             cells: vec![Default::default(); config.cells()],
             moving_micros: vec![0.0; config.cells()],
@@ -136,6 +139,9 @@ impl Cores {
             server.utilization += (latest - server.utilization) * weight;
             server.done_micros = done_micros;
         }
+        let servers = self.cells.as_flattened();
+        self.utilization =
+            servers.iter().map(|it| it.utilization as f32).sum::<f32>() / servers.len() as f32;
         let busiest = |cell: &[Server; 3]| cell.iter().map(|it| it.utilization).fold(0.0, f64::max);
         self.cells.iter().map(|cell| busiest(cell) as f32).collect()
     }

@@ -107,8 +107,8 @@ impl Routers {
         self.places.extend(items.iter().map(|&item| cluster.place(item)));
         self.hints.prefetch(self.places.iter().map(|place| place.hash));
         if self.finds_loud_items {
-            let workload =
-                huddle_placement::Workload { cells: self.served.len(), utilization: UTILIZATION };
+            let utilization = self.cores.as_ref().map_or(UTILIZATION, |cores| cores.utilization);
+            let workload = huddle_placement::Workload { cells: self.served.len(), utilization };
             let hashes = self.places.iter().map(|place| place.hash);
             self.routers[router].chooser.count_query(workload, hashes);
         }

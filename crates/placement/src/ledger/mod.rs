@@ -113,6 +113,8 @@ pub struct Ledger {
     table: Table,
     /// Whether any item was ready to move when last looked at, or has become so since.
     has_bids: bool,
+    /// Whether any router has taken a copy from this leader. Routers may have them switched off.
+    has_granted_copies: bool,
     recency: RecencyFilter,
     survival: SurvivalSample,
     holdout: Holdout,
@@ -147,6 +149,7 @@ impl Ledger {
             cheapest: None,
             table: Table::new(0),
             has_bids: false,
+            has_granted_copies: false,
             recency: RecencyFilter::new(0, now),
             survival: SurvivalSample::new(0),
             holdout: Holdout::default(),
@@ -218,6 +221,7 @@ impl Ledger {
 
     /// A router was granted a copy of an item.
     pub fn copied(&mut self, hash: KeyHash) {
+        self.has_granted_copies = true;
         if let Some(entry) = self.table.get_mut(hash) {
             entry.copying.granted();
         }

@@ -180,7 +180,7 @@ fn a_hot_set_stays_where_it_is_for_as_long_as_it_is_copied() {
         (0..10).for_each(|_| _ = toy.read(40..80));
         read_both(&mut toy, 1);
     }
-    assert_eq!(toy.moves, 0);
+    assert!((0..40).all(|item| usize::from(toy.owner(item)) == item % 7));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use huddle_router::{Found, Options, Reads, Want};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::{CopyOffer, CopyStamp};
-use huddle_wire::{CellId, KeyHash};
+use huddle_wire::{CellId, KeyHash, ServerId};
 
 use crate::assert_whole;
 use crate::fake_cluster::{FakeCluster, LEASE, keys, millis};
@@ -115,10 +115,14 @@ fn a_lease_that_nobody_uses_is_let_go() {
     assert_eq!(cluster.router.counters().copies, 0);
 }
 
-/// The router has read the first item often enough for its copy to have paid, which is then revoked.
+/// The router has read the first item so often, in a busy cluster, that its copy has paid and that its
+/// readers would crowd the owner. The copy is then revoked.
 fn awaiting_a_refill() -> (FakeCluster, Bytes) {
     let (mut cluster, shared) = holding();
-    (0..10).for_each(|_| _ = cluster.read(&shared));
+    cluster.loads.extend((0..3).map(|server| (ServerId(server), 900)));
+    (0..20).for_each(|_| _ = cluster.read(&keys("other", 1)));
+    cluster.wait(millis(100));
+    (0..100).for_each(|_| _ = cluster.read(&shared[..1]));
     let stamp = CopyStamp { revocations: 1, ..FIRST };
     (cluster.stamp, cluster.answers_refills) = (Some(stamp), false);
     let items = vec![KeyHash::of(&shared[0])];

@@ -1,7 +1,7 @@
 //! The part of a query that the router's own copies answer.
 //!
-//! A key whose copy was revoked a moment ago waits for its refill, and sends nothing. A follower would
-//! make it wait for the same write, and all of a loud key's readers would be there together.
+//! A key whose copy was revoked a moment ago is read at its owner, unless all its readers together
+//! would crowd that cell. Then it waits for its refill, and so for as long as the write takes.
 //!
 //! A copy that holds at a time read after the query began was the latest value at some instant of the
 //! query: then, or when it was granted.
@@ -38,8 +38,12 @@ impl Query {
                 (key_search.stage, key_search.reason) = (Stage::Done, Reason::Copy);
                 self.found[position] = Found::Value(value);
                 shared.counters.copy_hits += 1;
-            } else if copies.wait_for_refill(now, key_search.cell, key_search.hash, &shared.signal)
-            {
+            } else if copies.wait_for_refill(
+                now,
+                key_search.cell,
+                (key_search.hash, self.keys.len()),
+                &shared.signal,
+            ) {
                 probe::hit("router: a read waited for a refill");
                 key_search.stage = Stage::Ready(now + REFILL_WAIT);
                 self.awaiting_refills.push(position as u32);
@@ -65,7 +69,12 @@ impl Query {
                 return false;
             }
             let waits = now < until
-                && copies.wait_for_refill(now, key_search.cell, key_search.hash, &shared.signal);
+                && copies.wait_for_refill(
+                    now,
+                    key_search.cell,
+                    (key_search.hash, self.keys.len()),
+                    &shared.signal,
+                );
             if !waits {
                 key_search.stage = Stage::NOW;
             }
