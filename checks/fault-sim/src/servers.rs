@@ -190,6 +190,10 @@ impl World {
 
     /// Ledgers seldom advise a copy in so short a run. Any advice is legal, so this adds some.
     pub fn add_copy_advice(&mut self, mut reply: Reply) -> Reply {
+        // Any load is legal too. Routers find items loud only in a busy cluster.
+        if self.seems_busy {
+            reply.load = 1000;
+        }
         if let ReplyBody::Read { answers, .. } = &mut reply.body {
             for answer in answers {
                 if let Answer::Value { copy: copy @ CopyOffer::None, .. } = answer

@@ -109,6 +109,8 @@ pub(crate) struct World {
     /// None until the surge begins.
     pub surge: Option<Surge>,
     pub ends_with_surge: bool,
+    /// Whether every reply says that its server is fully busy.
+    pub seems_busy: bool,
     pub has_reading_threads: bool,
     pub death: Option<Death>,
     pub is_injecting_founding_faults: bool,
@@ -145,6 +147,7 @@ impl World {
             tally: Tally::default(),
             is_fault_phase: true,
             surge: None,
+            seems_busy: seed % 8 == 5,
             ends_with_surge: options.surges || seed.is_multiple_of(SEEDS_PER_SURGE),
             has_reading_threads: options.reading_threads,
             death,

@@ -70,7 +70,9 @@ pub(crate) fn next_handover(
     cell: CellId,
     held: &[(SlotRange, u32)],
 ) -> Option<(SlotRange, CellId)> {
-    let runs = held.iter().flat_map(|&(slots, _)| goal.runs_within(slots));
+    // They come from a cell's report, which may say anything.
+    let held = held.iter().filter(|(slots, _)| slots.first <= slots.last);
+    let runs = held.flat_map(|&(slots, _)| goal.runs_within(slots));
     let has_none = |target| homes.runs().all(|(_, home)| home != target);
     let due = runs.filter(|&(_, target)| target != cell);
     due.max_by_key(|&(slots, target)| (has_none(target), slot_count(slots)))

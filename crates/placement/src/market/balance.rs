@@ -15,7 +15,7 @@ use crate::SERVERS_PER_CELL;
 pub(crate) const COMFORTABLE_UTILIZATION: f32 = 0.45;
 /// While every cell is below this utilization, there is no automatic limit. Much of so little CPU
 /// goes to heartbeats and wake-ups, so it would understate the capacity several times. Guessed.
-const IDLE_UTILIZATION: f32 = COMFORTABLE_UTILIZATION / 3.0;
+const IDLE_UTILIZATION: f32 = 0.3;
 /// Above the comfortable utilization, the limit is this many times the mean.
 /// Measured: `journal/balance.md`.
 const BUSY_TIMES_MEAN: f32 = 1.25;
