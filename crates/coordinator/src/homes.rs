@@ -57,8 +57,9 @@ pub(crate) fn share_by_room(goal: &Homes, leaver: CellId, rooms: &[(CellId, u64)
     Homes::from_slots(homes)
 }
 
+/// A range in a cell's report may end before it begins. It then has no slots.
 pub(crate) fn slot_count(slots: SlotRange) -> usize {
-    usize::from(slots.last.0 - slots.first.0) + 1
+    (slots.first.0..=slots.last.0).len()
 }
 
 /// The longest run of slots that `cell` holds and the goal puts elsewhere. A slot that is too
@@ -70,9 +71,7 @@ pub(crate) fn next_handover(
     cell: CellId,
     held: &[(SlotRange, u32)],
 ) -> Option<(SlotRange, CellId)> {
-    // They come from a cell's report, which may say anything.
-    let held = held.iter().filter(|(slots, _)| slots.first <= slots.last);
-    let runs = held.flat_map(|&(slots, _)| goal.runs_within(slots));
+    let runs = held.iter().flat_map(|&(slots, _)| goal.runs_within(slots));
     let has_none = |target| homes.runs().all(|(_, home)| home != target);
     let due = runs.filter(|&(_, target)| target != cell);
     due.max_by_key(|&(slots, target)| (has_none(target), slot_count(slots)))
