@@ -4,8 +4,8 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
-/// With no more routers than this, their own copies do better than mirrors. Measured at 12 and 396,
-/// and modelled between: `journal/mirrors.md`.
+/// With no more routers than this, their own copies do better than mirrors. Guessed, between
+/// measurements at 12 and 396: `journal/mirrors.md`.
 const FEW_ROUTERS: u32 = 64;
 
 /// How a router behaves.

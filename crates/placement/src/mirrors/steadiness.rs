@@ -4,11 +4,12 @@
 //! find that out costs the item's leader a revocation for every router, which is enough to fill it. So a
 //! router first watches how often the values that it reads have changed, which costs no server anything.
 
-/// An own copy needs this many reads between changes. Derived: half as many again as pay for a write.
+/// An own copy needs this many reads between changes. Measured: with 3, hundreds of routers copied a
+/// written set and filled its leader (`journal/mirrors.md`).
 const READS_PER_CHANGE_MIN: f32 = 6.0;
 /// It needs this many more for each multiple of the least loudness. Guessed.
 const READS_PER_CHANGE_FOR_LOUDNESS: f32 = 3.0;
-/// A new router acts as if it had seen this many changes. Guessed: a few steady reads outweigh them.
+/// A new router acts as if it had seen this many changes. Guessed: a dozen steady reads outweigh them.
 const PRIOR_CHANGES: f32 = 2.0;
 /// The sums are halved at this many reads. Guessed: enough for a change in fifty reads to show.
 const WINDOW_READS: f32 = 1024.0;
