@@ -72,6 +72,10 @@ impl<'a> Calls<'a> {
         })
     }
 
+    pub fn has_written(&self) -> bool {
+        self.draft.borrow().as_ref().is_some_and(Draft::is_changed)
+    }
+
     /// What the script has made of its item, unless that must be dropped.
     pub fn finish(self, has_failed: bool) -> Result<Option<Draft<'a>>, Ending> {
         match (self.ending.take(), self.lack.take().filter(|_| has_failed)) {

@@ -66,7 +66,12 @@ fn try_run(script: &Script, item: Option<&Item>) -> Result<Ending, Ending> {
         })?;
         prepare(&lua, script, redis, [note_lack, note_error])?.call::<(bool, Value)>(function)
     });
-    let draft = calls.finish(!matches!(&result, Ok((true, value)) if !is_error_reply(value)))?;
+    let has_failed = match &result {
+        // With nothing to drop, the script's own error says more than ours would.
+        Ok((true, value)) => is_error_reply(value) && calls.has_written(),
+        _ => true,
+    };
+    let draft = calls.finish(has_failed)?;
     let mut outbox = Outbox::default();
     outbox.protocol = script.protocol;
     match result.map_err(stopped)? {

@@ -114,6 +114,12 @@ fn a_script_reaches_nothing_outside_and_leaves_nothing_behind() {
 }
 
 #[test]
+fn a_script_that_has_written_nothing_returns_the_error_of_an_unknown_command_as_it_is() {
+    let expected = "-ERR Unknown Redis command called from script";
+    assert_eq!(reply("return redis.pcall('nosuch')"), (expected.into(), false));
+}
+
+#[test]
 fn what_is_not_json_to_redis_either_can_be_caught() {
     let text = r"redis.call('SET', 'k', 1) return tostring(pcall(cjson.decode, '\128\4{'))";
     assert_eq!(reply(text), ("$5 false".into(), true));
