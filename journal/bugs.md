@@ -777,6 +777,14 @@ Found by review, and shown by `scripts_whose_replies_find_no_room_are_refused_an
 every budget: 30 connections took a gateway to 2.2 GB. A reply's size is known before the swap, so one that finds no room is now refused. In the runner, `cjson.decode` built a
 tree that Lua's limit didn't count, and sorted each object's names, so encoding it again gave another order than Redis. It now builds Lua's tables as it reads.
 
+## A table was pieced together from two transfers
+
+Found by review, and shown by three tests at the end of `crates/replica/tests/group/rejoining.rs`. It was there in 0.3. A page names its transfer only by a number, and two transfers could
+have the same one. The first page of the earlier was then joined to the rest of the later, so **the replica kept old values for good** and served them.
+The simplest way: a server is paused for 30 s just after it asks for the first page, its giver drops the transfer, and it asks again before it reads that page.
+The other two need a restart of either side, and a late message. A giver now never begins a number twice, each process numbers its transfers from a
+random start, and a pull is given up when the giver's token changes. The first of those needs a giver of 0.4.
+
 ## Open
 
 None is known.

@@ -331,9 +331,11 @@ It also judged each fault test that changed since `2557c3d`.
 ## The replicas, copies and routers of 0.4
 
 A reviewer who wrote none of it read all that changed since `a543db7` in `replica`, `node`, `cell`, `router`, `coordinator`, `server`, `wire`
-and `item`, and looked mostly at how the new parts meet. It found two faults, showed each with a failing test, and fixed both (`3dc498b`).
+and `item`, and looked mostly at how the new parts meet. It found three faults, showed each with a failing test, and fixed them.
 A [late answer from before a restart](bugs.md#an-answer-from-before-a-restart-vouched-for-a-stale-read) could vouch for a stale read, and a
 [candidate that had been paused](bugs.md#a-candidate-that-had-been-paused-waited-twice-as-long-again) could leave its cell without a leader for twice as long again.
+The first led to an older one of the same kind: a table could be [pieced together from two transfers](bugs.md#a-table-was-pieced-together-from-two-transfers).
+The simulation had met none of them: it neither pauses a server for so long nor delays the one message that matters.
 
 It found nothing in the leader's late syncs, applying before a sync, former holders, roll calls, waiting writes, refills, mirrors, relays, refusals,
 the automatic budget, or what is sent and applied beside 0.3. Those it only read, and then ran in a mix that no test uses: 7,000 seeds break no promise.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_store::{KEY_BYTES_MAX, Table, Ticket};
-use huddle_wire::replica::{Page, Position, Pull, Pulled};
+use huddle_wire::replica::{Incarnation, Page, Position, Pull, Pulled, Token};
 use huddle_wire::{Time, probe};
 
 use crate::Seat;
@@ -19,15 +19,12 @@ const ATTEMPTS_MAX: u32 = 8;
 /// The wait for an answer doubles this often, so that repeats don't flood a slow link. Guessed.
 const DOUBLINGS_MAX: u32 = 3;
 
-#[derive(Default)]
 pub(crate) struct Receiver {
     activity: Activity,
-    transfers_begun: u64,
+    last_transfer: u64,
 }
 
-#[derive(Default)]
 enum Activity {
-    #[default]
     Idle,
     Requesting(Request),
     /// The replacement is complete, and becomes the table when the disk reaches the ticket.
@@ -42,18 +39,25 @@ struct Request {
     pull: Pull,
     attempts: u32,
     due: Time,
+    /// The source's fencing token that it was first sent with.
+    token: Option<Token>,
 }
 
 /// What the replica must do for its receiver.
 pub(crate) enum Action {
     Send(Seat, Pull),
-    /// The source doesn't answer.
+    /// The source doesn't answer, or may have forgotten the transfer.
     GiveUp,
     /// The table is now a peer's, as of this entry.
     TableReplaced(Position),
 }
 
 impl Receiver {
+    /// A peer may answer an earlier process's pull with this one's token, so their numbers must differ.
+    pub fn new(first: Incarnation) -> Self {
+        Self { activity: Activity::Idle, last_transfer: first.0 / 2 }
+    }
+
     pub fn is_idle(&self) -> bool {
         matches!(self.activity, Activity::Idle)
     }
@@ -76,8 +80,8 @@ impl Receiver {
 
     pub fn request_table(&mut self, now: Time, source: Seat) {
         probe::hit("replica: it pulls a snapshot");
-        self.transfers_begun += 1;
-        self.request(now, source, Pull::Page { transfer: self.transfers_begun, number: 0 });
+        self.last_transfer += 1;
+        self.request(now, source, Pull::Page { transfer: self.last_transfer, number: 0 });
     }
 
     /// Drops the request, and the pages so far. A swap can't be cancelled, and is left to finish.
@@ -97,6 +101,7 @@ impl Receiver {
         synced: Ticket,
         table_is_full: bool,
         retry_wait: Duration,
+        token_of: impl Fn(Seat) -> Option<Token>,
     ) -> Option<Action> {
         match &mut self.activity {
             Activity::Swapping { ticket, applied } if synced >= *ticket => {
@@ -110,7 +115,12 @@ impl Receiver {
                 None
             }
             Activity::Requesting(request) if request.attempts == 0 || now >= request.due => {
-                if request.attempts == ATTEMPTS_MAX {
+                // A source with a new token may have restarted. It would begin the transfer again,
+                // while the first page of the old one may still be on its way.
+                let is_new_token = token_of(request.source)
+                    .is_some_and(|token| *request.token.get_or_insert(token) != token);
+                let would_restart = is_new_token && matches!(request.pull, Pull::Page { .. });
+                if request.attempts == ATTEMPTS_MAX || would_restart {
                     return Some(Action::GiveUp);
                 }
                 request.due = now + retry_wait * (1 << request.attempts.min(DOUBLINGS_MAX));
@@ -147,7 +157,8 @@ impl Receiver {
     }
 
     fn request(&mut self, now: Time, source: Seat, pull: Pull) {
-        self.activity = Activity::Requesting(Request { source, pull, attempts: 0, due: now });
+        self.activity =
+            Activity::Requesting(Request { source, pull, attempts: 0, due: now, token: None });
     }
 }
 

@@ -2,6 +2,9 @@
 //!
 //! Each peer has at most one [`Transfer`] here. The entries after its last view stay in the log
 //! until that peer has caught up, has gone quiet, or would make the log too large.
+//!
+//! Invariant: a transfer that has been dropped isn't begun again under its number. The peer might join
+//! its first page, which knows nothing of the writes since, to the later pages of the new one.
 
 use std::time::Duration;
 
@@ -19,6 +22,8 @@ const QUIET_MAX: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(crate) struct Sender {
     rebuilds: [Option<Rebuild>; 3],
+    /// The number of the last transfer begun for each peer.
+    last_begun: [Option<u64>; 3],
 }
 
 /// A peer that is being rebuilt from this replica.
@@ -110,6 +115,10 @@ impl Sender {
         self.rebuilds[peer] = None;
     }
 
+    pub fn forget_all(&mut self) {
+        self.rebuilds = Default::default();
+    }
+
     pub fn timeout(&self) -> Time {
         let ends = self.rebuilds.iter().flatten().map(|rebuild| rebuild.active_at + QUIET_MAX);
         ends.fold(Time::NEVER, Time::min)
@@ -139,8 +148,10 @@ impl Sender {
         source: Source<'_>,
     ) -> Option<Pulled> {
         let Source { now, config, table, applied, .. } = source;
-        let is_new = self.rebuilds[peer].as_ref().is_none_or(|it| it.transfer.number() < transfer);
+        let is_new = self.rebuilds[peer].as_ref().is_none_or(|it| it.transfer.number() < transfer)
+            && self.last_begun[peer] != Some(transfer);
         if is_new && number == 0 && !source.is_swapping_table {
+            self.last_begun[peer] = Some(transfer);
             // The other half is for the writes that pass the throttle.
             let allowed_bytes = config.pinned_log_bytes_max() / 2;
             self.rebuilds[peer] = Some(Rebuild {

@@ -41,7 +41,7 @@ impl Replica {
         self.phase = Phase::Unseated;
         self.leader_leases = None;
         self.follower_leases.drop_read_lease();
-        self.sender = Sender::default();
+        self.sender.forget_all();
         self.receiver.stop(&mut *self.table);
     }
 
@@ -183,7 +183,9 @@ impl Replica {
             return;
         }
         let (synced, table_is_full) = (self.table.synced(), self.table_is_full());
-        match self.receiver.poll(self.now, synced, table_is_full, self.config.timing.renew) {
+        let (retry_wait, token_of) =
+            (self.config.timing.renew, |source| self.fencing.outgoing_token(source));
+        match self.receiver.poll(self.now, synced, table_is_full, retry_wait, token_of) {
             Some(Action::Send(source, pull)) => self.send(source, Body::Pull(pull)),
             Some(Action::GiveUp) => self.give_up_receiving(),
             Some(Action::TableReplaced(applied)) => self.note_table_replaced(applied),
@@ -263,7 +265,7 @@ impl Replica {
         self.checkpoints = Checkpoints::new(applied.index);
         self.consensus.log_mut().restart_after(applied);
         // Peers that it was rebuilding would need the entries that have just been dropped.
-        self.sender = Sender::default();
+        self.sender.forget_all();
         self.restart_consensus();
         self.events.push_back(Event::TableReplaced);
     }

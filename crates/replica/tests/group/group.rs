@@ -238,6 +238,33 @@ impl Group {
         }
     }
 
+    /// Takes what the cuts have swallowed between two servers, as far as it is `wanted`, and drops the rest.
+    pub fn take_swallowed(
+        &mut self,
+        between: (usize, usize),
+        wanted: fn(&ReplicaMessage) -> bool,
+    ) -> Vec<Packet> {
+        self.swallowed.drain(..).filter(|it| (it.0, it.1) == between && wanted(&it.2)).collect()
+    }
+
+    /// Runs with a cut that lets all but the `lost` messages through, and returns those.
+    pub fn run_losing(
+        &mut self,
+        millis: u64,
+        between: (usize, usize),
+        lost: fn(&ReplicaMessage) -> bool,
+    ) -> Vec<Packet> {
+        let mut all_lost = Vec::new();
+        self.cuts.insert(between);
+        for _ in 0..millis {
+            self.run(1);
+            for packet in self.take_swallowed(between, |_| true) {
+                if lost(&packet.2) { all_lost.push(packet) } else { self.deliver(packet) }
+            }
+        }
+        all_lost
+    }
+
     fn post(&mut self, packet: Packet) {
         if self.cuts.contains(&(packet.0, packet.1)) {
             return self.swallowed.push(packet);

@@ -4,7 +4,7 @@
 use huddle_replica::READ_CHECK_TIMEOUT;
 use huddle_wire::replica::{Body, ReplicaMessage};
 
-use crate::group::{Group, Packet};
+use crate::group::Group;
 
 /// Whether a read that arrives at a server now may be answered in time.
 fn can_read(group: &mut Group, server: usize) -> bool {
@@ -96,39 +96,25 @@ fn a_late_answer_to_an_earlier_check_passes_no_later_one() {
     assert!(!can_read(&mut group, 2));
 }
 
-/// Takes what the cuts have swallowed between two servers, as far as it is `wanted`.
-fn take_swallowed(
-    group: &mut Group,
-    between: (usize, usize),
-    wanted: fn(&ReplicaMessage) -> bool,
-) -> Vec<Packet> {
-    group.swallowed.drain(..).filter(|it| (it.0, it.1) == between && wanted(&it.2)).collect()
-}
-
 #[test]
 fn an_answer_to_a_check_from_before_a_restart_passes_none_after_it() {
     let mut group = Group::started();
     group.cuts.insert((2, 1));
     group.begin_read(2);
     group.run(2);
-    let question = take_swallowed(&mut group, (2, 1), |_| true);
+    let question = group.take_swallowed((2, 1), |_| true);
 
     // Server 1 learns the new incarnation's token before that one's hello has fenced the question.
     group.start(2);
     group.begin_read(1);
-    for _ in 0..200 {
-        group.run(1);
-        let is_no_hello = |it: &ReplicaMessage| !matches!(it, ReplicaMessage::Hello { .. });
-        let packets = take_swallowed(&mut group, (2, 1), is_no_hello);
-        packets.into_iter().for_each(|packet| group.deliver(packet));
-    }
+    group.run_losing(200, (2, 1), |it| matches!(it, ReplicaMessage::Hello { .. }));
     group.cuts.insert((1, 2));
     question.into_iter().for_each(|packet| group.deliver(packet));
     group.run(2);
     let is_answer = |it: &ReplicaMessage| {
         matches!(it, ReplicaMessage::Linked { body: Body::LogEnd { .. }, .. })
     };
-    let answer = take_swallowed(&mut group, (1, 2), is_answer);
+    let answer = group.take_swallowed((1, 2), is_answer);
     assert_eq!(answer.len(), 1);
 
     group.heal();

@@ -1,5 +1,7 @@
 //! Servers that restart with their own disk, an old one or none, and servers that take over a seat.
 
+use huddle_wire::replica::{Body, Pull, Pulled, ReplicaMessage};
+
 use crate::group::Group;
 
 #[test]
@@ -248,4 +250,80 @@ fn waiting_for_both_peers_costs_only_while_one_is_away() {
 
     println!("rejoins {rejoins} ms, power loss {after_power_loss} ms, return {after_return} ms");
     assert!(rejoins < 50 && after_power_loss < 1000 && after_return < 1000);
+}
+
+fn is_pull(message: &ReplicaMessage) -> bool {
+    matches!(message, ReplicaMessage::Linked { body: Body::Pull(Pull::Page { .. }), .. })
+}
+
+fn is_page(message: &ReplicaMessage) -> bool {
+    matches!(message, ReplicaMessage::Linked { body: Body::Pulled(Pulled::Page(_)), .. })
+}
+
+fn is_hello(message: &ReplicaMessage) -> bool {
+    matches!(message, ReplicaMessage::Hello { .. })
+}
+
+/// Server 2 has just started on an empty disk, and will need the table of server 0.
+fn rebuilding() -> Group {
+    let mut group = Group::started();
+    group.write(500);
+    group.run(6000);
+    group.wipe(2);
+    group.start(2);
+    group
+}
+
+#[test]
+fn a_page_that_was_pulled_before_a_restart_is_no_part_of_a_transfer_after_it() {
+    let mut group = rebuilding();
+    let old_pull = group.run_losing(50, (2, 0), is_pull).remove(0);
+
+    // Server 0 learns the new incarnation's token before that one's hello has fenced the pull.
+    group.start(2);
+    group.run_losing(300, (2, 0), is_hello);
+    group.deliver(old_pull);
+    let old_page = group.run_losing(5, (0, 2), is_page).remove(0);
+    group.write(300);
+
+    group.heal();
+    let new_pull = group.run_losing(200, (2, 0), is_pull).remove(0);
+    group.deliver(old_page);
+    group.deliver(new_pull);
+    group.heal();
+    group.settle();
+}
+
+#[test]
+fn a_first_page_that_waited_out_a_long_pause_is_not_joined_to_later_ones() {
+    let mut group = rebuilding();
+    let old_page = group.run_losing(50, (0, 2), is_page).remove(0);
+    group.servers[2].paused = true;
+    group.write(300);
+    group.run(31_000);
+
+    // It asks again before it has read its socket.
+    group.heal();
+    group.servers[2].paused = false;
+    group.run(1);
+    group.deliver(old_page);
+    group.settle();
+}
+
+#[test]
+fn a_first_page_from_before_its_giver_restarted_is_not_joined_to_later_ones() {
+    let mut group = rebuilding();
+    let old_page = group.run_losing(50, (0, 2), is_page).remove(0);
+    group.servers[2].paused = true;
+    group.write(300);
+    group.run(6000);
+
+    // Server 2 learns its giver's new token before that one's hello has fenced the page.
+    group.start(0);
+    group.servers[2].paused = false;
+    group.run_losing(500, (0, 2), |it| is_hello(it) || is_page(it));
+    group.deliver(old_page);
+    group.run_losing(500, (0, 2), is_hello);
+    group.heal();
+    group.settle();
 }
