@@ -784,6 +784,13 @@ have the same one. The first page of the earlier was then joined to the rest of 
 The simplest way: a server is paused for 30 s just after it asks for the first page, its giver drops the transfer, and it asks again before it reads that page.
 The other two need a restart of either side, and a late message. A giver now never begins a number twice, each process numbers its transfers from a
 random start, and a pull is given up when the giver's token changes. The first of those needs a giver of 0.4.
+## A paused gateway held up all of a cell's writes
+
+Covered by `a_silent_holder_delays_no_write_to_another_item`. [The journal](loud-copies.md#a-holder-that-stutters) has the cause and the cure.
+
+## A reversed range of slots in a report
+
+Found by `fuzz_what_servers_send_each_other`. Counting its slots overflowed, which stopped a debug build of the coordinator. It now counts as empty.
 
 ## Open
 

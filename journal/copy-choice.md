@@ -18,7 +18,7 @@ each time. A copy saves that visit, but there are few copies, and a write must r
 
 Of the half visit that is left in `tallow`, 0.3 is stray items, which nothing can help.
 
-**Rejected on paper.** A router could judge alone, from the rent that it sees. But it would copy the
+**Rejected on paper,** and [taken up in 0.4](loud-copies.md) for loud sets. A router could judge alone, from the rent that it sees. But it would copy the
 items of every new set, and a copy hides its reads from the ledger, so the set would never gather.
 
 **A mistake that did just that.** For one commit (`cad2368`) an item at its own anchor counted as

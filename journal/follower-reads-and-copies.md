@@ -23,7 +23,7 @@ to the leader. At first it held the read back instead: [speed.md](speed.md) says
 The gate holds up the whole cell, not only the item. When a follower, or a router with a copy of a
 written item, dies, *all* of that cell's writes wait for the lease to run out: up to 0.6 s, once.
 Reads go on. Option 1 would have had the same wait for a dead follower, so the extra cost is only
-for dead routers.
+for dead routers. Since 0.4, [those delay only writes to their own keys](loud-copies.md#a-holder-that-stutters).
 
 ## How it was checked
 
