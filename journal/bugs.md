@@ -791,6 +791,10 @@ Covered by `a_silent_holder_delays_no_write_to_another_item`. [The journal](loud
 ## A reversed range of slots in a report
 
 Found by `fuzz_what_servers_send_each_other`. Counting its slots overflowed, which stopped a debug build of the coordinator. It now counts as empty.
+## A cell above its share moved keys that nobody had read
+
+Shown by `a_cell_above_its_share_evicts_cold_items_only_for_items_that_want_to_come`. The [bound on shares](shared-connections.md) counted as a lack of
+room, so a cell above it evicted cold keys at once, even those that an operator had just put there. It now does so only for items that want to come.
 
 ## Open
 

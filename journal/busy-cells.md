@@ -36,7 +36,7 @@ Switching the limit off is no cure: loud sets then fill single cells, and the mo
 - **The levels follow the mean** (`load_levels.rs`). When the mean is above 80% of the limit, the levels for gathering and shedding keep their
   places between the two. A cell at the mean can always gather, also when the load rises faster than the measure of CPU.
 - **Congestion is measured against the mean** in a busy cluster, in steps of 5%, so a new set takes the quietest of its four candidates.
-- **Levelling** (`ledger/levelling.rs`). A cell that is 30% busy and 12% above the mean gives one whole set a second to a quieter cell.
+- **Levelling** (`ledger/levelling.rs`). A cell that is at half of its limit and 12% above the mean gives one whole set a second to a quieter cell.
 
 The options are behind environment variables in the commit "Try ways to keep gathering and balance in a busy cluster". Each row is the mean of
 three seeds. *Slow* is the share of queries that waited over 20 ms. *Busiest* is the busiest cell's CPU, averaged over the run's second half.
@@ -80,7 +80,7 @@ order, on one build of 0.4 with the options above. Each entry is the p99 in ms, 
 | `K_COMF=0.42` | 8, 1.9 | 15, 2.2 | 14, 2.0 | 104, 2.1 | 279, 2.5 |
 
 A lower limit holds 20 ms a little longer, for a fifth more fan-out. These machines are full at 68% as seen from inside, so it
-would suit others less, and we kept 60%.
+would suit others less. We kept 60% at first; [copies of loud sets](loud-copies.md) later showed that 45% is better, which it now is.
 
 On `bazaar,scale=0.3,hours=2` the fan-out fell, and moves went on: at 11,400 a second, from 10.5 with 0.08 moves a query to 9.4 with 0.14.
 **Its p99 did not improve:** it was over 50 ms from 4,400 a second with either policy. In an earlier pair, nine in ten of the slow queries

@@ -43,7 +43,7 @@ and a change of traffic shows in that sixteenth. In the same runs:
 
 ## Uneven load
 
-[Levelling](busy-cells.md) moves whole sets from 30% of a server's CPU on. A server with two reading threads used to divide its CPU
+[Levelling](busy-cells.md) moves whole sets from half of the read limit on. A server with two reading threads used to divide its CPU
 by three, so it showed 67% while both were full. It now also counts those threads by themselves.
 
 ## What it costs, and what is left

@@ -16,6 +16,7 @@ impl Ledger {
         let is_bounded = reason == Reason::Gather || (reason == Reason::Evict && !is_relief);
         // One move may pass the share by a little, or a cell could never take the last of a set.
         if is_bounded && self.room.share.room_items() < tags.len().div_ceil(2) as i64 {
+            self.room.owed_items += if reason == Reason::Gather { tags.len() as u64 } else { 0 };
             return false;
         }
         let histories = tags.iter().map(|&tag| MoveHistory::of(tag));

@@ -25,6 +25,8 @@ const ROOMY_SURVEY_INTERVAL: Duration = Duration::from_secs(60);
 /// less.
 const HEADROOM_ITEMS: u64 = 256;
 const HEADROOM_PART: u64 = 100;
+/// The room that it keeps under its share. Derived: enough to admit the largest move.
+const SHARE_HEADROOM_ITEMS: i64 = 64;
 const BATCH_ITEMS_MAX: u64 = 256;
 /// A cell holds cold items if more than one in this many of a sample are cold.
 const COLD_ONE_IN: usize = 8;
@@ -35,7 +37,7 @@ const MISSED_READS_MIN: f32 = 4.0;
 
 #[derive(Debug, Default)]
 pub(super) struct Room {
-    /// Items admitted since room was last made.
+    /// Items admitted, or kept out by its share, since room was last made.
     pub owed_items: u64,
     pub holds_cold_items: bool,
     pub mean_item_bytes: u64,
@@ -50,10 +52,14 @@ pub(super) struct Room {
 impl Ledger {
     /// How many more items the cell could gather; less than zero if it is past that fill.
     pub(super) fn room_items(&self, holdings: &impl Holdings) -> i64 {
+        self.capacity_room_items(holdings).min(self.room.share.room_items())
+    }
+
+    fn capacity_room_items(&self, holdings: &impl Holdings) -> i64 {
         let limit_bytes = room_bytes(holdings.capacity_bytes(), Some(Reason::Gather));
         let free_bytes = i128::from(limit_bytes) - i128::from(holdings.bytes());
         let items = free_bytes.div_euclid(self.room.mean_item_bytes.max(1).into());
-        i64::try_from(items).unwrap_or(i64::MAX).min(self.room.share.room_items())
+        i64::try_from(items).unwrap_or(i64::MAX)
     }
 
     /// Now and then, finds how big the items are and whether many are cold. A few cold ones are
@@ -78,9 +84,15 @@ impl Ledger {
         let headroom = (capacity_items / HEADROOM_PART).clamp(1, HEADROOM_ITEMS);
         let queued = u64::from(self.prices_of(self.me).queued_items);
         let owed = std::mem::take(&mut self.room.owed_items).max(queued);
-        let wanted = match self.room_items(holdings) {
+        let wanted = match self.capacity_room_items(holdings) {
             over @ ..0 => over.unsigned_abs() + owed.min(headroom),
             room => owed.min(headroom.saturating_sub(room.unsigned_abs())),
+        };
+        // The share is no promise. Items that an operator put here stay until others want their place.
+        let lacking = SHARE_HEADROOM_ITEMS.saturating_sub(self.room.share.room_items()).max(0);
+        let (wanted, headroom) = match wanted {
+            0 => (owed.min(lacking.unsigned_abs()), headroom.min(SHARE_HEADROOM_ITEMS as u64)),
+            _ => (wanted, headroom),
         };
         if wanted > 0 && self.room.holds_cold_items {
             self.evict_cold(now, wanted.min(BATCH_ITEMS_MAX) as usize, headroom, holdings);

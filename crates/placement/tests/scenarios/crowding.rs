@@ -95,3 +95,14 @@ fn a_busy_cell_below_its_limit_gives_whole_sets_to_quieter_ones() {
     let left = sets.iter().filter(|set| toy.owner(set.start) == 0).count();
     assert!(left <= 3 && toy.moves == (6 - left) * 20, "{left} sets, {} moves", toy.moves);
 }
+
+#[test]
+fn a_cell_above_its_share_evicts_cold_items_only_for_items_that_want_to_come() {
+    let mut toy = Toy::new(4, [[0; 600].as_slice(), &[1; 5]].concat());
+    toy.tell_shares();
+    toy.wait(100);
+    assert_eq!(toy.moves, 0);
+
+    read_in_turn(&mut toy, std::slice::from_ref(&(580..605)), 3000);
+    assert_eq!(toy.fanout(580..605), 1);
+}

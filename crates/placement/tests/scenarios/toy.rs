@@ -83,6 +83,12 @@ impl Toy {
         self.settings.capacity_bytes = (items * ITEM_BYTES..).find(fits).unwrap();
     }
 
+    /// Tells each cell its even share of the items, as a coordinator does.
+    pub fn tell_shares(&mut self) {
+        let share_items = (self.items.len() / self.ledgers.len()) as u64;
+        self.ledgers.iter_mut().for_each(|ledger| ledger.set_share(share_items));
+    }
+
     pub fn owner(&self, item: usize) -> u16 {
         self.items[item].1.0
     }
