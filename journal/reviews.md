@@ -363,3 +363,24 @@ It also judged each fault test that changed.
 | four expectations of the independent audit | As exact. Each follows a documented change. |
 | the drills for syncs and for hints | Stricter, and as strict. |
 | the short audit counts no fan-out while a gateway's link is cut | A capture can't see what TCP holds back, so the old check was wrong. But **nothing there replaces it**, so `huddle audit`, whose proxies can, has to stay. |
+
+## Before 0.4: the gateway, scripts, items and backups
+
+A reviewer who wrote none of it read what had changed since `a543db7` in the gateway, the script runner, the item crate, the client library and the backup tools,
+and tried its suspicions on real clusters, beside Redis 7.0.
+
+What it found was in scripts and transactions, and [the list of bugs](bugs.md) has each. Limits that Redis doesn't have could leave a script half applied, and one of them
+left a set deleted. `unpack` could write beyond Lua's stack. A reply of a RESP3 type came back as an empty list. Scripts' replies were outside every budget. A transaction ran without a script
+that was too large, and an aborted one changed a setting. The reviewer wrote the fixes, and nobody else has read them. Its first changed the words of one error, which the comparison with Redis caught.
+
+It found nothing in 73,000 pipelined commands that mixed scripts, transactions, watches, sets and moves, compared with Redis. Nor did it in 90,000 increments by script,
+transaction and watch, while leaders were paused, a cell was drained and clients were killed: none was lost, doubled or out of order. No password showed in `MONITOR`, the slow log,
+`INFO` or the gateway's log. Sets survived a backup, a restore and an import, and each mixture of 0.3's and 0.4's gateways, clusters and tools either worked or failed with an error.
+Overload refusals beside transactions, and scripts on copied or mirrored keys, it only read.
+
+Three things are left. While an upgrade from 0.3 is under way, a command on a set makes the reads or writes that are pipelined with it `UNAVAILABLE` too. `SRANDMEMBER` with a large negative count
+builds its reply before it is charged: 100 such connections took a gateway to 1 GB at its peak. And Lua 5.1 is old C in a child process with few limits, which may hold more faults like that of `unpack`:
+run a gateway as an unprivileged user.
+
+It also ran the independent audit's short run: all 15 controls passed, and all 15 planted cases broke the promise named. That doesn't replace `huddle audit`, which alone asks every server
+whether it owns a key, delays packets, and counts fan-out while a gateway's link is cut.
