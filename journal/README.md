@@ -2,7 +2,7 @@
 
 One file for each key decision: the problem, the options with their numbers, why one won, and the
 wrong guesses. Figures belong to the commit at which they were taken; the current ones are in
-[BENCHMARKS.md](../BENCHMARKS.md), [placement](../docs/placement.md) and [sizing](../docs/sizing.md).
+[BENCHMARKS.md](../BENCHMARKS.md) and [the limits](../docs/limits.md), and the logs of runs in [docs/runs](../docs/runs/README.md).
 Where an option lost by argument and was never built, its entry says so.
 
 ## Placement

@@ -1,5 +1,5 @@
 #!/bin/bash
-# The runs behind BENCHMARKS.md. Each call makes one round, and appends it to results.jsonl.
+# The runs behind docs/runs/0.3-benchmarks.md. Each call makes one round, and appends it to results.jsonl.
 #
 #   release_figures.sh steady|tallow|bazaar SEED    399 servers on disk, against every rival
 #   release_figures.sh real SEED FILE               a real trace on 120 servers; the seed only names the round

@@ -1,0 +1,115 @@
+#!/usr/bin/env python3
+"""Plots the p99 against the offered rate, from climbing runs of `peak.py`, and prints their tables. Needs matplotlib.
+
+    scripts/peak_plot.py docs/runs/peak-48.txt docs/plots/peak.png
+
+A run with --twemproxy is Redis, one with a --program whose name ends in "old" is 0.3, and any other is this build.
+Runs of one system on one trace must have the same rate and times. A line is their median, and a band their range.
+"""
+
+import collections
+import re
+import shlex
+import statistics
+import sys
+from pathlib import Path
+
+import matplotlib.figure
+import peak
+
+HUDDLE, OLD, REDIS = "Huddle 0.4", "Huddle 0.3", "Redis behind twemproxy"
+STYLES = {
+    HUDDLE: {"color": "C0", "linewidth": 2.5},
+    REDIS: {"color": "C3", "linewidth": 2.5},
+    OLD: {"color": "grey", "linewidth": 1, "linestyle": "--"},
+}
+P99_LIMITS_MS = (10, 20, 50, 100)
+ROW = re.compile(r"\s*(\d+) s ([\d. ]+) \|")
+Step = collections.namedtuple("Step", "offered answered fanout p50 p99 p999 write_p99 failed moves")
+
+
+def read(lines):
+    """Each run's steps, by workload and system. Steps of the warm-up are left out."""
+    runs = collections.defaultdict(lambda: collections.defaultdict(list))
+    for line in lines:
+        if line.startswith("== "):
+            run, steps = peak.run_parser().parse_args(shlex.split(line[3:])), []
+            system = REDIS if run.twemproxy else OLD if (run.program or "").endswith("old") else HUDDLE
+            if run.climb:
+                runs[run.trace.removeprefix("builtin:").split(",")[0]][system].append(steps)
+        elif (row := ROW.match(line)) and int(row[1]) >= run.warmup:
+            offered = run.rate * (int(row[1]) + run.step / 2) / (run.warmup + run.seconds)
+            steps.append(Step(offered, *map(float, row[2].split())))
+    return runs
+
+
+def across(runs, field, choose=statistics.median):
+    """One figure for each step, from all runs."""
+    return [choose([getattr(step, field) for step in steps]) for steps in zip(*runs, strict=True)]
+
+
+def plot(workloads, path):
+    figure = matplotlib.figure.Figure(figsize=(10, 3.8), layout="constrained")
+    panels = figure.subplots(1, len(workloads), sharey=True, squeeze=False)[0]
+    for axes, (workload, systems) in zip(panels, workloads.items(), strict=True):
+        for system, style in STYLES.items():
+            runs = systems[system]
+            thousands = [rate / 1000 for rate in across(runs, "offered")]
+            axes.plot(thousands, across(runs, "p99"), label=system, **style)
+            band = across(runs, "p99", min), across(runs, "p99", max)
+            axes.fill_between(thousands, *band, color=style["color"], alpha=0.15, linewidth=0)
+        axes.set(title=workload, yscale="log", xlim=(0, None))
+        axes.yaxis.set_major_formatter("{x:,.0f}")
+        axes.grid(color="0.9")
+        axes.spines[["top", "right"]].set_visible(False)
+    panels[0].set_ylabel("p99 of reads, ms (lower is better)")
+    figure.supxlabel("thousands of queries offered a second", fontsize="medium")
+    figure.legend(*panels[0].get_legend_handles_labels(), loc="outside upper center", ncols=3, frameon=False)
+    figure.savefig(path, dpi=110)
+
+
+def rate_within(steps, limit_ms):
+    """The highest offered rate of a step whose p99 was within the limit, or zero."""
+    return max((step.offered for step in steps if step.p99 <= limit_ms), default=0)
+
+
+def spread(rates):
+    low, middle, high = (choose(rates) / 1000 for choose in (min, statistics.median, max))
+    return f"{middle:.1f} ({low:.1f} to {high:.1f})"
+
+
+def print_row(*cells):
+    print("|", " | ".join(cells), "|")
+
+
+def print_rates(workloads):
+    print_row("thousands a second", "", *(f"p99 within {limit} ms" for limit in P99_LIMITS_MS), "most answered")
+    print("|---" * (3 + len(P99_LIMITS_MS)) + "|")
+    for workload, systems in workloads.items():
+        for system in STYLES:
+            runs = systems[system]
+            rates = [[rate_within(steps, limit) for steps in runs] for limit in P99_LIMITS_MS]
+            rates.append([max(step.answered for step in steps) for steps in runs])
+            print_row(f"`{workload}`", system, *map(spread, rates))
+
+
+def print_steps(workload, systems):
+    print(f"\n{workload}: the median of each step, by the rate offered")
+    for system in STYLES:
+        print(f"  {system}")
+        for field in Step._fields:
+            print(f"    {field:10}", *(f"{figure:8.5g}" for figure in across(systems[system], field)))
+
+
+def main():
+    if len(sys.argv) != 3:
+        sys.exit(__doc__)
+    workloads = read(Path(sys.argv[1]).read_text().splitlines())
+    plot(workloads, sys.argv[2])
+    print_rates(workloads)
+    for workload, systems in workloads.items():
+        print_steps(workload, systems)
+
+
+if __name__ == "__main__":
+    main()
