@@ -335,7 +335,8 @@ and `item`, and looked mostly at how the new parts meet. It found three faults, 
 A [late answer from before a restart](bugs.md#an-answer-from-before-a-restart-vouched-for-a-stale-read) could vouch for a stale read, and a
 [candidate that had been paused](bugs.md#a-candidate-that-had-been-paused-waited-twice-as-long-again) could leave its cell without a leader for twice as long again.
 The first led to an older one of the same kind: a table could be [pieced together from two transfers](bugs.md#a-table-was-pieced-together-from-two-transfers).
-The simulation had met none of them: it neither pauses a server for so long nor delays the one message that matters.
+The simulation had met none of them. Its faults last 5 s at most, and each needs one particular message to be late or lost. After the fixes,
+2,800 runs of 100 s, with faults of 12 s and 65 s added by hand to `fault_span`, broke no promise.
 
 It found nothing in the leader's late syncs, applying before a sync, former holders, roll calls, waiting writes, refills, mirrors, relays, refusals,
 the automatic budget, or what is sent and applied beside 0.3. Those it only read, and then ran in a mix that no test uses: 7,000 seeds break no promise.
@@ -361,6 +362,7 @@ It also judged each fault test that changed.
 | `Survival` excuses two disks that haven't caught up | Right: that is the wait that the promises name. |
 | a surge must answer 70% of capacity | **Lowered from 80% after a failure, and restored.** All of 900 seeds pass. |
 | four expectations of the independent audit | As exact. Each follows a documented change. |
+| the audit's loud sets are written less often while fan-out is counted | The same faults and assertions. More of the counted queries now reach mirrors, and fewer meet a write. |
 | the drills for syncs and for hints | Stricter, and as strict. |
 | the short audit counts no fan-out while a gateway's link is cut | A capture can't see what TCP holds back, so the old check was wrong. But **nothing there replaces it**, so `huddle audit`, whose proxies can, has to stay. |
 
