@@ -4,7 +4,7 @@
 //! have been revoked or have expired. What an entry does is in `state`.
 
 use huddle_replica::Event;
-use huddle_wire::data::{Refusal, ReplyBody};
+use huddle_wire::data::ReplyBody;
 use huddle_wire::peer::CellMessage;
 use huddle_wire::{KeyHash, Time};
 
@@ -13,8 +13,7 @@ use crate::context::Context;
 use crate::hints::RecentItems;
 use crate::pending::Pending;
 use crate::proposal::Purpose;
-use crate::round::Round;
-use crate::state::{Applied, Command, State, Touched};
+use crate::state::{Applied, State};
 
 /// Applying stops after this much in one turn, so that a backlog doesn't hold up reads. A turn is
 /// one call of `Cell::advance`. Guessed.
@@ -38,40 +37,24 @@ impl Cell {
             match event {
                 Event::Send(to, message) => {
                     self.context.send(to, CellMessage::Replica(message));
-                    self.evidence.send(&mut self.context);
+                    self.traffic.evidence.send(&mut self.context);
                 }
                 Event::Truncated => self.pending = Pending::default(),
                 Event::TableReplaced => self.reload(now),
             }
         }
-        self.track_new_entries(now);
-    }
-
-    /// Marks the keys of new entries as pending, after which no copy of them is granted.
-    pub(crate) fn track_new_entries(&mut self, now: Time) {
-        let table = self.context.replica.table();
-        let prepare =
-            |index, command: &Command| self.context.fetching.prepare_entry(table, index, command);
-        for (index, touched) in self.pending.track(&self.context.replica, prepare) {
-            if let Touched::Items(items) = touched {
-                self.copies.hold_entry(now, &mut self.context, index, items);
-            }
-        }
+        self.writing().track_new_entries(now);
     }
 
     fn reload(&mut self, now: Time) {
         self.context.state = State::load(self.context.state.id, self.context.replica.table());
         self.pending = Pending::default();
         self.leader = None;
-        self.refuse_waiting();
-        self.context.round = Round::default();
-        self.recent = RecentItems::new(now);
+        self.writing().refuse_waiting();
+        self.context.abandon_round();
+        self.traffic.recent = RecentItems::new(now);
         self.feed.restart(self.context.replica.applied());
-        for (_, purpose) in std::mem::take(&mut self.context.proposals) {
-            if let Purpose::Write(requester) = purpose {
-                self.context.reply(requester, ReplyBody::Unknown);
-            }
-        }
+        self.context.abandon_proposals();
     }
 
     pub(crate) fn apply_entries(&mut self, now: Time) -> bool {
@@ -88,7 +71,7 @@ impl Cell {
             let Context { state, replica, .. } = &mut self.context;
             let applied = self.pending.take_command(&entry).map_or(Applied::Done, |command| {
                 items += command.items_moved();
-                self.meter.count_entry(&command);
+                self.traffic.meter.count_entry(&command);
                 state.apply(replica.table_mut(), entry.index, command, &mut arrived)
             });
             self.pending.applied(entry.index);
@@ -101,12 +84,12 @@ impl Cell {
                     let released =
                         self.context.state.outgoing.get(id).into_iter().flat_map(|it| &it.released);
                     for hash in released.map(|(key, _)| KeyHash::of(key)) {
-                        self.recent.forget(hash);
+                        self.traffic.recent.forget(hash);
                         self.feed.forget(hash);
                     }
                 }
             }
-            self.meter.work.items_arrived += arrived.len() as u64;
+            self.traffic.meter.work.items_arrived += arrived.len() as u64;
             for (hash, tag) in arrived.drain(..) {
                 self.feed.record(entry.index, hash);
                 if let Some(leader) = &mut self.leader {
@@ -124,19 +107,10 @@ impl Cell {
 
     /// Tells whoever proposed the entry just applied what it did.
     fn conclude(&mut self, now: Time, term: u64, index: u64, applied: Applied) {
-        // Terms never fall along a log, so what an earlier term proposed and is still waiting for
-        // will never be applied.
-        while let Some((_, purpose)) = self.context.proposals.pop_front_if(|(at, _)| at.term < term)
-        {
-            if let Purpose::Write(requester) = purpose {
-                self.context.refuse(requester, Refusal::NotLeader);
-            }
-        }
-        let own =
-            self.context.proposals.pop_front_if(|(at, _)| (at.term, at.index) == (term, index));
+        let own = self.context.conclude_proposal(term, index);
         let (context, leader) =
             (&mut self.context, self.leader.as_mut().filter(|it| it.term == term));
-        match (own.map(|(_, purpose)| purpose), applied, leader) {
+        match (own, applied, leader) {
             (Some(Purpose::Write(requester)), Applied::Written(outcomes), _) => {
                 self.turns.handle_outcomes(now, requester, &outcomes);
                 context.reply(requester, ReplyBody::Write(outcomes));

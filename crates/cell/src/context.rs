@@ -2,7 +2,7 @@
 //!
 //! It also has the helpers that propose entries and queue output. It decides nothing itself.
 //!
-//! Invariant: `proposals` is in the order of the log.
+//! Invariant: `proposals` is in the order of the log. Only this file changes it.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -29,13 +29,13 @@ pub(crate) struct Context {
     pub state: State,
     pub map: Arc<Map>,
     pub outbox: Outbox,
-    pub round: Round,
-    pub outputs: VecDeque<Output>,
+    round: Round,
+    outputs: VecDeque<Output>,
     pub fetching: Fetching,
     /// This replica's entries that aren't applied yet, in order. The replica bounds them.
-    pub proposals: VecDeque<(Position, Purpose)>,
+    proposals: VecDeque<(Position, Purpose)>,
     /// Whether the replica has been handed an entry since it last advanced.
-    pub has_proposed: bool,
+    has_proposed: bool,
     /// How busy this server has lately been, in thousandths.
     pub load: u32,
 }
@@ -58,10 +58,66 @@ impl Context {
     }
 
     pub fn propose(&mut self, command: &Command, purpose: Purpose) -> Result<(), ProposeError> {
-        let position = self.replica.propose(command.encode())?;
+        let position = self.propose_untracked(command)?;
         self.proposals.push_back((position, purpose));
-        self.has_proposed = true;
         Ok(())
+    }
+
+    /// Proposes an entry whose outcome nobody is to be told.
+    pub fn propose_untracked(&mut self, command: &Command) -> Result<Position, ProposeError> {
+        let position = self.replica.propose(command.encode())?;
+        self.has_proposed = true;
+        Ok(position)
+    }
+
+    /// Whether an entry has been proposed since [`Self::take_has_proposed`] was last called.
+    pub fn has_proposed(&self) -> bool {
+        self.has_proposed
+    }
+
+    pub fn take_has_proposed(&mut self) -> bool {
+        std::mem::take(&mut self.has_proposed)
+    }
+
+    /// Why each of this replica's unapplied entries was proposed.
+    pub fn proposals(&self) -> impl ExactSizeIterator<Item = &Purpose> {
+        self.proposals.iter().map(|(_, purpose)| purpose)
+    }
+
+    /// Notes that an entry has been applied. Returns its purpose, if this replica proposed it.
+    pub fn conclude_proposal(&mut self, term: u64, index: u64) -> Option<Purpose> {
+        // Terms never fall along a log, so what an earlier term proposed and is still waiting for
+        // will never be applied.
+        while let Some((_, purpose)) = self.proposals.pop_front_if(|(at, _)| at.term < term) {
+            if let Purpose::Write(requester) = purpose {
+                self.refuse(requester, Refusal::NotLeader);
+            }
+        }
+        let own = self.proposals.pop_front_if(|(at, _)| (at.term, at.index) == (term, index));
+        own.map(|(_, purpose)| purpose)
+    }
+
+    /// The table has been replaced, so what became of this replica's entries can't be known.
+    pub fn abandon_proposals(&mut self) {
+        for (_, purpose) in std::mem::take(&mut self.proposals) {
+            if let Purpose::Write(requester) = purpose {
+                self.reply(requester, ReplyBody::Unknown);
+            }
+        }
+    }
+
+    /// Drops the steps that have not been proposed.
+    pub fn abandon_round(&mut self) {
+        self.round = Round::default();
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// When the replica, the round or the outbox is next due.
+    pub fn poll_timeout(&self) -> Time {
+        self.replica.poll_timeout().min(self.round.poll_timeout()).min(self.outbox.poll_timeout())
     }
 
     /// Adds a step of a move to the round.

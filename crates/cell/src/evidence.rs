@@ -30,7 +30,7 @@ impl Evidence {
     pub fn record(
         &mut self,
         now: Time,
-        leader: &mut Option<Leader>,
+        leader: Option<&mut Leader>,
         summary: Option<&Summary>,
         served: Vec<KeyHash>,
     ) {
@@ -48,7 +48,7 @@ impl Evidence {
     }
 
     /// Counts items as load, without showing their queries to the ledger.
-    pub fn count(&mut self, leader: &mut Option<Leader>, items: u64) {
+    pub fn count(&mut self, leader: Option<&mut Leader>, items: u64) {
         self.items_served += items;
         match leader {
             Some(leader) => leader.ledger.served(items),

@@ -23,12 +23,11 @@ use std::time::Duration;
 use huddle_replica::Position;
 use huddle_wire::data::{Edit, Read, Write};
 use huddle_wire::planted::{self, Bug};
-use huddle_wire::{Time, UnixMillis, probe};
+use huddle_wire::{Time, UnixMillis, WallClock, probe};
 
-use crate::Cell;
 use crate::context::Context;
 use crate::proposal::Requester;
-use crate::state::Command;
+use crate::state::{Command, State};
 
 /// Guessed: applying so many deletes takes about as long as a large query.
 const SWEEP_KEYS_MAX: usize = 128;
@@ -48,20 +47,21 @@ pub(crate) struct Expiry {
 }
 
 #[derive(Debug)]
-struct HeldRead {
+pub(crate) struct HeldRead {
     /// The entry that deletes its due items.
     entry: Position,
-    requester: Requester,
-    read: Read,
+    pub requester: Requester,
+    pub read: Read,
     /// The read is judged by this time again, so that it finds no further items due.
-    wall_time: UnixMillis,
+    pub wall_time: UnixMillis,
 }
 
-impl Cell {
+impl Expiry {
     /// Has the items at the positions `due` of a read deleted. It takes the read, to be answered
-    /// afterwards, unless this replica doesn't lead or holds too many.
-    pub(crate) fn hold_read(
+    /// afterwards, unless too many are held. Only a leader may call it.
+    pub fn hold_read(
         &mut self,
+        context: &mut Context,
         wall_time: UnixMillis,
         requester: Requester,
         read: &Read,
@@ -73,54 +73,49 @@ impl Cell {
             proof: lookup.proof,
             edit: Edit::Run(Vec::new()),
         });
-        if self.leader.is_none() || self.expiry.held.len() >= HELD_READS_MAX {
+        if self.held.len() >= HELD_READS_MAX {
             return false;
         }
-        let Some(entry) = propose(&mut self.context, writes.collect(), wall_time) else {
+        let Some(entry) = propose(context, writes.collect(), wall_time) else {
             return false;
         };
         probe::hit("cell: a read waited for an item to expire");
-        self.expiry.held.push_back(HeldRead { entry, requester, read: read.clone(), wall_time });
+        self.held.push_back(HeldRead { entry, requester, read: read.clone(), wall_time });
         true
     }
 
-    /// Answers the held reads whose delete has been applied, and sweeps if it is time to.
-    pub(crate) fn advance_expiry(&mut self, now: Time) {
-        let (applied, term) =
-            (self.context.replica.applied(), self.leader.as_ref().map(|it| it.term));
+    /// Takes the held reads whose delete has been applied, or never will be. `term` is the one in
+    /// which this replica leads, if it does.
+    #[must_use]
+    pub fn release_reads(&mut self, applied: u64, term: Option<u64>) -> Vec<HeldRead> {
         let is_over = |entry: Position| entry.index <= applied || Some(entry.term) != term;
-        while let Some(held) = self.expiry.held.pop_front_if(|held| is_over(held.entry)) {
-            self.read_again(now, held.wall_time, held.requester, &held.read);
-        }
-        self.expiry.sweeping.take_if(|entry| is_over(*entry));
-        if self.sweep_at() <= now {
-            self.sweep(now);
-        }
+        self.sweeping.take_if(|entry| is_over(*entry));
+        std::iter::from_fn(|| self.held.pop_front_if(|held| is_over(held.entry))).collect()
     }
 
-    /// When the next sweep is due.
-    pub(crate) fn sweep_at(&self) -> Time {
-        if self.leader.is_none()
-            || self.expiry.sweeping.is_some()
-            || planted::is_on(Bug::NeverSweep)
-        {
+    /// When the next sweep is due, if this replica leads.
+    pub fn sweep_at(&self, state: &State, wall_clock: WallClock) -> Time {
+        if self.sweeping.is_some() || planted::is_on(Bug::NeverSweep) {
             return Time::NEVER;
         }
-        let soonest = self.context.state.expiry_floor.expires_at;
-        self.wall_clock.when(soonest.plus(1)).max(self.expiry.next_sweep_at)
+        let soonest = state.expiry_floor.expires_at;
+        wall_clock.when(soonest.plus(1)).max(self.next_sweep_at)
     }
 
-    fn sweep(&mut self, now: Time) {
-        let (context, wall_time) = (&mut self.context, self.wall_clock.at(now));
+    /// Has a batch of due items deleted, if it is time to. Only a leader may call it.
+    pub fn sweep_if_due(&mut self, now: Time, context: &mut Context, wall_clock: WallClock) {
+        if now < self.sweep_at(&context.state, wall_clock) {
+            return;
+        }
+        let wall_time = wall_clock.at(now);
         let keys = context.state.due_keys(context.replica.table(), wall_time, SWEEP_KEYS_MAX);
         let is_full = keys.len() == SWEEP_KEYS_MAX;
         if !keys.is_empty() {
             let expire = |key| Write { key, proof: None, edit: Edit::Run(Vec::new()) };
-            self.expiry.sweeping =
-                propose(context, keys.into_iter().map(expire).collect(), wall_time);
+            self.sweeping = propose(context, keys.into_iter().map(expire).collect(), wall_time);
         }
-        let hurries = is_full && self.expiry.sweeping.is_some();
-        self.expiry.next_sweep_at = if hurries { now } else { now + SWEEP_INTERVAL };
+        let hurries = is_full && self.sweeping.is_some();
+        self.next_sweep_at = if hurries { now } else { now + SWEEP_INTERVAL };
     }
 }
 
@@ -128,7 +123,5 @@ impl Cell {
 /// Returns the entry's place, if the log took it.
 fn propose(context: &mut Context, writes: Vec<Write>, wall_time: UnixMillis) -> Option<Position> {
     let command = Command::Write { writes, room_bytes: 0, wall_time };
-    let position = context.replica.propose(command.encode()).ok()?;
-    context.has_proposed = true;
-    Some(position)
+    context.propose_untracked(&command).ok()
 }

@@ -46,14 +46,13 @@ impl Cell {
             items: totals.items,
             moved: totals.permits.moved_total,
             open_moves: open_moves as u32,
-            items_served: self.evidence.items_served,
+            items_served: self.traffic.evidence.items_served,
         }
     }
 
     /// Whether a client's write is still waiting for its answer.
     pub fn owes_answers(&self) -> bool {
-        let is_write = |(_, purpose): &_| matches!(purpose, Purpose::Write(_));
-        self.context.proposals.iter().any(is_write)
+        self.context.proposals().any(|purpose| matches!(purpose, Purpose::Write(_)))
     }
 
     /// What this replica holds for `key`.

@@ -115,20 +115,18 @@ use huddle_wire::peer::{CellMessage, Output};
 use huddle_wire::{CellId, ConnectionId, Map, RequestId, ServerId, Time, WallClock, probe};
 
 use context::Context;
-use copies::{Change, Copies, Refills, Waiting};
-use evidence::Evidence;
+use copies::{Change, Copies};
 use expiry::Expiry;
 use feed::Feed;
-use hints::RecentItems;
 pub use inspect::Inspection;
 use leader::Leader;
-use meter::Meter;
 use pending::Pending;
 use proposal::Requester;
 use reachability::Reachability;
-use reading::{Advised, WaitingReads};
 pub use reading::{Reader, Served, WaitCounts};
-use round::Round;
+use reading::{Reading, Traffic, WaitingReads};
+use turns::Turns;
+use writing::Writing;
 
 /// Which replica this is.
 #[derive(Clone, Copy, Debug)]
@@ -146,16 +144,11 @@ pub struct CellConfig {
 pub struct Cell {
     context: Context,
     pending: Pending,
-    turns: turns::Turns,
+    turns: Turns,
     copies: Copies,
-    waiting: Waiting,
-    refills: Refills,
     feed: Feed,
-    recent: RecentItems,
-    advised: Advised,
+    traffic: Traffic,
     waiting_reads: WaitingReads,
-    evidence: Evidence,
-    meter: Meter,
     expiry: Expiry,
     wall_clock: WallClock,
     reachability: Reachability,
@@ -172,16 +165,11 @@ impl Cell {
         let mut cell = Self {
             feed: Feed::new(replica.applied()),
             context: Context::new(config, replica, map.clone()),
-            recent: RecentItems::new(now),
-            advised: Advised::default(),
+            traffic: Traffic::new(now),
             waiting_reads: WaitingReads::default(),
             pending: Pending::default(),
-            turns: turns::Turns::default(),
+            turns: Turns::default(),
             copies: Copies::default(),
-            waiting: Waiting::default(),
-            refills: Refills::default(),
-            evidence: Evidence::default(),
-            meter: Meter::default(),
             expiry: Expiry::default(),
             wall_clock: WallClock::default(),
             reachability: Reachability::default(),
@@ -223,7 +211,7 @@ impl Cell {
                 context.outbox.heard(cell, sender);
                 messages.into_iter().for_each(|it| leader.handle_move(now, context, cell, it));
                 for (items, step, pace) in leader.deciding.take_new_releases() {
-                    self.change_after_revoking(now, items, Change::Release(step, pace));
+                    self.writing().change_after_revoking(now, items, Change::Release(step, pace));
                 }
             }
             (message @ CellMessage::Move { sender, .. }, None) if sender == from => {
@@ -231,7 +219,7 @@ impl Cell {
             }
             (CellMessage::Evidence { queries, items_served }, Some(leader)) => {
                 leader.ledger.served(items_served);
-                self.meter.work.items_observed += items_served.min(u32::MAX.into());
+                self.traffic.meter.work.items_observed += items_served.min(u32::MAX.into());
                 evidence::decode(&queries, |summary, items| {
                     leader.ledger.observe(now, summary, items)
                 });
@@ -242,7 +230,8 @@ impl Cell {
                 leader.direct(now, directive);
             }
             (CellMessage::LeaderUnreachable { silent_for }, Some(_)) => {
-                self.handle_complaint(now, from, self.context.config.me, silent_for);
+                let me = context.config.me;
+                self.reachability.handle_complaint(now, context, from, me, silent_for);
             }
             (CellMessage::Move { .. }, _) | (_, None) => {}
         }
@@ -257,9 +246,9 @@ impl Cell {
             _ if request.cell != self.context.state.id => {
                 self.context.refuse(requester, Refusal::WrongCell)
             }
-            RequestBody::Read(read) => self.read(now, requester, read),
-            RequestBody::Write(writes) => self.write(now, requester, writes),
-            RequestBody::List(list) => self.list(now, requester, list),
+            RequestBody::Read(read) => self.reading().read(now, requester, read),
+            RequestBody::Write(writes) => self.writing().write(now, requester, writes),
+            RequestBody::List(list) => listing::list(now, &mut self.context, requester, list),
             RequestBody::Mirror(_) => self.context.refuse(requester, Refusal::Invalid),
         }
     }
@@ -280,17 +269,20 @@ impl Cell {
                 context.notify(connection, Notice::Subscribers(self.feed.subscriber_count()));
             }
             (Control::GetHints { list, from }, _) => {
-                context.notify(connection, hints::page(context, &self.recent, list, from));
+                context.notify(connection, hints::page(context, &self.traffic.recent, list, from));
             }
             (Control::Revoked { router, stamp }, _) => self.copies.confirm(now, router, stamp),
             (Control::LeaderUnreachable { leader, silent_for }, _) => {
-                self.handle_complaint(now, self.context.config.me, leader, silent_for);
+                let me = context.config.me;
+                self.reachability.handle_complaint(now, context, me, leader, silent_for);
             }
             (Control::RenewCopies { router, asked_at }, Some(_)) => {
                 let times = (now, self.wall_clock.at(now));
                 self.copies.renew(times, context, connection, router, asked_at);
             }
-            (Control::Refill { router, keys }, Some(_)) => self.refills.add(router, keys),
+            (Control::Refill { router, keys }, Some(_)) => {
+                self.copies.request_refills(router, keys)
+            }
             (Control::GetClusterPrices, Some(leader)) => {
                 context.notify(connection, Notice::ClusterPrices(leader.prices()));
             }
@@ -321,28 +313,25 @@ impl Cell {
     /// when the disk has made progress.
     pub fn advance(&mut self, now: Time) {
         self.context.replica.set_table_bytes(self.context.state.totals.bytes);
-        self.advance_turns(now);
-        self.advance_waiting(now);
-        let shares_write = std::mem::take(&mut self.context.has_proposed);
+        self.writing().advance(now);
+        let shares_write = self.context.take_has_proposed();
         self.context.end_round_if_due(now, shares_write);
         self.advance_replica(now);
         let applied_any = self.apply_entries(now);
         self.follow_role(now);
-        self.advance_waiting_reads(now);
-        self.advance_expiry(now);
-        self.advance_refills(now);
+        self.reading().advance(now);
         if let Some(leader) = &mut self.leader {
-            leader.backpressure.note_served(now, self.evidence.items_served);
+            leader.backpressure.note_served(now, self.traffic.evidence.items_served);
             leader.advance(now, &mut self.context);
         }
         self.context.end_round_if_due(now, false);
         self.context.flush_outbox(now);
-        if std::mem::take(&mut self.context.has_proposed) || applied_any {
+        if self.context.take_has_proposed() || applied_any {
             self.advance_replica(now);
         }
         let replica = &self.context.replica;
         self.reachability.note_progress(now, replica.applied(), replica.last_index());
-        if !self.waiting.is_empty() {
+        if self.copies.has_waiting_changes() {
             self.reachability.note_excuse(now);
         }
         self.feed.advance(now, &mut self.context);
@@ -350,7 +339,7 @@ impl Cell {
 
     /// The next thing to send.
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.context.outputs.pop_front()
+        self.context.poll_output()
     }
 
     /// What to read from the disk, on another thread, before the cell can get on with some
@@ -369,15 +358,14 @@ impl Cell {
         if self.has_backlog {
             return Time::ZERO;
         }
-        (self.context.replica.poll_timeout())
+        let sweep_at = || self.expiry.sweep_at(&self.context.state, self.wall_clock);
+        (self.context.poll_timeout())
             .min(self.leader.as_ref().map_or(Time::NEVER, Leader::poll_timeout))
             .min(self.copies.poll_timeout())
             .min(self.waiting_reads.poll_timeout())
             .min(self.feed.poll_timeout())
-            .min(self.sweep_at())
+            .min(if self.leader.is_some() { sweep_at() } else { Time::NEVER })
             .min(self.turns.poll_timeout())
-            .min(self.context.round.poll_timeout())
-            .min(self.context.outbox.poll_timeout())
     }
 
     /// Which cell this is a replica of.
@@ -400,12 +388,36 @@ impl Cell {
         self.context.replica
     }
 
+    fn reading(&mut self) -> Reading<'_> {
+        Reading {
+            context: &mut self.context,
+            pending: &self.pending,
+            waiting_reads: &mut self.waiting_reads,
+            expiry: &mut self.expiry,
+            copies: &mut self.copies,
+            leader: self.leader.as_mut(),
+            traffic: &mut self.traffic,
+            wall_clock: self.wall_clock,
+        }
+    }
+
+    fn writing(&mut self) -> Writing<'_> {
+        Writing {
+            context: &mut self.context,
+            turns: &mut self.turns,
+            copies: &mut self.copies,
+            pending: &mut self.pending,
+            leader: self.leader.as_mut(),
+            wall_clock: self.wall_clock,
+        }
+    }
+
     fn follow_role(&mut self, now: Time) {
         let replica = &self.context.replica;
         let term = replica.leads().then(|| replica.term());
         if self.leader.as_ref().map(|leader| leader.term) != term {
-            self.context.round = Round::default();
-            self.refuse_waiting();
+            self.context.abandon_round();
+            self.writing().refuse_waiting();
             self.leader = term.map(|term| Leader::new(now, term, &self.context));
         }
     }

@@ -15,7 +15,7 @@ use huddle_wire::limits::FRAME_BYTES_MAX;
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{KeyHash, SlotRange, Time};
 
-use crate::Cell;
+use crate::context::Context;
 use crate::proposal::Requester;
 use crate::state::{Header, Section, SlotRole, scan_keys};
 
@@ -25,50 +25,49 @@ const PAGE_RECORDS_MAX: usize = 1024;
 /// leaves a quarter of the frame for lengths and headers.
 const COLLIDING_BYTES_MAX: usize = FRAME_BYTES_MAX / 4 * 3;
 
-impl Cell {
-    pub(crate) fn list(&mut self, now: Time, requester: Requester, list: List) {
-        let body = self.listing(now, list).unwrap_or_else(ReplyBody::Refused);
-        self.context.reply(requester, body);
-    }
+/// Answers a request for one page.
+pub(crate) fn list(now: Time, context: &mut Context, requester: Requester, list: List) {
+    let body = listing(now, context, list).unwrap_or_else(ReplyBody::Refused);
+    context.reply(requester, body);
+}
 
-    fn listing(&self, now: Time, list: List) -> Result<ReplyBody, Refusal> {
-        let from = list.from.first_hash().ok_or(Refusal::Invalid)?;
-        // A follower may not have applied the entry that created a key.
-        if !self.context.replica.leads() {
-            return Err(Refusal::NotLeader);
-        }
-        if !self.context.replica.may_read(now) {
-            return Err(Refusal::NotReady);
-        }
-        let slots = &self.context.state.slots;
-        let run = slots.held().map(|(run, _)| run).find(|run| run.contains(from.slot()));
-        Ok(ReplyBody::List(match (run, slots.role(from.slot())) {
-            (Some(run), _) => Ok(self.page(list, from, run)?),
-            (None, Some(SlotRole::GoneTo(cell))) => Err(Redirect::HomeMoved(cell)),
-            (None, _) => Err(Redirect::AskHome),
-        }))
+fn listing(now: Time, context: &Context, list: List) -> Result<ReplyBody, Refusal> {
+    let from = list.from.first_hash().ok_or(Refusal::Invalid)?;
+    // A follower may not have applied the entry that created a key.
+    if !context.replica.leads() {
+        return Err(Refusal::NotLeader);
     }
+    if !context.replica.may_read(now) {
+        return Err(Refusal::NotReady);
+    }
+    let slots = &context.state.slots;
+    let run = slots.held().map(|(run, _)| run).find(|run| run.contains(from.slot()));
+    Ok(ReplyBody::List(match (run, slots.role(from.slot())) {
+        (Some(run), _) => Ok(page(context, list, from, run)?),
+        (None, Some(SlotRole::GoneTo(cell))) => Err(Redirect::HomeMoved(cell)),
+        (None, _) => Err(Redirect::AskHome),
+    }))
+}
 
-    fn page(&self, list: List, from: KeyHash, run: SlotRange) -> Result<Page, Refusal> {
-        let last_hash = KeyHash(u64::from(run.last.0) << 48 | u64::MAX >> 16);
-        let mut page = Page { keys: Vec::new(), next: Cursor(Cursor::of(last_hash).0 + 1) };
-        let (mut records, mut key_bytes, mut previous) = (0, 0, None);
-        scan_keys(self.context.replica.table(), Section::Records, from, |key, head| {
-            let cursor = Cursor::of(key.hash);
-            let is_full = page.keys.len() >= list.count as usize || records >= PAGE_RECORDS_MAX;
-            if cursor >= page.next || (is_full && previous.is_some_and(|it| it < cursor)) {
-                page.next = page.next.min(cursor);
-                return false;
-            }
-            let is_skipped =
-                planted::is_on(Bug::ScanSkipsPointers) && Header::decode(head).owned().is_none();
-            if list.database.is_none_or(|it| it == Database::of(key.bytes)) && !is_skipped {
-                page.keys.push(Bytes::copy_from_slice(key.bytes));
-                key_bytes += key.bytes.len();
-            }
-            (records, previous) = (records + 1, Some(cursor));
-            key_bytes <= COLLIDING_BYTES_MAX
-        });
-        if key_bytes <= COLLIDING_BYTES_MAX { Ok(page) } else { Err(Refusal::Invalid) }
-    }
+fn page(context: &Context, list: List, from: KeyHash, run: SlotRange) -> Result<Page, Refusal> {
+    let last_hash = KeyHash(u64::from(run.last.0) << 48 | u64::MAX >> 16);
+    let mut page = Page { keys: Vec::new(), next: Cursor(Cursor::of(last_hash).0 + 1) };
+    let (mut records, mut key_bytes, mut previous) = (0, 0, None);
+    scan_keys(context.replica.table(), Section::Records, from, |key, head| {
+        let cursor = Cursor::of(key.hash);
+        let is_full = page.keys.len() >= list.count as usize || records >= PAGE_RECORDS_MAX;
+        if cursor >= page.next || (is_full && previous.is_some_and(|it| it < cursor)) {
+            page.next = page.next.min(cursor);
+            return false;
+        }
+        let is_skipped =
+            planted::is_on(Bug::ScanSkipsPointers) && Header::decode(head).owned().is_none();
+        if list.database.is_none_or(|it| it == Database::of(key.bytes)) && !is_skipped {
+            page.keys.push(Bytes::copy_from_slice(key.bytes));
+            key_bytes += key.bytes.len();
+        }
+        (records, previous) = (records + 1, Some(cursor));
+        key_bytes <= COLLIDING_BYTES_MAX
+    });
+    if key_bytes <= COLLIDING_BYTES_MAX { Ok(page) } else { Err(Refusal::Invalid) }
 }

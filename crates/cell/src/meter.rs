@@ -30,6 +30,15 @@ impl Meter {
         self.work.items_observed += if leads { items } else { 0 };
     }
 
+    fn note_cpu_time(&mut self, now: Time, cpu: CpuTime, leads: bool) {
+        if let Some(earlier) = self.latest.replace(Usage { at: now, cpu, work: self.work, leads }) {
+            let seconds = (now - earlier.at).as_secs_f32().max(1e-6);
+            let busy_seconds = cpu.busy_micros.saturating_sub(earlier.cpu.busy_micros) as f32 / 1e6;
+            let weight = 1.0 - (-seconds / LOAD_SECONDS).exp();
+            self.utilization += (busy_seconds / seconds - self.utilization) * weight;
+        }
+    }
+
     pub fn count_entry(&mut self, command: &Command) {
         if let Command::Write { writes, .. } = command {
             self.work.write_entries += 1;
@@ -53,19 +62,12 @@ pub(crate) fn value_bytes(answers: &[Answer]) -> u64 {
 impl Cell {
     /// Takes a reading of the server's CPU clocks.
     pub fn handle_cpu_time(&mut self, now: Time, cpu: CpuTime) {
-        let (work, leads) = (self.meter.work, self.leader.is_some());
-        let meter = &mut self.meter;
-        if let Some(earlier) = meter.latest.replace(Usage { at: now, cpu, work, leads }) {
-            let seconds = (now - earlier.at).as_secs_f32().max(1e-6);
-            let busy_seconds = cpu.busy_micros.saturating_sub(earlier.cpu.busy_micros) as f32 / 1e6;
-            let weight = 1.0 - (-seconds / LOAD_SECONDS).exp();
-            meter.utilization += (busy_seconds / seconds - meter.utilization) * weight;
-            self.context.load = (meter.utilization * 1000.0) as u32;
-        }
+        self.traffic.meter.note_cpu_time(now, cpu, self.leader.is_some());
+        self.context.load = (self.traffic.meter.utilization * 1000.0) as u32;
     }
 
     /// The latest such reading, with the work done until then.
     pub fn usage(&self) -> Option<Usage> {
-        self.meter.latest
+        self.traffic.meter.latest
     }
 }

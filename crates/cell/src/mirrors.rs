@@ -16,7 +16,7 @@ impl Cell {
                 MirrorAnswer::Value(value) => Some(value.len() as u64),
                 MirrorAnswer::Missing | MirrorAnswer::Declined => None,
             });
-            self.meter.count_reads(1, sizes.clone().count() as u64, sizes.sum(), false);
+            self.traffic.meter.count_reads(1, sizes.clone().count() as u64, sizes.sum(), false);
         }
         self.context.reply(Requester { connection, id }, body);
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use huddle_wire::peer::CellMessage;
 use huddle_wire::{ServerId, Time, probe};
 
-use crate::Cell;
+use crate::context::Context;
 
 /// A leader without a request for this long may be cut off from every router. Derived: a little
 /// less than a router waits before it complains.
@@ -68,28 +68,26 @@ impl Reachability {
         };
         self.handed_over_at.is_none_or(|at| now - at >= interval)
     }
-}
 
-impl Cell {
     /// A router has told `recipient`, which may be this server, that `leader` doesn't answer it.
-    pub(crate) fn handle_complaint(
+    pub fn handle_complaint(
         &mut self,
         now: Time,
+        context: &mut Context,
         recipient: ServerId,
         leader: ServerId,
         silent_for: Duration,
     ) {
-        let (me, replica) = (self.context.config.me, &mut self.context.replica);
-        if replica.leader() != Some(leader) {
+        if context.replica.leader() != Some(leader) {
             return;
         }
-        if leader != me {
-            return self.context.send(leader, CellMessage::LeaderUnreachable { silent_for });
+        if leader != context.config.me {
+            return context.send(leader, CellMessage::LeaderUnreachable { silent_for });
         }
-        if self.reachability.should_hand_over(now, silent_for) {
+        if self.should_hand_over(now, silent_for) {
             probe::hit("cell: a leader that a router can't reach hands over");
-            self.reachability.handed_over_at = Some(now);
-            replica.transfer_leadership(now, recipient);
+            self.handed_over_at = Some(now);
+            context.replica.transfer_leadership(now, recipient);
         }
     }
 }

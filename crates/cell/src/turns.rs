@@ -13,7 +13,7 @@ use std::time::Duration;
 use huddle_wire::data::{Edit, Outcome, Refusal, Write};
 use huddle_wire::{ConnectionId, KeyHash, RequestId, Time, probe};
 
-use crate::Cell;
+use crate::context::Context;
 use crate::copies::Change;
 use crate::proposal::Requester;
 
@@ -58,6 +58,11 @@ pub(crate) struct Admitted {
 impl Admitted {
     pub fn new(now: Time, requester: Requester, writes: Vec<Write>, items: Vec<KeyHash>) -> Self {
         Self { requester, writes, items, waits_until: now + WAIT_MAX }
+    }
+
+    /// Its items, and the change to them.
+    pub fn into_change(self) -> (Vec<KeyHash>, Change) {
+        (self.items, Change::Writes(self.requester, self.writes))
     }
 
     fn is_swap(&self) -> bool {
@@ -106,7 +111,7 @@ impl Turns {
     }
 
     /// Returns the request if it may go on now, and adds to `released` those that waited for it.
-    fn enter(
+    pub fn enter(
         &mut self,
         now: Time,
         request: Admitted,
@@ -147,40 +152,24 @@ impl Turns {
         self.waiting_bytes -= waiting.iter().map(Admitted::bytes).sum::<usize>();
         waiting
     }
-}
 
-impl Cell {
-    /// Sends writes on toward the log, in order, but for those that must wait for a script's turn.
-    pub(crate) fn take_turns(&mut self, now: Time, first: Admitted) {
-        let (mut next, mut released) = (Some(first), VecDeque::new());
-        while let Some(request) = next.take().or_else(|| released.pop_front()) {
-            if let Some(Admitted { requester, writes, items, .. }) =
-                self.turns.enter(now, request, &mut released)
-            {
-                self.change_after_revoking(now, items, Change::Writes(requester, writes));
-            }
+    /// Ends the turns that have run out, and returns the writes that waited for them.
+    #[must_use]
+    pub fn end_overdue(&mut self, now: Time) -> Vec<Admitted> {
+        if now < self.due {
+            return Vec::new();
         }
-    }
-
-    /// Ends the turns that have run out.
-    pub(crate) fn advance_turns(&mut self, now: Time) {
-        if now < self.turns.due {
-            return;
-        }
-        let turns = &mut self.turns;
-        let over =
-            turns.by_item.iter().filter(|(_, turn)| turn.until <= now).map(|(&item, _)| item);
-        let released: Vec<_> =
-            Vec::from_iter(over).into_iter().flat_map(|it| turns.end(it)).collect();
-        turns.due = turns.by_item.values().map(|turn| turn.until).min().unwrap_or(Time::NEVER);
-        released.into_iter().for_each(|request| self.take_turns(now, request));
+        let over = self.by_item.iter().filter(|(_, turn)| turn.until <= now).map(|(&item, _)| item);
+        let released = Vec::from_iter(over).into_iter().flat_map(|it| self.end(it)).collect();
+        self.due = self.by_item.values().map(|turn| turn.until).min().unwrap_or(Time::NEVER);
+        released
     }
 
     /// This replica's time as leader has ended.
-    pub(crate) fn refuse_turns(&mut self) {
-        let turns = std::mem::take(&mut self.turns).by_item.into_values();
+    pub fn refuse_waiting(&mut self, context: &mut Context) {
+        let turns = std::mem::take(self).by_item.into_values();
         for request in turns.flat_map(|turn| turn.waiting) {
-            self.context.refuse(request.requester, Refusal::NotLeader);
+            context.refuse(request.requester, Refusal::NotLeader);
         }
     }
 }

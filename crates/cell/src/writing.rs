@@ -1,21 +1,39 @@
 //! Taking a router's writes into the log. They are judged, and answered, when they are applied.
 //!
+//! A write is admitted, waits for a script's turn (`turns`), waits until its copies are given up
+//! (`copies`), and is proposed. Its keys are then `pending`.
+//!
 //! Invariant: a write is proposed at most once, and a refusal means that it was not proposed.
+
+use std::collections::VecDeque;
 
 use huddle_placement::room_bytes;
 use huddle_replica::ProposeError;
 use huddle_wire::data::{Refusal, Write};
 use huddle_wire::keyspace;
 use huddle_wire::limits::{REQUEST_KEYS_MAX, WRITE_BYTES_MAX};
-use huddle_wire::{KeyHash, Time, probe};
+use huddle_wire::{KeyHash, Time, WallClock, probe};
 
-use crate::Cell;
+use crate::context::Context;
+use crate::copies::{Change, Copies};
+use crate::leader::Leader;
+use crate::pending::Pending;
 use crate::proposal::{Purpose, Requester};
-use crate::state::{Command, Phase};
-use crate::turns::Admitted;
+use crate::state::{Command, Phase, Touched};
+use crate::turns::{Admitted, Turns};
 
-impl Cell {
-    pub(crate) fn write(&mut self, now: Time, requester: Requester, writes: Vec<Write>) {
+/// The parts of a cell that a change passes on its way into the log, borrowed for one call.
+pub(crate) struct Writing<'a> {
+    pub context: &'a mut Context,
+    pub turns: &'a mut Turns,
+    pub copies: &'a mut Copies,
+    pub pending: &'a mut Pending,
+    pub leader: Option<&'a mut Leader>,
+    pub wall_clock: WallClock,
+}
+
+impl Writing<'_> {
+    pub fn write(&mut self, now: Time, requester: Requester, writes: Vec<Write>) {
         let items: Vec<_> = writes.iter().map(|write| KeyHash::of(&write.key)).collect();
         match self.admit_writes(now, &writes, &items) {
             Ok(()) => self.take_turns(now, Admitted::new(now, requester, writes, items)),
@@ -26,6 +44,7 @@ impl Cell {
     fn admit_writes(
         &mut self,
         now: Time,
+
         writes: &[Write],
         items: &[KeyHash],
     ) -> Result<(), Refusal> {
@@ -52,13 +71,68 @@ impl Cell {
         Ok(())
     }
 
-    pub(crate) fn propose_writes(&mut self, now: Time, requester: Requester, writes: Vec<Write>) {
+    /// Sends on the changes that need wait no longer.
+    pub fn advance(&mut self, now: Time) {
+        for request in self.turns.end_overdue(now) {
+            self.take_turns(now, request);
+        }
+        for (items, change) in self.copies.take_changes_to_recheck(now) {
+            if let Some(change) = self.copies.recheck(items, change) {
+                self.propose_change(now, change);
+            }
+        }
+    }
+
+    /// This replica's time as leader has ended.
+    pub fn refuse_waiting(&mut self) {
+        self.turns.refuse_waiting(self.context);
+        self.copies.refuse_waiting(self.context);
+    }
+
+    /// Sends writes on toward the log, in order, but for those that must wait for a script's turn.
+    fn take_turns(&mut self, now: Time, first: Admitted) {
+        let (mut next, mut released) = (Some(first), VecDeque::new());
+        while let Some(request) = next.take().or_else(|| released.pop_front()) {
+            if let Some(request) = self.turns.enter(now, request, &mut released) {
+                let (items, change) = request.into_change();
+                self.change_after_revoking(now, items, change);
+            }
+        }
+    }
+
+    /// Revokes the copies of `items`, and proposes the change to them as soon as none is left.
+    pub fn change_after_revoking(&mut self, now: Time, items: Vec<KeyHash>, change: Change) {
+        if let Some(change) = self.copies.revoke_for(now, self.context, items, change) {
+            self.propose_change(now, change);
+        }
+    }
+
+    fn propose_change(&mut self, now: Time, change: Change) {
+        match change {
+            Change::Writes(requester, writes) => self.propose_writes(now, requester, writes),
+            Change::Release(step, pace) => self.context.add_step(now, step, pace),
+        }
+    }
+
+    fn propose_writes(&mut self, now: Time, requester: Requester, writes: Vec<Write>) {
         let room_bytes = room_bytes(self.context.capacity_bytes(), None);
         let command = Command::Write { writes, room_bytes, wall_time: self.wall_clock.at(now) };
         match self.context.propose(&command, Purpose::Write(requester)) {
             Ok(()) => self.track_new_entries(now),
             Err(ProposeError::NotLeader) => self.context.refuse(requester, Refusal::NotLeader),
             Err(ProposeError::Busy) => self.context.refuse(requester, Refusal::Overloaded),
+        }
+    }
+
+    /// Marks the keys of new entries as pending, after which no copy of them is granted.
+    pub fn track_new_entries(&mut self, now: Time) {
+        let table = self.context.replica.table();
+        let prepare =
+            |index, command: &Command| self.context.fetching.prepare_entry(table, index, command);
+        for (index, touched) in self.pending.track(&self.context.replica, prepare) {
+            if let Touched::Items(items) = touched {
+                self.copies.hold_entry(now, self.context, index, items);
+            }
         }
     }
 }

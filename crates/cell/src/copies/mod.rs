@@ -27,8 +27,9 @@ use huddle_wire::{ConnectionId, KeyHash, RouterId, Time, UnixMillis, probe, stre
 use rustc_hash::FxHashMap;
 
 use self::lateness::Lateness;
-pub(crate) use self::refills::Refills;
-pub(crate) use self::waiting::{Change, Waiting};
+use self::refills::Refills;
+pub(crate) use self::waiting::Change;
+use self::waiting::Waiting;
 use crate::context::Context;
 
 /// The most routers that have a lease at one time. Guessed: more than any cluster has.
@@ -50,6 +51,8 @@ pub(crate) struct Copies {
     /// Entries in the log, each with those of its items that were being revoked.
     held_entries: VecDeque<(u64, Vec<KeyHash>)>,
     lateness: Lateness,
+    waiting: Waiting,
+    refills: Refills,
 }
 
 #[derive(Debug)]
@@ -196,6 +199,18 @@ impl Copies {
     pub fn holders(&self, now: Time, item: KeyHash) -> impl Iterator<Item = ConnectionId> {
         let holds = move |lease: &&Lease| now < lease.until && lease.items.contains_key(&item);
         self.leases.values().filter(holds).map(|lease| lease.connection)
+    }
+
+    /// The connection of a router that has a lease.
+    pub fn connection_of(&self, router: RouterId) -> Option<ConnectionId> {
+        self.leases.get(&router).map(|lease| lease.connection)
+    }
+
+    /// Forgets a copy without revoking it. This is unsafe, and only a planted bug does it.
+    pub fn forget_copy(&mut self, router: RouterId, item: KeyHash) {
+        if let Some(lease) = self.leases.get_mut(&router) {
+            lease.items.remove(&item);
+        }
     }
 
     /// Revokes every copy of the items.

@@ -9,8 +9,8 @@
 use huddle_wire::data::{Refusal, Write};
 use huddle_wire::{KeyHash, Time, probe};
 
-use super::Counts;
-use crate::Cell;
+use super::{Copies, Counts};
+use crate::context::Context;
 use crate::proposal::Requester;
 use crate::round::Pace;
 use crate::state::Step;
@@ -30,7 +30,7 @@ pub(crate) enum Change {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Waiting {
+pub(super) struct Waiting {
     /// Oldest first, each with its items.
     changes: Vec<(Vec<KeyHash>, Change)>,
     /// The items of the writes among them.
@@ -39,14 +39,6 @@ pub(crate) struct Waiting {
 }
 
 impl Waiting {
-    pub fn is_empty(&self) -> bool {
-        self.changes.is_empty()
-    }
-
-    pub fn has_write_to(&self, item: KeyHash) -> bool {
-        self.written.has_any(&[item])
-    }
-
     fn push(&mut self, items: Vec<KeyHash>, change: Change) {
         if let Change::Writes(_, writes) = &change {
             self.written.add(&items);
@@ -57,54 +49,71 @@ impl Waiting {
     }
 }
 
-impl Cell {
-    /// Revokes the copies of `items`, and proposes the change to them as soon as none is left.
-    pub(crate) fn change_after_revoking(&mut self, now: Time, items: Vec<KeyHash>, change: Change) {
-        self.copies.revoke(now, &mut self.context, &items);
+impl Copies {
+    /// Revokes the copies of `items`. Returns the change to them if it may be proposed now.
+    /// Otherwise the change waits here, or is refused because too many do.
+    #[must_use]
+    pub fn revoke_for(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        items: Vec<KeyHash>,
+        change: Change,
+    ) -> Option<Change> {
+        self.revoke(now, context, &items);
         if !self.must_wait(&items) {
-            return self.propose_change(now, change);
+            return Some(change);
         }
         if let Change::Writes(requester, _) = change
             && (self.waiting.changes.len() >= CHANGES_MAX || self.waiting.bytes >= BYTES_MAX)
         {
-            return self.context.refuse(requester, Refusal::Overloaded);
+            context.refuse(requester, Refusal::Overloaded);
+            return None;
         }
         probe::hit("cell: a change waited for a revocation");
         self.waiting.push(items, change);
+        None
     }
 
-    fn must_wait(&self, items: &[KeyHash]) -> bool {
-        self.copies.revoking.has_any(items) || self.waiting.written.has_any(items)
+    /// Takes all waiting changes, oldest first, if a revocation has ended since the last call. The
+    /// caller must hand each to [`Self::recheck`], in that order.
+    #[must_use]
+    pub fn take_changes_to_recheck(&mut self, now: Time) -> Vec<(Vec<KeyHash>, Change)> {
+        self.wait_out(now);
+        if !std::mem::take(&mut self.revoking.has_shrunk) {
+            return Vec::new();
+        }
+        std::mem::take(&mut self.waiting).changes
     }
 
-    /// Proposes the changes that need wait no longer.
-    pub(crate) fn advance_waiting(&mut self, now: Time) {
-        self.copies.wait_out(now);
-        if !std::mem::take(&mut self.copies.revoking.has_shrunk) {
-            return;
+    /// Returns the change if it may be proposed now. Otherwise it goes on waiting.
+    #[must_use]
+    pub fn recheck(&mut self, items: Vec<KeyHash>, change: Change) -> Option<Change> {
+        if !self.must_wait(&items) {
+            return Some(change);
         }
-        for (items, change) in std::mem::take(&mut self.waiting).changes {
-            match self.must_wait(&items) {
-                true => self.waiting.push(items, change),
-                false => self.propose_change(now, change),
-            }
-        }
+        self.waiting.push(items, change);
+        None
     }
 
     /// This replica's time as leader has ended. A Release is asked for again, of the next leader.
-    pub(crate) fn refuse_waiting(&mut self) {
-        self.refuse_turns();
+    pub fn refuse_waiting(&mut self, context: &mut Context) {
         for (_, change) in std::mem::take(&mut self.waiting).changes {
             if let Change::Writes(requester, _) = change {
-                self.context.refuse(requester, Refusal::NotLeader);
+                context.refuse(requester, Refusal::NotLeader);
             }
         }
     }
 
-    fn propose_change(&mut self, now: Time, change: Change) {
-        match change {
-            Change::Writes(requester, writes) => self.propose_writes(now, requester, writes),
-            Change::Release(step, pace) => self.context.add_step(now, step, pace),
-        }
+    pub fn has_waiting_changes(&self) -> bool {
+        !self.waiting.changes.is_empty()
+    }
+
+    pub fn has_waiting_write_to(&self, item: KeyHash) -> bool {
+        self.waiting.written.has_any(&[item])
+    }
+
+    fn must_wait(&self, items: &[KeyHash]) -> bool {
+        self.revoking.has_any(items) || self.waiting.written.has_any(items)
     }
 }

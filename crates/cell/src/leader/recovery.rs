@@ -172,7 +172,7 @@ fn note(context: &mut Context, owner: CellId, serial: u32, keys: Vec<(Bytes, u64
         keys.len() <= ANNOUNCEMENT_KEYS_MAX && keys.iter().all(|(key, _)| is_within_limit(key));
     if is_sound
         && context.state.takes_announcements(serial)
-        && context.proposals.len() < BACKLOG_ENTRIES_MAX
+        && context.proposals().len() < BACKLOG_ENTRIES_MAX
     {
         let purpose = Purpose::Recovery(RecoveryFollowUp::Note { owner, serial, last_key });
         let command = Command::Recover(RecoveryCommand::Note { serial, owner, keys });

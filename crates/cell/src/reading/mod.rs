@@ -10,23 +10,28 @@
 
 mod answers;
 mod reader;
+mod refilling;
 mod waiting;
 
 use huddle_item::Stored;
 use huddle_store::Fetch;
 use huddle_wire::data::{Answer, CopyOffer, CopyStamp, Read, ReadMode, Refusal, ReplyBody};
-use huddle_wire::{KeyHash, RouterId, Time, UnixMillis};
+use huddle_wire::{KeyHash, RouterId, Time, UnixMillis, WallClock};
 
 use self::answers::{Holdings, ReadAuthority, ReadResults, is_served};
-pub(crate) use self::reader::Advised;
+use self::reader::Advised;
 pub use self::reader::{Reader, Served};
 pub use self::waiting::WaitCounts;
 pub(crate) use self::waiting::WaitingReads;
 use crate::Cell;
 use crate::context::Context;
 use crate::copies::Copies;
+use crate::evidence::Evidence;
+use crate::expiry::Expiry;
+use crate::hints::RecentItems;
 use crate::leader::Leader;
-use crate::meter::value_bytes;
+use crate::meter::{Meter, value_bytes};
+use crate::pending::Pending;
 use crate::proposal::Requester;
 use crate::state::{ItemKey, State};
 
@@ -43,6 +48,42 @@ enum PendingKeys {
     AskLeader,
 }
 
+/// The parts of a cell that a read touches, borrowed for one call. A read can't change what is
+/// pending, nor which role the replica has.
+pub(crate) struct Reading<'a> {
+    pub context: &'a mut Context,
+    pub pending: &'a Pending,
+    pub waiting_reads: &'a mut WaitingReads,
+    pub expiry: &'a mut Expiry,
+    pub copies: &'a mut Copies,
+    pub leader: Option<&'a mut Leader>,
+    pub traffic: &'a mut Traffic,
+    pub wall_clock: WallClock,
+}
+
+/// What a replica records of its work and of the reads that it serves. No value depends on it.
+pub(crate) struct Traffic {
+    pub meter: Meter,
+    pub recent: RecentItems,
+    pub evidence: Evidence,
+    advised: Advised,
+}
+
+impl Traffic {
+    pub fn new(now: Time) -> Self {
+        Self {
+            meter: Meter::default(),
+            recent: RecentItems::new(now),
+            evidence: Evidence::default(),
+            advised: Advised::default(),
+        }
+    }
+
+    fn note_recent(&mut self, now: Time, state: &State, served: &[KeyHash]) {
+        self.recent.record(now, served, |hash| !state.slots.is_home(hash.slot()));
+    }
+}
+
 impl Cell {
     /// What to fetch first, if answering the read would wait for the disk.
     pub fn missing(&self, read: &Read) -> Option<Fetch> {
@@ -54,12 +95,33 @@ impl Cell {
     pub fn have_reads_left_work(&self) -> bool {
         let has_bids = |leader: &Leader| leader.ledger.wants_permits() || leader.ledger.is_urgent();
         self.requests >= READS_PER_ADVANCE_MAX
-            || self.context.has_proposed
+            || self.context.has_proposed()
             || !self.waiting_reads.is_empty()
             || self.leader.as_ref().is_some_and(has_bids)
     }
 
-    pub(crate) fn read(&mut self, now: Time, requester: Requester, read: Read) {
+    /// For the server's metrics.
+    pub fn wait_counts(&self) -> WaitCounts {
+        self.waiting_reads.counts()
+    }
+}
+
+impl Reading<'_> {
+    /// Goes on with the reads whose wait is over, sweeps, and sends refills. `pending` must be up
+    /// to date.
+    pub fn advance(&mut self, now: Time) {
+        self.advance_waiting_reads(now);
+        let term = self.leader.as_ref().map(|leader| leader.term);
+        for held in self.expiry.release_reads(self.context.replica.applied(), term) {
+            self.read_again(now, held.wall_time, held.requester, &held.read);
+        }
+        if self.leader.is_some() {
+            self.expiry.sweep_if_due(now, self.context, self.wall_clock);
+        }
+        self.advance_refills(now);
+    }
+
+    pub fn read(&mut self, now: Time, requester: Requester, read: Read) {
         let authority = ReadAuthority::of(&self.context.replica);
         match (authority.admit(now, &read), read.mode) {
             (Err(Refusal::NotReady), ReadMode::Lease) => {
@@ -82,19 +144,16 @@ impl Cell {
         }
         let wall_time = self.wall_clock.at(now);
         let results = self.look_up(read, wall_time, pending_keys);
-        if results.due.is_empty() || !self.hold_read(wall_time, requester, read, &results.due) {
+        let is_held = !results.due.is_empty()
+            && self.leader.is_some()
+            && self.expiry.hold_read(self.context, wall_time, requester, read, &results.due);
+        if !is_held {
             self.answer(now, requester, read, results);
         }
     }
 
     /// Answers a read that was held at `wall_time`, as if it had only just come.
-    pub(crate) fn read_again(
-        &mut self,
-        now: Time,
-        wall_time: UnixMillis,
-        requester: Requester,
-        read: &Read,
-    ) {
+    fn read_again(&mut self, now: Time, wall_time: UnixMillis, requester: Requester, read: &Read) {
         let authority = ReadAuthority::of(&self.context.replica);
         let pending_keys =
             if authority.leads { PendingKeys::Answer } else { PendingKeys::AskLeader };
@@ -112,7 +171,7 @@ impl Cell {
         wall_time: UnixMillis,
         pending_keys: PendingKeys,
     ) -> ReadResults {
-        let Context { replica, state, .. } = &self.context;
+        let Context { replica, state, .. } = &*self.context;
         let is_latest = self.pending.is_empty() || pending_keys == PendingKeys::Answer;
         let is_pending = |hash| !is_latest && self.pending.index_for(hash).is_some();
         let staged = &|id, key: &[u8]| state.staged(id, key);
@@ -140,33 +199,38 @@ impl Cell {
                 }
             }
         }
-        self.meter.count_reads(
+        self.traffic.meter.count_reads(
             1,
             served.len() as u64,
             value_bytes(&answers),
             self.leader.is_some(),
         );
         self.context.reply(requester, ReplyBody::Read { answers, grant });
-        self.note_recent(now, &served);
-        self.evidence.record(now, &mut self.leader, read.summary.as_ref(), served);
+        self.traffic.note_recent(now, &self.context.state, &served);
+        self.traffic.evidence.record(
+            now,
+            self.leader.as_deref_mut(),
+            read.summary.as_ref(),
+            served,
+        );
     }
 
     /// What this replica would answer for the read's one key, if it leads under a lease.
-    pub(crate) fn answer_as_leader(&self, now: Time, read: &Read) -> Option<Answer> {
+    fn answer_as_leader(&self, now: Time, read: &Read) -> Option<Answer> {
         let authority = ReadAuthority::of(&self.context.replica);
         authority.admit(now, read).ok().filter(|()| authority.leads)?;
         self.look_up(read, self.wall_clock.at(now), PendingKeys::Answer).answers.pop()
     }
 
     /// Whether a write or a Release of the item is on its way.
-    pub(crate) fn is_changing(&self, hash: KeyHash) -> bool {
+    fn is_changing(&self, hash: KeyHash) -> bool {
         self.pending.index_for(hash).is_some()
-            || self.waiting.has_write_to(hash)
+            || self.copies.has_waiting_write_to(hash)
             || self.leader.as_ref().is_some_and(|leader| leader.deciding.contains(hash))
     }
 
     /// Lets a router keep the value that the item has now, if that is safe.
-    pub(crate) fn grant_copy(
+    fn grant_copy(
         &mut self,
         now: Time,
         router: RouterId,
@@ -176,16 +240,12 @@ impl Cell {
         if !self.context.replica.leads() || self.is_changing(hash) {
             return None;
         }
-        let expires_at = expiry_of(&self.context, key)
+        let expires_at = expiry_of(self.context, key)
             .filter(|&at| Copies::may_copy(at, self.wall_clock.at(now)))?;
         let stamp =
             self.copies.grant(now, self.context.replica.term(), router, hash, expires_at)?;
         self.leader.as_mut()?.ledger.copied(hash);
         Some(stamp)
-    }
-
-    fn note_recent(&mut self, now: Time, served: &[KeyHash]) {
-        self.recent.record(now, served, |hash| !self.context.state.slots.is_home(hash.slot()));
     }
 }
 

@@ -88,7 +88,7 @@ impl Cell {
             } else {
                 self.pending.items()
             },
-            advised: self.advised.items.clone(),
+            advised: self.traffic.advised.items.clone(),
             wall_clock: self.wall_clock,
             term: replica.term(),
             quorum_stamp: replica.quorum_stamp(),
@@ -101,15 +101,15 @@ impl Cell {
     pub fn handle_served(&mut self, now: Time, served: Served) {
         let Served { summary, items, more_items, visits, value_bytes } = served;
         let items_served = items.len() as u64 + more_items;
-        self.meter.count_reads(visits, items_served, value_bytes, self.leader.is_some());
+        self.traffic.meter.count_reads(visits, items_served, value_bytes, self.leader.is_some());
         self.reachability.note_request(now);
         let is_skipped = summary.as_ref().is_some_and(|summary| summary.is_skipped);
         if let Some(leader) = self.leader.as_ref().filter(|_| !is_skipped) {
-            self.advised.review(leader, &items);
+            self.traffic.advised.review(leader, &items);
         }
-        self.note_recent(now, &items);
-        self.evidence.record(now, &mut self.leader, summary.as_ref(), items);
-        self.evidence.count(&mut self.leader, more_items);
+        self.traffic.note_recent(now, &self.context.state, &items);
+        self.traffic.evidence.record(now, self.leader.as_mut(), summary.as_ref(), items);
+        self.traffic.evidence.count(self.leader.as_mut(), more_items);
     }
 }
 

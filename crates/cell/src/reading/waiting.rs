@@ -21,8 +21,7 @@ use huddle_wire::data::{Read, Refusal};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{KeyHash, Time, probe};
 
-use super::PendingKeys;
-use crate::Cell;
+use super::{PendingKeys, Reading};
 use crate::proposal::Requester;
 
 /// How long a read waits for an entry. Less sends a loud key's readers to a leader that is slow
@@ -73,17 +72,16 @@ impl WaitingReads {
         self.reads.is_empty()
     }
 
+    pub fn counts(&self) -> WaitCounts {
+        self.counts
+    }
+
     fn has_room(&self) -> bool {
         self.reads.len() < WAITING_READS_MAX
     }
 }
 
-impl Cell {
-    /// For the server's metrics.
-    pub fn wait_counts(&self) -> WaitCounts {
-        self.waiting_reads.counts
-    }
-
+impl Reading<'_> {
     /// Takes a read that no lease covers.
     pub(super) fn read_after_check(&mut self, now: Time, requester: Requester, read: Read) {
         let check = self.context.replica.request_read_check(now);
@@ -110,7 +108,7 @@ impl Cell {
     }
 
     /// Goes on with the reads whose wait is over. `pending` must be up to date.
-    pub(crate) fn advance_waiting_reads(&mut self, now: Time) {
+    pub(super) fn advance_waiting_reads(&mut self, now: Time) {
         for waiting in std::mem::take(&mut self.waiting_reads.reads) {
             let (requester, replica) = (waiting.requester, &self.context.replica);
             match waiting.awaits {
