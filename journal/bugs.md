@@ -1,5 +1,7 @@
 # Every bug that a check found
 
+*[Since removed](README.md#what-was-removed), and last in `49d9341`: `cpu_cost.py`.*
+
 Each entry gives the check, the symptom, the cause and the fix. Seeds replay only on the commit
 before the fix.
 

@@ -1,5 +1,7 @@
 # Cheap moves: rounds, and a target that gathers
 
+*[Since removed](README.md#what-was-removed), and last in `49d9341`: `move_cost.py`.*
+
 ## The problem
 
 On restless traffic 0.2 spent all that it saved on moves. A set comes from about 75 cells, so nearly

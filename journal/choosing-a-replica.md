@@ -1,5 +1,7 @@
 # Choosing a replica, and when to give up on it
 
+*[Since removed](README.md#what-was-removed), and last in `49d9341`: `slow_server.py`, `router_cost.py`.*
+
 ## The problem
 
 Gathering a set puts all its reads on one cell. With only leaders reading, the busiest of 120

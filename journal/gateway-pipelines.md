@@ -1,5 +1,7 @@
 # When is a pipeline one query?
 
+*[Since removed](README.md#what-was-removed), and last in `49d9341`: `pipelines.py`.*
+
 Many applications never send an `MGET`. Feast sends a hundred pipelined `HMGET`s, and Node programs a
 `Promise.all` of `GET`s. In 0.2 each of those was a query of one key: nothing was ever gathered, and the
 gateway reported a fan-out of 1 while it asked every cell.

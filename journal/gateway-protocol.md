@@ -1,5 +1,7 @@
 # The gateway: its protocol code, its pipelines and its memory
 
+*[Since removed](README.md#what-was-removed), and last in `49d9341`: the example `protocol`, `gateway_costs.py`, `router_cost.py`.*
+
 The timings here were taken on a shared 32-core machine with a load average of 60 to 110. Read them
 as ratios.
 

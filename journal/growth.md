@@ -1,5 +1,7 @@
 # Growing, shrinking and healing
 
+*[Since removed](README.md#what-was-removed), and last in `49d9341`: `growth.py`.*
+
 **The problem.** Cells are added and drained, and servers replaced, under load, with no client
 error, and with a coordinator that may die half way through any of it.
 

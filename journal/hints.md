@@ -1,5 +1,7 @@
 # Finding items: a fingerprint table, and pilots when it is too small
 
+*[Since removed](README.md#what-was-removed), and last in `49d9341`: `cpu_cost.py`.*
+
 ## The problem
 
 A router must know where each displaced item is without asking, because asking is the fan-out that

@@ -1,5 +1,7 @@
 # Why did the loudest sets stay scattered?
 
+*[Since removed](README.md#what-was-removed), and last in `49d9341`: `move_cost.py`.*
+
 ## The problem
 
 With [rounds](cheap-moves.md), the live fan-out of `bazaar` was a quarter higher than 0.2's. We had put that down to waiting.
@@ -29,7 +31,7 @@ The steps of a move, and what each is conditional on, are unchanged.
 These are real nodes in virtual time, so the counts don't depend on the machine. Each row is `00430a8` with those constants changed.
 
     huddle workload bazaar --hours 1 > bazaar.trace
-    TRACE=$PWD/bazaar.trace SERVERS=198 RATE=4000 cargo test --release -p huddle-node --test cluster replay -- --ignored --nocapture
+    TRACE=$PWD/bazaar.trace SERVERS=198 RATE=4000 cargo run --release -p huddle-node --example replay
 
 | for each query; 0.69 to 0.70 moves in every row | fan-out | log entries | messages |
 |---|---|---|---|

@@ -1,5 +1,7 @@
 # What a move costs, and how a cluster finds out
 
+*[Since removed](README.md#what-was-removed), and last in `49d9341`: `move_cost.py`, `pipelines.py`.*
+
 **The problem.** Rent is counted in visits, so the price of a move must be too. 0.2 assumed 4. Measured from
 outside it was 33 on one machine, and `bazaar` ran slower than with hashing. Moves have since become
 [cheaper](cheap-moves.md), but no constant is right: a visit costs 40 us of CPU on one machine and 230 us

@@ -1,5 +1,7 @@
 # One router for a whole gateway
 
+*[Since removed](README.md#what-was-removed), and last in `49d9341`: `router_cost.py`, `cpu_cost.py`.*
+
 ## The problem
 
 In 0.3 each of a gateway's threads was a router of its own. It had its own hints, which at Tallow's size are 250 MB, and its own

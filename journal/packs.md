@@ -1,5 +1,7 @@
 # Packs
 
+*[Since removed](README.md#what-was-removed), and last in `49d9341`: the feature `index-alone`, `read_path.py`.*
+
 **Chosen:** a value of over 512 bytes lies outside the leaves of LMDB's tree, in a *pack* of 64 KiB with
 others. Its leaf holds a locator. Each replica repacks the values that it sees read together, and keeps
 an index in memory of the values read lately. `crates/store/src/table/mod.rs` is the way into the code.

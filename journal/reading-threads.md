@@ -1,5 +1,7 @@
 # Reads on every core, and never waiting for the disk
 
+*[Since removed](README.md#what-was-removed), and last in `49d9341`: `read_path.py`.*
+
 **Chosen:** reading threads own the data port's connections, and answer from a frozen state of the
 replica that the node's thread publishes (read-copy-update). A read, a log entry or an offer whose
 records aren't in the kernel's cache waits for a pool of threads, while everything else goes on.

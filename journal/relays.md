@@ -1,5 +1,7 @@
 # Relays: news of moves without cells times routers
 
+*[Since removed](README.md#what-was-removed), and last in `49d9341`: `cpu_cost.py`.*
+
 ## The problem
 
 In 0.3 each leader sent each router its feed, up to 25 times a second and at most 3,200 notices a second. That is the all-to-all

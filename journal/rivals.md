@@ -1,5 +1,7 @@
 # Rivals, and workloads written to hurt
 
+*[Since removed](README.md#what-was-removed), and last in `49d9341`: the rival `groups`.*
+
 **The problem.** The reference workloads are kind, and we had tuned the policy on them. Beating hashing
 there says little. We needed traffic that we hadn't tuned on, and rivals that could win.
 [docs/placement.md](../docs/placement.md) has the final figures; this is how we got to them.

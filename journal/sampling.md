@@ -1,5 +1,7 @@
 # When learning costs more than it saves
 
+*[Since removed](README.md#what-was-removed), and last in `49d9341`: `pipelines.py`.*
+
 Whoever switches placement on should never be worse off than with hashing. We asked for 0.95 of its rate on every
 built-in workload, at 12 and 48 servers. **That is not reached.** The losses are smaller, but several cases still fall
 short, and many were not run.

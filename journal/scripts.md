@@ -1,5 +1,7 @@
 # Scripts and watches on one key
 
+*[Since removed](README.md#what-was-removed), and last in `49d9341`: `contended_key.py`.*
+
 People who come from Redis bring locks and rate limiters, and those are Lua scripts or `WATCH`. On 0.3 some failed silently, because
 the library swallowed "unknown command": a limit of 5 let 50 calls through. Nearly all of them touch one key, which is what Huddle can make atomic.
 

@@ -1,5 +1,7 @@
 # Making reads fast
 
+*[Since removed](README.md#what-was-removed), and last in `49d9341`: `cpu_cost.py`.*
+
 [0.3's benchmarks](../docs/runs/0.3-benchmarks.md) have the results. This is how we got there, at 399 servers on one
 32-core virtual machine with one disk. Its host had other tenants, and most trials below are single
 runs of a few seconds on different machines of that kind: trust large differences only. Those that

@@ -1,5 +1,7 @@
 # Storage engines
 
+*[Since removed](README.md#what-was-removed), and last in `49d9341`: the example `layouts`, the example `searches`.*
+
 **Chosen:** the table is LMDB (`heed`) under a layer of recent changes in memory. The log is
 `raft-engine`. We add the checksums and the checks at open that the two lack.
 

@@ -1,5 +1,7 @@
 # Rebuilding a replica without hurting the giver
 
+*[Since removed](README.md#what-was-removed), and last in `49d9341`: `rebuild.py`.*
+
 ## The problem
 
 In 0.2 the giver froze one view of its table, and sent it page by page. In the largest cell that we ran

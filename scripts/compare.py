@@ -14,6 +14,9 @@ Rows:
              compare.py --rows defaults --workloads bazaar --servers 399
              compare.py --rows defaults --workloads all --servers 12,48 --systems huddle,hash --stop-if-clear
              compare.py --rows defaults --workloads tallow,bazaar,flash --servers 12 --pin
+  builds   this build and others side by side, at one fixed rate: the servers' CPU, messages and
+           packets. Only if asked for; see builds.py. For their peaks, give --earlier to `defaults`.
+             compare.py --rows builds --workloads tallow --servers 48 --seconds 12 --earlier 'old OLD'
 
 In the other rows, each system is loaded once, with just the items that the trace reads, and is frozen while the
 others run. Runs alternate. Each is appended to --out as a line of JSON, from which
@@ -32,6 +35,7 @@ import threading
 import time
 import urllib.request
 
+import builds
 import defaults
 import lab
 import report
@@ -237,13 +241,15 @@ def parse_options():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
     add("--servers", type=lambda text: [int(size) for size in text.split(",")], default=[12, 48, 120, 399])
-    add("--rows", type=names([*rows, "defaults"]), default=rows)
-    add("--workloads", default="bazaar", help="of the row defaults: names or files, with commas, or all (bazaar)")
-    add("--fresh-warmup", type=float, default=15, help="seconds before each run of that row (15)")
+    add("--rows", type=names([*rows, "defaults", "builds"]), default=rows)
+    add("--workloads", default="bazaar", help="of the last two rows, with commas, or all; defaults takes files too")
+    add("--fresh-warmup", type=float, default=15, help="seconds before each run of the row defaults (15)")
     add("--pin", action="store_true", help="in that row, give each server a core of its own")
     add("--stop-if-clear", action="store_true", help="in that row, play one round if Huddle leads hashing by 15%%")
     add("--peak-of", type=listed, default=[], metavar="SYSTEMS", help="in that row, search for these systems' peaks")
-    add("--earlier", action="append", default=[], help="one more system for that row: 'NAME PROGRAM [UP OPTIONS]'")
+    add("--earlier", action="append", default=[], help="one more build for those two rows: 'NAME PROGRAM [UP OPTIONS]'")
+    add("--rate", type=int, default=1500, help="queries a second in the row builds (1500)")
+    add("--by-gateways", action="store_true", help="in that row, read through --gateways gateways, not the library")
     add("--systems", type=listed, help="default: each row's own")
     add("--rounds", type=int, default=3, help="runs of each system (3)")
     add("--seconds", type=float, default=5, help="of each measurement, and of each rate that is tried (5)")
@@ -284,10 +290,12 @@ def main():
         for servers in options.servers:
             for workload in SYSTEMS:
                 measure(options, servers, workload)
-            if "defaults" in options.rows:
-                is_all = options.workloads == "all"
-                for workload in defaults.all_workloads(options.program) if is_all else options.workloads.split(","):
+            is_all = options.workloads == "all"
+            for workload in defaults.all_workloads(options.program) if is_all else options.workloads.split(","):
+                if "defaults" in options.rows:
                     defaults.measure(options, servers, workload)
+                if "builds" in options.rows:
+                    builds.measure(options, servers, workload)
     finally:
         print(report.brief(options.records))
     if any(record["result"]["wrong_answers"] for record in options.records):

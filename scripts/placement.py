@@ -18,13 +18,20 @@ from pathlib import Path
 
 import lab
 import placement_tables as tables
-from placement_cases import DOCS, all_cases
+from placement_cases import DOCS, RETIRED, all_cases
 
 RECORDS = DOCS / "placement" / "runs.jsonl"
 
 
+def is_retired(options, case):
+    """Whether its policy is one that the program no longer has."""
+    return case.split()[-1] in RETIRED and not options.retired
+
+
 def command(options, case):
-    """The command for a case, or None if its trace isn't at hand."""
+    """The command for a case, or None if its trace or its policy isn't at hand."""
+    if is_retired(options, case):
+        return None
     trace, *words = case.split()
     kind, name = trace.split(":")
     if kind != "builtin":
@@ -56,6 +63,7 @@ def main():
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--again", metavar="REGEX", help="forget the runs whose options match")
     parser.add_argument("--only", metavar="REGEX", default="", help="make only the runs whose options match")
+    parser.add_argument("--retired", action="store_true", help="--program is old enough to have the retired rivals")
     parser.add_argument("--real", type=Path, help="a folder with ego-facebook.trace and online-retail.trace")
     parser.add_argument("--traces", type=Path, help="a folder with steady-1.trace and so on, from another generator")
     options = parser.parse_args()
@@ -63,7 +71,7 @@ def main():
     cases = all_cases()
     lines = RECORDS.read_text().splitlines() if RECORDS.exists() else []
     runs = {record.pop("case"): record for record in map(json.loads, lines)}
-    is_stale = lambda case: options.again and re.search(options.again, case)
+    is_stale = lambda case: options.again and re.search(options.again, case) and not is_retired(options, case)
     runs = {case: runs[case] for case in cases if case in runs and not is_stale(case)}
     missing = [case for case in cases if case not in runs and re.search(options.only, case) and command(options, case)]
 

@@ -6,6 +6,8 @@ from typing import NamedTuple
 DOCS = Path(__file__).resolve().parent.parent / "docs"
 MOVING = ["at-once", "ski-rental", "periodic", "groups"]
 POLICIES = ["adaptive", "hash", "triples", *MOVING]
+# Their recorded runs stay in the tables. Only a build of 49d9341 or earlier can make them again.
+RETIRED = ["triples", "at-once", "groups"]
 BUDGETS = [300, 750, 3000, 30_000]
 BUSIEST_MAX = 220
 HARD_SCALE = 0.3

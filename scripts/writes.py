@@ -26,7 +26,7 @@ import threading
 import time
 from pathlib import Path
 
-import cpu_cost
+import builds
 import lab
 
 VALUE = "v" * 2048
@@ -68,16 +68,16 @@ class Stream:
 def single_writes(cluster):
     writes = Stream(cluster.gateways[0], lambda: ("SET", random.randrange(5000), VALUE), rate=100, connections=20)
     time.sleep(2)
-    first = cpu_cost.counters(cluster)
+    first = builds.counters(cluster)
     time.sleep(20)
     waits = f"p50 {writes.wait_ms(first[0], 0.5)}, p99 {writes.wait_ms(first[0], 0.99)} ms"
-    return waits, first, cpu_cost.counters(cluster)
+    return waits, first, builds.counters(cluster)
 
 
 def cost(cluster):
     figures, first, last = single_writes(cluster)
     for role in "leader", "follower":
-        rates = cpu_cost.mean_rates(first, last, leads=role == "leader")
+        rates = builds.mean_rates(first, last, leads=role == "leader")
         each = [f"{name} {rates[name] / rates['write_entries']:.2f}" for name in ("cpu_ms", "wake_ups", "packets")]
         figures += f"; {role}: {', '.join(each)}"
     return figures
@@ -152,14 +152,14 @@ def pauses(program, workload):
 
     with lab.Huddle(program, 12, "--threads", 1, "--gateways", 2, "--gateway-arg=--threads=1") as cluster:
         run = play(8)
-        first, run, last = cpu_cost.counters(cluster), play(10, run), cpu_cost.counters(cluster)
+        first, run, last = builds.counters(cluster), play(10, run), builds.counters(cluster)
         began, pausing = time.monotonic(), threading.Thread(target=pause_leaders)
         pausing.start()
         timeline = play((PAUSES + 1) * PAUSE_PERIOD_SECONDS, run)["timeline"]
         pausing.join()
     seconds = [second for second, row in enumerate(timeline) if any(micros > 350_000 for micros, _ in row["read_waits"])]
     stuck = {(second - 1) // PAUSE_PERIOD_SECONDS for second in seconds}
-    return f"a leader sends {cpu_cost.mean_rates(first, last, leads=True)['packets']:.0f} packets; {len(stuck)} of {PAUSES}"
+    return f"a leader sends {builds.mean_rates(first, last, leads=True)['packets']:.0f} packets; {len(stuck)} of {PAUSES}"
 
 
 def switch_on(cluster, fault, servers):

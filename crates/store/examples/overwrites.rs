@@ -3,7 +3,7 @@
 //!     cargo run --release -p huddle-store --example overwrites -- FOLDER ITEMS PASSES
 //!
 //! Items are loaded in random order, and then overwritten at random, with a checkpoint every 8 MB as
-//! in a busy server. Add `--features index-alone` for the layout without shared packs.
+//! in a busy server.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -71,7 +71,7 @@ pub struct Config {
     #[arg(long, default_value_t = 2.0, value_name = "MICROS", requires = "visit_micros")]
     pub item_micros: f64,
     /// How often the `periodic` policy repartitions.
-    #[arg(long, default_value_t = 60)]
+    #[arg(long, default_value_t = 60, hide = true)]
     pub period_seconds: u64,
     /// Also say why queries touch more than one cell.
     #[arg(long)]

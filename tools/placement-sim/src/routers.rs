@@ -134,8 +134,7 @@ impl Routers {
             blame.count(&self.items, touched, cluster);
         }
 
-        let routed = policy.route(&query, self.served.as_flattened_mut());
-        let fanout = routed.unwrap_or(self.touched.len()) + usize::from(mirror_visit.is_some());
+        let fanout = self.touched.len() + usize::from(mirror_visit.is_some());
         if let Some(mirrors) = &mut self.mirrors {
             mirrors.record(router, mirror_visit.as_ref(), (fanout, items.len()));
         }
@@ -143,9 +142,7 @@ impl Routers {
             let visit = &mut self.visits[usize::from(cell.0)];
             let servers = &mut self.served[usize::from(cell.0)];
             let choices = if visit.wants_leader { 1 } else { servers.len() };
-            if let Some(server) = servers[..choices].iter_mut().min()
-                && routed.is_none()
-            {
+            if let Some(server) = servers[..choices].iter_mut().min() {
                 *server += visit.served;
             }
             visit.clear();

@@ -14,7 +14,7 @@ const ITEMS: f64 = 2_000_000.0;
 const QUERIES_PER_HOUR: f64 = 1_080_000.0;
 
 /// What the shop's customers do. The first six are the reference, the last five model
-/// services, and those between are meant to hurt.
+/// services, and those between are meant to hurt. `--help` shows only the reference.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Mix {
     /// Separate sets that last for ever.
@@ -30,61 +30,86 @@ pub enum Mix {
     /// Sets that are read 3 to 10,000 times, with members that change, among one-off queries.
     Bazaar,
     /// Every set starts with a third of its items on the same cell, so all want to gather there.
+    #[value(hide = true)]
     Storm,
     /// Sets that die after six reads, just as they seem worth buying.
+    #[value(hide = true)]
     Fleeting,
     /// Lasting sets, which teach early buying; from half time, sets that die after three reads.
+    #[value(hide = true)]
     Bait,
     /// One set takes 30% of the queries.
+    #[value(hide = true)]
     Hot,
     /// Each minute a new set takes 20% of the queries, and is then forgotten.
+    #[value(hide = true)]
     Flash,
     /// Two groups of sets take turns, for twenty minutes each.
+    #[value(hide = true)]
     Diurnal,
     /// Sets of 6,000 items, more than a cell has room for.
+    #[value(hide = true)]
     Giant,
     /// Sets of 1,000 items, of which a query reads about a tenth.
+    #[value(hide = true)]
     Sparse,
     /// A query reads a stretch of one long ring, so there are no sets to find.
+    #[value(hide = true)]
     Chain,
     /// A query reads three small sets that have nothing else to do with each other.
+    #[value(hide = true)]
     Overlap,
     /// The same items are grouped in two unrelated ways, which take turns every five minutes.
+    #[value(hide = true)]
     FlipFlop,
     /// Sets of two to four items.
+    #[value(hide = true)]
     Tiny,
     /// One query in twenty reads over a thousand items; the others read a few of the same.
+    #[value(hide = true)]
     Huge,
     /// Lasting sets, read with best-sellers that are written after every other query.
+    #[value(hide = true)]
     Contended,
     /// A quarter of each query is stray items.
+    #[value(hide = true)]
     Noisy,
     /// Items drawn independently, some far more often than others.
+    #[value(hide = true)]
     Skewed,
     /// Every item is in a set, and most sets are seldom read.
+    #[value(hide = true)]
     LongTail,
     /// A query merges 8 to 20 users' pages of 15 items, as a shared connection does.
+    #[value(hide = true)]
     Merged,
     /// A pipeline of 100 unrelated keys, of which a few are very popular.
+    #[value(hide = true)]
     Unrelated,
     /// Each seed draws its own sizes, overlap, noise and kinds of drift.
+    #[value(hide = true)]
     Drawn,
     /// A shop's lasting category pages, beside carts that are read in one quick burst.
+    #[value(hide = true)]
     Storefront,
     /// Users read their friends in sessions, and return. Friends are shared within communities.
+    #[value(hide = true)]
     Feed,
     /// Users pan over a map of tiles, starting near towns.
+    #[value(hide = true)]
     Tiles,
     /// Dashboards that refresh for seconds or for hours, beside searches that never return.
+    #[value(hide = true)]
     Dashboards,
     /// A recommender reads a third of a segment's changing candidates, and some trending items.
+    #[value(hide = true)]
     Features,
 }
 
 /// A recipe for a trace. As text: `NAME[,scale=X][,seed=N][,hours=N]`.
 #[derive(Clone, Copy, Debug, PartialEq, clap::Args)]
 pub struct Workload {
-    /// The kind of traffic.
+    /// The kind of traffic. docs/placement.md names more, which model services or are meant to hurt.
     #[arg(value_name = "NAME")]
     pub mix: Mix,
     /// Multiplies the numbers of items, sets and queries (0.001 to 100).

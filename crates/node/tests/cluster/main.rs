@@ -3,7 +3,6 @@
 //! These show that the parts fit together. Random faults are the fault simulation's job.
 
 mod capacity;
-mod cost;
 mod deaths;
 mod drains;
 mod extremes;
@@ -20,7 +19,6 @@ mod operator_errors;
 mod overload;
 mod recovery;
 mod relays;
-mod replay;
 mod seats;
 mod shop;
 mod stalls;

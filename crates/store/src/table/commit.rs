@@ -139,7 +139,7 @@ impl<'f> Commit<'f> {
 
     fn add_to_pack(&mut self, key: &[u8], value: &[u8], checksum: u64) -> Result<(), DiskError> {
         let frame_bytes = Frame::bytes(key.len(), value.len());
-        let is_shared = frame_bytes <= SHARED_FRAME_BYTES_MAX && super::PACKS_VALUES;
+        let is_shared = frame_bytes <= SHARED_FRAME_BYTES_MAX;
         let filled_bytes = self.filling.as_ref().map_or(0, |(_, frames)| frames.len());
         if is_shared && filled_bytes + frame_bytes > PACK_BYTES_MAX {
             self.store_filling()?;
@@ -201,7 +201,7 @@ impl<'f> Commit<'f> {
         let mut budget_bytes = CLEANING_BYTES_MIN + 4 * self.hole_bytes;
         loop {
             self.delete_empty_packs()?;
-            match self.contents.packs.next_to_clean().filter(|_| super::PACKS_VALUES) {
+            match self.contents.packs.next_to_clean() {
                 Some(pack) if budget_bytes > 0 => {
                     budget_bytes = budget_bytes.saturating_sub(self.empty_pack(pack)?);
                 }

@@ -178,8 +178,7 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
         };
         let scattered = clusters.filter(is_small).flatten().chain(changed);
         let count = scattered.clone().count();
-        if count < SCATTERED_MIN.max(keys.len() / KEYS_PER_SCATTERED_VALUE) || !super::PACKS_VALUES
-        {
+        if count < SCATTERED_MIN.max(keys.len() / KEYS_PER_SCATTERED_VALUE) {
             return;
         }
         let scattered = scattered.map(|&Wanted { frame, key_hash, position, .. }| {

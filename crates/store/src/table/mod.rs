@@ -60,8 +60,6 @@ use crate::{
     Visitor,
 };
 
-/// False only in builds that measure the table without packs (journal/packs.md).
-const PACKS_VALUES: bool = !cfg!(feature = "index-alone");
 /// Groups wait this long for others to share their syncs, if no checkpoint is coming. Guessed.
 const REPACK_WAIT: Duration = Duration::from_secs(1);
 

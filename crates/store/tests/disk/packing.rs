@@ -79,7 +79,6 @@ fn pieces(values: &[Option<Bytes>]) -> usize {
 }
 
 #[test]
-#[cfg(not(feature = "index-alone"))]
 fn a_set_that_is_read_again_and_again_comes_to_lie_together_without_any_write() {
     for value_bytes in [100, VALUE_BYTES] {
         let folder = scratch();

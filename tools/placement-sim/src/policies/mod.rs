@@ -10,11 +10,11 @@ use huddle_wire::{CellId, KeyHash, Time};
 use huddle_workload::Item;
 use serde::Serialize;
 
-use self::rivals::{AtOnce, Groups, Hashing, Periodic, Rival, SkiRental, Triples};
+use self::rivals::{Hashing, Periodic, Rival, SkiRental};
 use crate::Config;
 use crate::cluster::{Cluster, Ended, Place};
 
-/// The policies that can be replayed.
+/// The policies that can be replayed. The hidden ones are rivals, which docs/placement.md compares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum PolicyName {
@@ -22,16 +22,12 @@ pub enum PolicyName {
     Adaptive,
     /// Every item stays at home.
     Hash,
-    /// Replicas on three random servers, of which each query picks the fewest.
-    Triples,
-    /// Every query pulls its items together at once.
-    AtOnce,
     /// An item moves when it has wasted the price of a move.
+    #[value(hide = true)]
     SkiRental,
     /// The log of queries is partitioned offline, every --period-seconds.
+    #[value(hide = true)]
     Periodic,
-    /// Groups of items keep the evidence, and bid for items.
-    Groups,
 }
 
 impl PolicyName {
@@ -39,14 +35,11 @@ impl PolicyName {
         match self {
             Self::Adaptive => Box::new(adaptive::Adaptive::new(config, cluster)),
             Self::Hash => Box::new(Hashing),
-            Self::Triples => Box::new(Triples::new(config.cells() * 3)),
-            Self::AtOnce => Box::new(Rival::new(AtOnce, cluster)),
             Self::SkiRental => Box::new(Rival::new(SkiRental::new(cluster), cluster)),
             Self::Periodic => {
                 let period = Duration::from_secs(config.period_seconds);
                 Box::new(Rival::new(Periodic::new(period, cluster), cluster))
             }
-            Self::Groups => Box::new(Rival::new(Groups::new(cluster), cluster)),
         }
     }
 }
@@ -64,12 +57,6 @@ pub trait Policy {
 
     /// Whether an item's owner advises routers to copy it.
     fn is_shared(&self, item: Item, place: Place) -> bool;
-
-    /// A policy whose replicas aren't in cells picks a query's servers itself. It adds to what each
-    /// has served, and returns the fan-out.
-    fn route(&mut self, _query: &Query<'_>, _served: &mut [u64]) -> Option<usize> {
-        None
-    }
 
     /// How busy each cell is, from 0 to 1, if CPU is modelled.
     fn utilized(&mut self, _utilizations: Vec<f32>) {}

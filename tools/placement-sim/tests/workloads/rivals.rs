@@ -8,7 +8,7 @@ fn rival(workload: &str, policy: &str) -> crate::Run {
 
 #[test]
 fn every_moving_rival_gathers_lasting_sets_in_a_nearly_full_cluster() {
-    for policy in ["at-once", "ski-rental", "periodic", "groups"] {
+    for policy in ["ski-rental", "periodic"] {
         rival("storm", &format!("{policy} --slack 0.05")).touches_at_most(2.0);
     }
 }
@@ -17,11 +17,6 @@ fn every_moving_rival_gathers_lasting_sets_in_a_nearly_full_cluster() {
 fn hashing_touches_what_every_run_says_that_it_would() {
     let outcome = rival("tallow,hours=1", "hash").moves_at_most(0.0).outcome;
     assert_eq!(outcome.fanout, outcome.fanout_hashed);
-}
-
-#[test]
-fn a_choice_of_replicas_helps_small_queries() {
-    rival("tiny", "triples").moves_at_most(0.0).does_as_well_as_hashing();
 }
 
 #[test]

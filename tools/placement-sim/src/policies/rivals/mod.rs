@@ -5,25 +5,19 @@
 //! gets permits without waiting for a round. All keep the read limit the same way, which is
 //! simpler than Huddle's.
 
-mod at_once;
-mod groups;
 mod mover;
 mod partition;
 mod periodic;
 mod shape;
 mod ski_rental;
-mod triples;
 
 use huddle_wire::{CellId, Time};
 use huddle_workload::Item;
 
-pub use self::at_once::AtOnce;
-pub use self::groups::Groups;
 use self::mover::Mover;
 pub use self::periodic::Periodic;
 use self::shape::Shape;
 pub use self::ski_rental::SkiRental;
-pub use self::triples::Triples;
 use super::{Policy, Query};
 use crate::cluster::{Cluster, Place};
 

@@ -2,10 +2,17 @@
 //!
 //! ```text
 //! CARGO_TARGET_X86_64_UNKNOWN_LINUX_GNU_RUNNER="valgrind --tool=callgrind --toggle-collect=*run_queries*" \
-//!     cargo test --release -p huddle-node --test cluster cost -- --ignored
+//!     cargo run --release -p huddle-node --example cost
 //! ```
 //!
 //! It leaves out sockets, the real table and the Redis protocol.
+
+#[allow(dead_code, reason = "the tests use the rest")]
+#[path = "../tests/cluster/harness.rs"]
+mod harness;
+#[allow(dead_code, reason = "the tests use the rest")]
+#[path = "../tests/cluster/shop.rs"]
+mod shop;
 
 use huddle_router::{Change, Want};
 use huddle_wire::Settings;
@@ -14,6 +21,7 @@ use huddle_wire::codec::Message;
 use crate::harness::Packet;
 use crate::shop::{Shop, key};
 
+/// A thousand queries of a hundred keys.
 #[inline(never)]
 fn run_queries(shop: &mut Shop) {
     fn through_codec<M: Message>(message: &mut M) {
@@ -37,9 +45,7 @@ fn run_queries(shop: &mut Shop) {
     }
 }
 
-#[test]
-#[ignore = "it asserts nothing: it is for a profiler"]
-fn a_thousand_queries_of_a_hundred_keys() {
+fn main() {
     let mut shop = Shop::open_with(3, 3, Settings::default());
     shop.change((0..100).map(|item| Change::set(key(item), vec![7; 100])).collect());
     run_queries(&mut shop);

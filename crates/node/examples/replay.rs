@@ -4,10 +4,14 @@
 //! ```text
 //! huddle workload bazaar --hours 1 > bazaar.trace
 //! TRACE=$PWD/bazaar.trace SERVERS=399 RATE=8000 \
-//!     cargo test --release -p huddle-node --test cluster replay -- --ignored --nocapture
+//!     cargo run --release -p huddle-node --example replay
 //! ```
 //!
 //! There is one router, values are short, disks take no time, and the price of a move is the default.
+
+#[allow(dead_code, reason = "the tests use the rest")]
+#[path = "../tests/cluster/harness.rs"]
+mod harness;
 
 use bytes::Bytes;
 use huddle_router::{Change, Options, Output, Want};
@@ -93,9 +97,7 @@ fn entries_and_moves(cluster: &Cluster) -> (u64, u64) {
     leaders.fold((0, 0), |(entries, moves), cell| (entries + cell.applied, moves + cell.moved))
 }
 
-#[test]
-#[ignore = "it asserts nothing, and needs a trace"]
-fn a_trace_at_a_fixed_rate() {
+fn main() {
     let servers: u32 = setting("SERVERS").parse().unwrap();
     let rate: usize = setting("RATE").parse().unwrap();
     let turns = read_trace(rate * (WARM_UP_SECONDS + MEASURED_SECONDS));
