@@ -123,3 +123,15 @@ Two more scenarios draw faults at random, on the sound build only.
 - The sound build failed: while a gateway was cut off, two queries reported 6 and 4 servers, and the capture saw 4 and 3. Behind
   a lost packet TCP holds later requests back, so they appear late or never. A capture can't judge fan-out while a gateway's own link
   loses packets, so those three cuts now run after the capture has ended. This audit's proxies could judge it, and the simulation does.
+- In the next run, two controls failed because their frozen servers died of `SIGHUP`. We had left the run in the background of a shell
+  that then exited, and a frozen `sleep` dies there too. Run it in the foreground, or under `setsid`.
+
+**Why there are still two audits.** The short run catches all 14 bugs, and we had meant to delete this audit then: 3,300 lines.
+Two reviewers who hadn't written it said no. On real processes, only this audit:
+
+- asks every server who owns a key, between faults. The other compares gateways' answers and cells' counts at the end, and a drill only the former;
+- counts fan-out while a gateway's link is cut;
+- delays traffic;
+- runs without root, in `cargo test`.
+
+Also, the drill of moves catches its two bugs with no fault at all, so no drill is shown to notice a move that a kill has broken.
