@@ -109,7 +109,7 @@ fn fill_prefix(prefix: &str, installed_at: &str, zsh_folder: &str) -> anyhow::Re
         copy(&format!("deploy/{role}.toml"), &format!("{documents}/examples/{role}.toml"))?;
     }
     copy("LICENSE", &format!("{documents}/copyright"))?;
-    for name in ["README.md", "CHANGELOG.md", "docs/operating.md"] {
+    for name in ["README.md", "CHANGELOG.md", "docs/concepts.md", "docs/operating.md"] {
         copy(name, &format!("{documents}/{name}"))?;
     }
     Ok(())
