@@ -34,10 +34,53 @@ Only the last was built. A client that waits for replies never gets ahead, whate
 users who share one connection and retry at once would otherwise keep it going. Writes are never shed: a refused write in the middle of a bulk load is worse than a
 slow one, and a writer that waits for each reply can't be told from one that doesn't. The figures show what that costs.
 
+## Figures
+
+    sudo taskset -c 0-7 scripts/overload.py gateway servers network faults crowd [--workload bazaar] [--library]
+
+At `f5e7d13`, three runs each, with four or more clusters side by side on one machine of 32 virtual cores. No answer was wrong.
+The aims are 80% of capacity during a surge, and the p99 back within 2 s. **Bold figures miss them.**
+Capacity comes from a closed loop, which can understate it; hence the shares above 100.
+
+| the limit | clients | workload | % of capacity at 2 times | at 5 times | seconds until the p99 is back, after each |
+|---|---|---|---|---|---|
+| gateway | gateway | `tallow` | **67, 68, 59** | **50, 48, 43** | 1, 1, **3**; 2, 2, **3** |
+| | the same, alone on the machine | `tallow` | 83, 84, **68** | **66, 70, 45** | 2, 2, 2; 1, 1, **3** |
+| | gateway | `bazaar` | **78, 78, 75** | **45, 44, 44** | 1, 1, 1; 2, 2, 2 |
+| all cores | library | `tallow` | 89, 82, 98 | **72, 63, 76** | 2, 1, 2; 2, 2, 2 |
+| | library | `bazaar` | 128, 115, 125 | 120, 94, 122 | 1, 1, 1; 1, 1, 1 |
+| servers | gateway | `tallow` | 83, **72, 69** | **48, 49, 47** | **over 5, 4, 3**; **3**, 2, 2 |
+| | gateway | `bazaar` | **76, 74**, 81 | **62, 66, 71** | 2, 1, 1; 2, 1, 1 |
+| | library | `tallow` | **60**, 86, **55** | **41, 69, 42** | 2, 1, 1; **over 5**, 1, 2 |
+| | library | `bazaar` | 110, 129, 91 | 85, 83, 90 | 2, 2, 2; 2, **3**, 2 |
+| network | gateway | `tallow` | 107, 104, 104 | 97, 94, 94 | 2, 2, 2; 2, 2, 2 |
+| | gateway | `bazaar` | 113, 116, 115 | 104, 107, 106 | 1, 1, 1; 2, 2, 2 |
+| | library | `tallow` | 84, 82, 83 | **78, 78, 78** | 2, 2, 2; 2, **3, 3** |
+| | library | `bazaar` | 99, 100, 101 | 101, 104, 105 | 2, 1, 2; **3, 3, 3** |
+
+A gateway held at most 152 MiB. The library's process held up to 917 MiB, with 12 routers and the benchmark's own records.
+There were **three elections**, all with the library on `tallow` and a full network. There, two queries from each of 24 routers overflow the queue of 1 MB, and packets are lost.
+
+| at 70% of capacity | reads failed | longest read | p99 back within 2 s |
+|---|---|---|---|
+| the busiest leader is paused, cut off or killed: 36 times | none | 30 to 221 ms in 31; **0.67 to 0.75 s in five** | 34 times |
+| the gateway is paused for 1 s: six times | 1,700 to 2,800 are refused | 1.8 s | five times |
+
+A closed loop of 1,500 clients got 96, 102 and 97% of what 100 got on `tallow`, and **87**, 92 and **87%** on `bazaar`, with no error.
+
+**What is missed, and why.**
+- *A full gateway at five times.* We tried two ways of refusing, and the cheaper one didn't move this figure much. A profile gives refusals about a tenth of the gateway's time.
+  It also serves five times the writes, fan-out rises by up to a half, and busy neighbours slow it. We didn't measure these apart.
+- *Full servers.* Every write is still accepted, and we believe that at five times they take most of the servers' time. Shedding writes was not tried.
+- *Reads of 0.7 s.* In the one case that we traced, all had been sent on to the leader, as a key with a pending write is. They wait for the election.
+- *The peak without trouble* was to fall by at most 3%, and that is **not shown**. In closed loops on `tallow`, `dc547c7` against its parent changed the library's rate
+  by +2, -2 and +4%, and a gateway's by **-19, -11** and -2%. At `f5e7d13`, with the limit against without, they changed by +2, 0 and +5%, and by -9, +9 and +2%.
+  So single runs of a gateway differ by a tenth. A profile gives admission 0.5% of its time.
+
 ## Wrong guesses
 
 - **That a refusal is cheap.** Parsing an `MGET` of 100 keys into a step and naming its keys cost a tenth of answering it. At five times its
-  capacity a gateway answered half (`dc547c7`). Multi-gets are now refused straight from the input, which a profile puts at under a third of that.
+  capacity a gateway answered half (`dc547c7`). Multi-gets are now refused straight from the input, which a profile puts at about a quarter of that.
 - **That a late query should stop counting toward the limit,** so that a dead cell holds up nothing else. When all are late, that admits a whole new limit's
   worth four times a second. In the simulation 36 of 200 surges failed, some with 4% answered. Now it stops counting only if a later query has overtaken it, or it can send nothing.
 - **That the limit could rest at 4 MiB.** At five times capacity the queue grows four times as fast as news of it returns, and the first moments caused
@@ -46,7 +89,7 @@ slow one, and a writer that waits for each reply can't be told from one that doe
   The unloaded latency of a round trip may now rise, but only while the router runs at most two queries, and only to 100 ms or twice the lowest ever seen.
   If every round trip becomes slower than 170 ms for another reason than load, a router still runs only two queries at a time.
 - **That 5% of hedges is harmless.** The late requests are the large ones, and 24 routers each also had 50 hedges a second for free. A full network
-  answered 68% of its capacity. With 5 a second, and eight times the price while queries wait, it answered 80%.
+  answered 62% of its capacity. With 5 a second, eight times the price while queries wait, and a lower floor for the limit, it answered 78%.
 - **That a sender who stops has no more lag.** Its last 0.6 s were then all served, which at five times capacity took over 5 s. Once a sender has been refused, its backlog ages by the clock.
 
 A queue delay of 50 ms in place of 20 was no better or worse than the noise between runs. In the simulation, 40 ms caused twice as many elections.
