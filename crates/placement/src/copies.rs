@@ -19,8 +19,9 @@ const SAVED_WRITES_MAX: f32 = 3.0;
 /// What a copy saves beside its share of a visit: finding and sending the item. Measured for values
 /// of 2 KB: `journal/move-price.md`.
 const ITEM_VISITS: f32 = 0.125;
-/// Loud items are copied until their copies together have lost this much. Guessed: a few dozen writes.
-const LOUD_CREDIT_VISITS_MAX: f32 = 100.0;
+/// Loud items are copied until their copies together have lost this much. Derived: the move of one
+/// large set, which revokes all its copies, must not end them.
+const LOUD_CREDIT_VISITS_MAX: f32 = 500.0;
 /// After that, this part of what they would have saved pays for another try. Guessed.
 const LOUD_RETRY_SHARE: f32 = 0.05;
 /// The reads that a router waits after the first copy that didn't pay. Guessed.

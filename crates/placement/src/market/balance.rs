@@ -13,9 +13,12 @@ use crate::SERVERS_PER_CELL;
 /// The automatic limit is at least this utilization. Work comes in bursts, so queues form well before
 /// the mean is high. Measured: `journal/loud-copies.md`.
 pub(crate) const COMFORTABLE_UTILIZATION: f32 = 0.45;
-/// While every cell is below this utilization, there is no automatic limit. Much of so little CPU
-/// goes to heartbeats and wake-ups, so it would understate the capacity several times. Guessed.
-const IDLE_UTILIZATION: f32 = 0.3;
+/// While every cell is below this utilization, the automatic limit is all of a cell's CPU. That holds
+/// back only a set that no cell could carry. Guessed.
+const QUIET_UTILIZATION: f32 = 0.3;
+/// Below this, there is none. Much of so little CPU goes to heartbeats and wake-ups, so it would
+/// understate the capacity several times. Guessed.
+const IDLE_UTILIZATION: f32 = 0.15;
 /// Above the comfortable utilization, the limit is this many times the mean.
 /// Measured: `journal/balance.md`.
 const BUSY_TIMES_MEAN: f32 = 1.25;
@@ -76,6 +79,7 @@ impl Balance {
         let utilization_limit =
             (BUSY_TIMES_MEAN * mean(|load| load.utilization)).max(COMFORTABLE_UTILIZATION);
         let is_idle = open.clone().all(|load| load.utilization < IDLE_UTILIZATION);
+        let is_quiet = open.clone().all(|load| load.utilization < QUIET_UTILIZATION);
         // The load at full utilization, by least squares, so that the busiest cells count most.
         let usual_capacity =
             mean(|load| load.recent * load.utilization) / mean(|load| load.utilization.powi(2));
@@ -86,6 +90,7 @@ impl Balance {
                 / (load.utilization + PRIOR_UTILIZATION);
             let limit = match settings.read_limit {
                 ReadLimit::Auto if is_idle => f32::INFINITY,
+                ReadLimit::Auto if is_quiet => capacity,
                 ReadLimit::Auto => utilization_limit * capacity,
                 ReadLimit::Off => f32::INFINITY,
                 ReadLimit::ItemsPerSecond(limit) => SERVERS_PER_CELL * limit as f32,
@@ -97,7 +102,7 @@ impl Balance {
             cell.invites_bursts = load.invites_bursts;
             cell.load_percent = (100.0 * load.expected / limit) as u8;
         }
-        let is_busy = settings.read_limit == ReadLimit::Auto && !is_idle;
+        let is_busy = settings.read_limit == ReadLimit::Auto && !is_quiet;
         self.rate_congestion(is_busy, bids, cells);
     }
 
