@@ -132,7 +132,7 @@ On separate machines, full leaders still answered half as many reads as their fo
   looked idlest, so a router that seldom reads a cell gave its leader a third, however busy.
 - **A leader's weight has a handicap,** of up to a half, that grows with the cell's load. A router steers by the difference in load, so without
   one, some difference always remains.
-- **A follower holds a read for up to 5 ms (now [20](loud-copies.md))** while a write to one of its keys ends (`cell/src/reading/waiting.rs`). That [lost in 0.1](speed.md),
+- **A follower holds a read for up to 5 ms (now [20](loud-copies.md))** while a write to one of its keys ends (`cell/src/reading/waiting_reads.rs`). That [lost in 0.1](speed.md),
   when a read that had waited in vain was refused. Now it gets the other keys, and later readers of a write that is held up don't wait.
 
 48 one-core machines, at about 70% of 0.3's peak, with `scripts/peak.py`: `tallow,scale=0.5,hours=2` at 15,000 queries a second, and

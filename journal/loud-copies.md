@@ -75,7 +75,7 @@ a leader's visits, but did not lower the p99. We kept it because a query then no
 ## A holder that stutters
 
 A write used to wait for its revocations inside the log, and entries are applied in order. So one paused gateway held up all of a cell's writes.
-It now waits before it is proposed (`cell/src/copies/waiting.rs`), and the old wait in the log remains as the safeguard. That adds a round trip to a write of a
+It now waits before it is proposed (`cell/src/copies/waiting_changes.rs`), and the old wait in the log remains as the safeguard. That adds a round trip to a write of a
 copied key. We didn't build the alternative, which proposes at once while all holders are prompt: a holder's first pause would still stop the cell.
 
 ## Wrong guesses

@@ -14,7 +14,7 @@ had filled its buffers, so the values that each connection needed first were fet
 | retries | a server that has refused a read may owe only four, and one more for each that it serves | `crates/router/src/server.rs` |
 | turns | a connection with a backlog gets one query at a time when many are busy | `crates/gateway/src/connection/parsing.rs` |
 | shedding | once senders are 0.6 s ahead, reads that are 0.1 s behind are refused for 5 s | `crates/gateway/src/connection/backlog.rs` |
-| memory | reading ahead stops at a quarter of the budget, and piling up replies at a half | `crates/gateway/src/memory.rs` |
+| memory | reading ahead stops at a quarter of the budget, and piling up replies at a half | `crates/gateway/src/memory_budget.rs` |
 
 The server is unchanged. It already refused reads that had waited 100 ms, and gave its peers' messages their turn. The limit keeps its queue shorter than that.
 

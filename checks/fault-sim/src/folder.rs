@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-pub(crate) use huddle_node::memory::Folder;
-use huddle_store::memory::{Image, MemoryDisk};
+pub(crate) use huddle_node::memory_folder::Folder;
+use huddle_store::memory_disk::{Image, MemoryDisk};
 use huddle_wire::founding::Affiliation;
 use huddle_wire::version::FormatVersion;
 use huddle_wire::{Group, Map};

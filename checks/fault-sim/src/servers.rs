@@ -5,9 +5,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_node::memory::SharedFolder;
+use huddle_node::memory_folder::SharedFolder;
 use huddle_node::{Config, Host, Node};
-use huddle_store::memory::{MemoryDisk, Writes};
+use huddle_store::memory_disk::{MemoryDisk, Writes};
 use huddle_wire::data::{Answer, CopyOffer, Reply, ReplyBody};
 use huddle_wire::founding::Sender;
 use huddle_wire::moves::MoveMessage;

@@ -8,7 +8,7 @@
 //! starts from valid inputs, breeds from the mutants that a parser accepts, and insists that a test
 //! sees both acceptances and refusals.
 
-mod memory;
+mod allocations;
 mod mutate;
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-pub use memory::{Metered, largest_allocation};
+pub use allocations::{Metered, largest_allocation};
 pub use mutate::mutate;
 
 /// The inputs in one batch.

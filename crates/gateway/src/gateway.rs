@@ -11,7 +11,7 @@ use tokio::sync::{SetOnce, watch};
 use crate::Args;
 use crate::connection::Overload;
 use crate::info::LastClusterStats;
-use crate::memory::Memory;
+use crate::memory_budget::Memory;
 use crate::observe::{Connections, Metrics, Monitors, Sharing, ThreadCounters};
 use crate::script::Scripts;
 use crate::session::Passwords;

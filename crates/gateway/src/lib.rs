@@ -27,7 +27,7 @@ mod fuzz;
 mod gateway;
 mod handshake;
 mod info;
-mod memory;
+mod memory_budget;
 mod observe;
 mod one_key;
 mod pacing;

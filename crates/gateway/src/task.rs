@@ -9,7 +9,7 @@ use crate::chunk::Chunk;
 use crate::command::empty_page;
 use crate::failure::{Failure, name_all, name_keys};
 use crate::gateway::{Gateway, Worker};
-use crate::memory::Reservation;
+use crate::memory_budget::Reservation;
 use crate::observe::Status;
 use crate::queue::Queue;
 use crate::resp::{Outbox, Reply};

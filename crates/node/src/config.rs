@@ -34,6 +34,9 @@ pub struct Config {
 }
 
 impl Config {
+    /// The default for [`Config::replace_after`].
+    pub const REPLACE_AFTER_DEFAULT: Duration = Duration::from_secs(5 * 60);
+
     /// A configuration with the default for everything else.
     pub fn new(server: ServerEntry, coordinators: [Host; 3], founders: usize, seed: u64) -> Self {
         Self {
@@ -42,7 +45,7 @@ impl Config {
             founders,
             settings: Settings::default(),
             trust_own_disk: false,
-            replace_after: Some(Duration::from_secs(5 * 60)),
+            replace_after: Some(Self::REPLACE_AFTER_DEFAULT),
             timing: Timing::default(),
             log_bytes_max: 16 << 20,
             seed,

@@ -13,7 +13,7 @@
 //! - `relay` merges all cells' feeds for some of the routers.
 //! - `roll_call` keeps a written-off cell from serving after a cold start.
 //! - `stopping` lets a server stop without failing a request.
-//! - [`memory`] is a data folder for tests.
+//! - [`memory_folder`] is a data folder for tests.
 //!
 //! Invariants:
 //! - A server founds no cluster unless `init` tells it to, and ignores servers of other clusters.
@@ -33,7 +33,7 @@ mod identity;
 pub mod init;
 mod last_writes;
 mod membership;
-pub mod memory;
+pub mod memory_folder;
 mod node;
 mod rebuilding;
 mod relay;

@@ -25,7 +25,7 @@ use huddle_wire::replica::{EntryRange, Position, RaftMessage};
 use raft::eraftpb::{ConfState, Entry, HardState, Message, MessageType, Snapshot};
 use raft::{GetEntriesContext, Raft, RaftState, StateRole, StorageError};
 
-use crate::log::memory::{MemoryLog, is_possible, is_possible_range};
+use crate::log::memory_log::{MemoryLog, is_possible, is_possible_range};
 use crate::{Config, Seat};
 
 /// The most appends under way to one follower. Derived: 32 pages are half of `log_bytes_max`.

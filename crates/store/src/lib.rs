@@ -7,8 +7,8 @@
 //! # The two implementations
 //!
 //! [`open`] gives the real disk: a log on raft-engine (`log`), and a table on LMDB (`table`), in a
-//! folder (`folder`). [`memory::MemoryDisk`] is the simulated one. An *incarnation* is one run of
-//! the process, from opening a disk to a crash or a close.
+//! folder (`folder`). [`memory_disk::MemoryDisk`] is the simulated one. An *incarnation* is one run
+//! of the process, from opening a disk to a crash or a close.
 //!
 //! Invariants: writes become durable in the order of their tickets; a crash leaves a prefix of the
 //! log's writes and exactly one checkpoint of the table; and damaged data is never returned. The
@@ -22,7 +22,7 @@ mod log;
 mod log_files;
 mod log_io;
 mod manifest;
-pub mod memory;
+pub mod memory_disk;
 mod salvage;
 mod table;
 mod worker;

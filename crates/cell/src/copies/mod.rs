@@ -5,7 +5,7 @@
 //! see an entry's effect before it is applied, so a copy is never stale.
 //!
 //! Entries are applied in order, so one that waited there would hold up all the others. Writes and
-//! moves therefore wait *before* they enter the log (`waiting`). No answer depends on that.
+//! moves therefore wait *before* they enter the log (`waiting_changes`). No answer depends on that.
 //!
 //! A lease on copies ends before the leader's own lease does, so a new leader has no copies to
 //! revoke. This state is kept when the replica stops leading, so that it still waits for the
@@ -16,7 +16,7 @@
 
 mod lateness;
 mod refills;
-mod waiting;
+mod waiting_changes;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -28,8 +28,8 @@ use rustc_hash::FxHashMap;
 
 use self::lateness::Lateness;
 use self::refills::Refills;
-pub(crate) use self::waiting::Change;
-use self::waiting::Waiting;
+pub(crate) use self::waiting_changes::Change;
+use self::waiting_changes::Waiting;
 use crate::context::Context;
 
 /// The most routers that have a lease at one time. Guessed: more than any cluster has.

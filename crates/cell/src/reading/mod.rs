@@ -2,8 +2,8 @@
 //!
 //! A leader applies an entry before any other replica may, so its state is always the latest. A
 //! follower with a lease has every entry that the leader has applied, but may not have applied it
-//! yet: a read of such an item waits a moment (`waiting`), and is then sent to the leader. A server
-//! never forwards a read. One also waits while its expired items are deleted (`expiry`).
+//! yet: a read of such an item waits a moment (`waiting_reads`), and is then sent to the leader. A
+//! server never forwards a read. One also waits while its expired items are deleted (`expiry`).
 //!
 //! The cell answers reads itself, here, and so may a [`Reader`] on another thread. Both use
 //! `answers`, which changes nothing.
@@ -11,7 +11,7 @@
 mod answers;
 mod reader;
 mod refilling;
-mod waiting;
+mod waiting_reads;
 
 use huddle_item::Stored;
 use huddle_store::Fetch;
@@ -21,8 +21,8 @@ use huddle_wire::{KeyHash, RouterId, Time, UnixMillis, WallClock};
 use self::answers::{Holdings, ReadAuthority, ReadResults, is_served};
 use self::reader::Advised;
 pub use self::reader::{Reader, Served};
-pub use self::waiting::WaitCounts;
-pub(crate) use self::waiting::WaitingReads;
+pub use self::waiting_reads::WaitCounts;
+pub(crate) use self::waiting_reads::WaitingReads;
 use crate::Cell;
 use crate::context::Context;
 use crate::copies::Copies;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use huddle_coordinator::{Config, Coordinator};
 use huddle_replica::Replica;
-use huddle_store::memory::MemoryDisk;
+use huddle_store::memory_disk::MemoryDisk;
 use huddle_wire::control::Notice;
 use huddle_wire::coordination::{Directive, Effect, Heartbeat, HeartbeatReply, Order, Report};
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};

@@ -26,7 +26,7 @@ use huddle_client::{Client, Database, Error, ServerId};
 use tokio::time::Instant;
 
 use crate::gateway::Worker;
-use crate::memory::Reservation;
+use crate::memory_budget::Reservation;
 use crate::queue::Queue;
 use crate::resp::Outbox;
 use crate::slow_log::Cost;

@@ -23,7 +23,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::chunk::{Chunk, ChunkHistory};
 use crate::gateway::Worker;
-use crate::memory::Reservation;
+use crate::memory_budget::Reservation;
 use crate::observe::{Activity, Record};
 use crate::pacing::Pacing;
 use crate::queue::Queue;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use huddle_node::init::{Awaited, LISTEN_TIME, Obstacle, Step, next_step};
-use huddle_node::memory::Folder;
+use huddle_node::memory_folder::Folder;
 use huddle_router::{Found, Want};
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;

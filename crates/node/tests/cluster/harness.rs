@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_node::init::{Step, next_step};
-use huddle_node::memory::{Folder, SharedFolder};
+use huddle_node::memory_folder::{Folder, SharedFolder};
 use huddle_node::{Config, Host, Node};
 use huddle_router::{Options, Port, Router, Ticket};
-use huddle_store::memory::MemoryDisk;
+use huddle_store::memory_disk::MemoryDisk;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::{Reply, Request};
 use huddle_wire::founding::{ClusterId, Sender};

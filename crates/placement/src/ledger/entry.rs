@@ -77,7 +77,9 @@ pub(super) struct Entry {
     /// The latest query's kind.
     kind: QueryKind,
     pub copying: Copying,
-    /// By how much its best cell has fallen short of saving half of what it paid, in visits.
+    /// Evidence that no move would help the item, so that routers should copy it instead. Each read
+    /// adds half of its cost in visits, and takes away the visits that the best cell for the item
+    /// saves on that read. So this grows while no one cell saves half of what the reads cost.
     unclaimed: SmallVisits,
     /// None until the item's tag has been looked up, which is never done while serving a read.
     pub past: Option<Past>,

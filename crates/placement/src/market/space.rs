@@ -21,7 +21,9 @@ const SPEED_MAX: f32 = 0.2;
 const PRICE_MIN: f32 = 1e-6;
 const BID_MAX: f32 = 1e9;
 
-/// Moves each price on by `seconds`, and writes the prices and queues into the prices.
+/// Updates each cell's price of space in `prices`, for the `seconds` that have passed: it falls while
+/// the cell has room or cold items, and otherwise rises while items queue for it. Each entry of
+/// `cells` is then given that price, and the number of items that queue for the cell in `bids`.
 pub(super) fn adjust(
     seconds: f32,
     move_price: f32,

@@ -11,7 +11,7 @@ use huddle_wire::replica::{Incarnation, Page, Position, Pull, Pulled, Token};
 use huddle_wire::{Time, probe};
 
 use crate::Seat;
-use crate::log::memory::is_possible;
+use crate::log::memory_log::is_possible;
 use crate::log::recovery::{APPLIED_KEY, encode_applied};
 
 /// A request is sent this often before it is given up. Guessed: about 5 s in all.

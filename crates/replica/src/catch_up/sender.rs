@@ -13,7 +13,7 @@ use huddle_wire::replica::{EntryRange, Page, Position, Pull, Pulled};
 use huddle_wire::{Time, probe};
 
 use super::transfer::{Transfer, VIEW_AGE_MAX};
-use crate::log::memory::MemoryLog;
+use crate::log::memory_log::MemoryLog;
 use crate::{Config, Seat};
 
 /// How long a transfer is kept without progress. Guessed: the peer may be syncing a large table.

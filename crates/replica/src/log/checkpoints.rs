@@ -10,7 +10,7 @@ use huddle_wire::replica::Position;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use super::memory::MemoryLog;
+use super::memory_log::MemoryLog;
 use super::recovery::{APPLIED_KEY, encode_applied};
 use crate::Config;
 

@@ -2,6 +2,6 @@
 //! Checkpoints of the table belong here, because they decide how much of the log is still needed.
 
 pub(crate) mod checkpoints;
-pub(crate) mod memory;
+pub(crate) mod memory_log;
 pub(crate) mod recovery;
 pub(crate) mod writer;

@@ -10,7 +10,7 @@ use huddle_wire::replica::Position;
 use huddle_wire::{Seats, ServerId, probe};
 use serde::{Deserialize, Serialize};
 
-use super::memory::{MemoryLog, NUMBER_MAX, is_possible, position_of};
+use super::memory_log::{MemoryLog, NUMBER_MAX, is_possible, position_of};
 use crate::Config;
 use crate::consensus::Vote;
 use crate::exclusion::Records;

@@ -12,7 +12,7 @@ use huddle_wire::planted::{self, Bug};
 use huddle_wire::replica::Position;
 use huddle_wire::{Time, probe};
 
-use super::memory::MemoryLog;
+use super::memory_log::MemoryLog;
 use super::recovery::SavedState;
 use crate::Event;
 

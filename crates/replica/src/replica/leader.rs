@@ -86,7 +86,9 @@ impl Replica {
     /// Raft says that it doesn't.
     pub(super) fn note_not_leading(&mut self) {
         if let Some(leases) = self.leader_leases.take() {
-            // It was one of the two that made its lease, and followers may still read under that.
+            // A leader's lease rests on two replicas not voting for another: one follower, and the
+            // leader itself. Followers may still be reading under that lease, so this replica must
+            // not vote until it ends.
             self.follower_leases.promise_not_to_vote(leases.lease_until());
             self.election_timer.wait_one_lease(self.now, &mut self.random);
         }

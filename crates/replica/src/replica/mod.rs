@@ -1,17 +1,17 @@
 //! [`Replica`], which passes inputs to its parts, and one part's results to the next.
 //!
 //! This file has its inputs, its timers, and the path of an entry from Raft to the disk and the
-//! table. `peers` admits messages, `leader` and `follower` act on them, `catching_up`,
-//! `checking` and `excluding` connect the parts in `catch_up`, `read_checks` and `exclusion`, and
-//! `queries` only looks.
+//! table. `peers` admits messages, `leader` and `follower` act on them, and `queries` only looks.
+//! `catch_up`, `read_checks` and `exclusion` each have a driver here, which connects that part to
+//! the rest of the replica.
 
-mod catching_up;
-mod checking;
-mod excluding;
+mod catch_up_driver;
+mod exclusion_driver;
 mod follower;
 mod leader;
 mod peers;
 mod queries;
+mod read_check_driver;
 
 use std::collections::VecDeque;
 
@@ -32,7 +32,7 @@ use crate::exclusion::Exclusions;
 use crate::fencing::Fencing;
 use crate::leases::{FollowerLeases, LeaderLeases};
 use crate::log::checkpoints::Checkpoints;
-use crate::log::memory::MemoryLog;
+use crate::log::memory_log::MemoryLog;
 use crate::log::recovery::{self, HardState, SavedState};
 use crate::log::writer::LogWriter;
 use crate::read_checks::ReadChecks;

@@ -10,7 +10,7 @@ use huddle_wire::{Seats, ServerId, Time, probe};
 use super::Replica;
 use crate::catch_up::rejoin::Phase;
 use crate::exclusion::Records;
-use crate::log::memory::{NUMBER_MAX, is_possible};
+use crate::log::memory_log::{NUMBER_MAX, is_possible};
 use crate::{Event, Seat};
 
 impl Replica {

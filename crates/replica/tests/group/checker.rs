@@ -45,7 +45,7 @@ impl Checker {
     }
 
     pub fn check_table(&self, replica: &Replica) {
-        let mut expected = huddle_store::memory::MemoryDisk::new().open().table;
+        let mut expected = huddle_store::memory_disk::MemoryDisk::new().open().table;
         self.history[..replica.applied() as usize]
             .iter()
             .for_each(|entry| apply(&mut *expected, entry));

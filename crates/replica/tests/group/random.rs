@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::panic::catch_unwind;
 use std::time::Duration;
 
-use huddle_store::memory::{Image, Writes};
+use huddle_store::memory_disk::{Image, Writes};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::probe;
 use rand::Rng;

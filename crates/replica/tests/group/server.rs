@@ -1,7 +1,7 @@
 //! One simulated server: a replica with its disk and its clock, driven as a shell would drive it.
 
 use huddle_replica::{Config, Event, ReadCheck, Replica};
-use huddle_store::memory::{MemoryDisk, Writes};
+use huddle_store::memory_disk::{MemoryDisk, Writes};
 use huddle_wire::replica::ReplicaMessage;
 use huddle_wire::version::WIRE_VERSION;
 use huddle_wire::{ServerId, Time};

@@ -12,7 +12,7 @@
 //! says so at once, and the router asks the owner. Meanwhile it asks the owner's leader for a copy.
 //! It keeps copies with a router's own code (`crate::copies`), so to a leader it is one
 //! more holder, and the same rent-or-buy rule drops an item that is written too often. One that
-//! pays is refilled after each write, and its readers wait a moment for that (`waiting`).
+//! pays is refilled after each write, and its readers wait a moment for that (`open_reads`).
 //!
 //! Routers choose the mirrors (`crate::operation::query::mirroring`). Any server with a seat answers
 //! as one when it is asked, and holds nothing otherwise.
@@ -24,7 +24,7 @@
 //! - Its copies never take more than the room that the server's own items leave.
 
 mod leaders;
-mod waiting;
+mod open_reads;
 
 use std::collections::VecDeque;
 
@@ -38,7 +38,7 @@ use huddle_wire::planted::{self, Bug};
 use huddle_wire::{CellId, KeyHash, Map, RouterId, ServerId, Time, keyspace, probe};
 
 use self::leaders::Leaders;
-use self::waiting::{Asker, OpenRead, Waiting};
+use self::open_reads::{Asker, OpenRead, Waiting};
 use crate::copies::{Copies, Revoked};
 
 /// The most memory for copies. Guessed.

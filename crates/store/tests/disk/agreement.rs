@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use huddle_store::memory::{MemoryDisk, Writes};
+use huddle_store::memory_disk::{MemoryDisk, Writes};
 use huddle_store::{LogEntry, LogWrite, Snapshot};
 use rand::SeedableRng;
 

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use huddle_store::Disk;
-use huddle_store::memory::MemoryDisk;
+use huddle_store::memory_disk::MemoryDisk;
 use huddle_wire::founding::Affiliation;
 use huddle_wire::version::FormatVersion;
 use huddle_wire::{Group, Map};

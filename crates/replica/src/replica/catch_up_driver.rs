@@ -17,7 +17,7 @@ use crate::catch_up::sender::{Sender, Source};
 use crate::exclusion::Exclusions;
 use crate::fencing::Fencing;
 use crate::log::checkpoints::Checkpoints;
-use crate::log::memory::is_possible_range;
+use crate::log::memory_log::is_possible_range;
 use crate::log::recovery::FIRST_CALLER_KEY;
 use crate::{Event, Seat, consensus};
 
