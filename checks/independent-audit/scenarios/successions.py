@@ -4,6 +4,7 @@ import itertools
 import math
 import signal
 import time
+from pathlib import Path
 
 import faults
 from beside import beside, write_all
@@ -49,6 +50,46 @@ def deaths_in_catch_up(run):
         die_beside(emptied, dead, f"{emptied.name} was emptied, {dead.name} died")
 
     run.inflict_all([during_replace, during_replace, during_refill])
+
+
+def interrupted_copies(run):
+    """An emptied server is paused for 35 s in the middle of its copy, or either side restarts. Then it is read."""
+    run.start("--servers", 3, "--server-arg=--replace-after=0")
+    run.start_load("--clients", "1", "--cells", "1", "--think", "0.1")
+    keys, reader = [f"ballast:{n}" for n in range(3000)], Client(run.record, "reader")
+    write_all(run, Client(run.record, "bulkloader"), keys, 50_000)
+
+    def overwriter(client, gateway, rng):
+        client.call(gateway(), "SET", rng.choice(keys), client.fresh(50_000))
+        time.sleep(0.02)
+
+    def bytes_written(server):
+        return int(Path(f"/proc/{server.pid}/io").read_text().split()[3])
+
+    def interrupt(seconds, restarts):
+        def fault(cluster, rng):
+            taker, *givers = rng.sample(cluster.servers, 3)
+            faults.restart([taker], 0, taker.wipe)
+            enough, end = rng.uniform(10e6, 90e6), time.monotonic() + 20
+            while bytes_written(taker) < enough and time.monotonic() < end:
+                time.sleep(0.002)
+            taker.send(signal.SIGSTOP)
+            time.sleep(seconds)
+            for server in {"nobody": [], "taker": [taker], "givers": givers}[restarts]:
+                faults.restart([server], 0)
+            taker.send(signal.SIGCONT)
+            run.count("copies that were interrupted", not taker.is_ready())
+            run.await_everyone(f"a copy in which {restarts} restarted")
+            givers[0].send(signal.SIGSTOP)  # so that the taker answers half of the reads
+            for at in list(range(0, len(keys), 20)) * 3:
+                reader.call(cluster.gateways[0].address, "MGET", *keys[at : at + 20])
+            givers[0].send(signal.SIGCONT)
+
+        return fault
+
+    with beside(run, overwriter, overwriter):
+        for fault in interrupt(35, "nobody"), interrupt(3, "taker"), interrupt(3, "givers"):
+            run.inflict(fault)
 
 
 def written_off_boots_first(run):
@@ -130,4 +171,4 @@ def auto_budget(run):
         run.expect("the budget was really used", peak > limit / 2, f"{peak} of {limit}")
 
 
-ALL = [deaths_in_catch_up, written_off_boots_first, auto_budget]
+ALL = [deaths_in_catch_up, interrupted_copies, written_off_boots_first, auto_budget]
