@@ -46,6 +46,33 @@ and a change of traffic shows in that sixteenth. In the same runs:
 [Levelling](busy-cells.md) moves whole sets from half of the read limit on. A server with two reading threads used to divide its CPU
 by three, so it showed 67% while both were full. It now also counts those threads by themselves.
 
+## Live
+
+We asked for 0.97 of hash placement's rate and at most 1.05 of its CPU, on every workload. **That is not reached, and most were not run.**
+These are 11 of 31 workloads on 12 servers, at `79592a6`: nine that lost in 0.3, `random` and `tallow`. Each is **one pair** of runs, with its own seed.
+During the pairs marked †, the machine's host kept its cores waiting, so those may be wrong by 0.1 or more. No request failed, and no answer was wrong.
+
+| | rate over hashing, 0.3 | now | CPU over hashing | fan-out |
+|---|---|---|---|---|
+| `skewed` † | 0.83 | 1.15 | 0.90 | 4.0 |
+| `features` † | 0.87 | **0.93** | **1.09** | 3.1 |
+| `feed` † | 0.87 | **0.89** | **1.11** | 3.5 |
+| `giant` † | 0.75 | 1.09 | 0.93 | 4.0 |
+| `bazaar` † | 0.89 | 1.04 | 0.97 | 3.9 |
+| `long-tail` | 0.89 | 1.00 | 1.01 | 3.7 |
+| `huge` | 0.88 | 1.02 | 0.98 | 2.4 |
+| `noisy` | 0.93 | **0.96** | 1.04 | 4.0 |
+| `random` | 0.97 | 0.99 | 1.02 | 4.0 |
+| `overlap` | 0.91 | 0.99 | 1.01 | 2.5 |
+| `tallow` | 1.03 | 1.06 | 0.91 | 1.9 |
+
+    TMPDIR=/dev/shm scripts/compare.py --rows defaults --workloads NAME --servers 12 --systems hash,huddle \
+        --scale 0.25 --fresh-warmup 5 --seconds 3 --rounds 1
+
+`skewed` and `giant` gathered nothing, so their leads are noise. `giant` and `huge` no longer lose partly because they have gathered less by then.
+An earlier try ran two clusters side by side, on 16 cores each. It gave `random` 1.44 and then 0.77, so it shows nothing about small differences.
+Its quiet pairs on 48 servers were `bazaar` 1.08, `flip-flop` 0.90, `long-tail` 0.82, `noisy` 1.04, `fleeting` 1.23 and `random` 0.92.
+
 ## What it costs, and what is left
 
 - **A cold start among four cells is slower,** since moves come before their savings. Live, at 3,000 queries a second, `tallow` took
