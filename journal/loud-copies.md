@@ -61,6 +61,26 @@ So copies alone gained nothing, and lost when they were only revoked. The gain c
 **Hashing with loud copies had the best p99 here.** On 16 cells, `bazaar`'s moves save about as much CPU as they cost. Choice 4 more than halved
 a leader's visits, but did not lower the p99. We kept it because a query then no longer depends on a leader for something optional.
 
+## Where it ended
+
+[Three climbing runs each](../docs/runs/peak-48.txt), alternating with 0.3 and twemproxy; `scripts/peak_plot.py` prints the table. These are the
+medians of the highest rate, in thousands a second, with the range.
+
+| p99 within | `tallow`: 20 ms | 50 ms | `flash`: 20 ms | 50 ms | `bazaar`: 20 ms | 50 ms |
+|---|---|---|---|---|---|---|
+| now | 12.2 (0 to 15.8) | 19.2 (15.8 to 19.2) | 10 (2 to 10) | 14 (6 to 26) | **0** (0 to 0.9) | 4.4 (2.6 to 7.9) |
+| 0.3 | 1.8 (0 to 5.2) | 5.2 (5.2 to 8.8) | 6 (0 to 6) | 6 (6 to 14) | 2.6 | 2.6 |
+| twemproxy | 0 (0 to 1) | 3 (3 to 5) | 1 (0 to 1) | 3 (3 to 5) | 0.9 (0 to 2.6) | 4.4 (2.6 to 4.4) |
+
+- **`bazaar` is not won.** Its p99 is above twemproxy's at five of eight rates, and above 0.3's at the three lowest. We suspect choices 4 and 5 there: a follower
+  makes a read wait for a write or a move, where a leader answers at once. A shorter wait in a quiet cell is the next thing to try.
+- **`flash` had tails of 0.1 to 1 s with idle servers.** One cause was ours: a quiet cluster had no read limit, so the set gathered at once, and its move used up
+  the credit of all loud copies. `44c3d3c` mends both. Tails remain. In the one run that we examined, 923 of 1,038 slow queries came from one client's machine, which
+  had 25 times the others' retransmissions, and its gateway refused some. We did not show whether that machine was full, or the gateway's limit too strict.
+- **A written set with half of all queries** fails from about 20,000 a second, against 12,000 for one cell, with the median server at 22%
+  ([one run](../docs/runs/peak-48-more.txt)). It gathered while the cluster was idle, so one leader has all its revocations. Nothing scatters a set that is copied.
+- **One hot key** was read 165,000 times a second at a p99 of 24 ms, where the run ended. Its cell alone had 34 ms at 12,000, and 77 at 44,000.
+
 ## What failed
 
 - **Waiting for every refill.** A read of a revoked key can wait for the new value, and send nothing. On `tallow` at 18,000 that tied reads to
@@ -70,7 +90,7 @@ a leader's visits, but did not lower the p99. We kept it because a query then no
   relieved nobody. A set now waits only under the automatic read limit, which knows the CPU, and only if its anchor lacks room.
 - **Each item learning alone that its copies don't pay.** With 400 routers `tallow` had 2.6 revocations a query, against 1.0. A router now gives
   loud copies up together, which made it 0.4. A lease must pay for its renewals too, once the cluster is a quarter busy.
-- **A read limit in a nearly idle cluster** (`K_IDLE=0.15`). It understates the capacity, and slowed gathering by a fifth.
+- **The usual read limit in a nearly idle cluster** (`K_IDLE=0.15`). It understates the capacity, and slowed gathering by a fifth. The limit there is now a cell's whole CPU.
 
 ## A holder that stutters
 
