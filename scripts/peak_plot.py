@@ -8,6 +8,7 @@ Runs of one system on one trace must have the same rate and times. A line is the
 """
 
 import collections
+import itertools
 import re
 import shlex
 import statistics
@@ -23,7 +24,8 @@ STYLES = {
     REDIS: {"color": "C3", "linewidth": 2.5},
     OLD: {"color": "grey", "linewidth": 1, "linestyle": "--"},
 }
-P99_LIMITS_MS = (10, 20, 50, 100)
+TITLES = {"tallow": "Groups of keys drift", "flash": "Groups turn hot in turn", "bazaar": "Groups overlap and end"}
+LIMITS_MS = (("p50", 10), ("p99", 20), ("p99", 50), ("p99", 100))
 ROW = re.compile(r"\s*(\d+) s ([\d. ]+) \|")
 Step = collections.namedtuple("Step", "offered answered fanout p50 p99 p999 write_p99 failed moves")
 
@@ -40,7 +42,7 @@ def read(lines):
         elif (row := ROW.match(line)) and int(row[1]) >= run.warmup:
             offered = run.rate * (int(row[1]) + run.step / 2) / (run.warmup + run.seconds)
             steps.append(Step(offered, *map(float, row[2].split())))
-    return runs
+    return {workload: runs[workload] for workload in TITLES if workload in runs}
 
 
 def across(runs, field, choose=statistics.median):
@@ -58,7 +60,7 @@ def plot(workloads, path):
             axes.plot(thousands, across(runs, "p99"), label=system, **style)
             band = across(runs, "p99", min), across(runs, "p99", max)
             axes.fill_between(thousands, *band, color=style["color"], alpha=0.15, linewidth=0)
-        axes.set(title=workload, yscale="log", xlim=(0, None))
+        axes.set(title=f"{TITLES[workload]} ({workload})", yscale="log", xlim=(0, None))
         axes.yaxis.set_major_formatter("{x:,.0f}")
         axes.grid(color="0.9")
         axes.spines[["top", "right"]].set_visible(False)
@@ -68,9 +70,10 @@ def plot(workloads, path):
     figure.savefig(path, dpi=110)
 
 
-def rate_within(steps, limit_ms):
-    """The highest offered rate of a step whose p99 was within the limit, or zero."""
-    return max((step.offered for step in steps if step.p99 <= limit_ms), default=0)
+def rate_within(steps, field, limit_ms):
+    """The offered rate of the last step before the first that passed the limit, or zero."""
+    within = itertools.takewhile(lambda step: getattr(step, field) <= limit_ms, steps)
+    return max((step.offered for step in within), default=0)
 
 
 def spread(rates):
@@ -83,13 +86,12 @@ def print_row(*cells):
 
 
 def print_rates(workloads):
-    print_row("thousands a second", "", *(f"p99 within {limit} ms" for limit in P99_LIMITS_MS), "most answered")
-    print("|---" * (3 + len(P99_LIMITS_MS)) + "|")
+    print_row("thousands a second", "", *(f"{field} within {limit} ms" for field, limit in LIMITS_MS))
+    print("|---" * (2 + len(LIMITS_MS)) + "|")
     for workload, systems in workloads.items():
         for system in STYLES:
             runs = systems[system]
-            rates = [[rate_within(steps, limit) for steps in runs] for limit in P99_LIMITS_MS]
-            rates.append([max(step.answered for step in steps) for steps in runs])
+            rates = [[rate_within(steps, *limit) for steps in runs] for limit in LIMITS_MS]
             print_row(f"`{workload}`", system, *map(spread, rates))
 
 
