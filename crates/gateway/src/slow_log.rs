@@ -86,7 +86,28 @@ pub struct SlowLog {
 #[derive(Default)]
 struct Entries {
     next_id: i64,
-    newest_first: VecDeque<Reply>,
+    newest_first: VecDeque<Entry>,
+}
+
+/// A full gateway logs nearly every chunk, and few entries are ever read. So an entry takes few
+/// allocations, and becomes a reply only when it is asked for.
+struct Entry {
+    id: i64,
+    unix_seconds: i64,
+    micros: i64,
+    words: ShownWords,
+    client_address: SocketAddr,
+    details: String,
+}
+
+/// The start of each of a command's first words. They are copied, since a slice would keep the
+/// connection's whole buffer alive.
+struct ShownWords {
+    /// One after another.
+    starts: Vec<u8>,
+    /// The whole length of each.
+    lengths: Vec<usize>,
+    omitted: usize,
 }
 
 pub fn parse(words: Words) -> Result<Task, Refusal> {
@@ -117,7 +138,9 @@ impl SlowLog {
     pub fn answer(&self, request: Request) -> Reply {
         let entries = &mut self.entries().newest_first;
         match request {
-            Request::Get { count } => Reply::Array(entries.iter().take(count).cloned().collect()),
+            Request::Get { count } => {
+                Reply::Array(entries.iter().take(count).map(Entry::reply).collect())
+            }
             Request::Length => Reply::Integer(entries.len() as i64),
             Request::Reset => {
                 *entries = VecDeque::new();
@@ -165,15 +188,21 @@ impl SlowLog {
         let mut commands = steps
             .filter(|(step, _)| !matches!(step, Step::Reply(_) | Step::Refused(_) | Step::Last));
         let Some((step, name)) = commands.next() else { return };
-        let (words, details) = (words(name, step), details(chunk, 1 + commands.count()));
-        let address = chunk.client_address.to_string();
+        let (words, details) = (ShownWords::new(name, step), details(chunk, 1 + commands.count()));
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
 
         let mut entries = self.entries();
-        let numbers = [entries.next_id, now.as_secs() as i64, micros].map(Reply::Integer);
-        let rest = [words, Reply::bulk(address), Reply::bulk(details)];
+        let (id, unix_seconds) = (entries.next_id, now.as_secs() as i64);
+        let client_address = chunk.client_address;
         entries.next_id += 1;
-        entries.newest_first.push_front(Reply::Array(numbers.into_iter().chain(rest).collect()));
+        entries.newest_first.push_front(Entry {
+            id,
+            unix_seconds,
+            micros,
+            words,
+            client_address,
+            details,
+        });
         entries.newest_first.truncate(self.length_max.load(Relaxed));
     }
 
@@ -192,28 +221,48 @@ impl Cost {
     }
 }
 
-/// The command's name and keys, shortened as Redis does.
-fn words(name: &Bytes, step: &Step) -> Reply {
-    let mut words = vec![name];
-    match step {
-        Step::Access(_, access) => words.extend(access.keys()),
-        Step::Transaction(_, all) => words.extend(all.accesses().flat_map(Access::keys)),
-        _ => {}
+impl Entry {
+    fn reply(&self) -> Reply {
+        let numbers = [self.id, self.unix_seconds, self.micros].map(Reply::Integer);
+        let texts = [self.client_address.to_string(), self.details.clone()].map(Reply::bulk);
+        Reply::Array(numbers.into_iter().chain([self.words.reply()]).chain(texts).collect())
     }
-    let shown = if words.len() > WORDS_MAX { WORDS_MAX - 1 } else { words.len() };
-    let more = Some(words.len() - shown).filter(|&more| more > 0);
-    let more = more.map(|more| Reply::bulk(format!("... ({more} more arguments)")));
-    Reply::Array(words[..shown].iter().map(|word| shortened(word)).chain(more).collect())
 }
 
-/// It copies, since a slice would keep the connection's whole buffer alive.
-fn shortened(word: &[u8]) -> Reply {
-    let (start, rest) = word.split_at(word.len().min(WORD_BYTES_MAX));
-    let mut shown = start.to_vec();
-    if !rest.is_empty() {
-        shown.extend(format!("... ({} more bytes)", rest.len()).bytes());
+impl ShownWords {
+    /// Takes the command's name and keys.
+    fn new(name: &Bytes, step: &Step) -> Self {
+        let mut words = vec![name];
+        match step {
+            Step::Access(_, access) => words.extend(access.keys()),
+            Step::Transaction(_, all) => words.extend(all.accesses().flat_map(Access::keys)),
+            _ => {}
+        }
+        let shown = &words[..if words.len() > WORDS_MAX { WORDS_MAX - 1 } else { words.len() }];
+        let starts = Vec::from_iter(shown.iter().map(|it| &it[..it.len().min(WORD_BYTES_MAX)]));
+        Self {
+            starts: starts.concat(),
+            lengths: shown.iter().map(|word| word.len()).collect(),
+            omitted: words.len() - shown.len(),
+        }
     }
-    Reply::bulk(shown)
+
+    /// Says what was left out, as Redis does.
+    fn reply(&self) -> Reply {
+        let mut rest = &self.starts[..];
+        let shortened = |&length: &usize| {
+            let start;
+            (start, rest) = rest.split_at(length.min(WORD_BYTES_MAX));
+            let mut shown = start.to_vec();
+            if length > start.len() {
+                shown.extend(format!("... ({} more bytes)", length - start.len()).bytes());
+            }
+            Reply::bulk(shown)
+        };
+        let more = (self.omitted > 0)
+            .then(|| Reply::bulk(format!("... ({} more arguments)", self.omitted)));
+        Reply::Array(self.lengths.iter().map(shortened).chain(more).collect())
+    }
 }
 
 fn details(chunk: &Finished, commands: usize) -> String {
