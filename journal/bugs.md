@@ -798,6 +798,26 @@ Found by `fuzz_what_servers_send_each_other`. Counting its slots overflowed, whi
 Shown by `a_cell_above_its_share_evicts_cold_items_only_for_items_that_want_to_come`. The [bound on shares](shared-connections.md) counted as a lack of
 room, so a cell above it evicted cold keys at once, even those that an operator had just put there. It now does so only for items that want to come.
 
+## An old disk and a replaced server vouched for each other
+
+Found by seed 11757 of `no_read_without_a_lease_is_stale` at `3dc498b`, and shown by `a_replica_that_has_known_no_leader_since_it_started_neither_reads_nor_vouches`.
+In the [open case](#open) below, a [read check](reads-without-a-leader.md) gave a stale read at once, where 0.3 gave none unless the two stayed uninformed until they had elected a leader.
+A replica now makes and answers checks only once it has known a leader since it rejoined. The seed stays in the test, but any change in messages gives it other faults, so the script is the proof.
+
+## A first pull waited for the next turn
+
+Found by seed 18002 of the same test, and shown by `a_rejoining_replica_sends_its_first_pull_in_the_turn_that_plans_it`. The replica asked for one more turn at once,
+which did no harm. It now sends the pull in the same turn.
+
 ## Open
 
-None is known.
+**An old disk can rejoin through a replaced server that hasn't heard so, and the two then lose writes.** The [promises](../docs/promises.md#what-the-promises-assume) count that as two old disks,
+though the replaced server need only be cut off. `an_old_disk_and_a_replaced_server_that_hear_nobody_else_elect_a_leader_and_lose_writes` shows it, and the same script fails at `a543db7`.
+
+1. C is dead, and A and B exclude it.
+2. B is cut off, and D takes its seat. A and D save writes.
+3. A comes back with a disk from before step 2, and reaches B, but nobody who knows of D. B's answer is enough, since C is excluded.
+4. A and B elect a leader, and serve without those writes.
+
+All that A and B see is a survivor's restart beside a dead server, which must work. The only cure that we see is a witness outside the group: a restarted replica would wait for the coordinator's
+word on its seats, and so couldn't rejoin while that is down. We haven't built that. The replicas' random tests can draw these faults, so a rare seed of theirs may fail this way.

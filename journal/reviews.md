@@ -344,10 +344,11 @@ the automatic budget, or what is sent and applied beside 0.3. Those it only read
     cargo run --profile checked -p huddle-fault-sim -- --mirrors --death --reading-threads --first 800000 --seeds 4000
     cargo run --profile checked -p huddle-fault-sim -- --mirrors --death --reading-threads --workload scripts --first 700000 --seeds 3000
 
-It also ran 12,000 more seeds of the replicas' `no_read_without_a_lease_is_stale`, with handovers that name no entry, as a cell's don't. Two fail, with
-the usual handovers too (`HUDDLE_SEEDS=11757..11758`, `18002..18003` at `3dc498b`), and the test is left as it is. In the first, a server comes back with an
+It also ran 12,000 more seeds of the replicas' `no_read_without_a_lease_is_stale`, with handovers that name no entry, as a cell's don't. Two failed, with
+the usual handovers too (`HUDDLE_SEEDS=11757..11758`, `18002..18003` at `3dc498b`). In the first, a server comes back with an
 old disk and meets only a replaced server that hasn't heard so, while the third is excluded. Together they answer a stale read. That is two old disks,
-which [the promises](../docs/promises.md#what-the-promises-assume) don't cover and the test's faults should not draw. In the second, a replica asks for one more turn at once, which the test takes for spinning.
+which [the promises](../docs/promises.md#what-the-promises-assume) don't cover. In the second, a replica asks for one more turn at once, which the test takes for spinning.
+The check and the turn were then [mended](bugs.md#an-old-disk-and-a-replaced-server-vouched-for-each-other). That those two servers can elect a leader, as in 0.3, is [open](bugs.md#open).
 
 Left as it is: a query that waits only for a mirror or a refill doesn't count toward its router's limit on running queries.
 

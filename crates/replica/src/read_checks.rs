@@ -13,7 +13,7 @@
 //! among its unapplied entries, which is all that a read lease guarantees. No clock is involved.
 //!
 //! The argument needs both replicas to have all that their *seats* ever acknowledged. So a check is
-//! made, answered and believed under exactly the conditions of a vote:
+//! made, answered and believed only under the conditions of a vote:
 //!
 //! - **Old and empty disks.** Both must have rejoined since they started.
 //! - **Late messages.** An answer carries a fencing token, so none from an earlier incarnation counts.
@@ -21,6 +21,10 @@
 //!   process, since each numbers its own from a random start.
 //! - **Exclusion and seat moves.** Neither may have excluded or replaced the other. A quorum that
 //!   leaves one of them out includes the other, or began only after the other had fenced it.
+//!
+//! Both must also have known a leader since they rejoined. The argument doesn't need that. But an old
+//! disk can rejoin through a replaced server that hasn't heard so, and those two must not answer
+//! sooner than they could elect a leader: news of the seats may yet reach them.
 //!
 //! Unlike a vote, an answer promises nothing about the future, so it needs no sync, delays no
 //! election, and ignores promises made for leases. Entries that are committed later are concurrent

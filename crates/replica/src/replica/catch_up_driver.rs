@@ -39,6 +39,7 @@ impl Replica {
 
     fn leave_quorums(&mut self) {
         self.phase = Phase::Unseated;
+        self.has_known_leader = false;
         self.leader_leases = None;
         self.follower_leases.drop_read_lease();
         self.sender.forget_all();
@@ -60,7 +61,8 @@ impl Replica {
         }
         if self.log().last() < target {
             probe::hit("replica: it pulls entries");
-            return self.receiver.request_entries(self.now, source, self.consensus.log().last());
+            self.receiver.request_entries(self.now, source, self.consensus.log().last());
+            return self.advance_receiver();
         }
         if self.lacks(needed) {
             return self.ask_again();

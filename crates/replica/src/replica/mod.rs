@@ -66,6 +66,8 @@ pub struct Replica {
     /// The highest index that this process has synced, or named in a pong. It never falls.
     vouched_index: u64,
     was_welcomed: bool,
+    /// Whether this incarnation has led or followed since it joined. Read checks wait for that.
+    has_known_leader: bool,
     table: Box<dyn Table>,
     /// About how much the table holds, as the caller says.
     table_bytes: u64,
@@ -106,6 +108,7 @@ impl Replica {
             exclusions: Exclusions::new(now, config.timing, recovered.state.exclusions),
             vouched_index: recovered.log.last().index,
             was_welcomed: false,
+            has_known_leader: false,
             consensus: Consensus::new(&config, 0, recovered.log),
             writer: LogWriter::new(disk.log, recovered.state_on_disk),
             table: disk.table,

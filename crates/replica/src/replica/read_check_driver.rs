@@ -11,8 +11,9 @@ impl Replica {
     /// Begins to find out whether a read that has just arrived may be answered without a lease.
     /// None if that is unlikely to succeed within [`READ_CHECK_TIMEOUT`](crate::READ_CHECK_TIMEOUT).
     pub fn request_read_check(&mut self, now: Time) -> Option<ReadCheck> {
-        let may_check =
-            self.format_version.is_at_least_0_4() && self.joined() && !self.resignation.has_begun();
+        let may_check = self.format_version.is_at_least_0_4()
+            && self.has_known_leader
+            && !self.resignation.has_begun();
         may_check.then(|| self.read_checks.request(now))?
     }
 
@@ -23,11 +24,14 @@ impl Replica {
     }
 
     pub(super) fn answer_read_check(&mut self, peer: Seat, check: u64) {
-        self.send(peer, Body::LogEnd { check, last: self.log().last() });
+        if self.has_known_leader {
+            self.send(peer, Body::LogEnd { check, last: self.log().last() });
+        }
     }
 
     pub(super) fn advance_read_checks(&mut self) {
-        if self.joined() && self.read_checks.pass(self.now, self.log().last()) {
+        self.has_known_leader |= self.leader().is_some();
+        if self.has_known_leader && self.read_checks.pass(self.now, self.log().last()) {
             probe::hit("replica: a peer vouches for a read without a lease");
             // The other two may have committed entries that this one has not acknowledged.
             self.vouched_index = self.vouched_index.max(self.last_index());

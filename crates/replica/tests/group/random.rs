@@ -234,7 +234,8 @@ fn the_same_holds_while_servers_stop_and_hand_their_seats_over() {
 #[test]
 fn no_read_without_a_lease_is_stale() {
     let fails = |seed: &u64| catch_unwind(|| run_with_reads(*seed)).is_err();
-    assert_eq!(seeds().filter(fails).collect::<Vec<_>>(), [], "these seeds failed");
+    let seeds = seeds().chain([11757, 18002]); // These two once failed.
+    assert_eq!(seeds.filter(fails).collect::<Vec<_>>(), [], "these seeds failed");
     let probes = probe::take();
     println!("{probes:#?}");
     let vouched = "replica: a peer vouches for a read without a lease";

@@ -327,3 +327,20 @@ fn a_first_page_from_before_its_giver_restarted_is_not_joined_to_later_ones() {
     group.heal();
     group.settle();
 }
+
+#[test]
+fn a_rejoining_replica_sends_its_first_pull_in_the_turn_that_plans_it() {
+    let mut group = Group::started();
+    group.crash(2);
+    group.write(3);
+    group.start(2);
+    group.run(1);
+    group.servers[2].paused = true;
+    group.run(10);
+
+    let (now, answers) = (group.servers[2].now, std::mem::take(&mut group.servers[2].inbox));
+    let replica = group.replica_mut(2);
+    answers.into_iter().for_each(|(from, message)| replica.handle_message(now, from, message));
+    replica.advance(now);
+    assert!(replica.poll_timeout() > now);
+}
