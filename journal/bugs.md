@@ -809,6 +809,11 @@ A replica now makes and answers checks only once it has known a leader since it 
 Found by seed 18002 of the same test, and shown by `a_rejoining_replica_sends_its_first_pull_in_the_turn_that_plans_it`. The replica asked for one more turn at once,
 which did no harm. It now sends the pull in the same turn.
 
+## The simulation gave a removed cell two old disks
+
+A fault of the test, found by its seed 1347 (`ComingBack`). One server was restored from a backup and hadn't caught up when its cell was removed. A second was then restored too, since
+the rule of one bad disk looked only at live cells. It now covers removed ones, which withholds one fault in 2,000 seeds.
+
 ## Open
 
 **An old disk can rejoin through a replaced server that hasn't heard so, and the two then lose writes.** The [promises](../docs/promises.md#what-the-promises-assume) count that as two old disks,
@@ -820,4 +825,6 @@ though the replaced server need only be cut off. `an_old_disk_and_a_replaced_ser
 4. A and B elect a leader, and serve without those writes.
 
 All that A and B see is a survivor's restart beside a dead server, which must work. The only cure that we see is a witness outside the group: a restarted replica would wait for the coordinator's
-word on its seats, and so couldn't rejoin while that is down. We haven't built that. The replicas' random tests can draw these faults, so a rare seed of theirs may fail this way.
+word on its seats, and so couldn't rejoin while that is down. We haven't built that. The replicas' random tests can draw these faults, and one of the first 20,000 seeds does, and fails:
+
+    HUDDLE_SEEDS=3267..3268 cargo test -p huddle-replica --test group no_read_without_a_lease

@@ -203,6 +203,7 @@ impl World {
         let mut cell_peers = peers.iter().filter(|(_, group)| *group != Group::Coordinator);
         if !cell_peers.all(|peer| self.checks.current_disks.contains(peer))
             || !self.coordinator_can_spare_disk(map.coordinator, me)
+            || self.would_be_second_old_disk_of_removed_cell(server, &backup)
         {
             return None;
         }
@@ -217,5 +218,24 @@ impl World {
             self.isolate(peer, until);
         }
         Some(replaced)
+    }
+
+    /// A removed cell has no seats in the map, but a backup can bring its replica back.
+    fn would_be_second_old_disk_of_removed_cell(&self, server: usize, backup: &Backup) -> bool {
+        let Some(map) = self.newest_map() else { return false };
+        let is_removed = |group: &Group| {
+            *group != Group::Coordinator && map.live_cells().all(|it| Group::Cell(it.0) != *group)
+        };
+        let has_old_disk = |other: usize, group: Group| {
+            self.servers[other].folder.borrow().disks.contains_key(&group)
+                && !self.checks.current_disks.contains(&(other, group))
+        };
+        let is_second = backup.images.keys().copied().filter(is_removed).any(|group| {
+            (0..self.servers.len()).any(|other| other != server && has_old_disk(other, group))
+        });
+        if is_second {
+            probe::hit("sim: a removed cell is spared a second old disk");
+        }
+        is_second
     }
 }
