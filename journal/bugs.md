@@ -814,6 +814,12 @@ which did no harm. It now sends the pull in the same turn.
 A fault of the test, found by its seed 1347 (`ComingBack`). One server was restored from a backup and hadn't caught up when its cell was removed. A second was then restored too, since
 the rule of one bad disk looked only at live cells. It now covers removed ones, which withholds one fault in 2,000 seeds.
 
+## A set that was read just after a start or a bulk load never gathered
+
+Shown by `a_set_that_no_cell_has_room_for_is_not_taken_for_shared`, and first by the stock check `test_redis_py_pipelines_are_gathered`. While no cell
+offered room, the set's queries had no anchor, so its items counted as shared. Their copies then hid the reads for good. Answers were right. Such reads no
+longer count as a sign of sharing. The stock check failed in 3 of 6 runs before, and in none of 24 after. The first guess, that the set had seemed loud, was wrong.
+
 ## Open
 
 **An old disk can rejoin through a replaced server that hasn't heard so, and the two then lose writes.** The [promises](../docs/promises.md#what-the-promises-assume) count that as two old disks,

@@ -150,6 +150,11 @@ impl Entry {
         if leading_rent > visit.rent_max * self.price_factor() {
             self.counters.iter_mut().for_each(RentCounter::halve);
         }
+        // A query has no anchor while no cell offers room, as just after a start or a bulk load. That
+        // doesn't show that items which it reads together are shared, and copies would hide them for good.
+        if visit.summary.anchor.is_none() && visit.cost < 1.0 {
+            return;
+        }
         // A read at the item's own anchor is claimed by this cell, except for the rent that it
         // takes from the leading counter: an item that sets on two cells pull both ways belongs to
         // neither.

@@ -167,6 +167,16 @@ fn an_item_is_shared_though_its_own_cell_holds_most_of_its_sets() {
 }
 
 #[test]
+fn a_set_that_no_cell_has_room_for_is_not_taken_for_shared() {
+    let mut toy = Toy::dealt(3, 60);
+    toy.limit_items(20);
+    for _ in 0..300 {
+        toy.read(0..60);
+        assert!(!(0..60).any(|item| toy.is_shared(item)));
+    }
+}
+
+#[test]
 fn a_summary_stays_small_and_does_not_depend_on_the_order_of_keys() {
     let item = |number: u16| (KeyHash::of(&number.to_le_bytes()), CellId(number % 300));
     let mut items: Vec<_> = (0..1000).map(item).collect();
