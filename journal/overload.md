@@ -73,9 +73,44 @@ A closed loop of 1,500 clients got 96, 102 and 97% of what 100 got on `tallow`, 
   It also serves five times the writes, fan-out rises by up to a half, and busy neighbours slow it. We didn't measure these apart.
 - *Full servers.* Every write is still accepted, and we believe that at five times they take most of the servers' time. Shedding writes was not tried.
 - *Reads of 0.7 s.* In the one case that we traced, all had been sent on to the leader, as a key with a pending write is. They wait for the election.
-- *The peak without trouble* was to fall by at most 3%, and that is **not shown**. In closed loops on `tallow`, `dc547c7` against its parent changed the library's rate
+- *The peak without trouble* was to fall by at most 3%. Against 0.3, [a gateway of four threads **misses that**](#the-peak-without-trouble), though not because of admission.
+  In closed loops on `tallow`, `dc547c7` against its parent changed the library's rate
   by +2, -2 and +4%, and a gateway's by **-19, -11** and -2%. At `f5e7d13`, with the limit against without, they changed by +2, 0 and +5%, and by -9, +9 and +2%.
   So single runs of a gateway differ by a tenth. A profile gives admission 0.5% of its time.
+
+## The peak without trouble
+
+One gateway, 12 servers and 100 clients in a closed loop, each part on its own cores of a quiet machine. `OLD` is 0.3 (`a543db7`).
+Both were built with `CARGO_PROFILE_RELEASE_LTO=off`, and ran in turn. No answer was wrong, and there was no error.
+
+    TMPDIR=/dev/shm scripts/gateway_peak.py --program OLD --bench OLD     # then --program NEW, three times over
+
+| workload, gateway threads | build | queries a second | median against 0.3 | fan-out | gateway's µs a query | its cores busy |
+|---|---|---|---|---|---|---|
+| `steady`, 1 | 0.3 | 4,566, 4,293, 4,448 | | 1.0 | 219 to 233 | 100% |
+| | `3a4cbcd` | 5,236, 4,349, 4,491 | +1% | 0.7 to 1.0 | 191 to 230 | 100% |
+| `tallow`, 1 | 0.3 | 4,148, 3,725, 3,717 | | 1.5 to 1.9 | 241 to 268 | 100% |
+| | `3a4cbcd` | 3,956, 3,648, 4,274 | +6% | 1.5 to 1.6 | 233 to 274 | 100% |
+| `tallow`, 4 | 0.3 | 13,223, 13,806, 13,284 | | 3.2 to 3.3 | 289 to 302 | 100% |
+| | `3a4cbcd` | **12,232, 10,538, 10,589** | **-20%** | 1.6 to 1.8 | 290 to 329 | 86 to 89% |
+
+With one thread the builds are level, but runs differ by over a tenth, so a loss of 3% can't be ruled out. With four, 0.4 answers a fifth less,
+while its servers are 35% busy and 0.3's are 62 to 66%.
+
+**The slow log was one cost, and is mended.** A full gateway finds nearly every chunk slow, and each entry took about 40 allocations. A profile showed the
+allocator's share up by nearly 3% of the gateway's time, and 0.6 to 0.9% for counting loudness. Entries now become replies only when they are read.
+Before that (`75cd8f0`), in an earlier sitting, the three cases differed from 0.3's runs by +5, -9 and -8%; by -5, -21 and +2%; and by -17, -28 and -24%.
+
+**The larger cost is that threads sleep on the lock on copies, and that is left.** A profile of CPU time hides it. In one run each, the gateway was 99% busy
+with `--gateway-arg=--copies=0` (12,753 a second), but still under 90% with two spare cores or with 400 clients. We then had `Common::copies` try the lock 500 times,
+with eight spin hints between tries, before it sleeps. In turn with `3a4cbcd`, with `--warmup 7 --seconds 7` and 0.4's `--bench`:
+
+| `tallow`, 4 threads | queries a second | its cores busy |
+|---|---|---|
+| sleep, as released | 10,988, 12,898, 11,723 | 86 to 89% |
+| spin first | 12,873, 12,852, 13,042 | 98 to 99% |
+
+That came too late for 0.4, and is untested with eight threads, or with more threads than cores, where spinning may hurt.
 
 ## Wrong guesses
 
