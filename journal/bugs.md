@@ -820,6 +820,12 @@ Shown by `a_set_that_no_cell_has_room_for_is_not_taken_for_shared`, and first by
 offered room, the set's queries had no anchor, so its items counted as shared. Their copies then hid the reads for good. Answers were right. Such reads no
 longer count as a sign of sharing. The stock check failed in 3 of 6 runs before, and in none of 24 after. The first guess, that the set had seemed loud, was wrong.
 
+## A restarted replica asked for the same three things without end
+
+Found by the fault simulation with `--death` (seed 2070993 at `cff34f3`), and shown by `a_log_that_conflicts_only_after_the_sources_table_is_mended_without_a_leader`.
+Its last entry conflicted with its source's, and the source had trimmed the entries that it would apply next. So it asked for the table, found that older than its
+own log, and began again. A leader's next commit ends that, but beside a dead server there is none, and the cell stayed down. It now asks for the entries after that table.
+
 ## Open
 
 **An old disk can rejoin through a replaced server that hasn't heard so, and the two then lose writes.** The [promises](../docs/promises.md#what-the-promises-assume) count that as two old disks,

@@ -251,14 +251,29 @@ impl Replica {
     }
 
     fn take_page(&mut self, source: Seat, page: Page) {
-        if !is_possible_page(&page, self.state.term) || !self.lacks(page.applied) {
+        if !is_possible_page(&page, self.state.term) {
             return self.give_up_receiving();
+        }
+        if !self.lacks(page.applied) {
+            return self.pull_entries_instead(source, page.applied);
         }
         self.receiver.take_page(self.now, source, page, &mut *self.table);
         if self.receiver.is_swapping_table() && self.joined() {
             // A campaign under way must not succeed while nothing can be applied.
             self.step_down(0);
         }
+    }
+
+    /// The source's table holds nothing that this log lacks. If the two logs conflict further on, and
+    /// the source has dropped what this replica would apply next, no other request can succeed.
+    fn pull_entries_instead(&mut self, source: Seat, source_applied: Position) {
+        let is_catching_up = matches!(self.phase, Phase::CatchingUp { .. });
+        if !is_catching_up || source_applied.index <= self.applied.index {
+            return self.give_up_receiving();
+        }
+        probe::hit("replica: it pulls entries instead of a table that it doesn't need");
+        self.receiver.stop(&mut *self.table);
+        self.receiver.request_entries(self.now, source, source_applied);
     }
 
     fn note_table_replaced(&mut self, applied: Position) {

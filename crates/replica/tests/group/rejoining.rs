@@ -1,6 +1,6 @@
 //! Servers that restart with their own disk, an old one or none, and servers that take over a seat.
 
-use huddle_wire::replica::{Body, Pull, Pulled, ReplicaMessage};
+use huddle_wire::replica::{Body, Pull, Pulled, RaftMessage, ReplicaMessage};
 
 use crate::group::Group;
 
@@ -343,4 +343,44 @@ fn a_rejoining_replica_sends_its_first_pull_in_the_turn_that_plans_it() {
     answers.into_iter().for_each(|(from, message)| replica.handle_message(now, from, message));
     replica.advance(now);
     assert!(replica.poll_timeout() > now);
+}
+
+#[test]
+fn a_log_that_conflicts_only_after_the_sources_table_is_mended_without_a_leader() {
+    // Only server 0 makes its table durable, and so only it trims its log.
+    let mut group = Group::started();
+    (1..3).for_each(|server| group.servers[server].table_stalled = true);
+    group.write(5);
+    group.run(10_000);
+
+    // Another server leads for a while, and crashes with an entry that nobody else has.
+    group.isolate(0);
+    group.wait_until("another leads", |group| (1..3).any(|server| group.replica(server).leads()));
+    let (crashed, third) = if group.replica(1).leads() { (1, 2) } else { (2, 1) };
+    group.heal();
+    group.settle();
+    group.isolate(crashed);
+    let unshared = group.propose(crashed).unwrap();
+    group.wait_until("it is saved", |group| {
+        group.servers[crashed].disk.last_synced_index() == unshared.index
+    });
+    group.crash(crashed);
+
+    // Server 0 is elected, and puts another entry there. The third server never saves it.
+    let term = group.replica(0).last().term;
+    while group.replica(0).last().term == term {
+        group.run_losing(1, (third, 0), is_vote_request);
+    }
+    group.servers[third].sync_millis = u64::MAX;
+    group.servers[crashed].table_stalled = false;
+    group.heal();
+    group.start(crashed);
+    group.wait_until("it has rejoined", |group| group.joined(crashed));
+}
+
+fn is_vote_request(message: &ReplicaMessage) -> bool {
+    matches!(
+        message,
+        ReplicaMessage::Linked { body: Body::Raft(RaftMessage::RequestVote { .. }), .. }
+    )
 }
