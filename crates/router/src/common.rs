@@ -30,8 +30,6 @@ use crate::proofs::Proofs;
 use crate::server::Liveness;
 use crate::{Hints, Options, Reads};
 
-/// How often the lock on copies is tried before sleeping. Guessed: about 0.1 ms.
-const SPINS_MAX: usize = 500;
 const POISONED: &str = "a sibling panicked, and may have left its change half made";
 
 /// The state that a router shares with its siblings. See [`Router::sibling`](crate::Router::sibling).
@@ -99,14 +97,7 @@ impl Common {
 
     /// Hold it once for all the keys of a query or a reply, and not once for each.
     pub(crate) fn copies(&self) -> CopiesGuard<'_> {
-        let spun = (0..SPINS_MAX).find_map(|_| {
-            let guard = self.copies.try_lock().ok();
-            if guard.is_none() {
-                (0..8).for_each(|_| std::hint::spin_loop());
-            }
-            guard
-        });
-        let copies = spun.unwrap_or_else(|| self.copies.lock().expect(POISONED));
+        let copies = self.copies.lock().expect(POISONED);
         CopiesGuard { was_due: copies.due(), copies, background: &self.background }
     }
 
