@@ -19,7 +19,6 @@ and changes the promised one by [the usual rule](lowering-limits.md): up at once
 None of these was built.
 
 In the simulator, with a modelled CPU, it gathers as well as ten times as much. These are fan-outs, with the visits saved after moves.
-**We did not compare rates on 120 real machines.**
 
 | 120 servers | 60,000 | `auto`: 900,000 | 9,000,000 |
 |---|---|---|---|
@@ -27,6 +26,15 @@ In the simulator, with a modelled CPU, it gathers as well as ten times as much. 
 | `bazaar` at 18,000 | 22.2 (25%) | 17.8 (34.3%) | 17.7 (34.6%) |
 
     huddle simulate builtin:NAME --servers 120 --rate RATE --slack 5 --routers 24 --visit-micros 110 --item-micros 16 --move-price 8
+
+On [120 separate machines](../docs/runs/peak-120.txt), through gateways and in a closed loop, three runs each in turn. These are queries a second, with the fan-out.
+
+| | `auto` | 10,000,000 | `auto`'s share, by medians | 0.3's default, one run |
+|---|---|---|---|---|
+| `tallow` | 30,907, 28,847, 30,968 (2.8 to 3.0) | 31,301, 30,750, 31,409 (2.7 to 2.9) | 99% | 16,340 (12.9) |
+| `bazaar` | 14,345, 13,702, 13,407 (10.9 to 11.5) | 13,212, 14,677, 14,126 (10.3 to 11.6) | 97% | 11,249 (22.1) |
+
+Each run lasted 10 s after 15 s of warming up, so a budget that runs out only after minutes would not show here.
 
 ## The savings account
 

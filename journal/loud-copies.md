@@ -64,13 +64,13 @@ a leader's visits, but did not lower the p99. We kept it because a query then no
 ## Where it ended
 
 [Three climbing runs each](../docs/runs/peak-48.txt), alternating with 0.3 and twemproxy; `scripts/peak_plot.py` prints the table. These are the
-medians of the highest rate, in thousands a second, with the range.
+medians of the last rate before the p99 first passed the bound, in thousands a second, with the range.
 
 | p99 within | `tallow`: 20 ms | 50 ms | `flash`: 20 ms | 50 ms | `bazaar`: 20 ms | 50 ms |
 |---|---|---|---|---|---|---|
-| now | 12.2 (0 to 15.8) | 19.2 (15.8 to 19.2) | 10 (2 to 10) | 14 (6 to 26) | **0** (0 to 0.9) | 4.4 (2.6 to 7.9) |
-| 0.3 | 1.8 (0 to 5.2) | 5.2 (5.2 to 8.8) | 6 (0 to 6) | 6 (6 to 14) | 2.6 | 2.6 |
-| twemproxy | 0 (0 to 1) | 3 (3 to 5) | 1 (0 to 1) | 3 (3 to 5) | 0.9 (0 to 2.6) | 4.4 (2.6 to 4.4) |
+| now | 12.2 (0 to 15.8) | 19.2 (15.8 to 19.2) | 2 (0 to 2) | 10 (6 to 14) | **0** (0 to 0.9) | 2.6 (2.6 to 4.4) |
+| 0.3 | 1.8 (0 to 5.2) | 5.2 (5.2 to 8.8) | 0 | 6 (6 to 14) | 2.6 (0 to 2.6) | 2.6 |
+| twemproxy | 0 (0 to 1) | 3 (3 to 5) | 1 (0 to 1) | 3 (3 to 5) | 0.9 (0 to 2.6) | 2.6 (0.9 to 4.4) |
 
 - **`bazaar` is not won.** Its p99 is above twemproxy's at five of eight rates, and above 0.3's at the three lowest. We suspect choices 4 and 5 there: a follower
   makes a read wait for a write or a move, where a leader answers at once. A shorter wait in a quiet cell is the next thing to try.

@@ -107,10 +107,10 @@ with eight spin hints between tries, before it sleeps. In turn with `3a4cbcd`, w
 
 | `tallow`, 4 threads | queries a second | its cores busy |
 |---|---|---|
-| sleep, as released | 10,988, 12,898, 11,723 | 86 to 89% |
+| sleep | 10,988, 12,898, 11,723 | 86 to 89% |
 | spin first | 12,873, 12,852, 13,042 | 98 to 99% |
 
-That came too late for 0.4, and is untested with eight threads, or with more threads than cores, where spinning may hurt.
+That is `e8c87c4`, and was taken out again. It is untested with eight threads, or with more threads than cores, where spinning may hurt.
 
 ## Wrong guesses
 
