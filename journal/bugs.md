@@ -784,8 +784,9 @@ tree that Lua's limit didn't count, and sorted each object's names, so encoding 
 Found by review, and shown by three tests at the end of `crates/replica/tests/group/rejoining.rs`. It was there in 0.3. A page names its transfer only by a number, and two transfers could
 have the same one. The first page of the earlier was then joined to the rest of the later, so **the replica kept old values for good** and served them.
 The simplest way: a server is paused for 30 s just after it asks for the first page, its giver drops the transfer, and it asks again before it reads that page.
-The other two need a restart of either side, and a late message. A giver now doesn't begin its latest transfer again, each process numbers its transfers from a
-random start, and a pull is given up when the giver's token changes. The first of those needs a giver of 0.4. It remembers only the latest number, which [leaves a gap](#open).
+The other two need a restart of either side, and a late message. A giver now doesn't begin any of its last 64 numbers again, each process numbers its transfers from a
+random start, and a pull is given up when the giver's token changes. The first of those needs a giver of 0.4.
+The first fix remembered only one number. A second reviewer saw that a late pull of the transfer before would undo that, and a fourth test shows it. A pull that is 64 transfers late still could.
 
 ## A paused gateway held up all of a cell's writes
 
@@ -841,7 +842,3 @@ All that A and B see is a survivor's restart beside a dead server, which must wo
 word on its seats, and so couldn't rejoin while that is down. We haven't built that. The replicas' random tests can draw these faults, and one of the first 20,000 seeds does, and fails:
 
     HUDDLE_SEEDS=3267..3268 cargo test -p huddle-replica --test group no_read_without_a_lease
-
-**Pages of two transfers may still be joined, if two messages are late and out of order.** Found by reading, and not reproduced. A giver drops transfer T+1, and a very late pull for the
-first page of T then reaches it under the same token. That lets it begin T+1 again, while the old first page of T+1 may still be on its way. Refusing every lower number would close it,
-but 0.3's receivers number their transfers from 1 in each process.

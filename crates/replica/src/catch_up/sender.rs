@@ -19,6 +19,10 @@ use crate::{Config, Seat};
 /// How long a transfer is kept without progress. Guessed: the peer may be syncing a large table.
 const QUIET_MAX: Duration = Duration::from_secs(30);
 
+/// So many numbers, up to that of the last transfer, are never begun again. A much lower one is from a
+/// new process. Guessed: a server of 0.3 counts from one after a restart, and is refused at most this often.
+const PAST_TRANSFERS: u64 = 64;
+
 #[derive(Default)]
 pub(crate) struct Sender {
     rebuilds: [Option<Rebuild>; 3],
@@ -149,7 +153,8 @@ impl Sender {
     ) -> Option<Pulled> {
         let Source { now, config, table, applied, .. } = source;
         let is_new = self.rebuilds[peer].as_ref().is_none_or(|it| it.transfer.number() < transfer)
-            && self.last_begun[peer] != Some(transfer);
+            && self.last_begun[peer]
+                .is_none_or(|last| last.wrapping_sub(transfer) >= PAST_TRANSFERS);
         if is_new && number == 0 && !source.is_swapping_table {
             self.last_begun[peer] = Some(transfer);
             // The other half is for the writes that pass the throttle.
