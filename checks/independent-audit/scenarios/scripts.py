@@ -113,9 +113,8 @@ def sabotaged_scripts(run):
     with scripting(run):
         for _ in range(2):
             servers = run.cluster.servers
-            for server in servers:
-                server.back_up()
-            run.inflict(lambda *_: None)
+            # All are copied at one instant, or an item in the middle of a move could be left with no owner.
+            run.inflict(lambda *_: faults.restart(servers, 0, lambda: [server.back_up() for server in servers]))
             run.inflict(lambda *_: faults.restart(servers, 0, lambda: [server.roll_back() for server in servers]))
 
 
