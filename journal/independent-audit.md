@@ -14,7 +14,71 @@ cluster is broken under load, and its own checker judges the record.
     checks/independent-audit/remote.py judge DIR
     checks/independent-audit/remote_founding.py huddle DIR SEEDS_1 SEEDS_2 ...    # several clusters, not yet founded
 
-[The first audit of 0.3](#release-03-the-first-audit), and those of [0.1](#release-01) and [0.2](#release-02), follow the last.
+The audit of 0.4 comes first. Those of [0.3](#release-03-the-last-audit), [0.1](#release-01) and [0.2](#release-02) follow.
+
+# Release 0.4
+
+Another auditor, who didn't read the source either, added 30 scenarios for what is new in 0.4.
+**On the release, `cff34f3`, no scenario found a promise broken.** [Two faults that others found](#still-not-audited) were missed.
+
+## What was broken
+
+| build | what happened | shown by | outcome |
+|---|---|---|---|
+| `783fc91` | A script that ran out of memory inside `pcall` still saved its writes. The guide says that it changes nothing. | `refusals` | fixed in `30710ec` |
+| `c716093` | Keys that nobody read were moved to other cells, although there was room. No value was wrong. With `--placement hash`, and on 0.3, they stayed, so no order had run late. | `move_orders` | fixed in `79592a6`; the scenario is unchanged |
+| `783fc91` | Through a gateway of 0.3, a transaction that passes the size limit is partly applied, even once every server runs 0.4. | `upgrade` | stays: an upgrade [is under way](../docs/promises.md#hashes-counters-expiry-and-scans) until the gateways have it too. The scenarios no longer send that transaction during an upgrade |
+
+## The runs
+
+One machine with 32 cores, data in memory, and over 20 scenarios at a time, at a load average of over 150.
+
+    sudo checks/independent-audit/run.py target/release/huddle --previous huddle-0.3 --seconds 50 --seed 2 --at-once 26
+
+| commit | seed | `--seconds` | scenarios | faults | reads | writes | items moved | failed |
+|---|---|---|---|---|---|---|---|---|
+| `c716093` | 2 | 400 | `tangles`, `power_tangles`, `leaderless_reads` | 187 | 1,275,519 | 38,916 | | none |
+| `fda1b1d` | 1 | 90 | all but `thousand`: 133 | 1,926 | 5,444,341 | 1,782,205 | 624,597 | `sabotaged_scripts`, by its own mistake |
+| `2f56e59` | 2 | 60 | 52; stopped when a later build came | | | | | none |
+| **`cff34f3`** | 2 | 50 | **all but `thousand`: 133** | 1,266 | 3,985,661 | 1,301,640 | 540,327 | **none** |
+
+Reads and writes count the recorded clients of plain strings only. The totals include the controls, which break the rules on purpose.
+On `cff34f3` a cell served again at most 0.82 s after losing a server, and with two down its keys failed within 2.95 s. A paused holder
+delayed its keys by at most 0.39 s, and others by 0.03 s. The busiest minute had 67,482 ordered moves, of a budget of 67,500. The fan-out of 54,708
+queries equalled the capture's. The audit's own timer was once 0.8 s late.
+
+## What was added
+
+| promise | scenarios | how it is judged |
+|---|---|---|
+| Scripts, `WATCH` and transactions are atomic, at most once, and whole or nothing | the four `scripts_` ones, `refusals` | each adds a token to one string, whose last value orders them all; watched keys are changed and changed back |
+| A lock is never held twice; a window expires on time; a set loses nothing | the same, `travelling_sets` | the times for which each was certainly held; each member leaves once |
+| Cluster mode refuses writes to two keys of one tag | `refusals` | the keys are unchanged |
+| 2. No old value from a copy or a mirror of a loud set | `loud_sets`, `loud_sets_limited`, `loud_mirrors`, `loud_crowd` | linearizability, with servers on two cores; metrics show the hits and revocations |
+| A paused holder delays only its keys, by at most 0.6 s | `paused_holder` | timed writes |
+| 4, 5. Mirrors' copies fit; fan-out with copies and mirrors | `full_mirrors`, `loud_fanout`, `mirror_fanout` | servers' metrics; a capture of one gateway's packets |
+| Overload refuses only reads, as `UNAVAILABLE`; elects nobody; and ends | `surges`, `gateway_surges`, `write_surges`, `surges_and_faults` | clients that never wait; terms; no failure from 3 s after a surge |
+| 2, 6. Reads without a leader, beside old and empty disks | `leaderless_reads`, `tangles`, `power_tangles` | linearizability, under up to eight overlapping faults in one cell |
+| 1. A saved write is on two disks | `two_disks` | a slow or hung disk, a power cut, and then any one disk is emptied |
+| A death or a pause during a catch-up; written-off cells that boot first | `deaths_in_catch_up`, `interrupted_copies`, `written_off_boots_first` | the cell serves again; linearizability |
+| 4. The automatic budget, through a drain and growth | `auto_budget` | orders use it up; their replies are counted |
+| An upgrade from 0.3 fails no request and loses nothing | `upgrade`, `upgrade_with_faults`, `upgrade_when_loud` | every check, with old and new gateways |
+
+## Mistakes in the new scenarios, and changes to old ones
+
+- Four old scenarios expected what 0.3 documented, and now expect what 0.4 does. `limits` watches two keys, since one is allowed.
+  `few_copies` counts copies for the gateway, not each thread. `imports` skips a sorted set, not a set. The `foreign_` ones expect the automatic budget.
+- `sabotaged_scripts` copied its disks at different instants. That left a moving key with no owner, and it stopped before its checks. It now copies them at one instant.
+- At first no *recorded* read was refused in `surges`, and mirrors hardly answered in `mirror_fanout`. Both failed for that, and their loads were changed.
+
+## Still not audited
+
+- **This audit missed two faults that others found.** `interrupted_copies` was written after a review had found that two transfers of a table
+  could be joined, and five runs on a build with that bug didn't show it. And no scenario restores an old disk beside a replaced server that hasn't heard
+  of it, which [can lose writes](../docs/promises.md#what-the-promises-assume).
+- Separate machines, real disks, and clocks that run at different rates. Scripts, mirrors and upgrades under TLS. Real clients of Redis Cluster.
+- No metric counts the copies that are sent after a write, so those were provoked but not counted. Nor was it shown that busy cells gave sets away.
+- Whether an overloaded gateway answers at about its capacity. Only its answers were judged.
 
 # Release 0.3: the last audit
 
