@@ -19,7 +19,8 @@ The audit of 0.4 comes first. Those of [0.3](#release-03-the-last-audit), [0.1](
 # Release 0.4
 
 Another auditor, who didn't read the source either, added 30 scenarios for what is new in 0.4.
-**On the release, `cff34f3`, no scenario found a promise broken.** [Two faults that others found](#still-not-audited) were missed.
+**On `cff34f3`, no scenario found a promise broken.** The release has one later fix, and only 22 scenarios were repeated with it (`3c41a14`).
+[Two faults that others found](#still-not-audited) were missed.
 
 ## What was broken
 
@@ -41,6 +42,7 @@ One machine with 32 cores, data in memory, and over 20 scenarios at a time, at a
 | `fda1b1d` | 1 | 90 | all but `thousand`: 133 | 1,926 | 5,444,341 | 1,782,205 | 624,597 | `sabotaged_scripts`, by its own mistake |
 | `2f56e59` | 2 | 60 | 52; stopped when a later build came | | | | | none |
 | **`cff34f3`** | 2 | 50 | **all but `thousand`: 133** | 1,266 | 3,985,661 | 1,301,640 | 540,327 | **none** |
+| `3c41a14` | 3 | 25 | 22, with restarts, bad disks, deaths and replacements | 109 | 388,127 | 125,244 | 28,426 | none |
 
 Reads and writes count the recorded clients of plain strings only. The totals include the controls, which break the rules on purpose.
 On `cff34f3` a cell served again at most 0.82 s after losing a server, and with two down its keys failed within 2.95 s. A paused holder
@@ -76,6 +78,7 @@ queries equalled the capture's. The audit's own timer was once 0.8 s late.
 - **This audit missed two faults that others found.** `interrupted_copies` was written after a review had found that two transfers of a table
   could be joined, and five runs on a build with that bug didn't show it. And no scenario restores an old disk beside a replaced server that hasn't heard
   of it, which [can lose writes](../docs/promises.md#what-the-promises-assume).
+- `thousand` has no verdict on 0.4: its one run, on `cff34f3`, was stopped after four minutes for want of time.
 - Separate machines, real disks, and clocks that run at different rates. Scripts, mirrors and upgrades under TLS. Real clients of Redis Cluster.
 - No metric counts the copies that are sent after a write, so those were provoked but not counted. Nor was it shown that busy cells gave sets away.
 - Whether an overloaded gateway answers at about its capacity. Only its answers were judged.
