@@ -822,6 +822,10 @@ Shown by `a_set_that_no_cell_has_room_for_is_not_taken_for_shared`, and first by
 offered room, the set's queries had no anchor, so its items counted as shared. Their copies then hid the reads for good. Answers were right. Such reads no
 longer count as a sign of sharing. The stock check failed in 3 of 6 runs before, and in none of 24 after. The first guess, that the set had seemed loud, was wrong.
 
+It then failed once more. The items at the set's anchor had been advised as the first part arrived, we think because their rent toward that part's cell was lost at once. An item
+now gets no advice after 16 queries in a row whose anchor is its own cell. Advice was seen in 2 of 12 runs before, and in none of 48 after. No scripted test shows this second cause.
+The root is left: a copy that was taken by mistake is kept for as long as it is read and not written.
+
 ## A restarted replica asked for the same three things without end
 
 Found by the fault simulation with `--death` (seed 2070993 at `cff34f3`), and shown by `a_log_that_conflicts_only_after_the_sources_table_is_mended_without_a_leader`.

@@ -32,6 +32,9 @@ const TRUSTED_READS: u16 = 16;
 /// agree by chance, so it needs more. Measured: `journal/rent-or-buy.md`.
 const STREAK: i8 = 2;
 const STREAK_IF_SHARED: i8 = 5;
+/// How many must have the item's own cell as their anchor before it gets no advice. Guessed: a
+/// best-seller's cell may hold most of its sets.
+const STREAK_HERE: i8 = 16;
 /// Each time that this many more queries in a row have had one anchor, rent toward other cells is
 /// halved: the set that paid it has probably ended. Guessed.
 const STREAK_THAT_HALVES_OTHERS: i8 = 8;
@@ -129,8 +132,12 @@ impl Entry {
             self.nominate(anchor, gain, f32::from(self.streak.max(1)).powi(2), visit.random);
             self.forget_earlier_sets(gap_millis);
         } else {
+            // When part of a set arrives here, the rent toward where that was is lost at once. The items
+            // then seem shared, but all their queries have their anchor here.
+            let continues = visit.is_at_anchor && self.anchor == NO_CELL;
+            self.streak =
+                if continues { self.streak.saturating_add(1) } else { STREAK - STREAK_HERE };
             self.anchor = NO_CELL;
-            self.streak = 0;
         }
         if let Some(nominee) = visit.nominee {
             self.nominate(nominee, gain, 1.0, visit.random);
