@@ -240,9 +240,9 @@ class LoudObserver(Observer):
             self.commands.append((start, 0, said))
 
 
-def loud_fanout(run, *arguments, proof=COPIES[0]):
+def loud_fanout(run, *arguments, proof=COPIES[0], read_limit=1000, rewrite_seconds=0.1, is_placed=False):
     """Fan-out is counted from a capture, while loud sets are copied and rewritten, and servers fail."""
-    start(run, "--read-limit", 3000, *arguments)
+    start(run, "--read-limit", read_limit, *arguments)
     watched, *others = run.cluster.gateways
     cuts.nft(f"""table ip marks {{
         chain leaving {{ type filter hook output priority 0; meta skgid {watched.group} ip dscp set cs1; }}
@@ -250,10 +250,10 @@ def loud_fanout(run, *arguments, proof=COPIES[0]):
 
     def rewrite(client, _gateway, rng):
         client.call(rng.choice(others).address, "SET", rng.choice(WRITTEN), client.fresh(200))
-        time.sleep(0.4)
+        time.sleep(rewrite_seconds)
 
     write_all(run, Client(run.record, "starter"), sum(SETS, HOT), 200)
-    for number, keys in enumerate(SETS):
+    for number, keys in enumerate(SETS if is_placed else []):
         run.cluster.call("HUDDLE.MOVE", number % 4, *keys)
     observer = LoudObserver(run.cluster, run.folder, cells=4)
     try:
@@ -268,7 +268,8 @@ def loud_fanout(run, *arguments, proof=COPIES[0]):
 
 def mirror_fanout(run):
     """The same with mirrors."""
-    loud_fanout(run, "--gateway-arg=--mirrors=on", "--copies", 0, proof=MIRRORS)
+    arguments = "--gateway-arg=--mirrors=on", "--copies", 0
+    loud_fanout(run, *arguments, proof=MIRRORS, read_limit=3000, rewrite_seconds=0.4, is_placed=True)
 
 
 ALL = [loud_sets, loud_sets_limited, loud_mirrors, full_mirrors, loud_crowd, paused_holder, loud_fanout, mirror_fanout]
