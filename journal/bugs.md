@@ -846,3 +846,10 @@ All that A and B see is a survivor's restart beside a dead server, which must wo
 word on its seats, and so couldn't rejoin while that is down. We haven't built that. The replicas' random tests can draw these faults, and one of the first 20,000 seeds does, and fails:
 
     HUDDLE_SEEDS=3267..3268 cargo test -p huddle-replica --test group no_read_without_a_lease
+
+**A `replace` that is left unfinished counts as a restart, which the promises don't list.** A server is told to vacate its seat, and so never campaigns. A peer dies, and the coordinator is down too.
+After 10 s the server takes its seat up again, as if it had restarted, and waits for the dead peer. The cell stays down, and no answer is wrong. It is one seed in 100,000:
+
+    cargo run --profile checked -p huddle-fault-sim -- --death --first 2089701 --seeds 1
+
+**In a surge of five times its capacity, a simulated cluster can answer just under the 80% that the check demands.** Seed 1092840 answers 79%, and seed 2064720 with `--death` just under 80%.

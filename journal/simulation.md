@@ -75,6 +75,15 @@ With the code of `6794077`, the same seeds and the same checks, none fails: 3,76
 promise, but seed 2127973 ended with no verdict, because the checker ran out of time beside 25 other threads. Alone, the unchanged
 checker finds that history linearizable. The search is now [quicker for such histories](bugs.md), and as exact.
 
+## The long run for 0.4
+
+    $sim --first 1000000 --seeds 100000
+    $sim --first 2000000 --seeds 100000 --death
+
+At `381c843`, none of these seeds gave a wrong answer or lost a write, but **three fail**, and are [open](bugs.md#open). One leaves a cell down beside a dead server, and two
+answer a little under 80% of their capacity in a surge. At `cff34f3` a fourth had failed, and was [fixed](bugs.md#a-restarted-replica-asked-for-the-same-three-things-without-end).
+That commit also passed 10,080 seeds each of `--workload commands` (`--first 3000000`), `--workload scripts` (`4000000`) and `--mirrors` (`5000000`).
+
 ## A search that ran out of time
 
 The search for a linear order has a limit of 30 s on the wall clock. At `af00092`, on a machine with four
