@@ -43,6 +43,7 @@ One machine with 32 cores, data in memory, and over 20 scenarios at a time, at a
 | `2f56e59` | 2 | 60 | 52; stopped when a later build came | | | | | none |
 | **`cff34f3`** | 2 | 50 | **all but `thousand`: 133** | 1,266 | 3,985,661 | 1,301,640 | 540,327 | **none** |
 | `3c41a14` | 3 | 25 | 22, with restarts, bad disks, deaths and replacements | 109 | 388,127 | 125,244 | 28,426 | none |
+| `14e7572` | default | 30 | 25, with copies, fan-out, bad disks and deaths; run by the author of the last fixes | 176 | 721,565 | 181,082 | 45,715 | none |
 
 Reads and writes count the recorded clients of plain strings only. The totals include the controls, which break the rules on purpose.
 On `cff34f3` a cell served again at most 0.82 s after losing a server, and with two down its keys failed within 2.95 s. A paused holder
@@ -72,6 +73,7 @@ queries equalled the capture's. The audit's own timer was once 0.8 s late.
   `few_copies` counts copies for the gateway, not each thread. `imports` skips a sorted set, not a set. The `foreign_` ones expect the automatic budget.
 - `sabotaged_scripts` copied its disks at different instants. That left a moving key with no owner, and it stopped before its checks. It now copies them at one instant.
 - At first no *recorded* read was refused in `surges`, and mirrors hardly answered in `mirror_fanout`. Both failed for that, and their loads were changed.
+  A reviewer found that this had also eased `loud_fanout`, which has its first load back. Nobody else has checked the change to `surges`.
 
 ## Still not audited
 
