@@ -74,6 +74,7 @@ queries equalled the capture's. The audit's own timer was once 0.8 s late.
 - `sabotaged_scripts` copied its disks at different instants. That left a moving key with no owner, and it stopped before its checks. It now copies them at one instant.
 - At first no *recorded* read was refused in `surges`, and mirrors hardly answered in `mirror_fanout`. Both failed for that, and their loads were changed.
   A reviewer found that this had also eased `loud_fanout`, which has its first load back. Nobody else has checked the change to `surges`.
+- `drill_follower_reads` missed its planted bug in 1 of 3 runs, since it depends on a race. It now tries six times as long, which a reviewer checked, and caught the bug in 6 of 6. That is still by chance.
 
 ## Still not audited
 

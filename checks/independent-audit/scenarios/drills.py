@@ -127,7 +127,8 @@ def drill_follower_reads(run):
     key, other = drill.keys_by_cell()[0][:2]
     for _ in range(ROUNDS):
         with reading_only_from(drill, run.cluster.cells()[0][1], other):
-            end = time.monotonic() + 2
+            # The read must overtake the news of the commit, which is rare on a quiet machine.
+            end = time.monotonic() + 12
             while time.monotonic() < end:
                 drill.write(key)
                 drill.read(key)
