@@ -1,0 +1,214 @@
+//! The router's state, and its turn: [`Router::advance`].
+//!
+//! Operations come in through `requests`, and the servers' answers through `replies`. Queries have
+//! no timers of their own. While any is unfinished, one `sweep` every few milliseconds serves for
+//! all deadlines, pauses and hedges.
+
+mod replies;
+mod requests;
+mod sweep;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+use huddle_wire::control::Notice;
+use huddle_wire::{Map, RequestId, RouterId, ServerId, Time};
+
+use crate::background::Background;
+use crate::common::Common;
+use crate::operation::Operation;
+use crate::overload::Admission;
+use crate::shared::Shared;
+use crate::{Counters, Options, Output, Ticket};
+
+/// How often unfinished operations are checked for timeouts. Guessed: below the earliest hedge.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
+
+/// One router.
+pub struct Router {
+    shared: Shared,
+    /// Only the first of siblings has one.
+    background: Option<Background>,
+    admission: Admission,
+    /// Late reads that wait for the budget to allow a hedge, the oldest first.
+    unhedged: VecDeque<RequestId>,
+    operations: BTreeMap<Ticket, Operation>,
+    /// The operations that inputs have touched since the last `advance`.
+    to_advance: Vec<Ticket>,
+    last_ticket: Ticket,
+    keys_in_flight: usize,
+    sweep_at: Time,
+    /// Whether the last sweep ran late, and so left hedging to the next one.
+    woke_late: bool,
+}
+
+impl Router {
+    /// `id` must be new for each incarnation of a router. It also seeds its choices.
+    pub fn new(id: RouterId, options: Options, map: Arc<Map>, now: Time) -> Self {
+        let common = Arc::new(Common::new(id, options, map));
+        let signal = Arc::clone(&common.background);
+        let mut shared = Shared::new(now, common, signal);
+        Self::from_parts(Some(Background::new(now, &mut shared)), shared)
+    }
+
+    /// A router for another thread, which shares the id, hints, copies and beliefs of the one whose
+    /// [`Self::common`] this is. It opens only data connections, so that first router must keep
+    /// running. Each of them needs a [waker](Self::set_waker).
+    pub fn sibling(common: Arc<Common>, now: Time) -> Self {
+        Self::from_parts(None, Shared::new(now, common, Arc::default()))
+    }
+
+    /// What it shares with its siblings.
+    pub fn common(&self) -> &Arc<Common> {
+        &self.shared.common
+    }
+
+    /// Gives it, once, the waker that its siblings use when it should advance.
+    pub fn set_waker(&self, waker: &Waker) {
+        self.shared.signal.set_waker(waker);
+    }
+
+    fn from_parts(background: Option<Background>, shared: Shared) -> Self {
+        Self {
+            background,
+            admission: Admission::new(&shared.options),
+            unhedged: VecDeque::new(),
+            shared,
+            operations: BTreeMap::new(),
+            to_advance: Vec::new(),
+            last_ticket: Ticket(0),
+            keys_in_flight: 0,
+            sweep_at: Time::NEVER,
+            woke_late: false,
+        }
+    }
+
+    /// A notice has come.
+    pub fn handle_notice(&mut self, now: Time, server: ServerId, notice: Notice) {
+        if let Some(background) = &mut self.background {
+            background.handle_notice(now, server, notice, &mut self.shared);
+        }
+    }
+
+    /// Whether it has lost touch with every cell that it subscribes to. Its map may then name only
+    /// addresses that are gone, so the caller should ask the seeds for a newer one.
+    pub fn is_cut_off(&self) -> bool {
+        self.background.as_ref().is_some_and(|it| it.subscriptions.are_all_lost())
+    }
+
+    /// Takes a map that didn't come through one of its own connections.
+    pub fn handle_map(&mut self, now: Time, map: Arc<Map>) {
+        if let Some(background) = &mut self.background {
+            background.handle_map(now, map, &mut self.shared);
+        }
+    }
+
+    /// Acts on the inputs so far, and on the time.
+    pub fn advance(&mut self, now: Time) {
+        self.shared.catch_up();
+        if self.shared.signal.lower() {
+            self.sweep_at = now;
+        }
+        self.abandon_old_requests(now);
+        let sweeping = self.sweep_at <= now;
+        if sweeping {
+            // A router that was kept from running may not have read replies that came long ago.
+            self.woke_late = !self.woke_late && now - self.sweep_at > SWEEP_INTERVAL / 2;
+            if !self.woke_late {
+                self.hedge_late_requests(now);
+                self.notice_silent_leaders(now);
+                self.admission.release_late(now, self.shared.in_flight.read_timeout());
+            }
+            self.to_advance.clear();
+            self.to_advance.extend(self.operations.keys());
+        }
+        loop {
+            self.advance_operations(now);
+            self.begin_waiting_queries(now);
+            if self.to_advance.is_empty() {
+                break;
+            }
+        }
+        if sweeping {
+            let idle = self.operations.is_empty();
+            self.sweep_at = if idle { Time::NEVER } else { now + SWEEP_INTERVAL };
+        }
+        let has_errands = self.shared.leave_errands();
+        match &mut self.background {
+            Some(background) => background.advance(now, &mut self.shared),
+            None if has_errands => self.shared.common.background.wake(),
+            None => {}
+        }
+    }
+
+    fn advance_operations(&mut self, now: Time) {
+        self.to_advance.sort_unstable();
+        self.to_advance.dedup();
+        for ticket in self.to_advance.drain(..) {
+            let Some(operation) = self.operations.get_mut(&ticket) else { continue };
+            if !operation.has_ended(now) {
+                operation.advance(now, &mut self.shared);
+            }
+            if !operation.has_ended(now) {
+                if matches!(operation, Operation::Query(query) if !query.awaits_a_reply()) {
+                    self.admission.note_stranded(now, ticket);
+                }
+            } else if let Some(operation) = self.operations.remove(&ticket) {
+                self.keys_in_flight -= operation.len();
+                if let Operation::Query(query) = &operation {
+                    self.admission.finish(now, ticket, query.sample());
+                }
+                let output = operation.end(now, &mut self.shared);
+                self.shared.cluster.outputs.push_back(output);
+            }
+        }
+    }
+
+    /// The next thing to do.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.shared.cluster.outputs.pop_front()
+    }
+
+    /// When to call [`Self::advance`] if nothing else happens.
+    pub fn poll_timeout(&self) -> Time {
+        if !self.to_advance.is_empty() {
+            return Time::ZERO;
+        }
+        self.sweep_at.min(self.background.as_ref().map_or(Time::NEVER, |it| it.due(&self.shared)))
+    }
+
+    /// Whether it has found each cell's leader, or has tried to and failed. Queries before that
+    /// are answered rightly, but may touch more servers.
+    pub fn is_settled(&self) -> bool {
+        self.background.as_ref().is_none_or(|it| it.subscriptions.have_searched())
+    }
+
+    /// The bytes of values that unfinished queries hold.
+    pub fn value_bytes(&self) -> usize {
+        self.shared.value_bytes
+    }
+
+    /// The newest map seen.
+    pub fn map(&self) -> &Arc<Map> {
+        self.shared.cluster.map()
+    }
+
+    /// Its own totals so far. Only the first of siblings counts the hints and copies that they share.
+    pub fn counters(&self) -> Counters {
+        let mut counters = Counters {
+            mirrored_items: self.shared.mirrors.items() as u64,
+            keys_in_flight: self.keys_in_flight as u64,
+            queries_waiting: self.admission.waiting_queries() as u64,
+            in_flight_limit_bytes: self.admission.limit_bytes() as u64,
+            ..self.shared.counters
+        };
+        if self.background.is_some() {
+            counters.copies = self.shared.common.copies().len() as u64;
+            let hints = self.shared.common.hints.read();
+            (counters.hints, counters.hint_bytes) = (hints.len() as u64, hints.bytes() as u64);
+        }
+        counters
+    }
+}

@@ -1,0 +1,106 @@
+//! What the connections bring: replies, refusals, and their own opening and closing.
+//!
+//! Each first corrects what the router believes of the server and of its cell's leader, and then
+//! goes to the operation that sent the request. A request is answered or failed only once.
+
+use huddle_wire::data::{Refusal, Reply, ReplyBody};
+use huddle_wire::{RequestId, ServerId, Time, probe};
+
+use super::Router;
+use crate::Port;
+use crate::in_flight::SentRequest;
+use crate::operation::Failure;
+use crate::shared::Shared;
+
+impl Router {
+    /// A connection has opened.
+    pub fn handle_connected(&mut self, now: Time, server: ServerId, port: Port) {
+        let cluster = &mut self.shared.cluster;
+        if port == Port::Data {
+            cluster.server(server).opened();
+            self.sweep_at = now;
+        } else if let Some(background) = &mut self.background {
+            background.handle_connected(now, server, cluster);
+        }
+    }
+
+    /// A connection has closed, or failed to open.
+    pub fn handle_closed(&mut self, now: Time, server: ServerId, port: Port) {
+        let cluster = &mut self.shared.cluster;
+        if port == Port::Data {
+            cluster.server(server).closed(now);
+            self.sweep_at = now;
+            for id in self.shared.in_flight.to_server(server) {
+                self.fail(now, id, Failure::Lost);
+            }
+        } else if let Some(background) = &mut self.background {
+            background.handle_closed(now, server, cluster);
+        }
+    }
+
+    /// No byte of a request was written, and none ever will be.
+    pub fn handle_unsent(&mut self, now: Time, id: RequestId) {
+        probe::hit("router: a request never left");
+        self.fail(now, id, Failure::Unsent);
+    }
+
+    /// A reply has come.
+    pub fn handle_reply(&mut self, now: Time, server: ServerId, reply: Reply) {
+        let Shared { cluster, in_flight, .. } = &mut self.shared;
+        cluster.server(server).replied(now, reply.load);
+        let Some(sent) = in_flight.get(reply.id).filter(|sent| sent.server == server) else {
+            return;
+        };
+        // A server that has lost its seat reports another cell's term and leader.
+        let seated = !matches!(reply.body, ReplyBody::Refused(Refusal::WrongCell));
+        let (term, leader) = if seated { (reply.term, reply.leader) } else { (0, None) };
+        if cluster.learn_leader(now, sent.cell, server, term, leader) {
+            cluster.suspect_leader(sent.cell);
+        }
+        cluster.map_is_old |= !seated;
+        if let ReplyBody::Refused(refusal) = reply.body {
+            // A follower that turns a write away may serve reads perfectly well.
+            if sent.is_read() || refusal != Refusal::NotLeader {
+                cluster.server(server).fail(now);
+            }
+            if sent.is_read() {
+                cluster.server(server).note_refused_read();
+            }
+            if refusal == Refusal::Overloaded {
+                self.admission.note_overloaded_server(now);
+            }
+            return self.fail(now, reply.id, Failure::Refused);
+        }
+        let Some(sent) = self.take_in_flight(reply.id) else { return };
+        if sent.is_read() {
+            let (cluster, latency) = (&mut self.shared.cluster, now - sent.sent_at);
+            self.shared.in_flight.measure(latency);
+            let was_slow = cluster.median_latency.observe(latency, sent.positions.len());
+            let server = cluster.server(server);
+            server.slowness.record_reply(now, sent.sent_at, was_slow);
+            server.served_read();
+            self.shared.hedge_budget.earn();
+            self.shared.fallback_budget.earn();
+        }
+        if let Some(operation) = self.operations.get_mut(&sent.ticket) {
+            self.to_advance.push(sent.ticket);
+            operation.handle_reply(now, sent, reply, &mut self.shared);
+            self.shared.learn_places();
+        }
+    }
+
+    fn take_in_flight(&mut self, id: RequestId) -> Option<SentRequest> {
+        let sent = self.shared.in_flight.take(id)?;
+        *self.shared.cluster.server(sent.server).awaited(sent.is_read()) -= 1;
+        Some(sent)
+    }
+
+    pub(super) fn fail(&mut self, now: Time, id: RequestId, failure: Failure) {
+        let Some(sent) = self.take_in_flight(id) else { return };
+        if let Some(operation) = self.operations.get_mut(&sent.ticket) {
+            self.shared.counters.retries += 1;
+            self.to_advance.push(sent.ticket);
+            operation.handle_failure(now, id, &sent, failure);
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Beginning the caller's queries, writes and scans.
+//!
+//! Each is checked against the limits and the cluster's format version, and is then rejected or
+//! given a ticket. A write or a scan begins at once. A query first waits for `overload` to admit it.
+
+use bytes::Bytes;
+use huddle_wire::item::Projection;
+use huddle_wire::keyspace::{self, List};
+use huddle_wire::limits::ARGUMENTS_BYTES_MAX;
+use huddle_wire::{Time, probe};
+
+use super::{Router, SWEEP_INTERVAL};
+use crate::operation::{Batch, Listing, Operation, Query};
+use crate::overload::WaitingQuery;
+use crate::{Change, OPERATION_KEYS_MAX, Output, Rejected, Ticket, Want};
+
+impl Router {
+    /// Begins a query. Copies are checked against `now`, so it must be read after the query began.
+    pub fn read(&mut self, now: Time, keys: Vec<Bytes>, want: Want) -> Result<Ticket, Rejected> {
+        self.query(now, keys, want, None)
+    }
+
+    /// Begins a query for a projection of each key. All those of one key see it at one instant.
+    /// Under [`Want::Values`], a key that is only read as a string is found as by [`Self::read`].
+    pub fn project(
+        &mut self,
+        now: Time,
+        mut asked: Vec<(Bytes, Projection)>,
+        want: Want,
+    ) -> Result<Ticket, Rejected> {
+        if want == Want::Values && asked.iter().all(|(_, it)| *it == Projection::String) {
+            return self.read(now, asked.into_iter().map(|(key, _)| key).collect(), want);
+        }
+        if asked.iter().map(|(_, it)| it.size_bytes()).sum::<usize>() > ARGUMENTS_BYTES_MAX {
+            return Err(Rejected::ValueTooLong);
+        }
+        if !self.shared.format_version().is_at_least_0_4()
+            && !asked.iter_mut().all(|(_, projection)| projection.rewrite_for_0_3())
+        {
+            return Err(Rejected::NeedsUpgrade);
+        }
+        let (keys, projections) = asked.into_iter().unzip();
+        self.query(now, keys, want, Some(projections))
+    }
+
+    /// Makes a query that has just begun end as too large if its own values pass `bytes_max`, or
+    /// all queries' values pass half of their limit. `usize::MAX` changes nothing.
+    pub fn limit_values(&mut self, ticket: Ticket, bytes_max: usize) {
+        if let Some(Operation::Query(query)) = self.operations.get_mut(&ticket) {
+            query.value_bytes_max = bytes_max;
+        } else if let Some(query) = self.admission.newest().filter(|it| it.ticket == ticket) {
+            query.value_bytes_max = bytes_max;
+        }
+    }
+
+    /// Begins to get one page of a scan.
+    pub fn list(&mut self, now: Time, list: List) -> Result<Ticket, Rejected> {
+        let ticket = self.admit([].iter())?;
+        let listing = Listing::new(now, ticket, list, &self.shared);
+        Ok(self.begin(now, ticket, Operation::Listing(listing)))
+    }
+
+    fn query(
+        &mut self,
+        now: Time,
+        keys: Vec<Bytes>,
+        want: Want,
+        projections: Option<Vec<Projection>>,
+    ) -> Result<Ticket, Rejected> {
+        let ticket = self.admit(keys.iter())?;
+        let (arrived_at, value_bytes_max) = (now, usize::MAX);
+        let query = WaitingQuery { ticket, arrived_at, keys, want, projections, value_bytes_max };
+        self.admission.push(query);
+        self.begin_waiting_queries(now);
+        Ok(ticket)
+    }
+
+    /// Refuses the queries that have waited too long, and begins those for which there is room.
+    pub(super) fn begin_waiting_queries(&mut self, now: Time) {
+        while let Some(query) = self.admission.pop_refused(now) {
+            probe::hit("router: refused a query that had waited");
+            self.keys_in_flight -= query.keys.len();
+            self.shared.counters.overloaded += 1;
+            self.shared.cluster.outputs.push_back(Output::Refused(query.ticket));
+        }
+        while let Some(waiting) = self.admission.pop_admitted(now) {
+            let WaitingQuery { ticket, keys, want, projections, .. } = waiting;
+            let shared = &mut self.shared;
+            let mut query = Query::new(now, ticket, keys, want, projections, shared);
+            query.backdate(waiting.arrived_at, shared);
+            query.value_bytes_max = waiting.value_bytes_max;
+            self.begin(now, ticket, Operation::Query(query));
+        }
+    }
+
+    /// Begins a write. It isn't atomic, but changes to one key are applied in order.
+    pub fn write(&mut self, now: Time, mut changes: Vec<Change>) -> Result<Ticket, Rejected> {
+        let version = self.shared.format_version();
+        if !version.is_at_least_0_4() {
+            changes.iter_mut().for_each(|change| change.edit.rewrite_for_0_3());
+        }
+        if !changes.iter().all(|change| change.edit.suits(version)) {
+            return Err(Rejected::NeedsUpgrade);
+        }
+        if !changes.iter().all(|change| change.edit.is_within_limits()) {
+            return Err(Rejected::ValueTooLong);
+        }
+        let ticket = self.admit(changes.iter().map(|change| &change.key))?;
+        let batch = Batch::new(now, ticket, changes, &mut self.shared);
+        Ok(self.begin(now, ticket, Operation::Batch(batch)))
+    }
+
+    fn admit<'key>(
+        &mut self,
+        mut keys: impl ExactSizeIterator<Item = &'key Bytes>,
+    ) -> Result<Ticket, Rejected> {
+        let count = keys.len();
+        if count > OPERATION_KEYS_MAX {
+            return Err(Rejected::TooManyKeys);
+        }
+        if keys.any(|key| !keyspace::is_within_limit(key)) {
+            return Err(Rejected::KeyTooLong);
+        }
+        if self.keys_in_flight > 0
+            && self.keys_in_flight + count > self.shared.options.keys_in_flight_max
+        {
+            self.shared.counters.overloaded += 1;
+            return Err(Rejected::Overloaded);
+        }
+        self.shared.catch_up();
+        self.keys_in_flight += count;
+        self.last_ticket.0 += 1;
+        Ok(self.last_ticket)
+    }
+
+    fn begin(&mut self, now: Time, ticket: Ticket, operation: Operation) -> Ticket {
+        self.operations.insert(ticket, operation);
+        self.to_advance.push(ticket);
+        self.sweep_at = self.sweep_at.min(now + SWEEP_INTERVAL);
+        ticket
+    }
+}

@@ -1,0 +1,104 @@
+//! Requests that have had no reply: hedging late reads, noticing silent leaders, and giving up.
+
+use std::time::Duration;
+
+use huddle_wire::{Time, probe};
+
+use super::Router;
+use crate::in_flight::Purpose;
+use crate::operation::Failure;
+use crate::shared::Shared;
+use crate::silence::REPORTED_SILENCE;
+use crate::{Output, Port};
+
+/// How long a write waits for a server that no longer leads. Derived: an election takes about 0.7
+/// s, and a former leader that is well learns the outcome a few milliseconds after it.
+const FORMER_LEADER_TIMEOUT: Duration = Duration::from_secs(1);
+/// While queries wait for their turn, a hedge costs the budget this many requests. Measured
+/// (`journal/overload.md`).
+const CROWDED_HEDGE_PRICE: usize = 8;
+
+impl Router {
+    pub(super) fn hedge_late_requests(&mut self, now: Time) {
+        let already_withheld = self.unhedged.len();
+        self.note_late_requests(now);
+        let newly_late = self.unhedged.len() - already_withheld;
+        let price = if self.admission.is_crowded(now) { CROWDED_HEDGE_PRICE } else { 1 };
+        while let Some(&id) = self.unhedged.front() {
+            if let Some(sent) = self.shared.in_flight.get(id)
+                && let Some(operation) = self.operations.get_mut(&sent.ticket)
+            {
+                if !self.shared.hedge_budget.try_spend(now, price) {
+                    probe::hit("router: a hedge waits for the budget");
+                    break;
+                }
+                operation.handle_failure(now, id, sent, Failure::Late);
+            }
+            self.unhedged.pop_front();
+        }
+        self.shared.counters.hedges_withheld += newly_late.min(self.unhedged.len()) as u64;
+    }
+
+    fn note_late_requests(&mut self, now: Time) {
+        for id in self.shared.in_flight.newly_late(now) {
+            let Shared { cluster, in_flight, .. } = &mut self.shared;
+            let Some(sent) = in_flight.get(id) else { continue };
+            probe::hit("router: a request was late");
+            if cluster.server(sent.server).replied_at <= sent.sent_at {
+                // A healthy leader may be slow over a write, so only a slow read marks it as
+                // stalled.
+                if sent.is_read() {
+                    cluster.server(sent.server).stall(now);
+                }
+                if cluster.leader(sent.cell) == Some(sent.server) {
+                    cluster.suspect_leader(sent.cell);
+                }
+            }
+            // A write is never sent twice.
+            if !matches!(sent.purpose, Purpose::Write) {
+                self.unhedged.push_back(id);
+            }
+        }
+    }
+
+    /// A write that a former leader hasn't answered ends as unknown now, and not at its deadline,
+    /// so that its client can go on with the new leader.
+    pub(super) fn notice_silent_leaders(&mut self, now: Time) {
+        let Shared { cluster, in_flight, .. } = &mut self.shared;
+        let mut stranded = Vec::new();
+        for (id, sent) in in_flight.older_than(now, REPORTED_SILENCE) {
+            let (cell, server) = (sent.cell, sent.server);
+            let leader = cluster.leader(cell);
+            let silent_since = cluster.server(server).replied_at.max(sent.sent_at);
+            if leader == Some(server) && now - silent_since >= REPORTED_SILENCE {
+                cluster.silences.miss(now, cell, server, silent_since);
+                cluster.suspect_leader(cell);
+            } else if leader.is_some_and(|leader| leader != server)
+                && !sent.is_read()
+                && now - sent.sent_at >= FORMER_LEADER_TIMEOUT
+            {
+                probe::hit("router: gave up a write to a former leader");
+                stranded.push(id);
+            }
+        }
+        stranded.into_iter().for_each(|id| self.fail(now, id, Failure::Lost));
+    }
+
+    /// Forgets requests that have outlived their deadline, and closes a connection that has been
+    /// silent all that time.
+    pub(super) fn abandon_old_requests(&mut self, now: Time) {
+        let timeout = self.shared.options.deadline.max(Duration::from_secs(1));
+        while let Some((id, sent)) = self.shared.in_flight.oldest()
+            && now - sent.sent_at > timeout
+        {
+            let server = sent.server;
+            if self.shared.cluster.server(server).replied_at <= sent.sent_at {
+                probe::hit("router: closed a silent connection");
+                self.shared.cluster.outputs.push_back(Output::Close(server, Port::Data));
+                self.handle_closed(now, server, Port::Data);
+            } else {
+                self.fail(now, id, Failure::Lost);
+            }
+        }
+    }
+}
