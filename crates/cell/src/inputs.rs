@@ -1,0 +1,126 @@
+//! The cell's inputs. Each is only handed to the part that deals with it.
+//!
+//! Of what only a leader can act on, a follower passes on the messages of moves, tells routers and
+//! operators who leads, and drops the rest.
+
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::data::{Refusal, Request, RequestBody};
+use huddle_wire::peer::CellMessage;
+use huddle_wire::{ConnectionId, RequestId, ServerId, Time, probe};
+
+use crate::copies::Change;
+use crate::proposal::Requester;
+use crate::{Cell, evidence, hints, listing};
+
+impl Cell {
+    /// Takes a message from another server.
+    pub fn handle_message(&mut self, now: Time, from: ServerId, message: CellMessage) {
+        let context = &mut self.context;
+        match (message, &mut self.leader) {
+            (CellMessage::Replica(message), _) => {
+                context.replica.handle_message(now, from, message)
+            }
+            (CellMessage::Move { from: cell, sender, messages }, Some(leader))
+                if cell != context.state.id =>
+            {
+                context.outbox.heard(cell, sender);
+                messages.into_iter().for_each(|it| leader.handle_move(now, context, cell, it));
+                for (items, step, pace) in leader.deciding.take_new_releases() {
+                    self.writing().change_after_revoking(now, items, Change::Release(step, pace));
+                }
+            }
+            (message @ CellMessage::Move { sender, .. }, None) if sender == from => {
+                context.send_to_leader(message);
+            }
+            (CellMessage::Evidence { queries, items_served }, Some(leader)) => {
+                leader.ledger.served(items_served);
+                self.traffic.meter.work.items_observed += items_served.min(u32::MAX.into());
+                evidence::decode(&queries, |summary, items| {
+                    leader.ledger.observe(now, summary, items)
+                });
+            }
+            (CellMessage::Directive(directive), Some(leader)) => leader.direct(now, directive),
+            (CellMessage::DirectiveWithShare { directive, share_items }, Some(leader)) => {
+                leader.ledger.set_share(share_items);
+                leader.direct(now, directive);
+            }
+            (CellMessage::LeaderUnreachable { silent_for }, Some(_)) => {
+                let me = context.config.me;
+                self.reachability.handle_complaint(now, context, from, me, silent_for);
+            }
+            (CellMessage::Move { .. }, _) | (_, None) => {}
+        }
+    }
+
+    /// Takes a request from the data port.
+    pub fn handle_request(&mut self, now: Time, connection: ConnectionId, request: Request) {
+        let requester = Requester { connection, id: request.id };
+        self.requests += 1;
+        self.reachability.note_request(now);
+        match request.body {
+            _ if request.cell != self.context.state.id => {
+                self.context.refuse(requester, Refusal::WrongCell)
+            }
+            RequestBody::Read(read) => self.reading().read(now, requester, read),
+            RequestBody::Write(writes) => self.writing().write(now, requester, writes),
+            RequestBody::List(list) => listing::list(now, &mut self.context, requester, list),
+            RequestBody::Mirror(_) => self.context.refuse(requester, Refusal::Invalid),
+        }
+    }
+
+    /// Refuses a request without looking at it, because the server is too far behind.
+    pub fn turn_away(&mut self, connection: ConnectionId, id: RequestId) {
+        probe::hit("cell: a read that had waited too long was refused");
+        self.context.refuse(Requester { connection, id }, Refusal::Overloaded);
+    }
+
+    /// Takes a router's or an operator's message that concerns the cell.
+    pub fn handle_control(&mut self, now: Time, connection: ConnectionId, control: Control) {
+        let context = &mut self.context;
+        match (control, &mut self.leader) {
+            (Control::Subscribe { after }, _) => self.feed.subscribe(context, connection, after),
+            (Control::UsesRelay, _) => self.feed.leave_to_relay(connection),
+            (Control::CountSubscribers, Some(_)) => {
+                context.notify(connection, Notice::Subscribers(self.feed.subscriber_count()));
+            }
+            (Control::GetHints { list, from }, _) => {
+                context.notify(connection, hints::page(context, &self.traffic.recent, list, from));
+            }
+            (Control::Revoked { router, stamp }, _) => self.copies.confirm(now, router, stamp),
+            (Control::LeaderUnreachable { leader, silent_for }, _) => {
+                let me = context.config.me;
+                self.reachability.handle_complaint(now, context, me, leader, silent_for);
+            }
+            (Control::RenewCopies { router, asked_at }, Some(_)) => {
+                let times = (now, self.wall_clock.at(now));
+                self.copies.renew(times, context, connection, router, asked_at);
+            }
+            (Control::Refill { router, keys }, Some(_)) => {
+                self.copies.request_refills(router, keys)
+            }
+            (Control::GetClusterPrices, Some(leader)) => {
+                context.notify(connection, Notice::ClusterPrices(leader.prices()));
+            }
+            (Control::Move { id, target, keys }, Some(leader)) => {
+                leader.order(now, context, Requester { connection, id }, target, keys);
+            }
+            (Control::Explain { id, key }, Some(leader)) => {
+                context.notify(connection, leader.explain(id, &key));
+            }
+            (Control::CountKeys { id }, Some(_)) if context.replica.may_read(now) => {
+                let counts = Box::new(context.state.totals.key_counts);
+                context.notify(connection, Notice::KeyCounts { id, counts });
+            }
+            (Control::Move { id, .. } | Control::Explain { id, .. }, None)
+            | (Control::CountKeys { id }, _) => {
+                context.notify_not_leader(connection, Some(id));
+            }
+            _ => context.notify_not_leader(connection, None),
+        }
+    }
+
+    /// Forgets a connection to either port.
+    pub fn handle_closed(&mut self, connection: ConnectionId) {
+        self.feed.unsubscribe(connection);
+    }
+}
