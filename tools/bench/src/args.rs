@@ -7,8 +7,8 @@ use clap::builder::RangedU64ValueParser;
 use clap::{ArgGroup, ValueEnum};
 use huddle_wire::limits::VALUE_BYTES_MAX;
 
-use crate::Part;
 use crate::checker::VALUE_BYTES_MIN;
+use crate::{Interval, Part};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -67,6 +67,13 @@ pub struct Args {
     /// Raise the rate evenly from nothing during the first S seconds, warm-up or not.
     #[arg(long, value_name = "S", default_value = "0", value_parser = seconds, requires = "rate")]
     pub ramp: Duration,
+    /// Send twice the rate for LENGTH seconds, from START seconds after the warm-up begins.
+    #[arg(long, value_name = "START+LENGTH", requires = "rate")]
+    pub surge: Option<Interval>,
+    /// Let one of the workload's sets take a third of the queries and writes for that time.
+    #[arg(long, value_name = "START+LENGTH", requires_all = ["rate", "draw_part"])]
+    #[arg(conflicts_with_all = ["from", "settle"])]
+    pub loud: Option<Interval>,
     /// Seconds of load before measuring.
     #[arg(long, value_name = "S", default_value = "5", value_parser = seconds)]
     pub warmup: Duration,

@@ -94,8 +94,16 @@ fn open_script(args: &Args) -> anyhow::Result<Script> {
 fn draw_part(args: &Args) -> anyhow::Result<Trace> {
     let name = args.trace.to_str().and_then(|text| text.strip_prefix("builtin:"));
     let workload = name.map(str::parse::<Workload>).transpose().map_err(anyhow::Error::msg)?;
-    let trace = workload.and_then(|workload| args.part.draw(&workload));
+    let loud = args.rate.zip(args.loud);
+    let loud_steps = loud.map_or(0..0, |(rate, loud)| main_phase_of(args).steps_in(rate, loud));
+    let trace = workload.and_then(|workload| args.part.draw(&workload, loud_steps));
     trace.context("--draw-part needs builtin:steady, drift, popular, tallow or random")
+}
+
+fn main_phase_of(args: &Args) -> Phase {
+    let Args { rate, warmup, ramp, seconds, .. } = *args;
+    let surge = args.surge.unwrap_or_default();
+    Phase { warmup, ramp, surge, ..Phase::new(rate.map_or(Pace::Closed, Pace::Open), seconds) }
 }
 
 fn wait_until(unix_seconds: u64) -> anyhow::Result<()> {
@@ -186,9 +194,7 @@ impl Run<'_> {
             };
             self.fit_budget_to(rate)?;
         }
-        let pace = self.args.rate.map_or(Pace::Closed, Pace::Open);
-        let Args { warmup, ramp, seconds, .. } = *self.args;
-        let report = self.fleet.play(Phase { warmup, ramp, ..Phase::new(pace, seconds) })?;
+        let report = self.fleet.play(main_phase_of(self.args))?;
         Ok(self.with_histograms_if_asked(report))
     }
 

@@ -4,7 +4,9 @@
 //! step from a shared counter. Either way the trace is played in order, so its drift is real.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::rc::Rc;
+use std::str::FromStr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -41,6 +43,25 @@ pub enum Pace {
     Closed,
 }
 
+/// A part of a phase. As text: `START+LENGTH`, in whole seconds from the start of the warm-up.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Interval {
+    start: Duration,
+    length: Duration,
+}
+
+impl FromStr for Interval {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let seconds = |text: &str| Some(Duration::from_secs(text.parse::<u32>().ok()?.into()));
+        let parts =
+            text.split_once('+').and_then(|(start, length)| seconds(start).zip(seconds(length)));
+        let (start, length) = parts.ok_or("expected START+LENGTH, in whole seconds")?;
+        Ok(Self { start, length })
+    }
+}
+
 /// One unbroken stretch of load.
 #[derive(Clone, Copy, Debug)]
 pub struct Phase {
@@ -48,6 +69,8 @@ pub struct Phase {
     pub pace: Pace,
     /// An open loop's rate rises evenly from nothing during this time.
     pub ramp: Duration,
+    /// An open loop's rate is doubled during this time.
+    pub surge: Interval,
     /// The first part, which only the timeline shows.
     pub warmup: Duration,
     /// The rest.
@@ -59,7 +82,8 @@ pub struct Phase {
 impl Phase {
     /// A phase that is measured from start to end.
     pub fn new(pace: Pace, measured: Duration) -> Self {
-        Self { pace, ramp: Duration::ZERO, warmup: Duration::ZERO, measured, p99_limit: None }
+        let (ramp, warmup) = (Duration::ZERO, Duration::ZERO);
+        Self { pace, ramp, surge: Interval::default(), warmup, measured, p99_limit: None }
     }
 
     pub(crate) fn length(&self) -> Duration {
@@ -69,11 +93,18 @@ impl Phase {
     /// When an open loop's step is due. The ramp holds half as many steps as the full rate would.
     fn due(&self, rate: f64, step: u64) -> Duration {
         let (ramp, at_full_rate) = (self.ramp.as_secs_f64(), step as f64 / rate);
-        Duration::from_secs_f64(if at_full_rate < ramp / 2.0 {
+        let without_surge = Duration::from_secs_f64(if at_full_rate < ramp / 2.0 {
             (2.0 * at_full_rate * ramp).sqrt()
         } else {
             at_full_rate + ramp / 2.0
-        })
+        });
+        without_surge - (without_surge.saturating_sub(self.surge.start) / 2).min(self.surge.length)
+    }
+
+    /// The steps of an open loop that are due during `interval`.
+    pub(crate) fn steps_in(&self, rate: f64, interval: Interval) -> Range<usize> {
+        let steps_before = |time| (0..).take_while(|&step| self.due(rate, step) < time).count();
+        steps_before(interval.start)..steps_before(interval.start + interval.length)
     }
 }
 
@@ -206,5 +237,19 @@ impl Driver {
             writes_in_flight: Cell::new(0),
             work_ended: Notify::new(),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ramp_holds_half_the_steps_and_a_surge_twice_as_many() {
+        let (ramp, surge) = (Duration::from_secs(4), "6+2".parse().unwrap());
+        let phase = Phase { ramp, surge, ..Phase::new(Pace::Open(8.0), Duration::from_secs(10)) };
+        let steps =
+            ["0+4", "4+2", "6+2", "8+2"].map(|text| phase.steps_in(8.0, text.parse().unwrap()));
+        assert_eq!(steps, [0..16, 16..32, 32..64, 64..80]);
     }
 }

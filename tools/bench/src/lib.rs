@@ -28,7 +28,7 @@ mod work;
 pub use args::Args;
 pub use command::{measure, run};
 pub use control::{Endpoint, Usage};
-pub use drive::{Pace, Phase};
+pub use drive::{Interval, Pace, Phase};
 pub use fleet::Fleet;
 pub use report::Report;
 pub use script::{Part, Script};

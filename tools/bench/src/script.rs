@@ -3,6 +3,7 @@
 //! Several machines can share a trace by each taking a [`Part`]. An item is then written by one
 //! part only, because a process can judge the age of an answer only against its own writes.
 
+use std::ops::Range;
 use std::str::FromStr;
 
 use huddle_workload::{Item, Operation, Trace, Workload};
@@ -19,8 +20,8 @@ impl Part {
     pub const WHOLE: Self = Self { index: 0, count: 1 };
 
     /// Draws only this part of a built-in workload, for [`Script::of_share`].
-    pub(crate) fn draw(self, workload: &Workload) -> Option<Trace> {
-        workload.share(self.index, self.count)
+    pub(crate) fn draw(self, workload: &Workload, loud_steps: Range<usize>) -> Option<Trace> {
+        workload.share(self.index, self.count, loud_steps)
     }
 
     fn writes(self, item: Item) -> bool {

@@ -1,5 +1,7 @@
 //! The five reference workloads: sets of 40 to 240 items, some more popular than others.
 
+use std::ops::Range;
+
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -15,6 +17,7 @@ const BEST_SELLERS_IN_A_QUERY_MAX: i32 = 6;
 /// These two are for each query of `tallow`.
 const WRITE_ODDS: f64 = 0.1;
 const STRAY_ITEM_ODDS: f64 = 0.3;
+const LOUD_SET_SHARE: f64 = 1.0 / 3.0;
 
 pub fn generate<E>(
     workload: &Workload,
@@ -40,13 +43,20 @@ pub fn generate<E>(
 ///
 /// All shares have the same sets, which change in step. Each has queries of its own, and the
 /// writes to the items whose number is `index` modulo `count`.
-pub fn generate_share(workload: &Workload, index: usize, count: usize, trace: &mut Trace) {
+pub fn generate_share(
+    workload: &Workload,
+    index: usize,
+    count: usize,
+    loud: Range<usize>,
+    trace: &mut Trace,
+) {
     let mut shop = Shop::open(workload);
     let death_odds = shop.death_odds(workload);
     let mut own_random = shop.random.clone();
     (0..=index).for_each(|_| own_random.jump());
     let mut query = Vec::new();
-    for _ in 0..workload.query_count().div_ceil(count) {
+    for number in 0..workload.query_count().div_ceil(count) {
+        shop.has_loud_set = loud.contains(&number);
         for _ in 0..count {
             if shop.random.random_bool(death_odds) {
                 shop.replace_a_set();
@@ -74,6 +84,7 @@ struct Shop {
     remains: Vec<Vec<Item>>,
     sets: Vec<Vec<Item>>,
     set_ranking: Ranking,
+    has_loud_set: bool,
     best_sellers: Vec<Item>,
     best_seller_ranking: Ranking,
 }
@@ -94,6 +105,7 @@ impl Shop {
             remains: Vec::new(),
             sets: Vec::new(),
             set_ranking: Ranking::new(set_count, 0.8, 10),
+            has_loud_set: false,
         };
         shop.sets = (0..set_count).map(|_| shop.new_set()).collect();
         shop
@@ -130,13 +142,21 @@ impl Shop {
         self.remains.extend((0..pieces).map(|piece| dead[edge(piece)..edge(piece + 1)].to_vec()));
     }
 
+    /// The set that a query reads. The loud one is otherwise of middling rank, so it has gathered.
+    fn draw_set(&mut self) -> usize {
+        if self.has_loud_set && self.random.random_bool(LOUD_SET_SHARE) {
+            return self.sets.len() / 2;
+        }
+        self.set_ranking.draw(&mut self.random)
+    }
+
     fn size_of_a_read(&mut self, set_items: usize) -> usize {
         ((set_items as f64 * self.random.random_range(0.5..1.0)) as usize).min(190)
     }
 
     /// A random item of a new query, without the cost of making that query.
     fn item_of_a_tallow_query(&mut self) -> Item {
-        let set = self.set_ranking.draw(&mut self.random);
+        let set = self.draw_set();
         let from_set = self.size_of_a_read(self.sets[set].len());
         let best_sellers = self.random.random_range(0..=BEST_SELLERS_IN_A_QUERY_MAX) as usize;
         let strays = usize::from(self.random.random_bool(STRAY_ITEM_ODDS));
@@ -158,7 +178,8 @@ impl Shop {
             }
             return;
         }
-        query.extend_from_slice(&self.sets[self.set_ranking.draw(&mut self.random)]);
+        let set = self.draw_set();
+        query.extend_from_slice(&self.sets[set]);
         let size = self.size_of_a_read(query.len());
         keep_some(query, size, &mut self.random);
         if matches!(mix, Mix::Popular | Mix::Tallow) {
@@ -179,9 +200,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_loud_set_takes_a_third_of_the_queries_while_it_is_loud() {
+        let workload: Workload = "steady,scale=0.1".parse().unwrap();
+        let share = workload.share(0, 1, 3000..6000).unwrap();
+        let loud_set: HashSet<Item> = Shop::open(&workload).sets[30].iter().copied().collect();
+        let is_loud: Vec<_> = share.queries().map(|query| loud_set.contains(&query[0])).collect();
+        let count = |queries: &[bool]| queries.iter().filter(|&&is_loud| is_loud).count();
+        assert!((900..1150).contains(&count(&is_loud[3000..6000])));
+        assert!(count(&is_loud[..3000]) + count(&is_loud[6000..9000]) < 150);
+    }
+
+    #[test]
     fn shares_read_the_same_sets_in_their_own_queries_and_write_their_own_items() {
         let workload: Workload = "tallow,scale=0.02".parse().unwrap();
-        let shares = [0, 1].map(|index| workload.share(index, 2).unwrap());
+        let shares = [0, 1].map(|index| workload.share(index, 2, 0..0).unwrap());
         assert_ne!(shares[0].queries().next(), shares[1].queries().next());
         let read_last = shares.each_ref().map(|share| {
             let queries = share.queries().skip(share.query_count() - 500);

@@ -4,6 +4,7 @@
 //! shrinks all three together, so that each set is read as often as before. The same mix, scale
 //! and seed give the same trace on every machine.
 
+use std::ops::Range;
 use std::str::FromStr;
 
 use clap::ValueEnum;
@@ -179,12 +180,13 @@ impl Workload {
     /// One of `count` shares of a trace with the same statistics, for traces too long to hold.
     ///
     /// The share writes only items whose number is `index` modulo `count`. Only the first five
-    /// mixes have shares.
-    pub fn share(&self, index: usize, count: usize) -> Option<Trace> {
+    /// mixes have shares. During the share's queries numbered `loud`, one set takes a third of the
+    /// traffic.
+    pub fn share(&self, index: usize, count: usize, loud: Range<usize>) -> Option<Trace> {
         use Mix::{Drift, Popular, Random, Steady, Tallow};
         matches!(self.mix, Steady | Drift | Popular | Tallow | Random).then(|| {
             let mut trace = Trace::new(Catalogue::numbered(self.item_count()));
-            shop::generate_share(self, index, count, &mut trace);
+            shop::generate_share(self, index, count, loud, &mut trace);
             trace
         })
     }
