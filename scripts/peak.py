@@ -12,7 +12,8 @@ the others in step, and prints the figures. Use it only on a network that you tr
         'builtin:flash,scale=0.4 --rate 24000 --climb --seconds 60 --server="--placement hash"'
 
 Each quoted *run* starts a new cluster, loads it, and plays its trace. `peak.py --run-help` lists a
-run's options.
+run's options. It destroys no machine: name those that you will with --lose, in the last run, and it
+says when that run starts, and leaves their figures out.
 """
 
 import argparse
@@ -32,10 +33,8 @@ import machines
 import peak_report
 
 MEETING_SECONDS_MAX = 300
-# A client makes its trace again in this time.
-START_DELAY_SECONDS = 6
-# `huddle bench` waits 5 s for its last answers.
-END_SECONDS_MAX = 15
+# `huddle bench` waits 5 s for its last answers, and may then read back what it wrote.
+END_SECONDS_MAX = 45
 
 
 def run_parser():
@@ -47,6 +46,9 @@ def run_parser():
     parser.add_argument("--seconds", type=int, default=20, help="seconds after those")
     parser.add_argument("--step", type=int, default=5, help="seconds in each line")
     parser.add_argument("--value-bytes", type=int, default=2048, help="of every item")
+    parser.add_argument("--whole", action="store_true", help="load every item, draw parts, and read back the writes")
+    parser.add_argument("--delay", type=int, default=6, help="seconds in which a client makes its trace again")
+    parser.add_argument("--lose", type=int, nargs="+", default=[], help="machines that you will destroy in this run")
     parser.add_argument("--slow-ms", type=int, help="say what the queries that took this long waited for")
     parser.add_argument("--twemproxy", action="store_true", help="Redis behind twemproxy, instead of Huddle")
     parser.add_argument("--program", help="another build, for the servers and gateways")
@@ -70,16 +72,24 @@ class Meeting:
             sockets = [connect((machines.host_of(options, 0), options.port - 1))]
         for one in sockets:
             one.settimeout(MEETING_SECONDS_MAX)
-        self.links = [one.makefile("rw") for one in sockets]
+        links = [one.makefile("rw") for one in sockets]
+        if self.is_host:
+            self.links = dict(sorted((int(link.readline()), link) for link in links))
+        else:
+            self.links = {0: links[0]}
+            print(options.index, file=links[0], flush=True)
+
+    def forget(self, indices):
+        self.links = {index: link for index, link in self.links.items() if index not in indices}
 
     def meet(self, own=None):
         """Returns machine 0's time when the last one came, and on machine 0 all that was said."""
         if not self.is_host:
             print(json.dumps(own), file=self.links[0], flush=True)
             return float(self.links[0].readline()), []
-        said = [own, *(json.loads(link.readline()) for link in self.links)]
+        said = [own, *(json.loads(link.readline()) for link in self.links.values())]
         now = time.time()
-        for link in self.links:
+        for link in self.links.values():
             print(now, file=link, flush=True)
         return now, said
 
@@ -136,7 +146,7 @@ class Machine:
         part = f"{self.options.index - self.options.servers}/{self.options.clients}"
         program = None if "--direct" in self.run.bench else self.options.program
         target = ["--twemproxy"] * self.run.twemproxy
-        words = [self.run.trace, "--value-bytes", self.run.value_bytes, *words]
+        words = [self.run.trace, "--value-bytes", self.run.value_bytes, *["--draw-part"] * self.run.whole, *words]
         process = self.start(
             "client", "--part", part, "--at", at, *target, "--", *words, program=program, stdout=subprocess.PIPE
         )
@@ -146,11 +156,13 @@ class Machine:
     def play(self, at):
         run, seconds = self.run, self.run.warmup + self.run.seconds
         words = ["--load", "none", "--warmup", run.warmup, "--seconds", run.seconds, *run.bench]
+        if run.whole:
+            words.append("--read-back")
         if "--clients" not in words:
             words += ["--clients", 8]
         if run.rate:
             words += ["--rate", run.rate / self.options.clients, "--ramp", seconds if run.climb else run.warmup * 0.6]
-        return self.bench(*words, at=at, seconds_max=START_DELAY_SECONDS + seconds + END_SECONDS_MAX)
+        return self.bench(*words, at=at, seconds_max=run.delay + seconds + END_SECONDS_MAX)
 
 
 def carry_out(options, run, meeting):
@@ -162,14 +174,18 @@ def carry_out(options, run, meeting):
         meeting.meet()
         if not machine.is_server:
             machine.start_gateway()
-            machine.bench("--load", "read", "--load-only", "--clients", 8, seconds_max=MEETING_SECONDS_MAX - 30)
-        at = int(meeting.meet()[0]) + START_DELAY_SECONDS
+            load = "all" if run.whole else "read"
+            machine.bench("--load", load, "--load-only", "--clients", 8, seconds_max=MEETING_SECONDS_MAX - 30)
+        at = int(meeting.meet()[0]) + run.delay
+        if meeting.is_host and run.lose:
+            print(f"second 0 is at {at}", file=sys.stderr, flush=True)
         recorder = machine.start(
             "record", "--at", at, "--seconds", run.warmup + run.seconds, "--step", 1, stdout=subprocess.PIPE
         )
         found = {"is_server": machine.is_server, "bench": None if machine.is_server else machine.play(at)}
         found |= json.loads(recorder.communicate()[0])
         found["slow"] = [] if machine.is_server or not run.slow_ms else slow_queries(options, at + run.warmup)
+        meeting.forget(run.lose)
         return meeting.meet(found)[1]
 
 

@@ -28,9 +28,25 @@ def show(run, machines):
         if group and name != "client":
             counts = (f"{count} {median_rate(group, count, run.warmup, end):.0f}" for count in SERVER_COUNTS)
             print(f"      the median {name}, a second:", ", ".join(counts))
+    print("     ", describe_writes_and_moves(machines, benches, run.warmup, end))
     wrong, passes = sum(bench["wrong_answers"] for bench in benches), max(bench["passes"] for bench in benches)
     print(f"      {wrong} wrong answers; {passes:.2f} of the trace; {describe_worst_second(machines, run.warmup, end)}")
     show_slow([query for machine in machines for query in machine["slow"] if query["fanout"] != "0"])
+
+
+def describe_writes_and_moves(machines, benches, start, end):
+    seconds = [second for bench in benches for second in bench["timeline"][start:end]]
+    writes = add_up(second["write_waits"] for second in seconds).total() / (end - start)
+    failed = sum(second["write_errors"] for second in seconds)
+    servers = [machine for machine in machines if machine["is_server"]]
+    text = f"{writes:.0f} writes/s, of which {failed} in all failed; {moves_per_second(servers, start, end):.0f} moves/s"
+    read_back = [bench["read_back_errors"] for bench in benches if bench["read_back_errors"] is not None]
+    return text + f"; {sum(read_back)} reads failed in reading the writes back" * bool(read_back)
+
+
+def moves_per_second(servers, start, end):
+    """Each replica counts its cell's arrivals, so a cell that has lost one counts a third too few."""
+    return sum(rate(server, "items_arrived", start, end) for server in servers) / 3
 
 
 def show_slow(queries):
@@ -56,8 +72,7 @@ def describe(machines, benches, start, end):
     writes += {FAILURE_MICROS: sum(second["write_errors"] for second in seconds)}
     groups = group_machines(machines, start)
     servers = groups["leader"] + groups["follower"]
-    # Each replica counts its cell's arrivals.
-    moves = sum(rate(server, "items_arrived", start, end) for server in servers) / 3 * (end - start)
+    moves = moves_per_second(servers, start, end) * (end - start)
     busy = {name: median_rate(group, "machine_micros", start, end) / 1e4 for name, group in groups.items()}
     busiest = max(rate(server, "machine_micros", start, end) for server in servers) / 1e4
     return (
