@@ -7,7 +7,7 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes, BytesMut};
-use huddle_wire::codec::{LENGTH_BYTES, Message, Outbox};
+use huddle_wire::codec::{LENGTH_BYTES, Message, SendBuffer};
 use huddle_wire::limits::FRAME_BYTES_MAX;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
@@ -54,7 +54,7 @@ impl Connection {
             usual_bytes: 0,
             frame_bytes_max: FRAME_BYTES_MAX,
         };
-        let (stream, outbox) = (Box::new(writer), Outbox::default());
+        let (stream, outbox) = (Box::new(writer), SendBuffer::default());
         Self { reader, writer: FrameWriter { stream, outbox, fails_cleanly: false } }
     }
 
@@ -196,7 +196,7 @@ pub fn poll_write_pieces(
 /// Queues frames, and writes many with one system call. The caller bounds the queue.
 pub struct FrameWriter {
     stream: Box<dyn AsyncWrite + Send + Unpin>,
-    outbox: Outbox,
+    outbox: SendBuffer,
     /// Whether a write that fails has sent nothing. TLS may fail after it has sent some records.
     fails_cleanly: bool,
 }
@@ -208,7 +208,7 @@ impl FrameWriter {
     }
 
     /// Queues every frame of `frames`, and leaves it empty.
-    pub fn append(&mut self, frames: &mut Outbox) {
+    pub fn append(&mut self, frames: &mut SendBuffer) {
         self.outbox.append(frames);
     }
 
@@ -219,7 +219,7 @@ impl FrameWriter {
 
     /// Copies the values that are still queued, and lets go of the originals.
     pub fn unshare(&mut self) {
-        self.outbox.unshare();
+        self.outbox.unshare(usize::MAX);
     }
 
     /// Takes back the last `count` bytes queued, which must be whole frames.
@@ -244,7 +244,7 @@ impl FrameWriter {
             let stream = Pin::new(&mut self.stream);
             let written = ready!(poll_write_pieces(stream, context, &self.outbox));
             if written.is_err() && !self.fails_cleanly {
-                self.outbox = Outbox::default();
+                self.outbox = SendBuffer::default();
             }
             let written = written?;
             if written == 0 {

@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 
 use bytes::{Buf, Bytes};
-use huddle_wire::codec::{LENGTH_BYTES, Message, Outbox};
+use huddle_wire::codec::{LENGTH_BYTES, Message, SendBuffer};
 use huddle_wire::data::*;
 use huddle_wire::item::{Projection, Value};
 use huddle_wire::mirror::{MirrorAnswer, MirrorRead, MirrorReply};
@@ -96,7 +96,7 @@ fn a_decoded_value_is_a_slice_of_its_frame() {
 #[test]
 fn an_outbox_yields_its_frames_in_order_however_it_is_drained() {
     for step in [1, 7, 1024, 100_000] {
-        let (mut outbox, mut other) = (Outbox::default(), Outbox::default());
+        let (mut outbox, mut other) = (SendBuffer::default(), SendBuffer::default());
         outbox.push(&read_reply());
         let mut written = outbox.copy_to_bytes(30).to_vec();
         other.push(&read_request());
@@ -119,7 +119,7 @@ fn an_unshared_outbox_holds_the_same_bytes_and_none_of_the_values() {
     let value = Bytes::from(vec![7; 5000]);
     let answers = vec![Answer::Value { value: value.clone(), copy: CopyOffer::None }; 3];
     let message = reply(ReplyBody::Read { answers, grant: None });
-    let (mut outbox, mut plain) = (Outbox::default(), Outbox::default());
+    let (mut outbox, mut plain) = (SendBuffer::default(), SendBuffer::default());
     for outbox in [&mut outbox, &mut plain] {
         outbox.push(&message);
         outbox.advance(6000);
@@ -129,14 +129,14 @@ fn an_unshared_outbox_holds_the_same_bytes_and_none_of_the_values() {
     drop(message);
 
     assert!(!value.is_unique());
-    outbox.unshare();
+    outbox.unshare(usize::MAX);
     assert!(value.is_unique());
     assert_eq!(outbox.copy_to_bytes(outbox.len()), expected);
 }
 
 #[test]
 fn an_outbox_gives_back_its_last_frames_and_keeps_the_rest_of_a_begun_one() {
-    let mut outbox = Outbox::default();
+    let mut outbox = SendBuffer::default();
     outbox.push(&read_reply());
     outbox.advance(LENGTH_BYTES);
     let kept_bytes = outbox.len();

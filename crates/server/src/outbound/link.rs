@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_net::{Connection, Error, FrameReader, FrameWriter, Hello, Security};
-use huddle_wire::codec::{Message, Outbox};
+use huddle_wire::codec::{Message, SendBuffer};
 use huddle_wire::founding::Sender;
 use tokio::time::{sleep, timeout};
 
@@ -31,7 +31,7 @@ pub type Deliver = Rc<dyn Fn(Sender, Bytes) -> Result<(), Error>>;
 /// What the event loop and a link's task share.
 #[derive(Default)]
 pub(super) struct Queue {
-    pub frames: Outbox,
+    pub frames: SendBuffer,
     /// Bytes that the task has taken and not yet written.
     writing_bytes: usize,
     pub task: Option<Waker>,
@@ -83,7 +83,7 @@ pub(super) async fn run(call: Call, queue: Rc<RefCell<Queue>>) {
                 if lasting && last_logged.replace(is_refusal) != Some(is_refusal) {
                     tracing::warn!(address, %error, "can't reach a server");
                 }
-                queue.borrow_mut().frames = Outbox::default();
+                queue.borrow_mut().frames = SendBuffer::default();
             }
         }
         sleep(retry).await;

@@ -9,8 +9,8 @@
 //! key or value of a read keeps its whole frame alive, so whoever stores one should copy it.
 
 mod mirror_reads;
-mod outbox;
 mod reads;
+mod send_buffer;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use serde::Serialize;
@@ -21,7 +21,7 @@ use crate::control::{Control, Notice};
 use crate::founding::Sender;
 use crate::peer::PeerMessage;
 use crate::version::rehearsal;
-pub use outbox::Outbox;
+pub use send_buffer::SendBuffer;
 
 /// The size of the length that opens each frame.
 pub const LENGTH_BYTES: usize = 4;
@@ -44,7 +44,7 @@ pub trait Message: Sized {
     /// Reads a frame, given without its length.
     fn decode(frame: Bytes) -> Result<Self, Malformed>;
 
-    /// The frame in one piece, without its length. Sockets use an [`Outbox`] instead.
+    /// The frame in one piece, without its length. Sockets use a [`SendBuffer`] instead.
     fn to_bytes(&self) -> Bytes {
         let mut frame = BytesMut::new();
         self.encode_head(&mut frame);
