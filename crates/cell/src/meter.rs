@@ -3,9 +3,9 @@
 //! Replies tell routers how busy the server is, and they prefer the least busy replica. So a leader
 //! serves fewer reads than its followers, to make up for its ledger, its writes and its moves.
 
-use huddle_wire::Time;
 use huddle_wire::data::Answer;
 use huddle_wire::usage::{CpuTime, Usage, Work};
+use huddle_wire::{DecayingAverage, Time};
 
 use crate::Cell;
 use crate::state::Command;
@@ -19,7 +19,7 @@ pub(crate) struct Meter {
     pub work: Work,
     latest: Option<Usage>,
     /// From 0 to 1.
-    utilization: f32,
+    utilization: DecayingAverage,
 }
 
 impl Meter {
@@ -34,8 +34,7 @@ impl Meter {
         if let Some(earlier) = self.latest.replace(Usage { at: now, cpu, work: self.work, leads }) {
             let seconds = (now - earlier.at).as_secs_f32().max(1e-6);
             let busy_seconds = cpu.busy_micros.saturating_sub(earlier.cpu.busy_micros) as f32 / 1e6;
-            let weight = 1.0 - (-seconds / LOAD_SECONDS).exp();
-            self.utilization += (busy_seconds / seconds - self.utilization) * weight;
+            self.utilization.add_for(busy_seconds / seconds, seconds, LOAD_SECONDS);
         }
     }
 
@@ -63,7 +62,7 @@ impl Cell {
     /// Takes a reading of the server's CPU clocks.
     pub fn handle_cpu_time(&mut self, now: Time, cpu: CpuTime) {
         self.traffic.meter.note_cpu_time(now, cpu, self.leader.is_some());
-        self.context.load = (self.traffic.meter.utilization * 1000.0) as u32;
+        self.context.load = (self.traffic.meter.utilization.get() * 1000.0) as u32;
     }
 
     /// The latest such reading, with the work done until then.

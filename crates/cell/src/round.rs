@@ -16,8 +16,8 @@
 
 use std::time::Duration;
 
-use huddle_wire::Time;
 use huddle_wire::policy::Reason;
+use huddle_wire::{Time, TokenBucket};
 
 use crate::state::{Command, Step};
 
@@ -76,8 +76,8 @@ pub(crate) struct Round {
     open: Open,
     last_ended_at: Time,
     last_steps: u32,
-    /// When the syncs so far would have been done, at one every [`INTERVAL`].
-    syncs_earned_at: Time,
+    /// Each sync costs [`INTERVAL`].
+    syncs: TokenBucket,
 }
 
 #[derive(Debug)]
@@ -136,7 +136,7 @@ impl Round {
         self.open.items += step.items();
         self.open.bytes += step.rough_bytes();
         self.open.steps.push(step);
-        let is_quiet = self.syncs_earned_at - now < QUIET_CREDIT;
+        let is_quiet = self.syncs.debt(now) < QUIET_CREDIT;
         let after_last = |wait: Duration| self.last_ended_at + wait.min(INTERVAL);
         let due = match pace {
             _ if self.open.was_refused => self.open.due,
@@ -170,10 +170,9 @@ impl Round {
         let may_share = shares_write && now >= self.last_ended_at + SHARING_INTERVAL;
         let ends = !self.open.steps.is_empty() && (now >= self.open.due || may_share);
         if shares_write || ends {
-            // The bucket's debt is bounded, so that the log counts as quiet soon after a busy
-            // period.
-            let earned_at = self.syncs_earned_at.max(now) + INTERVAL;
-            self.syncs_earned_at = earned_at.min(now + QUIET_CREDIT + 2 * INTERVAL);
+            self.syncs.spend(now, INTERVAL);
+            // So that the log counts as quiet soon after a busy period.
+            self.syncs.limit_debt(now, QUIET_CREDIT + 2 * INTERVAL);
         }
         if !ends {
             return;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use huddle_placement::{Costs, Sample};
 use huddle_wire::policy::{ClusterPrices, Traffic};
 use huddle_wire::usage::{Accounts, Usage, Visits};
-use huddle_wire::{Seats, ServerId, Settings, Time};
+use huddle_wire::{DecayingAverage, Seats, ServerId, Settings, Time};
 
 use crate::SILENCE;
 
@@ -25,7 +25,7 @@ struct Server {
     incarnation: u64,
     usage: Usage,
     heard_at: Time,
-    utilization: f32,
+    utilization: DecayingAverage,
 }
 
 #[derive(Default)]
@@ -43,7 +43,8 @@ pub(crate) struct Accounting {
 impl Accounting {
     /// Takes the reading in a heartbeat of a server that is in the map.
     pub fn record_usage(&mut self, now: Time, id: ServerId, incarnation: u64, usage: Usage) {
-        let new = Server { incarnation, usage, heard_at: now, utilization: 0.0 };
+        let new =
+            Server { incarnation, usage, heard_at: now, utilization: DecayingAverage::default() };
         let Some(server) =
             self.servers.get_mut(&id).filter(|server| server.incarnation == incarnation)
         else {
@@ -55,10 +56,9 @@ impl Accounting {
             return;
         }
         let busy_micros = usage.cpu.busy_micros.saturating_sub(earlier.cpu.busy_micros);
-        let utilization = (busy_micros as f32 / span.as_micros() as f32).min(1.0);
-        let weight = 1.0 - (-span.as_secs_f32() / UTILIZATION_SECONDS).exp();
-        let utilization = server.utilization + (utilization - server.utilization) * weight;
-        *server = Server { utilization, ..new };
+        let busy_share = (busy_micros as f32 / span.as_micros() as f32).min(1.0);
+        server.utilization.add_for(busy_share, span.as_secs_f32(), UTILIZATION_SECONDS);
+        *server = Server { utilization: server.utilization, ..new };
 
         if let Some(work) = usage.work.since(&earlier.work)
             && let Some(cpu_micros) =
@@ -83,7 +83,7 @@ impl Accounting {
     pub fn utilization(&self, now: Time, seats: Seats) -> f32 {
         let servers = seats.servers.iter().filter_map(|id| self.servers.get(id));
         let running = servers.filter(|server| now - server.heard_at < SILENCE);
-        running.map(|server| server.utilization).fold(0.0, f32::max)
+        running.map(|server| server.utilization.get()).fold(0.0, f32::max)
     }
 
     /// Brings the price and the savings up to date. `moved_total` counts every item ever moved.

@@ -12,7 +12,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use huddle_wire::Time;
+use huddle_wire::{RunningMedian, Time};
 
 /// A follower is late after this many times the median wait for the quicker follower, and the
 /// allowance more. Guessed, as for a router's slow servers.
@@ -38,7 +38,7 @@ pub(crate) struct Stragglers {
     /// The last entry that has been sent, and the last that either follower has synced.
     sent_index: u64,
     quicker_index: u64,
-    median_wait: Option<Duration>,
+    median_wait: RunningMedian<MEDIAN_STEPS>,
     late_in_a_row: u32,
     /// The longest recent wait for both, and when it ended.
     longest_wait: (Duration, Time),
@@ -91,7 +91,7 @@ impl Stragglers {
     }
 
     fn patience(&self) -> Duration {
-        (self.median_wait.unwrap_or_default() * LATE_MULTIPLE + ALLOWANCE).min(PATIENCE_MAX)
+        (self.median_wait.get() * LATE_MULTIPLE + ALLOWANCE).min(PATIENCE_MAX)
     }
 
     fn remembered_wait(&self, now: Time) -> Duration {
@@ -105,9 +105,6 @@ impl Stragglers {
             return;
         };
         self.quicker_index = synced_index;
-        let wait = (now - batch.sent_at).min(PATIENCE_MAX);
-        let median = self.median_wait.get_or_insert(wait);
-        let step = *median / MEDIAN_STEPS + Duration::from_micros(1);
-        *median = wait.clamp(median.saturating_sub(step), *median + step);
+        self.median_wait.add((now - batch.sent_at).min(PATIENCE_MAX));
     }
 }

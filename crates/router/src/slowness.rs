@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use huddle_wire::{Time, backoff};
+use huddle_wire::{RunningMedian, Time, backoff};
 
 /// A reply is slow if it takes this many times the median, and the two allowances more. Guessed.
 const SLOW_MULTIPLE: u32 = 3;
@@ -29,15 +29,13 @@ const SLOW_REPLIES_FOR_PROBES: u32 = 2;
 
 /// A running estimate of the median latency of one router's reads, over all servers.
 #[derive(Debug, Default)]
-pub(crate) struct MedianLatency(Option<Duration>);
+pub(crate) struct MedianLatency(RunningMedian<MEDIAN_STEPS>);
 
 impl MedianLatency {
     /// Takes in a read of `keys` keys, and says whether it was slow.
     pub fn observe(&mut self, latency: Duration, keys: usize) -> bool {
-        let median = self.0.get_or_insert(latency);
-        let step = *median / MEDIAN_STEPS + Duration::from_micros(1);
-        *median = latency.clamp(median.saturating_sub(step), *median + step);
-        latency > *median * SLOW_MULTIPLE + ALLOWANCE + ALLOWANCE_PER_KEY * keys as u32
+        self.0.add(latency);
+        latency > self.0.get() * SLOW_MULTIPLE + ALLOWANCE + ALLOWANCE_PER_KEY * keys as u32
     }
 }
 

@@ -4,11 +4,13 @@
 //! that a packet capture can count fan-out. Its *peer* port carries everything else: what servers
 //! say to each other ([`peer`]), and what routers and operators say to servers ([`control`]).
 //!
-//! This crate holds no protocol logic and does no I/O.
+//! It also has the few small tools that several crates share: [`backoff`], [`TokenBucket`] and
+//! [`DecayingAverage`]. It holds no protocol logic and does no I/O.
 //!
 //! Two terms recur. A *shell* is the code that does I/O for a state machine that does none. A
 //! *visit* is one query's request to one cell, and is the unit in which placement counts costs.
 
+mod averages;
 pub mod codec;
 pub mod control;
 pub mod coordination;
@@ -35,12 +37,15 @@ pub mod recovery;
 pub mod redis_cluster;
 pub mod replica;
 mod time;
+mod token_bucket;
 pub mod usage;
 pub mod version;
 
+pub use averages::{DecayingAverage, RunningMedian, decay};
 pub use ids::*;
 pub use map::*;
 pub use move_budget::MoveBudget;
 pub use move_price::MovePrice;
 pub use read_limit::ReadLimit;
 pub use time::*;
+pub use token_bucket::TokenBucket;

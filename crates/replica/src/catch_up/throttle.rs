@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use huddle_wire::Time;
+use huddle_wire::{Time, TokenBucket};
 
 /// The rate is `log_bytes_max` in this long: 1 MiB a second on a server. Guessed: far below any disk.
 const LOG_SPAN: Duration = Duration::from_secs(16);
@@ -17,23 +17,21 @@ const BURST: Duration = Duration::from_millis(500);
 /// crowd them out: 16 KiB on a server. Guessed.
 const SMALL_COMMANDS_PER_LOG: usize = 1024;
 
-/// For each of the two buckets, when it will be full again.
 #[derive(Default)]
 pub(crate) struct Throttle {
-    small_full_at: Time,
-    large_full_at: Time,
+    small: TokenBucket,
+    large: TokenBucket,
 }
 
 impl Throttle {
     /// Whether a command may be proposed now. If so, it is counted.
     pub fn admit(&mut self, now: Time, command_bytes: usize, log_bytes_max: usize) -> bool {
         let is_small = command_bytes <= log_bytes_max / SMALL_COMMANDS_PER_LOG;
-        let full_at = if is_small { &mut self.small_full_at } else { &mut self.large_full_at };
-        let from = (*full_at).max(now);
-        if from > now + BURST {
+        let bucket = if is_small { &mut self.small } else { &mut self.large };
+        if bucket.debt(now) > BURST {
             return false;
         }
-        *full_at = from + LOG_SPAN.mul_f64(command_bytes as f64 / log_bytes_max as f64).min(BURST);
+        bucket.spend(now, LOG_SPAN.mul_f64(command_bytes as f64 / log_bytes_max as f64).min(BURST));
         true
     }
 }

@@ -13,7 +13,7 @@ use huddle_placement::room_bytes;
 use huddle_wire::limits::{FRAME_BYTES_MAX, QUALIFIED_KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use huddle_wire::moves::{MoveMessage, OfferId, OfferedItem, Payload, Size};
 use huddle_wire::policy::Reason;
-use huddle_wire::{CellId, Time, probe};
+use huddle_wire::{CellId, Time, TokenBucket, probe};
 
 use super::EPOCH_MAX;
 use super::invitations::Invitations;
@@ -64,8 +64,8 @@ fn refuse_while_busy(context: &mut Context, source: CellId, offer: OfferId, reas
 
 #[derive(Debug, Default)]
 pub(in crate::leader) struct Admission {
-    /// When the bytes admitted so far would have finished arriving at the inbound rate.
-    earned_at: Time,
+    /// Each admitted offer costs the time that its bytes take at the inbound rate.
+    inbound: TokenBucket,
     invitations: Invitations,
 }
 
@@ -109,7 +109,7 @@ impl Leader {
         if self.arrivals.has_admitted(source, offer) || !is_well_formed(&payload) {
             return;
         }
-        if self.admission.earned_at > now + BURST || !context.may_add_steps() {
+        if self.admission.inbound.debt(now) > BURST || !context.may_add_steps() {
             return refuse_while_busy(context, source, offer, reason);
         }
         let (size, pace, is_accepted) = match &payload {
@@ -125,8 +125,7 @@ impl Leader {
         }
         let room_bytes = room_bytes(context.capacity_bytes(), Some(reason));
         context.add_step(now, Step::Stage { source, offer, payload, room_bytes }, pace);
-        self.admission.earned_at =
-            self.admission.earned_at.max(now) + self.span_of(now, context, size.bytes);
+        self.admission.inbound.spend(now, self.span_of(now, context, size.bytes));
         self.arrivals.staging.insert((source, offer), pace);
     }
 }
@@ -137,8 +136,9 @@ impl Admission {
         if context.is_log_busy() {
             self.invitations.postpone(now + BACKLOG_WAIT);
         }
-        if self.earned_at > now + BURST / 2 {
-            self.invitations.postpone(now + (self.earned_at - now - BURST / 2));
+        let debt = self.inbound.debt(now);
+        if debt > BURST / 2 {
+            self.invitations.postpone(now + (debt - BURST / 2));
         }
         while let Some((source, offer)) = self.invitations.take_due(now) {
             context.outbox.send(source, MoveMessage::Invite { offer });
