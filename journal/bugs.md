@@ -832,6 +832,13 @@ Found by the fault simulation with `--death` (seed 2070993 at `cff34f3`), and sh
 Its last entry conflicted with its source's, and the source had trimmed the entries that it would apply next. So it asked for the table, found that older than its
 own log, and began again. A leader's next commit ends that, but beside a dead server there is none, and the cell stayed down. It now asks for the entries after that table.
 
+## A copy was granted under another key's hash
+
+Found by reading, and shown by `a_copy_that_is_granted_beside_the_snapshot_of_an_absent_key_is_revoked`. A leader paired a read's answers with the list of
+the hashes that it had served. The snapshot of an absent key looks like a served item and isn't in that list, so each later key got its neighbour's hash.
+A write then didn't revoke the copy, which could be read while it was stale. Only `Client::query` can put a snapshot and a string in one read; a gateway never
+does. The hash now comes from the key itself.
+
 ## Open
 
 **An old disk can rejoin through a replaced server that hasn't heard so, and the two then lose writes.** The [promises](../docs/promises.md#what-the-promises-assume) count that as two old disks,

@@ -120,7 +120,7 @@ pub(super) fn look_up(
     ReadResults { answers: answers.collect(), served, due }
 }
 
-pub(super) fn is_served(answer: &Answer) -> bool {
+fn is_served(answer: &Answer) -> bool {
     matches!(answer, Answer::Value { .. } | Answer::Projected(_))
 }
 

@@ -18,7 +18,7 @@ use huddle_store::Fetch;
 use huddle_wire::data::{Answer, CopyOffer, CopyStamp, Read, ReadMode, Refusal, ReplyBody};
 use huddle_wire::{KeyHash, RouterId, Time, UnixMillis, WallClock};
 
-use self::answers::{Holdings, ReadAuthority, ReadResults, is_served};
+use self::answers::{Holdings, ReadAuthority, ReadResults};
 use self::reader::Advised;
 pub use self::reader::{Reader, Served};
 pub use self::waiting_reads::WaitCounts;
@@ -182,23 +182,7 @@ impl Reading<'_> {
 
     fn answer(&mut self, now: Time, requester: Requester, read: &Read, results: ReadResults) {
         let ReadResults { mut answers, served, .. } = results;
-        let mut grant = None;
-        if self.leader.is_some() {
-            let is_skipped = read.summary.as_ref().is_some_and(|summary| summary.is_skipped);
-            let found = read.lookups.iter().zip(&mut answers).filter(|(_, it)| is_served(it));
-            for ((lookup, answer), &hash) in found.zip(&served) {
-                let Answer::Value { copy, .. } = answer else { continue };
-                if lookup.wants_copy
-                    && let Some(stamp) = self.grant_copy(now, read.router, hash, &lookup.key)
-                {
-                    (grant, *copy) = (Some(stamp), CopyOffer::Granted);
-                } else if !is_skipped
-                    && self.leader.as_ref().is_some_and(|it| it.ledger.is_shared(hash))
-                {
-                    *copy = CopyOffer::Advised;
-                }
-            }
-        }
+        let grant = self.offer_copies(now, read, &mut answers);
         self.traffic.meter.count_reads(
             1,
             served.len() as u64,
@@ -213,6 +197,33 @@ impl Reading<'_> {
             read.summary.as_ref(),
             served,
         );
+    }
+
+    /// A leader marks the values that the router may keep, or should ask a copy of. Returns the stamp
+    /// of its grants.
+    fn offer_copies(
+        &mut self,
+        now: Time,
+        read: &Read,
+        answers: &mut [Answer],
+    ) -> Option<CopyStamp> {
+        self.leader.as_ref()?;
+        let is_skipped = read.summary.as_ref().is_some_and(|summary| summary.is_skipped);
+        let mut grant = None;
+        for (lookup, answer) in read.lookups.iter().zip(answers) {
+            let Answer::Value { copy, .. } = answer else { continue };
+            let hash = KeyHash::of(&lookup.key);
+            if lookup.wants_copy
+                && let Some(stamp) = self.grant_copy(now, read.router, hash, &lookup.key)
+            {
+                (grant, *copy) = (Some(stamp), CopyOffer::Granted);
+            } else if !is_skipped
+                && self.leader.as_ref().is_some_and(|it| it.ledger.is_shared(hash))
+            {
+                *copy = CopyOffer::Advised;
+            }
+        }
+        grant
     }
 
     /// What this replica would answer for the read's one key, if it leads under a lease.

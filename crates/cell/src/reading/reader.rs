@@ -23,14 +23,14 @@ use huddle_wire::policy::Summary;
 use huddle_wire::{CellId, KeyHash, MoveId, RequestId, ServerId, Time, WallClock, probe};
 use rustc_hash::FxHashSet;
 
-use super::answers::{self, Holdings, ReadAuthority, ReadResults, is_served};
+use super::answers::{self, Holdings, ReadAuthority, ReadResults};
 use crate::Cell;
 use crate::leader::Leader;
 use crate::meter::value_bytes;
 use crate::pending::PendingItems;
 use crate::state::Slots;
 
-/// Guessed: twice the copies that a router keeps by default. The list starts again when it is full.
+/// The most items that readers advise at one time. The list starts again when it is full. Guessed.
 const ADVISED_ITEMS_MAX: usize = 4096;
 /// Guessed: an item that deserves copies is in very many reads, so a few are enough to find it.
 const READS_PER_ADVICE: u64 = 4;
@@ -154,7 +154,7 @@ impl Reader {
         if needs_staged.get() || self.authority.leads && !due.is_empty() {
             return None;
         }
-        self.advise(&mut answers, &served);
+        self.advise(read, &mut answers);
         probe::hit("cell: a reader answered");
         let (summary, value_bytes) = (read.summary.clone(), value_bytes(&answers));
         let served = Served { summary, items: served, more_items: 0, visits: 1, value_bytes };
@@ -171,13 +171,13 @@ impl Reader {
         Reply { id, term, quorum_stamp, leader, load, body }
     }
 
-    fn advise(&self, answers: &mut [Answer], served: &[KeyHash]) {
+    fn advise(&self, read: &Read, answers: &mut [Answer]) {
         if !self.authority.leads || self.advised.is_empty() {
             return;
         }
-        for (answer, hash) in answers.iter_mut().filter(|answer| is_served(answer)).zip(served) {
+        for (lookup, answer) in read.lookups.iter().zip(answers) {
             if let Answer::Value { copy, .. } = answer
-                && self.advised.contains(hash)
+                && self.advised.contains(&KeyHash::of(&lookup.key))
             {
                 *copy = CopyOffer::Advised;
             }

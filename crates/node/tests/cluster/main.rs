@@ -8,6 +8,7 @@ mod drains;
 mod extremes;
 mod founding;
 mod fuzzing;
+mod grants;
 mod harness;
 mod hints;
 mod inbound_moves;
