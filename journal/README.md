@@ -43,6 +43,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [founding](founding.md) | How is a cluster founded once, and told from another? |
 | [upgrading](upgrading.md) | How do two releases run in one cluster? |
 | [exclusion](exclusion.md) | How can a server restart while another is dead? |
+| [former-holders](former-holders.md) | What keeps a replaced server that hasn't heard so from reviving its group? |
 | [seats](seats.md) | How does a seat move safely, and which two faults at once must wait? |
 | [one-death](one-death.md) | Does a cell go on if one server dies for good, during a copy or a move of a seat? |
 | [stalls](stalls.md) | How long does each fault of one server stop its cell? |

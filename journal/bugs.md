@@ -784,9 +784,10 @@ tree that Lua's limit didn't count, and sorted each object's names, so encoding 
 Found by review, and shown by three tests at the end of `crates/replica/tests/group/rejoining.rs`. It was there in 0.3. A page names its transfer only by a number, and two transfers could
 have the same one. The first page of the earlier was then joined to the rest of the later, so **the replica kept old values for good** and served them.
 The simplest way: a server is paused for 30 s just after it asks for the first page, its giver drops the transfer, and it asks again before it reads that page.
-The other two need a restart of either side, and a late message. A giver now doesn't begin any of its last 64 numbers again, each process numbers its transfers from a
+The other two need a restart of either side, and a late message. A giver now begins only rising numbers under one fencing token, each process numbers its transfers from a
 random start, and a pull is given up when the giver's token changes. The first of those needs a giver of 0.4.
-The first fix remembered only one number. A second reviewer saw that a late pull of the transfer before would undo that, and a fourth test shows it. A pull that is 64 transfers late still could.
+The first fix remembered only one number. A second reviewer saw that a late pull of the transfer before would undo that, and a fourth test shows it. The second remembered 64, and a fifth test is later than that.
+A lower number may also be a new process's, so refusing it could stop that one for good. It now makes the giver draw a new token, which no late pull has.
 
 ## A paused gateway held up all of a cell's writes
 
@@ -803,7 +804,7 @@ room, so a cell above it evicted cold keys at once, even those that an operator 
 ## An old disk and a replaced server vouched for each other
 
 Found by seed 11757 of `no_read_without_a_lease_is_stale` at `3dc498b`, and shown by `a_replica_that_has_known_no_leader_since_it_started_neither_reads_nor_vouches`.
-In the [open case](#open) below, a [read check](reads-without-a-leader.md) gave a stale read at once, where 0.3 gave none unless the two stayed uninformed until they had elected a leader.
+In [the case below](#an-old-disk-revived-its-group-with-a-replaced-server), a [read check](reads-without-a-leader.md) gave a stale read at once, where 0.3 gave none unless the two stayed uninformed until they had elected a leader.
 A replica now makes and answers checks only once it has known a leader since it rejoined. The seed stays in the test, but any change in messages gives it other faults, so the script is the proof.
 
 ## A first pull waited for the next turn
@@ -838,21 +839,14 @@ Found by reading, and shown by `a_copy_that_is_granted_beside_the_snapshot_of_an
 the hashes that it had served. The snapshot of an absent key looks like a served item and isn't in that list, so each later key got its neighbour's hash.
 A write then didn't revoke the copy, which could be read while it was stale. Only `Client::query` can put a snapshot and a string in one read; a gateway never
 does. The hash now comes from the key itself.
+## An old disk revived its group with a replaced server
+
+Found by seed 3267 of `no_read_without_a_lease_is_stale`, and shown on whole clusters by `crates/node/tests/cluster/former_holders.rs`. It was there in 0.3.
+B's seat goes to D, and B doesn't hear so. A comes back with a disk from before that, rejoins through B, and the two serve without **confirmed writes**.
+That needed the third server to be excluded, or to hear of the change only after A had forgotten it. Nobody now answers D
+[while B could still do this](former-holders.md). That begins once an upgrade from 0.3 has ended.
 
 ## Open
-
-**An old disk can rejoin through a replaced server that hasn't heard so, and the two then lose writes.** The [promises](../docs/promises.md#what-the-promises-assume) count that as two old disks,
-though the replaced server need only be cut off. `an_old_disk_and_a_replaced_server_that_hear_nobody_else_elect_a_leader_and_lose_writes` shows it, and the same script fails at `a543db7`.
-
-1. C is dead, and A and B exclude it.
-2. B is cut off, and D takes its seat. A and D save writes.
-3. A comes back with a disk from before step 2, and reaches B, but nobody who knows of D. B's answer is enough, since C is excluded.
-4. A and B elect a leader, and serve without those writes.
-
-All that A and B see is a survivor's restart beside a dead server, which must work. The only cure that we see is a witness outside the group: a restarted replica would wait for the coordinator's
-word on its seats, and so couldn't rejoin while that is down. We haven't built that. The replicas' random tests can draw these faults, and one of the first 20,000 seeds does, and fails:
-
-    HUDDLE_SEEDS=3267..3268 cargo test -p huddle-replica --test group no_read_without_a_lease
 
 **A `replace` that is left unfinished counts as a restart, which the promises don't list.** A server is told to vacate its seat, and so never campaigns. A peer dies, and the coordinator is down too.
 After 10 s the server takes its seat up again, as if it had restarted, and waits for the dead peer. The cell stays down, and no answer is wrong. It is one seed in 100,000:

@@ -84,7 +84,7 @@ fence, the pull and the wait seem to cover it between them; it stays as slack.
 ## What it doesn't cover
 
 Two disks of one group that are old at the same time. **A replaced server's old disk counts as
-one, until that server hears that it was replaced.** We had guessed that replacing a server ends
+one** (a sound one [no longer does](former-holders.md)), **until that server hears that it was replaced.** We had guessed that replacing a server ends
 its part, and the seeded test proved us wrong: see "Replaced servers revived their old group" in
 `bugs.md`. Any replica that a former holder reaches now tells it. What remains takes two replaced
 servers of one cell, both running, both cut off from all who know, one with a bad disk, and then a

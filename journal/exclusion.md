@@ -26,7 +26,7 @@ its own record and A's, and goes on only if that says `Excluded`.
 | A and B both restart, one with a bad disk | both join | the good disk has the latest record, and every committed entry |
 | A and B crash halfway through excluding or readmitting | they wait for C | neither record says `Excluded` |
 | C returns, with any disk | it asks both, as always, and is readmitted | its own disk is believed no more than before |
-| B is replaced while C is excluded, and the former B still runs | the spare joins | the former B can learn of a readmission only together with the new seats |
+| B is replaced while C is excluded, and the former B still runs | the spare joins, once the former B has heard | see [former holders](former-holders.md) |
 
 ## What can't be made safe
 
@@ -38,8 +38,8 @@ its own record and A's, and goes on only if that says `Excluded`.
   restart while C is away, they can't tell this from the fourth row above, and writes are lost with only
   one old disk. If C had restarted, 0.2 waited too. If it was only paused or cut off for over 6 s, this
   is a new outage, and it is the price of the design.
-- **A replaced server that hasn't heard so, beside one old disk.** It always counted as a bad disk. The
-  two could once revive their old group only with a third, and now can alone, if both are from an exclusion.
+- **Replacing a survivor that can't be told so.** With one old disk it could revive the group alone, so
+  since 0.4 [its successor waits](former-holders.md).
 
 ## Options that lost, by argument
 

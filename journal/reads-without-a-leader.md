@@ -28,7 +28,7 @@ The first step needs both to have all that their seats ever acknowledged, and so
 | case | why no stale read follows |
 |---|---|
 | either has an old or empty disk | it neither asks nor answers until it has rejoined |
-| an old disk has rejoined through a replaced server, [outside the promises](bugs.md#open) | it neither asks nor answers until it has also known a leader, so checks make that case no worse |
+| an old disk has rejoined through a replaced server, [outside the promises](former-holders.md#what-is-left) | it neither asks nor answers until it has also known a leader, so checks make that case no worse |
 | an answer is late, or from an earlier incarnation | it names its check, and carries a fencing token |
 | an answer is *to* an earlier incarnation | each process numbers its checks from a random start. We first trusted the token here, [wrongly](bugs.md#an-answer-from-before-a-restart-vouched-for-a-stale-read), and no seed showed it |
 | the other two have excluded the asker | the peer is one of them, and ignores it |

@@ -348,7 +348,7 @@ It also ran 12,000 more seeds of the replicas' `no_read_without_a_lease_is_stale
 the usual handovers too (`HUDDLE_SEEDS=11757..11758`, `18002..18003` at `3dc498b`). In the first, a server comes back with an
 old disk and meets only a replaced server that hasn't heard so, while the third is excluded. Together they answer a stale read. That is two old disks,
 which [the promises](../docs/promises.md#what-the-promises-assume) don't cover. In the second, a replica asks for one more turn at once, which the test takes for spinning.
-The check and the turn were then [mended](bugs.md#an-old-disk-and-a-replaced-server-vouched-for-each-other). That those two servers can elect a leader, as in 0.3, is [open](bugs.md#open).
+The check and the turn were then [mended](bugs.md#an-old-disk-and-a-replaced-server-vouched-for-each-other). That those two servers can elect a leader, as in 0.3, was [mended later](former-holders.md).
 
 Left as it is: a query that waits only for a mirror or a refill doesn't count toward its router's limit on running queries.
 

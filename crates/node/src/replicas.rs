@@ -136,6 +136,9 @@ impl Replicas {
             Coordinator::new(self.coordinator_config(), self.open(now, Group::Coordinator, hosts))
         });
         coordinator.replica_mut().set_seats(hosts);
+        if let Some(version) = membership.identity.versions().active {
+            coordinator.replica_mut().set_format_version(version);
+        }
         let may_found = membership.identity.may_found() && !self.has_history(Group::Coordinator);
         coordinator.replica_mut().allow_bootstrap(may_found);
         self.coordinator = Some(coordinator);
@@ -285,12 +288,21 @@ impl Replicas {
 
     fn poll_former_holders(&mut self) -> Option<Output> {
         if let Some((to, message)) = self.former_host.as_mut().and_then(next_message) {
-            return Some(Output::Peer(to, PeerMessage::CoordinatorReplica(message)));
+            return Some(Output::Peer(to, replica_message(Group::Coordinator, message)));
         }
         let (cell, replica) = self.former_seat.as_mut()?;
         let (to, message) = next_message(replica)?;
-        let message = CellMessage::Replica(message);
-        Some(Output::Peer(to, PeerMessage::Cell { cell: *cell, message }))
+        Some(Output::Peer(to, replica_message(Group::Cell(*cell), message)))
+    }
+
+    /// The replica that this server has kept running since it lost its seat in `group`.
+    pub fn former_replica(&mut self, group: Group) -> Option<&mut Replica> {
+        match group {
+            Group::Coordinator => self.former_host.as_mut(),
+            Group::Cell(cell) => {
+                self.former_seat.as_mut().filter(|(id, _)| *id == cell).map(|(_, replica)| replica)
+            }
+        }
     }
 
     fn each(&self) -> impl Iterator<Item = (Group, &Replica)> {
@@ -347,6 +359,13 @@ impl Seat {
 
     fn has_resigned(&self) -> bool {
         self.cell.replica().has_resigned() && !self.cell.owes_answers()
+    }
+}
+
+pub(crate) fn replica_message(group: Group, message: ReplicaMessage) -> PeerMessage {
+    match group {
+        Group::Coordinator => PeerMessage::CoordinatorReplica(message),
+        Group::Cell(cell) => PeerMessage::Cell { cell, message: CellMessage::Replica(message) },
     }
 }
 

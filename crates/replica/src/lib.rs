@@ -112,8 +112,8 @@
 //! | `catch_up` | rejoining, both ends of a transfer of the table, and the throttle on writes meanwhile |
 //! | `log` | the log in memory, its writes to disk, recovery, and checkpoints of the table |
 //!
-//! The journal has the reasons: `leases.md`, `coming-back.md`, `exclusion.md`, `seats.md` and
-//! `transfers.md`.
+//! The journal has the reasons: `leases.md`, `coming-back.md`, `exclusion.md`, `seats.md`,
+//! `former-holders.md` and `transfers.md`.
 
 mod catch_up;
 mod config;

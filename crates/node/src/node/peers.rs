@@ -3,9 +3,11 @@
 
 use super::Node;
 use crate::identity::Relation;
+use crate::replicas::replica_message;
 use huddle_wire::coordination::HeartbeatReply;
 use huddle_wire::founding::{ClusterId, Sender};
 use huddle_wire::peer::{CellMessage, PeerMessage};
+use huddle_wire::replica::ReplicaMessage;
 use huddle_wire::{Group, ServerId, Time};
 
 impl Node {
@@ -70,11 +72,8 @@ impl Node {
                     if seat.cell.replica().was_welcomed() {
                         self.membership.identity.note_answer(from);
                     }
-                } else if let Some((id, replica)) = &mut self.replicas.former_seat
-                    && *id == cell
-                    && let CellMessage::Replica(message) = message
-                {
-                    replica.handle_message(now, from, message);
+                } else if let CellMessage::Replica(message) = message {
+                    self.handle_without_seat(now, from, Group::Cell(cell), message);
                 }
             }
             PeerMessage::CoordinatorReplica(message) => {
@@ -83,8 +82,8 @@ impl Node {
                     if coordinator.replica().was_welcomed() {
                         self.membership.identity.note_answer(from);
                     }
-                } else if let Some(replica) = &mut self.replicas.former_host {
-                    replica.handle_message(now, from, message);
+                } else {
+                    self.handle_without_seat(now, from, Group::Coordinator, message);
                 }
             }
             PeerMessage::Report(report) => {
@@ -130,6 +129,25 @@ impl Node {
             PeerMessage::Mirror(message) => self.handle_mirror_message(now, from, message),
             PeerMessage::Feed(message) => self.handle_feed_message(now, from, message),
             PeerMessage::Map(map) => self.adopt(now, &map),
+        }
+    }
+
+    /// The group may be waiting to hear that this server has left it. If its replica is closed, the
+    /// map answers instead: one that took a seat away was synced before anything else was done.
+    fn handle_without_seat(
+        &mut self,
+        now: Time,
+        from: ServerId,
+        group: Group,
+        message: ReplicaMessage,
+    ) {
+        if let Some(replica) = self.replicas.former_replica(group) {
+            return replica.handle_message(now, from, message);
+        }
+        let ReplicaMessage::Hello { seats, .. } = message else { return };
+        let mapped = self.map().and_then(|map| map.seats(group));
+        if mapped == Some(seats) && !seats.servers.contains(&self.id()) {
+            self.send(from, replica_message(group, ReplicaMessage::Unseated(seats)));
         }
     }
 

@@ -6,6 +6,7 @@ mod capacity;
 mod deaths;
 mod drains;
 mod extremes;
+mod former_holders;
 mod founding;
 mod fuzzing;
 mod grants;

@@ -12,8 +12,8 @@
 //! the other, provided that one's log is as late as both answers.
 //!
 //! Peers answer while they are rejoining themselves, so a group that lost power needs no leader.
-//! Two disks that are old at once go unnoticed; two that are empty make the group wait. A replaced
-//! server's disk counts as an old one, until that server has heard that it was replaced.
+//! Two disks that are old at once go unnoticed; two that are empty make the group wait. For a replaced
+//! server that hasn't heard so, see `replica::succession`.
 
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::replica::{Position, ReplicaStatus};

@@ -5,6 +5,8 @@
 //!
 //! Invariant: a transfer that has been dropped isn't begun again under its number. The peer might join
 //! its first page, which knows nothing of the writes since, to the later pages of the new one.
+//! So the numbers of the transfers that are begun under one fencing token only rise, and the peer
+//! asks for a transfer's first page under only one token.
 
 use std::time::Duration;
 
@@ -19,15 +21,18 @@ use crate::{Config, Seat};
 /// How long a transfer is kept without progress. Guessed: the peer may be syncing a large table.
 const QUIET_MAX: Duration = Duration::from_secs(30);
 
-/// So many numbers, up to that of the last transfer, are never begun again. A much lower one is from a
-/// new process. Guessed: a server of 0.3 counts from one after a restart, and is refused at most this often.
-const PAST_TRANSFERS: u64 = 64;
-
 #[derive(Default)]
 pub(crate) struct Sender {
     rebuilds: [Option<Rebuild>; 3],
-    /// The number of the last transfer begun for each peer.
-    last_begun: [Option<u64>; 3],
+    last_begun: [Option<Begun>; 3],
+}
+
+/// The last transfer that was begun for a peer.
+#[derive(Clone, Copy)]
+struct Begun {
+    transfer: u64,
+    /// Whether the peer has been fenced since. No pull of an earlier transfer can then arrive.
+    is_fenced: bool,
 }
 
 /// A peer that is being rebuilt from this replica.
@@ -115,8 +120,16 @@ impl Sender {
         page
     }
 
-    pub fn forget(&mut self, peer: Seat) {
+    pub fn note_fenced(&mut self, peer: Seat) {
         self.rebuilds[peer] = None;
+        self.last_begun[peer].iter_mut().for_each(|begun| begun.is_fenced = true);
+    }
+
+    /// Whether the peer must be fenced instead of answered. Such a pull is either late, or from a
+    /// new process that numbers its transfers lower. Only a new token tells the two apart.
+    pub fn is_out_of_order(&self, peer: Seat, pull: Pull) -> bool {
+        let Pull::Page { transfer, number: 0 } = pull else { return false };
+        self.last_begun[peer].is_some_and(|begun| !begun.is_fenced && transfer < begun.transfer)
     }
 
     pub fn forget_all(&mut self) {
@@ -152,11 +165,12 @@ impl Sender {
         source: Source<'_>,
     ) -> Option<Pulled> {
         let Source { now, config, table, applied, .. } = source;
-        let is_new = self.rebuilds[peer].as_ref().is_none_or(|it| it.transfer.number() < transfer)
-            && self.last_begun[peer]
-                .is_none_or(|last| last.wrapping_sub(transfer) >= PAST_TRANSFERS);
+        // A peer of 0.3 asks for the same transfer again after it has been fenced.
+        let is_new = self.last_begun[peer].is_none_or(|begun| {
+            transfer > begun.transfer || (begun.is_fenced && transfer != begun.transfer)
+        });
         if is_new && number == 0 && !source.is_swapping_table {
-            self.last_begun[peer] = Some(transfer);
+            self.last_begun[peer] = Some(Begun { transfer, is_fenced: false });
             // The other half is for the writes that pass the throttle.
             let allowed_bytes = config.pinned_log_bytes_max() / 2;
             self.rebuilds[peer] = Some(Rebuild {

@@ -35,6 +35,10 @@ pub(crate) struct HardState {
     /// False from when the disk was empty until it first caught up.
     pub trusted: bool,
     pub seats: Seats,
+    /// For each peer's seat, a former holder that may not know that it has lost it: see
+    /// `replica::succession`. It is saved after the rest, and only if there is one, as 0.3 has none.
+    #[serde(skip)]
+    pub contested_by: [Option<ServerId>; 3],
 }
 
 impl HardState {
@@ -42,13 +46,30 @@ impl HardState {
     pub fn change_seats(&mut self, me: ServerId, seats: Seats) {
         let seat = self.seats.seat_of(me);
         self.trusted &= seat.is_some() && seat == seats.seat_of(me).or(seats.seat_left_by(me));
+        let keeps_seat = seat.is_some() && seat == seats.seat_of(me);
+        self.contested_by = [0, 1, 2].map(|seat| {
+            let former = Some(self.seats.servers[seat]).filter(|&it| it != seats.servers[seat]);
+            self.contested_by[seat].or(former).filter(|_| keeps_seat)
+        });
         self.seats = seats;
     }
 }
 
 impl SavedState {
     pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("numbers always encode").into()
+        let bytes = match self.hard.contested_by {
+            [None, None, None] => postcard::to_stdvec(self),
+            contested_by => postcard::to_stdvec(&(self, contested_by)),
+        };
+        bytes.expect("numbers always encode").into()
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (mut state, rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
+        if !rest.is_empty() {
+            state.hard.contested_by = postcard::from_bytes(rest).ok()?;
+        }
+        Some(state)
     }
 }
 
@@ -76,14 +97,14 @@ pub(crate) struct Recovered {
 
 pub(crate) fn recover(disk: &mut Disk, config: &Config) -> Recovered {
     let contents = disk.log.recover();
-    let saved_state =
-        contents.state.and_then(|bytes| postcard::from_bytes::<SavedState>(&bytes).ok());
+    let saved_state = contents.state.and_then(|bytes| SavedState::decode(&bytes));
     let saved_state = saved_state.filter(|state| state.hard.term < NUMBER_MAX);
     let applied = applied_position(&*disk.table);
 
     // A table that was salvaged without its log is old, but whole.
     let trusted = config.trust_own_disk && applied.index > 0;
-    let empty = HardState { term: 0, vote: 0, trusted, seats: config.seats };
+    let empty =
+        HardState { term: 0, vote: 0, trusted, seats: config.seats, contested_by: [None; 3] };
     let mut state = saved_state.map_or(empty, |state| state.hard);
     let exclusions = saved_state.map(|state| state.exclusions).unwrap_or_default();
     if config.seats.generation > state.seats.generation {

@@ -291,6 +291,10 @@ impl Replica {
 /// Sending them.
 impl Replica {
     pub(super) fn handle_pull(&mut self, peer: Seat, pull: Pull) {
+        if self.sender.is_out_of_order(peer, pull) {
+            probe::hit("replica: a pull of an earlier transfer fences its sender");
+            return self.fence(peer);
+        }
         let (sender, source) = self.sender_and_source();
         if let Some(pulled) = sender.handle_pull(peer, pull, source) {
             self.send(peer, Body::Pulled(pulled));

@@ -3,7 +3,7 @@
 //! This file has its inputs, its timers, and the path of an entry from Raft to the disk and the
 //! table. `peers` admits messages, `leader` and `follower` act on them, and `queries` only looks.
 //! `catch_up`, `read_checks` and `exclusion` each have a driver here, which connects that part to
-//! the rest of the replica.
+//! the rest of the replica. `succession` decides when a seat's new holder may be answered.
 
 mod catch_up_driver;
 mod exclusion_driver;
@@ -12,6 +12,7 @@ mod leader;
 mod peers;
 mod queries;
 mod read_check_driver;
+mod succession;
 
 use std::collections::VecDeque;
 
@@ -60,6 +61,8 @@ pub struct Replica {
     state: HardState,
     fencing: Fencing,
     exclusions: Exclusions,
+    /// When the former holders of contested seats are next greeted.
+    greet_former_at: Time,
 
     consensus: Consensus,
     writer: LogWriter,
@@ -106,6 +109,7 @@ impl Replica {
             receiver: Receiver::new(fencing.incarnation()),
             fencing,
             exclusions: Exclusions::new(now, config.timing, recovered.state.exclusions),
+            greet_former_at: now,
             vouched_index: recovered.log.last().index,
             was_welcomed: false,
             has_known_leader: false,
@@ -185,6 +189,7 @@ impl Replica {
     /// log since the last call shares one write.
     pub fn advance(&mut self, now: Time) {
         self.now = now;
+        self.advance_succession();
         self.write_log();
         self.advance_receiver();
         self.advance_rejoin();
@@ -226,6 +231,7 @@ impl Replica {
             if self.has_unwritten() { self.now } else { Time::NEVER },
             role_timeout,
             self.peers_timeout(),
+            self.succession_timeout(),
             self.read_checks.timeout(),
             self.resignation.timeout(),
             self.receiver.timeout(),

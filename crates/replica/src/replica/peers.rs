@@ -47,8 +47,16 @@ impl Replica {
         from: ServerId,
         message: ReplicaMessage,
     ) -> Option<(Seat, u64, Body)> {
+        if let ReplicaMessage::Unseated(seats) = message {
+            self.note_seats_saved(from, seats);
+        }
         let peer = self.identify(from, &message)?;
         match message {
+            ReplicaMessage::Hello { .. } | ReplicaMessage::Linked { .. }
+                if self.is_contested(peer) =>
+            {
+                probe::hit("replica: a seat's new holder isn't answered yet");
+            }
             ReplicaMessage::Linked { token, term, body } => {
                 if token == self.fencing.incoming_token(peer) {
                     return (term < NUMBER_MAX).then_some((peer, term, body));
@@ -67,6 +75,9 @@ impl Replica {
                     self.fencing.note_welcome(peer, token);
                     self.was_welcomed = true;
                     self.adopt_exclusions(exclusions);
+                    if peer != self.seat {
+                        self.note_welcome_for_succession(peer, status);
+                    }
                     match &mut self.phase {
                         Phase::Asking(answers) if peer == self.seat => answers.note_former(status),
                         Phase::Asking(answers) | Phase::CatchingUp { answers, .. }
@@ -86,9 +97,10 @@ impl Replica {
         self.events.extend(self.address(peer, self.state.term, body));
     }
 
-    /// Puts the peer's token on a message. None if the two haven't greeted each other yet.
+    /// Puts the peer's token on a message. None if the two haven't greeted each other yet, or
+    /// the peer's seat is contested.
     pub(super) fn address(&self, peer: Seat, term: u64, body: Body) -> Option<Event> {
-        let token = self.fencing.outgoing_token(peer)?;
+        let token = self.fencing.outgoing_token(peer).filter(|_| !self.is_contested(peer))?;
         Some(Event::Send(self.server(peer), ReplicaMessage::Linked { token, term, body }))
     }
 
@@ -96,12 +108,14 @@ impl Replica {
         for peer in self.peers().into_iter().chain([self.seat]) {
             if self.is_seated() && self.now >= self.hello_due(peer) {
                 self.fencing.postpone_hello(peer, self.now + self.config.timing.renew);
-                let (incarnation, seats) = (self.fencing.incarnation(), self.state.seats);
-                let token = self.fencing.incoming_token(peer);
-                let hello = ReplicaMessage::Hello { incarnation, token, seats };
-                self.events.push_back(Event::Send(self.server(peer), hello));
+                self.events.push_back(Event::Send(self.server(peer), self.hello(peer)));
             }
         }
+    }
+
+    pub(super) fn hello(&self, peer: Seat) -> ReplicaMessage {
+        let (incarnation, seats) = (self.fencing.incarnation(), self.state.seats);
+        ReplicaMessage::Hello { incarnation, token: self.fencing.incoming_token(peer), seats }
     }
 
     /// When the next hello or report of exclusions is due.
@@ -130,6 +144,9 @@ impl Replica {
             return Some(self.seat);
         }
         if self.state.seats.servers.contains(&from) {
+            if !self.is_seated() && matches!(message, ReplicaMessage::Hello { .. }) {
+                self.confirm_leaving(from);
+            }
             let peer = self.peers().into_iter().find(|peer| self.server(*peer) == from);
             return peer.filter(|_| self.is_seated());
         }
@@ -153,7 +170,8 @@ impl Replica {
         if peer == self.seat && self.wanted_former_holder().is_none() {
             return Time::NEVER;
         }
-        self.fencing.hello_due(peer, matches!(self.phase, Phase::Asking(_)))
+        let wants_answer = matches!(self.phase, Phase::Asking(_)) || self.has_contested_seat();
+        self.fencing.hello_due(peer, wants_answer)
     }
 
     fn handle_hello(&mut self, peer: Seat, incarnation: Incarnation, token: Token) {
@@ -196,9 +214,9 @@ impl Replica {
     }
 
     /// Forgets all that a seat has said so far, and refuses whatever it still has under way.
-    fn fence(&mut self, peer: Seat) {
+    pub(super) fn fence(&mut self, peer: Seat) {
         self.fencing.fence(peer, &mut self.random);
-        self.sender.forget(peer);
+        self.sender.note_fenced(peer);
         self.exclusions.forget(self.now, peer);
         self.forget_progress(peer);
     }

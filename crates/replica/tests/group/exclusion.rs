@@ -167,7 +167,7 @@ fn a_replaced_survivor_does_not_pair_with_the_readmitted_server() {
     group.isolate(2);
     group.run(DEAD_MILLIS);
     group.isolate(1);
-    let spare = group.replace(1);
+    let spare = group.replace_while_upgrading(1);
     group.isolate(1);
     group.isolate(2);
     group.wait_until("the spare joins", |group| group.joined(spare));
@@ -181,6 +181,43 @@ fn a_replaced_survivor_does_not_pair_with_the_readmitted_server() {
     group.write(5);
     group.run(3000);
     assert!(!group.may_read(1) && !group.may_read(2));
+}
+
+#[test]
+fn beside_an_exclusion_a_spare_waits_until_the_replaced_survivor_has_saved_the_change() {
+    for third_returns in [false, true] {
+        let mut group = with_dead(2);
+        let spare = group.replace(1);
+        group.isolate(1);
+        group.run(1000);
+        group.start(0);
+        if third_returns {
+            group.start(2);
+        }
+        group.run(20_000);
+        assert!(!group.joined(spare) && group.leader().is_none());
+
+        group.servers[1].sync_millis = u64::MAX;
+        group.heal();
+        group.run(5000);
+        assert!(!group.joined(spare));
+
+        group.servers[1].sync_millis = 2;
+        group.write(1);
+    }
+}
+
+#[test]
+fn the_override_ends_the_wait_for_a_replaced_survivor() {
+    let mut group = with_dead(2);
+    group.crash(1);
+    group.replace(1);
+    group.run(20_000);
+    assert_eq!(group.leader(), None);
+
+    group.servers[0].config.trust_own_disk = true;
+    group.start(0);
+    group.write(1);
 }
 
 #[test]

@@ -78,6 +78,7 @@ fn run_group(mut group: Group, seed: u64, departure_chance: f64) -> u64 {
     // Late repeats may still unseat a leader, and a write would be lost with it.
     run.group.run(5000);
     run.mend();
+    run.start_awaited_former_holders();
     run.group.settle();
     run.group.write(1);
     run.group.settle();
@@ -176,6 +177,21 @@ impl Run {
         self.bad_disk = Some(server);
     }
 
+    /// Beside an exclusion, a group waits until a replaced server has heard of its replacement.
+    fn start_awaited_former_holders(&mut self) {
+        let group = &mut self.group;
+        for server in 0..group.servers.len() {
+            let former = group.servers[server].config.me;
+            let is_awaited = group.seated().into_iter().any(|holder| {
+                let replica = group.replica(holder);
+                replica.awaits_former_holder(former) && replica.exclusions().next().is_some()
+            });
+            if is_awaited && group.servers[server].replica.is_none() {
+                group.start(server);
+            }
+        }
+    }
+
     /// Ends every fault. Only the servers that it starts are told of new seats.
     fn mend(&mut self) {
         let group = &mut self.group;
@@ -234,7 +250,7 @@ fn the_same_holds_while_servers_stop_and_hand_their_seats_over() {
 #[test]
 fn no_read_without_a_lease_is_stale() {
     let fails = |seed: &u64| catch_unwind(|| run_with_reads(*seed)).is_err();
-    let seeds = seeds().chain([11757, 18002]); // These two once failed.
+    let seeds = seeds().chain([3267, 11757, 18002]); // These once failed.
     assert_eq!(seeds.filter(fails).collect::<Vec<_>>(), [], "these seeds failed");
     let probes = probe::take();
     println!("{probes:#?}");

@@ -128,14 +128,14 @@ fn an_answer_to_a_check_from_before_a_restart_passes_none_after_it() {
     assert!(!group.replica(2).has_passed(check));
 }
 
-/// Server 1 is replaced and doesn't hear so. Then server 0 comes back with a disk from before that,
+/// Server 1 is replaced during an upgrade from 0.3, and doesn't hear so. Then server 0 comes back with a disk from before that,
 /// and meets only server 1. That is two old disks, by `docs/promises.md`, so it rejoins without five writes.
 fn with_old_disk_beside_replaced_server() -> Group {
     let mut group = Group::started();
     group.crash(2);
     group.run(10_000);
     let old_disk = group.servers[0].disk.image();
-    let spare = group.replace(1);
+    let spare = group.replace_while_upgrading(1);
     group.isolate(1);
     group.wait_until("the spare joins", |group| group.joined(spare));
     group.write(5);
@@ -165,6 +165,6 @@ fn a_replica_that_has_known_no_leader_since_it_started_neither_reads_nor_vouches
 /// Pins the limit that `docs/promises.md` states under "Replaced servers". No check is made here.
 #[test]
 #[should_panic(expected = "lost write")]
-fn an_old_disk_and_a_replaced_server_that_hear_nobody_else_elect_a_leader_and_lose_writes() {
+fn until_an_upgrade_ends_an_old_disk_and_a_replaced_server_can_elect_a_leader_and_lose_writes() {
     with_old_disk_beside_replaced_server().run(5000);
 }

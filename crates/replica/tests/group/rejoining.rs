@@ -404,3 +404,25 @@ fn a_late_pull_of_an_earlier_transfer_does_not_let_a_later_one_begin_again() {
     group.deliver(old_page);
     group.settle();
 }
+
+#[test]
+fn a_pull_that_is_very_many_transfers_late_does_not_let_a_later_one_begin_again() {
+    let mut group = rebuilding();
+    let old_pull = group.run_losing(50, (2, 0), is_pull).remove(0);
+    for _ in 0..100 {
+        group.run_losing(5000, (2, 0), is_pull);
+    }
+    group.heal();
+    let old_page = (0..20_000).find_map(|_| group.run_losing(1, (0, 2), is_page).pop()).unwrap();
+    group.servers[2].paused = true;
+    group.write(300);
+    group.run(31_000);
+
+    group.heal();
+    group.deliver(old_pull);
+    group.run(1);
+    group.servers[2].paused = false;
+    group.run(1);
+    group.deliver(old_page);
+    group.settle();
+}

@@ -1,0 +1,84 @@
+//! A replica tells a seat's new holder nothing while the former holder could still revive the old group.
+//!
+//! A former holder that hasn't heard of the change answers hellos. A server that comes back with an
+//! old or empty disk needs that answer, and either the third's or an exclusion of the third. So a
+//! peer's seat is *contested* from the change until one of these holds:
+//!
+//! - the former holder has saved the new seats;
+//! - the third has saved them, and isn't excluded;
+//! - the new holder has caught up before, for which one of those two must have held.
+//!
+//! Invariant: until then the new holder gets no answer and no exclusion record from this replica, so
+//! it can neither join nor consent to a readmission. It may still rely on the former holder's answer.
+//!
+//! It leaves out a cluster that is still being upgraded, since a former holder of 0.3 doesn't say
+//! what it has saved.
+
+use huddle_wire::replica::{ExclusionStage as Stage, ReplicaMessage, ReplicaStatus};
+use huddle_wire::{Seats, ServerId, Time, probe};
+
+use super::Replica;
+use crate::{Event, Seat, third_seat};
+
+impl Replica {
+    /// Whether a seat is waiting for its former holder to hear that it was replaced.
+    pub fn awaits_former_holder(&self, server: ServerId) -> bool {
+        self.state.contested_by.contains(&Some(server))
+    }
+
+    pub(super) fn is_contested(&self, seat: Seat) -> bool {
+        self.state.contested_by[seat].is_some()
+    }
+
+    /// Whether a peer's answer could settle a contested seat.
+    pub(super) fn has_contested_seat(&self) -> bool {
+        self.peers().into_iter().any(|peer| self.is_contested(peer))
+    }
+
+    pub(super) fn advance_succession(&mut self) {
+        if !self.format_version.is_at_least_0_4() || self.config.trust_own_disk {
+            self.state.contested_by = [None; 3];
+        }
+        if self.now < self.succession_timeout() {
+            return;
+        }
+        self.greet_former_at = self.now + self.config.timing.renew;
+        for seat in self.peers() {
+            // One that has another seat now is greeted as a peer.
+            let former = self.state.contested_by[seat];
+            let former = former.filter(|it| !self.state.seats.servers.contains(it));
+            self.events.extend(former.map(|former| Event::Send(former, self.hello(seat))));
+        }
+    }
+
+    pub(super) fn succession_timeout(&self) -> Time {
+        if self.has_contested_seat() { self.greet_former_at } else { Time::NEVER }
+    }
+
+    /// A replica without a seat answers a hello from one that has, once it has saved the seats.
+    pub(super) fn confirm_leaving(&mut self, to: ServerId) {
+        self.writer.hold(Event::Send(to, ReplicaMessage::Unseated(self.state.seats)));
+    }
+
+    /// `server` has said that it has saved these seats.
+    pub(super) fn note_seats_saved(&mut self, server: ServerId, seats: Seats) {
+        if seats.generation == self.state.seats.generation && self.awaits_former_holder(server) {
+            probe::hit("replica: a former holder confirms that it has left");
+            self.state.contested_by =
+                self.state.contested_by.map(|it| it.filter(|&it| it != server));
+        }
+    }
+
+    /// A peer has answered this incarnation, with the present seats.
+    pub(super) fn note_welcome_for_succession(&mut self, peer: Seat, status: ReplicaStatus) {
+        self.note_seats_saved(self.state.seats.servers[peer], self.state.seats);
+        if status.overrides {
+            self.state.contested_by = [None; 3];
+        } else if status.trusted {
+            self.state.contested_by[peer] = None;
+        }
+        if !self.is_contested(peer) && self.exclusions.stage(peer) == Stage::Included {
+            self.state.contested_by[third_seat(self.seat, peer)] = None;
+        }
+    }
+}
