@@ -846,11 +846,12 @@ B's seat goes to D, and B doesn't hear so. A comes back with a disk from before 
 That needed the third server to be excluded, or to hear of the change only after A had forgotten it. Nobody now answers D
 [while B could still do this](former-holders.md). That begins once an upgrade from 0.3 has ended.
 
+## An unfinished `replace` counted as a restart
+
+Found by seed 2089701 of `--death` at `381c843`, and shown by `a_server_dies_beside_one_that_has_vacated_its_seat_and_the_coordinator_is_down`. A server that was told to vacate
+its seat never campaigned. If the order was never finished, it reopened its replica after 10 s, and then waited for a peer that had died meanwhile. It now withdraws its
+resignation instead, and does so at once if its cell has no leader.
+
 ## Open
-
-**A `replace` that is left unfinished counts as a restart, which the promises don't list.** A server is told to vacate its seat, and so never campaigns. A peer dies, and the coordinator is down too.
-After 10 s the server takes its seat up again, as if it had restarted, and waits for the dead peer. The cell stays down, and no answer is wrong. It is one seed in 100,000:
-
-    cargo run --profile checked -p huddle-fault-sim -- --death --first 2089701 --seeds 1
 
 **In a surge of five times its capacity, a simulated cluster can answer just under the 80% that the check demands.** Seed 1092840 answers 79%, and seed 2064720 with `--death` just under 80%.

@@ -80,8 +80,8 @@ checker finds that history linearizable. The search is now [quicker for such his
     $sim --first 1000000 --seeds 100000
     $sim --first 2000000 --seeds 100000 --death
 
-At `381c843`, none of these seeds gave a wrong answer or lost a write, but **three fail**, and are [open](bugs.md#open). One leaves a cell down beside a dead server, and two
-answer a little under 80% of their capacity in a surge. At `cff34f3` a fourth had failed, and was [fixed](bugs.md#a-restarted-replica-asked-for-the-same-three-things-without-end).
+At `381c843`, none of these seeds gave a wrong answer or lost a write, but **three failed**. One left a cell down beside a dead server, and is [fixed](bugs.md#an-unfinished-replace-counted-as-a-restart). Two
+answered [a little under 80%](bugs.md#open) of their capacity in a surge. At `cff34f3` a fourth had failed, and was [fixed](bugs.md#a-restarted-replica-asked-for-the-same-three-things-without-end).
 That commit also passed 10,080 seeds each of `--workload commands` (`--first 3000000`), `--workload scripts` (`4000000`) and `--mirrors` (`5000000`).
 
 ## A search that ran out of time

@@ -242,14 +242,17 @@ impl Replicas {
         }
     }
 
-    /// Reopens the replica if the order to replace this server was never carried out. A replica
-    /// that has resigned can't take that back, so a new one is needed.
-    pub fn reclaim_seat(&mut self, now: Time, membership: &Membership) {
-        let since = self.seat.as_ref().and_then(|seat| seat.vacating_since);
-        if since.is_some_and(|since| now - since >= VACANCY_MAX) {
+    /// Takes a full part in its cell again if the order to replace this server was never carried
+    /// out, or if the cell has lost its leader: no other server's log may be long enough to win.
+    pub fn reclaim_seat(&mut self, now: Time) {
+        let Some(seat) = &mut self.seat else { return };
+        let Some(since) = seat.vacating_since else { return };
+        let replica = seat.cell.replica_mut();
+        let is_needed = replica.has_resigned() && replica.joined() && replica.leader().is_none();
+        if is_needed || now - since >= VACANCY_MAX {
             probe::hit("node: took up a vacated seat again");
-            self.seat = None;
-            self.follow_map(now, membership);
+            replica.withdraw_resignation();
+            seat.vacating_since = None;
         }
     }
 

@@ -317,7 +317,7 @@ impl Node {
 
     fn advance_cell(&mut self, now: Time) {
         if self.stopping.is_none() {
-            self.replicas.reclaim_seat(now, &self.membership);
+            self.replicas.reclaim_seat(now);
         }
         let wall_clock = self.wall_clock;
         if let Some(cell) = self.cell_mut() {

@@ -148,6 +148,30 @@ fn the_leader_comes_back_empty_beside_a_successor_and_only_the_former_holder_has
 }
 
 #[test]
+fn a_server_dies_beside_one_that_has_vacated_its_seat_and_the_coordinator_is_down() {
+    let (mut shop, leader, [replaced, other]) = open();
+    order_replacement(&mut shop, replaced);
+    shop.loses = Box::new(
+        move |packet| matches!(packet, Packet::Peer { message: PeerMessage::Heartbeat(it), .. } if it.vacated),
+    );
+    shop.wait_until("it vacates", |it| it.node(replaced).cell().unwrap().replica().has_resigned());
+    let host = shop.coordinator_leader().unwrap();
+    [host, (host + 1) % 3].into_iter().for_each(|server| shop.kill(server));
+
+    // Only the server that has vacated its seat can win the next election.
+    keep_behind(&mut shop, other);
+    let item = shop.native_of(CELL);
+    shop.write(item..item + 1);
+    shop.kill(leader);
+    shop.loses = Box::new(|_| false);
+    for pause in [seconds(2), seconds(15)] {
+        shop.run(pause);
+        assert!(shop.leader_of(CELL).is_some(), "no leader after {pause:?}");
+        shop.write(item..item + 1);
+    }
+}
+
+#[test]
 fn no_server_is_replaced_beside_a_running_follower_that_is_catching_up() {
     let (mut shop, _, [lagging, other]) = open();
     keep_behind(&mut shop, lagging);

@@ -39,7 +39,7 @@ impl LeaderProgress {
 
 impl Replica {
     /// Prepares to stop without making anybody wait. It serves on until it
-    /// [has resigned](Replica::has_resigned), and never campaigns again.
+    /// [has resigned](Replica::has_resigned), and doesn't campaign.
     pub fn resign(&mut self, now: Time) {
         if self.resignation.has_begun() {
             return;
@@ -52,6 +52,11 @@ impl Replica {
         } else {
             Resignation::done()
         };
+    }
+
+    /// Takes back [`Replica::resign`]. A leader's handover that has begun still runs to its end.
+    pub fn withdraw_resignation(&mut self) {
+        self.resignation = Resignation::default();
     }
 
     pub(super) fn handle_raft(&mut self, peer: Seat, term: u64, message: RaftMessage) {
