@@ -24,8 +24,8 @@ use tokio::time::{Sleep, sleep_until};
 
 use crate::connections::Connections;
 use crate::dialer::Dialer;
+use crate::lock;
 use crate::rediscovery::Rediscovery;
-use crate::{Asked, lock};
 
 /// Calls that the task hasn't taken yet. Further callers wait their turn. Guessed.
 const CALLS_QUEUED_MAX: usize = 1024;
@@ -35,13 +35,10 @@ const CALLS_PER_TURN_MAX: usize = 256;
 pub(crate) type Caller<T> = oneshot::Sender<Result<T, Rejected>>;
 
 pub(crate) enum Call {
-    Read(Vec<Bytes>, Want, Caller<Answered>),
-    Project(Vec<(Bytes, Projection)>, Want, Caller<Answered>),
-    /// With a limit on its values.
-    Limited(Asked, usize, Caller<Answered>),
+    /// This and the next have a limit on the bytes of their values, which may be `usize::MAX`.
+    Read(Vec<Bytes>, Want, usize, Caller<Answered>),
+    Project(Vec<(Bytes, Projection)>, Want, usize, Caller<Answered>),
     Write(Vec<Change>, Caller<Vec<Written>>),
-    /// Whole items, up to so many bytes, in a query that is no evidence for placement.
-    Items(Vec<Bytes>, usize, Caller<Answered>),
     List(List, Caller<Option<Page>>),
 }
 
@@ -140,24 +137,13 @@ impl Driver {
     fn begin_calls(&mut self, now: Time) {
         for call in self.taken.drain(..) {
             match call {
-                Call::Read(keys, want, caller) => {
-                    register(self.router.read(now, keys, want), caller, &mut self.readers);
-                }
-                Call::Project(asked, want, caller) => {
-                    register(self.router.project(now, asked, want), caller, &mut self.readers);
-                }
-                Call::Limited(asked, bytes_max, caller) => {
-                    let begun = match asked {
-                        Asked::Strings(keys) => self.router.read(now, keys, Want::Values),
-                        Asked::Projections(asked) => self.router.project(now, asked, Want::Values),
-                        Asked::Cells(keys) => self.router.read(now, keys, Want::Presence),
-                    };
+                Call::Read(keys, want, bytes_max, caller) => {
+                    let begun = self.router.read(now, keys, want);
                     let limited = begun.inspect(|&it| self.router.limit_values(it, bytes_max));
                     register(limited, caller, &mut self.readers);
                 }
-                Call::Items(keys, bytes_max, caller) => {
-                    let asked = keys.into_iter().map(|key| (key, Projection::Item)).collect();
-                    let begun = self.router.project(now, asked, Want::Presence);
+                Call::Project(asked, want, bytes_max, caller) => {
+                    let begun = self.router.project(now, asked, want);
                     let limited = begun.inspect(|&it| self.router.limit_values(it, bytes_max));
                     register(limited, caller, &mut self.readers);
                 }

@@ -8,13 +8,14 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use huddle_net::clock;
+use huddle_router::Want;
 use huddle_wire::KeyHash;
 use huddle_wire::dump::{Entry, IfExists, Loaded};
 use huddle_wire::keyspace::{Cursor, Database, unqualified};
 
 use crate::driver::Call;
 use crate::keyspace::CALL_KEYS_MAX;
-use crate::{Change, Client, Error, Operation, Value, Written, complete, projected};
+use crate::{Change, Client, Error, Operation, Projection, Value, Written, complete, projected};
 
 /// A page whose items are too large is read again with this many times fewer keys. Guessed.
 const SHRINK_FACTOR: usize = 8;
@@ -66,8 +67,10 @@ impl Client {
             if count == 0 {
                 return Ok((0, Vec::new()));
             }
-            let keys = listed[..count].iter().map(|(_, key)| key.clone()).collect();
-            match self.call(|caller| Call::Items(keys, value_bytes_max, caller)).await? {
+            let asked = listed[..count].iter().map(|(_, key)| (key.clone(), Projection::Item));
+            // A query for presence is no evidence for placement.
+            let call = |it| Call::Project(asked.collect(), Want::Presence, value_bytes_max, it);
+            match self.call(call).await? {
                 answered if answered.too_large && count > 1 => {
                     count = count.div_ceil(SHRINK_FACTOR)
                 }

@@ -186,7 +186,7 @@ impl Client {
     /// A query in which every key was reached. The keys that it returns are qualified.
     async fn read(&self, mut keys: Vec<Bytes>, want: Want) -> Result<Answered, Error> {
         keys.iter_mut().for_each(|key| self.database.qualify(key));
-        complete(self.call(|caller| Call::Read(keys, want, caller)).await?)
+        complete(self.call(|caller| Call::Read(keys, want, usize::MAX, caller)).await?)
     }
 
     async fn project(
@@ -195,7 +195,7 @@ impl Client {
         want: Want,
     ) -> Result<Fetched<Value>, Error> {
         asked.iter_mut().for_each(|(key, _)| self.database.qualify(key));
-        let answered = self.call(|caller| Call::Project(asked, want, caller)).await?;
+        let answered = self.call(|caller| Call::Project(asked, want, usize::MAX, caller)).await?;
         Ok(fetched(complete(answered)?, projected))
     }
 

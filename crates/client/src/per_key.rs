@@ -2,7 +2,7 @@
 //! one.
 
 use bytes::Bytes;
-use huddle_router::Found;
+use huddle_router::{Found, Want};
 
 use crate::driver::Call;
 use crate::{Client, Error, Projection, ServerId, Value, Waits, projected};
@@ -56,7 +56,12 @@ impl Client {
             Asked::Strings(keys) | Asked::Cells(keys) => keys.iter_mut().for_each(qualify),
             Asked::Projections(asked) => asked.iter_mut().for_each(|(key, _)| qualify(key)),
         }
-        let answered = self.call(|caller| Call::Limited(asked, value_bytes_max, caller)).await?;
+        let call = |caller| match asked {
+            Asked::Strings(keys) => Call::Read(keys, Want::Values, value_bytes_max, caller),
+            Asked::Projections(all) => Call::Project(all, Want::Values, value_bytes_max, caller),
+            Asked::Cells(keys) => Call::Read(keys, Want::Presence, value_bytes_max, caller),
+        };
+        let answered = self.call(call).await?;
         let value = |found| match found {
             Found::Unreachable => None,
             Found::Present(cell) | Found::Absent(cell) if wants_cells => {
