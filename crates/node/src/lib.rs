@@ -42,7 +42,7 @@ mod roll_call;
 mod stopping;
 
 pub use config::{Config, Storage};
-pub use huddle_cell::{Reader, Served};
+pub use huddle_cell::{Reader, Served, WaitCounts};
 pub use huddle_replica::{Timing, last_applied};
 pub use huddle_wire::Group;
 pub use huddle_wire::founding::Host;

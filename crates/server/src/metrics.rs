@@ -8,6 +8,8 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use huddle_net::http::{self, Request, Response};
 use huddle_net::{Password, clock};
+use huddle_node::{Node, WaitCounts};
+use huddle_wire::control::CellStatus;
 use huddle_wire::usage::Usage;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -45,58 +47,105 @@ fn answer(server: &Server, request: &Request, password: Option<&Password>) -> Re
     }
 }
 
+/// A name, a description and a value.
+type Figure = (&'static str, &'static str, u64);
+
+#[derive(Default)]
+struct Figures {
+    gauges: Vec<Figure>,
+    counters: Vec<Figure>,
+}
+
 fn measure(server: &Server) -> Registry {
-    let Server { node, inbound, outbound, .. } = server;
-    let (now, totals) = (clock::now(), &inbound.totals);
-    let (count, size) =
-        (|it: &AtomicU64| it.load(Relaxed), |it: &AtomicUsize| it.load(Relaxed) as u64);
+    let (node, now) = (&server.node, clock::now());
     let status = node.status(now);
-    let mut gauges = vec![
+    let mut figures = Figures::default();
+    figures.gauges.extend([
         ("ready", "Whether it is a spare or a caught-up replica", node.is_ready(now).into()),
         ("map_version", "The version of its cluster map", status.map_version),
-        ("connections", "Connections that others have opened to it", size(&totals.connections)),
-        (
-            "outbound_connections",
-            "Connections that it keeps to other servers",
-            outbound.count() as u64,
-        ),
-        ("buffered_bytes", "Memory held for inbound connections' frames", size(&totals.held_bytes)),
-    ];
-    let mut counters = vec![
-        ("requests", "Reads and writes received from routers", count(&totals.requests)),
-        (
-            "requests_old",
-            "Those that had waited long or found no room to wait: the reads were refused",
-            count(&totals.requests_old),
-        ),
-        ("fetches", "Times that a read was set aside to wait for the disk", count(&totals.fetches)),
-        ("controls", "Other messages received from routers and operators", server.controls),
-        ("peer_messages_sent", "Messages for other servers", outbound.sent),
-        (
-            "peer_messages_dropped",
-            "Messages for other servers that found no room",
-            outbound.dropped,
-        ),
-        (
-            "connections_cut_off",
-            "Connections closed for holding too much memory",
-            count(&totals.cut_off),
-        ),
-    ];
-    let mirror = node.mirror_counters();
-    gauges.extend([
-        ("mirror_copies", "Leased copies that it holds as a mirror", mirror.copies),
-        ("mirror_bytes", "What those take of the capacity that its own items leave", mirror.bytes),
     ]);
-    counters.extend([
-        ("mirror_visits", "Reads that it has answered as a mirror", mirror.visits),
-        ("mirror_hits", "Keys of those reads that it had a copy of", mirror.hits),
-        ("mirror_misses", "Keys of those reads that it had no copy of", mirror.misses),
-        ("mirror_fills", "Copies that it has been sent, first or after a write", mirror.fills),
-        ("mirror_revoked", "Copies that a write or a move has revoked", mirror.revoked),
-    ]);
-    if let Some(waits) = node.cell().map(|cell| cell.wait_counts()) {
-        counters.extend([
+    figures.add_connections(server);
+    figures.add_mirror(node);
+    if let Some((cell, status)) = node.cell().zip(status.cell) {
+        figures.add_cell(cell.wait_counts(), &status);
+        cell.usage().into_iter().for_each(|usage| figures.add_usage(usage));
+    }
+    let mut registry = Registry::with_prefix("huddle_server");
+    for (name, help, value) in figures.gauges {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    for (name, help, value) in figures.counters {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    registry
+}
+
+impl Figures {
+    fn add_connections(&mut self, server: &Server) {
+        let (totals, outbound) = (&server.inbound.totals, &server.outbound);
+        let count = |it: &AtomicU64| it.load(Relaxed);
+        let size = |it: &AtomicUsize| it.load(Relaxed) as u64;
+        self.gauges.extend([
+            ("connections", "Connections that others have opened to it", size(&totals.connections)),
+            (
+                "outbound_connections",
+                "Connections that it keeps to other servers",
+                outbound.count() as u64,
+            ),
+            (
+                "buffered_bytes",
+                "Memory held for inbound connections' frames",
+                size(&totals.held_bytes),
+            ),
+        ]);
+        self.counters.extend([
+            ("requests", "Reads and writes received from routers", count(&totals.requests)),
+            (
+                "requests_old",
+                "Those that had waited long or found no room to wait: the reads were refused",
+                count(&totals.requests_old),
+            ),
+            (
+                "fetches",
+                "Times that a read was set aside to wait for the disk",
+                count(&totals.fetches),
+            ),
+            ("controls", "Other messages received from routers and operators", server.controls),
+            ("peer_messages_sent", "Messages for other servers", outbound.sent),
+            (
+                "peer_messages_dropped",
+                "Messages for other servers that found no room",
+                outbound.dropped,
+            ),
+            (
+                "connections_cut_off",
+                "Connections closed for holding too much memory",
+                count(&totals.cut_off),
+            ),
+        ]);
+    }
+
+    fn add_mirror(&mut self, node: &Node) {
+        let mirror = node.mirror_counters();
+        self.gauges.extend([
+            ("mirror_copies", "Leased copies that it holds as a mirror", mirror.copies),
+            (
+                "mirror_bytes",
+                "What those take of the capacity that its own items leave",
+                mirror.bytes,
+            ),
+        ]);
+        self.counters.extend([
+            ("mirror_visits", "Reads that it has answered as a mirror", mirror.visits),
+            ("mirror_hits", "Keys of those reads that it had a copy of", mirror.hits),
+            ("mirror_misses", "Keys of those reads that it had no copy of", mirror.misses),
+            ("mirror_fills", "Copies that it has been sent, first or after a write", mirror.fills),
+            ("mirror_revoked", "Copies that a write or a move has revoked", mirror.revoked),
+        ]);
+    }
+
+    fn add_cell(&mut self, waits: WaitCounts, cell: &CellStatus) {
+        self.counters.extend([
             ("reads_vouched", "Reads without a lease, for which a peer vouched", waits.vouched),
             ("reads_met_write", "Reads of a key with a pending write", waits.met_write),
             (
@@ -105,9 +154,7 @@ fn measure(server: &Server) -> Registry {
                 waits.sent_to_leader,
             ),
         ]);
-    }
-    if let Some(cell) = status.cell {
-        gauges.extend([
+        self.gauges.extend([
             ("cell", "The cell in which it has a seat", cell.id.0.into()),
             ("leads", "Whether it leads its cell", cell.leads.into()),
             ("term", "Its Raft term", cell.term),
@@ -118,18 +165,19 @@ fn measure(server: &Server) -> Registry {
             ("items", "Items that its cell owns", cell.items),
             ("open_moves", "Moves that have begun here and not ended", cell.open_moves.into()),
         ]);
-        counters.extend([
+        self.counters.extend([
             ("items_served", "Items that it has served", cell.items_served),
             ("items_moved", "Items that have left its cell", cell.moved),
         ]);
     }
-    if let Some(Usage { at, cpu, work, .. }) = node.cell().and_then(|cell| cell.usage()) {
-        gauges.push((
+
+    fn add_usage(&mut self, Usage { at, cpu, work, .. }: Usage) {
+        self.gauges.push((
             "usage_read_at_micros",
             "Its clock when it last read its CPU time",
             at.micros,
         ));
-        counters.extend([
+        self.counters.extend([
             ("cpu_micros", "CPU time of all its threads", cpu.process_micros),
             ("busy_micros", "Time for which it was fully busy", cpu.busy_micros),
             ("visits", "Reads that it has answered", work.visits),
@@ -143,12 +191,4 @@ fn measure(server: &Server) -> Registry {
             ("items_arrived", "Items that have moved to its cell", work.items_arrived),
         ]);
     }
-    let mut registry = Registry::with_prefix("huddle_server");
-    for (name, help, value) in gauges {
-        registry.register(name, help, ConstGauge::new(value));
-    }
-    for (name, help, value) in counters {
-        registry.register(name, help, ConstCounter::new(value));
-    }
-    registry
 }

@@ -70,14 +70,7 @@ impl Applier<'_> {
         let tombstone = Item { epoch, version: self.index, tag, value: None };
         let exists = old.is_some_and(|item| item.exists);
         if old.and_then(|item| item.expires_at).is_some_and(|at| at < wall_time) {
-            probe::hit(if exists {
-                "cell: an item expired"
-            } else {
-                "cell: a placeholder expired"
-            });
-            let keeps_place = exists && !self.state.slots.is_home(key.hash.slot());
-            let value = keeps_place.then(|| placeholder(wall_time.plus(PLACEHOLDER_MILLIS)));
-            self.replace(key, Some(Record::Owned(Item { value: value.as_deref(), ..tombstone })));
+            self.expire(key, tombstone, exists, wall_time);
             return self.write(write, room_bytes, wall_time);
         }
         // A tombstone has no version, since it may be dropped and made again.
@@ -118,6 +111,21 @@ impl Applier<'_> {
         let item = Item { value: value.as_deref(), version, ..tombstone };
         self.replace(key, Some(Record::Owned(item)));
         effect.outcome
+    }
+
+    /// Deletes an item or a placeholder whose expiry has passed. Away from home, an item leaves a
+    /// placeholder.
+    fn expire(
+        &mut self,
+        key: ItemKey<'_>,
+        tombstone: Item<'_>,
+        exists: bool,
+        wall_time: UnixMillis,
+    ) {
+        probe::hit(if exists { "cell: an item expired" } else { "cell: a placeholder expired" });
+        let keeps_place = exists && !self.state.slots.is_home(key.hash.slot());
+        let value = keeps_place.then(|| placeholder(wall_time.plus(PLACEHOLDER_MILLIS)));
+        self.replace(key, Some(Record::Owned(Item { value: value.as_deref(), ..tombstone })));
     }
 }
 

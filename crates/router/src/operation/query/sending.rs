@@ -1,5 +1,5 @@
 //! The requests of a query: which replica each goes to, and whether it asks for copies and carries
-//! the query's summary. The parent module takes the replies.
+//! the query's summary. `receiving` takes the replies.
 
 use huddle_wire::data::{Lookup, Read, ReadMode, RequestBody};
 use huddle_wire::limits::REQUEST_KEYS_MAX;

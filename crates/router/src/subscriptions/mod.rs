@@ -4,132 +4,25 @@
 //! hints, leases and revocations. While a cell is healthy, its feed serves as a heartbeat and the
 //! subscription sends nothing. A *miss* is an attempt that didn't find the leader.
 
+mod subscription;
+
 use std::time::Duration;
 
 use huddle_wire::control::{CellStatus, Control};
-use huddle_wire::{CellId, RequestId, ServerId, Time, backoff};
+use huddle_wire::{CellId, ServerId, Time};
 use rand::Rng;
 
 use crate::cluster::Cluster;
-use crate::server::OPENING_TIMEOUT_MAX;
-use crate::{Output, Port};
+use subscription::{Phase, SEARCH_PAUSE, Subscription, live_leader};
 
-/// How long a server may take to accept a connection, and then to answer for the first time.
-/// Guessed.
-const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long it may take to answer later on, when it is suspected of having failed. Guessed.
-const ANSWER_TIMEOUT: Duration = Duration::from_millis(400);
 /// A leader that has sent nothing for this long is asked whether it still leads. Guessed.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 /// The same while a relay brings the news, so that the leader sends no heartbeat. Guessed. A write to
 /// a quiet leader is preceded by a question in any case.
 const RELAYED_SILENCE_MAX: Duration = Duration::from_secs(60);
-/// The pause between questions while an election may be under way. Guessed.
-const SEARCH_PAUSE: Duration = Duration::from_millis(100);
-/// After this many misses in a row the cell is taken to be down, and the pauses grow. Derived: two
-/// seconds, which is longer than an election.
-const EAGER_MISSES: u32 = 20;
-/// The longest of those pauses. Guessed.
-const SEARCH_PAUSE_MAX: Duration = Duration::from_secs(1);
 /// After this many misses at one replica the router tries the next, since this one may be cut off
 /// from its group. Guessed.
 const MISSES_PER_SEAT: u32 = 5;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Phase {
-    /// No connection. One is opened when due.
-    Closed,
-    Opening,
-    /// Asked whether it leads. It is given up when due.
-    Asking,
-    /// It doesn't lead. It is asked again when due.
-    Following,
-    /// It leads. It is asked again when due.
-    Leading,
-}
-
-#[derive(Debug)]
-struct Subscription {
-    server: ServerId,
-    phase: Phase,
-    due: Time,
-    asked_at: Time,
-    misses: u32,
-    /// The misses in a row in which a server was too slow. Each doubles the wait for a first
-    /// answer.
-    timeouts: u32,
-    subscribed: bool,
-    /// The log index up to which the cell's feed has been seen.
-    feed_seen_through: Option<u64>,
-}
-
-impl Subscription {
-    fn is_open(&self) -> bool {
-        !matches!(self.phase, Phase::Closed | Phase::Opening)
-    }
-
-    fn pause(&self) -> Duration {
-        backoff(SEARCH_PAUSE, SEARCH_PAUSE_MAX, self.misses.saturating_sub(EAGER_MISSES))
-    }
-
-    fn first_answer_timeout(&self) -> Duration {
-        backoff(FIRST_ANSWER_TIMEOUT, OPENING_TIMEOUT_MAX, self.timeouts.saturating_add(1))
-    }
-
-    fn send(&self, cluster: &mut Cluster, control: Control) {
-        cluster.outputs.push_back(Output::Control(self.server, control));
-    }
-
-    fn open(&mut self, now: Time, cell: CellId, cluster: &mut Cluster) {
-        let Some(seats) = cluster.seats(cell) else { return self.due = Time::NEVER };
-        let seat = seats.iter().position(|&server| server == self.server).unwrap_or(0);
-        let [next, last] = [1, 2].map(|step| seats[(seat + step) % seats.len()]);
-        let other = if cluster.server(next).is_stalled(now) { last } else { next };
-        self.server = live_leader(now, cell, cluster).unwrap_or(other);
-        if cluster.relay == Some(self.server) {
-            cluster.close_relay();
-        }
-        cluster.outputs.push_back(Output::Connect(self.server, Port::Peer));
-        (self.phase, self.due) = (Phase::Opening, now + self.first_answer_timeout());
-    }
-
-    fn ask(&mut self, now: Time, timeout: Duration, cluster: &mut Cluster) {
-        self.send(cluster, Control::GetMap { known_version: cluster.map().version });
-        // A follower answers this by naming its leader, before it gives its status.
-        self.send(cluster, Control::GetClusterPrices);
-        self.send(cluster, Control::GetStatus { id: RequestId(0) });
-        (self.phase, self.due, self.asked_at) = (Phase::Asking, now + timeout, now);
-    }
-
-    fn close(&mut self, now: Time, cluster: &mut Cluster) {
-        if self.phase != Phase::Closed {
-            cluster.outputs.push_back(Output::Close(self.server, Port::Peer));
-        }
-        self.closed(now);
-    }
-
-    fn closed(&mut self, now: Time) {
-        let pause = if self.misses <= 2 { Duration::ZERO } else { self.pause() };
-        (self.phase, self.due, self.subscribed) = (Phase::Closed, now + pause, false);
-    }
-
-    fn advance(&mut self, now: Time, cell: CellId, cluster: &mut Cluster) {
-        match self.phase {
-            Phase::Closed => self.open(now, cell, cluster),
-            Phase::Opening | Phase::Asking => {
-                cluster.server(self.server).stall(now);
-                self.misses = self.misses.saturating_add(1);
-                self.timeouts = self.timeouts.saturating_add(1);
-                self.close(now, cluster);
-            }
-            Phase::Following | Phase::Leading => self.ask(now, ANSWER_TIMEOUT, cluster),
-        }
-    }
-}
-
-fn live_leader(now: Time, cell: CellId, cluster: &mut Cluster) -> Option<ServerId> {
-    cluster.leader(cell).filter(|&leader| !cluster.server(leader).is_stalled(now))
-}
 
 /// Every cell's subscription, indexed by cell.
 #[derive(Debug, Default)]
@@ -195,13 +88,10 @@ impl Subscriptions {
         self.subscriptions.iter().all(is_lost)
     }
 
-    /// Sends to `cell`, if there is a connection.
+    /// Sends to `cell` if there is a connection, and says whether there was.
     pub fn send(&self, cell: CellId, control: Control, cluster: &mut Cluster) -> bool {
-        let subscription = self
-            .subscriptions
-            .get(usize::from(cell.0))
-            .filter(|subscription| subscription.is_open());
-        subscription.inspect(|subscription| subscription.send(cluster, control)).is_some()
+        let open = self.subscriptions.get(usize::from(cell.0)).filter(|it| it.is_open());
+        open.inspect(|subscription| subscription.send(cluster, control)).is_some()
     }
 
     /// Any cell to which there is a connection.

@@ -2,16 +2,17 @@
 //! leases fresh. None of it counts toward fan-out.
 //!
 //! It only sends when a timer is due or a notice arrives, and no query waits for it. The
-//! connections themselves are in `subscriptions` and `relay`.
-//! Of a gateway's routers only the first does this
-//! work, for them all (`common`).
+//! connections themselves are in `subscriptions` and `relay`, and `notices` takes what comes on them.
+//! Of a gateway's routers only the first does this work, for them all (`common`).
+
+mod notices;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use huddle_wire::control::{Control, HintList, Notice};
-use huddle_wire::{CellId, KeyHash, Map, Placement, ServerId, Time, probe};
+use huddle_wire::control::{Control, HintList};
+use huddle_wire::{CellId, Map, Placement, ServerId, Time, probe};
 
 use crate::Output;
 use crate::cluster::Cluster;
@@ -19,7 +20,7 @@ use crate::common::Askers;
 use crate::hints::fetch::{Cursor, HintFetch};
 use crate::hints::refresh::HintRefresh;
 use crate::relay::RelayChoice;
-use crate::shared::{Shared, Sighting};
+use crate::shared::Shared;
 use crate::subscriptions::Subscriptions;
 
 /// How often the router asks for the cluster's prices and for a newer map. Guessed: as often as
@@ -29,9 +30,6 @@ const PRICES_INTERVAL: Duration = Duration::from_secs(1);
 const MAP_INTERVAL_MIN: Duration = Duration::from_millis(50);
 /// With fewer cells, sampling could cost more round trips than it saves servers. Guessed.
 const SAMPLING_CELLS_MIN: usize = 5;
-/// The most hints that are changed under one hold of their lock. Guessed: a query then waits about
-/// as long as its own look-ups take.
-const HINTS_PER_LOCK: usize = 128;
 
 #[derive(Default)]
 pub(crate) struct Background {
@@ -136,103 +134,6 @@ impl Background {
         }
     }
 
-    pub fn handle_notice(
-        &mut self,
-        now: Time,
-        from: ServerId,
-        notice: Notice,
-        shared: &mut Shared,
-    ) {
-        if let Notice::Relayed(parts) = &notice {
-            self.relay.note_heard(now, from);
-            for news in parts.iter() {
-                self.subscriptions.handle_relayed(news.cell, news.through);
-                take_arrivals(news.cell, &news.arrived, shared);
-            }
-            return;
-        }
-        let Some(subscribed_cell) = self.subscriptions.cell_at(from) else { return };
-        shared.cluster.server(from).clear_stall();
-        match notice {
-            Notice::Map(map) => self.handle_map(now, map, shared),
-            Notice::ClusterPrices(prices) => shared.common.latest.write().prices = Some(prices),
-            Notice::Subscribers(routers) => {
-                // A new leader has few subscribers at first, so the count falls only slowly.
-                let known = &shared.common.cluster_routers;
-                known.store(routers.max(known.load(Relaxed) / 8 * 7), Relaxed);
-                self.relay.handle_count(now, routers, shared.id, &mut shared.cluster);
-            }
-            Notice::Status { status, .. } => {
-                shared.cluster.server(from).note_alive(now);
-                self.subscriptions.handle_status(
-                    now,
-                    subscribed_cell,
-                    status.cell,
-                    &mut shared.cluster,
-                );
-                if shared.cluster.leader(subscribed_cell) == Some(from) {
-                    self.waiting.raise(subscribed_cell);
-                }
-            }
-            Notice::NotLeader { leader, .. } => {
-                self.subscriptions.handle_not_leader(
-                    now,
-                    subscribed_cell,
-                    leader,
-                    &mut shared.cluster,
-                );
-            }
-            Notice::Feed { cell, map_version, after, through, arrived }
-                if cell == subscribed_cell =>
-            {
-                shared.cluster.map_is_old |= map_version > shared.cluster.map().version;
-                if self.subscriptions.handle_feed(now, cell, after, through) {
-                    self.begin_fetch(cell, shared);
-                }
-                take_arrivals(cell, &arrived, shared);
-                if self.relay.is_working(&shared.cluster) {
-                    // So that it is resumed if the relay fails before the next `advance`.
-                    self.subscriptions.set_relayed(now, true, &mut shared.cluster);
-                    self.subscriptions.send(cell, Control::UsesRelay, &mut shared.cluster);
-                }
-            }
-            Notice::Hints { cell, list, owned, next } if cell == subscribed_cell => {
-                take_page(cell, list, &owned, shared);
-                if !self.fetch.handle_page(now, cell, list, next) {
-                    self.refresh.handle_page(cell, list, next);
-                }
-                // The table is full, so stop fetching hints for items that nobody is reading.
-                if shared.common.hints.read().has_overflowed() {
-                    self.fetch.retain(|cursor| cursor.list != HintList::All);
-                }
-            }
-            Notice::CopyLease { cell, stamp, asked_at, span } => {
-                let until = asked_at.min(now) + span;
-                if shared.common.copies().handle_lease(now, cell, stamp, until) {
-                    let acknowledged = Control::Revoked { router: shared.id, stamp };
-                    shared.cluster.outputs.push_back(Output::Control(from, acknowledged));
-                }
-            }
-            Notice::Revoke { cell, stamp, items } => {
-                let revoked = shared.common.copies().revoke(cell, stamp, &items);
-                shared.counters.copies_revoked += revoked.count;
-                let acknowledged = Control::Revoked { router: shared.id, stamp };
-                shared.cluster.outputs.push_back(Output::Control(from, acknowledged));
-                let keys = revoked.to_refill;
-                if !keys.is_empty() && shared.cluster.map().format_version.is_at_least_0_4() {
-                    shared.common.copies().await_refills(now, cell, &keys);
-                    let refill = Control::Refill { router: shared.id, keys };
-                    shared.cluster.outputs.push_back(Output::Control(from, refill));
-                }
-            }
-            Notice::Refilled { cell, key, copy } => {
-                shared.common.copies().refilled(now, cell, &key, copy)
-            }
-            // The rest answer questions that a router doesn't ask.
-            _ => {}
-        }
-    }
-
     fn ask_for_hints(&mut self, now: Time, shared: &mut Shared) {
         let (list, cells) = (self.recent_list(shared), shared.cluster.map().cells.len());
         let hints = shared.common.hints.read();
@@ -290,26 +191,5 @@ impl Background {
         self.live_cells = shared.cluster.map().live_cells().count();
         self.subscriptions.follow_map(now, &mut shared.cluster);
         self.fetch.retain(|cursor| shared.cluster.seats(cursor.cell).is_some());
-    }
-}
-
-fn take_arrivals(cell: CellId, arrived: &[KeyHash], shared: &mut Shared) {
-    shared.counters.feed_items += arrived.len() as u64;
-    for hashes in arrived.chunks(HINTS_PER_LOCK) {
-        shared.common.hints.read().prefetch(hashes.iter().copied());
-        let sighting = |&hash| Sighting { hash, cell, hint_was_wrong: false };
-        shared.sightings.extend(hashes.iter().map(sighting));
-        shared.learn_places();
-    }
-}
-
-fn take_page(cell: CellId, list: HintList, owned: &[KeyHash], shared: &Shared) {
-    for hashes in owned.chunks(HINTS_PER_LOCK) {
-        shared.common.hints.read().prefetch(hashes.iter().copied());
-        let mut hints = shared.common.hints.write();
-        match list {
-            HintList::Recent { .. } => hashes.iter().for_each(|&hash| hints.renew(hash, cell)),
-            HintList::All => hashes.iter().for_each(|&hash| hints.offer(hash, cell)),
-        }
     }
 }

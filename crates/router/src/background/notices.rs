@@ -1,0 +1,140 @@
+//! What a router does with each notice from a cell or a relay.
+//!
+//! Invariant: a revocation is confirmed only after its copies have been dropped.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use huddle_wire::control::{Control, HintList, Notice};
+use huddle_wire::data::CopyStamp;
+use huddle_wire::{CellId, KeyHash, ServerId, Time};
+
+use super::Background;
+use crate::Output;
+use crate::shared::{Shared, Sighting};
+
+/// The most hints that are changed under one hold of their lock. Guessed: a query then waits about
+/// as long as its own look-ups take.
+const HINTS_PER_LOCK: usize = 128;
+
+impl Background {
+    pub fn handle_notice(
+        &mut self,
+        now: Time,
+        from: ServerId,
+        notice: Notice,
+        shared: &mut Shared,
+    ) {
+        if let Notice::Relayed(parts) = &notice {
+            self.relay.note_heard(now, from);
+            for news in parts.iter() {
+                self.subscriptions.handle_relayed(news.cell, news.through);
+                take_arrivals(news.cell, &news.arrived, shared);
+            }
+            return;
+        }
+        let Some(subscribed) = self.subscriptions.cell_at(from) else { return };
+        let cluster = &mut shared.cluster;
+        cluster.server(from).clear_stall();
+        match notice {
+            Notice::Map(map) => self.handle_map(now, map, shared),
+            Notice::ClusterPrices(prices) => shared.common.latest.write().prices = Some(prices),
+            Notice::Subscribers(routers) => {
+                // A new leader has few subscribers at first, so the count falls only slowly.
+                let known = &shared.common.cluster_routers;
+                known.store(routers.max(known.load(Relaxed) / 8 * 7), Relaxed);
+                self.relay.handle_count(now, routers, shared.id, cluster);
+            }
+            Notice::Status { status, .. } => {
+                cluster.server(from).note_alive(now);
+                self.subscriptions.handle_status(now, subscribed, status.cell, cluster);
+                if cluster.leader(subscribed) == Some(from) {
+                    self.waiting.raise(subscribed);
+                }
+            }
+            Notice::NotLeader { leader, .. } => {
+                self.subscriptions.handle_not_leader(now, subscribed, leader, cluster);
+            }
+            Notice::Feed { cell, map_version, after, through, arrived } if cell == subscribed => {
+                cluster.map_is_old |= map_version > cluster.map().version;
+                if self.subscriptions.handle_feed(now, cell, after, through) {
+                    self.begin_fetch(cell, shared);
+                }
+                take_arrivals(cell, &arrived, shared);
+                self.leave_feed_to_relay(now, cell, shared);
+            }
+            Notice::Hints { cell, list, owned, next } if cell == subscribed => {
+                take_page(cell, list, &owned, shared);
+                if !self.fetch.handle_page(now, cell, list, next) {
+                    self.refresh.handle_page(cell, list, next);
+                }
+                // The table is full, so stop fetching hints for items that nobody is reading.
+                if shared.common.hints.read().has_overflowed() {
+                    self.fetch.retain(|cursor| cursor.list != HintList::All);
+                }
+            }
+            notice => handle_copy_notice(now, from, notice, shared),
+        }
+    }
+
+    /// Tells a leader that has sent its feed to stop, if a relay brings the same news.
+    fn leave_feed_to_relay(&mut self, now: Time, cell: CellId, shared: &mut Shared) {
+        if self.relay.is_working(&shared.cluster) {
+            // So that it is resumed if the relay fails before the next `advance`.
+            self.subscriptions.set_relayed(now, true, &mut shared.cluster);
+            self.subscriptions.send(cell, Control::UsesRelay, &mut shared.cluster);
+        }
+    }
+}
+
+fn handle_copy_notice(now: Time, from: ServerId, notice: Notice, shared: &mut Shared) {
+    match notice {
+        Notice::CopyLease { cell, stamp, asked_at, span } => {
+            let until = asked_at.min(now) + span;
+            if shared.common.copies().handle_lease(now, cell, stamp, until) {
+                confirm_revocations(from, stamp, shared);
+            }
+        }
+        Notice::Revoke { cell, stamp, items } => {
+            let revoked = shared.common.copies().revoke(cell, stamp, &items);
+            shared.counters.copies_revoked += revoked.count;
+            confirm_revocations(from, stamp, shared);
+            let keys = revoked.to_refill;
+            if !keys.is_empty() && shared.cluster.map().format_version.is_at_least_0_4() {
+                shared.common.copies().await_refills(now, cell, &keys);
+                let refill = Control::Refill { router: shared.id, keys };
+                shared.cluster.outputs.push_back(Output::Control(from, refill));
+            }
+        }
+        Notice::Refilled { cell, key, copy } => {
+            shared.common.copies().refilled(now, cell, &key, copy)
+        }
+        // The rest answer questions that a router doesn't ask.
+        _ => {}
+    }
+}
+
+fn confirm_revocations(leader: ServerId, stamp: CopyStamp, shared: &mut Shared) {
+    let confirmation = Control::Revoked { router: shared.id, stamp };
+    shared.cluster.outputs.push_back(Output::Control(leader, confirmation));
+}
+
+fn take_arrivals(cell: CellId, arrived: &[KeyHash], shared: &mut Shared) {
+    shared.counters.feed_items += arrived.len() as u64;
+    for hashes in arrived.chunks(HINTS_PER_LOCK) {
+        shared.common.hints.read().prefetch(hashes.iter().copied());
+        let sighting = |&hash| Sighting { hash, cell, hint_was_wrong: false };
+        shared.sightings.extend(hashes.iter().map(sighting));
+        shared.learn_places();
+    }
+}
+
+fn take_page(cell: CellId, list: HintList, owned: &[KeyHash], shared: &Shared) {
+    for hashes in owned.chunks(HINTS_PER_LOCK) {
+        shared.common.hints.read().prefetch(hashes.iter().copied());
+        let mut hints = shared.common.hints.write();
+        match list {
+            HintList::Recent { .. } => hashes.iter().for_each(|&hash| hints.renew(hash, cell)),
+            HintList::All => hashes.iter().for_each(|&hash| hints.offer(hash, cell)),
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! What becomes of a query's requests: answers, redirects, offers of copies, and failures.
+//!
+//! Replies may come in any order, and a key may be in several. The first answer for it counts.
+
+use huddle_wire::data::{Answer, CopyOffer, CopyStamp, Reply, ReplyBody};
+use huddle_wire::item::Value;
+use huddle_wire::{CellId, RequestId, Time, probe};
+
+use super::{Query, mirroring, projections_of};
+use crate::in_flight::{Purpose, SentRequest, UnconfirmedRead};
+use crate::operation::Failure;
+use crate::operation::key_search::{KeySearch, Reason, Stage};
+use crate::shared::Shared;
+use crate::{Found, Reads, Want};
+
+impl Query {
+    pub fn handle_reply(
+        &mut self,
+        now: Time,
+        sent: SentRequest,
+        reply: Reply,
+        shared: &mut Shared,
+    ) {
+        self.waits.note_ended(now, &sent);
+        let (answers, grant) = match (reply.body, &sent.purpose) {
+            (ReplyBody::Read { answers, grant }, _) => (answers, grant),
+            (ReplyBody::Mirror(body), Purpose::Mirror)
+                if body.answers.len() == sent.positions.len() =>
+            {
+                return self.take_mirrored(now, &sent, (body, reply.load), shared);
+            }
+            _ => return self.handle_failure(now, reply.id, &sent, Failure::Lost),
+        };
+        match sent.purpose {
+            Purpose::Witness(unconfirmed)
+                if unconfirmed.stamp.is_some() && unconfirmed.stamp == reply.quorum_stamp =>
+            {
+                self.take_answers(now, sent.cell, &sent.positions, unconfirmed.answers, shared);
+            }
+            Purpose::Read { .. } if answers.len() == sent.positions.len() => {
+                if shared.options.reads == Reads::Quorum {
+                    let unconfirmed =
+                        UnconfirmedRead { leader: sent.server, stamp: reply.quorum_stamp, answers };
+                    self.unwitnessed.push((sent.cell, sent.positions, unconfirmed));
+                } else {
+                    self.take_offers(now, &sent, &answers, grant, shared);
+                    self.take_answers(now, sent.cell, &sent.positions, answers, shared);
+                }
+            }
+            _ => {
+                probe::hit("router: an answer didn't count");
+                shared.cluster.server(sent.server).fail(now);
+                self.handle_failure(now, reply.id, &sent, Failure::Lost);
+            }
+        }
+    }
+
+    /// Takes the advice and the copies that came with some answers.
+    fn take_offers(
+        &self,
+        now: Time,
+        sent: &SentRequest,
+        answers: &[Answer],
+        grant: Option<CopyStamp>,
+        shared: &mut Shared,
+    ) {
+        let mut copies = None;
+        for (&position, answer) in sent.positions.iter().zip(answers) {
+            let Answer::Value { value, copy: offer } = answer else { continue };
+            let position = position as usize;
+            let KeySearch { hash, stage, .. } = self.search.per_key[position];
+            let is_wanted = || {
+                self.want == Want::Values
+                    && stage != Stage::Done
+                    && projections_of(&self.projections, position).is_empty()
+            };
+            if *offer == CopyOffer::None || !is_wanted() {
+                continue;
+            }
+            let copies = copies.get_or_insert_with(|| shared.common.copies());
+            if *offer == CopyOffer::Advised {
+                copies.advised(now, sent.cell, hash);
+                if shared.may_use_mirrors() {
+                    shared.mirrors.advised(hash);
+                    shared.mirrors.answered(hash, mirroring::digest_of(value));
+                }
+            } else if *offer == CopyOffer::Granted
+                && grant.is_some_and(|stamp| copies.accepts(now, sent.cell, stamp))
+            {
+                copies.keep(sent.cell, hash, &self.keys[position], value);
+            }
+        }
+    }
+
+    fn take_answers(
+        &mut self,
+        now: Time,
+        cell: CellId,
+        positions: &[u32],
+        answers: Vec<Answer>,
+        shared: &mut Shared,
+    ) {
+        for (&position, answer) in positions.iter().zip(answers) {
+            let position = position as usize;
+            let key_search = &mut self.search.per_key[position];
+            if key_search.stage == Stage::Done {
+                continue;
+            }
+            // The reply to a hedged duplicate, or a fallback, may have sent the key elsewhere
+            // already.
+            let still_here = key_search.is_under_way() && key_search.cell == cell;
+            let asked = projections_of(&self.projections, position).len();
+            self.found[position] = match (answer, self.want) {
+                (Answer::Projected(values), _) if asked > 0 && values.len() == asked => {
+                    let value_bytes: usize = values.iter().map(Value::size_bytes).sum();
+                    self.value_bytes += value_bytes;
+                    shared.value_bytes += value_bytes;
+                    self.projections.as_mut().expect("some were asked").keep(position, values);
+                    Found::Present(cell)
+                }
+                (Answer::NotAString, Want::Values) if asked == 0 => Found::NotAString,
+                (Answer::Value { value, .. }, Want::Values) if asked == 0 => {
+                    self.value_bytes += value.len();
+                    shared.value_bytes += value.len();
+                    Found::Value(value)
+                }
+                (Answer::Value { .. } | Answer::Present, Want::Presence) if asked == 0 => {
+                    Found::Present(cell)
+                }
+                (Answer::Absent, _) => Found::Absent(cell),
+                (other, _) => {
+                    match other {
+                        _ if !still_here => {}
+                        Answer::Redirect(redirect) => {
+                            key_search.follow(now, redirect, shared);
+                            self.redirects.hold(now, key_search);
+                        }
+                        Answer::Again => key_search.stage = Stage::NOW,
+                        Answer::AskLeader => key_search.ask_leader(now),
+                        _ => key_search.retry(now),
+                    }
+                    continue;
+                }
+            };
+            if let (Some(proof), Reason::Redirect) = (key_search.proof, key_search.reason) {
+                let key = &self.keys[position];
+                shared.common.proofs.write().keep(now, key_search.hash, key, proof);
+            }
+            key_search.note_answer(cell, shared);
+            key_search.stage = Stage::Done;
+            self.unanswered -= 1;
+        }
+        self.check_size(shared);
+    }
+
+    pub(super) fn check_size(&mut self, shared: &Shared) {
+        // A query with a limit of its own can be asked again in parts, so it gives way to the
+        // others.
+        let all_bytes_max =
+            shared.options.value_bytes_max >> u8::from(self.value_bytes_max < usize::MAX);
+        self.too_large = self.unanswered > 0
+            && (shared.value_bytes > all_bytes_max || self.value_bytes > self.value_bytes_max);
+    }
+
+    pub fn handle_failure(
+        &mut self,
+        now: Time,
+        id: RequestId,
+        sent: &SentRequest,
+        failure: Failure,
+    ) {
+        if failure == Failure::Unsent {
+            self.search.uncount(sent.server);
+        }
+        if matches!(sent.purpose, Purpose::Mirror) {
+            self.leave_mirror(&sent.positions);
+        }
+        let had_summary = matches!(sent.purpose, Purpose::Read { carries_summary: true });
+        if had_summary && matches!(failure, Failure::Unsent | Failure::Refused) {
+            self.summarized_to.retain(|&cell| cell != sent.cell);
+        }
+        if failure == Failure::Late {
+            self.waits.note_late(now, sent);
+            if !matches!(sent.purpose, Purpose::Mirror) {
+                self.slow.push((sent.cell, sent.server));
+            }
+            self.search.for_awaiting(id, sent, |key_search| key_search.stage = Stage::NOW);
+        } else {
+            self.waits.note_ended(now, sent);
+            self.search.for_awaiting(id, sent, |key_search| key_search.retry(now));
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! One cell's subscription: its phases, and what is done when each has lasted too long.
+
+use std::time::Duration;
+
+use huddle_wire::control::Control;
+use huddle_wire::{CellId, RequestId, ServerId, Time, backoff};
+
+use crate::cluster::Cluster;
+use crate::server::OPENING_TIMEOUT_MAX;
+use crate::{Output, Port};
+
+/// How long a server may take to accept a connection, and then to answer for the first time.
+/// Guessed.
+const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long it may take to answer later on, when it is suspected of having failed. Guessed.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(400);
+/// The pause between questions while an election may be under way. Guessed.
+pub(super) const SEARCH_PAUSE: Duration = Duration::from_millis(100);
+/// After this many misses in a row the cell is taken to be down, and the pauses grow. Derived: two
+/// seconds, which is longer than an election.
+const EAGER_MISSES: u32 = 20;
+/// The longest of those pauses. Guessed.
+const SEARCH_PAUSE_MAX: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Phase {
+    /// No connection. One is opened when due.
+    Closed,
+    Opening,
+    /// Asked whether it leads. It is given up when due.
+    Asking,
+    /// It doesn't lead. It is asked again when due.
+    Following,
+    /// It leads. It is asked again when due.
+    Leading,
+}
+
+#[derive(Debug)]
+pub(super) struct Subscription {
+    pub server: ServerId,
+    pub phase: Phase,
+    pub due: Time,
+    pub asked_at: Time,
+    pub misses: u32,
+    /// The misses in a row in which a server was too slow. Each doubles the wait for a first
+    /// answer.
+    pub timeouts: u32,
+    pub subscribed: bool,
+    /// The log index up to which the cell's feed has been seen.
+    pub feed_seen_through: Option<u64>,
+}
+
+impl Subscription {
+    pub fn is_open(&self) -> bool {
+        !matches!(self.phase, Phase::Closed | Phase::Opening)
+    }
+
+    pub fn pause(&self) -> Duration {
+        backoff(SEARCH_PAUSE, SEARCH_PAUSE_MAX, self.misses.saturating_sub(EAGER_MISSES))
+    }
+
+    pub fn first_answer_timeout(&self) -> Duration {
+        backoff(FIRST_ANSWER_TIMEOUT, OPENING_TIMEOUT_MAX, self.timeouts.saturating_add(1))
+    }
+
+    pub fn send(&self, cluster: &mut Cluster, control: Control) {
+        cluster.outputs.push_back(Output::Control(self.server, control));
+    }
+
+    fn open(&mut self, now: Time, cell: CellId, cluster: &mut Cluster) {
+        let Some(seats) = cluster.seats(cell) else { return self.due = Time::NEVER };
+        let seat = seats.iter().position(|&server| server == self.server).unwrap_or(0);
+        let [next, last] = [1, 2].map(|step| seats[(seat + step) % seats.len()]);
+        let other = if cluster.server(next).is_stalled(now) { last } else { next };
+        self.server = live_leader(now, cell, cluster).unwrap_or(other);
+        if cluster.relay == Some(self.server) {
+            cluster.close_relay();
+        }
+        cluster.outputs.push_back(Output::Connect(self.server, Port::Peer));
+        (self.phase, self.due) = (Phase::Opening, now + self.first_answer_timeout());
+    }
+
+    pub fn ask(&mut self, now: Time, timeout: Duration, cluster: &mut Cluster) {
+        self.send(cluster, Control::GetMap { known_version: cluster.map().version });
+        // A follower answers this by naming its leader, before it gives its status.
+        self.send(cluster, Control::GetClusterPrices);
+        self.send(cluster, Control::GetStatus { id: RequestId(0) });
+        (self.phase, self.due, self.asked_at) = (Phase::Asking, now + timeout, now);
+    }
+
+    pub fn close(&mut self, now: Time, cluster: &mut Cluster) {
+        if self.phase != Phase::Closed {
+            cluster.outputs.push_back(Output::Close(self.server, Port::Peer));
+        }
+        self.closed(now);
+    }
+
+    pub fn closed(&mut self, now: Time) {
+        let pause = if self.misses <= 2 { Duration::ZERO } else { self.pause() };
+        (self.phase, self.due, self.subscribed) = (Phase::Closed, now + pause, false);
+    }
+
+    pub fn advance(&mut self, now: Time, cell: CellId, cluster: &mut Cluster) {
+        match self.phase {
+            Phase::Closed => self.open(now, cell, cluster),
+            Phase::Opening | Phase::Asking => {
+                cluster.server(self.server).stall(now);
+                self.misses = self.misses.saturating_add(1);
+                self.timeouts = self.timeouts.saturating_add(1);
+                self.close(now, cluster);
+            }
+            Phase::Following | Phase::Leading => self.ask(now, ANSWER_TIMEOUT, cluster),
+        }
+    }
+}
+
+pub(super) fn live_leader(now: Time, cell: CellId, cluster: &mut Cluster) -> Option<ServerId> {
+    cluster.leader(cell).filter(|&leader| !cluster.server(leader).is_stalled(now))
+}
