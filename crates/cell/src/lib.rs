@@ -65,7 +65,8 @@
 //!
 //! A write is a log entry (`writing`). Ownership, its condition and the capacity are judged when it
 //! is *applied* (`applying`), because a Release may have landed first. Until then its keys are
-//! `pending`: a follower makes their readers wait. Routers' `copies` of them are revoked first.
+//! `pending`: a follower makes their readers wait. Before it enters the log, it waits for any script's
+//! turn on those keys (`turns`), and until routers and mirrors have given up their `copies` of them.
 //!
 //! # Using it
 //!

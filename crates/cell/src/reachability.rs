@@ -25,7 +25,8 @@ const ISOLATED_INTERVAL: Duration = Duration::from_secs(3);
 /// The same, when some do. Routers that each reach another server would otherwise move the
 /// leadership back and forth. Guessed.
 const ONE_ROUTER_INTERVAL: Duration = Duration::from_secs(30);
-/// An entry that takes this long to be applied explains a router's wait. Derived: as above.
+/// An entry that takes this long to be applied explains a router's wait. Derived: a little less than
+/// a router waits before it complains.
 const SLOW_ENTRY: Duration = ISOLATED_AFTER;
 
 #[derive(Default)]

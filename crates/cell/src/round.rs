@@ -23,7 +23,7 @@ use crate::state::{Command, Step};
 
 /// What a round's waiting may be estimated to cost. A round costs about a dozen visits, but the
 /// estimates are low by half or more, since they rest on a set's first few reads. Measured
-/// (journal/loud-sets.md). The next three are in journal/cheap-moves.md.
+/// (journal/loud-sets.md). The three intervals below are measured in journal/cheap-moves.md.
 const PRICE_VISITS: f32 = 5.0;
 /// A busy log takes a round at most this often, unless it pays its price or shares a write.
 const INTERVAL: Duration = Duration::from_millis(200);
@@ -42,9 +42,9 @@ const ORDERED_WAIT_PER_STEP: Duration = Duration::from_millis(20);
 const CLEANUP_WAIT: Duration = Duration::from_millis(700);
 /// A round that the log refused is offered again after this long. Guessed.
 const REFUSED_WAIT: Duration = Duration::from_millis(5);
-/// A round ends at either size. Derived: applying it then takes about as long as two queries.
+/// A round ends at this size. Derived: applying it then takes about as long as two queries.
 const BYTES_MAX: usize = 64 << 10;
-/// The other size.
+/// It also ends at this many items, for the same reason.
 const ITEMS_MAX: usize = 256;
 
 /// How soon a step is wanted.

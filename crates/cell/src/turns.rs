@@ -21,9 +21,9 @@ use crate::proposal::Requester;
 const RETRY_WAIT: Duration = Duration::from_millis(50);
 /// After this long a write goes ahead regardless. Guessed: a third of a router's deadline.
 const WAIT_MAX: Duration = Duration::from_secs(1);
-/// Beyond these, swaps get no turn and writes don't wait. Guessed.
+/// While there are this many turns, a swap gets none. Guessed.
 const TURNS_MAX: usize = 4096;
-/// The other of those two limits.
+/// While this much is waiting, further writes go ahead at once. Guessed.
 const WAITING_BYTES_MAX: usize = 16 << 20;
 /// What a waiting write takes beside its key and its edit. Guessed.
 const WRITE_OVERHEAD_BYTES: usize = 256;

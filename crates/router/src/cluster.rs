@@ -50,7 +50,7 @@ pub(crate) struct Cluster {
     homes: Vec<Option<CellId>>,
     /// The cells that give mirrors, in the order that all routers share.
     mirror_cells: Vec<CellId>,
-    /// It has the leaders.
+    /// Each cell's leader is kept there, so that siblings learn from each other.
     common: Arc<Common>,
     servers: FxHashMap<ServerId, Server>,
     /// The last result of [`Self::workload`], and until when it is used.

@@ -14,9 +14,11 @@
 //!
 //! 1. a *copy*: a value that it caches under a lease, and that the cell revokes before any write
 //!    (`copies`);
-//! 2. a *hint*: an entry in a cache of locations, which keeps fingerprints as a cuckoo filter does,
+//! 2. in a cluster with many routers, a *mirror*: a server that keeps such copies for all of them
+//!    (`mirror`);
+//! 3. a *hint*: an entry in a cache of locations, which keeps fingerprints as a cuckoo filter does,
 //!    and evicts by CLOCK (`hints`). Each cell's change feed keeps it fresh (`subscriptions`, `relay`);
-//! 3. the home, which owns the item, or redirects to its owner, or says that it is absent.
+//! 4. the home, which owns the item, or redirects to its owner, or says that it is absent.
 //!
 //! If the hints are incomplete, the router samples: it asks one home first, and tries the other
 //! keys at the cell to which that one redirects (`operation::sampling`).
@@ -34,12 +36,14 @@
 //! from left to right (`server`):
 //!
 //! ```text
-//!   (recent failure,  reads outstanding + penalties,  (load + 150)^2 x random(1 to 3))
+//!   (recent failure,  reads outstanding + penalties,  is a spared leader,  (load + 150)^2 x random(1 to 3))
 //! ```
 //!
 //! The load is in thousandths of the server's CPU. The penalties are for another failure domain,
-//! and for outlier latency (`slowness`). A hedged request counts in fan-out, so it is sent only
-//! after twice the slowest recent reply, between 25 and 120 ms (`in_flight`), and within a budget.
+//! for outlier latency (`slowness`), and for this router's own queued writes. A query that asks many
+//! cells spares their leaders, and a leader's load counts for up to half more. A hedged request counts
+//! in fan-out, so it is sent only after twice the slowest recent reply, between 25 and 120 ms
+//! (`in_flight`), and within a budget.
 //!
 //! # An example
 //!
@@ -59,7 +63,8 @@
 //!
 //! # Invariants
 //!
-//! - Only a copy can affect an answer. The map, the hints and the known leaders may all be wrong: a
+//! - Only a copy, its own or a mirror's, can affect an answer.
+//!   The map, the hints and the known leaders may all be wrong: a
 //!   server then refuses or redirects, and the router tries again until the deadline.
 //! - A write is sent at most once, unless it is certain that the first attempt did nothing
 //!   (`operation::batch`).
@@ -76,7 +81,7 @@
 //!
 //! | module | what it does |
 //! |---|---|
-//! | `router` | inputs, timers and bounds |
+//! | `router` | its inputs, its timers and its bounds |
 //! | `operation` | one query, write or page of a scan, from its keys to its results |
 //! | `cluster`, `server`, `in_flight`, `slowness`, `silence` | choosing a replica, and detecting a slow or silent one |
 //! | `overload` | admitting only what can be finished, and a budget for extra requests |

@@ -31,7 +31,7 @@ pub enum Want {
 pub enum Found {
     /// Its latest value.
     Value(Bytes),
-    /// It was read as a string, and is a hash.
+    /// It was read as a string, and is a hash or a set.
     NotAString,
     /// It exists, and this is the value of its projection.
     Projected(Value),

@@ -25,7 +25,7 @@ const SAMPLES_MAX: u8 = 3;
 /// first ones follow hints, which may all be for popular items outside the set. Guessed.
 const GUESSES_MAX: usize = 3;
 /// A step that takes longer is waiting for a cell that is down, which mustn't hold up other keys.
-/// Guessed: the longest delay before a hedge.
+/// Guessed: twice the longest delay before a hedge.
 const STEP_TIMEOUT: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Default)]

@@ -2,6 +2,8 @@
 //!
 //! One dead or paused server needs a few extra requests at once, and the full bucket pays for them.
 //! When everything is late they would only add to the load, and the bucket runs dry.
+//!
+//! Replies refill it as well as time, so it isn't a `huddle_wire::TokenBucket`.
 
 use std::time::Duration;
 

@@ -1,10 +1,10 @@
 //! An adaptive concurrency limit: how many bytes running queries may have asked for.
 //!
 //! Whatever is full, be it this thread, the servers or the network, more queries at once only make
-//! each take longer. So once a *round* the limit is cut if the median query's round trips took longer than the
-//! *target*, and raised otherwise. The median ignores one slow cell that most queries don't need.
-//! As in TCP's slow start, each query that met no queue also raises it at once, so a burst waits
-//! for only a few round trips.
+//! each take longer. So once a *round* the limit is cut if the median query's round trips took
+//! longer than the *target*, and raised otherwise. The median ignores one slow cell that most
+//! queries don't need. As in TCP's slow start, each query that met no queue also raises it at once,
+//! so a burst waits for only a few round trips.
 //!
 //! The target is a little above the *unloaded* latency, so distant servers or slow disks aren't
 //! taken for a queue.
@@ -16,9 +16,10 @@ use huddle_wire::planted::{self, Bug};
 
 /// The queueing that is allowed. Measured (`journal/overload.md`).
 const QUEUE_DELAY: Duration = Duration::from_millis(20);
-/// The unloaded latency is taken to be this at first, and no more than the second unless no
-/// reply has ever been nearly as fast. Guessed; derived: a queue in the network of twice the highest target still lets leases be renewed.
+/// The unloaded latency is taken to be this at first. Guessed.
 const UNLOADED_FIRST: Duration = Duration::from_millis(10);
+/// It rises no higher than this, or than twice the fastest reply ever if that is more. Derived: a
+/// queue in the network of twice the highest target still lets leases be renewed.
 const UNLOADED_MAX: Duration = Duration::from_millis(100);
 /// In a round, it rises by this part of the difference. Guessed.
 const UNLOADED_RISE_DIVISOR: u32 = 8;

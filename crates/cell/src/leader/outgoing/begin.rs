@@ -15,10 +15,10 @@ use crate::leader::Leader;
 use crate::proposal::Requester;
 use crate::state::{ItemKey, Outgoing, State};
 
-/// A move stops growing at either size, because reads wait while one of its steps is applied.
+/// A move stops growing at this many items, because reads wait while one of its steps is applied.
 /// Measured (journal/storms.md).
 pub(in crate::leader) const MOVE_ITEMS_MAX: usize = 128;
-/// The other size. The last item of a move may take it past this.
+/// It also stops at this size. Its last item may take it past this.
 pub(super) const MOVE_BYTES: u64 = 32 << 10;
 /// While some cell is down, moves that need it pile up. At this many, no more begin. Derived: a
 /// move stays open for up to 4 s, and a cell may begin 2,000 a second.
