@@ -852,6 +852,12 @@ Found by seed 2089701 of `--death` at `381c843`, and shown by `a_server_dies_bes
 its seat never campaigned. If the order was never finished, it reopened its replica after 10 s, and then waited for a peer that had died meanwhile. It now withdraws its
 resignation instead, and does so at once if its cell has no leader.
 
+## Pipelined transactions on one key timed out on a healthy cluster
+
+Found by review, and shown by `a_long_pipeline_of_transactions_on_one_key_is_never_refused_for_waiting`. Since a transaction can be undone, each was a write of its own, and
+waited for the sync of the one before. All shared one deadline, so of 1,000 on a wide set, 842 got `UNAVAILABLE`. On a disk with syncs of 5 ms, a counter would do the same. In 0.3 they were one write.
+They are one write again, and are sent one by one only if that is undone or finds no room. Each further write then has its own deadline.
+
 ## Open
 
 **In a surge of five times its capacity, a simulated cluster can answer just under the 80% that the check demands.** Seed 1092840 answers 79%, and seed 2064720 with `--death` just under 80%.

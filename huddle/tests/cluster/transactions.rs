@@ -161,3 +161,38 @@ fn nobody_sees_a_key_in_the_middle_of_a_transaction() {
     });
     Talk::open(cluster.address()).script("GET a -> $3 800");
 }
+
+#[test]
+fn a_long_pipeline_of_transactions_on_one_key_is_never_refused_for_waiting() {
+    let cluster = TestCluster::start(3);
+    let mut talk = Talk::open(cluster.address());
+    // Each write to so wide a set is slow.
+    let members: Vec<_> = (0..100_000).collect();
+    redis::cmd("SADD").arg("seen").arg(members).exec(&mut cluster.redis()).unwrap();
+    let add = |number| {
+        format!(
+            "MULTI -> +OK \n SADD seen x{number} -> +QUEUED \n EXPIRE seen 999 -> +QUEUED \n \
+             EXEC -> *2 :1 :1 \n"
+        )
+    };
+    talk.script(&String::from_iter((0..1000).map(add)));
+    talk.script("SCARD seen -> :101000");
+}
+
+#[test]
+fn a_transaction_that_is_undone_takes_none_of_its_neighbours_in_a_pipeline_with_it() {
+    let cluster = TestCluster::start(3);
+    let transaction = |second: &str, reply: &str| {
+        format!("MULTI -> +OK \n INCR n -> +QUEUED \n {second} -> +QUEUED \n EXEC -> {reply} \n")
+    };
+    let pipeline = [
+        "INCR n -> :1 \n".into(),
+        transaction("INCR n", "*2 :2 :3"),
+        transaction("SETRANGE n 2000000 x", "-FULL n (ERR string exceeds..."),
+        "SETRANGE n 2000000 x -> -ERR string exceeds... \n INCR n -> :4 \n".into(),
+        transaction("HSET n a b", "*2 :5 -WRONGTYPE..."),
+        "DEL n -> :1 \n".into(),
+        transaction("GET n", "*2 :1 $1 1"),
+    ];
+    Talk::open(cluster.address()).script(&pipeline.concat());
+}

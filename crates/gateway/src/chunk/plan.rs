@@ -62,6 +62,16 @@ pub struct Run {
     /// Whether these are several commands of one transaction. No other command joins them, since
     /// they may be undone together.
     pub is_transaction: bool,
+    pub size: RunSize,
+    /// Whether an earlier run of its phase has the same key.
+    pub has_predecessor: bool,
+    /// The position of the next such run.
+    pub successor: Option<usize>,
+}
+
+/// What limits the operations that are joined into one write.
+#[derive(Clone, Copy, Debug)]
+pub struct RunSize {
     bytes: usize,
     yielding_writes: usize,
 }
@@ -309,26 +319,44 @@ impl<'a> Planner<'a> {
     }
 
     fn add_run(&mut self, phase: usize, key: &'a Bytes, operations: Vec<Operation>) -> Source {
-        let bytes = operations.iter().map(Operation::size_bytes).sum();
-        let yielding_writes = operations.iter().filter(|it| yields_string(it)).count();
-        let is_transaction = operations.len() > 1;
+        let (size, is_transaction) = (RunSize::of(&operations), operations.len() > 1);
         let runs = &mut self.plan.phases[phase].runs;
+        let (position, mut has_predecessor) = (runs.len(), false);
         if let Some(&source @ Source::Run { phase: last_phase, index }) = self.latest.get(key)
             && last_phase == phase
-            && !(is_transaction || runs[index].is_transaction)
-            && runs[index].bytes + bytes <= WRITE_BYTES_MAX
-            && runs[index].yielding_writes + yielding_writes <= YIELDING_WRITES_PER_RUN_MAX
         {
-            let run = &mut runs[index];
-            run.operations.extend(operations);
-            run.bytes += bytes;
-            run.yielding_writes += yielding_writes;
-            return source;
+            let last = &mut runs[index];
+            if let Some(joined) = last.size.joined(size)
+                && !(is_transaction || last.is_transaction)
+            {
+                last.operations.extend(operations);
+                last.size = joined;
+                return source;
+            }
+            (last.successor, has_predecessor) = (Some(position), true);
         }
-        let source = Source::Run { phase, index: runs.len() };
-        runs.push(Run { key: key.clone(), operations, is_transaction, bytes, yielding_writes });
+        let (source, successor) = (Source::Run { phase, index: position }, None);
         self.latest.insert(key, source);
+        let key = key.clone();
+        runs.push(Run { key, operations, is_transaction, size, has_predecessor, successor });
         source
+    }
+}
+
+impl RunSize {
+    fn of(operations: &[Operation]) -> Self {
+        Self {
+            bytes: operations.iter().map(Operation::size_bytes).sum(),
+            yielding_writes: operations.iter().filter(|it| yields_string(it)).count(),
+        }
+    }
+
+    /// The size of both together, if one write may be that large.
+    pub fn joined(self, other: Self) -> Option<Self> {
+        let bytes = self.bytes + other.bytes;
+        let yielding_writes = self.yielding_writes + other.yielding_writes;
+        (bytes <= WRITE_BYTES_MAX && yielding_writes <= YIELDING_WRITES_PER_RUN_MAX)
+            .then_some(Self { bytes, yielding_writes })
     }
 }
 

@@ -1,7 +1,11 @@
-//! Sending one phase's writes, as one batch.
+//! Sending one phase's writes. That is one batch, unless a key has more runs than fit in one write.
+//!
+//! A key's consecutive runs are sent as one *group*, so that a thousand transactions wait for one
+//! sync and not for a thousand. If the cell undoes a group or has no room for it, nothing has
+//! changed, and its runs are sent again one by one. Each batch has a deadline of its own.
 //!
 //! Invariants: only a write that is saved yields values, and only one that can never be applied is
-//! called unavailable.
+//! called unavailable. A run is sent only once the cell has judged the earlier ones on its key.
 
 use std::time::Instant;
 
@@ -14,18 +18,27 @@ use super::plan::Run;
 use crate::failure::Failure;
 use crate::gateway::Worker;
 
-/// What became of a batch.
+/// What became of a phase's writes.
 #[derive(Default)]
 pub struct Outcomes {
     /// For each run, the values that no command has taken yet.
     pub runs: Vec<Result<std::vec::IntoIter<Value>, Failure>>,
-    /// Why it failed as a whole.
+    /// Why a batch failed as a whole.
     pub error: Option<Error>,
     /// The transactions that were undone: each one's position among the runs, and the limit it passed.
     pub undone: FxHashMap<usize, ItemError>,
 }
 
-pub async fn send(worker: &Worker, client: &Result<Client, Error>, runs: Vec<Run>) -> Outcomes {
+/// Consecutive runs of one key, which are sent as one write.
+#[derive(Clone, Copy)]
+struct Group {
+    first: usize,
+    count: usize,
+    /// False once a group on this key has had to be taken apart.
+    may_join: bool,
+}
+
+pub async fn send(worker: &Worker, client: &Result<Client, Error>, mut runs: Vec<Run>) -> Outcomes {
     if runs.is_empty() {
         return Outcomes::default();
     }
@@ -36,41 +49,80 @@ pub async fn send(worker: &Worker, client: &Result<Client, Error>, runs: Vec<Run
         }
         _ => false,
     };
-    let changes: Vec<_> = runs.into_iter().map(|run| change(run, can_undo)).collect();
-    let forms: Vec<_> = changes.iter().map(|change| Form::of(&change.edit)).collect();
-    let started = Instant::now();
+    let unsent = vec![Err(Failure::Unavailable); runs.len()];
+    let mut outcomes = Outcomes { runs: unsent, ..Outcomes::default() };
+    let firsts = (0..runs.len()).filter(|&position| !runs[position].has_predecessor);
+    let mut groups: Vec<_> = firsts.map(|first| Group::starting_at(first, true, &runs)).collect();
+    while !groups.is_empty() {
+        let changes: Vec<_> = groups.iter().map(|it| it.change(&mut runs, can_undo)).collect();
+        let forms: Vec<_> = changes.iter().map(|change| Form::of(&change.edit)).collect();
+        let written = write_batch(worker, client, changes, &mut outcomes.error).await;
+        let record = |(group, (written, form))| outcomes.record(group, written, form, &runs);
+        groups =
+            groups.into_iter().zip(written.into_iter().zip(forms)).filter_map(record).collect();
+    }
+    outcomes
+}
+
+/// Sets `failure` if the batch fails as a whole.
+async fn write_batch(
+    worker: &Worker,
+    client: &Result<Client, Error>,
+    changes: Vec<Change>,
+    failure: &mut Option<Error>,
+) -> Vec<Written> {
+    let (count, started) = (changes.len(), Instant::now());
     let written = async { client.as_ref().map_err(Error::clone)?.write_each(changes).await }.await;
     worker.observe_write(started.elapsed());
-    match written {
-        Ok(written) => {
-            let mut outcomes = Outcomes::default();
-            written.into_iter().zip(forms).for_each(|(written, form)| outcomes.push(written, form));
-            outcomes
-        }
-        Err(error) => {
-            let nothing_was_sent = matches!(error, Error::Rejected(_) | Error::Unavailable(_));
-            let failure = if nothing_was_sent { Failure::Unavailable } else { Failure::Unknown };
-            let runs = vec![Err(failure); forms.len()];
-            Outcomes { runs, error: Some(error), ..Outcomes::default() }
+    written.unwrap_or_else(|error| {
+        let nothing_was_sent = matches!(error, Error::Rejected(_) | Error::Unavailable(_));
+        *failure = Some(error);
+        vec![if nothing_was_sent { Written::NotApplied } else { Written::Unknown }; count]
+    })
+}
+
+impl Group {
+    /// Takes as many runs as fit in one write.
+    fn starting_at(first: usize, may_join: bool, runs: &[Run]) -> Self {
+        let mut size = runs[first].size;
+        let fits = |&at: &usize| size.joined(runs[at].size).map(|joined| size = joined).is_some();
+        let joined =
+            if may_join { same_key(first, runs).skip(1).take_while(fits).count() } else { 0 };
+        Self { first, count: 1 + joined, may_join }
+    }
+
+    fn positions(self, runs: &[Run]) -> impl Iterator<Item = usize> {
+        same_key(self.first, runs).take(self.count)
+    }
+
+    /// A run that goes alone gives up its operations, since it is never sent again.
+    fn change(self, runs: &mut [Run], can_undo: bool) -> Change {
+        let is_transaction = can_undo && self.positions(runs).any(|at| runs[at].is_transaction);
+        let operations = match self.count {
+            1 => std::mem::take(&mut runs[self.first].operations),
+            _ => self.positions(runs).flat_map(|at| &runs[at].operations).cloned().collect(),
+        };
+        let key = runs[self.first].key.clone();
+        // A plain `SET` or `DEL` is sent in the form that a cell applies without running operations.
+        match &operations[..] {
+            [Operation::Delete] => Change::delete(key),
+            [
+                Operation::Set {
+                    value,
+                    condition: Condition::Always,
+                    expiry: Expiry::Never,
+                    get: false,
+                },
+            ] => Change::set(key, value.clone()),
+            _ if is_transaction => Change { key, edit: Edit::Transaction(operations) },
+            _ => Change::run(key, operations),
         }
     }
 }
 
-/// A plain `SET` or `DEL` is sent in the form that a cell applies without running operations.
-fn change(Run { key, operations, is_transaction, .. }: Run, can_undo: bool) -> Change {
-    match &operations[..] {
-        [Operation::Delete] => Change::delete(key),
-        [
-            Operation::Set {
-                value,
-                condition: Condition::Always,
-                expiry: Expiry::Never,
-                get: false,
-            },
-        ] => Change::set(key, value.clone()),
-        _ if is_transaction && can_undo => Change { key, edit: Edit::Transaction(operations) },
-        _ => Change::run(key, operations),
-    }
+/// The positions of a run and of all the later ones on its key.
+fn same_key(first: usize, runs: &[Run]) -> impl Iterator<Item = usize> {
+    std::iter::successors(Some(first), |&position| runs[position].successor)
 }
 
 /// What must be remembered of an edit, to understand its outcome.
@@ -92,14 +144,34 @@ impl Form {
 }
 
 impl Outcomes {
-    fn push(&mut self, written: Written, form: Form) {
-        if let (Written::Ran(values), Form::Transaction) = (&written, form)
-            && let Some(limit) = ItemError::undoing(values)
-        {
-            self.undone.insert(self.runs.len(), limit);
-            return self.runs.push(Err(Failure::Full));
+    /// Notes what became of a group, and returns the one to send next on its key.
+    fn record(
+        &mut self,
+        group: Group,
+        written: Written,
+        form: Form,
+        runs: &[Run],
+    ) -> Option<Group> {
+        let limit = match (&written, form) {
+            (Written::Ran(values), Form::Transaction) => ItemError::undoing(values),
+            _ => None,
+        };
+        let result = limit.map_or(outcome(written, form == Form::Delete), |_| Err(Failure::Full));
+        let is_judged = matches!(result, Ok(_) | Err(Failure::Full));
+        match result {
+            result if group.count == 1 => {
+                self.undone.extend(limit.map(|limit| (group.first, limit)));
+                self.runs[group.first] = result;
+            }
+            Ok(mut values) => group.positions(runs).for_each(|position| {
+                let own = Vec::from_iter(values.by_ref().take(runs[position].operations.len()));
+                self.runs[position] = Ok(own.into_iter());
+            }),
+            Err(Failure::Full) => return Some(Group::starting_at(group.first, false, runs)),
+            Err(failure) => group.positions(runs).for_each(|at| self.runs[at] = Err(failure)),
         }
-        self.runs.push(outcome(written, form == Form::Delete));
+        let next = same_key(group.first, runs).nth(group.count).filter(|_| is_judged)?;
+        Some(Group::starting_at(next, group.may_join, runs))
     }
 }
 
