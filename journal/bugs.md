@@ -858,6 +858,11 @@ Found by review, and shown by `a_long_pipeline_of_transactions_on_one_key_is_nev
 waited for the sync of the one before. All shared one deadline, so of 1,000 on a wide set, 842 got `UNAVAILABLE`. On a disk with syncs of 5 ms, a counter would do the same. In 0.3 they were one write.
 They are one write again, and are sent one by one only if that is undone or finds no room. Each further write then has its own deadline.
 
+## Scripts' items were outside every budget
+
+Found by review, and shown by `the_items_that_scripts_read_and_make_stay_within_the_budget`. A script kept its item while it waited for a runner, and a connection may have 32 waiting.
+So 50 connections that read items of 1 MB took a gateway to 1.6 GB. Items now share the room of scripts' replies.
+
 ## Open
 
 **In a surge of five times its capacity, a simulated cluster can answer just under the 80% that the check demands.** Seed 1092840 answers 79%, and seed 2064720 with `--death` just under 80%.

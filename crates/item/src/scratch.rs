@@ -36,6 +36,11 @@ impl Scratch {
         self.wall_time
     }
 
+    /// The item as it is stored, for a caller that accounts for memory. It must not change the bytes.
+    pub fn stored_mut(&mut self) -> Option<&mut Bytes> {
+        self.stored.as_mut()
+    }
+
     /// What to run more operations on.
     pub fn draft(&self) -> Draft<'_> {
         let mut draft = Draft::new(self.stored.as_deref().map(Stored::parse), self.wall_time);

@@ -289,3 +289,33 @@ fn scripts_whose_replies_find_no_room_are_refused_and_change_nothing() {
     }
     assert!(talk.ask(&format!("EVAL \"{script}\" 1 later")).starts_with("$6000000 "));
 }
+
+#[test]
+fn the_items_that_scripts_read_and_make_stay_within_the_budget() {
+    let cluster = TestCluster::start_with(3, |options, _| {
+        options
+            .gateway_args
+            .extend(["--buffer-bytes=16000000".into(), "--deadline-ms=100000".into()]);
+    });
+    let mut talk = Talk::open(cluster.address());
+    (0..320).for_each(|key| talk.script(&format!("SETRANGE {key} 999999 x -> :1000000")));
+    // It is slow, so that most scripts wait for a runner with their item in hand.
+    let script = "for _ = 1, 3e6 do end return redis.call('APPEND', KEYS[1], 'y')";
+    let keys: Vec<_> = (0..320).collect();
+    let begin = |keys: &[u32]| {
+        let mut talk = Talk::open(cluster.address());
+        talk.send(String::from_iter(
+            keys.iter().map(|key| format!("EVAL \"{script}\" 1 {key}\r\n")),
+        ));
+        talk
+    };
+    let mut clients: Vec<_> = keys.chunks(32).map(begin).collect();
+    for key in keys {
+        let reply = clients[key as usize / 32].reply();
+        let has_run = reply == ":1000001";
+        assert!(has_run || reply.starts_with("-UNAVAILABLE"), "{reply}");
+        talk.script(&format!("STRLEN {key} -> :100000{}", u8::from(has_run)));
+    }
+    assert!(peak_bytes(&cluster) < 200 * MEBIBYTE, "{} MiB", peak_bytes(&cluster) / MEBIBYTE);
+    talk.script(&format!("EVAL \"{script}\" 1 later -> :1"));
+}

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `cache` | scripts by their SHA-1 |
 //! | `turns` | each key's queue, and the loop of read, run and swap |
-//! | `reply_room` | the limit on replies that are on their way |
+//! | `room` | the limit on the items and replies that scripts keep |
 //! | `runners` | the child processes that run Lua, and the messages to them |
 //! | `runner` | one such process: its limits on time and on what it may open |
 //! | `lua`, `calls`, `cjson` | the sandbox, `redis.call`, and JSON |
@@ -19,7 +19,7 @@ mod cache;
 mod calls;
 mod cjson;
 mod lua;
-mod reply_room;
+mod room;
 mod runner;
 mod runners;
 #[cfg(test)]
@@ -30,6 +30,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 use huddle_client::{Database, Rejected};
+use huddle_item::Scratch;
 use huddle_wire::limits::KEY_BYTES_MAX;
 use tokio::time::Instant;
 
@@ -41,7 +42,7 @@ use crate::queue::Queue;
 use crate::resp::{Outbox, Protocol, Reply, Words};
 use crate::step::{Step, Task};
 use cache::{Cache, Origin};
-use reply_room::ReplyRoom;
+use room::Room;
 pub use runner::serve_scripts;
 use runners::{Ending, Runners, Script, Work};
 use turns::Turns;
@@ -54,14 +55,14 @@ const TEXT_BYTES_MAX: usize = 1 << 20;
 const ARGUMENTS_BYTES_MAX: usize = 8 << 20;
 
 const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
-const NO_ROOM: &str = "UNAVAILABLE (the gateway has no room for the script's reply just now)";
+const NO_ROOM: &str = "the gateway has no room for the script's item or reply just now";
 
 /// What a gateway's threads share.
 pub struct Scripts {
     cache: Mutex<Cache>,
     turns: Turns,
     runners: Runners,
-    reply_room: ReplyRoom,
+    room: Room,
 }
 
 /// How a command names its script.
@@ -208,9 +209,9 @@ fn write(reply: Result<Bytes, Refusal>, outbox: &mut Outbox) {
 }
 
 impl Scripts {
-    pub fn new(reply_bytes_max: usize) -> Self {
+    pub fn new(room_bytes: usize) -> Self {
         let (cache, turns, runners) = Default::default();
-        Self { cache, turns, runners, reply_room: ReplyRoom::new(reply_bytes_max) }
+        Self { cache, turns, runners, room: Room::new(room_bytes) }
     }
 
     async fn run(
@@ -220,10 +221,13 @@ impl Scripts {
         deadline: Instant,
     ) -> Ending {
         match self.runners.run(&Work::Run(script.clone(), item), deadline).await {
-            Ending::Replied { reply, changed } => match self.reply_room.admit(reply) {
-                Some(reply) => Ending::Replied { reply, changed },
-                None => Ending::Stopped(NO_ROOM.into()),
-            },
+            Ending::Replied { mut reply, mut changed } => {
+                let item = changed.as_mut().and_then(Scratch::stored_mut);
+                match item.is_none_or(|it| self.room.admit(it)) && self.room.admit(&mut reply) {
+                    true => Ending::Replied { reply, changed },
+                    false => Ending::Stopped(format!("UNAVAILABLE ({NO_ROOM})")),
+                }
+            }
             invalid @ Ending::Invalid(_) => {
                 lock(&self.cache).remove(&script.digest);
                 invalid

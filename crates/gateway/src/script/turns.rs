@@ -20,7 +20,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::runners::{Ending, Item, Script};
-use super::{calls, lock};
+use super::{NO_ROOM, calls, lock};
 use crate::command::Refusal;
 use crate::failure::Failure;
 use crate::gateway::Worker;
@@ -109,6 +109,10 @@ impl Drain {
         };
         let mut has_failed = false;
         loop {
+            let room = &self.worker.gateway.scripts.room;
+            if !snapshot.stored.as_mut().is_none_or(|item| room.admit(item)) {
+                return self.fail_unread(batch, &Trouble::unavailable(NO_ROOM));
+            }
             let (tentative, scratch) = self.run_all(batch, &snapshot).await;
             let Some(swap) = scratch.into_swap(&snapshot) else {
                 tentative.into_iter().for_each(|it| it.job.end(Ok(it.reply)));
