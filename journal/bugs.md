@@ -862,7 +862,22 @@ They are one write again, and are sent one by one only if that is undone or find
 
 Found by review, and shown by `the_items_that_scripts_read_and_make_stay_within_the_budget`. A script kept its item while it waited for a runner, and a connection may have 32 waiting.
 So 50 connections that read items of 1 MB took a gateway to 1.6 GB. Items now share the room of scripts' replies.
+## Repeated random members took a gigabyte
+
+Found by review, and shown by `a_reply_of_repeated_random_members_is_refused_beyond_the_usual_limit`. `SRANDMEMBER` or `HRANDFIELD` with a negative count could make a reply of 32 MiB, and a
+list as large beside it, before anything was charged. Such a reply is now written as it is drawn, and refused beyond 8 MiB. That limit is ours, so it now also stops a script, which changes nothing.
 
 ## Open
 
 **In a surge of five times its capacity, a simulated cluster can answer just under the 80% that the check demands.** Seed 1092840 answers 79%, and seed 2064720 with `--death` just under 80%.
+Both have two routers, of which one can keep almost no hints, so that its queries cost more requests. No work is wasted: the busiest servers are full throughout, and each router's
+cost stays as it was. But the dear router gets more of them in the surge than in the closed loop that measured the capacity. At `bdc983b`, counted from `--trace`:
+
+| seed | requests for each query, cheap and dear router | queries a second, in the closed loop | in the surge |
+|---|---|---|---|
+| 1092840 | 2.0 and 3.0 | 320 and 198 | 85 and 322 |
+| 2064720 | 10 and 24 | 119 and 43 | 52 and 77 |
+
+Each router sets its own limit, and nothing shares full servers among routers by what their queries cost. We have changed neither that nor the check.
+
+    cargo run --profile checked -p huddle-fault-sim -- --first 1092840 --seeds 1 --trace

@@ -381,8 +381,8 @@ transaction and watch, while leaders were paused, a cell was drained and clients
 `INFO` or the gateway's log. Sets survived a backup, a restore and an import, and each mixture of 0.3's and 0.4's gateways, clusters and tools either worked or failed with an error.
 Overload refusals beside transactions, and scripts on copied or mirrored keys, it only read.
 
-Three things are left. While an upgrade from 0.3 is under way, a command on a set makes the reads or writes that are pipelined with it `UNAVAILABLE` too. `SRANDMEMBER` with a large negative count
-builds its reply before it is charged: 100 such connections took a gateway to 1 GB at its peak. And Lua 5.1 is old C in a child process with few limits, which may hold more faults like that of `unpack`:
+Three things were left. While an upgrade from 0.3 is under way, a command on a set makes the reads or writes that are pipelined with it `UNAVAILABLE` too. `SRANDMEMBER` with a large negative count
+built its reply before it was charged: 100 such connections took a gateway to 1 GB at its peak. That is [now bounded](bugs.md#repeated-random-members-took-a-gigabyte). And Lua 5.1 is old C in a child process with few limits, which may hold more faults like that of `unpack`:
 run a gateway as an unprivileged user.
 
 It also ran the independent audit's short run: all 15 controls passed, and all 15 planted cases broke the promise named. That doesn't replace `huddle audit`, which alone asks every server

@@ -7,15 +7,19 @@ use std::hash::{BuildHasher, RandomState};
 
 use bytes::{Buf, Bytes};
 use huddle_client::{Kind, Value, glob_matches};
+use huddle_wire::limits::RESULTS_BYTES_MAX;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
 use crate::resp::{Outbox, Protocol, Reply};
 
-/// The reply to an `HRANDFIELD` that may repeat fields can be far larger than the hash. It is refused
-/// if it would take the connection's unsent replies beyond this. Guessed.
-const RANDOM_FIELDS_BYTES_MAX: usize = 32 << 20;
+/// The error for an `HRANDFIELD` or `SRANDMEMBER` that would repeat too much. Redis has no such limit.
+pub const TOO_MANY_REPEATS: &str = "ERR value is out of range: the reply would be too large";
+/// What an entry of a reply takes beside its bytes. Derived: its length and line endings, rounded up.
+const ENTRY_OVERHEAD_BYTES: usize = 16;
+/// A reply may always be this much larger than the item that it repeats. Guessed.
+const SMALL_REPLY_BYTES: usize = 1 << 10;
 
 /// The form of a reply. The first six are for commands of many keys.
 #[derive(Debug, PartialEq)]
@@ -209,22 +213,38 @@ fn write_random_fields(
     let mut random = SmallRng::seed_from_u64(RandomState::new().hash_one(0));
     let mut fields: Vec<_> = entries.chunks_exact(1 + usize::from(with_values)).collect();
     match count {
-        None => return outbox.value(fields.choose(&mut random).and_then(|field| field[0].clone())),
+        None => outbox.value(fields.choose(&mut random).and_then(|field| field[0].clone())),
         Some(count) if count < 0 && !fields.is_empty() => {
-            let bytes =
-                |field: &&[Option<Bytes>]| field.iter().flatten().map(|it| it.len() + 16).sum();
-            let largest_bytes: usize = fields.iter().map(bytes).max().unwrap_or(1);
-            let room_bytes = RANDOM_FIELDS_BYTES_MAX.saturating_sub(outbox.remaining());
-            if count.unsigned_abs() > (room_bytes / largest_bytes) as u64 {
-                return outbox.error("ERR value is out of range: the reply would be too large");
+            if count.unsigned_abs() > repeats_max(&fields, outbox.remaining()) as u64 {
+                return outbox.error(TOO_MANY_REPEATS);
             }
-            fields = (count..0).map(|_| fields[random.random_range(..fields.len())]).collect();
+            let draw = |_| fields[random.random_range(..fields.len())];
+            write_fields((0..count.unsigned_abs() as usize).map(draw), with_values, outbox);
         }
         Some(count) => {
             fields.shuffle(&mut random);
             fields.truncate(count.try_into().unwrap_or(0));
+            write_fields(fields.into_iter(), with_values, outbox);
         }
     }
+}
+
+/// How many fields a reply may draw. A few bytes of command can ask for a large reply, and a whole
+/// chunk is answered before it is charged. So behind many unsent replies, only a small one is made.
+fn repeats_max(fields: &[&[Option<Bytes>]], unsent_bytes: usize) -> usize {
+    let bytes = |field: &&[Option<Bytes>]| -> usize {
+        field.iter().flatten().map(|entry| entry.len() + ENTRY_OVERHEAD_BYTES).sum()
+    };
+    let small_bytes = SMALL_REPLY_BYTES + fields.iter().map(bytes).sum::<usize>();
+    let room_bytes = (2 * RESULTS_BYTES_MAX).saturating_sub(unsent_bytes).max(small_bytes);
+    room_bytes.min(RESULTS_BYTES_MAX) / fields.iter().map(bytes).fold(1, usize::max)
+}
+
+fn write_fields<'a>(
+    fields: impl ExactSizeIterator<Item = &'a [Option<Bytes>]>,
+    with_values: bool,
+    outbox: &mut Outbox,
+) {
     let is_nested = with_values && outbox.protocol == Protocol::Resp3;
     outbox.array(if with_values && !is_nested { 2 * fields.len() } else { fields.len() });
     for field in fields {

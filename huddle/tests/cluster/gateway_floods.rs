@@ -100,6 +100,28 @@ fn a_client_that_doesnt_read_is_made_to_wait_and_loses_nothing() {
 }
 
 #[test]
+fn a_reply_of_repeated_random_members_is_refused_beyond_the_usual_limit() {
+    let cluster = start("--buffer-bytes=16000000");
+    let mut talk = Talk::open(cluster.address());
+    talk.script("SADD set a -> :1 \n HSET hash a b -> :1");
+    let too_large = "-ERR value is out of range: the reply would be too large";
+    for command in ["SRANDMEMBER set -1900000", "HRANDFIELD hash -900000 WITHVALUES"] {
+        assert!(talk.ask(command) == too_large, "{command} was answered");
+    }
+    talk.script("SRANDMEMBER set -2 -> *2 $1 a $1 a");
+
+    let ask_and_never_read = |_| {
+        let mut socket = TcpStream::connect(cluster.address()).unwrap();
+        let _it_may_hang_up = socket.write_all(&b"SRANDMEMBER set -490000\r\n".repeat(20));
+        socket
+    };
+    let _greedy: Vec<_> = (0..30).map(ask_and_never_read).collect();
+    wait_until("some are closed", || metric(&cluster, "huddle_connections_refused_total") >= 10);
+    assert_serves(&cluster);
+    assert!(peak_bytes(&cluster) < 150 * MEBIBYTE);
+}
+
+#[test]
 fn small_commands_with_large_replies_stay_within_bounds() {
     let cluster = TestCluster::start(3);
     redis::cmd("SET").arg("large").arg(vec![b'v'; MEBIBYTE]).exec(&mut cluster.redis()).unwrap();

@@ -16,6 +16,7 @@ use typed_arena::Arena;
 use super::runners::{Ending, Item};
 use crate::command::words::echoed;
 use crate::command::{self, Action, Refusal, Spec};
+use crate::reply_format::TOO_MANY_REPEATS;
 use crate::resp::{Outbox, Reply, Words};
 use crate::step::Access;
 
@@ -129,6 +130,9 @@ impl<'a> Calls<'a> {
         }
         let mut reply = outbox.copy_to_bytes(outbox.remaining());
         match &reply[..] {
+            [b'-', error @ .., _, _] if error == TOO_MANY_REPEATS.as_bytes() => {
+                Ok(Err(self.stop(TOO_MANY_REPEATS.into())))
+            }
             [b'-', error @ .., _, _] => Ok(Err(String::from_utf8_lossy(error).into())),
             _ => take_reply(lua, &mut reply).map(Ok),
         }

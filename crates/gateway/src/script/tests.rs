@@ -73,6 +73,7 @@ fn a_script_that_passes_one_of_our_limits_changes_nothing_even_if_it_catches_the
         "pcall(redis.pcall, 'DEL', 'k', 'other')",
         "pcall(redis.call, 'SETRANGE', 'k', 2000000, 'x')",
         "pcall(redis.call, 'FLUSHALL')",
+        "redis.call('DEL', 'k') redis.call('SADD', 'k', 1) pcall(redis.call, 'SRANDMEMBER', 'k', -1e7)",
         "pcall(redis.call, 'SELECT', 1)",
         "pcall(redis.call, 'HUDDLE.LOCATE', 'k')",
         "redis.call('LPUSH', 'k', 1)",
