@@ -866,6 +866,11 @@ So 50 connections that read items of 1 MB took a gateway to 1.6 GB. Items now sh
 
 Found by review, and shown by `a_reply_of_repeated_random_members_is_refused_beyond_the_usual_limit`. `SRANDMEMBER` or `HRANDFIELD` with a negative count could make a reply of 32 MiB, and a
 list as large beside it, before anything was charged. Such a reply is now written as it is drawn, and refused beyond 8 MiB. That limit is ours, so it now also stops a script, which changes nothing.
+## A drained cell was removed with its items
+
+Found by review, and shown by `a_draining_cell_keeps_what_a_recovery_gives_it_though_the_coordinator_is_rebuilt_meanwhile`. It was there in 0.3. A recovery had assigned a lost cell's slots to
+an empty cell, which was being drained. The coordinator was rebuilt just then, and so took that drain for final. The cell sealed itself, then became the slots' home, and took writes.
+Once it had handed the slots on, it was removed, and **its disks were deleted with those writes**. A cell no longer seals itself during a recovery, and is removed only if it is empty.
 
 ## Open
 

@@ -119,7 +119,8 @@ pub(crate) fn follow(draft: &mut Draft<'_>, report: &Report) {
     // Until the map knows its slots' new homes, routers still need this cell's redirects.
     let is_home = map.homes.runs().any(|(_, home)| home == cell);
     let is_host = map.coordinator.servers.iter().any(|&host| map.cell_of(host) == Some(cell));
-    if report.drained && !is_home && !is_host {
+    // A leader of 0.3 may have sealed its cell before a recovery gave it slots, and so items.
+    if report.drained && is_empty && !is_home && !is_host {
         probe::hit("coordinator: removed a drained cell");
         draft.to_mut().remove_cell(cell, report.peak_bytes);
     } else if is_empty && !is_host && !draft.final_drains.contains(&cell) {

@@ -104,8 +104,11 @@ impl Leader {
             let kept = self.in_flight.count() as u64;
             Some(Command::ReturnPermits { granted_total: self.granted_total, kept })
         } else {
-            // Sealing can't be undone, so it waits until the drain can no longer be cancelled.
-            let is_drained = self.homing.drain.may_seal && context.state.is_empty();
+            // Sealing can't be undone, so it waits until the drain can no longer be cancelled, and
+            // until no recovery may yet give the cell slots.
+            let is_drained = self.homing.drain.may_seal
+                && context.state.is_empty()
+                && !totals.recovery.is_under_way();
             (is_drained && totals.phase == Phase::Founded).then_some(Command::Seal)
         }
     }

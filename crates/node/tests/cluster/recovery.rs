@@ -440,3 +440,31 @@ fn servers_that_were_started_empty_before_a_write_off_become_spares() {
     shop.run(seconds(2));
     order(&mut shop, Order::AddCell).unwrap();
 }
+
+#[test]
+fn a_draining_cell_keeps_what_a_recovery_gives_it_though_the_coordinator_is_rebuilt_meanwhile() {
+    let mut shop = Shop::open(12, 9);
+    let (lost, added) = (CellId(2), CellId(3));
+    // Paused, the new cell gets no slots until the recovery gives it some.
+    shop.order(Order::PauseMoves(true)).unwrap();
+    shop.order(Order::AddCell).unwrap();
+    shop.trade_for(seconds(3));
+    lose(&mut shop, lost);
+    shop.run(seconds(11));
+    order(&mut shop, Order::WriteOffCell(lost)).unwrap();
+    shop.wait_until("homes are given", |it| it.map().losses.step == Some(RecoveryStep::Announce));
+    order(&mut shop, Order::DrainCell(added)).unwrap();
+    (0..3).for_each(|server| shop.kill(server));
+    for server in 0..3 {
+        shop.servers[server as usize].folder.borrow_mut().disks.remove(&Group::Coordinator);
+        shop.start(server);
+    }
+    shop.run(seconds(11));
+    rebuild_coordinator(&mut shop, [3, 4, 5]).unwrap();
+    shop.wait_until("it has recovered", |it| it.map().losses.step.is_none());
+    shop.write(ITEMS);
+
+    order(&mut shop, Order::PauseMoves(false)).unwrap();
+    shop.wait_until("the cell is gone", |it| it.map().seats(Group::Cell(added)).is_none());
+    shop.read(ITEMS);
+}
