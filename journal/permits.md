@@ -28,7 +28,7 @@ batching. So at most 96.8% of the budget can be used. A cell that is down keeps 
 held until it is back. A lower budget [waits for the permits that are out](lowering-limits.md).
 
 `cargo test --release -p huddle-coordinator --test scenarios -- --include-ignored --nocapture`, at
-`caff6b7`, in virtual time:
+`caff6b7`, in virtual time (the runs with 1,000 servers are now `cargo run --release -p huddle-coordinator --example thousand`):
 
 | script | result |
 |---|---|

@@ -178,21 +178,3 @@ fn a_quiet_cluster_logs_nothing() {
     world.run(seconds(120));
     assert_eq!(world.log_length(), length);
 }
-
-/// Counts the coordinator's logic on all three replicas, without sockets or disks.
-#[test]
-#[ignore = "a measurement: see journal/permits.md"]
-fn cost_at_a_thousand_servers() {
-    let mut world = World::founded(1000, 1000, 3_000_000);
-    for wants in [0, 30] {
-        (0..333).for_each(|cell| world.cell(cell).wants = wants);
-        let (busy, length, moved) = (world.busy, world.log_length(), world.moved());
-        world.run(seconds(120));
-        println!(
-            "each cell wants {wants}: {:.2}% of a core, {:.1} entries and {} moves a second",
-            (world.busy - busy).as_secs_f64() / 1.2,
-            (world.log_length() - length) as f64 / 120.0,
-            (world.moved() - moved) / 120,
-        );
-    }
-}
