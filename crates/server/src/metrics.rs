@@ -171,12 +171,7 @@ impl Figures {
         ]);
     }
 
-    fn add_usage(&mut self, Usage { at, cpu, work, .. }: Usage) {
-        self.gauges.push((
-            "usage_read_at_micros",
-            "Its clock when it last read its CPU time",
-            at.micros,
-        ));
+    fn add_usage(&mut self, Usage { cpu, work, .. }: Usage) {
         self.counters.extend([
             ("cpu_micros", "CPU time of all its threads", cpu.process_micros),
             ("busy_micros", "Time for which it was fully busy", cpu.busy_micros),

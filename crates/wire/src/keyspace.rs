@@ -30,11 +30,6 @@ impl Database {
         (number < DATABASES).then_some(Self(number as u8))
     }
 
-    /// Every database, in order.
-    pub fn all() -> impl Iterator<Item = Self> {
-        (0..DATABASES as u8).map(Self)
-    }
-
     /// Its number.
     pub fn number(self) -> usize {
         usize::from(self.0)
@@ -136,7 +131,7 @@ mod tests {
         let keys: [&[u8]; 7] =
             [b"", b"a", b"\xff", b"\xff\x00", b"\xff\x00a", b"\xff\x01a", b"\xff\x10a"];
         let mut seen = BTreeSet::new();
-        for database in Database::all() {
+        for database in (0..DATABASES).filter_map(Database::new) {
             for key in keys {
                 let mut qualified = Bytes::from_static(key);
                 database.qualify(&mut qualified);
