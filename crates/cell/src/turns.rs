@@ -1,8 +1,9 @@
 //! A leader gives each script its turn on a busy item, by holding other writes back for a moment.
 //!
-//! A script's swap fails if the item has changed since it was read. On an item that is written without
-//! pause it would always fail. So a swap begins a *turn*: until it is applied, other writes to the item
-//! wait here. If it fails, its reply has the item as it now is, and the turn lasts until its router's next try.
+//! A script's swap fails if the item has changed since it was read. On an item that is written
+//! without pause it would always fail. So a swap begins a *turn*: until it is applied, other writes
+//! to the item wait here. If it fails, its reply has the item as it now is, and the turn lasts until
+//! its router's next try.
 //!
 //! Invariants: this changes only the order of writes that overlap, so no promise rests on it. A write
 //! waits at most [`WAIT_MAX`]. Nothing here has been proposed, so a write that waits can still be refused.

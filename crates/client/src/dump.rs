@@ -1,8 +1,8 @@
 //! Whole items of every database, out of a cluster a page at a time, and into one in batches.
 //!
 //! Pages are listed as for a scan, so a key that exists throughout is in exactly one, however items
-//! move. A page may end among keys that share a cursor, and then names the last of them. Ranges of cursors that don't overlap can be read side by side. None of this is evidence for
-//! placement.
+//! move. A page may end among keys that share a cursor, and then names the last of them. Ranges of
+//! cursors that don't overlap can be read side by side. None of this is evidence for placement.
 
 use std::ops::Range;
 

@@ -2,7 +2,8 @@
 //!
 //! A command passes through these modules:
 //!
-//! 1. `serve` accepts a connection and gives it to a thread, which has a router of its own.
+//! 1. `serve` accepts a connection and gives it to a thread, which has a router of its own. Those
+//!    share their hints and copies, so the cluster sees them as one.
 //! 2. `connection` reads bytes, and [`resp`] cuts them into commands.
 //! 3. `session` checks the client's rights, and `command` turns each command into a `step`.
 //! 4. The steps wait in a `queue` until `pacing` takes the client's pipeline to be complete.

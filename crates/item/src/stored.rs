@@ -5,10 +5,11 @@
 //! ```
 //!
 //! A *placeholder* has only flags and an expiry, and means that the key doesn't exist (see the
-//! cell's `expiry`).
-//! A string's payload is the string. A hash's is in `fields`, and a set's is that of a hash with empty
-//! values. The bytes may have come from another
-//! cell, so parsing gives some meaning to any bytes, and never panics.
+//! cell's `expiry`). A string's payload is the string. A hash's is in `fields`, and a set's is that
+//! of a hash with empty values.
+//!
+//! The bytes may have come from another cell, so parsing gives some meaning to any bytes, and never
+//! panics.
 
 use huddle_wire::UnixMillis;
 use huddle_wire::item::Kind;
@@ -38,7 +39,7 @@ pub fn watched_placeholder(expires_at: UnixMillis) -> Vec<u8> {
     bytes
 }
 
-/// Whether `bytes` are such a one.
+/// Whether `bytes` are a placeholder that a watch relies on.
 pub fn is_watched_placeholder(bytes: &[u8]) -> bool {
     is_placeholder(bytes) && bytes[0] & IS_WATCHED != 0
 }

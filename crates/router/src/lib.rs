@@ -63,9 +63,9 @@
 //!
 //! # Invariants
 //!
-//! - Only a copy, its own or a mirror's, can affect an answer.
-//!   The map, the hints and the known leaders may all be wrong: a
-//!   server then refuses or redirects, and the router tries again until the deadline.
+//! - Only a copy, its own or a mirror's, can affect an answer. The map, the hints and the known
+//!   leaders may all be wrong: a server then refuses or redirects, and the router tries again until
+//!   the deadline.
 //! - A write is sent at most once, unless it is certain that the first attempt did nothing
 //!   (`operation::batch`).
 //! - A query's fan-out counts exactly the servers to whose sockets a request was written.

@@ -33,7 +33,7 @@ pub enum Found {
     Value(Bytes),
     /// It was read as a string, and is a hash or a set.
     NotAString,
-    /// It exists, and this is the value of its projection.
+    /// The value of its projection. The key exists, unless a snapshot of it was asked for.
     Projected(Value),
     /// It exists, and this cell owns it.
     Present(CellId),

@@ -175,7 +175,8 @@ impl Folder {
         Ok(groups)
     }
 
-    /// The later of the two saved maps, but not one that is missing, damaged, another cluster's or of another version.
+    /// The later of the two saved maps, but not one that is missing, damaged, another cluster's or
+    /// of another version.
     pub fn load_map(&self) -> Option<Map> {
         let load = |name| -> Option<Map> {
             decode_stored(self.read(name).ok()??.strip_suffix(&self.cluster_mark())?).ok()

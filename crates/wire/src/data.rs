@@ -253,7 +253,8 @@ pub enum Answer {
     Present,
     /// This cell owns the key, which was read as a string and isn't one.
     NotAString,
-    /// This cell owns the key, and here is the value of each of its projections.
+    /// The value of each of the key's projections. This cell owns the key, or else the key is absent
+    /// and a snapshot of it was asked for.
     Projected(Vec<Value>),
     /// This cell is the key's owner or home, and the key doesn't exist.
     Absent,
