@@ -61,14 +61,7 @@ impl SendBuffer {
         let frame_bytes = self.copied.len() - start - LENGTH_BYTES + attached_bytes;
         let length = u32::try_from(frame_bytes).expect("no message comes near 4 GiB");
         self.copied[start..start + LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
-        for attachment in message.attachments() {
-            // Not `put_value`: cloning even a short attachment would cost an atomic operation.
-            if attachment.len() < Self::SHARED_BYTES_MIN {
-                self.put(attachment);
-            } else {
-                self.share(attachment.clone());
-            }
-        }
+        message.attachments().for_each(|attachment| self.attach(attachment));
     }
 
     /// Moves all of `other` to the end of this queue.
@@ -130,6 +123,16 @@ impl SendBuffer {
         self.sent_shared_bytes
     }
 
+    /// Like [`Self::put_value`], but a short value isn't cloned, which is an atomic operation.
+    #[inline]
+    fn attach(&mut self, value: &Bytes) {
+        if value.len() < Self::SHARED_BYTES_MIN {
+            self.put(value)
+        } else {
+            self.share(value.clone())
+        }
+    }
+
     #[inline]
     fn share(&mut self, value: Bytes) {
         self.shared_bytes += value.len();
@@ -138,8 +141,11 @@ impl SendBuffer {
         self.placed_bytes = self.copied.len();
     }
 
-    /// Gives back what a large reply left behind.
-    fn shrink(&mut self) {
+    /// Empties it, and gives back what a large reply left behind.
+    fn clear(&mut self) {
+        self.copied.clear();
+        self.shared.clear();
+        (self.placed_bytes, self.shared_bytes, self.sent_shared_bytes) = (0, 0, 0);
         if std::mem::take(&mut self.peak_copied_bytes) > KEPT_BYTES_MAX {
             self.copied = BytesMut::new();
         }
@@ -162,19 +168,32 @@ impl Buf for SendBuffer {
     }
 
     fn chunks_vectored<'a>(&'a self, slices: &mut [IoSlice<'a>]) -> usize {
-        let mut rest = &self.copied[..];
-        let leading = self.shared.iter().flat_map(|(copied_bytes, value)| {
-            let copied;
-            (copied, rest) = rest.split_at(*copied_bytes);
-            [copied, &value[..]]
-        });
-        let chunks = leading.chain([&self.copied[self.placed_bytes..]]);
-        let pairs = slices.iter_mut().zip(chunks.filter(|chunk| !chunk.is_empty()));
-        pairs.map(|(slice, chunk)| *slice = IoSlice::new(chunk)).count()
+        let (mut rest, mut count) = (&self.copied[..], 0);
+        let mut add = |chunk: &'a [u8]| {
+            let Some(slice) = slices.get_mut(count) else { return false };
+            *slice = IoSlice::new(chunk);
+            count += 1;
+            true
+        };
+        for (copied_bytes, value) in &self.shared {
+            if *copied_bytes > 0 {
+                add(rest.split_off(..*copied_bytes).expect("they are placed"));
+            }
+            if !add(value) {
+                break;
+            }
+        }
+        if !rest.is_empty() {
+            add(rest);
+        }
+        count
     }
 
     fn advance(&mut self, mut count: usize) {
         self.peak_copied_bytes = self.peak_copied_bytes.max(self.copied.len());
+        if count == self.len() {
+            return self.clear();
+        }
         while let Some((copied_bytes, value)) = self.shared.front_mut() {
             let of_copied = count.min(*copied_bytes);
             let of_value = (count - of_copied).min(value.len());
@@ -192,9 +211,6 @@ impl Buf for SendBuffer {
         }
         self.sent_shared_bytes = 0;
         self.copied.advance(count);
-        if self.copied.is_empty() {
-            self.shrink();
-        }
     }
 }
 
