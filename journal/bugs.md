@@ -872,6 +872,16 @@ Found by review, and shown by `a_draining_cell_keeps_what_a_recovery_gives_it_th
 an empty cell, which was being drained. The coordinator was rebuilt just then, and so took that drain for final. The cell sealed itself, then became the slots' home, and took writes.
 Once it had handed the slots on, it was removed, and **its disks were deleted with those writes**. A cell no longer seals itself during a recovery, and is removed only if it is empty.
 
+## A read saw a write by a clock from before it
+
+Found by the independent audit, where a script got a `PTTL` of 180 from a key that was given 150 ms. It was there in 0.3, and `a_read_that_waited_for_an_expiry_sees_no_later_write_by_an_earlier_clock` shows it.
+A leader holds a read while it deletes an expired item, and then answered by the time of the read's arrival. The key may have been written again by then. That time now decides only which items are due.
+
+## A stall between two readings of the clock cut times to live short
+
+Found by review, and shown with pretended clocks by `a_pause_between_two_readings_doesnt_set_the_time_of_day_back`. It was there in 0.3. A server reads the time of day and its monotonic clock in each turn.
+A stall between the two set its time of day back until the next turn, which we had thought harmless. But a lock that was taken in that turn expired early by as much. A stalled reading is now repeated.
+
 ## Open
 
 **In a surge of five times its capacity, a simulated cluster can answer just under the 80% that the check demands.** Seed 1092840 answers 79%, and seed 2064720 with `--death` just under 80%.

@@ -1,7 +1,7 @@
 //! Whether a replica may answer a read, and what it answers. Nothing here changes any state.
 
 use bytes::Bytes;
-use huddle_item::{self as item, Question};
+use huddle_item::{self as item, Question, Stored};
 use huddle_replica::Replica;
 use huddle_store::{self as store, Fetch, HEADS_ONLY};
 use huddle_wire::data::{Answer, Lookup, Read, ReadMode, Refusal};
@@ -48,6 +48,27 @@ pub(super) struct ReadResults {
     pub due: Vec<usize>,
 }
 
+/// The time of day by which a read sees its items.
+#[derive(Clone, Copy)]
+pub(super) struct ReadTime {
+    /// Only items that had expired by then are due, so that a read is held at most once.
+    pub arrived: UnixMillis,
+    pub now: UnixMillis,
+}
+
+impl ReadTime {
+    pub fn at(now: UnixMillis) -> Self {
+        Self { arrived: now, now }
+    }
+
+    /// An item that expired while the read was held is seen in its last millisecond. Any other is seen
+    /// as of now, since it may have been written meanwhile.
+    fn of(self, stored: &[u8]) -> UnixMillis {
+        let expires_at = Stored::parse(stored).expires_at;
+        expires_at.map_or(self.now, |at| at.max(self.arrived).min(self.now))
+    }
+}
+
 /// What to fetch first, if [`look_up`] would wait for the disk.
 pub(super) fn missing(table: &dyn store::Lookup, read: &Read) -> Option<Fetch> {
     if read.mode == ReadMode::Witness || !is_within_limits(read) {
@@ -72,7 +93,7 @@ pub(super) fn look_up(
     Holdings { id, table, slots, staged }: Holdings,
     is_pending: impl Fn(KeyHash) -> bool,
     read: &Read,
-    wall_time: UnixMillis,
+    time: ReadTime,
 ) -> ReadResults {
     let keys: Vec<_> = read.lookups.iter().map(|lookup| ItemKey::new(&lookup.key)).collect();
     let records = lend_all(table, Section::Records, &keys, lent_bytes_max(read), read.wants_values);
@@ -100,10 +121,12 @@ pub(super) fn look_up(
             Ok(None) => not_owned(unowned(None)),
             Err(pointer) => not_owned(unowned(Some(pointer))),
         };
-        let answer = stored.map(|it| item::answer(it, Question::of(read, position), wall_time));
+        let question = Question::of(read, position);
+        let answer =
+            stored.map(|it| (time.of(&it), it)).map(|(at, it)| item::answer(it, question, at));
         let answer = match answer.unwrap_or_else(Some) {
             Some(Answer::Absent) => {
-                return item::answer_absent(Question::of(read, position), wall_time);
+                return item::answer_absent(question, time.now);
             }
             Some(answer) => answer,
             None => {

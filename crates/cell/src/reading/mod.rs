@@ -18,7 +18,7 @@ use huddle_store::Fetch;
 use huddle_wire::data::{Answer, CopyOffer, CopyStamp, Read, ReadMode, Refusal, ReplyBody};
 use huddle_wire::{KeyHash, RouterId, Time, UnixMillis, WallClock};
 
-use self::answers::{Holdings, ReadAuthority, ReadResults};
+use self::answers::{Holdings, ReadAuthority, ReadResults, ReadTime};
 use self::reader::Advised;
 pub use self::reader::{Reader, Served};
 pub use self::waiting_reads::WaitCounts;
@@ -143,7 +143,7 @@ impl Reading<'_> {
             leader.backpressure.note_read(now);
         }
         let wall_time = self.wall_clock.at(now);
-        let results = self.look_up(read, wall_time, pending_keys);
+        let results = self.look_up(read, ReadTime::at(wall_time), pending_keys);
         let is_held = !results.due.is_empty()
             && self.leader.is_some()
             && self.expiry.hold_read(self.context, wall_time, requester, read, &results.due);
@@ -152,32 +152,26 @@ impl Reading<'_> {
         }
     }
 
-    /// Answers a read that was held at `wall_time`, as if it had only just come.
-    fn read_again(&mut self, now: Time, wall_time: UnixMillis, requester: Requester, read: &Read) {
+    /// Answers a read that was held at `arrived`, as if it had only just come.
+    fn read_again(&mut self, now: Time, arrived: UnixMillis, requester: Requester, read: &Read) {
+        let time = ReadTime { arrived, now: self.wall_clock.at(now) };
         let authority = ReadAuthority::of(&self.context.replica);
         let pending_keys =
             if authority.leads { PendingKeys::Answer } else { PendingKeys::AskLeader };
         match authority.admit(now, read) {
-            Ok(()) => {
-                self.answer(now, requester, read, self.look_up(read, wall_time, pending_keys))
-            }
+            Ok(()) => self.answer(now, requester, read, self.look_up(read, time, pending_keys)),
             Err(refusal) => self.context.refuse(requester, refusal),
         }
     }
 
-    fn look_up(
-        &self,
-        read: &Read,
-        wall_time: UnixMillis,
-        pending_keys: PendingKeys,
-    ) -> ReadResults {
+    fn look_up(&self, read: &Read, time: ReadTime, pending_keys: PendingKeys) -> ReadResults {
         let Context { replica, state, .. } = &*self.context;
         let is_latest = self.pending.is_empty() || pending_keys == PendingKeys::Answer;
         let is_pending = |hash| !is_latest && self.pending.index_for(hash).is_some();
         let staged = &|id, key: &[u8]| state.staged(id, key);
         let holdings =
             Holdings { id: state.id, table: replica.table(), slots: &state.slots, staged };
-        answers::look_up(holdings, is_pending, read, wall_time)
+        answers::look_up(holdings, is_pending, read, time)
     }
 
     fn answer(&mut self, now: Time, requester: Requester, read: &Read, results: ReadResults) {
@@ -230,7 +224,7 @@ impl Reading<'_> {
     fn answer_as_leader(&self, now: Time, read: &Read) -> Option<Answer> {
         let authority = ReadAuthority::of(&self.context.replica);
         authority.admit(now, read).ok().filter(|()| authority.leads)?;
-        self.look_up(read, self.wall_clock.at(now), PendingKeys::Answer).answers.pop()
+        self.look_up(read, ReadTime::at(self.wall_clock.at(now)), PendingKeys::Answer).answers.pop()
     }
 
     /// Whether a write or a Release of the item is on its way.

@@ -23,7 +23,7 @@ use huddle_wire::policy::Summary;
 use huddle_wire::{CellId, KeyHash, MoveId, RequestId, ServerId, Time, WallClock, probe};
 use rustc_hash::FxHashSet;
 
-use super::answers::{self, Holdings, ReadAuthority, ReadResults};
+use super::answers::{self, Holdings, ReadAuthority, ReadResults, ReadTime};
 use crate::Cell;
 use crate::leader::Leader;
 use crate::meter::value_bytes;
@@ -150,7 +150,7 @@ impl Reader {
         };
         let holdings = Holdings { id: self.cell, table: &*self.table, slots: &self.slots, staged };
         let ReadResults { mut answers, served, due } =
-            answers::look_up(holdings, |_| false, read, self.wall_clock.at(now));
+            answers::look_up(holdings, |_| false, read, ReadTime::at(self.wall_clock.at(now)));
         if needs_staged.get() || self.authority.leads && !due.is_empty() {
             return None;
         }

@@ -95,6 +95,26 @@ fn an_expired_key_stays_gone_when_every_clock_is_set_back_and_the_leader_dies() 
 }
 
 #[test]
+fn a_read_that_waited_for_an_expiry_sees_no_later_write_by_an_earlier_clock() {
+    let mut shop = Shop::open(3, 3);
+    run_all(&mut shop, vec![set_for("window".into(), "1", 60_000)]);
+    // The leader's entries wait, while the key expires, is read, and is then written again.
+    shop.loses = Box::new(|packet| matches!(packet, Packet::Peer { .. }));
+    set_clocks(&mut shop, 0..3, HOUR_MILLIS);
+    let (now, asked) = (shop.now, vec![("window".into(), Projection::TimeToLive)]);
+    let read = shop.router().project(now, asked, Want::Values).unwrap();
+    shop.run(Duration::from_millis(15));
+    let now = shop.now;
+    shop.router().write(now, vec![set_for("window".into(), "2", 5000)]).unwrap();
+    shop.run(Duration::from_millis(5));
+    shop.loses = Box::new(|_| false);
+    let Output::Answered(_, answered) = shop.finish(read) else { unreachable!() };
+    let is_possible =
+        matches!(answered.found[0], Found::Absent(_) | Found::Projected(Value::Integer(..=5000)));
+    assert!(is_possible, "{:?}", answered.found);
+}
+
+#[test]
 fn items_that_have_moved_expire_unread_and_leave_no_byte_behind() {
     let mut shop = Shop::open(6, 6);
     let bytes_before = total_bytes(&shop);
