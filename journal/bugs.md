@@ -825,7 +825,8 @@ longer count as a sign of sharing. The stock check failed in 3 of 6 runs before,
 
 It then failed once more. The items at the set's anchor had been advised as the first part arrived, we think because their rent toward that part's cell was lost at once. An item
 now gets no advice after 16 queries in a row whose anchor is its own cell. Advice was seen in 2 of 12 runs before, and in none of 48 after. No scripted test shows this second cause.
-The root is left: a copy that was taken by mistake is kept for as long as it is read and not written.
+The root was that a copy taken by mistake was kept for as long as it was read. Routers now [review such advice](copy-choice.md#reviewing-advice),
+as `a_set_that_was_copied_on_wrong_advice_is_gathered_all_the_same` shows.
 
 ## A restarted replica asked for the same three things without end
 

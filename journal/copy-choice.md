@@ -51,5 +51,35 @@ copied. Rent that is voted away now counts as unclaimed. This makes a trace like
 Of fifteen other runs, with one seed each, thirteen changed by under 1%. Two got worse, at `scale=0.3`
 on 120 servers with no copies: `overlap` from 2.95 to 3.02, and `flip-flop` from 10.2 to 10.6.
 
-**Still weak.** Only a leader has a ledger, so two reads in three bring no advice. A router counts
+## Reviewing advice
+
+Wrong advice hid a set for good twice more ([bugs](bugs.md#a-set-that-was-read-just-after-a-start-or-a-bulk-load-never-gathered)), and each time
+we mended only the trigger. The root is that the ledger never sees a copied item again, so it can't change its mind.
+
+- **Let all advice expire.** Rejected on paper: the ledger needs up to 16 reads to change its mind. A best-seller would miss that often at
+  every router, and a query has several.
+- **Let the router overrule the advice** if the item is always read with the same keys. Rejected on paper: so are a few settings that are read with each user's one key.
+- **Chosen: the router picks what to review, and the ledger decides** (`crates/placement/src/review.rs`). If the queries that a copy answers mostly have
+  one first key in MinHash order, the router drops the copy and ignores advice for 24 reads. A best-seller's queries differ, so it is hardly ever reviewed.
+
+The change in fan-out, with one seed (two for the real traces, in the last two rows):
+
+| first review; each later one | `popular` | `tallow` | `feed` | `overlap` | `ego-facebook` | `online-retail` |
+|---|---|---|---|---|---|---|
+| never | 0.65 | 1.21 | 3.29 | 0.67 | 1.76 | 4.28 |
+| at a lead of 64 reads; twice that; 32 reads long; no rule for queries without an anchor | 0.0% | +0.2% | +2.5% | +12.7% | +3.7% | +1.7% |
+| at 256; four times that; no such rule | 0.0% | +0.1% | +0.2% | +1.2% | -1.2% | +2.8% |
+| **the same, with the rule** | 0.0% | 0.0% | +0.2% | +0.2% | -0.7% | +0.4% |
+
+    huddle simulate builtin:NAME,scale=0.1 --servers 48 --rate 30
+    huddle simulate ego-facebook.trace --servers 39 --copies 200 --passes 50    # 15 passes of online-retail
+
+We had hoped to delete both earlier mends. The first, that a query without an anchor is no sign of sharing, isn't needed for a cure: without it, and with the
+first row's reviews, the stock check passed 24 times of 24. It stays because it is three lines and saves 2% on `online-retail`. The second stays because a review relies on it:
+it is how a ledger stops advising an item that lies at its anchor.
+
+## Still weak
+
+A copy that was taken because its set was loud isn't reviewed, and stays for as long as it is read. Nor are a mirror's copies.
+Only a leader has a ledger, so two reads in three bring no advice. A router counts
 every hit as a whole visit, even for an item that shares its visit with others.

@@ -4,11 +4,14 @@
 //! router finds it loud (`loudness`). From there it is rent or buy again. Each read that a copy
 //! answers saves some part of a visit, and each write costs [`WRITE_VISITS`]. A copy that has paid for
 //! a write is wanted again at once. One that hasn't doubles the reads that the router waits before it
-//! asks for the next. When there are too many, those that save least are dropped.
+//! asks for the next. When there are too many, those that save least are dropped. Advice
+//! may be wrong, so an item that seems to belong to one set is given up for `review`.
 
 use huddle_wire::{CellId, KeyHash};
 use rustc_hash::FxHashMap;
 
+use crate::planner::rank_of;
+use crate::review::Review;
 use crate::{Loudness, Workload};
 
 /// What a write to a copied item costs. Derived: three messages, all at the leader, which is a third
@@ -64,6 +67,7 @@ struct Candidate {
     requests: u8,
     /// Reads to wait for before asking for a copy.
     backoff_reads: u32,
+    review: Review,
 }
 
 impl Candidate {
@@ -72,6 +76,11 @@ impl Candidate {
     fn recent_visits(&self, query: u64) -> f32 {
         let has_ended = query - self.read_in > ENDED_AFTER_GAPS * (self.gap_queries + 1);
         if has_ended { 0.0 } else { self.frequency as f32 * self.read_visits }
+    }
+
+    /// Sibling threads may have counted a few more queries since the one that asks.
+    fn is_loud(&self, query: u64) -> bool {
+        self.loud_in.is_some_and(|loud_in| query - loud_in < 64)
     }
 
     fn back_off(&mut self) {
@@ -92,6 +101,8 @@ pub struct CopyChooser {
     reads_since_halving: usize,
     loudness: Loudness,
     queries: u64,
+    /// The rank of the latest query's first key. A mirror sees no whole queries, and has none.
+    first_rank: Option<u64>,
     /// What copies of loud items have lately saved, less the cost of writes. With many routers, a set
     /// is written between any two of one router's reads, and each item would have to learn that alone.
     loud_credit_visits: f32,
@@ -111,6 +122,7 @@ impl CopyChooser {
             reads_since_halving,
             loudness,
             queries,
+            first_rank: None,
             loud_credit_visits: 0.0,
         }
     }
@@ -119,8 +131,9 @@ impl CopyChooser {
     pub fn count_query(
         &mut self,
         workload: Workload,
-        items: impl ExactSizeIterator<Item = KeyHash>,
+        items: impl ExactSizeIterator<Item = KeyHash> + Clone,
     ) {
+        self.first_rank = items.clone().map(rank_of).min();
         let read_visits = (ITEM_VISITS + 1.0 / items.len() as f32).min(1.0);
         let mut loudness = std::mem::take(&mut self.loudness);
         self.queries += 1;
@@ -155,8 +168,7 @@ impl CopyChooser {
     #[inline]
     pub fn wants(&mut self, cell: CellId, hash: KeyHash) -> Option<f32> {
         let candidate = *self.count_read(hash)?;
-        // Sibling threads may have counted a few more queries since this one.
-        let is_loud = candidate.loud_in.is_some_and(|query| self.queries - query < 64);
+        let is_loud = candidate.is_loud(self.queries);
         if is_loud && self.loud_credit_visits < -LOUD_CREDIT_VISITS_MAX {
             self.loud_credit_visits += candidate.read_visits * LOUD_RETRY_SHARE;
         }
@@ -194,7 +206,7 @@ impl CopyChooser {
 
     /// A cell answered a read of this item with the advice to copy it.
     pub fn advised(&mut self, cell: CellId, hash: KeyHash) {
-        if let Some(candidate) = self.nominate(hash, 1.0) {
+        if let Some(candidate) = self.nominate(hash, 1.0).filter(|it| !it.review.is_under_way()) {
             (candidate.adviser, candidate.read_visits) = (Some(cell), 1.0);
         }
     }
@@ -216,6 +228,7 @@ impl CopyChooser {
             reads: 0,
             requests: 0,
             backoff_reads: 0,
+            review: Review::default(),
         };
         let mut position = self.candidates.len();
         if position < self.copies_max.saturating_mul(2) {
@@ -254,17 +267,25 @@ impl CopyChooser {
         Some(hash)
     }
 
-    /// A read was served from this copy. Returns the visits that this saved.
+    /// This copy can answer a read. Returns the visits that this saves, or None if the router must
+    /// drop the copy instead, and ask the cell.
     #[inline]
-    pub fn hit(&mut self, hash: KeyHash) -> f32 {
-        let Some(candidate) = self.count_read(hash) else { return 0.0 };
+    pub fn hit(&mut self, hash: KeyHash) -> Option<f32> {
+        let (query, first_rank) = (self.queries, self.first_rank);
+        let Some(candidate) = self.count_read(hash) else { return Some(0.0) };
+        let rests_on_advice = candidate.adviser.is_some() && !candidate.is_loud(query);
+        if rests_on_advice && first_rank.is_some_and(|rank| candidate.review.begins(rank)) {
+            candidate.adviser = None;
+            self.dropped(hash);
+            return None;
+        }
         candidate.credit_visits += candidate.read_visits;
         let Candidate { read_visits, adviser, .. } = *candidate;
         if adviser.is_none() {
             self.loud_credit_visits =
                 (self.loud_credit_visits + read_visits).min(LOUD_CREDIT_VISITS_MAX);
         }
-        read_visits
+        Some(read_visits)
     }
 
     /// A write or a move revoked this copy. Returns whether it had paid for that.
@@ -305,6 +326,7 @@ impl CopyChooser {
         candidate.gap_queries = gap_queries.max(candidate.gap_queries * 7 / 8);
         candidate.frequency = candidate.frequency.saturating_add(1);
         candidate.reads = candidate.reads.saturating_add(1);
+        candidate.review.read();
         Some(candidate)
     }
 

@@ -110,6 +110,7 @@ mod mirrors;
 mod move_history;
 mod planner;
 mod price;
+mod review;
 
 pub use copies::CopyChooser;
 pub use costs::{Costs, MEASURED_PRICE_RANGE_VISITS, Sample};

@@ -157,8 +157,10 @@ impl Routers {
         let place = self.places[position];
         let Router { chooser, copies, .. } = &mut self.routers[router];
         if self.keeps_copies && copies.contains(&place.hash) {
-            chooser.hit(place.hash);
-            return;
+            if chooser.hit(place.hash).is_some() {
+                return;
+            }
+            copies.remove(&place.hash);
         }
         let times_loud = chooser.loudness().times_loud(place.hash);
         let allows = |mirrors: &Mirrors| {

@@ -16,8 +16,10 @@ use crate::price::{FORECAST_TRUST, MoveThreshold};
 
 /// Measured: two do as well (`journal/rent-or-buy.md`), and three fit in a cache line.
 const COUNTERS: usize = 3;
-/// A new entry's anchor, which no query names.
+/// An entry's anchor if its latest query had none, and if that was the item's own cell. No cell has
+/// either id.
 const NO_CELL: CellId = CellId(u16::MAX);
+const HERE: CellId = CellId(u16::MAX - 1);
 /// A cell must save at least this part of what the item pays, or the rent toward it falls. Guessed.
 const SAVING_MIN: f32 = 0.02;
 /// How many standard errors rent must be above zero, how many more for each recent move, and the
@@ -125,19 +127,14 @@ impl Entry {
             && self.rate.gap_millis() < visit.hot_gap_millis;
         self.copying.read(is_hot, self.rate.gap_millis(), visit.random);
         self.pay_rent(visit, gain);
-        if let Some(anchor) = visit.anchor {
-            let first = 1 - visit.extra_streak as i8;
-            self.streak = if anchor == self.anchor { self.streak.saturating_add(1) } else { first };
-            self.anchor = anchor;
+        let anchor = visit.anchor.unwrap_or(if visit.is_at_anchor { HERE } else { NO_CELL });
+        let continues = anchor == self.anchor && anchor != NO_CELL;
+        self.streak =
+            if continues { self.streak.saturating_add(1) } else { 1 - visit.extra_streak as i8 };
+        self.anchor = anchor;
+        if visit.anchor.is_some() {
             self.nominate(anchor, gain, f32::from(self.streak.max(1)).powi(2), visit.random);
             self.forget_earlier_sets(gap_millis);
-        } else {
-            // When part of a set arrives here, the rent toward where that was is lost at once. The items
-            // then seem shared, but all their queries have their anchor here.
-            let continues = visit.is_at_anchor && self.anchor == NO_CELL;
-            self.streak =
-                if continues { self.streak.saturating_add(1) } else { STREAK - STREAK_HERE };
-            self.anchor = NO_CELL;
         }
         if let Some(nominee) = visit.nominee {
             self.nominate(nominee, gain, 1.0, visit.random);
@@ -158,7 +155,7 @@ impl Entry {
             self.counters.iter_mut().for_each(RentCounter::halve);
         }
         // A query has no anchor while no cell offers room, as just after a start or a bulk load. That
-        // doesn't show that items which it reads together are shared, and copies would hide them for good.
+        // doesn't show that the items which it reads together are shared.
         if visit.summary.anchor.is_none() && visit.cost < 1.0 {
             return;
         }
@@ -299,7 +296,7 @@ impl Entry {
     /// A copy hides the item's reads from the ledger. So one whose queries have begun to agree on
     /// an anchor gets no advice.
     pub fn deserves_copies(&self) -> bool {
-        self.is_shared() && self.streak < STREAK
+        self.is_shared() && self.streak < if self.anchor == HERE { STREAK_HERE } else { STREAK }
     }
 
     /// A write would have revoked a copy, so it counts against advising one.

@@ -5,9 +5,8 @@ use std::collections::BTreeSet;
 use huddle_placement::{CopyChooser, Workload};
 use huddle_wire::{CellId, KeyHash};
 
-use crate::toy::Toy;
+use crate::toy::{Toy, hash};
 
-/// A router whose cells advise it to copy everything.
 struct Router {
     chooser: CopyChooser,
     copies: BTreeSet<KeyHash>,
@@ -19,7 +18,7 @@ impl Router {
         Self { chooser: CopyChooser::new(copies_max), copies: BTreeSet::new(), grants: 0 }
     }
 
-    /// Returns whether a copy served the read.
+    /// Reads at a cell that advises copying everything. Returns whether a copy served the read.
     fn read(&mut self, item: u64) -> bool {
         let (cell, hash) = (CellId(0), KeyHash(item));
         if self.copies.contains(&hash) {
@@ -38,11 +37,60 @@ impl Router {
         false
     }
 
+    /// Runs a query against real ledgers. Returns how many of its items no copy served.
+    fn query(&mut self, toy: &mut Toy, items: &[usize]) -> usize {
+        let idle = Workload { cells: 3, utilization: 0.0 };
+        self.chooser.count_query(idle, items.iter().map(|&item| hash(item)));
+        let mut asked = items.to_vec();
+        asked.retain(|&item| {
+            !self.copies.contains(&hash(item)) || self.chooser.hit(hash(item)).is_none()
+        });
+        for &item in &asked {
+            let (cell, hash) = (CellId(toy.owner(item)), hash(item));
+            self.copies.remove(&hash);
+            if self.chooser.wants(cell, hash).is_some() {
+                toy.copy(item);
+                self.copies.insert(hash);
+                self.chooser.granted(hash);
+            } else if toy.is_shared(item) {
+                self.chooser.advised(cell, hash);
+            }
+        }
+        if !asked.is_empty() {
+            toy.read(asked.iter().copied());
+        }
+        asked.len()
+    }
+
     fn write(&mut self, item: u64) {
         if self.copies.remove(&KeyHash(item)) {
             self.chooser.revoked(KeyHash(item));
         }
     }
+}
+
+#[test]
+fn a_set_that_was_copied_on_wrong_advice_is_gathered_all_the_same() {
+    let (mut toy, mut router) = (Toy::dealt(3, 60), Router::new(100));
+    let set: Vec<_> = (0..60).collect();
+    set.iter().for_each(|&item| router.chooser.advised(CellId(toy.owner(item)), hash(item)));
+    assert_eq!([(); 2].map(|()| router.query(&mut toy, &set)), [60, 0]);
+
+    (0..1000).for_each(|_| _ = router.query(&mut toy, &set));
+    assert_eq!(toy.fanout(0..60), 1);
+    assert_eq!(router.query(&mut toy, &set), 60, "no copy is left");
+}
+
+#[test]
+fn a_shared_item_is_seldom_reviewed_even_if_it_is_the_first_key_of_every_query() {
+    let (mut toy, mut router) = (Toy::new(8, (0..160).map(|item| item / 20)), Router::new(100));
+    let first = (0..160).min_by_key(|&item| hash(item).0.rotate_left(32)).unwrap();
+    let mut misses = 0;
+    for cell in (0..8).filter(|&cell| cell != first / 20).cycle().take(5000) {
+        let query: Vec<_> = (cell * 20..cell * 20 + 20).chain([first]).collect();
+        misses += router.query(&mut toy, &query) - 20;
+    }
+    assert!((24..100).contains(&misses), "{misses} reads of 5,000 missed");
 }
 
 #[test]

@@ -37,7 +37,7 @@ pub struct Toy {
     market: Market,
 }
 
-fn hash(item: usize) -> KeyHash {
+pub fn hash(item: usize) -> KeyHash {
     KeyHash::of(&item.to_le_bytes())
 }
 

@@ -101,7 +101,7 @@ impl Copies {
     pub fn count_query(
         &mut self,
         workload: Workload,
-        items: impl ExactSizeIterator<Item = KeyHash>,
+        items: impl ExactSizeIterator<Item = KeyHash> + Clone,
     ) {
         self.lease_visits_per_second = leases::visits_per_second(workload.utilization);
         self.chooser.count_query(workload, items);
@@ -122,7 +122,11 @@ impl Copies {
     pub fn get(&mut self, now: Time, hash: KeyHash, key: &Bytes) -> Option<Bytes> {
         let copy = self.held.get(&hash).filter(|copy| copy.key == key)?;
         let lease = self.leases.get_mut(&copy.cell).filter(|lease| now < lease.until)?;
-        lease.earn(now, self.chooser.hit(hash), self.lease_visits_per_second);
+        let Some(visits) = self.chooser.hit(hash) else {
+            self.forget(hash);
+            return None;
+        };
+        lease.earn(now, visits, self.lease_visits_per_second);
         Some(copy.value.clone())
     }
 
