@@ -16,10 +16,10 @@ use super::{ChunkHistory, SAFE_READ_KEYS};
 use crate::reply_format::ReplyFormat;
 use crate::step::{Access, Step, Transaction};
 
-/// A chunk takes another step only while it stays within these. Its first may be of any size.
+/// A chunk takes another step only while it stays within this many keys. Its first may be of any size.
 /// Guessed.
 const KEYS_MAX: usize = 4096;
-/// The other of those two limits.
+/// And within this many phases. Guessed.
 const PHASES_MAX: usize = 16;
 /// The most writes that yield a string, such as `GETDEL`. Their results can't be refused. Guessed.
 const YIELDING_WRITES_MAX: usize = 32;

@@ -1,12 +1,14 @@
 //! Passes each input to the part of the server that it is for, and gathers what the parts send.
 //!
 //! Messages from other servers are in `peers`, and those from routers and operators in `requests`.
+//! `mirroring` and `relaying` connect the mirror and the relay, and `status` only looks.
 //! A message that the server addresses to itself never leaves it.
 
 mod mirroring;
 mod peers;
 mod relaying;
 mod requests;
+mod status;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,8 +17,6 @@ use huddle_cell::Cell;
 use huddle_coordinator::{Coordinator, HEARTBEAT_INTERVAL};
 use huddle_replica::Replica;
 use huddle_router::Mirror;
-use huddle_wire::control::ServerStatus;
-use huddle_wire::founding::{Affiliation, FoundingStatus, Sender};
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::usage::CpuTime;
 use huddle_wire::version::FormatVersion;
@@ -25,7 +25,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use self::mirroring::Holders;
-use crate::duplicates::{self, Duplicates};
+use crate::duplicates::Duplicates;
 use crate::identity::Identity;
 use crate::last_writes::LastWrites;
 use crate::membership::{MapSync, Membership};
@@ -156,64 +156,6 @@ impl Node {
         timeouts.into_iter().flatten().fold(self.membership.next_heartbeat(), Time::min)
     }
 
-    /// Where a server's peer port is. A message for a server without one is dropped.
-    pub fn peer_address(&self, server: ServerId) -> Option<&str> {
-        self.membership.peer_address(server)
-    }
-
-    /// What the server says of itself.
-    pub fn status(&self, now: Time) -> ServerStatus {
-        let mut cell = self.cell().map(|cell| cell.status(now));
-        cell.iter_mut().for_each(|cell| cell.ready &= self.roll_call.has_passed());
-        ServerStatus { id: self.id(), map_version: self.membership.map_version(), cell }
-    }
-
-    /// What it tells `init`.
-    pub fn founding_status(&self, now: Time) -> FoundingStatus {
-        self.membership.identity.status(
-            now,
-            self.membership.incarnation(),
-            self.membership.map_version(),
-        )
-    }
-
-    /// The cluster that its folder belongs to.
-    pub fn affiliation(&self) -> Affiliation {
-        self.membership.identity.affiliation()
-    }
-
-    /// What its handshakes must say of it. This changes when it gets an id or a format version.
-    pub fn as_sender(&self) -> Sender {
-        Sender {
-            server: self.id(),
-            cluster_id: self.affiliation().cluster_id(),
-            versions: self.membership.identity.versions(),
-            address_hash: duplicates::address_hash(self.membership.me()),
-        }
-    }
-
-    /// Whether it has a map of the cluster around it, isn't stopping, and has caught up in every
-    /// group where it has a seat.
-    pub fn is_ready(&self, now: Time) -> bool {
-        self.map_for_routers().is_some()
-            && self.stopping.is_none()
-            && self.unsupported_version().is_none()
-            && self.status(now).cell.is_none_or(|cell| cell.ready)
-            && self.coordinator().is_none_or(|coordinator| coordinator.replica().joined())
-    }
-
-    /// The cluster's format version, if it has turned out to be beyond this build. That happens to
-    /// a server that went back to an older build just as the version was raised. It should exit.
-    pub fn unsupported_version(&self) -> Option<FormatVersion> {
-        self.replicas.unsupported_version
-    }
-
-    /// Whether it answers no router yet, because too few other cells have said that its own wasn't
-    /// written off.
-    pub fn awaits_roll_call(&self) -> bool {
-        self.cell().is_some() && !self.roll_call.has_passed()
-    }
-
     /// Starts stopping gracefully: it hands over leadership, and then refuses new work.
     pub fn resign(&mut self, now: Time) {
         self.stopping.get_or_insert(Stopping::new(now));
@@ -225,23 +167,12 @@ impl Node {
         self.stopping.as_ref().is_some_and(|stopping| now >= stopping.exit_at())
     }
 
-    /// Its map, if it has one yet.
-    pub fn map(&self) -> Option<&Arc<Map>> {
-        self.membership.map()
-    }
-
-    /// The same, once another member has shown that this server's folder belongs to the cluster
-    /// around it.
-    pub fn map_for_routers(&self) -> Option<&Arc<Map>> {
-        self.map().filter(|_| self.membership.identity.may_invite())
-    }
-
     /// Its replica of a cell, if it has a seat in one.
     pub fn cell(&self) -> Option<&Cell> {
         self.replicas.seat.as_ref().map(|seat| &seat.cell)
     }
 
-    /// The same, for a test to act on.
+    /// The same, to act on.
     pub fn cell_mut(&mut self) -> Option<&mut Cell> {
         self.replicas.seat.as_mut().map(|seat| &mut seat.cell)
     }

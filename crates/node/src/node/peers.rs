@@ -8,7 +8,7 @@ use huddle_wire::coordination::HeartbeatReply;
 use huddle_wire::founding::{ClusterId, Sender};
 use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::replica::ReplicaMessage;
-use huddle_wire::{Group, ServerId, Time};
+use huddle_wire::{CellId, Group, ServerEntry, ServerId, Time};
 
 impl Node {
     /// Takes a message from another server.
@@ -67,14 +67,7 @@ impl Node {
     fn handle_member(&mut self, now: Time, from: ServerId, message: PeerMessage) {
         match message {
             PeerMessage::Cell { cell, message } => {
-                if let Some(seat) = self.replicas.seat.as_mut().filter(|seat| seat.id == cell) {
-                    seat.cell.handle_message(now, from, message);
-                    if seat.cell.replica().was_welcomed() {
-                        self.membership.identity.note_answer(from);
-                    }
-                } else if let CellMessage::Replica(message) = message {
-                    self.handle_without_seat(now, from, Group::Cell(cell), message);
-                }
+                self.handle_cell_message(now, from, cell, message)
             }
             PeerMessage::CoordinatorReplica(message) => {
                 if let Some(coordinator) = &mut self.replicas.coordinator {
@@ -92,22 +85,18 @@ impl Node {
                 }
             }
             PeerMessage::Heartbeat(heartbeat) if heartbeat.server.id == from => {
-                let catch_up =
-                    self.membership.compare_maps(&heartbeat.server, heartbeat.map_version);
-                catch_up.into_iter().for_each(|message| self.send(from, message));
+                self.compare_maps(&heartbeat.server, heartbeat.map_version);
                 if let Some(coordinator) = &mut self.replicas.coordinator {
                     coordinator.handle_heartbeat(now, heartbeat);
                 }
             }
             PeerMessage::Greeting { server, map_version } if server.id == from => {
-                let catch_up = self.membership.compare_maps(&server, map_version);
-                catch_up.into_iter().for_each(|message| self.send(from, message));
+                self.compare_maps(&server, map_version);
             }
             PeerMessage::RollCall { server, map_version, cell, incarnation }
                 if server.id == from =>
             {
-                let catch_up = self.membership.compare_maps(&server, map_version);
-                catch_up.into_iter().for_each(|message| self.send(from, message));
+                self.compare_maps(&server, map_version);
                 if self.map().is_some_and(|map| map.seats(Group::Cell(cell)).is_some()) {
                     let has_passed = self.roll_call.has_passed();
                     self.send(from, PeerMessage::RollCallAnswer { cell, incarnation, has_passed });
@@ -149,6 +138,29 @@ impl Node {
         if mapped == Some(seats) && !seats.servers.contains(&self.id()) {
             self.send(from, replica_message(group, ReplicaMessage::Unseated(seats)));
         }
+    }
+
+    fn handle_cell_message(
+        &mut self,
+        now: Time,
+        from: ServerId,
+        cell: CellId,
+        message: CellMessage,
+    ) {
+        if let Some(seat) = self.replicas.seat.as_mut().filter(|seat| seat.id == cell) {
+            seat.cell.handle_message(now, from, message);
+            if seat.cell.replica().was_welcomed() {
+                self.membership.identity.note_answer(from);
+            }
+        } else if let CellMessage::Replica(message) = message {
+            self.handle_without_seat(now, from, Group::Cell(cell), message);
+        }
+    }
+
+    /// Whichever of the two servers has the older map is helped to the newer.
+    fn compare_maps(&mut self, other: &ServerEntry, map_version: u64) {
+        let catch_up = self.membership.compare_maps(other, map_version);
+        catch_up.into_iter().for_each(|message| self.send(other.id, message));
     }
 
     fn handle_heartbeat_reply(&mut self, now: Time, from: ServerId, reply: HeartbeatReply) {

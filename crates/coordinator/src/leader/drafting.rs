@@ -1,0 +1,98 @@
+//! A cycle's draft of the layout: the first one, or the committed one with what has happened since.
+
+use std::borrow::Cow;
+use std::time::Duration;
+
+use huddle_wire::{MoveBudget, ServerId, probe};
+
+use super::{Context, Leader};
+use crate::layout::{self, Draft, Layout};
+use crate::orders::Observations;
+use crate::{SILENCE, draining, limits, upgrading};
+
+/// Every server must be sent each new map. So changes of slots' homes, which can wait, are batched
+/// for this long times the number of servers. Guessed, and measured only with
+/// `CYCLE_GAP_PER_CELL`.
+const HOMES_GAP_PER_SERVER: Duration = Duration::from_millis(4);
+
+impl Leader {
+    pub(super) fn found(&self, context: &Context<'_>) -> Option<Layout> {
+        // A server with a map belongs to a cluster whose coordinator lost all three disks. Founding
+        // it again would start empty cells in the place of full ones.
+        if self.liveness.heartbeats().any(|heartbeat| heartbeat.map_version > 0) {
+            probe::hit("coordinator: refused to found a cluster twice");
+            return None;
+        }
+        let servers: Vec<_> =
+            self.liveness.heartbeats().map(|heartbeat| heartbeat.server.clone()).collect();
+        let founders = context.config.founders.max(3);
+        let registered = |host: &ServerId| servers.iter().any(|server| server.id == *host);
+        let complete = servers.len() >= founders && context.seats.servers.iter().all(registered);
+        let mut settings = context.config.settings.clone();
+        // A coordinator of 0.3 would take `auto` for a budget without limit.
+        if !self.liveness.heartbeats().all(|heartbeat| heartbeat.newest_version.is_at_least_0_4()) {
+            settings.move_budget = MoveBudget::Items(settings.move_budget.items(founders / 3));
+        }
+        complete.then(|| Layout::found(servers, founders, context.seats, settings))
+    }
+
+    pub(super) fn update_layout<'a>(
+        &mut self,
+        context: &mut Context<'_>,
+        committed: &'a Layout,
+    ) -> Draft<'a> {
+        let mut draft = Cow::Borrowed(committed);
+        for server in self.liveness.take_unlisted() {
+            draft.to_mut().register(server);
+        }
+        let homes_are_due = context.now >= self.next_homes;
+        for report in self.bids.reports() {
+            if homes_are_due && layout::follow_slots(&mut draft, report) {
+                let servers = committed.map.servers.len() as u32;
+                self.next_homes = context.now + HOMES_GAP_PER_SERVER * servers;
+            }
+            layout::follow_stage(&mut draft, context.now, &self.liveness, report);
+        }
+        let (now, permits) = (context.now, &context.state.permits);
+        let permits_taken = permits.outstanding() + permits.cooling(self.clock(now));
+        let (liveness, bids, hosts_caught_up) =
+            (&self.liveness, &self.bids, context.hosts_caught_up);
+        let observations = Observations {
+            now,
+            asked_at: self.elected_at,
+            hosts_caught_up,
+            liveness,
+            bids,
+            permits_taken,
+        };
+        self.pending_orders.execute_ready(observations, &mut draft, context.outputs);
+        if !self.pending_orders.awaits_capacity(draft.map.settings.capacity_bytes) {
+            limits::restore_capacity(&mut draft);
+        }
+        observations.promise_move_budget(&mut draft);
+        observations.advance_recovery(&mut draft);
+        if let Some(span) = context.config.replace_after {
+            observations.replace_silent(&mut draft, span.max(SILENCE));
+        }
+        // Only for a drain that is committed, so that a caught-up host has answered since its
+        // order.
+        if !draining::leaving_hosts(&committed.map).is_empty() {
+            observations.move_leaving_host(&mut draft);
+        }
+        upgrading::raise_version(&mut draft, now, &self.liveness);
+        self.advance_waiting_orders(context);
+        draft
+    }
+
+    fn advance_waiting_orders(&mut self, context: &mut Context<'_>) {
+        let now = context.now;
+        if let Some(heartbeat) =
+            self.pending_orders.vacating().and_then(|it| self.liveness.alive(now, it))
+        {
+            self.reply(context, heartbeat);
+        }
+        if self.pending_orders.has_waiting() {
+            self.schedule_cycle_soon();
+        }
+    }
+}
