@@ -10,18 +10,10 @@ from record import Client
 
 
 @contextlib.contextmanager
-def beside(run, *steps, client_type=Client):
-    """Repeats each `step(client, gateway, rng)` on a thread of its own."""
-    stopping, finished = threading.Event(), []
-
-    def repeat(step, name):
-        client, rng = client_type(run.record, name), random.Random(f"{run.options.seed} {name}")
-        while not stopping.is_set():
-            step(client, lambda: rng.choice(run.cluster.gateways).address, rng)
-        finished.append(name)
-
-    names = [f"{step.__name__}{n}".replace("_", "") for n, step in enumerate(steps)]
-    threads = [threading.Thread(target=repeat, args=pair, daemon=True) for pair in zip(steps, names)]
+def in_background(task, subjects):
+    """Runs `task(subject, stopping)` on a thread for each subject. After the block, sets that event and waits."""
+    stopping = threading.Event()
+    threads = [threading.Thread(target=task, args=(subject, stopping), daemon=True) for subject in subjects]
     for thread in threads:
         thread.start()
     try:
@@ -30,6 +22,24 @@ def beside(run, *steps, client_type=Client):
         stopping.set()
         for thread in threads:
             thread.join()
+
+
+@contextlib.contextmanager
+def beside(run, *steps, client_type=Client):
+    """Repeats each `step(client, gateway, rng)` on a thread of its own."""
+    finished = []
+
+    def repeat(number, stopping):
+        name = f"{steps[number].__name__}{number}".replace("_", "")
+        client, rng = client_type(run.record, name), random.Random(f"{run.options.seed} {name}")
+        while not stopping.is_set():
+            steps[number](client, lambda: rng.choice(run.cluster.gateways).address, rng)
+        finished.append(name)
+
+    try:
+        with in_background(repeat, range(len(steps))):
+            yield
+    finally:
         run.expect("the clients ran to the end", len(finished) == len(steps), "see their output")
 
 

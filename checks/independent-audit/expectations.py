@@ -2,9 +2,9 @@
 
 import contextlib
 import subprocess
-import threading
 import time
 
+from beside import in_background
 from check import READS, WRITES, out_of_order
 from record import GatewayError, lines_of
 
@@ -14,11 +14,11 @@ READ_LIMIT = 3000  # items a second: too few for one cell to hold every set
 @contextlib.contextmanager
 def copies_in_use(run):
     """Adds up the copy hits of every life of each gateway. A run with few hasn't tested copies."""
-    stopping, last, hits = threading.Event(), {}, []
+    last, hits = {}, []
 
-    def sample():
+    def sample(gateways, stopping):
         while not stopping.wait(0.5):
-            for gateway in run.cluster.gateways[:2]:
+            for gateway in gateways:
                 life, now = gateway.pid, gateway.metric("huddle_copy_hits_total")
                 if now is not None and life == gateway.pid:
                     hits.append(now - last.get(life, 0))
@@ -26,13 +26,8 @@ def copies_in_use(run):
                     name, held = f"most copies in {gateway.name}", gateway.metric("huddle_copies") or 0
                     run.counts[name] = max(run.counts.get(name, 0), round(held))
 
-    thread = threading.Thread(target=sample, daemon=True)
-    thread.start()
-    try:
+    with in_background(sample, [run.cluster.gateways[:2]]):
         yield
-    finally:
-        stopping.set()
-        thread.join()
     run.counts["copy hits"] = round(sum(hits))
     run.counts["per cent of samples with copy hits"] = 100 * sum(map(bool, hits)) // max(1, len(hits))
     run.expect("copies were really in use", sum(hits) >= 1000, f"{sum(hits)} hits")
@@ -41,9 +36,9 @@ def copies_in_use(run):
 @contextlib.contextmanager
 def counting(run, processes, *names, at_least=0):
     """Adds up counters over every life of each process, to show that a path was really taken."""
-    stopping, first, last = threading.Event(), {}, {}
+    first, last = {}, {}
 
-    def sample(process):
+    def sample(process, stopping):
         pid = process.pid
         while True:
             life, text = process.pid, process.get("/metrics") or ""
@@ -54,15 +49,8 @@ def counting(run, processes, *names, at_least=0):
             if stopping.wait(0.5):
                 return
 
-    threads = [threading.Thread(target=sample, args=[process], daemon=True) for process in processes]
-    for thread in threads:
-        thread.start()
-    try:
+    with in_background(sample, processes):
         yield
-    finally:
-        stopping.set()
-        for thread in threads:
-            thread.join()
     for name in names:
         run.counts[name] = total = round(sum(last[key] - first[key] for key in last if key[0] == name))
         run.expect("what the scenario is about really happened", total >= at_least, f"{name} rose by {total}")
