@@ -17,8 +17,31 @@ IS_SURGING = threading.Event()
 WRITTEN = [f"surged:{n}" for n in range(1500)]
 
 
+def trickle(client, address, commands, gap_seconds):
+    """Sends one command after another, without waiting for replies, as the noise does."""
+    if connection := client.connect(address):
+
+        def send_all(commands):
+            for command in commands:
+                Connection.send_all(connection, [command])
+                time.sleep(gap_seconds)
+
+        connection.send_all = send_all
+        client.pipeline(address, commands)
+
+
+def light_streamer(client, gateway, rng):
+    """Sends for 1.5 s, between surges too. It has few keys of its own, so their order is often at stake."""
+    address, own = gateway(), [f"piped:{client.name}:{n}" for n in range(6)]
+    commands = []
+    for key in rng.sample(WRITTEN, 30):
+        commands += [["MGET", *rng.sample(BULK, 8)], ["SET", key, client.fresh(200)], ["GET", key]]
+        commands += [["SET", rng.choice(own), client.fresh(40)], ["MGET", *rng.sample(own, 2)]]
+    trickle(client, address, commands, 0.01)
+
+
 def streamer(client, gateway, rng):
-    """Sends for about 2 s without waiting, as the noise does. Reads and writes alternate, also of one key."""
+    """Sends for about 2 s, in a surge, and so much that it is refused. Reads and writes alternate, also of one key."""
     if not IS_SURGING.wait(0.1):
         return
     address, own = gateway(), [f"piped:{client.name}:{n}" for n in range(90)]
@@ -27,15 +50,10 @@ def streamer(client, gateway, rng):
         commands += [["MGET", *rng.sample(HEAVY, 12)], ["SET", key, client.fresh(200)], ["GET", key]]
         commands += [["MGET", *rng.sample(BULK, 60)] for _ in range(3)]
         commands += [["SET", rng.choice(own), client.fresh(40)], ["MGET", *rng.sample(own, 2)]]
-    if connection := client.connect(address):
+    trickle(client, address, commands, 0.002)
 
-        def trickle(commands):
-            for command in commands:
-                Connection.send_all(connection, [command])
-                time.sleep(0.002)
 
-        connection.send_all = trickle
-        client.pipeline(address, commands)
+STREAMERS = [streamer] * 3 + [light_streamer] * 4
 
 
 def terms(run):
@@ -67,7 +85,7 @@ def surges(run, servers_share_a_core=True, writes=0):
     """Three surges far beyond capacity, with no fault. Only reads are refused, nobody is elected, and all recovers."""
     start(run, servers_share_a_core)
     before, calm = terms(run), []
-    with counting(run, run.cluster.gateways, "huddle_overloads_total", at_least=100), beside(run, *[streamer] * 3):
+    with counting(run, run.cluster.gateways, "huddle_overloads_total", at_least=100), beside(run, *STREAMERS):
         for _ in range(3):
             with surging(run, writes):
                 time.sleep(max(8, run.options.seconds / 5))
@@ -104,7 +122,7 @@ def surges_and_faults(run):
     """Scripts, pipelines and faults during one long surge."""
     start(run, servers_share_a_core=True)
     with scripting(run), counting(run, run.cluster.gateways, "huddle_overloads_total", at_least=100):
-        with beside(run, *[streamer] * 3), surging(run):
+        with beside(run, *STREAMERS), surging(run):
             run.inflict_all(
                 [faults.kill_leader, faults.pause_leader, faults.stutter, faults.wipe, faults.pause_gateway]
             )
