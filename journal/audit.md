@@ -126,7 +126,7 @@ Two more scenarios draw faults at random, on the sound build only.
 - In the next run, two controls failed because their frozen servers died of `SIGHUP`. We had left the run in the background of a shell
   that then exited, and a frozen `sleep` dies there too. Run it in the foreground, or under `setsid`.
 
-**Why there are still two audits.** The short run catches all 14 bugs, and we had meant to delete this audit then: 3,300 lines.
+**Why we kept two audits at first.** The short run catches all 14 bugs, and we had meant to delete this audit then: 3,300 lines.
 Two reviewers who hadn't written it said no. On real processes, only this audit:
 
 - asks every server who owns a key, between faults. The other compares gateways' answers and cells' counts at the end, and a drill only the former;
@@ -135,3 +135,49 @@ Two reviewers who hadn't written it said no. On real processes, only this audit:
 - runs without root, in `cargo test`.
 
 Also, the drill of moves catches its two bugs with no fault at all, so no drill is shown to notice a move that a kill has broken.
+
+## Closing the gaps
+
+We then went through this audit's faults and verdicts one by one, and gave the short run each that it lacked.
+
+| this audit's fault | in the short run |
+|---|---|
+| kill, terminate, pause; kill or pause a gateway; kill a cell or the coordinator | `brief_crashes` |
+| kill every process | twice at the end of most `brief_` scenarios: under load, and before the last reads |
+| cut off, strand, cut one way, cut a link, cut feeds, slow; healing that breaks connections | `brief_cuts` |
+| cut a gateway | `brief_chaos`, `drill_stale_copy`, `drill_cut_fanout` |
+| wipe, roll back; flip bits of, remove, shorten or zero part of a file | `brief_bad_disks`, with full cells |
+| forget | `drill_old_disk`, `brief_commands` |
+| resize, replace | `brief_membership` |
+| up to three faults at once | `brief_overlaps` |
+| one down and two down: killed, frozen or cut off | `drill_one_down`, `drill_two_down`, `drill_two_silent` |
+| stale hints | `drill_stale_hints` |
+
+| this audit's verdict | in the short run | what shows that it can fail |
+|---|---|---|
+| saved writes survive; reads return the latest; replies hold every key | `check.py` | nine planted bugs |
+| the same for hashes, counters, expiry, `MULTI`, scans and flushes | `brief_commands`, which also reads from leaders only | two planted bugs; `sabotage` |
+| no item has two owners | `owners.py` asks every server, after each fault and at the end | `brief_sabotage` gives a cell three old disks |
+| capacity; cells count all that they hold | `check.py`, `aftermath.py` | a planted bug; `test_checks.py` |
+| the budget, by what clients were told and by the count of moves | `check.py`, `aftermath.py` | a planted bug; `test_checks.py` |
+| fan-out, also while a gateway is cut off | `observer.py`, `socket_writes.py` | a planted bug, in five runs; `test_checks.py` |
+| processes come back; cells become healthy; moves end; no sound disk is given up | `trial.py`, `aftermath.py` | `test_checks.py`; `brief_sabotage` |
+| with two down, errors name exactly its keys | the drills above | a planted bug breaks the read |
+| `--assert-speed` | only in the long run: `one_down`, `two_down` | |
+
+- **Owners.** A gateway stops at the first owner that it finds, so it can't show a second. `owners.py` speaks the one request of the servers' protocol
+  that it needs. It was written from the source's description of the layout, unlike the rest of that audit, but shares no code with it.
+- **Delays.** Our kernel has neither `netem` nor a queue to user space. Proxies would have hidden who opened a connection. So `delay.py` routes marked
+  packets through a TUN device. That takes the same rules as a cut, and acts on connections that are already open.
+- **Fan-out under a cut.** The three cuts are back inside the capture. A library preloaded into each gateway notes its socket writes, and that count must
+  be exact at all times. The capture must be exact outside cuts, and no higher within one. A packet that TCP held back could be counted
+  for a later query of the same keys. So a cut lasts until the queues have emptied, and no keys are asked for twice in one.
+- **A follower's pending write.** `drill_follower_reads` had waited for a race. Now the follower's links are delayed by 100 ms. The leader waits for
+  its answer, and the news of the commit then takes 100 ms, while the read takes about one. It caught its bug in 10 runs of 10. The old drill stays, as `drill_follower_races`.
+- **Without root,** `short.py` runs the 23 of its 44 cases that leave the network alone. They include fan-out, by socket writes.
+
+**What went wrong first.** One run of `brief_overlaps` failed because it had counted no query during its cut. The observer's one client had waited 15 s
+for a move, right through it. Moves now have a client of their own.
+
+**What still differs.** Cuts and delays need root, where proxies didn't. Which faults overlap is drawn from fewer kinds. Commands beyond strings are judged by
+counts, by deadlines and by a replay on Redis, not by a search for a linear order; the simulation still does that. And the clients are the audit's own, not `redis-rs`.

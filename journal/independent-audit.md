@@ -1,6 +1,6 @@
 # An independent audit
 
-This audit was written from the documents and the built program alone, without reading the source.
+This audit was written from the documents and the built program alone, without reading the source, but for [one request to servers](audit.md#closing-the-gaps).
 It shares no code with `huddle audit`. Its clients record what they send and get back while the
 cluster is broken under load, and its own checker judges the record.
 
@@ -73,10 +73,12 @@ queries equalled the capture's. The audit's own timer was once 0.8 s late.
   `few_copies` counts copies for the gateway, not each thread. `imports` skips a sorted set, not a set. The `foreign_` ones expect the automatic budget.
 - `sabotaged_scripts` copied its disks at different instants. That left a moving key with no owner, and it stopped before its checks. It now copies them at one instant.
 - At first no *recorded* read was refused in `surges`, and mirrors hardly answered in `mirror_fanout`. Both failed for that, and their loads were changed.
-  A reviewer found that this had also eased `loud_fanout`, which has its first load back. A reviewer couldn't tell whether `surges` is as strict as before, since its first load wasn't kept.
-- `brief_chaos` first failed with a gateway cut off: the capture saw fewer servers than were reported, probably since TCP held requests back. It now counts no fan-out under the
-  three cuts of gateways' links. A reviewer found that **less strict**, and it is not mended. Only `huddle audit` counts fan-out under such a cut.
-- `drill_follower_reads` missed its planted bug in 1 of 3 runs, since it depends on a race. It now tries six times as long, which a reviewer checked, and caught the bug in 6 of 6. That is still by chance.
+  A reviewer found that this had also eased `loud_fanout`, which has its first load back. A reviewer couldn't tell whether `surges` was as strict as before. We later found its first load
+  in an abandoned commit, and it was not: the first streams of commands also ran between surges, and had 6 keys whose order is checked, not 90. They now run beside the later ones,
+  and all four scenarios pass. Alone they still fail only for want of a recorded refusal.
+- `brief_chaos` first failed with a gateway cut off: the capture saw fewer servers than were reported, probably since TCP held requests back. It then counted no fan-out under the
+  three cuts of gateways' links. A reviewer found that **less strict**. It now [counts it from socket writes too](audit.md#closing-the-gaps).
+- `drill_follower_reads` missed its planted bug in 1 of 3 runs, since it depends on a race. Six times as long, it caught the bug in 6 of 6, but still by chance. It now [delays the news of the commit](audit.md#closing-the-gaps).
 
 ## Still not audited
 

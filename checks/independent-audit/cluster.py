@@ -33,6 +33,7 @@ class Process:
         self.peer_address = entry.get("peer_address")
         self.log = logs / f"{name}.log"
         self.child = self.group = None
+        self.damages = 0  # how often the audit has damaged its files
 
     def is_running(self):
         if self.child:
@@ -92,6 +93,7 @@ class Process:
 
     def flip_bits(self, rng):
         """Damages a few bytes of every file, within the part that has been written."""
+        self.damages += 1
         for path in self.files():
             written = len(path.read_bytes().rstrip(b"\0"))
             if written and not path.name.endswith("lock") and (written > 1000 or rng.random() < 0.1):
@@ -103,6 +105,7 @@ class Process:
 
     def cut_logs(self, rng):
         """Loses the end of each log, as a disk that lied about syncing would."""
+        self.damages += 1
         for path in self.files():
             if path.suffix == ".raftlog":
                 os.truncate(path, int(len(path.read_bytes().rstrip(b"\0")) * rng.uniform(0.7, 1)))

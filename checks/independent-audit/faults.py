@@ -118,6 +118,10 @@ def kill_everything(cluster, _rng):
     restart(cluster.servers, 0.5)
 
 
+def kill_every_process(cluster, _rng):
+    restart(cluster.servers + cluster.gateways, 0)
+
+
 def kill_gateway(cluster, rng):
     restart([rng.choice(cluster.gateways[:2])], 1)
 
@@ -150,6 +154,7 @@ def damage_one_file(how):
         paths = sorted(path for path in Path(server.dir).rglob("*") if not path.name.lower().endswith("lock"))
         path = rng.choice(paths)
         print(f"{how.__name__} {path} at {time.time()}", flush=True)
+        server.damages += 1
         how(path, Path(server.dir + ".old") / path.relative_to(server.dir))
         server.start()
 
@@ -171,6 +176,14 @@ def empty_file(path, _old_path):
 def halve_file(path, _old_path):
     if path.is_file():
         os.truncate(path, len(path.read_bytes().rstrip(b"\0")) // 2)
+
+
+@damage_one_file
+def zero_part_of_file(path, _old_path):
+    if path.is_file():
+        written = len(path.read_bytes().rstrip(b"\0"))
+        with open(path, "r+b") as file:
+            os.pwrite(file.fileno(), bytes(min(4096, written - written // 2)), written // 2)
 
 
 @damage_one_file

@@ -6,6 +6,7 @@ One client takes groups of keys in turn, and nobody else uses those keys. So a p
 
 import bisect
 import math
+import operator
 import random
 import re
 import struct
@@ -45,8 +46,11 @@ def packets(path):
                 yield seconds + micros / 1e6, int.from_bytes(tcp[2:4], "big"), tcp[(tcp[12] >> 4) * 4 :]
 
 
-def compare(commands, captured):
-    """`commands` are (Unix time, group, fan-out reported or None), in order. Returns the mismatches."""
+def compare(commands, captured, may_be_fewer=()):
+    """`commands` are (Unix time, group, fan-out reported or None), in order. Returns the mismatches.
+
+    For the commands at the places `may_be_fewer`, only a server too many is one.
+    """
     starts, ports = defaultdict(list), defaultdict(set)
     for start, group, _ in commands:
         starts[group].append(start)
@@ -56,8 +60,8 @@ def compare(commands, captured):
                 ports[starts[group][at - 1], group].add(port)
     return [
         f"group {group} at {start:.6f}: reported {said}, but sent to ports {sorted(ports[start, group])}"
-        for start, group, said in commands
-        if said is not None and said != len(ports[start, group])
+        for at, (start, group, said) in enumerate(commands)
+        if said is not None and (operator.gt if at in may_be_fewer else operator.ne)(len(ports[start, group]), said)
     ]
 
 
@@ -66,39 +70,50 @@ class Observer:
 
     also_filter = ""
 
-    def __init__(self, cluster, folder, cells):
+    def __init__(self, cluster, folder, cells, captures=True):
         self.gateways = [gateway.address for gateway in cluster.gateways]
         self.path, self.cells = folder / "capture.pcap", cells
         self.commands, self.counts, self.breaches = [], Counter(), []
         self.client = Client(folder / "record", "prober")
         self.ports = {int(server.address.rsplit(":")[1]) for server in cluster.servers}
+        self.tcpdump = self.start_capture() if captures else None
+        self.stopping = threading.Event()
+        self.thread = threading.Thread(target=self.probe, daemon=True)
+        self.thread.start()
+
+    def start_capture(self):
         has_payload = "ip[2:2] - ((ip[0] & 15) << 2) - ((tcp[12] & 240) >> 2) > 0" + self.also_filter
         with open(self.path, "wb") as file:
-            self.tcpdump = subprocess.Popen(
+            tcpdump = subprocess.Popen(
                 ["tcpdump", "-i", "lo", "-B", "131072", "-w", "-", f"{bound_for(self.ports)} and {has_payload}"],
                 stdout=file,
                 stderr=subprocess.PIPE,
                 text=True,
             )
-        if "listening" not in (greeting := self.tcpdump.stderr.readline()):
+        if "listening" not in (greeting := tcpdump.stderr.readline()):
             raise RuntimeError(f"no capture: {greeting}")
-        self.stopping = threading.Event()
-        self.thread = threading.Thread(target=self.probe, daemon=True)
-        self.thread.start()
+        return tcpdump
+
+    def rest(self):
+        time.sleep(0.003)
 
     def probe(self):
         rng, turn = random.Random(1), 0
-        while not self.stopping.wait(0.003):
+        while not self.stopping.is_set():
+            self.rest()
             group, gateway = turn % GROUPS, rng.choice(self.gateways)
             keys, start, said = group_keys(group), time.time(), None
             if turn < GROUPS:
                 self.client.call(gateway, "MSET", *[w for key in keys for w in (key, self.client.fresh(40))])
             elif rng.random() < 0.1:
-                self.client.call(gateway, "HUDDLE.MOVE", rng.randrange(self.cells), *keys[::2])
+                self.move(gateway, rng.randrange(self.cells), keys[::2])
             else:
                 said = self.read(gateway, rng.choice(["MGET", "HUDDLE.FETCH"]), keys)
             self.commands.append((start, group, said))
             turn += 1
+
+    def move(self, gateway, cell, keys):
+        self.client.call(gateway, "HUDDLE.MOVE", cell, *keys)
 
     def read(self, gateway, verb, keys):
         line = self.client.call(gateway, verb, *keys)
@@ -115,10 +130,15 @@ class Observer:
         self.stopping.set()
         self.thread.join()
         time.sleep(2)
+        if not self.tcpdump:
+            return self.breaches
         self.tcpdump.terminate()
         if not re.search(r"\b0 packets dropped by kernel", self.tcpdump.communicate()[1]):
             return ["no verdict: the capture dropped packets"]
-        return self.breaches + compare(self.commands, (p for p in packets(self.path) if p[1] in self.ports))
+        return self.breaches + self.mismatches(p for p in packets(self.path) if p[1] in self.ports)
+
+    def mismatches(self, captured):
+        return compare(self.commands, captured)
 
 
 class PipelineObserver(Observer):

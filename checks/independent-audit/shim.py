@@ -1,4 +1,4 @@
-"""Controls the clocks and syncs of running processes, through `shim.c`."""
+"""Controls the clocks and syncs of running processes, and sees their socket writes, through `shim.c`."""
 
 import os
 import struct
@@ -10,14 +10,18 @@ import faults
 WORK, HANG, FAIL, SLOW = range(4)
 
 
-def install(run):
-    """Restarts every process with the shim."""
-    library, processes = run.folder / "shim.so", run.cluster.servers + run.cluster.gateways
+def install(run, processes=None, notes_writes=False):
+    """Restarts these processes with the shim; by default, every one."""
+    library, processes = run.folder / "shim.so", processes or run.cluster.servers + run.cluster.gateways
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("shim.c")], check=True)
     for process in processes:
         process.shim = run.folder / f"{process.name}.shim"
         process.shim.write_bytes(bytes(24))
-        process.command = ["env", f"LD_PRELOAD={library}", f"AUDIT_SHIM={process.shim}", *process.command]
+        variables = [f"LD_PRELOAD={library}", f"AUDIT_SHIM={process.shim}"]
+        if notes_writes:
+            process.socket_writes = run.folder / f"{process.name}.writes"
+            variables.append(f"AUDIT_WRITES={process.socket_writes}")
+        process.command = ["env", *variables, *process.command]
     faults.restart(processes, 0)
     run.await_everyone("a restart")
 

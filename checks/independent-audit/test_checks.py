@@ -5,6 +5,7 @@ import itertools
 import random
 import unittest
 
+from aftermath import busy_servers, is_whole, overspent, undercounted
 from bounds import busiest_window
 from check import Audit, out_of_order
 from linearize import ANY, IS, IS_NOT, KEEP, Step, first_impossible, passes
@@ -177,6 +178,45 @@ class Checks(unittest.TestCase):
         captured = [(1.1, 7000, b"..fan:3:0"), (1.2, 7003, b"fan:3:1.."), (1.3, 7006, b"fan:30:1")]
         self.assertTrue(compare([(1, 3, 1)], captured))
         self.assertFalse(compare([(1, 3, 2)], captured))
+
+    def test_a_cut_excuses_only_servers_that_were_not_seen(self):
+        captured = [(1.1, 7000, b"fan:3:0"), (1.2, 7003, b"fan:3:1")]
+        self.assertTrue(compare([(1, 3, 3)], captured))
+        self.assertFalse(compare([(1, 3, 3)], captured, may_be_fewer={0}))
+        self.assertTrue(compare([(1, 3, 1)], captured, may_be_fewer={0}))
+        self.assertTrue(compare([(0, 4, 1), (1, 3, 3)], captured, may_be_fewer={0}))
+
+
+def mended(moves=0, health="healthy", open_moves=0, staged_bytes=0):
+    return {
+        "moves": moves,
+        "move_budget": 100,
+        "coordinator": {"up": True},
+        "cells": [{"servers": [0, 1, 2], "health": health, "leader": 0, "bytes": 50}],
+        "servers": [{"id": 0, "open_moves": open_moves, "staged_bytes": staged_bytes}],
+    }
+
+
+class Aftermath(unittest.TestCase):
+    def test_a_cell_that_stays_degraded(self):
+        self.assertTrue(is_whole(mended()))
+        self.assertFalse(is_whole(mended(health="degraded")))
+
+    def test_a_move_that_never_ends(self):
+        self.assertTrue(busy_servers([mended(open_moves=1), mended(staged_bytes=9), mended(health="degraded")]))
+        self.assertFalse(busy_servers([mended(open_moves=1), mended()]))
+
+    def test_bytes_that_no_cell_counts(self):
+        self.assertTrue(undercounted({"a": "w.1.40", "b": "w.2.40"}, mended()))
+        self.assertFalse(undercounted({"a": "w.1.40", "b": None}, mended()))
+
+    def test_the_count_of_moves(self):
+        def statuses(*readings):
+            return [{"start": at, "end": at + 0.1, "reply": status} for at, status in readings]
+
+        self.assertTrue(overspent(statuses((0, mended(0)), (59, mended(101)))))
+        self.assertFalse(overspent(statuses((0, mended(0)), (30, mended(100)), (61, mended(200)))))
+        self.assertFalse(overspent(statuses((0, mended(0, "degraded")), (1, mended(101)))))
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 """One run of one scenario: its cluster, its load, its faults and its verdicts."""
 
 import json
+import os
 import random
 import subprocess
 import sys
@@ -28,6 +29,7 @@ class Run:
         self.verdicts, self.counts = {}, {"faults": 0}
         self.takes_census = True
         self.must_fail = []  # the beginnings of the promises that the scenario breaks on purpose
+        self.after_each_fault = lambda run: None
         self.record.mkdir(parents=True, exist_ok=True)
         threading.Thread(target=self.watch_machine, daemon=True).start()
 
@@ -46,7 +48,7 @@ class Run:
         self.cluster.gateways[1].command += ["--copies", str(copies)] if copies else []
         self.cluster.gateways[2].command += ["--reads", "quorum"]
         for number, process in enumerate(processes):
-            process.group = FIRST_GROUP + number
+            process.group = FIRST_GROUP + number if os.geteuid() == 0 else None
         faults.restart(processes, 0)
         self.await_everyone("the first restart")
 
@@ -85,6 +87,7 @@ class Run:
         fault(self.cluster, self.rng)
         self.count("faults")
         self.await_everyone(fault.__name__)
+        self.after_each_fault(self)
         time.sleep(1)
 
     def inflict_all(self, kinds=faults.ALL):

@@ -8,7 +8,6 @@ import contextlib
 import signal
 import threading
 import time
-from types import SimpleNamespace
 
 import cuts
 import faults
@@ -17,7 +16,6 @@ from beside import beside, gauges, write_all
 from check_structures import counters, scans
 from cluster import wait_for
 from load import insist
-from observer import Observer, group_keys
 from record import Client, keys_by_word, lines_of
 from structures import COUNTERS, STABLE, Session, prepare_scans, scanner
 
@@ -25,9 +23,8 @@ CELLS = 2
 ROUNDS = 4  # of a drill that must act within a lease or a deadline, which a busy machine may miss once
 MARKING_SECONDS = 0.7  # guessed: every connection that is in use sends something in this time
 WAIT_SECONDS = 60
-REDIRECTED_GROUPS = 64
-# Behind a lost packet, TCP holds back a gateway's later requests, so a capture can't tell that they were sent.
-GATEWAY_CUTS = [cuts.isolate_gateway, cuts.leader_from_gateways, cuts.lossy]
+RECOVERY_SECONDS = 30  # whether it recovers at all: `one_down` checks the 2 s, which needs a quiet machine
+NEWS_DELAY_SECONDS = 0.1  # guessed: far longer than a read takes, and well within a lease
 
 
 class Drill:
@@ -63,18 +60,9 @@ class Drill:
         self.run.await_everyone("a drill")
 
 
-@contextlib.contextmanager
 def severed(*rules):
-    """Cuts that may be nested. Connections are marked first, so that not even one more packet gets through."""
-    mark = str(next(cuts.MARKS))
-    table, marks = f"table ip drill{mark}", "; ".join(rules).replace("MARK", mark)
-    cuts.nft(f"{table} {{ chain leaving {{ type filter hook output priority 0; {marks}; }}; }}")
-    try:
-        time.sleep(MARKING_SECONDS)
-        cuts.nft(f"{table} {{ chain arriving {{ type filter hook input priority 0; ct mark {mark} drop; }}; }}")
-        yield
-    finally:
-        cuts.nft(f"delete {table}")
+    """Connections are marked first, so that not even one more packet gets through."""
+    return cuts.losing(*rules, after_seconds=MARKING_SECONDS)
 
 
 def drill_unsynced(run):
@@ -120,18 +108,37 @@ def reading_only_from(drill, server, key):
         yield
 
 
+def write_and_read(drill, key, seconds):
+    end = time.monotonic() + seconds
+    while time.monotonic() < end:
+        drill.write(key)
+        drill.read(key)
+
+
 def drill_follower_reads(run):
-    """A follower is asked for a key as soon as a write to it has been acknowledged."""
+    """A follower is asked for a key as soon as a write to it has been acknowledged, and before it can hear of that.
+
+    The leader waits for a follower that holds a lease. The news of the commit is then delayed, and the read is not.
+    """
+    drill = Drill(run, "--copies", 0)
+    drill.start_load()
+    key, other = drill.keys_by_cell()[0][:2]
+    for _ in range(ROUNDS):
+        follower, servers = run.cluster.cells()[0][1], run.cluster.servers
+        links = cuts.cut([follower], servers), cuts.cut(servers, [follower])
+        with reading_only_from(drill, follower, other), cuts.delaying(*links, seconds=NEWS_DELAY_SECONDS):
+            write_and_read(drill, key, seconds=2)
+        drill.mended()
+
+
+def drill_follower_races(run):
+    """The same without a delay, thousands of times. A read then overtakes the news only by chance."""
     drill = Drill(run, "--copies", 0)
     drill.start_load()
     key, other = drill.keys_by_cell()[0][:2]
     for _ in range(ROUNDS):
         with reading_only_from(drill, run.cluster.cells()[0][1], other):
-            # The read must overtake the news of the commit, which is rare on a quiet machine.
-            end = time.monotonic() + 12
-            while time.monotonic() < end:
-                drill.write(key)
-                drill.read(key)
+            write_and_read(drill, key, seconds=12)
         drill.mended()
 
 
@@ -219,69 +226,61 @@ def drill_capacity(run):
                 time.sleep(0.5)
 
 
-def drill_two_down(run):
+@contextlib.contextmanager
+def killed(_cluster, servers):
+    faults.stop_all(servers)
+    yield
+    for server in servers:
+        server.start()
+
+
+@contextlib.contextmanager
+def frozen(_cluster, servers):
+    for server in servers:
+        server.send(signal.SIGSTOP)
+    yield
+    for server in servers:
+        server.send(signal.SIGCONT)
+
+
+def cut_off(cluster, servers):
+    return severed(cuts.cut(servers, cluster.servers), cuts.cut(cluster.servers + cluster.gateways, servers))
+
+
+def drill_two_down(run, ways=(killed,)):
     """Two servers of a cell are killed. A read must fail, and name exactly that cell's keys."""
     drill = Drill(run, "--copies", 0)
     drill.start_load()
     insist(drill.client, drill.writing.address, "HUDDLE.ADMIN", "PAUSE")
     lost, reachable = drill.keys_by_cell()
-
-    def ask():
-        time.sleep(1.5)  # the survivor may rightly answer until its lease has run out
-        for verb in "MGET", "HUDDLE.FETCH":
-            line = drill.client.call(drill.reading.address, verb, *lost, *reachable)
-            named = (keys_by_word(line.get("error", "")) or {}).get("UNAVAILABLE", [])
-            run.expect("two servers down: exactly their keys fail", set(named) == set(lost), str(line))
-        line = insist(drill.client, drill.reading.address, "MGET", *reachable)
-        run.expect("two servers down: other cells go on", "reply" in line, str(line))
-
-    faults.restart(run.cluster.cells()[0][:2], 0, ask)
-    drill.mended()
+    for down in ways:
+        with down(run.cluster, run.cluster.cells()[0][:2]):
+            time.sleep(1.5)  # the survivor may rightly answer until its lease has run out
+            for verb in "MGET", "HUDDLE.FETCH":
+                line = drill.client.call(drill.reading.address, verb, *lost, *reachable)
+                named = (keys_by_word(line.get("error", "")) or {}).get("UNAVAILABLE", [])
+                run.expect("two servers down: exactly their keys fail", set(named) == set(lost), str(line))
+            line = insist(drill.client, drill.reading.address, "MGET", *reachable)
+            run.expect("two servers down: other cells go on", "reply" in line, str(line))
+        drill.mended()
 
 
-@contextlib.contextmanager
-def observed(run, observer):
-    try:
-        yield observer
-    finally:
-        run.verdicts["an observer counts the same fan-out (5)"] = observer.finish()
-        run.counts.update(observer.counts)
+def drill_two_silent(run):
+    """The same with two that are frozen, and with two that are cut off."""
+    drill_two_down(run, ways=(frozen, cut_off))
 
 
-class RedirectObserver(Observer):
-    """Moves each group through one gateway, and then reads it through another."""
-
-    def probe(self):
-        _, reading, writing = self.gateways
-        for group in range(REDIRECTED_GROUPS):
-            keys = group_keys(group)
-            self.commands.append((time.time(), group, None))
-            self.client.call(writing, "MSET", *[word for key in keys for word in (key, self.client.fresh(40))])
-            self.client.call(writing, "HUDDLE.MOVE", group % self.cells, *keys)
-        time.sleep(0.5)  # so that no late hedge of those is counted below
-        for group in range(REDIRECTED_GROUPS):
-            self.commands.append((time.time(), group, self.read(reading, "MGET", group_keys(group))))
-
-
-def count_redirects(run):
-    with observed(run, RedirectObserver(run.cluster, run.folder, CELLS)) as observer:
-        observer.thread.join()
-    run.expect("fan-out was really counted", observer.counts["fan-out probes answered"], str(observer.counts))
-
-
-def drill_no_hints(run):
-    """Fan-out is counted from a capture, at a gateway that keeps no hints, and so is redirected."""
-    Drill(run, "--gateway-arg=--hint-bytes=0").start_load()
-    count_redirects(run)
-
-
-def drill_stale_hints(run):
-    """The same with the default hints, at a gateway whose feeds are cut."""
-    drill = Drill(run)
+def drill_one_down(run):
+    """A leader is killed, frozen or cut off. Its cell must take a write and answer a read without it."""
+    drill = Drill(run, "--copies", 0)
     drill.start_load()
-    feeds = [SimpleNamespace(address=it.peer_address, peer_address=it.peer_address) for it in run.cluster.servers]
-    with severed(cuts.cut([drill.reading], feeds)):
-        count_redirects(run)
+    insist(drill.client, drill.writing.address, "HUDDLE.ADMIN", "PAUSE")
+    key = drill.keys_by_cell()[0][0]
+    for down in killed, frozen, cut_off:
+        with down(run.cluster, run.cluster.cells()[0][:1]):
+            serves = wait_for(lambda: "reply" in drill.write(key) and "reply" in drill.read(key), RECOVERY_SECONDS)
+            run.expect("one server down: its cell serves", serves, down.__name__)
+        drill.mended()
 
 
 def drill_scans(run):
@@ -328,26 +327,8 @@ def drill_lost_replies(run):
     run.verdicts["an addition counts once"] = counters(lines_of(run.record / "structures"))
 
 
-def brief_chaos(run):
-    """Faults and partitions under the usual load, while fan-out is counted. Then the gateways' own links are cut."""
-    run.start("--servers", 10, threads=2)
-    run.start_load("--clients", "4", "--cells", "3")
-    with observed(run, Observer(run.cluster, run.folder, cells=3)):
-        run.inflict_all(faults.ALL + [cut for cut in cuts.ALL if cut not in GATEWAY_CUTS])
-    for cut in GATEWAY_CUTS:
-        run.inflict(cut)
-
-
-def brief_bad_disks(run):
-    """Disks are emptied, damaged and rolled back, with full cells and a tiny budget."""
-    run.start("--servers", 3 * CELLS, "--capacity", 300_000, "--move-budget", 60, threads=2)
-    run.start_load("--clients", "4", "--cells", str(CELLS), "--write-once", "0.01")
-    with beside(run, *gauges(run)):
-        run.inflict_all([faults.wipe, faults.corrupt, faults.roll_back])
-
-
 ALL = [
-    drill_budget, brief_chaos, brief_bad_disks, drill_stranded, drill_stale_copy, drill_follower_reads, drill_moves,
-    drill_lost_replies, drill_old_disk, drill_unsynced, drill_two_down, drill_capacity, drill_no_hints,
-    drill_stale_hints, drill_scans,
+    drill_budget, drill_follower_races, drill_stranded, drill_follower_reads, drill_stale_copy, drill_moves,
+    drill_lost_replies, drill_old_disk, drill_unsynced, drill_one_down, drill_two_down, drill_two_silent,
+    drill_capacity, drill_scans,
 ]  # fmt: skip

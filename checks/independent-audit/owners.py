@@ -1,0 +1,117 @@
+"""Asks the servers themselves, not a gateway, which keys they own.
+
+This is the only part of the audit that speaks the servers' protocol. Its one request is written here again, from
+the layouts at the top of `crates/wire/src/codec/reads.rs` and in `crates/net/src/hello.rs`.
+
+Servers can't be asked at one instant, and an item that moves between two answers is rightly claimed twice.
+So only the same claims, round after round, are a breach.
+"""
+
+import io
+import socket
+import struct
+from collections import defaultdict
+
+ROUNDS = 8
+KEYS_PER_REQUEST = 2000
+ANSWER_SECONDS = 2
+OLDEST_FORMAT, NEWEST_FORMAT = 5, 6
+READ, PRESENT, REDIRECT = 1, 3, 5
+MOVE_ID_NUMBERS = 2
+
+
+def varint(number):
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
+
+
+def take_varint(file):
+    [byte] = file.read(1)
+    return byte if byte < 128 else byte & 127 | take_varint(file) << 7
+
+
+def skip_option(file, numbers):
+    """An optional value that is made of so many numbers."""
+    for _ in range(numbers * take_varint(file)):
+        take_varint(file)
+
+
+def greeting():
+    """From a router, to the data port of whichever cluster and server it finds."""
+    no_cluster, no_cluster_id, router, data_port, any_server, no_active_format, no_address = [0] * 7
+    fields = no_cluster, no_cluster_id, router, data_port, any_server, OLDEST_FORMAT, NEWEST_FORMAT
+    return b"huddle" + struct.pack("<HH", OLDEST_FORMAT, NEWEST_FORMAT) + bytes([*fields, no_active_format, no_address])
+
+
+def read_request(cell, keys):
+    request_id, router, by_lease, no_values, no_summary, no_projections = 1, 0, 0, 0, 0, 0
+    head = map(varint, [READ, request_id, cell, router, by_lease, no_values, no_summary, no_projections])
+    lookups = (struct.pack("<BI", 0, len(key)) + key.encode("latin-1") for key in keys)
+    return b"".join([*head, struct.pack("<I", len(keys)), *lookups])
+
+
+def answers_in(frame):
+    """The kind of each answer; none if the read was refused."""
+    file = io.BytesIO(frame)
+    if take_varint(file) != READ:
+        return
+    _request_id, _term = take_varint(file), take_varint(file)
+    skip_option(file, 1)  # a stamp
+    skip_option(file, 1)  # the leader
+    _load = take_varint(file)
+    skip_option(file, 3)  # a grant of copies
+    count, _value_bytes = struct.unpack("<II", file.read(8))
+    for _ in range(count):
+        yield (kind := take_varint(file))
+        if kind == REDIRECT:
+            is_moved, is_home_moved = (way := take_varint(file)) == 0, way == 2
+            _cell = take_varint(file) if is_moved or is_home_moved else None
+            if is_moved:
+                skip_option(file, MOVE_ID_NUMBERS)
+    if file.read():
+        raise ValueError("the reply's layout isn't the one that the audit knows")
+
+
+def exchange(connection, frame):
+    connection.write(struct.pack("<I", len(frame)) + frame)
+    connection.flush()
+    size = int.from_bytes(header := connection.read(4), "little")
+    if len(header) < 4 or len(reply := connection.read(size)) < size:
+        raise ConnectionError("closed")
+    return reply
+
+
+def owned_by(server, cell, keys):
+    """A server that is silent, or isn't ready, claims nothing."""
+    host, port = server.address.rsplit(":", 1)
+    try:
+        with socket.create_connection((host, int(port)), ANSWER_SECONDS) as link, link.makefile("rwb") as connection:
+            exchange(connection, greeting())
+            answers = list(answers_in(exchange(connection, read_request(cell, keys))))
+    except OSError:
+        return []
+    return [key for key, kind in zip(keys, answers) if kind == PRESENT]
+
+
+def claims(cluster, keys):
+    """For each key, the cells of which some server says that it owns it."""
+    found = defaultdict(set)
+    for cell in cluster.status()["cells"]:
+        for number in cell["servers"] or []:
+            for at in range(0, len(keys), KEYS_PER_REQUEST):
+                for key in owned_by(cluster.servers[number], cell["id"], keys[at : at + KEYS_PER_REQUEST]):
+                    found[key].add(cell["id"])
+    return found
+
+
+def check_owners(run, keys):
+    """Returns the keys that have an owner."""
+    first = claims(run.cluster, keys)
+    run.count("keys that a server claimed", len(first))
+    suspects = {key: cells for key, cells in first.items() if len(cells) > 1}
+    for _ in range(1, ROUNDS):
+        if suspects:
+            again = claims(run.cluster, list(suspects))
+            suspects = {key: cells for key, cells in suspects.items() if again.get(key) == cells}
+    breaches = [f"the cells {sorted(cells)} all claim {key}" for key, cells in suspects.items()]
+    run.verdicts.setdefault("no two cells claim one item (3)", []).extend(breaches)
+    return set(first)
