@@ -387,3 +387,23 @@ run a gateway as an unprivileged user.
 
 It also ran the independent audit's short run: all 15 controls passed, and all 15 planted cases broke the promise named. That doesn't replace `huddle audit`, which alone asks every server
 whether it owns a key, delays packets, and counts fan-out while a gateway's link is cut.
+
+## Before 0.4: transactions and reads, where they meet the rest
+
+A reviewer who wrote none of it followed transactions, watches, scripts and sets from the gateway to the cell's state, beside moves, expiry, copies, refills, mirrors, shedding and
+the formats of 0.3. It also read the reads without a leader, and `9d0b5ec`, `381c843` and `7ab1322`, and found nothing in those. It showed four faults with failing tests, and fixed them. Nobody else has read the fixes.
+
+| finding | effect |
+|---|---|
+| [a held read used an old clock](bugs.md#a-read-saw-a-write-by-a-clock-from-before-it), whose effect the independent audit had seen | a `PTTL` above any that was set |
+| [a stall between two readings of the clock](bugs.md#a-stall-between-two-readings-of-the-clock-cut-times-to-live-short) | a lock could expire early |
+| [pipelined transactions on one key](bugs.md#pipelined-transactions-on-one-key-timed-out-on-a-healthy-cluster) | `UNAVAILABLE` from a healthy cluster |
+| [scripts' items](bugs.md#scripts-items-were-outside-every-budget) | a gateway's memory had no bound; such a burst now gets more refusals |
+
+It read past a [copy that was listed under the wrong key](bugs.md), which somebody else found at the same time.
+
+Throwaway clients then appended unique words to shared keys, by pipelined commands, transactions, watches and scripts, while others read much-written keys from copies and mirrors. One run had kills,
+pauses and moves, one ten drains, and one an upgrade from `a543db7` with gateways of both releases. No word was lost, doubled or out of order, none that was refused was applied, and no read was stale. Nothing was shed in those runs, so shedding was only read.
+
+Suspected, and not shown: a write that waits over 0.5 s for scripts' turns makes its router take the leader for silent, and hold other writes back. And a pipeline that alternates reads and writes of a key in a dead cell
+waits one deadline for each. It didn't read the Lua sandbox, `cjson`, the parser, relays, hints, the store, or the rest of `replica`.
