@@ -154,8 +154,12 @@ impl CopyChooser {
 
     /// Whether a visit for this one item, from each query that reads it, would crowd its owner.
     pub fn would_crowd_owner(&self, hash: KeyHash, query_items: usize) -> bool {
-        let query_visits = 1.0 + query_items as f32 * ITEM_VISITS;
-        self.loudness.cell_time_share(hash) / query_visits >= CROWDING_CELL_TIME_SHARE
+        crowds_owner(self.loudness.cell_time_share(hash), query_items)
+    }
+
+    /// Whether that could be so for any item, in a query of this size.
+    pub fn could_crowd_owner(query_items: usize) -> bool {
+        crowds_owner(Loudness::CELL_TIME_SHARE_MAX, query_items)
     }
 
     /// The counts behind that.
@@ -268,7 +272,7 @@ impl CopyChooser {
     }
 
     /// This copy can answer a read. Returns the visits that this saves, or None if the router must
-    /// drop the copy instead, and ask the cell.
+    /// drop the copy, so that the cell is asked again.
     #[inline]
     pub fn hit(&mut self, hash: KeyHash) -> Option<f32> {
         let (query, first_rank) = (self.queries, self.first_rank);
@@ -339,4 +343,10 @@ impl CopyChooser {
         let visits = |&position: &usize| self.candidates[position].recent_visits(self.queries);
         alike.take(SAMPLE).min_by(|left, right| visits(left).total_cmp(&visits(right)))
     }
+}
+
+/// Whether one item's part crowds a cell, if the queries that read it take that share of its time.
+fn crowds_owner(cell_time_share: f32, query_items: usize) -> bool {
+    let query_visits = 1.0 + query_items as f32 * ITEM_VISITS;
+    cell_time_share / query_visits >= CROWDING_CELL_TIME_SHARE
 }

@@ -54,6 +54,10 @@ pub struct Loudness {
 }
 
 impl Loudness {
+    /// The most that [`Self::cell_time_share`] can be.
+    pub(crate) const CELL_TIME_SHARE_MAX: f32 =
+        u8::MAX as f32 / LOUD_COUNT as f32 * CELL_TIME_SHARE;
+
     /// Says how much work the cluster has.
     pub fn set_workload(&mut self, Workload { cells, utilization }: Workload) {
         let loud_share = CELL_TIME_SHARE / (cells as f32 * utilization);

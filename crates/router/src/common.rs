@@ -7,16 +7,17 @@
 //!
 //! Invariants:
 //!
-//! - No lock is taken while another of these is held.
+//! - No lock is taken while another of these is held, but that on `held` under that on `copies`.
 //! - A grant is checked and kept under one hold of the lock on copies, and a revocation is
-//!   confirmed only after it was carried out under that lock. So no thread can keep or use a copy
-//!   after its revocation was confirmed.
+//!   confirmed only after it was carried out under that lock, and the copy has left `held`. So no
+//!   thread can keep or use a copy after its revocation was confirmed.
 //! - Each thread reads its own clock, so the time may step back a little from one hold to the next.
 
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, TryLockError};
+use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::task::Waker;
 
 use huddle_wire::control::Control;
@@ -25,7 +26,7 @@ use huddle_wire::{CellId, Map, RouterId, ServerId, Time};
 use rustc_hash::FxHashMap;
 
 use crate::cluster::Leadership;
-use crate::copies::Copies;
+use crate::copies::{Copies, Held};
 use crate::proofs::Proofs;
 use crate::server::Liveness;
 use crate::{Hints, Options, Reads};
@@ -49,6 +50,8 @@ pub struct Common {
     pub(crate) routers: AtomicU64,
     /// How many the whole cluster has, as a leader last said. Siblings count as one.
     pub(crate) cluster_routers: AtomicU32,
+    /// The part of `copies` that answers queries.
+    pub(crate) held: Arc<Lock<Held>>,
     copies: Mutex<Copies>,
     liveness: Mutex<FxHashMap<ServerId, Arc<Liveness>>>,
     errands: Mutex<Errands>,
@@ -73,6 +76,7 @@ pub(crate) struct Errands {
 impl Common {
     pub(crate) fn new(id: RouterId, options: Options, map: Arc<Map>) -> Self {
         let copies_max = if options.reads == Reads::Quorum { 0 } else { options.copies };
+        let copies = Copies::new(copies_max);
         Self {
             id,
             hints: Lock::new(Hints::new(options.hint_bytes_max)),
@@ -83,7 +87,8 @@ impl Common {
             background: Arc::default(),
             routers: AtomicU64::new(0),
             cluster_routers: AtomicU32::new(0),
-            copies: Mutex::new(Copies::new(copies_max)),
+            held: copies.held(),
+            copies: Mutex::new(copies),
             liveness: Mutex::default(),
             errands: Mutex::default(),
             options,
@@ -97,7 +102,18 @@ impl Common {
 
     /// Hold it once for all the keys of a query or a reply, and not once for each.
     pub(crate) fn copies(&self) -> CopiesGuard<'_> {
-        let copies = self.copies.lock().expect(POISONED);
+        self.guard(self.copies.lock().expect(POISONED))
+    }
+
+    /// The same, for work that can be put off or left out. None if a sibling holds the lock.
+    pub(crate) fn copies_if_free(&self) -> Option<CopiesGuard<'_>> {
+        match self.copies.try_lock() {
+            Err(TryLockError::WouldBlock) => None,
+            locked => Some(self.guard(locked.expect(POISONED))),
+        }
+    }
+
+    fn guard<'a>(&'a self, copies: MutexGuard<'a, Copies>) -> CopiesGuard<'a> {
         CopiesGuard { was_due: copies.due(), copies, background: &self.background }
     }
 

@@ -10,7 +10,7 @@ use huddle_wire::{CellId, KeyHash, RouterId, Time};
 
 use crate::cluster::Cluster;
 use crate::common::{Common, Signal};
-use crate::copies::Copies;
+use crate::copies::{Copies, Uncounted};
 use crate::in_flight::InFlight;
 use crate::overload::Budget;
 use crate::{Counters, Options, Reads};
@@ -34,6 +34,7 @@ pub(crate) struct Shared {
     pub value_bytes: usize,
     /// What the reply in hand has shown, so that the hints are locked once for all its keys.
     pub sightings: Vec<Sighting>,
+    pub uncounted: Uncounted,
 }
 
 /// An item has been seen in `cell`.
@@ -83,6 +84,7 @@ impl Shared {
             fallback_budget: Budget::full(now),
             value_bytes: 0,
             sightings: Vec::new(),
+            uncounted: Uncounted::default(),
             cluster,
             common,
             signal,

@@ -91,6 +91,7 @@ impl Copies {
         let lease = self.leases.entry(cell).or_default();
         lease.stamp = Some(stamp);
         lease.until = lease.until.max(until);
+        self.held.write().leased_until.insert(cell, lease.until);
         if let Some(ask_at) = &mut lease.ask_at {
             let left = lease.until - now;
             *ask_at = now + left.saturating_sub(RENEW_AHEAD).max(RENEW_AHEAD / 2);

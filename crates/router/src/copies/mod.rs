@@ -11,10 +11,15 @@
 //!   item.
 //!
 //! Which items are worth copying is decided by placement's [`CopyChooser`]. `leases` starts and
-//! renews the leases, and `fills` fetches values without a query.
+//! renews the leases, and `fills` fetches values without a query. Queries read `held`, and note what
+//! they read in `uncounted`.
 
 mod fills;
+mod held;
 mod leases;
+#[cfg(test)]
+mod tests;
+mod uncounted;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,19 +29,15 @@ use huddle_placement::{CopyChooser, Loudness, Workload};
 use huddle_wire::data::CopyStamp;
 use huddle_wire::limits::{COPY_BYTES_MAX, REFILL_KEYS_MAX};
 use huddle_wire::{CellId, KeyHash, Time, probe};
-use rustc_hash::FxHashMap;
 
-use crate::common::Signal;
+use crate::common::{Lock, Signal};
+use held::Copy;
+pub(crate) use held::Held;
 use leases::Lease;
+pub(crate) use uncounted::Uncounted;
 
 /// The most memory that copies take. Guessed.
 const HELD_BYTES_MAX: u64 = 64 << 20;
-
-struct Copy {
-    key: Bytes,
-    value: Bytes,
-    cell: CellId,
-}
 
 /// What a revocation did.
 #[derive(Default)]
@@ -50,7 +51,7 @@ pub(crate) struct Revoked {
 pub(crate) struct Copies {
     enabled: bool,
     chooser: CopyChooser,
-    held: FxHashMap<KeyHash, Copy>,
+    held: Arc<Lock<Held>>,
     held_bytes: u64,
     leases: BTreeMap<CellId, Lease>,
     lease_visits_per_second: f32,
@@ -64,7 +65,7 @@ impl Copies {
         Self {
             enabled: copies_max > 0,
             chooser: CopyChooser::new(copies_max),
-            held: FxHashMap::default(),
+            held: Arc::default(),
             held_bytes: 0,
             leases: BTreeMap::new(),
             lease_visits_per_second: 0.0,
@@ -74,7 +75,12 @@ impl Copies {
     }
 
     pub fn len(&self) -> usize {
-        self.held.len()
+        self.held.read().copies.len()
+    }
+
+    /// What queries may read without this.
+    pub fn held(&self) -> Arc<Lock<Held>> {
+        Arc::clone(&self.held)
     }
 
     /// The bytes of the keys and values that it holds.
@@ -117,17 +123,23 @@ impl Copies {
         self.chooser.loudness()
     }
 
-    /// The item's value, if a copy holds. `now` must have been read after the query began.
+    /// The item's value, if [a copy holds](Held::get). The hit is counted.
     #[inline]
     pub fn get(&mut self, now: Time, hash: KeyHash, key: &Bytes) -> Option<Bytes> {
-        let copy = self.held.get(&hash).filter(|copy| copy.key == key)?;
-        let lease = self.leases.get_mut(&copy.cell).filter(|lease| now < lease.until)?;
-        let Some(visits) = self.chooser.hit(hash) else {
-            self.forget(hash);
-            return None;
-        };
-        lease.earn(now, visits, self.lease_visits_per_second);
-        Some(copy.value.clone())
+        let (cell, value) =
+            self.held.read().get(now, hash, key).map(|copy| (copy.cell, copy.value.clone()))?;
+        self.count_hit(now, cell, hash);
+        Some(value)
+    }
+
+    /// A copy from `cell` has answered a read. The chooser may make that its last.
+    #[inline]
+    fn count_hit(&mut self, now: Time, cell: CellId, hash: KeyHash) {
+        let Some(lease) = self.leases.get_mut(&cell) else { return };
+        match self.chooser.hit(hash) {
+            Some(visits) => lease.earn(now, visits, self.lease_visits_per_second),
+            None => drop(self.forget(hash)),
+        }
     }
 
     /// Whether to ask `cell` for a copy of an item that is about to be read there.
@@ -173,7 +185,7 @@ impl Copies {
         // Slices would keep the whole reply and the whole query alive.
         let (key, value) = (Bytes::copy_from_slice(key), Bytes::copy_from_slice(value));
         self.held_bytes += (key.len() + value.len()) as u64;
-        self.held.insert(hash, Copy { key, value, cell });
+        self.held.write().copies.insert(hash, Copy { key, value, cell });
         self.leases.entry(cell).or_default().items.insert(hash);
         if let Some(unwanted) = self.chooser.granted(hash) {
             self.forget(unwanted);
@@ -211,6 +223,7 @@ impl Copies {
     fn flush(&mut self, cell: CellId) {
         let Some(lease) = self.leases.get_mut(&cell) else { return };
         lease.until = Time::ZERO;
+        self.held.write().leased_until.remove(&cell);
         for hash in std::mem::take(&mut lease.items) {
             self.forget(hash);
             self.chooser.dropped(hash);
@@ -218,7 +231,9 @@ impl Copies {
     }
 
     fn forget(&mut self, hash: KeyHash) -> Option<Copy> {
-        let copy = self.held.remove(&hash)?;
+        // Readers are held up only if there is something to remove.
+        self.held.read().copies.get(&hash)?;
+        let copy = self.held.write().copies.remove(&hash)?;
         self.held_bytes -= (copy.key.len() + copy.value.len()) as u64;
         self.leases.entry(copy.cell).or_default().items.remove(&hash);
         Some(copy)

@@ -6,12 +6,17 @@
 //! A copy that holds at a time read after the query began was the latest value at some instant of the
 //! query: then, or when it was granted.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use huddle_placement::CopyChooser;
 use huddle_wire::{Time, probe};
 
 use super::{Query, projections_of};
-use crate::operation::key_search::{Reason, Stage};
+use crate::common::Signal;
+use crate::copies::Copies;
+use crate::operation::key_search::{KeySearch, Reason, Stage};
+use crate::operation::projections::Projections;
 use crate::shared::Shared;
 use crate::{Found, Want};
 
@@ -25,25 +30,38 @@ impl Query {
         if self.want != Want::Values || shared.options.copies == 0 && !shared.may_use_mirrors() {
             return;
         }
+        self.take_held(now, shared);
+        shared.uncounted.add_query(self.search.per_key.iter().map(|key_search| key_search.hash));
+        let may_wait = CopyChooser::could_crowd_owner(self.keys.len())
+            && self.search.per_key.iter().any(|key_search| key_search.stage == Stage::NOW);
         let workload = shared.cluster.workload(now);
-        let mut copies = shared.common.copies();
-        copies.count_query(workload, self.search.per_key.iter().map(|key_search| key_search.hash));
-        for (position, key_search) in self.search.per_key.iter_mut().enumerate() {
-            if key_search.stage != Stage::NOW
-                || !projections_of(&self.projections, position).is_empty()
-            {
-                continue;
-            }
-            if let Some(value) = copies.get(now, key_search.hash, &self.keys[position]) {
+        let copies = match may_wait || shared.uncounted.is_full() {
+            true => Some(shared.common.copies()),
+            false => shared.common.copies_if_free(),
+        };
+        let Some(mut copies) = copies else { return };
+        shared.uncounted.count(now, workload, &mut copies);
+        if may_wait {
+            self.await_refills(now, &mut copies, &shared.signal);
+        }
+    }
+
+    fn take_held(&mut self, now: Time, shared: &mut Shared) {
+        let held = shared.common.held.read();
+        for (position, key_search) in copyable(&mut self.search.per_key, &self.projections) {
+            if let Some(copy) = held.get(now, key_search.hash, &self.keys[position]) {
                 (key_search.stage, key_search.reason) = (Stage::Done, Reason::Copy);
-                self.found[position] = Found::Value(value);
+                self.found[position] = Found::Value(copy.value.clone());
+                shared.uncounted.add_hit(key_search.hash, copy.cell);
                 shared.counters.copy_hits += 1;
-            } else if copies.wait_for_refill(
-                now,
-                key_search.cell,
-                (key_search.hash, self.keys.len()),
-                &shared.signal,
-            ) {
+            }
+        }
+    }
+
+    fn await_refills(&mut self, now: Time, copies: &mut Copies, signal: &Arc<Signal>) {
+        for (position, key_search) in copyable(&mut self.search.per_key, &self.projections) {
+            let read = (key_search.hash, self.keys.len());
+            if copies.wait_for_refill(now, key_search.cell, read, signal) {
                 probe::hit("router: a read waited for a refill");
                 key_search.stage = Stage::Ready(now + REFILL_WAIT);
                 self.awaiting_refills.push(position as u32);
@@ -81,4 +99,14 @@ impl Query {
             waits
         });
     }
+}
+
+/// The keys that are yet to be asked for, and are read as strings.
+fn copyable<'a>(
+    per_key: &'a mut [KeySearch],
+    projections: &'a Option<Projections>,
+) -> impl Iterator<Item = (usize, &'a mut KeySearch)> {
+    per_key.iter_mut().enumerate().filter(|(position, key_search)| {
+        key_search.stage == Stage::NOW && projections_of(projections, *position).is_empty()
+    })
 }

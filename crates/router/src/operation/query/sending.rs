@@ -64,7 +64,8 @@ impl Query {
             && (shared.options.reads != Reads::AnyReplica || !shared.cluster.has_slow_leader(cell));
         let positions: Vec<u32> = keys.iter().map(|&(_, position)| position).collect();
         let may_fill = shared.cluster.map().format_version.is_at_least_0_4();
-        let mut copies = may_copy.then(|| shared.common.copies());
+        // An item that is worth a copy will soon be read again, so it can be asked for then.
+        let mut copies = may_copy.then(|| shared.common.copies_if_free()).flatten();
         let lookups = self.lookups(&positions, |position, key_search| {
             key_search.reason != Reason::Guess
                 && projections_of(&self.projections, position).is_empty()
