@@ -3,8 +3,8 @@
 
     scripts/gateway_peak.py [--program HUDDLE] [--bench HUDDLE] [tallow:1 steady:1 tallow:4]
 
-A case is a workload and the gateway's threads. The gateway gets a core for each thread, and its 12 servers and its
-clients get enough other cores not to be the limit. The cases run side by side; the usual three need 32 cores.
+A case is a workload and the gateway's threads. The gateway gets a core for each thread, or as many as a third part
+says: tallow:8:2. Its 12 servers and its clients get enough other cores not to be the limit. The cases run side by side; the usual three need 32 cores.
 To compare two builds, run them in turn as --program, with the same --bench.
 """
 
@@ -21,9 +21,9 @@ SERVERS, CLIENTS = 12, 100
 MOVE_BUDGET = 600_000
 
 
-def cores_needed(threads):
+def cores_needed(gateway_cores):
     """For the servers, the gateway and the clients."""
-    return 2 + 2 * threads, threads, threads if threads > 1 else 2
+    return min(2 + 2 * gateway_cores, 16), gateway_cores, max(gateway_cores, 2)
 
 
 def pin(process, cores):
@@ -32,7 +32,8 @@ def pin(process, cores):
             os.sched_setaffinity(int(thread), cores)
 
 
-def measure(options, workload, threads, cores):
+def measure(options, case, cores):
+    workload, threads, *_ = case.split(":")
     server_cores, gateway_cores, client_cores = cores
     settings = "--threads", 1, "--move-budget", MOVE_BUDGET, f"--gateway-arg=--threads={threads}"
     settings += tuple(f"--gateway-arg={word}" for word in options.gateway_arg)
@@ -51,8 +52,8 @@ def measure(options, workload, threads, cores):
         run = lab.bench(options.bench or options.program, trace, "--gateway", cluster.addresses, *timing, on_line=on_line)
     seconds, gateway_cpu, server_cpu = (last - first for first, last in zip(*marks))
     rate = run["queries_per_second"]
-    print(f"{workload}:{threads} {rate:.0f}/s, fan-out {run['fanout']:.2f}, gateway {1e6 * gateway_cpu / seconds / rate:.0f} us a query",
-          f"({gateway_cpu / seconds / threads:.0%} busy), servers {server_cpu / seconds / len(server_cores):.0%} busy,",
+    print(f"{case} {rate:.0f}/s, fan-out {run['fanout']:.2f}, gateway {1e6 * gateway_cpu / seconds / rate:.0f} us a query",
+          f"({gateway_cpu / seconds / len(gateway_cores):.0%} busy), servers {server_cpu / seconds / len(server_cores):.0%} busy,",
           f"{run['moves_per_query']:.2f} moves a query, {run['errors']} errors, {run['wrong_answers']} wrong", flush=True)
     return run["wrong_answers"]
 
@@ -67,13 +68,13 @@ def main():
     parser.add_argument("--seconds", type=int, default=10)
     options = parser.parse_args()
     lab.prepare()
-    cases = [(case.split(":")[0], int(case.split(":")[1])) for case in options.cases]
-    free, needed = sorted(os.sched_getaffinity(0)), sum(sum(cores_needed(threads)) for _, threads in cases)
+    counts = [cores_needed(int(case.split(":")[-1])) for case in options.cases]
+    free, needed = sorted(os.sched_getaffinity(0)), sum(map(sum, counts))
     if len(free) < needed:
         sys.exit(f"these cases need {needed} cores")
-    with ThreadPoolExecutor(len(cases)) as pool:
-        cores = [[[free.pop() for _ in range(count)] for count in cores_needed(threads)] for _, threads in cases]
-        runs = [pool.submit(measure, options, *case, own) for case, own in zip(cases, cores)]
+    with ThreadPoolExecutor(len(counts)) as pool:
+        cores = [[[free.pop() for _ in range(count)] for count in own] for own in counts]
+        runs = [pool.submit(measure, options, case, own) for case, own in zip(options.cases, cores)]
     if sum(run.result() for run in runs):
         sys.exit("there were wrong answers")
 
