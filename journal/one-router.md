@@ -37,7 +37,7 @@ The first option loses two thirds of the rate. Reading values from servers' sock
 **Sharing isn't free:** a gateway that runs flat out is about 5% slower on `steady`. On `tallow` it was 10% slower, but each run there
 had another stretch of the trace, at fan-outs from 1.8 to 3.9. In a profile of such a gateway, waiting for the lock on copies took about 1% of its CPU, and the
 other locks too little to see. We didn't find the rest; cache lines that pass between cores are our guess.
-[Later runs](overload.md#the-peak-without-trouble) found that threads also sleep on the lock on copies, which such a profile doesn't show.
+[Later runs](overload.md#the-peak-without-trouble) found that threads also sleep on the lock on copies, which such a profile doesn't show. [That is mended](copies-lock.md).
 
 ## The servers' cost
 

@@ -101,7 +101,7 @@ while its servers are 35% busy and 0.3's are 62 to 66%.
 allocator's share up by nearly 3% of the gateway's time, and 0.6 to 0.9% for counting loudness. Entries now become replies only when they are read.
 Before that (`75cd8f0`), in an earlier sitting, the three cases differed from 0.3's runs by +5, -9 and -8%; by -5, -21 and +2%; and by -17, -28 and -24%.
 
-**The larger cost is that threads sleep on the lock on copies, and that is left.** A profile of CPU time hides it. In one run each, the gateway was 99% busy
+**The larger cost is that threads sleep on the lock on copies,** which was [mended later](copies-lock.md). A profile of CPU time hides it. In one run each, the gateway was 99% busy
 with `--gateway-arg=--copies=0` (12,753 a second), but still under 90% with two spare cores or with 400 clients. We then had `Common::copies` try the lock 500 times,
 with eight spin hints between tries, before it sleeps. In turn with `3a4cbcd`, with `--warmup 7 --seconds 7` and 0.4's `--bench`:
 

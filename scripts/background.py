@@ -89,7 +89,7 @@ def by_role(cluster, first, last):
         elif state.get("leads"):
             roles["leader"].append(work)
         elif "cell" in state:
-            roles["relay" if work["gateway_links"] else "mirror" if state["mirror_copies"] else "follower"].append(work)
+            roles["relay" if work["gateway_packets"] else "mirror" if state["mirror_copies"] else "follower"].append(work)
     return {role: {"count": len(works)} | spreads(works) for role, works in roles.items()}
 
 
