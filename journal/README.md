@@ -108,5 +108,6 @@ names, or else the one below.
 |---|---|---|
 | the scripts *cpu_cost*, *read_path*, *router_cost* and *move_cost* | `49d9341` | `scripts/compare.py` with `--earlier`: the rows `builds` and `defaults`. `huddle status` has the measured price of a move |
 | the scripts *gateway_costs*, *contended_key*, *pipelines*, *slow_server*, *rebuild* and *growth* | `49d9341` | the system `tls` or `watched` of `scripts/compare.py` for the first; nothing times the others |
+| the script *idle* | `df4642b` | `scripts/background.py` |
 | the examples *layouts*, *searches* and *protocol*, and the store's feature *index-alone* | `49d9341` | nothing: those designs lost |
 | the rivals *groups*, *triples* and *at-once* | `49d9341` | their figures, with those that beat Huddle, stay in [placement](../docs/runs/placement.md#rivals) |

@@ -1,5 +1,7 @@
 # Keeping moves within the budget
 
+*[Since removed](README.md#what-was-removed), and last in `df4642b`: `idle.py`.*
+
 **The problem.** No 60 seconds may see more moves than the budget, across hundreds of cells whose
 leaders pause, die and disagree about the time. The coordinator that enforces it changes leaders
 too, and must cost under 20% of a core at 1,000 servers.

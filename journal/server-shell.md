@@ -1,5 +1,7 @@
 # The server's shell
 
+*[Since removed](README.md#what-was-removed), and last in `df4642b`: `idle.py`.*
+
 A server's logic is one state machine. The shell has to feed it from hundreds of sockets cheaply,
 stay small enough to run a thousand times on one machine, and never hold unbounded memory.
 
