@@ -882,6 +882,10 @@ A leader holds a read while it deletes an expired item, and then answered by the
 
 Found by review, and shown with pretended clocks by `a_pause_between_two_readings_doesnt_set_the_time_of_day_back`. It was there in 0.3. A server reads the time of day and its monotonic clock in each turn.
 A stall between the two set its time of day back until the next turn, which we had thought harmless. But a lock that was taken in that turn expired early by as much. A stalled reading is now repeated.
+## A rebuilt coordinator's host didn't wait for a former holder
+
+Found by review of [that rule](former-holders.md), and shown by `a_rebuilt_coordinators_host_that_had_the_map_before_its_order_waits_for_a_former_holder`. A host that had the new map
+before its order came made a replica that didn't know the format version. Until the next map, it behaved as during an upgrade. No run lost a write by it.
 
 ## Open
 

@@ -181,8 +181,9 @@ impl Replicas {
         let mut disk = self.storage.open(Group::Coordinator);
         huddle_coordinator::write_rebuilt_state(map.clone(), &mut *disk.table);
         let position = Position { term: map.version, index: map.version };
-        let replica =
+        let mut replica =
             Replica::from_snapshot(self.replica_config(map.coordinator), disk, position, now);
+        replica.set_format_version(map.format_version);
         self.coordinator = Some(Coordinator::new(self.coordinator_config(), replica));
     }
 

@@ -5,7 +5,8 @@ use huddle_store::memory_disk::Image;
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::{CellId, CellStage, Group, Map, RequestId, ServerId};
+use huddle_wire::replica::ReplicaMessage;
+use huddle_wire::{CellId, CellStage, Group, Map, RequestId, Seats, ServerId};
 
 use crate::harness::Packet;
 use crate::seconds;
@@ -174,4 +175,25 @@ fn a_new_cell_waits_while_two_of_its_former_holders_could_revive_it() {
 
     shop.start(THIRD);
     shop.wait_until("the cell serves", |it| it.map().cells[1].stage == CellStage::Active);
+}
+
+#[test]
+fn a_rebuilt_coordinators_host_that_had_the_map_before_its_order_waits_for_a_former_holder() {
+    let mut shop = Shop::open(9, 9);
+    shop.run(seconds(2));
+    (0..3).for_each(|server| shop.kill(server));
+    shop.run(seconds(11));
+    let map = std::sync::Arc::new(shop.map().with_new_coordinator([3, 4, 5].map(ServerId), 7));
+    for host in 3..6 {
+        shop.tell(host, Control::RebuildCoordinator { id: RequestId(1), map: map.clone() });
+        shop.run(seconds(1));
+    }
+    shop.wait_until_ready();
+
+    // Server 4 learns from its peer, and not from a map, that server 5's seat has moved.
+    let seats = Seats::new(map.coordinator.generation + 1, [3, 4, 6].map(ServerId));
+    let message = PeerMessage::CoordinatorReplica(ReplicaMessage::Unseated(seats));
+    shop.deliver(Packet::Peer { from: ServerId(3), to: ServerId(4), message });
+    shop.step();
+    assert!(shop.node(4).coordinator().unwrap().replica().awaits_former_holder(ServerId(5)));
 }
