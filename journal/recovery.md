@@ -78,11 +78,13 @@ cell in which one server has an old disk and another missed the write-off, while
 ## Checked by
 
     cargo test -p huddle-node recovery::              # RECOVERY_SEEDS=1000 for more random runs
+    cargo test -p huddle-node disasters::             # DISASTER_SEEDS=1000 likewise
     cargo test -p huddle --test cluster recovery::    # real processes
 
 The random test loses a cell among moves, growth, drains and lost messages, and restarts a leader
 during the recovery. No surviving item may ever read as absent, and afterwards, with every key deleted,
 no cell may hold a byte. The fault simulation doesn't lose cells, since its checks allow no loss.
+So `disasters` loses cells and coordinators again and again, among all other orders, power cuts and paused leaders.
 
 ## Known limits
 

@@ -407,3 +407,30 @@ pauses and moves, one ten drains, and one an upgrade from `a543db7` with gateway
 
 Suspected, and not shown: a write that waits over 0.5 s for scripts' turns makes its router take the leader for silent, and hold other writes back. And a pipeline that alternates reads and writes of a key in a dead cell
 waits one deadline for each. It didn't read the Lua sandbox, `cjson`, the parser, relays, hints, the store, or the rest of `replica`.
+
+## Before 0.4: operators' orders, and a fault during another's repair
+
+A reviewer who wrote none of it read the coordinator but for its accounting; the node's maps, seats, roll calls and rebuilding; a cell's recovery, handovers and draining;
+the replica, with the new rule for [former holders](former-holders.md) and the numbering of transfers; how a server opens and deletes disks; and flush, backup and restore.
+
+| finding | effect | fix |
+|---|---|---|
+| a coordinator is rebuilt during a recovery, while an empty cell drains | the cell was removed with writes that it had taken | [it doesn't seal itself meanwhile](bugs.md#a-drained-cell-was-removed-with-its-items) |
+| a rebuilt host's replica lacked the format version | it didn't wait for a former holder | [it is given the version](bugs.md#a-rebuilt-coordinators-host-didnt-wait-for-a-former-holder) |
+| the override on an old disk forgets spent permits | 120 items moved in a minute, at a budget of 60 | none: the promises now say so |
+
+All three came from reading. Random runs found nothing, and didn't meet the first. They give every kind of order, often twice, while cells and coordinators are lost and repaired:
+
+    DISASTER_SEEDS=1200 cargo test -p huddle-node --test cluster disasters::
+
+That search is coarse: a coordinator that skips the wait for announcements fails only 2 of its first 120 seeds.
+Nine throwaway runs on eleven real servers, in which orders met kills and pauses under checked load, found nothing either. In six, servers also went back and forth
+between 0.3 and 0.4. Three also ran about 230 rounds of backup, flush and restore.
+
+**Seen, and left.** None was reproduced.
+
+- A rebuild from a map that lacks the last changes can reuse a cell's number or a capacity's serial, or repeat a recovery's step that a cell has left behind. The promises assume the last map.
+- Two servers of one cell that died and were replaced before another cell's write-off could answer that cell's roll call, if all five boot first.
+- A paused server's mirror keeps its expired copies in memory, whatever capacity is confirmed meanwhile.
+
+**What it didn't get to.** Import, the backup's file, the pages of a transfer, the table, the market's use of the automatic budget, and the gateway's side of orders.

@@ -4,6 +4,7 @@
 
 mod capacity;
 mod deaths;
+mod disasters;
 mod drains;
 mod extremes;
 mod former_holders;
