@@ -419,7 +419,7 @@ the replica, with the new rule for [former holders](former-holders.md) and the n
 | a rebuilt host's replica lacked the format version | it didn't wait for a former holder | [it is given the version](bugs.md#a-rebuilt-coordinators-host-didnt-wait-for-a-former-holder) |
 | the override on an old disk forgets spent permits | 120 items moved in a minute, at a budget of 60 | none: the promises now say so |
 
-All three came from reading. Random runs found nothing, and didn't meet the first. They give every kind of order, often twice, while cells and coordinators are lost and repaired:
+All three came from reading. Random runs found nothing, and didn't meet the first. They order drains, growth, replacements and new limits, often twice, while cells and coordinators are lost and repaired:
 
     DISASTER_SEEDS=1200 cargo test -p huddle-node --test cluster disasters::
 
@@ -430,7 +430,6 @@ between 0.3 and 0.4. Three also ran about 230 rounds of backup, flush and restor
 **Seen, and left.** None was reproduced.
 
 - A rebuild from a map that lacks the last changes can reuse a cell's number or a capacity's serial, or repeat a recovery's step that a cell has left behind. The promises assume the last map.
-- Two servers of one cell that died and were replaced before another cell's write-off could answer that cell's roll call, if all five boot first.
 - A paused server's mirror keeps its expired copies in memory, whatever capacity is confirmed meanwhile.
 
 **What it didn't get to.** Import, the backup's file, the pages of a transfer, the table, the market's use of the automatic budget, and the gateway's side of orders.
