@@ -4,6 +4,8 @@
 `record` runs every kind of client, backups, and an operator who drains and adds cells. It ends after --seconds, or
 when a file named `end` appears in the folder, and the cluster must be mended by then. `judge` may run on any machine
 that has redis-server. The first two gateways should keep copies.
+
+With --together it runs surges, scripts and loud sets instead, and no gateway may restart.
 """
 
 import argparse
@@ -20,6 +22,8 @@ from load import CONTENDED, ITEMS
 from record import Client, lines_of
 from scenarios.backups import saver_of
 from scenarios.commands import judge_structures, read_totals
+from scenarios.loud import COPIES, MIRRORS
+from scenarios.together import everything
 from structures import CELLS, STEPS, Session, prepare_scans, rarer_imitator
 from trial import Run
 
@@ -31,7 +35,7 @@ class RemoteCluster(Cluster):
     """Known only by its gateways."""
 
     def __init__(self, addresses, pages, folder):
-        entries = [{"command": [], "pid": 0, "address": one, "http": page} for one, page in zip(addresses, pages)]
+        entries = [{"command": [], "pid": one, "address": one, "http": page} for one, page in zip(addresses, pages)]
         self.gateways = [Process(entry, entry["address"], folder) for entry in entries]
         self.servers = range(1 << 32)  # each is just its id
 
@@ -68,19 +72,35 @@ def mover(client, gateway, rng):
     time.sleep(0.1)
 
 
-def record(run, options):
-    run.cluster = RemoteCluster(options.gateways, options.pages, run.folder)
-    CELLS[:] = run.cluster.cells()
-    session, catalogue = Session(run.record, "auditor"), Catalogue(run, 3000)
+def load_with_commands(run, options, catalogue):
+    session = Session(run.record, "auditor")
     prepare_scans(session, run.any_gateway)
-    run.start_load("--clients", "4", "--pipeliners", "1", "--cells", "3", "--write-once", "0.05", census=False)
     steps = [*STEPS, rarer_imitator, catalogue.mover(), saver_of(run, catalogue)]
     orders = [mover] + [operator_of(run)] * (not options.no_drains)
     print("loading", flush=True)
+    with copies_in_use(run), beside(run, *steps, client_type=Session), beside(run, *orders, client_type=Client):
+        wait_for((run.folder / "end").exists, options.seconds)
+    read_totals(run, session)
+
+
+def load_with_surges(run, options, _catalogue):
+    """Locks and windows aren't judged: they last for less time than the machines' clocks may differ by."""
+    end, is_ended = time.monotonic() + options.seconds, (run.folder / "end").exists
+    with everything(run, (MIRRORS, *COPIES) if options.mirrors else COPIES) as surge:
+        print("loading", flush=True)
+        while time.monotonic() < end and not wait_for(is_ended, REST_SECONDS):
+            with surge():
+                wait_for(is_ended, 2 * REST_SECONDS)
+    run.verdicts = {name: found for name, found in run.verdicts.items() if "lock" not in name and "window" not in name}
+
+
+def record(run, options):
+    run.cluster = RemoteCluster(options.gateways, options.pages, run.folder)
+    CELLS[:] = run.cluster.cells()
+    catalogue = Catalogue(run, 3000)
+    run.start_load("--clients", "4", "--pipeliners", "1", "--cells", "3", "--write-once", "0.05", census=False)
     try:
-        with copies_in_use(run), beside(run, *steps, client_type=Session), beside(run, *orders, client_type=Client):
-            wait_for((run.folder / "end").exists, options.seconds)
-        read_totals(run, session)
+        (load_with_surges if options.together else load_with_commands)(run, options, catalogue)
         catalogue.expect("fixed items are unchanged (1, 2)")
         healthy = wait_for(lambda: all(server["ready"] for server in run.cluster.status()["servers"]), 60)
         run.expect("every process comes back by itself (6)", healthy, str(run.cluster.status()["servers"]))
@@ -92,7 +112,8 @@ def record(run, options):
 
 def judge(run, options):
     run.verdicts, run.counts = json.loads((run.folder / "expectations.json").read_text())
-    judge_structures(run, options.clock_error)
+    if not options.together:
+        judge_structures(run, options.clock_error)
     run.verdicts["a pipeline is ordered by key"] = out_of_order(lines_of(run.record))
     audit = Audit(lines_of(run.record))
     raise SystemExit(0 if report(audit.verdicts(census=False) | run.verdicts, dict(audit.counts) | run.counts) else 1)
@@ -107,6 +128,8 @@ def main():
     parser.add_argument("--pages", type=lambda text: text.split(","), help="their --http addresses")
     parser.add_argument("--seconds", type=float, default=3600)
     parser.add_argument("--no-drains", action="store_true")
+    parser.add_argument("--together", action="store_true", help="surges, scripts and loud sets; give it to `judge` too")
+    parser.add_argument("--mirrors", action="store_true", help="with --together: mirrors must answer")
     parser.add_argument("--clock-error", type=float, default=0.25, help="seconds by which the machines' clocks differ")
     parser.add_argument("--seed", default="1")
     options = parser.parse_args()
