@@ -11,6 +11,7 @@
 
 mod regression;
 
+use huddle_wire::decay;
 use huddle_wire::usage::{MeasuredCosts, Work};
 
 use self::regression::Regression;
@@ -102,14 +103,14 @@ impl Costs {
             let fitted = move_micros / (VISIT_WITH_ROUTER_FACTOR * visit_micros).max(1e-3);
             let ratio = (fitted as f32).clamp(least, most) / self.price_visits();
             let smoothed =
-                self.price_visits() * ratio.powf(1.0 - (-seconds / SMOOTHING_SECONDS).exp());
+                self.price_visits() * ratio.powf(1.0 - decay(seconds, SMOOTHING_SECONDS));
             self.measured = Some(MeasuredCosts {
                 visit_micros: visit_micros as f32,
                 move_micros: move_micros as f32,
                 price_visits: smoothed.clamp(least, most),
             });
         }
-        let kept = f64::from((-seconds / WINDOW_SECONDS).exp());
+        let kept = f64::from(decay(seconds, WINDOW_SECONDS));
         self.regression.fade(kept);
         self.items_moved *= kept;
     }

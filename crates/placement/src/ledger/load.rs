@@ -5,8 +5,8 @@
 //! reads that cost as much CPU. The weights need only be rough: the market scales them by the CPU
 //! that the cell's servers really use.
 
-use huddle_wire::Time;
 use huddle_wire::policy::LoadReport;
+use huddle_wire::{DecayingAverage, Time, decay};
 
 use crate::load_levels::LoadLevels;
 use crate::move_history::MoveHistory;
@@ -110,10 +110,10 @@ pub(super) struct Load {
     /// What items that have just been admitted will add, and the average doesn't show yet.
     admitted: f32,
     /// Plain averages over [`RECENT_SECONDS`].
-    recent_items: f32,
-    recent_load: f32,
+    recent_items: DecayingAverage,
+    recent_load: DecayingAverage,
     /// The size of the visit in which the average item is read.
-    visit_items: f32,
+    visit_items: DecayingAverage,
     counted_at: Time,
 }
 
@@ -127,9 +127,9 @@ impl Load {
             uncounted: Work::default(),
             measured: 0.0,
             admitted: 0.0,
-            recent_items: 0.0,
-            recent_load: 0.0,
-            visit_items: 1.0,
+            recent_items: DecayingAverage::default(),
+            recent_load: DecayingAverage::default(),
+            visit_items: DecayingAverage::new(1.0),
             counted_at: now,
         }
     }
@@ -137,8 +137,8 @@ impl Load {
     #[inline]
     pub fn visited(&mut self, items: usize) {
         let items = items as f32;
-        let weight = items / (VISIT_SIZE_WINDOW_VISITS * self.visit_items);
-        self.visit_items += (items - self.visit_items) * weight.min(1.0);
+        let weight = items / (VISIT_SIZE_WINDOW_VISITS * self.visit_items());
+        self.visit_items.add_weighted(items, weight);
         self.uncounted.visits += 1;
     }
 
@@ -157,18 +157,17 @@ impl Load {
         let latest = work.item_reads(self.weights) / seconds;
 
         let scale = if self.limit.is_finite() { self.limit } else { self.measured.max(1.0) };
-        let window = WINDOW_VISITS * self.visit_items / scale;
-        let kept = (-seconds / window.clamp(WINDOW_SECONDS.0, WINDOW_SECONDS.1)).exp();
+        let window = WINDOW_VISITS * self.visit_items() / scale;
+        let kept = decay(seconds, window.clamp(WINDOW_SECONDS.0, WINDOW_SECONDS.1));
         self.measured = self.measured * kept + latest * (1.0 - kept);
         self.admitted *= kept;
 
-        let weight = 1.0 - (-seconds / RECENT_SECONDS).exp();
-        self.recent_items += (work.items as f32 / seconds - self.recent_items) * weight;
-        self.recent_load += (latest - self.recent_load) * weight;
+        self.recent_items.add_for(work.items as f32 / seconds, seconds, RECENT_SECONDS);
+        self.recent_load.add_for(latest, seconds, RECENT_SECONDS);
 
         if let Some(credit) = &mut self.burst_credit {
             let mut change = (1.0 - latest / self.limit) / BURST_CREDIT_SECONDS;
-            if self.recent_load > self.limit {
+            if self.recent_load.get() > self.limit {
                 change = change.min(-1.0 / BURST_SECONDS_MAX);
             }
             *credit = (*credit + change * seconds).clamp(0.0, 1.0);
@@ -183,7 +182,7 @@ impl Load {
     /// Whether the load is above this part of the limit, and is neither a burst nor over.
     pub fn must_shed(&self, above: f32) -> bool {
         self.measured > self.level(above)
-            && self.recent_load > self.limit * OVERLOAD_ENDED_BELOW
+            && self.recent_load.get() > self.limit * OVERLOAD_ENDED_BELOW
             && self.burst_credit.is_none_or(|credit| credit < 1.0 / BURST_SECONDS_MAX)
     }
 
@@ -193,7 +192,7 @@ impl Load {
     }
 
     pub fn visit_items(&self) -> f32 {
-        self.visit_items
+        self.visit_items.get()
     }
 
     pub fn measured(&self) -> f32 {
@@ -202,7 +201,7 @@ impl Load {
 
     /// The load, as far as it has also been there for the last few seconds.
     pub fn lasting(&self) -> f32 {
-        self.measured.min(self.recent_load)
+        self.measured.min(self.recent_load.get())
     }
 
     pub fn with_admitted(&self) -> f32 {
@@ -210,14 +209,14 @@ impl Load {
     }
 
     pub fn items_per_second(&self) -> f32 {
-        self.recent_items
+        self.recent_items.get()
     }
 
     pub fn report(&self) -> LoadReport {
         LoadReport {
             expected: self.with_admitted(),
             average: self.measured,
-            recent: self.recent_load,
+            recent: self.recent_load.get(),
             utilization: 0.0,
             invites_bursts: self.invites_bursts(),
         }

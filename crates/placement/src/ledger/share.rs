@@ -8,7 +8,7 @@
 //! Invariant: the bound always leaves room for one ordinary set, and for what one query reads, however
 //! few items the cluster holds. Writes, orders and relief from load are not bounded.
 
-use huddle_wire::Time;
+use huddle_wire::{DecayingAverage, Time, decay};
 
 /// Some admitted items never arrive, so their count fades over this long. Guessed: longer than a move.
 const ARRIVAL_SECONDS: f32 = 2.0;
@@ -27,7 +27,7 @@ pub(super) struct Share {
     /// What the cell would own with hashing. None until the coordinator has said.
     pub items: Option<u64>,
     /// The size of the query in which the average item is read.
-    query_items: f32,
+    query_items: DecayingAverage,
     /// As of the last count, less the items that have arrived since.
     room_items: Option<i64>,
     /// Items that were admitted and have yet to arrive.
@@ -39,16 +39,16 @@ impl Share {
     #[inline]
     pub fn queried(&mut self, items: u16) {
         let items = f32::from(items);
-        let weight = items / (WINDOW_QUERIES * self.query_items.max(1.0));
-        self.query_items += (items - self.query_items) * weight.min(1.0);
+        let weight = items / (WINDOW_QUERIES * self.query_items.get().max(1.0));
+        self.query_items.add_weighted(items, weight);
     }
 
     /// Works the room out again, from the items that the cell owns and the usual size of a visit.
     pub fn count(&mut self, now: Time, owned_items: u64, visit_items: f32) {
         let seconds = (now - std::mem::replace(&mut self.counted_at, now)).as_secs_f32();
-        self.arriving_items *= (-seconds / ARRIVAL_SECONDS).exp();
+        self.arriving_items *= decay(seconds, ARRIVAL_SECONDS);
         let Some(share_items) = self.items.map(|items| items as f32) else { return };
-        let set_items = self.query_items.max(SET_ITEMS_PER_VISIT_ITEM * visit_items);
+        let set_items = self.query_items.get().max(SET_ITEMS_PER_VISIT_ITEM * visit_items);
         let extra_items = (EXTRA_PART_OF_SHARE * share_items).max(EXTRA_ITEMS_MIN).max(set_items);
         self.room_items = Some((share_items + extra_items - owned_items as f32) as i64);
     }

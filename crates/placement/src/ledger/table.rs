@@ -2,7 +2,7 @@
 
 use std::hint::black_box;
 
-use huddle_wire::KeyHash;
+use huddle_wire::{DecayingAverage, KeyHash};
 
 use super::entry::Entry;
 
@@ -30,7 +30,7 @@ pub(super) struct Table {
     /// For each bucket, a bit for each entry that may be ready to move.
     due: Vec<u8>,
     /// The share of recently replaced entries that had been read again.
-    useful: f32,
+    useful: DecayingAverage,
     /// The time between the reads of those.
     usual_gap_millis: f32,
 }
@@ -43,7 +43,7 @@ impl Table {
             hashes: vec![[VACANT; WAYS]; buckets],
             entries: vec![Entry::default(); buckets * WAYS],
             due: vec![0; buckets],
-            useful: 1.0,
+            useful: DecayingAverage::new(1.0),
             usual_gap_millis: 1000.0,
         }
     }
@@ -114,13 +114,13 @@ impl Table {
     /// are: then entries last long enough to be read again, and a flood of one-off reads costs little
     /// time.
     pub fn admission_odds(&self) -> f32 {
-        (self.useful / USEFUL_SHARE_ENOUGH).clamp(ADMISSION_ODDS_MIN, 1.0)
+        (self.useful.get() / USEFUL_SHARE_ENOUGH).clamp(ADMISSION_ODDS_MIN, 1.0)
     }
 
     fn retire(&mut self, index: usize) {
         let rate = self.entries[index].rate;
         let was_useful = f32::from(u8::from(rate.gaps() >= USEFUL_GAPS));
-        self.useful += (was_useful - self.useful) / USEFUL_WINDOW_ENTRIES;
+        self.useful.add_one(was_useful, USEFUL_WINDOW_ENTRIES);
         // In a crowded table an entry is read twice only if its first gap happens to be short.
         if rate.gaps() >= BELIEVED_GAPS {
             // Small steps up and down converge on the median, which a few long gaps don't distort.

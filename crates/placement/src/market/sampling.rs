@@ -12,6 +12,7 @@
 //!
 //! Invariant: the share is never below [`SHARE_MIN`], and is one while traffic is light.
 
+use huddle_wire::decay;
 use huddle_wire::policy::{QuerySample, Traffic};
 
 /// What each cell may observe whatever is saved. Derived: about 1% of one core of its leader.
@@ -65,7 +66,7 @@ impl Sampling {
 
     /// Lets so many seconds pass in a cluster of that many cells.
     pub fn advance(&mut self, seconds: f32, cells: usize) -> QuerySample {
-        let kept = (-seconds / WINDOW_SECONDS).exp();
+        let kept = decay(seconds, WINDOW_SECONDS);
         self.saved_visits *= kept;
         self.scattered_items *= kept;
 

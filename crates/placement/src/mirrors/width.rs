@@ -5,7 +5,7 @@
 //! of the read work, as long as their upkeep stays small beside that work. Routers see the same mix
 //! of queries, so they come to about the same width without a word to each other.
 
-use huddle_wire::{CellId, Time};
+use huddle_wire::{CellId, DecayingAverage, Time};
 use rustc_hash::FxHashMap;
 
 use crate::Workload;
@@ -58,24 +58,24 @@ impl ReadWork {
 #[derive(Debug)]
 pub struct MirrorWidth {
     /// Averages for a query: the work of mirrors, and of all servers.
-    mirrored_micros: f32,
-    all_micros: f32,
+    mirrored_micros: DecayingAverage,
+    all_micros: DecayingAverage,
     /// The average of what mirrors have reported.
-    width_max: f32,
+    width_max: DecayingAverage,
     /// The same for their utilization, and the width that it is the result of.
-    utilization: f32,
-    recent_width: f32,
+    utilization: DecayingAverage,
+    recent_width: DecayingAverage,
     reported_at: Time,
 }
 
 impl Default for MirrorWidth {
     fn default() -> Self {
         Self {
-            mirrored_micros: 0.0,
-            all_micros: 0.0,
-            width_max: WIDTH_MIN as f32,
-            utilization: 0.0,
-            recent_width: 0.0,
+            mirrored_micros: DecayingAverage::default(),
+            all_micros: DecayingAverage::default(),
+            width_max: DecayingAverage::new(WIDTH_MIN as f32),
+            utilization: DecayingAverage::default(),
+            recent_width: DecayingAverage::default(),
             reported_at: Time::ZERO,
         }
     }
@@ -85,34 +85,35 @@ impl MirrorWidth {
     /// A query has ended. `all` includes `mirrored`.
     #[inline]
     pub fn record_query(&mut self, mirrored: ReadWork, all: ReadWork) {
-        self.mirrored_micros += (mirrored.micros() - self.mirrored_micros) / SHARE_WINDOW_QUERIES;
-        self.all_micros += (all.micros() - self.all_micros) / SHARE_WINDOW_QUERIES;
+        self.mirrored_micros.add_one(mirrored.micros(), SHARE_WINDOW_QUERIES);
+        self.all_micros.add_one(all.micros(), SHARE_WINDOW_QUERIES);
     }
 
     /// A mirror has replied, with its [`MirrorUpkeep::width_max`].
     pub fn record_report(&mut self, width_max: u16) {
         // One mirror that has had no upkeep yet must not outweigh the others.
-        let width_max = f32::from(width_max).min(self.width_max * 8.0);
-        self.width_max += (width_max.max(1.0) - self.width_max) / REPORT_WINDOW_REPLIES;
+        let width_max = f32::from(width_max).min(self.width_max.get() * 8.0);
+        self.width_max.add_one(width_max.max(1.0), REPORT_WINDOW_REPLIES);
     }
 
     /// A mirror has said how busy it is, while the router's reads were spread over `width` of them.
     pub fn record_utilization(&mut self, now: Time, width: usize, utilization: f32) {
         let seconds = (now - std::mem::replace(&mut self.reported_at, now)).as_secs_f32();
-        self.recent_width += (width as f32 - self.recent_width) * (seconds / LOAD_SECONDS).min(1.0);
-        self.utilization += (utilization - self.utilization) / REPORT_WINDOW_REPLIES;
+        self.recent_width.add_weighted(width as f32, seconds / LOAD_SECONDS);
+        self.utilization.add_one(utilization, REPORT_WINDOW_REPLIES);
     }
 
     /// How many of the cluster's servers to use as mirrors.
     pub fn among(&self, Workload { cells, utilization }: Workload) -> usize {
         let servers = 3 * cells;
-        let servers_of_work = servers as f32 * self.mirrored_micros / self.all_micros.max(1.0);
+        let servers_of_work =
+            servers as f32 * self.mirrored_micros.get() / self.all_micros.get().max(1.0);
         // The first estimate is there at once. The second corrects it, since a visit costs far more on
         // some machines than on others.
         let needed = servers_of_work * utilization / UTILIZATION_MAX;
         let bearable = UTILIZATION_MAX.max(utilization * TIMES_MEAN_UTILIZATION);
-        let measured = self.recent_width * self.utilization / bearable;
-        let wanted = (servers_of_work / ADDED_LOAD).min(self.width_max.max(measured));
+        let measured = self.recent_width.get() * self.utilization.get() / bearable;
+        let wanted = (servers_of_work / ADDED_LOAD).min(self.width_max.get().max(measured));
         (wanted.max(needed).round() as usize).max(WIDTH_MIN).min(servers)
     }
 }
