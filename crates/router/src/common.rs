@@ -7,7 +7,7 @@
 //!
 //! Invariants:
 //!
-//! - No lock is taken while another of these is held, but that on `held` under that on `copies`.
+//! - No lock is taken while another of these is held, except that `held` may be locked under `copies`.
 //! - A grant is checked and kept under one hold of the lock on copies, and a revocation is
 //!   confirmed only after it was carried out under that lock, and the copy has left `held`. So no
 //!   thread can keep or use a copy after its revocation was confirmed.

@@ -63,28 +63,9 @@ impl Query {
             && slow.is_none()
             && (shared.options.reads != Reads::AnyReplica || !shared.cluster.has_slow_leader(cell));
         let positions: Vec<u32> = keys.iter().map(|&(_, position)| position).collect();
-        let may_fill = shared.cluster.map().format_version.is_at_least_0_4();
-        // An item that is worth a copy will soon be read again, so it can be asked for then.
-        let mut copies = may_copy.then(|| shared.common.copies_if_free()).flatten();
-        let lookups = self.lookups(&positions, |position, key_search| {
-            key_search.reason != Reason::Guess
-                && projections_of(&self.projections, position).is_empty()
-                && copies.as_mut().is_some_and(|copies| {
-                    let (hash, key) = (key_search.hash, &self.keys[position]);
-                    let is_wanted =
-                        key_search.wants_copy || shared.wants_own_copy(now, copies, cell, hash);
-                    is_wanted && !(may_fill && copies.fill_later(now, cell, hash, key))
-                })
-        });
-        drop(copies);
+        let lookups = self.lookups_with_copies(now, cell, &positions, may_copy, shared);
         let needs_leader = lookups.iter().any(|lookup| lookup.wants_copy)
-            || positions
-                .iter()
-                .any(|&position| self.search.per_key[position as usize].needs_leader)
-            || keys.len() <= STRAY_KEYS_MAX
-                && positions
-                    .iter()
-                    .any(|&at| shared.mirrors.seeks_advice(self.search.per_key[at as usize].hash))
+            || self.has_key_for_leader(&positions, shared)
             || may_copy && shared.cluster.should_seek_advice(cell, keys.len(), self.keys.len());
         let (need, mode, except) = match shared.options.reads {
             Reads::Quorum => (Need::Leader, ReadMode::Quorum, None),
@@ -94,7 +75,7 @@ impl Query {
             Reads::AnyReplica if !needs_leader => (Need::Any, ReadMode::Lease, slow),
             Reads::AnyReplica | Reads::Leader => (Need::Leader, ReadMode::Lease, slow),
         };
-        let Some(mut server) = shared.cluster.pick(now, cell, need, except) else { return };
+        let Some(server) = shared.cluster.pick(now, cell, need, except) else { return };
         if shared.cluster.server(server).is_at_concurrency_limit() {
             return probe::hit("router: a read waits for a busy leader");
         }
@@ -112,22 +93,62 @@ impl Query {
             positions.iter().map(|&position| all.of(position as usize).to_vec()).collect()
         });
         let read = Read { router: shared.id, mode, wants_values, lookups, projections, summary };
-        if need != Need::Leader
-            && except.is_none()
-            && let Some(other) = shared.cluster.begin_probe(now, cell, server)
-        {
-            probe::hit("router: a slow server was sent a probe");
-            shared.counters.hedges += 1;
-            let duplicate = Read { summary: None, ..read.clone() };
-            self.send_read(
-                now,
-                SubRequest { cell, server, positions: positions.clone() },
-                duplicate,
-                shared,
-            );
-            server = other;
+        let mut part = SubRequest { cell, server, positions };
+        if need != Need::Leader && except.is_none() {
+            self.probe_if_slow(now, &mut part, &read, shared);
         }
-        self.send_read(now, SubRequest { cell, server, positions }, read, shared);
+        self.send_read(now, part, read, shared);
+    }
+
+    /// If the server that was picked gets only probes, sends it one, and readdresses `part` to
+    /// another replica.
+    fn probe_if_slow(
+        &mut self,
+        now: Time,
+        part: &mut SubRequest,
+        read: &Read,
+        shared: &mut Shared,
+    ) {
+        let Some(other) = shared.cluster.begin_probe(now, part.cell, part.server) else { return };
+        probe::hit("router: a slow server was sent a probe");
+        shared.counters.hedges += 1;
+        let to_slow = SubRequest { positions: part.positions.clone(), ..*part };
+        self.send_read(now, to_slow, Read { summary: None, ..read.clone() }, shared);
+        part.server = other;
+    }
+
+    /// The look-ups for `positions`. If it `may_copy`, they ask for the copies that the router wants
+    /// and can't have fetched in the background.
+    fn lookups_with_copies(
+        &self,
+        now: Time,
+        cell: CellId,
+        positions: &[u32],
+        may_copy: bool,
+        shared: &Shared,
+    ) -> Vec<Lookup> {
+        let may_fill = shared.cluster.map().format_version.is_at_least_0_4();
+        // An item that is worth a copy will soon be read again, so it can be asked for then.
+        let mut copies = may_copy.then(|| shared.common.copies_if_free()).flatten();
+        self.lookups(positions, |position, key_search| {
+            key_search.reason != Reason::Guess
+                && projections_of(&self.projections, position).is_empty()
+                && copies.as_mut().is_some_and(|copies| {
+                    let (hash, key) = (key_search.hash, &self.keys[position]);
+                    let is_wanted =
+                        key_search.wants_copy || shared.wants_own_copy(now, copies, cell, hash);
+                    is_wanted && !(may_fill && copies.fill_later(now, cell, hash, key))
+                })
+        })
+    }
+
+    /// Whether a follower has sent one of the keys to the leader, or a mirrored one needs the
+    /// leader's advice again.
+    fn has_key_for_leader(&self, positions: &[u32], shared: &mut Shared) -> bool {
+        let mut searches = positions.iter().map(|&at| &self.search.per_key[at as usize]);
+        searches.clone().any(|it| it.needs_leader)
+            || positions.len() <= STRAY_KEYS_MAX
+                && searches.any(|it| shared.mirrors.seeks_advice(it.hash))
     }
 
     fn send_read(&mut self, now: Time, part: SubRequest, read: Read, shared: &mut Shared) {
