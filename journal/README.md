@@ -15,6 +15,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [sampling](sampling.md) | What if learning costs more than it saves? |
 | [small-clusters](small-clusters.md) | How does placement notice that it can't win? |
 | [shared-connections](shared-connections.md) | Why did merged pipelines put nearly every key on one cell? |
+| [pruning](pruning.md) | Which parts of the policy earn their lines? |
 | [short-budget](short-budget.md) | Who gets permits when there are too few? |
 | [automatic-budget](automatic-budget.md) | What should the budget be when nobody sets one? |
 | [space-prices](space-prices.md) | Who gets room in a full cell? |
@@ -111,3 +112,4 @@ names, or else the one below.
 | the script *idle* | `df4642b` | `scripts/background.py` |
 | the examples *layouts*, *searches* and *protocol*, and the store's feature *index-alone* | `49d9341` | nothing: those designs lost |
 | the rivals *groups*, *triples* and *at-once* | `49d9341` | their figures, with those that beat Huddle, stay in [placement](../docs/runs/placement.md#rivals) |
+| caution in bids, and the third anchor of a split set | `6108f74` | nothing: [they were worth too little](pruning.md#what-went) |

@@ -52,9 +52,9 @@
 //! - Moves are paid for out of what earlier moves have saved (`market/savings.rs`). So on any traffic
 //!   the total cost is at most that of hashing, plus [`EXPLORATION_SHARE`] and [`ALLOWANCE_VISITS`].
 //!
-//! **The budget.** The item bids its expected gain, less a margin if it has been read only a few
-//! times. Permits are sold at an even pace to the highest bids of all cells. While they are short,
-//! the lowest winning bid is in effect the price. `huddle-cell` then carries the move out.
+//! **The budget.** The item bids its expected gain. Permits are sold at an even pace to the highest
+//! bids of all cells. While they are short, the lowest winning bid is in effect the price.
+//! `huddle-cell` then carries the move out.
 //!
 //! **The cost of learning.** Counting rent takes CPU too. While heavy traffic saves too little to pay
 //! for that, only a sample of the sets is observed (`market/sampling.rs`).

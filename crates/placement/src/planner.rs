@@ -152,9 +152,7 @@ impl Planner {
             let unsettled = items.iter().filter(|&&(_, cell)| !self.is_saturated(cell));
             return fullest(open).or_else(|| self.cell_of_first_key(unsettled, rest));
         }
-        self.fullest_cell(size)
-            .or_else(|| self.cell_for_split_set(size))
-            .or_else(|| self.cell_of_first_key(items.iter(), size))
+        self.fullest_cell(size).or_else(|| self.cell_of_first_key(items.iter(), size))
     }
 
     /// The cells that hold more of the query than chance would give them.
@@ -173,18 +171,6 @@ impl Planner {
             let quarters_needed = usize::from(prices.congestion.min(2));
             prices.has_room_for(size - count) && count * 4 > size * quarters_needed
         }))
-    }
-
-    /// A set that lies mostly in a few full cells can only be whole somewhere else.
-    fn cell_for_split_set(&self, size: usize) -> Option<CellId> {
-        let gathered: usize = self.clear_cells(size).map(|(_, count)| count).sum();
-        let (lowest, _) = self.clear_cells(size).min().filter(|_| gathered * 4 > size * 3)?;
-        let roomy = (0..=u16::MAX)
-            .zip(&self.prices.cells)
-            .filter(|(_, cell)| cell.open && cell.congestion == 0 && has_ample_room(cell, size));
-        // Each set ranks the cells differently, and every reading of one set ranks them alike.
-        let rank = |id: u16| KeyHash::of([id.to_le_bytes(), lowest.0.to_le_bytes()].as_flattened());
-        roomy.map(|(id, _)| id).max_by_key(|&id| rank(id)).map(CellId)
     }
 
     /// Most readings of a set hold the same first key. `size` of the items are to gather.

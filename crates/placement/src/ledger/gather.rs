@@ -16,10 +16,6 @@ use crate::move_history::{Motive, MoveHistory};
 use crate::price::{GAIN_OF_EVICTION, MoveThreshold};
 use crate::{Holdings, forecast};
 
-/// Bids are low by this many standard errors of the item's rate. The highest of thousands of noisy
-/// estimates is mostly noise, and a few more reads cost far less than a scarce permit spent on the
-/// wrong item. It only ranks moves, and stops none. Measured: `journal/remaining-gain.md`.
-const BID_SIGMAS: f32 = 2.0;
 /// While permits are short, this many items wait for them, or a sixteenth of the cell's share of
 /// the budget if that is more. The others bid again at their next read. Guessed.
 const WAITING_MIN: usize = 32;
@@ -49,13 +45,8 @@ struct Candidate {
 pub(super) fn may_move(entry: &Entry, threshold: &MoveThreshold, forecast: &[Gain]) -> bool {
     entry.counters.iter().any(|counter| {
         let gain = entry.gain_if_worthwhile(counter, threshold, forecast);
-        gain.is_some_and(|gain| bid_visits(entry, gain) >= threshold.bid_min)
+        gain.is_some_and(|gain| gain >= threshold.bid_min)
     })
-}
-
-#[inline]
-fn bid_visits(entry: &Entry, gain: f32) -> f32 {
-    gain * entry.rate.caution(BID_SIGMAS)
 }
 
 impl Ledger {
@@ -175,7 +166,7 @@ impl Ledger {
         if let Some(kind) = self.survival.watched_kind(hash, counter.cell) {
             history.motive = Motive::Watched { kind, read_step: forecast::step_of(counter.reads) };
         }
-        let bid = Gain::of(bid_visits(entry, gain));
+        let bid = Gain::of(gain);
         (!self.declined.contains_key(&counter.cell)).then_some(Candidate {
             hash,
             index,

@@ -103,7 +103,7 @@ impl ReadRate {
 
     /// What to multiply an estimate by so that it is low by `sigmas` standard errors.
     #[inline]
-    pub fn caution(self, sigmas: f32) -> f32 {
+    fn caution(self, sigmas: f32) -> f32 {
         (-sigmas / self.gaps().max(1.0).sqrt()).exp()
     }
 
