@@ -93,7 +93,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [bugs](bugs.md) | What did the checks find? |
 | [reviews](reviews.md) | What did reading the source find that the checks had missed? |
 | [simulation](simulation.md) | Do the promises hold under 200,000 seeds of faults? |
-| [audit](audit.md) | Do they hold on real processes? |
+| [audit](audit.md) | Do they hold on real processes, and why is there now one audit? |
 | [independent-audit](independent-audit.md) | Do they hold for someone who hasn't read the code, and through real power cuts? |
 | [crashing-the-store](crashing-the-store.md) | Does the real store survive a crash at every file operation, and keep a last copy? |
 | [fuzzing](fuzzing.md) | What does junk do to each parser? |
@@ -113,3 +113,4 @@ names, or else the one below.
 | the examples *layouts*, *searches* and *protocol*, and the store's feature *index-alone* | `49d9341` | nothing: those designs lost |
 | the rivals *groups*, *triples* and *at-once* | `49d9341` | their figures, with those that beat Huddle, stay in [placement](../docs/runs/placement.md#rivals) |
 | caution in bids, and the third anchor of a split set | `6108f74` | nothing: [they were worth too little](pruning.md#what-went) |
+| `huddle audit`, and its script of planted bugs | `bbd399d` | [the independent audit](audit.md#one-audit) |

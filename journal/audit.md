@@ -1,5 +1,7 @@
 # The audit on real processes
 
+*`huddle audit` has been [retired](#one-audit). To run it or its script of planted bugs, check out `bbd399d`.*
+
 The simulation drives the state machines. It never touches the sockets, the engines, the clock or
 the gateway. `huddle audit` checks the same promises on the built program, as its clients see it.
 
@@ -181,3 +183,13 @@ for a move, right through it. Moves now have a client of their own.
 
 **What still differs.** Cuts and delays need root, where proxies didn't. Which faults overlap is drawn from fewer kinds. Commands beyond strings are judged by
 counts, by deadlines and by a replay on Redis, not by a search for a linear order; the simulation still does that. And the clients are the audit's own, not `redis-rs`.
+
+## One audit
+
+With those gaps closed we deleted `huddle audit`: 3,300 lines, and a command of the shipped program. `cargo test` runs four of the short run's scenarios
+in its place. They need no root, but are skipped without Python 3.11. To load and check a cluster that is already running, as `--gateway` did:
+
+    checks/independent-audit/load.py --gateways A,B --record DIR --seconds 60 --no-census
+    checks/independent-audit/check.py DIR --no-census
+
+That is for test clusters only: it overwrites keys with fixed names, such as `item:0`, and leaves moves paused. `remote.py` adds the other kinds of command.

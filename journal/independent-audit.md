@@ -1,7 +1,7 @@
 # An independent audit
 
 This audit was written from the documents and the built program alone, without reading the source, but for [one request to servers](audit.md#closing-the-gaps).
-It shares no code with `huddle audit`. Its clients record what they send and get back while the
+It shares no code with `huddle audit`, which [it has replaced](audit.md#one-audit). Its clients record what they send and get back while the
 cluster is broken under load, and its own checker judges the record.
 
     sudo checks/independent-audit/run.py target/release/huddle    # every scenario, side by side

@@ -14,11 +14,14 @@ import json
 import random
 import signal
 import subprocess
+import tempfile
 import threading
 import time
+from pathlib import Path
 
 import lab
 
+AUDIT = Path(__file__).resolve().parents[1] / "checks" / "independent-audit"
 ITEMS, QUERIES_PER_HOUR = 2_000_000, 1_080_000
 SLACK = 0.25
 QUERIES_PER_MOVE = 6
@@ -47,9 +50,15 @@ def killing(cluster):
         thread.join()
 
 
-def report_of(*command):
-    """The audit prints its report even when it fails."""
-    return json.loads(subprocess.run([*map(str, command), "--json"], stdout=subprocess.PIPE).stdout)
+def audit_of(options, cluster):
+    """Runs the audit's clients for a minute, and returns its verdicts on their record."""
+    with tempfile.TemporaryDirectory() as record:
+        load = ["--gateways", cluster.addresses, "--record", record, "--seconds", "60", "--no-census"]
+        subprocess.run([AUDIT / "load.py", *load], check=True)
+        check = subprocess.run([AUDIT / "check.py", record, "--no-census"], stdout=subprocess.PIPE, text=True)
+    resume = [options.program, "admin", "--gateway", cluster.addresses.split(",")[0], "resume"]
+    subprocess.run(resume, stdout=subprocess.DEVNULL, check=True)  # the audit pauses moves for its last reads
+    return {"kept": check.returncode == 0, "report": check.stdout.splitlines()}
 
 
 def churn(options, cluster, bench):
@@ -57,10 +66,11 @@ def churn(options, cluster, bench):
     with killing(cluster) as victims:
         run = bench("--rate", options.rate, "--warmup", half, "--seconds", half, "--read-back")
         lab.note(f"fan-out {run['fanout']:.2f}")
-        audit = report_of(options.program, "audit", "--gateway", cluster.addresses, "--seconds", 60)
+        audit = audit_of(options, cluster)
     model = ["--servers", options.servers, "--rate", options.rate, "--routers", options.gateways, "--slack", SLACK]
     model += ["--move-budget", options.budget, "--value-bytes", options.value_bytes]
-    simulated = report_of(options.program, "simulate", options.trace, *model)
+    command = [options.program, "simulate", options.trace, *model, "--json"]
+    simulated = json.loads(subprocess.check_output(list(map(str, command))))
     return summary(run) | {"kills": len(victims), "simulated": simulated, "audit": audit}
 
 

@@ -252,5 +252,7 @@ def report(verdicts, counts):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("record", help="the record's folder")
-    audit = Audit(lines_of(parser.parse_args().record))
-    raise SystemExit(0 if report(audit.verdicts(), audit.counts) else 1)
+    parser.add_argument("--no-census", action="store_true", help="if `load.py` was given that")
+    options = parser.parse_args()
+    audit = Audit(lines_of(options.record))
+    raise SystemExit(0 if report(audit.verdicts(not options.no_census), audit.counts) else 1)

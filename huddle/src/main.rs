@@ -60,8 +60,6 @@ enum Command {
     Simulate(huddle_placement_sim::Args),
     /// Replay a trace against a running cluster, or against Redis, and check every answer.
     Bench(huddle_bench::Args),
-    /// Check each promise on a real cluster, while its processes, network and disks fail.
-    Audit(huddle_audit::Args),
     /// Write one of the reference workloads as a trace, to standard output.
     Workload(huddle_workload::command::Args),
     /// Print completions for a shell.
@@ -98,7 +96,6 @@ fn run() -> anyhow::Result<()> {
         Command::Certs(args) => certs::run(args),
         Command::Simulate(args) => huddle_placement_sim::run(args),
         Command::Bench(args) => huddle_bench::run(args),
-        Command::Audit(args) => huddle_audit::run(args),
         Command::Workload(args) => huddle_workload::command::run(args),
         Command::Completions { shell } => {
             let mut script = Vec::new();

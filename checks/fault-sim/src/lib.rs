@@ -15,7 +15,7 @@
 //! The durations and odds in this crate are guessed. `tests/seeds.rs` requires that they reach the
 //! rare paths and catch every planted bug.
 //!
-//! It leaves out sockets, the storage engines and the Redis protocol: `huddle audit` covers those.
+//! It leaves out sockets, the storage engines and the Redis protocol: the audit covers those.
 
 mod checks;
 mod clients;

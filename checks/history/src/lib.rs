@@ -69,11 +69,6 @@ pub enum Condition {
 /// If the search takes too long, rather than use up all memory. It doubles with each call that is
 /// open at the same time, so clients should keep to about ten on one key.
 pub fn is_linearizable(calls: &[Call]) -> bool {
-    search(calls).expect("too many calls overlap for the history to be checked")
-}
-
-/// The same, but none if the search takes too long.
-pub fn search(calls: &[Call]) -> Option<bool> {
     let mut first_seen: HashMap<u64, u64> = HashMap::new();
     for call in calls {
         if let Action::Read(Some(value))
@@ -94,7 +89,8 @@ pub fn search(calls: &[Call]) -> Option<bool> {
         Operation::<Register> { client_id: None, call_time, return_time, op, metadata: None }
     });
     let result = porcupine_rs::check_operations_timeout(&Vec::from_iter(operations), SEARCH_MAX);
-    (result != CheckResult::Unknown).then_some(result == CheckResult::Ok)
+    assert!(result != CheckResult::Unknown, "too many calls overlap for the history to be checked");
+    result == CheckResult::Ok
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

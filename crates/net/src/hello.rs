@@ -55,11 +55,6 @@ pub struct Hello {
 }
 
 impl Hello {
-    /// Reads a connection's first frame, given without its length, as a proxy would.
-    pub fn from_frame(frame: Bytes) -> Result<Self, Malformed> {
-        Greeting::decode(frame).map(|greeting| greeting.0)
-    }
-
     /// From a router that takes whichever cluster and server it finds.
     pub fn from_router(port: Port) -> Self {
         Self {

@@ -6,7 +6,7 @@
 //!
 //! Invariants: an open-loop wait is counted from the moment that the query was due, and a query
 //! that fails, is never sent or is never answered counts as an error and as a very slow query.
-//! It injects no faults, and it is no linearizability checker: `huddle audit` does both.
+//! It injects no faults, and it is no linearizability checker: the audit does both.
 
 mod args;
 mod checker;

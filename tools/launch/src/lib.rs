@@ -1,5 +1,5 @@
 //! A whole cluster on one machine, one process for each server and gateway: `huddle up`, and the
-//! same as a library for tests, the demo and the audit.
+//! same as a library for tests and the demo.
 //!
 //! ```no_run
 //! # fn example() -> anyhow::Result<()> {

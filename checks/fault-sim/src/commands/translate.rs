@@ -29,7 +29,6 @@ pub(super) fn operation(command: &Command) -> Operation {
             Operation::Set { value: value.into(), condition, expiry: expiry(lifetime), get }
         }
         Command::Del => Operation::Delete,
-        Command::Flushdb => unreachable!("a flush is made of pages and deletes"),
         Command::Getdel => Operation::GetDelete,
         Command::Getex(lifetime) => Operation::GetExpire(expiry(lifetime)),
         Command::Pexpireat(time, option) => Operation::Expire {

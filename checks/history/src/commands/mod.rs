@@ -62,7 +62,6 @@ pub enum Command {
         get: bool,
     },
     Del,
-    Flushdb,
     Getdel,
     Getex(Lifetime),
     Pexpireat(i64, ExpireOption),
@@ -109,17 +108,6 @@ pub enum Reply {
     List(Vec<Option<String>>),
     WrongType,
     NotAnInteger,
-}
-
-impl Command {
-    /// Whether it can never change the key.
-    pub fn only_reads(&self) -> bool {
-        use Command::*;
-        matches!(
-            self,
-            Get | Exists | Type | Strlen | Pttl | Pexpiretime | Hmget(_) | Hgetall | Hlen
-        )
-    }
 }
 
 /// Whether some order of the calls, each at an instant within its span, explains every reply. The

@@ -172,10 +172,6 @@ impl Item {
             })),
             Command::Strlen => count(self.text()?.map_or(0, String::len)),
             Command::Del => count(std::mem::take(self).exists()),
-            Command::Flushdb => {
-                *self = Self::default();
-                Reply::Integer(1)
-            }
             Command::Getdel => self.text().map(drop).map(|()| std::mem::take(self).get())?,
             Command::Persist => count(self.expiry.take().is_some()),
             Command::Incrby(by) => {
