@@ -171,6 +171,7 @@ fn a_replaced_survivor_does_not_pair_with_the_readmitted_server() {
     group.isolate(1);
     group.isolate(2);
     group.wait_until("the spare joins", |group| group.joined(spare));
+    group.end_upgrade();
     group.write(5);
 
     // Server 2 is readmitted, and then meets only the former holder of seat 1.

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use huddle_replica::{Config, Position, ProposeError, ReadCheck, Replica, Timing};
 use huddle_wire::replica::ReplicaMessage;
-use huddle_wire::version::Supported;
+use huddle_wire::version::{FormatVersion, Supported};
 use huddle_wire::{SeatChange, Seats, ServerId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -106,9 +106,18 @@ impl Group {
 
     /// The same during an upgrade from 0.3, when nobody waits for the former holder to hear of it.
     pub fn replace_while_upgrading(&mut self, seat: usize) -> usize {
-        let replicas = self.servers.iter_mut().filter_map(|server| server.replica.as_mut());
-        replicas.for_each(|replica| replica.set_format_version(Supported::by_this_build().oldest));
+        self.set_format_version(Supported::by_this_build().oldest);
         self.replace(seat)
+    }
+
+    /// Until then, the replicas that have run since before it make no read checks.
+    pub fn end_upgrade(&mut self) {
+        self.set_format_version(Supported::by_this_build().newest);
+    }
+
+    fn set_format_version(&mut self, version: FormatVersion) {
+        let replicas = self.servers.iter_mut().filter_map(|server| server.replica.as_mut());
+        replicas.for_each(|replica| replica.set_format_version(version));
     }
 
     /// The same, as the coordinator changes its own seats: by the last entry that was applied.

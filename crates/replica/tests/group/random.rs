@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::panic::catch_unwind;
 use std::time::Duration;
 
+use huddle_replica::Config;
 use huddle_store::memory_disk::{Image, Writes};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::probe;
@@ -177,14 +178,17 @@ impl Run {
         self.bad_disk = Some(server);
     }
 
-    /// Beside an exclusion, a group waits until a replaced server has heard of its replacement.
+    /// While another seat is excluded, a group waits until a replaced server has heard of its replacement.
     fn start_awaited_former_holders(&mut self) {
         let group = &mut self.group;
         for server in 0..group.servers.len() {
-            let former = group.servers[server].config.me;
+            let Config { me: former, seats, .. } = group.servers[server].config;
+            let seat = seats.servers.iter().position(|&it| it == former).expect("it had a seat");
+            let successor = group.seats.servers[seat];
             let is_awaited = group.seated().into_iter().any(|holder| {
                 let replica = group.replica(holder);
-                replica.awaits_former_holder(former) && replica.exclusions().next().is_some()
+                replica.awaits_former_holder(former)
+                    && replica.exclusions().any(|(excluded, _)| excluded != successor)
             });
             if is_awaited && group.servers[server].replica.is_none() {
                 group.start(server);

@@ -138,6 +138,7 @@ fn with_old_disk_beside_replaced_server() -> Group {
     let spare = group.replace_while_upgrading(1);
     group.isolate(1);
     group.wait_until("the spare joins", |group| group.joined(spare));
+    group.end_upgrade();
     group.write(5);
 
     group.heal();
