@@ -433,3 +433,29 @@ between 0.3 and 0.4. Three also ran about 230 rounds of backup, flush and restor
 - A paused server's mirror keeps its expired copies in memory, whatever capacity is confirmed meanwhile.
 
 **What it didn't get to.** Import, the backup's file, the pages of a transfer, the table, the market's use of the automatic budget, and the gateway's side of orders.
+
+## Before 0.4: one audit, and the last fault tests that changed
+
+A reviewer who wrote none of it compared each fault and verdict of `huddle audit` with the short run's, and found that it **may be retired.**
+The three things that earlier reviewers had missed are there: servers are asked who owns a key, packets are delayed, and fan-out is counted during a gateway's cut.
+
+    cargo build && sudo checks/independent-audit/short.py target/debug/huddle
+
+All 44 cases ended as they should, in one run. Each of the 14 bugs broke the promise that it attacks. `DropStagedOnTimeout` shows as items that
+nobody owns, which then can't be read back; `brief_crashes` catches it too. Sixteen cases also passed on two cores, and so did the six of `cargo test`, without root.
+
+- With the default hints, `brief_chaos` missed `UncountedRedirect`, which only the drills must catch. Its count isn't empty, though: with
+  `HUDDLE_HINT_BYTES=0` both observers objected to 586 queries, and to none of the sound build's.
+- Without root, `cargo test` no longer cuts or delays a link, and no longer audits hashes, expiry or scans. Without Python 3.11 or x86-64 Linux it audits nothing.
+- No planted bug makes two owners on real processes. Only `brief_sabotage` shows that this check can fail.
+- On two cores the cases run one at a time, and mostly wait: allow half an hour.
+
+| change | judgement |
+|---|---|
+| the replicas' random tests start a crashed former holder at the end | The old test was wrong: it demanded progress where that could [lose writes](former-holders.md). The new one withholds that demand in 8 of 1,603 runs. But any exclusion excused the wait; now only another seat's does. Seeds 0 to 3,999 pass. |
+| three scripts change a seat at 0.3's format version | **Weaker, and restored.** The former holder stayed at that version, so it made no read check, and a replica that vouched without a leader went unnoticed. The upgrade now ends once the spare has joined, and that mistake fails the test. |
+| `brief_chaos` | Stricter than the loosened one. The capture may show too few servers during a cut, but socket writes must be exact then too. |
+| `brief_bad_disks`, `drill_follower_reads`, `drill_two_down`, the merged cuts | As strict or stricter. The old drill of follower reads still runs. |
+| `brief_overlaps` orders moves from a second client | The first version had counted nothing during its cut. The faults and assertions are the same, and more queries are counted. |
+| the surges' streams | As strict as the first version: its streams are back, beside heavier ones. Judged by reading. |
+| the simulation gives a removed cell only one old disk | Right: two are outside the promises. |
