@@ -25,7 +25,7 @@ const SCARCITY_SECONDS: f32 = 5.0;
 
 #[derive(Debug, Default)]
 pub(super) struct Auction {
-    /// Permits that the pace allows now.
+    /// Permits that the pace allows now. Orders and drains don't wait for it, and may overdraw it.
     tokens: f32,
     /// By cell, what has been granted against its latest report.
     granted: Vec<u64>,
@@ -49,7 +49,8 @@ impl Auction {
         let budget = move_budget as f32;
         let pace = budget / PACE_SECONDS;
         let burst = (pace * BURST_SECONDS).max((budget * SMALL_BURST.0).clamp(1.0, SMALL_BURST.1));
-        self.tokens = (self.tokens + pace * seconds + returned_permits as f32).min(burst);
+        let tokens = self.tokens.max(-burst) + pace * seconds + returned_permits as f32;
+        self.tokens = tokens.min(burst);
     }
 
     /// Grants at most `affordable` permits for gathering, besides those for evictions and orders.
@@ -66,6 +67,8 @@ impl Auction {
         let mut free = supply.free_permits;
         let needed = fresh.iter().map(|bid| take(&mut free, bid.permits_needed.into()));
         let needed: Vec<u64> = needed.collect();
+        // Otherwise the two together would use up the minute's permits early, and all moves would stop.
+        self.tokens -= needed.iter().sum::<u64>() as f32;
 
         let standing = self.standing_bids(bids);
         let evictions = standing[usize::from(GAIN_OF_EVICTION.0)];
