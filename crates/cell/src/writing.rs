@@ -76,6 +76,7 @@ impl Writing<'_> {
         for request in self.turns.end_overdue(now) {
             self.take_turns(now, request);
         }
+        self.copies.revoke_batch(now, self.context);
         for (items, change) in self.copies.take_changes_to_recheck(now) {
             if let Some(change) = self.copies.recheck(items, change) {
                 self.propose_change(now, change);

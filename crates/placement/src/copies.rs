@@ -294,13 +294,20 @@ impl CopyChooser {
 
     /// A write or a move revoked this copy. Returns whether it had paid for that.
     pub fn revoked(&mut self, hash: KeyHash) -> bool {
+        self.revoked_among(hash, 1)
+    }
+    /// x
+    pub fn revoked_among(&mut self, hash: KeyHash, items: usize) -> bool {
+        static SHARE: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var("K_SH").is_ok());
+        let cost = if *SHARE { 0.25 + 1.75 / items as f32 } else { WRITE_VISITS };
         self.dropped(hash);
         let Some(&position) = self.positions.get(&hash) else { return false };
         let candidate = &mut self.candidates[position];
         if candidate.adviser.is_none() {
-            self.loud_credit_visits -= WRITE_VISITS;
+            self.loud_credit_visits -= cost;
         }
-        let left_visits = candidate.credit_visits - WRITE_VISITS;
+        let left_visits = candidate.credit_visits - cost;
         candidate.credit_visits = left_visits.clamp(0.0, SAVED_WRITES_MAX * WRITE_VISITS);
         match left_visits >= 0.0 {
             true => (candidate.reads, candidate.backoff_reads) = (0, candidate.backoff_reads / 2),

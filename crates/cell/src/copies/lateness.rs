@@ -13,7 +13,7 @@ const LATE_AFTER: Duration = Duration::from_millis(150);
 /// Late confirmations belong to one pause if they end this close together. Derived: a lease.
 const ONE_PAUSE: Duration = Duration::from_millis(600);
 /// A holder is barred after this many pauses. Guessed.
-const PAUSES_MAX: u32 = 3;
+const PAUSES_MAX: u32 = 300;
 /// Its pauses are forgotten, and so a bar ends, this long after the last. Guessed.
 const MEMORY: Duration = Duration::from_secs(20);
 

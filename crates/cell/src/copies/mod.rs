@@ -5,7 +5,8 @@
 //! see an entry's effect before it is applied, so a copy is never stale.
 //!
 //! Entries are applied in order, so one that waited there would hold up all the others. Writes and
-//! moves therefore wait *before* they enter the log (`waiting_changes`). No answer depends on that.
+//! moves therefore wait *before* they enter the log (`waiting_changes`), and a busy leader revokes
+//! for many writes at once (`batch`). No answer depends on either.
 //!
 //! A lease on copies ends before the leader's own lease does, so a new leader has no copies to
 //! revoke. This state is kept when the replica stops leading, so that it still waits for the
@@ -14,6 +15,7 @@
 //! A copy ends before its item's expiry, however far behind the sweep may be: an item that expires
 //! soon isn't granted, and is revoked before any lease on it is renewed.
 
+mod batch;
 mod lateness;
 mod refills;
 mod waiting_changes;
@@ -26,6 +28,7 @@ use huddle_wire::planted::{self, Bug};
 use huddle_wire::{ConnectionId, KeyHash, RouterId, Time, UnixMillis, probe, stretched};
 use rustc_hash::FxHashMap;
 
+use self::batch::Batch;
 use self::lateness::Lateness;
 use self::refills::Refills;
 pub(crate) use self::waiting_changes::Change;
@@ -51,6 +54,7 @@ pub(crate) struct Copies {
     /// Entries in the log, each with those of its items that were being revoked.
     held_entries: VecDeque<(u64, Vec<KeyHash>)>,
     lateness: Lateness,
+    batch: Batch,
     waiting: Waiting,
     refills: Refills,
 }
@@ -222,6 +226,7 @@ impl Copies {
                 touched.iter().copied().filter(|at| lease.items.remove(at).is_some()).collect();
             if !items.is_empty() {
                 probe::hit("cell: a copy was revoked");
+                self.batch.count_notice(now);
                 lease.revoke(now, context, items, &mut self.revoking, &mut self.wait_out_at);
             }
         }
@@ -279,7 +284,7 @@ impl Copies {
     }
 
     pub fn poll_timeout(&self) -> Time {
-        self.wait_out_at.unwrap_or(Time::NEVER)
+        self.wait_out_at.unwrap_or(Time::NEVER).min(self.batch.poll_timeout())
     }
 }
 

@@ -20,6 +20,10 @@ pub(super) struct Refills {
 }
 
 impl Refills {
+    pub fn is_wanted(&self, item: KeyHash) -> bool {
+        self.positions.contains_key(&item)
+    }
+
     fn add_holders(&mut self, hash: KeyHash, key: &[u8], holders: &[RouterId]) {
         if self.requests >= REQUESTS_MAX {
             return;

@@ -39,7 +39,19 @@ pub(super) struct Waiting {
 }
 
 impl Waiting {
-    fn push(&mut self, items: Vec<KeyHash>, change: Change) {
+    pub fn is_empty(&self) -> bool {
+        self.changes.is_empty()
+    }
+
+    pub fn has_write_to_any(&self, items: &[KeyHash]) -> bool {
+        self.written.has_any(items)
+    }
+
+    pub fn take(&mut self) -> Vec<(Vec<KeyHash>, Change)> {
+        std::mem::take(self).changes
+    }
+
+    pub fn push(&mut self, items: Vec<KeyHash>, change: Change) {
         if let Change::Writes(_, writes) = &change {
             self.written.add(&items);
             self.bytes +=
@@ -60,19 +72,29 @@ impl Copies {
         items: Vec<KeyHash>,
         change: Change,
     ) -> Option<Change> {
-        self.revoke(now, context, &items);
-        if !self.must_wait(&items) {
-            return Some(change);
+        let joins_batch = matches!(change, Change::Writes(..)) && self.must_join_batch(now, &items);
+        if !joins_batch {
+            self.revoke(now, context, &items);
+            if !self.must_wait(&items) {
+                return Some(change);
+            }
         }
         if let Change::Writes(requester, _) = change
-            && (self.waiting.changes.len() >= CHANGES_MAX || self.waiting.bytes >= BYTES_MAX)
+            && self.are_too_many_waiting()
         {
             context.refuse(requester, Refusal::Overloaded);
             return None;
         }
         probe::hit("cell: a change waited for a revocation");
-        self.waiting.push(items, change);
+        let queue = if joins_batch { &mut self.batch.writes } else { &mut self.waiting };
+        queue.push(items, change);
         None
+    }
+
+    fn are_too_many_waiting(&self) -> bool {
+        let (batch, waiting) = (&self.batch.writes, &self.waiting);
+        batch.changes.len() + waiting.changes.len() >= CHANGES_MAX
+            || batch.bytes + waiting.bytes >= BYTES_MAX
     }
 
     /// Takes all waiting changes, oldest first, if a revocation has ended since the last call. The
@@ -83,7 +105,7 @@ impl Copies {
         if !std::mem::take(&mut self.revoking.has_shrunk) {
             return Vec::new();
         }
-        std::mem::take(&mut self.waiting).changes
+        self.waiting.take()
     }
 
     /// Returns the change if it may be proposed now. Otherwise it goes on waiting.
@@ -98,7 +120,7 @@ impl Copies {
 
     /// This replica's time as leader has ended. A Release is asked for again, of the next leader.
     pub fn refuse_waiting(&mut self, context: &mut Context) {
-        for (_, change) in std::mem::take(&mut self.waiting).changes {
+        for (_, change) in self.waiting.take().into_iter().chain(self.batch.writes.take()) {
             if let Change::Writes(requester, _) = change {
                 context.refuse(requester, Refusal::NotLeader);
             }
@@ -106,7 +128,7 @@ impl Copies {
     }
 
     pub fn has_waiting_changes(&self) -> bool {
-        !self.waiting.changes.is_empty()
+        !self.waiting.is_empty() || !self.batch.writes.is_empty()
     }
 
     pub fn has_waiting_write_to(&self, item: KeyHash) -> bool {

@@ -12,14 +12,15 @@
 //! while the read waited. It needs no lease by then, and entries that came later don't delay it.
 //!
 //! Both waits are short. An entry that takes longer is held up by something, so until it has been
-//! applied, its readers are sent to the leader at once.
+//! applied, its readers are sent to the leader at once. But only so many a second are: what holds the
+//! entry up may be a full leader, which the readers of a loud set would keep full. The rest wait on.
 
 use std::time::Duration;
 
 use huddle_replica::{READ_CHECK_TIMEOUT, ReadCheck};
 use huddle_wire::data::{Read, Refusal};
 use huddle_wire::planted::{self, Bug};
-use huddle_wire::{KeyHash, Time, probe};
+use huddle_wire::{KeyHash, Time, TokenBucket, probe};
 
 use super::{PendingKeys, Reading};
 use crate::proposal::Requester;
@@ -27,14 +28,23 @@ use crate::proposal::Requester;
 /// How long a read waits for an entry. Less sends a loud key's readers to a leader that is slow
 /// already. Measured: `journal/loud-copies.md`.
 const ENTRY_WAIT: Duration = Duration::from_millis(20);
-/// Guessed. Any more are refused, or sent to the leader.
-const WAITING_READS_MAX: usize = 128;
+/// How long it waits while too many others are being sent there. Guessed: less than a lease.
+const ENTRY_WAIT_MAX: Duration = Duration::from_millis(300);
+/// Reads are sent to the leader this far apart, but for a burst. Guessed: a tenth of what a small
+/// leader can answer.
+static REDIRECT_INTERVAL: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
+    Duration::from_micros(std::env::var("K_R").map_or(0, |it| it.parse().unwrap()))
+});
+const REDIRECT_BURST: Duration = Duration::from_millis(250);
+/// Any more are refused, or sent to the leader. Guessed: a tenth of a second of a full server's reads.
+const WAITING_READS_MAX: usize = 1024;
 
 #[derive(Debug, Default)]
 pub(crate) struct WaitingReads {
     reads: Vec<WaitingRead>,
     /// An entry that a read has waited for in vain.
     held_up_index: u64,
+    redirects: TokenBucket,
     counts: WaitCounts,
 }
 
@@ -60,7 +70,7 @@ struct WaitingRead {
 #[derive(Clone, Copy, Debug)]
 enum Awaited {
     Check(ReadCheck),
-    Entry { index: u64 },
+    Entry { index: u64, since: Time },
 }
 
 impl WaitingReads {
@@ -78,6 +88,10 @@ impl WaitingReads {
 
     fn has_room(&self) -> bool {
         self.reads.len() < WAITING_READS_MAX
+    }
+
+    fn may_redirect(&self, now: Time) -> bool {
+        self.redirects.debt(now) < REDIRECT_BURST
     }
 }
 
@@ -99,11 +113,11 @@ impl Reading<'_> {
         };
         self.waiting_reads.counts.met_write += 1;
         let is_held_up = self.context.replica.applied() < self.waiting_reads.held_up_index;
-        if is_held_up || !self.waiting_reads.has_room() {
+        if is_held_up && self.waiting_reads.may_redirect(now) || !self.waiting_reads.has_room() {
             return self.serve_all_but_pending(now, requester, &read);
         }
         probe::hit("cell: a read waited for a pending write");
-        let (awaits, until) = (Awaited::Entry { index }, now + ENTRY_WAIT);
+        let (awaits, until) = (Awaited::Entry { index, since: now }, now + ENTRY_WAIT);
         self.waiting_reads.reads.push(WaitingRead { requester, read, awaits, until });
     }
 
@@ -116,12 +130,19 @@ impl Reading<'_> {
                     self.waiting_reads.counts.vouched += 1;
                     self.read_after_pending(now, requester, waiting.read);
                 }
-                Awaited::Entry { index } if index <= replica.applied() => {
+                Awaited::Entry { index, .. } if index <= replica.applied() => {
                     self.serve(now, requester, &waiting.read, PendingKeys::Answer);
                 }
                 _ if now < waiting.until => self.waiting_reads.reads.push(waiting),
                 Awaited::Check(_) => self.context.refuse(requester, Refusal::NotReady),
-                Awaited::Entry { index } => {
+                Awaited::Entry { since, .. }
+                    if now - since < ENTRY_WAIT_MAX && !self.waiting_reads.may_redirect(now) =>
+                {
+                    probe::hit("cell: a read waited on, to spare the leader");
+                    let until = now + ENTRY_WAIT;
+                    self.waiting_reads.reads.push(WaitingRead { until, ..waiting });
+                }
+                Awaited::Entry { index, .. } => {
                     self.waiting_reads.held_up_index = index;
                     self.serve_all_but_pending(now, requester, &waiting.read);
                 }
@@ -131,6 +152,8 @@ impl Reading<'_> {
 
     fn serve_all_but_pending(&mut self, now: Time, requester: Requester, read: &Read) {
         self.waiting_reads.counts.sent_to_leader += 1;
+        self.waiting_reads.redirects.spend(now, *REDIRECT_INTERVAL);
+        self.waiting_reads.redirects.limit_debt(now, 2 * REDIRECT_BURST);
         self.serve(now, requester, read, PendingKeys::AskLeader);
     }
 

@@ -17,7 +17,7 @@ use crate::common::Signal;
 /// A fill waits this long for others to share its message. Guessed: a loud set's next reads.
 const FILL_DELAY: Duration = Duration::from_millis(5);
 /// A refill that hasn't come after this long is given up. Guessed: far longer than a write takes.
-const REFILL_TIMEOUT: Duration = Duration::from_millis(100);
+const REFILL_TIMEOUT: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy)]
 pub(super) struct Refill {
@@ -48,11 +48,11 @@ impl Copies {
         &mut self,
         now: Time,
         cell: CellId,
-        (hash, query_keys): (KeyHash, usize),
+        (hash, query_keys, is_one_of_many): (KeyHash, usize, bool),
         signal: &Arc<Signal>,
     ) -> bool {
         let waits = self.is_being_written(now, cell, hash)
-            && self.chooser.would_crowd_owner(hash, query_keys);
+            && (is_one_of_many || self.chooser.would_crowd_owner(hash, query_keys));
         if waits && !self.waiting_routers.iter().any(|it| Arc::ptr_eq(it, signal)) {
             self.waiting_routers.push(Arc::clone(signal));
         }

@@ -23,6 +23,13 @@ use crate::{Found, Want};
 /// After this long the owner is asked. Guessed: a little more than a follower would wait.
 const REFILL_WAIT: Duration = Duration::from_millis(30);
 
+fn knob(name: &str, usual: usize) -> usize {
+    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
+}
+static MANY: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("K_MANY", 100000));
+static WAIT: std::sync::LazyLock<Duration> =
+    std::sync::LazyLock::new(|| Duration::from_millis(knob("K_WAIT", 30) as u64));
+
 impl Query {
     /// Answers what it can from copies, and sets aside the keys whose refill is near. Hints must have
     /// been consulted.
@@ -32,8 +39,9 @@ impl Query {
         }
         self.take_held(now, shared);
         shared.uncounted.add_query(self.search.per_key.iter().map(|key_search| key_search.hash));
-        let may_wait = CopyChooser::could_crowd_owner(self.keys.len())
-            && self.search.per_key.iter().any(|key_search| key_search.stage == Stage::NOW);
+        let missing = self.search.per_key.iter().filter(|it| it.stage == Stage::NOW).count();
+        let may_wait = missing > 0 && CopyChooser::could_crowd_owner(self.keys.len())
+            || missing >= *MANY && missing + 5 < self.keys.len();
         let workload = shared.cluster.workload(now);
         let copies = match may_wait || shared.uncounted.is_full() {
             true => Some(shared.common.copies()),
@@ -59,11 +67,14 @@ impl Query {
     }
 
     fn await_refills(&mut self, now: Time, copies: &mut Copies, signal: &Arc<Signal>) {
+        let missing = self.search.per_key.iter().filter(|it| it.stage == Stage::NOW);
+        let many =
+            missing.filter(|it| copies.is_being_written(now, it.cell, it.hash)).count() >= *MANY;
         for (position, key_search) in copyable(&mut self.search.per_key, &self.projections) {
-            let read = (key_search.hash, self.keys.len());
+            let read = (key_search.hash, self.keys.len(), many);
             if copies.wait_for_refill(now, key_search.cell, read, signal) {
                 probe::hit("router: a read waited for a refill");
-                key_search.stage = Stage::Ready(now + REFILL_WAIT);
+                key_search.stage = Stage::Ready(now + *WAIT);
                 self.awaiting_refills.push(position as u32);
             }
         }
@@ -90,7 +101,7 @@ impl Query {
                 && copies.wait_for_refill(
                     now,
                     key_search.cell,
-                    (key_search.hash, self.keys.len()),
+                    (key_search.hash, self.keys.len(), true),
                     &shared.signal,
                 );
             if !waits {

@@ -24,6 +24,9 @@ const WIDE_CELLS_MIN: usize = 4;
 /// One in this many may use leaders all the same, since only they advise what to copy. Guessed.
 const WIDE_QUERIES_PER_ADVICE: u32 = 16;
 
+static FOLLOW: std::sync::LazyLock<bool> =
+    std::sync::LazyLock::new(|| std::env::var("K_F").is_ok());
+
 impl Query {
     /// Sends whatever can be sent.
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
@@ -38,7 +41,7 @@ impl Query {
         let mut summary = None;
         let ready = self.search.ready(now, shared);
         let by_cell = ready.chunk_by(|left, right| left.0 == right.0);
-        let is_wide = by_cell.clone().count() >= WIDE_CELLS_MIN
+        let is_wide = (by_cell.clone().count() >= WIDE_CELLS_MIN || *FOLLOW)
             && !shared.cluster.random.random_ratio(1, WIDE_QUERIES_PER_ADVICE);
         for keys in by_cell {
             for keys in keys.chunks(REQUEST_KEYS_MAX) {
@@ -137,7 +140,13 @@ impl Query {
                     let (hash, key) = (key_search.hash, &self.keys[position]);
                     let is_wanted =
                         key_search.wants_copy || shared.wants_own_copy(now, copies, cell, hash);
-                    is_wanted && !(may_fill && copies.fill_later(now, cell, hash, key))
+                    is_wanted
+                        && !(may_fill
+                            && (copies.fill_later(now, cell, hash, key)
+                                || *FOLLOW && {
+                                    copies.fill(now, cell, hash, key);
+                                    true
+                                }))
                 })
         })
     }

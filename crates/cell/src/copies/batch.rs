@@ -1,0 +1,70 @@
+//! A leader that sends many revocations sends them in batches.
+//!
+//! A write to a copied item costs three messages for each holder, and so does a whole batch of
+//! writes. While revocations are few, each goes out at once. Beyond a set pace, writes to copied items
+//! wait here for the next batch. Their copies stay valid meanwhile, so reads lose nothing by it.
+//!
+//! Invariant: writes to one item leave in the order in which they came. No answer depends on the rest.
+
+use std::time::Duration;
+
+use huddle_wire::{KeyHash, Time, TokenBucket, probe};
+
+use super::Copies;
+use super::waiting_changes::Waiting;
+use crate::context::Context;
+
+static NOTICE: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
+    Duration::from_micros(std::env::var("K_T").map_or(0, |it| it.parse().unwrap()))
+});
+/// A quiet leader may be this far ahead of that pace. Guessed: a few writes to items that all hold.
+const BURST: Duration = Duration::from_millis(200);
+/// The longest time between two batches. Guessed: a tenth of a lease.
+const INTERVAL_MAX: Duration = Duration::from_millis(50);
+
+#[derive(Debug, Default)]
+pub(super) struct Batch {
+    pub writes: Waiting,
+    pace: TokenBucket,
+    /// When the pace allows more revocations.
+    due: Time,
+}
+
+impl Batch {
+    /// One holder has been sent a revocation.
+    pub fn count_notice(&mut self, now: Time) {
+        self.pace.spend(now, *NOTICE);
+        self.pace.limit_debt(now, BURST + INTERVAL_MAX);
+        self.due = now + self.pace.debt(now).saturating_sub(BURST);
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        if self.writes.is_empty() { Time::NEVER } else { self.due }
+    }
+}
+
+impl Copies {
+    /// Whether a write to these items belongs in the next batch.
+    pub(super) fn must_join_batch(&self, now: Time, items: &[KeyHash]) -> bool {
+        // An item that is between two copies counts too, or its writes would keep it so.
+        let is_copied = |item: &KeyHash| {
+            self.refills.is_wanted(*item) || self.holders(now, *item).next().is_some()
+        };
+        self.batch.writes.has_write_to_any(items)
+            || now < self.batch.due && (self.revoking.has_any(items) || items.iter().any(is_copied))
+    }
+
+    /// Revokes the copies that the batch's writes end, if it is due. They then wait like any others.
+    pub fn revoke_batch(&mut self, now: Time, context: &mut Context) {
+        if now < self.batch.poll_timeout() {
+            return;
+        }
+        probe::hit("cell: revocations went out in a batch");
+        let writes = self.batch.writes.take();
+        let items: Vec<_> = writes.iter().flat_map(|(items, _)| items).copied().collect();
+        self.revoke(now, context, &items);
+        writes.into_iter().for_each(|(items, change)| self.waiting.push(items, change));
+        // Some of them may have had no copy left to revoke.
+        self.revoking.has_shrunk = true;
+    }
+}
