@@ -91,6 +91,13 @@ impl Scenario {
             upgrades: random.random_bool(0.15) && cfg!(debug_assertions),
         }
     }
+
+    /// So few routers would never make a leader batch its revocations. It does in the runs with the
+    /// shortest timers.
+    pub fn revocation_interval(&self) -> Duration {
+        let batches = self.timing.exclude_after < Duration::from_secs(1);
+        if batches { Duration::from_millis(250) } else { huddle_cell::REVOCATION_INTERVAL_DEFAULT }
+    }
 }
 
 fn timing(random: &mut SmallRng) -> Timing {

@@ -84,6 +84,7 @@ impl World {
             settings: self.scenario.settings.clone(),
             log_bytes_max: self.scenario.log_bytes_max,
             timing: self.scenario.timing,
+            revocation_interval: self.scenario.revocation_interval(),
             replace_after: self.scenario.replaces.then_some(Duration::from_secs(3)),
             ..Config::new(entry(server), hosts, founders, self.random.random())
         };

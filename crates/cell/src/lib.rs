@@ -107,6 +107,7 @@ mod turns;
 mod writing;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use huddle_replica::Replica;
 use huddle_store::Fetch;
@@ -116,6 +117,7 @@ use huddle_wire::{CellId, Map, ServerId, Time, WallClock};
 
 use context::Context;
 use copies::Copies;
+pub use copies::REVOCATION_INTERVAL_DEFAULT;
 use expiry::Expiry;
 use feed::Feed;
 pub use inspect::Inspection;
@@ -136,6 +138,8 @@ pub struct CellConfig {
     pub me: ServerId,
     /// For choices that only need to be spread out.
     pub seed: u64,
+    /// A leader that sends revocations more often than this sends them in batches.
+    pub revocation_interval: Duration,
 }
 
 /// One replica of a cell. Hand it a batch of inputs, call [`Cell::advance`], and drain
@@ -168,7 +172,7 @@ impl Cell {
             waiting_reads: WaitingReads::default(),
             pending: Pending::default(),
             turns: Turns::default(),
-            copies: Copies::default(),
+            copies: Copies::new(config.revocation_interval),
             expiry: Expiry::default(),
             wall_clock: WallClock::default(),
             reachability: Reachability::default(),

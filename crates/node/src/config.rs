@@ -27,6 +27,8 @@ pub struct Config {
     pub replace_after: Option<Duration>,
     /// The timers of its replicas; the same on every server.
     pub timing: Timing,
+    /// A leader that revokes copies more often than this does so in batches.
+    pub revocation_interval: Duration,
     /// How many bytes of log one replica keeps.
     pub log_bytes_max: usize,
     /// Random, and different in every incarnation of every server: nonces are drawn from it.
@@ -47,6 +49,7 @@ impl Config {
             trust_own_disk: false,
             replace_after: Some(Self::REPLACE_AFTER_DEFAULT),
             timing: Timing::default(),
+            revocation_interval: huddle_cell::REVOCATION_INTERVAL_DEFAULT,
             log_bytes_max: 16 << 20,
             seed,
         }

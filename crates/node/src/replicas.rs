@@ -111,7 +111,9 @@ impl Replicas {
             seat.cell.set_map(map.clone());
         } else {
             let replica = self.open(now, Group::Cell(id), map.cells[usize::from(id.0)].seats);
-            let config = CellConfig { id, me: self.config.server.id, seed: self.random.random() };
+            let (me, revocation_interval) =
+                (self.config.server.id, self.config.revocation_interval);
+            let config = CellConfig { id, me, seed: self.random.random(), revocation_interval };
             let cell = Cell::new(config, replica, map.clone(), now);
             self.seat = Some(Seat { id, cell, vacating_since: None });
         }

@@ -17,6 +17,9 @@ use crate::{Loudness, Workload};
 /// What a write to a copied item costs. Derived: three messages, all at the leader, which is a third
 /// of its cell. Measured: `journal/loud-copies.md`.
 const WRITE_VISITS: f32 = 2.0;
+/// The part of that for the item itself. Loud items that are revoked together share the rest. Derived: twice
+/// [`ITEM_VISITS`].
+const WRITE_ITEM_VISITS: f32 = 0.25;
 /// A copy can save up for this many writes, since they come at random. Guessed.
 const SAVED_WRITES_MAX: f32 = 3.0;
 /// What a copy saves beside its share of a visit: finding and sending the item. Measured for values
@@ -65,6 +68,7 @@ struct Candidate {
     reads: u32,
     /// Requests for a copy since the last was granted.
     requests: u8,
+    was_refused: bool,
     /// Reads to wait for before asking for a copy.
     backoff_reads: u32,
     review: Review,
@@ -203,9 +207,16 @@ impl CopyChooser {
         }
     }
 
-    /// Whether an earlier request than the latest has brought no copy.
-    pub fn was_asked_in_vain(&self, hash: KeyHash) -> bool {
-        self.positions.get(&hash).is_some_and(|&position| self.candidates[position].requests > 1)
+    /// A leader has answered a request in the background, and sent no copy.
+    pub fn refused(&mut self, hash: KeyHash) {
+        if let Some(&position) = self.positions.get(&hash) {
+            self.candidates[position].was_refused = true;
+        }
+    }
+
+    /// Whether that has happened since the last copy was granted.
+    pub fn was_refused(&self, hash: KeyHash) -> bool {
+        self.positions.get(&hash).is_some_and(|&position| self.candidates[position].was_refused)
     }
 
     /// A cell answered a read of this item with the advice to copy it.
@@ -231,6 +242,7 @@ impl CopyChooser {
             credit_visits: 0.0,
             reads: 0,
             requests: 0,
+            was_refused: false,
             backoff_reads: 0,
             review: Review::default(),
         };
@@ -260,7 +272,8 @@ impl CopyChooser {
             self.dropped(self.candidates[coldest].hash);
         }
         self.kept += 1;
-        (self.candidates[position].is_kept, self.candidates[position].requests) = (true, 0);
+        let candidate = &mut self.candidates[position];
+        (candidate.is_kept, candidate.requests, candidate.was_refused) = (true, 0, false);
         evicted
     }
 
@@ -292,22 +305,19 @@ impl CopyChooser {
         Some(read_visits)
     }
 
-    /// A write or a move revoked this copy. Returns whether it had paid for that.
-    pub fn revoked(&mut self, hash: KeyHash) -> bool {
-        self.revoked_among(hash, 1)
-    }
-    /// x
-    pub fn revoked_among(&mut self, hash: KeyHash, items: usize) -> bool {
-        static SHARE: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var("K_SH").is_ok());
-        let cost = if *SHARE { 0.25 + 1.75 / items as f32 } else { WRITE_VISITS };
+    /// A write or a move revoked this copy, in a message that named `together` items. Returns
+    /// whether it had paid for that.
+    pub fn revoked(&mut self, hash: KeyHash, together: usize) -> bool {
         self.dropped(hash);
         let Some(&position) = self.positions.get(&hash) else { return false };
         let candidate = &mut self.candidates[position];
+        let mut cost_visits = WRITE_VISITS;
+        // An advised copy is credited with whole visits, so it pays for whole messages.
         if candidate.adviser.is_none() {
-            self.loud_credit_visits -= cost;
+            cost_visits = WRITE_ITEM_VISITS + (WRITE_VISITS - WRITE_ITEM_VISITS) / together as f32;
+            self.loud_credit_visits -= cost_visits;
         }
-        let left_visits = candidate.credit_visits - cost;
+        let left_visits = candidate.credit_visits - cost_visits;
         candidate.credit_visits = left_visits.clamp(0.0, SAVED_WRITES_MAX * WRITE_VISITS);
         match left_visits >= 0.0 {
             true => (candidate.reads, candidate.backoff_reads) = (0, candidate.backoff_reads / 2),

@@ -118,7 +118,7 @@ impl Mirrors {
         let mut revoked = 0;
         for mirror in &mut self.mirrors {
             if mirror.copies.remove(&hash) {
-                if mirror.chooser.revoked(hash) && is_written {
+                if mirror.chooser.revoked(hash, 1) && is_written {
                     mirror.keep(hash);
                 }
                 mirror.upkeep.record_revocation(owner);

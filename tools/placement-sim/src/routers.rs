@@ -251,7 +251,7 @@ impl Routers {
             self.mirrors.as_mut().map_or(0, |mirrors| mirrors.revoke(place, is_written));
         for router in &mut self.routers {
             if router.copies.remove(&hash) {
-                if router.chooser.revoked(hash) && is_written {
+                if router.chooser.revoked(hash, 1) && is_written {
                     router.copies.insert(hash);
                     router
                         .chooser

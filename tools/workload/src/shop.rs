@@ -52,7 +52,6 @@ pub fn generate_share(
 ) {
     let mut shop = Shop::open(workload);
     let death_odds = shop.death_odds(workload);
-    let quiet_writes = std::env::var("K_RO").is_ok();
     let mut own_random = shop.random.clone();
     (0..=index).for_each(|_| own_random.jump());
     let mut query = Vec::new();
@@ -67,7 +66,6 @@ pub fn generate_share(
         std::mem::swap(&mut shop.random, &mut own_random);
         shop.fill_query(workload.mix, &mut query);
         trace.push(Operation::Query(&query));
-        shop.has_loud_set &= !quiet_writes;
         for _ in 0..if workload.mix == Mix::Tallow { count } else { 0 } {
             let item = shop.random.random_bool(WRITE_ODDS).then(|| shop.item_of_a_tallow_query());
             if let Some(item) = item.filter(|&item| item as usize % count == index) {

@@ -14,9 +14,8 @@ use super::Copies;
 use super::waiting_changes::Waiting;
 use crate::context::Context;
 
-static NOTICE: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-    Duration::from_micros(std::env::var("K_T").map_or(0, |it| it.parse().unwrap()))
-});
+/// The usual pace, for each holder that is sent a revocation. Measured: `journal/written-loud-sets.md`.
+pub const REVOCATION_INTERVAL_DEFAULT: Duration = Duration::from_millis(1);
 /// A quiet leader may be this far ahead of that pace. Guessed: a few writes to items that all hold.
 const BURST: Duration = Duration::from_millis(200);
 /// The longest time between two batches. Guessed: a tenth of a lease.
@@ -25,15 +24,20 @@ const INTERVAL_MAX: Duration = Duration::from_millis(50);
 #[derive(Debug, Default)]
 pub(super) struct Batch {
     pub writes: Waiting,
+    revocation_interval: Duration,
     pace: TokenBucket,
     /// When the pace allows more revocations.
     due: Time,
 }
 
 impl Batch {
+    pub fn new(revocation_interval: Duration) -> Self {
+        Self { revocation_interval, ..Self::default() }
+    }
+
     /// One holder has been sent a revocation.
     pub fn count_notice(&mut self, now: Time) {
-        self.pace.spend(now, *NOTICE);
+        self.pace.spend(now, self.revocation_interval);
         self.pace.limit_debt(now, BURST + INTERVAL_MAX);
         self.due = now + self.pace.debt(now).saturating_sub(BURST);
     }

@@ -1,7 +1,8 @@
 //! Holders that keep writes waiting get no lease for a while.
 //!
 //! One pause counts once, however many revocations it delays. So a leader that was itself paused
-//! doesn't turn all its holders away, and have their reads come back to it.
+//! doesn't turn all its holders away, and have their reads come back to it. Nor does a leader
+//! to which most holders are late again and again: it is then the leader that is full.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,7 +14,9 @@ const LATE_AFTER: Duration = Duration::from_millis(150);
 /// Late confirmations belong to one pause if they end this close together. Derived: a lease.
 const ONE_PAUSE: Duration = Duration::from_millis(600);
 /// A holder is barred after this many pauses. Guessed.
-const PAUSES_MAX: u32 = 300;
+const PAUSES_MAX: u32 = 3;
+/// Up to this many may be barred, however few the others are. Guessed.
+const FEW_HOLDERS: usize = 3;
 /// Its pauses are forgotten, and so a bar ends, this long after the last. Guessed.
 const MEMORY: Duration = Duration::from_secs(20);
 
@@ -40,7 +43,29 @@ impl Lateness {
         }
     }
 
-    pub fn is_barred(&self, now: Time, router: RouterId) -> bool {
-        self.0.get(&router).is_some_and(|it| it.count >= PAUSES_MAX && now - it.last_at < MEMORY)
+    pub fn is_barred(&self, now: Time, router: RouterId, holders: usize) -> bool {
+        let has_paused = |it: &Pauses, count| it.count >= count && now - it.last_at < MEMORY;
+        let often_late = self.0.values().filter(|it| has_paused(it, PAUSES_MAX - 1));
+        self.0.get(&router).is_some_and(|it| has_paused(it, PAUSES_MAX))
+            && often_late.count() <= FEW_HOLDERS.max(holders / 2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_barred_beside(late_routers: u64) -> bool {
+        let mut lateness = Lateness::default();
+        let at = |pause| Time::ZERO + ONE_PAUSE * pause;
+        for pause in 1..=PAUSES_MAX {
+            (0..late_routers).for_each(|id| lateness.note(at(pause), RouterId(id), LATE_AFTER));
+        }
+        lateness.is_barred(at(PAUSES_MAX), RouterId(0), 20)
+    }
+
+    #[test]
+    fn nobody_is_barred_while_most_holders_are_late() {
+        assert_eq!([1, 10, 11].map(is_barred_beside), [true, true, false]);
     }
 }

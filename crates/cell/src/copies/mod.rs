@@ -21,6 +21,7 @@ mod refills;
 mod waiting_changes;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use huddle_wire::control::Notice;
 use huddle_wire::data::CopyStamp;
@@ -29,6 +30,7 @@ use huddle_wire::{ConnectionId, KeyHash, RouterId, Time, UnixMillis, probe, stre
 use rustc_hash::FxHashMap;
 
 use self::batch::Batch;
+pub use self::batch::REVOCATION_INTERVAL_DEFAULT;
 use self::lateness::Lateness;
 use self::refills::Refills;
 pub(crate) use self::waiting_changes::Change;
@@ -113,6 +115,10 @@ impl Counts {
 }
 
 impl Copies {
+    pub fn new(revocation_interval: Duration) -> Self {
+        Self { batch: Batch::new(revocation_interval), ..Self::default() }
+    }
+
     /// Starts or extends a router's lease, after revoking its copies that expire soon.
     pub fn renew(
         &mut self,
@@ -124,7 +130,7 @@ impl Copies {
     ) {
         self.wait_out(now);
         self.revoke_expiring(now, wall_time, context, router);
-        if self.lateness.is_barred(now, router) {
+        if self.lateness.is_barred(now, router, self.leases.len()) {
             return probe::hit("cell: a holder that is often late got no lease");
         }
         let Some(span) = context.replica.grant_span(now) else { return };

@@ -8,8 +8,9 @@ use rustc_hash::FxHashMap;
 
 use super::Copies;
 
-/// Further requests are dropped while this many wait. Guessed: ten writes to keys that 400 hold.
-const REQUESTS_MAX: usize = 4096;
+/// Further requests are dropped while this many wait. Derived: a batch of writes to a whole set of
+/// 250 items, which 64 routers hold.
+const REQUESTS_MAX: usize = 16_384;
 
 #[derive(Debug, Default)]
 pub(super) struct Refills {

@@ -32,9 +32,7 @@ const ENTRY_WAIT: Duration = Duration::from_millis(20);
 const ENTRY_WAIT_MAX: Duration = Duration::from_millis(300);
 /// Reads are sent to the leader this far apart, but for a burst. Guessed: a tenth of what a small
 /// leader can answer.
-static REDIRECT_INTERVAL: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-    Duration::from_micros(std::env::var("K_R").map_or(0, |it| it.parse().unwrap()))
-});
+const REDIRECT_INTERVAL: Duration = Duration::from_millis(5);
 const REDIRECT_BURST: Duration = Duration::from_millis(250);
 /// Any more are refused, or sent to the leader. Guessed: a tenth of a second of a full server's reads.
 const WAITING_READS_MAX: usize = 1024;
@@ -152,7 +150,7 @@ impl Reading<'_> {
 
     fn serve_all_but_pending(&mut self, now: Time, requester: Requester, read: &Read) {
         self.waiting_reads.counts.sent_to_leader += 1;
-        self.waiting_reads.redirects.spend(now, *REDIRECT_INTERVAL);
+        self.waiting_reads.redirects.spend(now, REDIRECT_INTERVAL);
         self.waiting_reads.redirects.limit_debt(now, 2 * REDIRECT_BURST);
         self.serve(now, requester, read, PendingKeys::AskLeader);
     }

@@ -1,7 +1,8 @@
-//! A leader revokes exactly the copies that it has granted.
+//! A leader revokes exactly the copies that it has granted, and in batches if they are many.
 
 use std::time::Duration;
 
+use huddle_router::Change;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::{Lookup, Read, ReadMode, Request, RequestBody};
 use huddle_wire::item::Projection;
@@ -37,4 +38,63 @@ fn a_copy_that_is_granted_beside_the_snapshot_of_an_absent_key_is_revoked() {
         _ => None,
     });
     assert_eq!(Vec::from_iter(revoked), [[KeyHash::of(&key(copied))]]);
+}
+
+/// So many that one write to an item that all hold uses up a quiet leader's burst.
+const HOLDERS: u64 = 300;
+
+/// A cell whose first three items are copied by many routers, which the test plays by hand.
+fn with_many_holders() -> Shop {
+    let mut shop = Shop::open(3, 3);
+    let (cell, asked_at) = (CellId(0), shop.now);
+    let leader = shop.leader_of(cell).unwrap();
+    for router in (1000..1000 + HOLDERS).map(RouterId) {
+        shop.tell(leader, Control::RenewCopies { router, asked_at });
+        let lookup = |item| Lookup { key: key(item), proof: None, wants_copy: true };
+        let read = Read {
+            router,
+            mode: ReadMode::Lease,
+            wants_values: true,
+            lookups: [0, 1, 2].map(lookup).into(),
+            projections: Vec::new(),
+            summary: None,
+        };
+        let request = Request { id: RequestId(u64::MAX), cell, body: RequestBody::Read(read) };
+        shop.deliver(Packet::Request(Cluster::operator(leader), request));
+    }
+    shop
+}
+
+/// Begins a write, and returns how many items each revocation of the next 10 ms names.
+fn revocations_after_writing(shop: &mut Shop, item: u32) -> Vec<usize> {
+    let now = shop.now;
+    shop.router().write(now, vec![Change::set(key(item), "new")]).unwrap();
+    revocations_within(shop, Duration::from_millis(10))
+}
+
+fn revocations_within(shop: &mut Shop, span: Duration) -> Vec<usize> {
+    shop.run(span);
+    let sizes = shop.notices.drain(..).filter_map(|notice| match notice {
+        Notice::Revoke { items, .. } => Some(items.len()),
+        _ => None,
+    });
+    sizes.collect()
+}
+
+#[test]
+fn a_leader_that_has_sent_many_revocations_sends_the_next_together() {
+    let mut shop = with_many_holders();
+    assert_eq!(revocations_after_writing(&mut shop, 0), [1; HOLDERS as usize]);
+    assert_eq!(revocations_after_writing(&mut shop, 1), [0; 0]);
+    assert_eq!(revocations_after_writing(&mut shop, 2), [0; 0]);
+    assert_eq!(revocations_within(&mut shop, Duration::from_millis(40)), [2; HOLDERS as usize]);
+}
+
+#[test]
+fn a_batch_of_revocations_delays_no_write_to_an_item_without_copies() {
+    let mut shop = with_many_holders();
+    revocations_after_writing(&mut shop, 0);
+    revocations_after_writing(&mut shop, 1);
+    shop.write(3..4);
+    assert_eq!(revocations_within(&mut shop, Duration::ZERO), [0; 0]);
 }

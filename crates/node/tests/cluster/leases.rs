@@ -247,8 +247,8 @@ fn no_copy_outlives_a_staged_item_whose_source_is_written_off() {
     assert_ne!(grant, Some(stamp), "the router still answers with the old value");
 }
 
-#[test]
-fn a_follower_never_answers_past_a_write_that_it_has_not_applied() {
+/// Returns a follower, and an item whose last write it holds but is never told to apply.
+fn with_unapplied_write() -> (Shop, u32, u32) {
     let mut shop = Shop::open(6, 6);
     let (leader, item) = (shop.leader_of(CELL).unwrap(), shop.native_of(CELL));
     let follower = (3..6).find(|&server| server != leader).unwrap();
@@ -261,6 +261,20 @@ fn a_follower_never_answers_past_a_write_that_it_has_not_applied() {
         _ => false,
     });
     shop.write(item..item + 1);
+    (shop, follower, item)
+}
+
+#[test]
+fn a_follower_sends_only_so_many_readers_to_the_leader_and_lets_the_others_wait() {
+    let (mut shop, follower, item) = with_unapplied_write();
+    ask_and_wait(&mut shop, follower, item);
+    let sent_at_once = (0..200).filter_map(|_| ask(&mut shop, follower, item, ReadMode::Lease));
+    assert!((40..60).contains(&sent_at_once.count()));
+}
+
+#[test]
+fn a_follower_never_answers_past_a_write_that_it_has_not_applied() {
+    let (mut shop, follower, item) = with_unapplied_write();
     let reply = ask_and_wait(&mut shop, follower, item);
     assert_eq!(reply.body, ReplyBody::Read { answers: vec![Answer::AskLeader], grant: None });
     let reply = ask(&mut shop, follower, item, ReadMode::Lease).expect("only the first waits");

@@ -64,7 +64,7 @@ impl Router {
 
     fn write(&mut self, item: u64) {
         if self.copies.remove(&KeyHash(item)) {
-            self.chooser.revoked(KeyHash(item));
+            self.chooser.revoked(KeyHash(item), 1);
         }
     }
 }

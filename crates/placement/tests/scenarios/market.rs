@@ -135,3 +135,18 @@ fn a_budget_is_spent_evenly_through_the_minute() {
         "{by_ten_seconds:?}"
     );
 }
+
+#[test]
+fn orders_slow_the_other_moves_so_that_the_budget_lasts_the_minute() {
+    let (mut market, settings) =
+        (Market::default(), Settings { move_budget: 3000.into(), ..Settings::default() });
+    let (greedy, mut free) = (demand(&[(100, 400)]), settings.move_budget.items(0));
+    let bids =
+        [Bid { cell: CellId(0), open: true, demand: &greedy, permits_needed: 5, fresh: true }];
+    for tick in 0..300 {
+        let now = Time::ZERO + Duration::from_millis(200) * tick;
+        let round = market.round(now, supply(free, &settings), &bids);
+        free -= round.grants.iter().map(|grant| u64::from(grant.1)).sum::<u64>();
+    }
+    assert!((1..300).contains(&free), "{free} are left");
+}

@@ -16,7 +16,8 @@ use crate::common::Signal;
 
 /// A fill waits this long for others to share its message. Guessed: a loud set's next reads.
 const FILL_DELAY: Duration = Duration::from_millis(5);
-/// A refill that hasn't come after this long is given up. Guessed: far longer than a write takes.
+/// A refill that hasn't come after this long is given up. Guessed: longer than a full leader
+/// takes, since it stays full until its copies count.
 const REFILL_TIMEOUT: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy)]
@@ -41,29 +42,30 @@ impl Copies {
         self.leases.get(&cell)?.refilling.get(&hash).copied().filter(|refill| now < refill.until)
     }
 
-    /// Whether a query should wait for the item's value, which is about to come after a write. If so,
-    /// `signal` is raised at the next refill of any item.
-    #[inline]
-    pub fn wait_for_refill(
-        &mut self,
-        now: Time,
-        cell: CellId,
-        (hash, query_keys, is_one_of_many): (KeyHash, usize, bool),
-        signal: &Arc<Signal>,
-    ) -> bool {
-        let waits = self.is_being_written(now, cell, hash)
-            && (is_one_of_many || self.chooser.would_crowd_owner(hash, query_keys));
-        if waits && !self.waiting_routers.iter().any(|it| Arc::ptr_eq(it, signal)) {
+    /// Whether the router is waiting for a lease or a copy from this cell's leader.
+    pub fn awaits_leader(&self, now: Time, cell: CellId) -> bool {
+        self.leases.get(&cell).is_some_and(|lease| {
+            lease.is_overdue(now) || lease.refilling.values().any(|refill| now < refill.until)
+        })
+    }
+
+    /// Whether a visit for this one item, from each query that reads it, would crowd its owner.
+    pub fn would_crowd_owner(&self, hash: KeyHash, query_keys: usize) -> bool {
+        self.chooser.would_crowd_owner(hash, query_keys)
+    }
+
+    /// Has `signal` raised at the next refill of any item.
+    pub fn raise_at_next_refill(&mut self, signal: &Arc<Signal>) {
+        if !self.waiting_routers.iter().any(|it| Arc::ptr_eq(it, signal)) {
             self.waiting_routers.push(Arc::clone(signal));
         }
-        waits
     }
 
     /// Has a copy that is wanted fetched in the background, so that the query needn't go to the
-    /// leader for it. It doesn't if that has been tried, since a leader fills only from memory.
+    /// leader for it. It doesn't if that has been refused, since a leader fills only from memory.
     pub fn fill_later(&mut self, now: Time, cell: CellId, hash: KeyHash, key: &[u8]) -> bool {
         let lease = self.leases.entry(cell).or_default();
-        if self.chooser.was_asked_in_vain(hash) || lease.to_fill.len() >= REFILL_KEYS_MAX {
+        if self.chooser.was_refused(hash) || lease.to_fill.len() >= REFILL_KEYS_MAX {
             return lease.to_fill.len() >= REFILL_KEYS_MAX;
         }
         self.fill(now, cell, hash, key);
@@ -105,6 +107,9 @@ impl Copies {
     ) {
         let hash = KeyHash::of(key);
         let was_asked = self.leases.get_mut(&cell).and_then(|lease| lease.refilling.remove(&hash));
+        if copy.is_none() {
+            self.chooser.refused(hash);
+        }
         if let Some((stamp, value)) = copy
             && was_asked.is_some()
             && self.accepts(now, cell, stamp)

@@ -54,6 +54,11 @@ pub(super) struct Lease {
 }
 
 impl Lease {
+    /// Whether it is wanted, and doesn't hold.
+    pub fn is_overdue(&self, now: Time) -> bool {
+        self.ask_at.is_some() && self.until <= now
+    }
+
     fn credit_at(&self, now: Time, visits_per_second: f32) -> f32 {
         self.credit_visits - visits_per_second * (now - self.useful_at).as_secs_f32()
     }

@@ -203,8 +203,7 @@ impl Copies {
         for &hash in items {
             let Some(copy) = self.forget(hash) else { continue };
             revoked.count += 1;
-            if self.chooser.revoked_among(hash, items.len())
-                && revoked.to_refill.len() < REFILL_KEYS_MAX
+            if self.chooser.revoked(hash, items.len()) && revoked.to_refill.len() < REFILL_KEYS_MAX
             {
                 revoked.to_refill.push(copy.key);
             }

@@ -152,6 +152,39 @@ fn a_read_goes_to_the_owner_if_the_refill_does_not_come() {
     assert_eq!(cluster.read(&[key]).fanout, 1);
 }
 
+/// Sixteen copies that have paid, in a quiet cluster, of which some are then revoked.
+fn set_with_revoked(count: usize) -> (FakeCluster, Vec<Bytes>) {
+    let options = Options { copies: 100, reads: Reads::AnyReplica, ..Options::default() };
+    let (mut cluster, set) = (FakeCluster::warm(1, options), keys("a", 16));
+    cluster.stamp = Some(FIRST);
+    cluster.put(&set, None);
+    cluster.items.values_mut().for_each(|item| item.offer = CopyOffer::Advised);
+    read_until_copied(&mut cluster, &set);
+    (0..5).for_each(|_| _ = cluster.read(&set));
+    let stamp = CopyStamp { revocations: 1, ..FIRST };
+    (cluster.stamp, cluster.answers_refills) = (Some(stamp), false);
+    let items = set[..count].iter().map(|key| KeyHash::of(key)).collect();
+    cluster.notify(CELL, Notice::Revoke { cell: CELL, stamp, items });
+    (cluster, set)
+}
+
+#[test]
+fn a_query_waits_for_several_refills_but_not_for_one() {
+    for (revoked, fanout) in [(3, 0), (1, 1)] {
+        let (mut cluster, set) = set_with_revoked(revoked);
+        let ticket = cluster.begin_read(&set, Want::Values);
+        cluster.wait(millis(50));
+        set[..revoked].iter().for_each(|key| refill(&mut cluster, key, 1));
+        assert_eq!(cluster.end_read(ticket).fanout, fanout);
+    }
+}
+
+#[test]
+fn a_query_goes_to_the_owner_if_several_refills_do_not_come() {
+    let (mut cluster, set) = set_with_revoked(3);
+    assert_eq!(cluster.read(&set).fanout, 1);
+}
+
 #[test]
 fn a_refill_overtaken_by_a_revocation_is_ignored() {
     let (mut cluster, key) = awaiting_a_refill();

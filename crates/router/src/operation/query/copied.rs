@@ -1,7 +1,8 @@
 //! The part of a query that the router's own copies answer.
 //!
 //! A key whose copy was revoked a moment ago is read at its owner, unless all its readers together
-//! would crowd that cell. Then it waits for its refill, and so for as long as the write takes.
+//! would crowd that cell. Then it waits for its refill, and so for as long as the write takes. So do
+//! the keys of a query that finds several such: its set is both loud and much written.
 //!
 //! A copy that holds at a time read after the query began was the latest value at some instant of the
 //! query: then, or when it was granted.
@@ -22,13 +23,12 @@ use crate::{Found, Want};
 
 /// After this long the owner is asked. Guessed: a little more than a follower would wait.
 const REFILL_WAIT: Duration = Duration::from_millis(30);
-
-fn knob(name: &str, usual: usize) -> usize {
-    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
-}
-static MANY: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("K_MANY", 100000));
-static WAIT: std::sync::LazyLock<Duration> =
-    std::sync::LazyLock::new(|| Duration::from_millis(knob("K_WAIT", 30) as u64));
+/// A query waits for all its refills if it lacks this many. Guessed, as is the next.
+const SEVERAL_REFILLS: usize = 3;
+/// It waits longer, since one cell can't answer all the readers of such a set.
+const SEVERAL_REFILLS_WAIT: Duration = Duration::from_millis(200);
+/// It looks for them only if copies have answered one in this many of its keys. Guessed.
+const COPIED_SET_PART_MIN: usize = 8;
 
 impl Query {
     /// Answers what it can from copies, and sets aside the keys whose refill is near. Hints must have
@@ -39,9 +39,7 @@ impl Query {
         }
         self.take_held(now, shared);
         shared.uncounted.add_query(self.search.per_key.iter().map(|key_search| key_search.hash));
-        let missing = self.search.per_key.iter().filter(|it| it.stage == Stage::NOW).count();
-        let may_wait = missing > 0 && CopyChooser::could_crowd_owner(self.keys.len())
-            || missing >= *MANY && missing + 5 < self.keys.len();
+        let may_wait = self.may_wait_for_refills();
         let workload = shared.cluster.workload(now);
         let copies = match may_wait || shared.uncounted.is_full() {
             true => Some(shared.common.copies()),
@@ -52,6 +50,14 @@ impl Query {
         if may_wait {
             self.await_refills(now, &mut copies, &shared.signal);
         }
+    }
+
+    /// It spares most queries a wait for the lock. A few copies are best-sellers; more are a set.
+    fn may_wait_for_refills(&self) -> bool {
+        let missing = self.search.per_key.iter().filter(|it| it.stage == Stage::NOW).count();
+        let copied = self.search.per_key.iter().filter(|it| it.reason == Reason::Copy).count();
+        missing > 0 && CopyChooser::could_crowd_owner(self.keys.len())
+            || missing >= SEVERAL_REFILLS && copied * COPIED_SET_PART_MIN >= self.keys.len()
     }
 
     fn take_held(&mut self, now: Time, shared: &mut Shared) {
@@ -67,16 +73,21 @@ impl Query {
     }
 
     fn await_refills(&mut self, now: Time, copies: &mut Copies, signal: &Arc<Signal>) {
-        let missing = self.search.per_key.iter().filter(|it| it.stage == Stage::NOW);
-        let many =
-            missing.filter(|it| copies.is_being_written(now, it.cell, it.hash)).count() >= *MANY;
-        for (position, key_search) in copyable(&mut self.search.per_key, &self.projections) {
-            let read = (key_search.hash, self.keys.len(), many);
-            if copies.wait_for_refill(now, key_search.cell, read, signal) {
-                probe::hit("router: a read waited for a refill");
-                key_search.stage = Stage::Ready(now + *WAIT);
-                self.awaiting_refills.push(position as u32);
-            }
+        let mut written: Vec<_> = copyable(&mut self.search.per_key, &self.projections)
+            .filter(|(_, it)| copies.is_being_written(now, it.cell, it.hash))
+            .collect();
+        let wait = if written.len() >= SEVERAL_REFILLS {
+            probe::hit("router: a read waited for several refills");
+            SEVERAL_REFILLS_WAIT
+        } else {
+            written.retain(|(_, it)| copies.would_crowd_owner(it.hash, self.keys.len()));
+            REFILL_WAIT
+        };
+        for (position, key_search) in written {
+            probe::hit("router: a read waited for a refill");
+            key_search.stage = Stage::Ready(now + wait);
+            self.awaiting_refills.push(position as u32);
+            copies.raise_at_next_refill(signal);
         }
     }
 
@@ -97,15 +108,11 @@ impl Query {
                 shared.counters.copy_hits += 1;
                 return false;
             }
-            let waits = now < until
-                && copies.wait_for_refill(
-                    now,
-                    key_search.cell,
-                    (key_search.hash, self.keys.len(), true),
-                    &shared.signal,
-                );
-            if !waits {
-                key_search.stage = Stage::NOW;
+            let waits =
+                now < until && copies.is_being_written(now, key_search.cell, key_search.hash);
+            match waits {
+                true => copies.raise_at_next_refill(&shared.signal),
+                false => key_search.stage = Stage::NOW,
             }
             waits
         });

@@ -8,6 +8,7 @@ use huddle_wire::{CellId, Placement, Time, probe};
 use rand::Rng;
 
 use crate::cluster::STRAY_KEYS_MAX;
+use crate::copies::Copies;
 use crate::in_flight::Purpose;
 use crate::operation::key_search::{KeySearch, Reason, Stage};
 use crate::operation::search::SubRequest;
@@ -24,9 +25,6 @@ const WIDE_CELLS_MIN: usize = 4;
 /// One in this many may use leaders all the same, since only they advise what to copy. Guessed.
 const WIDE_QUERIES_PER_ADVICE: u32 = 16;
 
-static FOLLOW: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("K_F").is_ok());
-
 impl Query {
     /// Sends whatever can be sent.
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
@@ -41,7 +39,7 @@ impl Query {
         let mut summary = None;
         let ready = self.search.ready(now, shared);
         let by_cell = ready.chunk_by(|left, right| left.0 == right.0);
-        let is_wide = (by_cell.clone().count() >= WIDE_CELLS_MIN || *FOLLOW)
+        let is_wide = by_cell.clone().count() >= WIDE_CELLS_MIN
             && !shared.cluster.random.random_ratio(1, WIDE_QUERIES_PER_ADVICE);
         for keys in by_cell {
             for keys in keys.chunks(REQUEST_KEYS_MAX) {
@@ -66,13 +64,20 @@ impl Query {
             && slow.is_none()
             && (shared.options.reads != Reads::AnyReplica || !shared.cluster.has_slow_leader(cell));
         let positions: Vec<u32> = keys.iter().map(|&(_, position)| position).collect();
-        let lookups = self.lookups_with_copies(now, cell, &positions, may_copy, shared);
+        // An item that is worth a copy will soon be read again, so it can be asked for then.
+        let mut copies = may_copy.then(|| shared.common.copies_if_free()).flatten();
+        // Reads would hold up the copies that are to replace them.
+        let spares_leader =
+            is_wide || copies.as_ref().is_some_and(|it| it.awaits_leader(now, cell));
+        let lookups =
+            self.lookups_with_copies(now, cell, &positions, copies.as_deref_mut(), shared);
+        drop(copies);
         let needs_leader = lookups.iter().any(|lookup| lookup.wants_copy)
             || self.has_key_for_leader(&positions, shared)
             || may_copy && shared.cluster.should_seek_advice(cell, keys.len(), self.keys.len());
         let (need, mode, except) = match shared.options.reads {
             Reads::Quorum => (Need::Leader, ReadMode::Quorum, None),
-            Reads::AnyReplica if !needs_leader && is_wide => {
+            Reads::AnyReplica if !needs_leader && spares_leader => {
                 (Need::Follower, ReadMode::Lease, slow)
             }
             Reads::AnyReplica if !needs_leader => (Need::Any, ReadMode::Lease, slow),
@@ -120,19 +125,17 @@ impl Query {
         part.server = other;
     }
 
-    /// The look-ups for `positions`. If it `may_copy`, they ask for the copies that the router wants
+    /// The look-ups for `positions`. Given `copies`, they ask for the copies that the router wants
     /// and can't have fetched in the background.
     fn lookups_with_copies(
         &self,
         now: Time,
         cell: CellId,
         positions: &[u32],
-        may_copy: bool,
+        mut copies: Option<&mut Copies>,
         shared: &Shared,
     ) -> Vec<Lookup> {
         let may_fill = shared.cluster.map().format_version.is_at_least_0_4();
-        // An item that is worth a copy will soon be read again, so it can be asked for then.
-        let mut copies = may_copy.then(|| shared.common.copies_if_free()).flatten();
         self.lookups(positions, |position, key_search| {
             key_search.reason != Reason::Guess
                 && projections_of(&self.projections, position).is_empty()
@@ -140,13 +143,7 @@ impl Query {
                     let (hash, key) = (key_search.hash, &self.keys[position]);
                     let is_wanted =
                         key_search.wants_copy || shared.wants_own_copy(now, copies, cell, hash);
-                    is_wanted
-                        && !(may_fill
-                            && (copies.fill_later(now, cell, hash, key)
-                                || *FOLLOW && {
-                                    copies.fill(now, cell, hash, key);
-                                    true
-                                }))
+                    is_wanted && !(may_fill && copies.fill_later(now, cell, hash, key))
                 })
         })
     }

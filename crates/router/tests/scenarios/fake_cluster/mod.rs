@@ -342,6 +342,13 @@ impl FakeCluster {
                 let reply = self.serve(server, request);
                 self.router.handle_reply(now, server, reply);
             }
+            Output::Control(_, Control::Refill { router, keys }) => {
+                for key in keys {
+                    let notice =
+                        self.answer(server, Control::Refill { router, keys: vec![key] })?;
+                    self.router.handle_notice(now, server, notice);
+                }
+            }
             Output::Control(_, control) => {
                 let notice = self.answer(server, control)?;
                 self.router.handle_notice(now, server, notice);

@@ -119,7 +119,7 @@ impl FakeCluster {
             Control::RenewCopies { asked_at, .. } => {
                 Notice::CopyLease { cell, stamp: self.stamp?, asked_at, span: LEASE }
             }
-            // One key is enough here. The router asks for any others with a later read.
+            // The caller passes one key at a time.
             Control::Refill { mut keys, .. } if self.answers_refills => {
                 let key = keys.pop()?;
                 let copy = self.stamp.zip(self.items.get(&key).map(|item| item.value.clone()));
