@@ -4,7 +4,8 @@
 //! writes. While revocations are few, each goes out at once. Beyond a set pace, writes to copied items
 //! wait here for the next batch. Their copies stay valid meanwhile, so reads lose nothing by it.
 //!
-//! Invariant: writes to one item leave in the order in which they came. No answer depends on the rest.
+//! Invariants: writes to one item leave in the order in which they came, and none waits here for more
+//! than [`INTERVAL_MAX`]. No answer depends on the rest.
 
 use std::time::Duration;
 
@@ -26,7 +27,7 @@ pub(super) struct Batch {
     pub writes: Waiting,
     revocation_interval: Duration,
     pace: TokenBucket,
-    /// When the pace allows more revocations.
+    /// When the pace allows more revocations. It stays as it is while writes wait for it.
     due: Time,
 }
 
@@ -39,7 +40,14 @@ impl Batch {
     pub fn count_notice(&mut self, now: Time) {
         self.pace.spend(now, self.revocation_interval);
         self.pace.limit_debt(now, BURST + INTERVAL_MAX);
-        self.due = now + self.pace.debt(now).saturating_sub(BURST);
+        if self.writes.is_empty() {
+            self.due = now + self.pace.debt(now).saturating_sub(BURST);
+        }
+    }
+
+    /// Whether writes to copied items must wait. A batch that is due stays open until it goes out.
+    fn is_open(&self, now: Time) -> bool {
+        now < self.due || !self.writes.is_empty()
     }
 
     pub fn poll_timeout(&self) -> Time {
@@ -55,7 +63,8 @@ impl Copies {
             self.refills.is_wanted(*item) || self.holders(now, *item).next().is_some()
         };
         self.batch.writes.has_write_to_any(items)
-            || now < self.batch.due && (self.revoking.has_any(items) || items.iter().any(is_copied))
+            || self.batch.is_open(now)
+                && (self.revoking.has_any(items) || items.iter().any(is_copied))
     }
 
     /// Revokes the copies that the batch's writes end, if it is due. They then wait like any others.

@@ -45,6 +45,10 @@ const HOLDERS: u64 = 300;
 
 /// A cell whose first three items are copied by many routers, which the test plays by hand.
 fn with_many_holders() -> Shop {
+    with_many_holders_of(3)
+}
+
+fn with_many_holders_of(items: u32) -> Shop {
     let mut shop = Shop::open(3, 3);
     let (cell, asked_at) = (CellId(0), shop.now);
     let leader = shop.leader_of(cell).unwrap();
@@ -55,7 +59,7 @@ fn with_many_holders() -> Shop {
             router,
             mode: ReadMode::Lease,
             wants_values: true,
-            lookups: [0, 1, 2].map(lookup).into(),
+            lookups: (0..items).map(lookup).collect(),
             projections: Vec::new(),
             summary: None,
         };
@@ -97,4 +101,22 @@ fn a_batch_of_revocations_delays_no_write_to_an_item_without_copies() {
     revocations_after_writing(&mut shop, 1);
     shop.write(3..4);
     assert_eq!(revocations_within(&mut shop, Duration::ZERO), [0; 0]);
+}
+
+#[test]
+fn writes_that_arrive_just_as_a_batch_is_due_do_not_put_it_off() {
+    let mut shop = with_many_holders_of(100);
+    revocations_after_writing(&mut shop, 0);
+    let (began, first) = (shop.now, KeyHash::of(&key(1)));
+    for item in 1..100 {
+        let now = shop.now;
+        shop.router().write(now, vec![Change::set(key(item), "new")]).unwrap();
+        shop.step();
+        let names_first =
+            |it: &Notice| matches!(it, Notice::Revoke { items, .. } if items.contains(&first));
+        if shop.notices.iter().any(names_first) {
+            break;
+        }
+    }
+    assert!(shop.now - began < Duration::from_millis(60), "it waited {:?}", shop.now - began);
 }
