@@ -887,6 +887,17 @@ A stall between the two set its time of day back until the next turn, which we h
 Found by review of [that rule](former-holders.md), and shown by `a_rebuilt_coordinators_host_that_had_the_map_before_its_order_waits_for_a_former_holder`. A host that had the new map
 before its order came made a replica that didn't know the format version. Until the next map, it behaved as during an upgrade. No run lost a write by it.
 
+## Other revocations put a batch off
+
+Found by review, and shown by `writes_that_arrive_just_as_a_batch_is_due_do_not_put_it_off`. Every revocation set the next batch's time anew. A leader handles
+its inputs before its timers, so a write that came just as a batch was due went ahead of it, and put it off by up to 50 ms, again and again. A Release did the same.
+Now the time is fixed once a write waits for it, and writes join the batch until it has gone out.
+
+## The readers of one unapplied write kept all others out
+
+Found by review, and shown by `readers_of_an_unapplied_write_leave_room_for_other_reads_once_the_leader_is_dead`. Since they may wait 300 ms, a busy key's readers
+could take all of a follower's 1,024 places. Without a lease it then refused reads of every other key, though its peer would have vouched for them. Those now have places of their own.
+
 ## Open
 
 **In a surge of five times its capacity, a simulated cluster can answer just under the 80% that the check demands.** Seed 1092840 answers 79%, and seed 2064720 with `--death` just under 80%.

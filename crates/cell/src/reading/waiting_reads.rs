@@ -36,6 +36,9 @@ const REDIRECT_INTERVAL: Duration = Duration::from_millis(5);
 const REDIRECT_BURST: Duration = Duration::from_millis(250);
 /// Any more are refused, or sent to the leader. Guessed: a tenth of a second of a full server's reads.
 const WAITING_READS_MAX: usize = 1024;
+/// So many more may wait for a check, or the readers of one unapplied write could keep all others out.
+/// Guessed: those of one round trip.
+const EXTRA_CHECKS_MAX: usize = 128;
 
 #[derive(Debug, Default)]
 pub(crate) struct WaitingReads {
@@ -88,6 +91,10 @@ impl WaitingReads {
         self.reads.len() < WAITING_READS_MAX
     }
 
+    fn has_room_for_check(&self) -> bool {
+        self.reads.len() < WAITING_READS_MAX + EXTRA_CHECKS_MAX
+    }
+
     fn may_redirect(&self, now: Time) -> bool {
         self.redirects.debt(now) < REDIRECT_BURST
     }
@@ -97,7 +104,7 @@ impl Reading<'_> {
     /// Takes a read that no lease covers.
     pub(super) fn read_after_check(&mut self, now: Time, requester: Requester, read: Read) {
         let check = self.context.replica.request_read_check(now);
-        let Some(check) = check.filter(|_| self.waiting_reads.has_room()) else {
+        let Some(check) = check.filter(|_| self.waiting_reads.has_room_for_check()) else {
             return self.context.refuse(requester, Refusal::NotReady);
         };
         let (awaits, until) = (Awaited::Check(check), now + READ_CHECK_TIMEOUT);

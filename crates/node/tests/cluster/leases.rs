@@ -273,6 +273,20 @@ fn a_follower_sends_only_so_many_readers_to_the_leader_and_lets_the_others_wait(
 }
 
 #[test]
+fn readers_of_an_unapplied_write_leave_room_for_other_reads_once_the_leader_is_dead() {
+    let (mut shop, follower, item) = with_unapplied_write();
+    let leader = shop.leader_of(CELL).unwrap();
+    shop.kill(leader);
+    let end = shop.now + Duration::from_millis(600);
+    while shop.now < end {
+        (0..20).for_each(|_| drop(ask(&mut shop, follower, item, ReadMode::Lease)));
+        let other = ask(&mut shop, follower, item + 1, ReadMode::Lease).map(|reply| reply.body);
+        assert!(matches!(other, None | Some(ReplyBody::Read { .. })), "{other:?}");
+        shop.step();
+    }
+}
+
+#[test]
 fn a_follower_never_answers_past_a_write_that_it_has_not_applied() {
     let (mut shop, follower, item) = with_unapplied_write();
     let reply = ask_and_wait(&mut shop, follower, item);
