@@ -441,14 +441,14 @@ The three things that earlier reviewers had missed are there: servers are asked 
 
     cargo build && sudo checks/independent-audit/short.py target/debug/huddle
 
-All 44 cases ended as they should, in one run. Each of the 14 bugs broke the promise that it attacks. `DropStagedOnTimeout` shows as items that
-nobody owns, which then can't be read back; `brief_crashes` catches it too. Sixteen cases also passed on two cores, and so did the six of `cargo test`, without root.
+All 44 cases ended as they should, in each of two runs; the second had two cores, and ran two cases at a time. Each of the 14 bugs broke the promise that it attacks. `DropStagedOnTimeout` shows as items that
+nobody owns, which then can't be read back; `brief_crashes` catches it too. The six cases of `cargo test` also passed on two cores without root.
 
 - With the default hints, `brief_chaos` missed `UncountedRedirect`, which only the drills must catch. Its count isn't empty, though: with
   `HUDDLE_HINT_BYTES=0` both observers objected to 586 queries, and to none of the sound build's.
 - Without root, `cargo test` no longer cuts or delays a link, and no longer audits hashes, expiry or scans. Without Python 3.11 or x86-64 Linux it audits nothing.
 - No planted bug makes two owners on real processes. Only `brief_sabotage` shows that this check can fail.
-- On two cores the cases run one at a time, and mostly wait: allow half an hour.
+- The cases mostly wait, for half an hour in all. So two now run at a time even on two cores.
 
 | change | judgement |
 |---|---|
@@ -458,4 +458,5 @@ nobody owns, which then can't be read back; `brief_crashes` catches it too. Sixt
 | `brief_bad_disks`, `drill_follower_reads`, `drill_two_down`, the merged cuts | As strict or stricter. The old drill of follower reads still runs. |
 | `brief_overlaps` orders moves from a second client | The first version had counted nothing during its cut. The faults and assertions are the same, and more queries are counted. |
 | the surges' streams | As strict as the first version: its streams are back, beside heavier ones. Judged by reading. |
+| a third of the simulation's seeds batch revocations; the routers' fake cluster refills every key | As strict. No draw or check changed, two more probes are required, and the fake now does what a leader does. Judged by reading. |
 | the simulation gives a removed cell only one old disk | Right: two are outside the promises. |

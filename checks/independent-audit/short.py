@@ -126,7 +126,7 @@ def main():
     parser.add_argument("program", type=Path, help="a debug build of the huddle program")
     names = sorted({name for case in CONTROLS + PLANTED for name in (case.scenario, case.bug) if name})
     parser.add_argument("--only", nargs="+", choices=names, metavar="NAME", help="just these scenarios or bugs")
-    parser.add_argument("--at-once", type=int, help="[default: half the cores]")
+    parser.add_argument("--at-once", type=int, help="[default: half the cores, and at least 2: cases mostly wait]")
     options = parser.parse_args()
     if lacking := lacking_for_all():
         print(f"NOT RUN: the audit needs {lacking}")
@@ -137,7 +137,7 @@ def main():
     cases = [case for case in cases if case not in left_out]
     evidence = Path(tempfile.mkdtemp(prefix="huddle-audit-"))
     program = shutil.copy(options.program, evidence)  # a build may replace the original meanwhile
-    with ThreadPoolExecutor(options.at_once or max(1, len(os.sched_getaffinity(0)) // 2)) as pool:
+    with ThreadPoolExecutor(options.at_once or max(2, len(os.sched_getaffinity(0)) // 2)) as pool:
         outcomes = list(pool.map(lambda case: run_case(case, program, evidence, not for_networks), cases))
     print(f"{sum(outcomes)} of {len(cases)} runs ended as they should")
     if not all(outcomes):
