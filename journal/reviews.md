@@ -460,3 +460,21 @@ nobody owns, which then can't be read back; `brief_crashes` catches it too. The 
 | the surges' streams | As strict as the first version: its streams are back, beside heavier ones. Judged by reading. |
 | a third of the simulation's seeds batch revocations; the routers' fake cluster refills every key | As strict. No draw or check changed, two more probes are required, and the fake now does what a leader does. Judged by reading. |
 | the simulation gives a removed cell only one old disk | Right: two are outside the promises. |
+
+## Before 0.4: batches of revocations, and the last fixes
+
+A reviewer who wrote none of it read the changes for a loud set that is written (`384baac..2e13d9d`), and seven earlier fixes that nobody had reviewed.
+It found no wrong answer and no reordered write, but two waits that were too long. Both are fixed: [a batch could be put off again and again](bugs.md#other-revocations-put-a-batch-off),
+and [one key's readers could keep all others out](bugs.md#the-readers-of-one-unapplied-write-kept-all-others-out). The simulation had seen neither.
+With both fixes (`baf1184`) these seeds pass, as do the first 600 with `--workload scripts` or `--mirrors`, and the first 300 with `--workload commands`:
+
+    cargo run --profile checked -p huddle-fault-sim -- --first 7000000 --seeds 3000
+
+No changed test is less strict. But the routers' fake cluster used to drop fills, and so happened to test what follows. `a_fill_that_is_lost_is_asked_for_again` now does.
+
+Seen by reading, and left:
+
+- A read may now wait at a follower for longer than a router's delay before a hedge. A router that hears nothing else from that follower takes it for stalled until
+  the reply comes, within about 0.3 s. If the leader is dead too, that router's reads of the cell's other keys may wait as long.
+- Each turn of a follower goes through all its waiting reads, and there may now be over a thousand.
+- A leader doesn't hand over for one gateway's broken link while writes wait for revocations. With batches, that may be most of the time.

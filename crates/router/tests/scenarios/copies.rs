@@ -205,3 +205,18 @@ fn a_copy_is_filled_without_a_read_that_asks_for_it() {
     assert!(matches!(cluster.controls.last(), Some((_, Control::Refill { .. }))));
     assert_eq!(cluster.read(&key).fanout, 0);
 }
+
+#[test]
+fn a_fill_that_is_lost_is_asked_for_again() {
+    let (mut cluster, _) = holding();
+    let key = keys("b", 1);
+    (cluster.refills, cluster.answers_refills) = (true, false);
+    cluster.put(&key, None);
+    cluster.items.get_mut(&key[0]).unwrap().offer = CopyOffer::Advised;
+    assert!((0..200).all(|_| cluster.read(&key).fanout == 1));
+    cluster.wait(LEASE);
+    cluster.answers_refills = true;
+    (0..2).for_each(|_| _ = cluster.read(&key));
+    cluster.wait(millis(20));
+    assert_eq!(cluster.read(&key).fanout, 0);
+}
