@@ -50,3 +50,12 @@ At that rate a set lives for five seconds. At 30 queries a second the same mix g
 **Keeping it cheap.** Every waiting item was looked over for every report. With 1 MB of evidence
 and a long tail of sets, one replay took 277 s instead of 5. A cell now keeps only its best bids on
 the list. The rest come back at their next read, which is the only time that a bid can rise.
+
+## Orders count toward the pace
+
+Ordered moves and drains don't wait for the even pace, and in 0.3 they didn't count toward it either. On 24 machines, with orders for half of the budget, the policy then
+spent the whole pace beside them. The minute's permits were gone after 45 to 55 s, **all moves stopped for 5 to 15 s,** and fan-out rose from 1.5 to 2.9. Now they overdraw the bucket,
+and the policy gets what is left. `orders_slow_the_other_moves_so_that_the_budget_lasts_the_minute` checks it.
+
+    scripts/peak.py ... --servers 24 --clients 8 'builtin:tallow,scale=1,hours=3 --whole --value-bytes 512 --rate 18000 \
+        --warmup 30 --seconds 60 --bench="--loud 45+20 --surge 70+10 --force-moves 200 --scattered"'
