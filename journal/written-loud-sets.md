@@ -47,8 +47,6 @@ No answer depends on any of them. An entry is still applied only once every copy
 **What it costs.** At a leader that revokes much, a write to a copied item takes up to 1 ms longer for each holder. One client that writes such a key again and again,
 beside 50 gateways, gets 20 writes a second. Concurrent writes share a batch.
 
-RESULTS
-
 ## What we didn't build
 
 **Merging a gateway's queries.** Queries for one set could share a visit, with one in flight at a time. That bounds a cell's reads by its gateways, whatever the writes,
