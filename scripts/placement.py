@@ -2,7 +2,7 @@
 """Reruns the whole comparison of placement policies, and rewrites the tables of docs/runs/placement.md.
 
 Runs are recorded in docs/runs/placement/runs.jsonl, and only missing ones are made: use `--again adaptive`
-after a change to the policy, or `--again .` for all. They take about three hours of one core, and
+after a change to the policy, or `--again .` for all. They take about two hours of one core, and
 1.5 GB of memory for each job. Plots need matplotlib, and --real needs mtkahypar.
 """
 
@@ -35,8 +35,7 @@ def command(options, case):
     trace, *words = case.split()
     kind, name = trace.split(":")
     if kind != "builtin":
-        folder = options.real if kind == "real" else options.traces
-        found = sorted(folder.glob(f"{name}.trace*")) if folder else []
+        found = sorted(options.real.glob(f"{name}.trace*")) if options.real else []
         if not found:
             return None
         trace = str(found[0])
@@ -65,7 +64,6 @@ def main():
     parser.add_argument("--only", metavar="REGEX", default="", help="make only the runs whose options match")
     parser.add_argument("--retired", action="store_true", help="--program is old enough to have the retired rivals")
     parser.add_argument("--real", type=Path, help="a folder with ego-facebook.trace and online-retail.trace")
-    parser.add_argument("--traces", type=Path, help="a folder with steady-1.trace and so on, from another generator")
     options = parser.parse_args()
 
     cases = all_cases()

@@ -17,7 +17,7 @@ REAL_VARIANTS = {
     "Mt-KaHyPar": ("offline", {}),
     "Huddle, no read limit, no copies": ("adaptive", {}),
     "Huddle, no copies": ("adaptive", {"read-limit": "auto"}),
-    "Huddle, defaults": ("adaptive", {"read-limit": "auto", "copies": 2000}),
+    "Huddle, 2,000 copies": ("adaptive", {"read-limit": "auto", "copies": 2000}),
 }
 SERVICES = "storefront feed tiles dashboards features".split()
 PRICES = [1, 3, 10, 30, 64]
@@ -82,8 +82,7 @@ def reference(row, policy="adaptive", trace=None):
 
 
 def seeds(row):
-    traces = [f"builtin:{row.workload},seed=1", f"builtin:{row.workload},seed=2", f"file:{row.workload}-1"]
-    return [reference(row, trace=trace) for trace in traces]
+    return [reference(row, trace=f"builtin:{row.workload},seed={seed}") for seed in (1, 2)]
 
 
 def hard(row, policy, scale=HARD_SCALE):

@@ -91,7 +91,7 @@ def real_unseen(runs):
             if whole and part:
                 busiest = whole["busiest_server_reads"]
                 load = f"{busiest:.0f} ({busiest / whole['mean_server_reads']:.1f}x the mean)"
-                unseen = "-" if "defaults" in variant else f"{part['fanout_unseen']:.2f}"
+                unseen = "-" if "2,000 copies" in variant else f"{part['fanout_unseen']:.2f}"
                 rows.append([f"`{name}`", variant, f"{whole['fanout']:.2f}", unseen, load])
     return table(["trace", "placement", "fan-out", "on unseen queries", "busiest server"], rows)
 
@@ -144,12 +144,6 @@ def hard_at_full_size(runs):
     return table(["workload", "hash", "Huddle", "budget used", "busiest server", "fullest cell"], rows)
 
 
-def pace(runs):
-    made = [(row, runs[cases.reference(row)]) for row in ROWS if cases.reference(row) in runs]
-    rows = [[label(row), f"{round(run['queries'] / run['cpu_seconds'], -3):,.0f}"] for row, run in made]
-    return table(["workload", "queries for each second of CPU"], rows)
-
-
 def plot(runs):
     import matplotlib
 
@@ -179,7 +173,7 @@ def plot(runs):
 def write(runs):
     """Replaces what is between `<!-- name -->` and `<!-- end -->` with that table."""
     path = DOCS / "placement.md"
-    makers = {maker.__name__: maker for maker in (goals, bazaar, prices, rivals, real, real_unseen, sweep, hard, hard_at_full_size, pace)}
+    makers = {maker.__name__: maker for maker in (goals, bazaar, prices, rivals, real, real_unseen, sweep, hard, hard_at_full_size)}
     fill = lambda found: f"<!-- {found[1]} -->\n{makers[found[1]](runs)}\n<!-- end -->"
     path.write_text(re.sub(r"<!-- (\w+) -->\n.*?<!-- end -->", fill, path.read_text(), flags=re.S))
     plot(runs)
