@@ -244,6 +244,7 @@ def parse_options():
     add("--rows", type=names([*rows, "defaults", "builds"]), default=rows)
     add("--workloads", default="bazaar", help="of the last two rows, with commas, or all; defaults takes files too")
     add("--fresh-warmup", type=float, default=15, help="seconds before each run of the row defaults (15)")
+    add("--as-shipped", action="store_true", help="in that row, keep the default budget, and read through gateways")
     add("--pin", action="store_true", help="in that row, give each server a core of its own")
     add("--stop-if-clear", action="store_true", help="in that row, play one round if Huddle leads hashing by 15%%")
     add("--peak-of", type=listed, default=[], metavar="SYSTEMS", help="in that row, search for these systems' peaks")

@@ -1,5 +1,6 @@
 """The row `defaults` of compare.py: Huddle with no options but an ample budget, against hashing.
 
+With --as-shipped, the budget is each build's default too, and this build's `huddle bench` reads through its gateways.
 Every run has a new cluster, and plays the trace from its start in a closed loop, so that Huddle
 sees each query once. Each round has the next seed. A run that reaches the end of a built-in trace
 is recorded as too short, and made again on a longer one. A trace from a file is played again and again.
@@ -45,8 +46,8 @@ def start(options, servers, system):
     if system.startswith("redis"):
         return lab.Redis(servers)
     program, *changes = options.earlier.get(system) or [options.program, *UP_OPTIONS[system]]
-    changes += ["--move-budget", AMPLE_BUDGET] * (system != "usual-budget")
-    changes += ["--gateways", options.gateways] * (system == "gateways")
+    changes += ["--move-budget", AMPLE_BUDGET] * (system != "usual-budget" and not options.as_shipped)
+    changes += ["--gateways", options.gateways] * (system == "gateways" or options.as_shipped)
     changes += ["--threads", 1] * options.pin
     return lab.Huddle(program, servers, *changes, *options.up_arg)
 
@@ -70,9 +71,9 @@ def run(options, servers, system, trace):
             pids = [process.pid for process in cluster.processes]
             target = ["--redis", cluster.addresses, *["--pre-placed"] * (system == "redis-placed")]
         else:
-            program, warmup = cluster.program, options.fresh_warmup
+            program, warmup = options.program if options.as_shipped else cluster.program, options.fresh_warmup
             pids = [server["pid"] for server in cluster.servers.values()]
-            target = ["--gateway", cluster.addresses, *["--direct"] * (system != "gateways")]
+            target = ["--gateway", cluster.addresses, *["--direct"] * (system != "gateways" and not options.as_shipped)]
 
         def on_line(line):
             if line.startswith("measuring") and next(seconds) in (1, int(options.seconds) - 1):
