@@ -109,7 +109,7 @@ def watch_under_load(cluster, options):
         if line.split()[:2] in (["measuring", str(WARMUP_SECONDS + 1)], ["measuring", str(WARMUP_SECONDS + options.seconds + 1)]):
             readings.append(reading(cluster))
 
-    timing = "--warmup", WARMUP_SECONDS, "--seconds", options.seconds + 3 + round(servers * READING_SECONDS_PER_SERVER)
+    timing = "--ramp", WARMUP_SECONDS, "--warmup", WARMUP_SECONDS, "--seconds", options.seconds + 3 + round(servers * READING_SECONDS_PER_SERVER)
     run = lab.bench(options.program, trace, "--gateway", cluster.addresses, *load, *timing, on_line=on_line)
     print("at {queries_per_second:.0f}/s: fan-out {fanout:.1f}, {moves_per_query:.2f} moves a query, {errors} errors, {wrong_answers} wrong".format(**run))
     print_roles(cluster, *readings)
@@ -119,7 +119,8 @@ def measure(servers, gateways, options):
     started, threads = time.monotonic(), f"--gateway-arg=--threads={4 if gateways == 1 else 1}"
     with lab.Huddle(options.program, servers, "--gateways", gateways, threads, "--threads", 1) as cluster:
         print(f"{servers} servers, {gateways} gateways, ready in {time.monotonic() - started:.1f} s")
-        time.sleep(SETTLE_SECONDS)
+        # Gateways take about as long again to agree on their relays.
+        time.sleep(SETTLE_SECONDS + time.monotonic() - started)
         first = reading(cluster)
         time.sleep(options.seconds)
         print_roles(cluster, first, reading(cluster))
