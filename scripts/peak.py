@@ -185,6 +185,8 @@ def carry_out(options, run, meeting):
         found = {"is_server": machine.is_server, "bench": None if machine.is_server else machine.play(at)}
         found |= json.loads(recorder.communicate()[0])
         found["slow"] = [] if machine.is_server or not run.slow_ms else slow_queries(options, at + run.warmup)
+        # If an unplanned loss of a machine breaks the meeting, the others' figures are still on their disks.
+        (options.dir / "found.json").write_text(json.dumps(found))
         meeting.forget(run.lose)
         return meeting.meet(found)[1]
 
@@ -205,7 +207,7 @@ def main():
     parser.add_argument("--first", type=int, default=0, help="the number in the name of machine 0's host")
     for name in ("index", "servers", "clients"):
         parser.add_argument(f"--{name}", type=int, required=True)
-    parser.add_argument("--dir", type=Path, required=True, help="for a server's data, and each machine's log")
+    parser.add_argument("--dir", type=Path, required=True, help="for a server's data, and each machine's log and latest figures")
     parser.add_argument("--port", type=int, default=7000, help="the one before it and the next 20 are used too")
     parser.add_argument("--program", default=lab.PROGRAM)
     options = parser.parse_args()
