@@ -7,6 +7,7 @@ import contextlib
 import copy
 import json
 import time
+from pathlib import Path
 
 import cuts
 import faults
@@ -50,6 +51,11 @@ def read_set(client, gateway):
     print(json.dumps(line | {"end": time.monotonic()}), file=client.log)
 
 
+def seconds_waited(server):
+    """By its main thread, ready to run. It tells a busy machine from a slow server."""
+    return int(Path(f"/proc/{server.pid}/schedstat").read_text().split()[1]) / 1e9
+
+
 def viewer(client, gateway, _rng):
     read_set(client, gateway())
     time.sleep(0.01)
@@ -82,7 +88,7 @@ def written_set(run, *arguments, library_clients=LIBRARY_CLIENTS, loads_leader=F
     cluster.call("MSET", *[word for key in sum(OTHER_SETS, NOISY) for word in (key, "v" * 1000)])
     cluster.call("HUDDLE.MOVE", 0, *JUDGED, *NOISY)
     first = run.rng.randrange(64)
-    for number, server in enumerate(cluster.cells()[0]):
+    for number, server in enumerate(pinned := cluster.cells()[0]):
         pin([server], [first + number])
     trace = []
     for number in range(3000):
@@ -119,7 +125,12 @@ def written_set(run, *arguments, library_clients=LIBRARY_CLIENTS, loads_leader=F
         with noise(run, trace, keepers[:1], "--direct", "--clients", library_clients, "--rate", 20_000):
             burden = noise(run, [NOISY], keepers[:1], "--direct", "--clients", 6, "--copies", 0, "--reads", "leader")
             with burden if loads_leader else contextlib.nullcontext(), beside(run, *authors, *[viewer] * 4, gauge):
+                before = [seconds_waited(server) for server in pinned]
                 time.sleep(CALM_SECONDS + 3)
+                waited = max(seconds_waited(server) - then for server, then in zip(pinned, before))
+                run.counts["per cent of the calm that a server waited for its core"] = round(
+                    100 * waited / (CALM_SECONDS + 3)
+                )
                 calm_until = time.monotonic() - 3
                 run.inflict_all([*kinds, stutter_gateway, cuts.isolate_gateway, disorder])
     run.stop_load()
