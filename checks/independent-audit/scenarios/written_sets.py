@@ -23,8 +23,8 @@ OTHER_SETS = [[f"other:{first}:{n}" for n in range(30)] for first in range(40)]
 GATEWAYS, LIBRARY_CLIENTS, WRITERS, CALM_SECONDS = 10, 36, 6, 25
 
 
-def add_gateways(run):
-    for number in range(len(run.cluster.gateways), GATEWAYS):
+def add_gateways(run, total=GATEWAYS):
+    for number in range(len(run.cluster.gateways), total):
         first, gateway = run.cluster.gateways[0], copy.copy(run.cluster.gateways[0])
         gateway.address, gateway.http = f"127.0.0.1:{9100 + number}", f"127.0.0.1:{9200 + number}"
         changes = {first.address: gateway.address, first.http: gateway.http}
