@@ -54,6 +54,11 @@ def many_script_turns(run):
     script_turns(run, gateways=60, loops=LOOPS[1:3])
 
 
+def full_script_turns(run):
+    """The same with 96 gateways, and scripts that use up their turns. One turn for each is longer than a deadline."""
+    script_turns(run, gateways=96, loops=[10_000_000])
+
+
 def side_by_side(keys):
     """Pipelines whose commands the guide says run together."""
     few = keys[:200]
@@ -110,4 +115,4 @@ def dead_pipelines(run):
             time_to_fail(state, name, commands)
 
 
-ALL = [script_turns, many_script_turns, dead_pipelines]
+ALL = [script_turns, many_script_turns, full_script_turns, dead_pipelines]
