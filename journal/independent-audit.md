@@ -14,12 +14,82 @@ cluster is broken under load, and its own checker judges the record.
     checks/independent-audit/remote.py judge DIR
     checks/independent-audit/remote_founding.py huddle DIR SEEDS_1 SEEDS_2 ...    # several clusters, not yet founded
 
-The audit of 0.4 comes first. Those of [0.3](#release-03-the-last-audit), [0.1](#release-01) and [0.2](#release-02) follow.
+The last audit of 0.4 comes first. Its [earlier ones](#release-04), and those of [0.3](#release-03-the-last-audit), [0.1](#release-01) and [0.2](#release-02) follow.
+
+# Release 0.4: the last audit
+
+A further auditor, who didn't read the source either, ran the whole audit on `d998f6b`, and then added 11 scenarios.
+**All 164 earlier scenarios passed, and no answer was wrong in any run. Three of the new ones fail:** two on time, and one on memory.
+They are left in the audit, so a whole run fails until the program changes.
+
+## The three failures
+
+    sudo checks/independent-audit/run.py target/release/huddle --only dead_pipelines huge_writes huge_writes_and_faults --at-once 1
+
+- **`dead_pipelines`: a pipeline can wait many deadlines for a cell that is down.** The guide says that commands on different keys run side by side,
+  and that a read or a write takes at most 3 s. A frozen cell and a dead one gave the same times. The last two rows have no promised time as a whole,
+  but the last fails the scenario, whose client gives up after 15 s of silence. Tried by hand, 0.3 took as long for the last row.
+
+  | one pipeline, all for that cell | time until its last error |
+  |---|---|
+  | 200 or 4,000 `GET`s or `SET`s; 200 `MGET`s, `HUDDLE.FETCH`es, `INCR`s or transactions | 3 s |
+  | 200 keys, with `GET` and `SET` in turn; 200 `GETDEL`s; 200 scripts | **20.6 s:** a deadline for each 32 |
+  | 20,000 `GET`s | 15 s: a deadline for each part |
+  | `SET` and `GET` of one key, ten times | **59 s,** and 47 s until its first (by hand) |
+
+  By hand, a `GET` of a healthy key in front of five such pairs was answered only after 29 s, on both releases.
+- **`huge_writes_and_faults`: a server doesn't catch up during a flood of writes.** 32 clients sent `MSET`s of up to 30 MiB without pause, to six servers.
+  A leader was paused for 3.5 s, and was not ready again within the audit's 60 s. The run ended there, so its other faults were never tried.
+  In a repeat by hand, that server was copying the table at about 6 MB a second, began a second copy after 135 s, and was still not ready after 150 s. It was ready 3 s after the flood stopped.
+  So was 0.3's. Meanwhile the cell has only two sound servers; in all three runs it also held an election with no further fault.
+- **`huge_writes`: a gateway took 1,041 MiB** under the same flood with no fault. The scenario allows 1,024, after [the advice](../docs/sizing.md#gateways) to allow 1 GB.
+  Only 59 of 730 `MSET`s were written whole: 228 got `UNKNOWN`, 312 `UNAVAILABLE` and 131 `ERR`. Of the ordinary writes beside them, 61 of 6,433 failed. Nobody was elected, and all recovered within 3 s.
+  Two trials of 40 s had passed before: 477 MiB with 8 clients, whose `MSET`s were all written, and 954 MiB with 32.
+
+## The runs of the last audit
+
+One machine with 32 cores, data in memory, seed 1, and the default 150 s. The whole audit took 34 minutes, of which `thousand` took 7. The load average reached at least 130,
+partly from short trials of the new scenarios. Each scenario has one run at full length. 0.3 is `a543db7`.
+
+    sudo checks/independent-audit/run.py target/release/huddle --previous huddle-0.3
+
+| commit | scenarios | faults | reads | writes | items moved | failed |
+|---|---|---|---|---|---|---|
+| **`d998f6b`** | **the 164 earlier ones** | 3,678 | 12,150,483 | 4,378,649 | 1,183,873 | **none** |
+| `d998f6b` | the 11 new ones | 216 | 384,731 | 65,103 | 26,142 | the three above |
+
+Reads and writes count the recorded clients of plain strings only, and include the controls. A cell served again at most 0.73 s after losing a server,
+and with two down its keys failed within 2.95 s. A paused holder delayed its keys by at most 0.41 s. The audit's own timer was at worst 0.5 s late.
+
+| what had to happen | scenarios | what shows it |
+|---|---|---|
+| Reads were refused for overload | the `surges` and `together` ones, `upgrade_in_a_surge` | 21.6 million by gateways' metrics, and 190,388 in the record |
+| A busy cell shed sets | `shed_sets`, `shed_sets_when_full` (new) | 24 sets were piled on a cell that was 35% or 93% busy. None left in 25 s with the read limit off. With `auto`, 36 and 43 left, as they were piled up again under faults |
+| Copies and mirrors answered | the `loud_`, `together` and `written_set` ones, and others | 108 million keys from copies, 961,439 revocations, and 1.5 million keys from mirrors |
+| Scripts ran | 17 of them | 127,969 recorded appends by script |
+| An upgrade from 0.3 | the seven `upgrade` ones | nothing was lost; by the guide, no request failed |
+| 1,000 servers | `thousand` | 233,801 reads and 122,872 writes; the fan-out of 4,148 queries equalled the capture's |
+| A loud set was written while its leader failed | the three `written_set` ones | 114 faults; before them no write failed, and the longest took 0.31 s |
+| Very many gateways held copies of written keys | `many_holders`, `more_holders`, `many_mirrored` (new) | 59 to 95 holders, all asked at once after a write, through 132 faults of leaders, followers and holders |
+| Writes waited behind scripts' turns | the three `script_turns` ones (new) | no plain write failed, and nobody was elected |
+
+A plain write behind scripts waited up to 0.4 s with 10 gateways, and 1.5 s with 96: the guide's 50 ms is for one turn. With 60 or more, a write to another key
+waited up to 0.5 s; we didn't find out why. A script took up to 4.3 s, although the deadline is 3 s.
+
+No earlier scenario's load or check was changed. The `written_set` ones gained a count of how long their servers waited for a core.
+
+## What the last audit left out
+
+- Separate machines, real disks, and clocks that run at different rates. Real clients of Redis Cluster. `strange_folders` had no build of an earlier format.
+- These have no scenario: most of [the times that a failure costs](../docs/promises.md#what-a-failure-costs), beyond the 2 s and the deadline; the hand-over when one gateway can't reach a leader;
+  that a gateway gets no copies for 20 s after three pauses; that reads stay in their zone; that a slow server is avoided; and how much an overloaded gateway still answers.
+- `hot_cell` never had its cell over 60% busy, since its three servers share one core, and it doesn't check that anything is shed.
+- Two owners at one instant, or an excess of capacity between two samples, still can't be seen unless an answer goes wrong.
 
 # Release 0.4
 
 Another auditor, who didn't read the source either, added 30 scenarios for what is new in 0.4.
-**On `cff34f3`, no scenario found a promise broken.** The release has one later fix, and only 22 scenarios were repeated with it (`3c41a14`).
+**On `cff34f3`, no scenario found a promise broken.** Only 22 scenarios were repeated with the next fix (`3c41a14`).
 [Two faults that others found](#still-not-audited) were missed.
 
 ## What was broken
@@ -85,7 +155,7 @@ queries equalled the capture's. The audit's own timer was once 0.8 s late.
 - **This audit missed two faults that others found.** `interrupted_copies` was written after a review had found that two transfers of a table
   could be joined, and five runs on a build with that bug didn't show it. And no scenario restores an old disk beside a replaced server that hasn't heard
   of it, which [can lose writes](../docs/promises.md#what-the-promises-assume).
-- `thousand` has no verdict on 0.4: its one run, on `cff34f3`, was stopped after four minutes for want of time.
+- `thousand` had no verdict until [the last audit](#the-runs-of-the-last-audit): its one run, on `cff34f3`, was stopped after four minutes for want of time.
 - Separate machines, real disks, and clocks that run at different rates. Scripts, mirrors and upgrades under TLS. Real clients of Redis Cluster.
 - No metric counts the copies that are sent after a write, so those were provoked but not counted. Nor was it shown that busy cells gave sets away.
 - Whether an overloaded gateway answers at about its capacity. Only its answers were judged.
