@@ -27,7 +27,7 @@ They are left in the audit, so a whole run fails until the program changes.
     sudo checks/independent-audit/run.py target/release/huddle --only dead_pipelines huge_writes huge_writes_and_faults --at-once 1
 
 - **`dead_pipelines`: a pipeline can wait many deadlines for a cell that is down.** The guide says that commands on different keys run side by side,
-  and that a read or a write takes at most 3 s. A frozen cell and a dead one gave the same times. The last two rows have no promised time as a whole,
+  and that a read or a write takes at most 3 s. A frozen cell and a dead one gave the same times. The last three rows have no promised time as a whole,
   but the last fails the scenario, whose client gives up after 15 s of silence. Tried by hand, 0.3 took as long for the last row.
 
   | one pipeline, all for that cell | time until its last error |
@@ -35,6 +35,7 @@ They are left in the audit, so a whole run fails until the program changes.
   | 200 or 4,000 `GET`s or `SET`s; 200 `MGET`s, `HUDDLE.FETCH`es, `INCR`s or transactions | 3 s |
   | 200 keys, with `GET` and `SET` in turn; 200 `GETDEL`s; 200 scripts | **20.6 s:** a deadline for each 32 |
   | 20,000 `GET`s | 15 s: a deadline for each part |
+  | `SET` and `GET` of each of 200 keys | **77 s** |
   | `SET` and `GET` of one key, ten times | **59 s,** and 47 s until its first (by hand) |
 
   By hand, a `GET` of a healthy key in front of five such pairs was answered only after 29 s, on both releases.
