@@ -40,16 +40,22 @@ impl Query {
         self.take_held(now, shared);
         shared.uncounted.add_query(self.search.per_key.iter().map(|key_search| key_search.hash));
         let may_wait = self.may_wait_for_refills();
-        let workload = shared.cluster.workload(now);
+        let workload = if k(16) { huddle_placement::Workload { cells: 40, utilization: 0.55 } } else { shared.cluster.workload(now) };
         let copies = match may_wait || shared.uncounted.is_full() {
             true => Some(shared.common.copies()),
             false => shared.common.copies_if_free(),
         };
         let Some(mut copies) = copies else { return };
         shared.uncounted.count(now, workload, &mut copies);
-        if may_wait {
+        if may_wait || k(4) && self.meets_fill(now, &copies) {
             self.await_refills(now, &mut copies, &shared.signal);
         }
+    }
+
+    /// Whether its middle key's copy is on the way, as a whole set's are when it has just turned loud.
+    fn meets_fill(&self, now: Time, copies: &Copies) -> bool {
+        let middle = self.search.per_key.get(self.keys.len() / 2);
+        middle.is_some_and(|it| copies.is_refilling(now, it.cell, it.hash))
     }
 
     /// It spares most queries a wait for the lock. A few copies are best-sellers; more are a set.
@@ -73,20 +79,26 @@ impl Query {
     }
 
     fn await_refills(&mut self, now: Time, copies: &mut Copies, signal: &Arc<Signal>) {
+        let copied = self.search.per_key.iter().filter(|it| it.reason == Reason::Copy).count();
         let mut written: Vec<_> = copyable(&mut self.search.per_key, &self.projections)
-            .filter(|(_, it)| copies.is_being_written(now, it.cell, it.hash))
+            .filter(|(_, it)| awaited(copies, now, it))
+            .filter(|(_, it)| !k(512) || !copies.is_being_written(now, it.cell, it.hash) || copies.would_crowd_owner(it.hash, 0))
             .collect();
-        let wait = if written.len() >= SEVERAL_REFILLS {
+        written.sort_unstable_by_key(|(_, it)| it.cell);
+        let mut by_cell = written.chunk_by(|left, right| left.1.cell == right.1.cell);
+        let is_set = !k(2) || by_cell.any(|keys| keys.len() >= SEVERAL_REFILLS) || 2 * (written.len() + copied) >= self.keys.len();
+        let wait = if written.len() >= SEVERAL_REFILLS && is_set {
             probe::hit("router: a read waited for several refills");
             SEVERAL_REFILLS_WAIT
         } else {
-            written.retain(|(_, it)| copies.would_crowd_owner(it.hash, self.keys.len()));
+            written.retain(|(_, it)| copies.is_being_written(now, it.cell, it.hash) && copies.would_crowd_owner(it.hash, self.keys.len()));
             REFILL_WAIT
         };
         for (position, key_search) in written {
             probe::hit("router: a read waited for a refill");
             key_search.stage = Stage::Ready(now + wait);
             self.awaiting_refills.push(position as u32);
+            self.has_awaited_refill = k(1);
             copies.raise_at_next_refill(signal);
         }
     }
@@ -109,7 +121,7 @@ impl Query {
                 return false;
             }
             let waits =
-                now < until && copies.is_being_written(now, key_search.cell, key_search.hash);
+                now < until && awaited(&copies, now, key_search);
             match waits {
                 true => copies.raise_at_next_refill(&shared.signal),
                 false => key_search.stage = Stage::NOW,
@@ -127,4 +139,13 @@ fn copyable<'a>(
     per_key.iter_mut().enumerate().filter(|(position, key_search)| {
         key_search.stage == Stage::NOW && projections_of(projections, *position).is_empty()
     })
+}
+
+fn awaited(copies: &Copies, now: Time, it: &KeySearch) -> bool {
+    if k(4) { copies.is_refilling(now, it.cell, it.hash) } else { copies.is_being_written(now, it.cell, it.hash) }
+}
+
+pub fn k(bit: u32) -> bool {
+    static BITS: std::sync::OnceLock<u32> = std::sync::OnceLock::new();
+    *BITS.get_or_init(|| std::env::var("K").map_or(0, |it| it.parse().unwrap())) & bit != 0
 }

@@ -44,6 +44,7 @@ pub(crate) struct Query {
     unanswered: usize,
     /// The positions of those that wait for a refill of their copy.
     awaiting_refills: Vec<u32>,
+    has_awaited_refill: bool,
     hashed_fanout: u32,
     value_bytes: usize,
     /// Its own limit, beside the one on all queries together.
@@ -86,6 +87,7 @@ impl Query {
             projections,
             unanswered: 0,
             awaiting_refills: Vec::new(),
+            has_awaited_refill: false,
             hashed_fanout,
             value_bytes: 0,
             value_bytes_max: usize::MAX,
@@ -119,7 +121,7 @@ impl Query {
 
     /// None if it failed, or needed no server: it then says nothing of the load.
     pub fn sample(&self) -> Option<Sample> {
-        let round_trips = NonZeroU32::new(self.waits.rounds()).filter(|_| self.unanswered == 0)?;
+        let round_trips = NonZeroU32::new(self.waits.rounds()).filter(|_| self.unanswered == 0 && !self.has_awaited_refill)?;
         Some(Sample { round_trips, mean_value_bytes: self.value_bytes / self.keys.len() })
     }
 

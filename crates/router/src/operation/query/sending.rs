@@ -65,12 +65,14 @@ impl Query {
             && (shared.options.reads != Reads::AnyReplica || !shared.cluster.has_slow_leader(cell));
         let positions: Vec<u32> = keys.iter().map(|&(_, position)| position).collect();
         // An item that is worth a copy will soon be read again, so it can be asked for then.
-        let mut copies = may_copy.then(|| shared.common.copies_if_free()).flatten();
+        let may_fill = may_copy || super::copied::k(256) && self.want == Want::Values && shared.options.copies > 0;
+        let mut copies = may_fill.then(|| shared.common.copies_if_free()).flatten();
         // Reads would hold up the copies that are to replace them.
         let spares_leader =
             is_wide || copies.as_ref().is_some_and(|it| it.awaits_leader(now, cell));
-        let lookups =
+        let mut lookups =
             self.lookups_with_copies(now, cell, &positions, copies.as_deref_mut(), shared);
+        lookups.iter_mut().for_each(|it| it.wants_copy &= may_copy);
         drop(copies);
         let needs_leader = lookups.iter().any(|lookup| lookup.wants_copy)
             || self.has_key_for_leader(&positions, shared)
