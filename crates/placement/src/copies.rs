@@ -127,7 +127,7 @@ impl CopyChooser {
             loudness,
             queries,
             first_rank: None,
-            loud_credit_visits: if k(32) { -700.0 } else { 0.0 },
+            loud_credit_visits: 0.0,
         }
     }
 
@@ -141,7 +141,6 @@ impl CopyChooser {
         let read_visits = (ITEM_VISITS + 1.0 / items.len() as f32).min(1.0);
         let mut loudness = std::mem::take(&mut self.loudness);
         self.queries += 1;
-        if k(128) && self.queries % 200 == 0 { eprintln!("credit {} {} kept {}", self.queries, self.loud_credit_visits, self.kept); }
         loudness.set_workload(workload);
         loudness.count(items, |hash| {
             let query = self.queries;
@@ -167,7 +166,12 @@ impl CopyChooser {
         crowds_owner(Loudness::CELL_TIME_SHARE_MAX, query_items)
     }
 
-    /// The counts behind that.
+    /// Whether the queries that read this item would crowd its owner, if it had all their keys.
+    pub fn set_crowds_owner(&self, hash: KeyHash) -> bool {
+        self.loudness.cell_time_share(hash) >= CROWDING_CELL_TIME_SHARE
+    }
+
+    /// The counts behind these.
     pub fn loudness(&self) -> &Loudness {
         &self.loudness
     }
@@ -181,7 +185,7 @@ impl CopyChooser {
         if is_loud && self.loud_credit_visits < -LOUD_CREDIT_VISITS_MAX {
             self.loud_credit_visits += candidate.read_visits * LOUD_RETRY_SHARE;
         }
-        let is_loud = is_loud && (self.loud_credit_visits >= -LOUD_CREDIT_VISITS_MAX || k(8) && self.loudness.times_loud(hash) >= 4.0);
+        let is_loud = is_loud && self.loud_credit_visits >= -LOUD_CREDIT_VISITS_MAX;
         if !is_loud && candidate.adviser != Some(cell) || candidate.reads <= candidate.backoff_reads
         {
             return None;
@@ -320,12 +324,11 @@ impl CopyChooser {
         }
         let left_visits = candidate.credit_visits - cost_visits;
         candidate.credit_visits = left_visits.clamp(0.0, SAVED_WRITES_MAX * WRITE_VISITS);
-        let paid = left_visits >= 0.0 || k(64) && candidate.adviser.is_none() && self.loudness.times_loud(hash) >= 4.0;
-        match paid {
+        match left_visits >= 0.0 {
             true => (candidate.reads, candidate.backoff_reads) = (0, candidate.backoff_reads / 2),
             false => candidate.back_off(),
         }
-        paid
+        left_visits >= 0.0
     }
 
     /// The router dropped this copy for a reason that says nothing of the item, such as the end of
@@ -368,9 +371,4 @@ impl CopyChooser {
 fn crowds_owner(cell_time_share: f32, query_items: usize) -> bool {
     let query_visits = 1.0 + query_items as f32 * ITEM_VISITS;
     cell_time_share / query_visits >= CROWDING_CELL_TIME_SHARE
-}
-
-fn k(bit: u32) -> bool {
-    static BITS: std::sync::OnceLock<u32> = std::sync::OnceLock::new();
-    *BITS.get_or_init(|| std::env::var("K").map_or(0, |it| it.parse().unwrap())) & bit != 0
 }

@@ -1,7 +1,7 @@
 //! Copies whose values come in the background, and not in a query's reply.
 //!
 //! A *fill* fetches an item's first copy. A *refill* replaces one that had paid and was revoked: the
-//! leader sends the new value after the write, and queries may wait for it.
+//! leader sends the new value after the write. Queries may wait for either.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,7 +28,7 @@ pub(super) struct Refill {
 }
 
 impl Copies {
-    /// Whether the item's copy was revoked a moment ago, and its new value is on the way.
+    /// Whether a fill or a refill of the item is on the way.
     pub fn is_refilling(&self, now: Time, cell: CellId, hash: KeyHash) -> bool {
         self.refill(now, cell, hash).is_some()
     }
@@ -52,6 +52,11 @@ impl Copies {
     /// Whether a visit for this one item, from each query that reads it, would crowd its owner.
     pub fn would_crowd_owner(&self, hash: KeyHash, query_keys: usize) -> bool {
         self.chooser.would_crowd_owner(hash, query_keys)
+    }
+
+    /// The same, if each asked that cell for all of its keys.
+    pub fn set_crowds_owner(&self, hash: KeyHash) -> bool {
+        self.chooser.set_crowds_owner(hash)
     }
 
     /// Has `signal` raised at the next refill of any item.

@@ -115,13 +115,17 @@ fn a_lease_that_nobody_uses_is_let_go() {
     assert_eq!(cluster.router.counters().copies, 0);
 }
 
+fn make_busy(cluster: &mut FakeCluster) {
+    cluster.loads.extend((0..3).map(|server| (ServerId(server), 900)));
+    (0..20).for_each(|_| _ = cluster.read(&keys("other", 1)));
+    cluster.wait(millis(100));
+}
+
 /// The router has read the first item so often, in a busy cluster, that its copy has paid and that its
 /// readers would crowd the owner. The copy is then revoked.
 fn awaiting_a_refill() -> (FakeCluster, Bytes) {
     let (mut cluster, shared) = holding();
-    cluster.loads.extend((0..3).map(|server| (ServerId(server), 900)));
-    (0..20).for_each(|_| _ = cluster.read(&keys("other", 1)));
-    cluster.wait(millis(100));
+    make_busy(&mut cluster);
     (0..100).for_each(|_| _ = cluster.read(&shared[..1]));
     let stamp = CopyStamp { revocations: 1, ..FIRST };
     (cluster.stamp, cluster.answers_refills) = (Some(stamp), false);
@@ -152,8 +156,8 @@ fn a_read_goes_to_the_owner_if_the_refill_does_not_come() {
     assert_eq!(cluster.read(&[key]).fanout, 1);
 }
 
-/// Sixteen copies that have paid, in a quiet cluster, of which some are then revoked.
-fn set_with_revoked(count: usize) -> (FakeCluster, Vec<Bytes>) {
+/// Sixteen copies that have paid, of which some are then revoked.
+fn set_with_revoked(count: usize, crowds_owner: bool) -> (FakeCluster, Vec<Bytes>) {
     let options = Options { copies: 100, reads: Reads::AnyReplica, ..Options::default() };
     let (mut cluster, set) = (FakeCluster::warm(1, options), keys("a", 16));
     cluster.stamp = Some(FIRST);
@@ -161,6 +165,10 @@ fn set_with_revoked(count: usize) -> (FakeCluster, Vec<Bytes>) {
     cluster.items.values_mut().for_each(|item| item.offer = CopyOffer::Advised);
     read_until_copied(&mut cluster, &set);
     (0..5).for_each(|_| _ = cluster.read(&set));
+    if crowds_owner {
+        make_busy(&mut cluster);
+        (0..100).for_each(|_| _ = cluster.read(&set));
+    }
     let stamp = CopyStamp { revocations: 1, ..FIRST };
     (cluster.stamp, cluster.answers_refills) = (Some(stamp), false);
     let items = set[..count].iter().map(|key| KeyHash::of(key)).collect();
@@ -171,7 +179,7 @@ fn set_with_revoked(count: usize) -> (FakeCluster, Vec<Bytes>) {
 #[test]
 fn a_query_waits_for_several_refills_but_not_for_one() {
     for (revoked, fanout) in [(3, 0), (1, 1)] {
-        let (mut cluster, set) = set_with_revoked(revoked);
+        let (mut cluster, set) = set_with_revoked(revoked, true);
         let ticket = cluster.begin_read(&set, Want::Values);
         cluster.wait(millis(50));
         set[..revoked].iter().for_each(|key| refill(&mut cluster, key, 1));
@@ -181,8 +189,50 @@ fn a_query_waits_for_several_refills_but_not_for_one() {
 
 #[test]
 fn a_query_goes_to_the_owner_if_several_refills_do_not_come() {
-    let (mut cluster, set) = set_with_revoked(3);
+    let (mut cluster, set) = set_with_revoked(3, true);
     assert_eq!(cluster.read(&set).fanout, 1);
+}
+
+#[test]
+fn a_set_that_its_owner_could_serve_waits_only_briefly_for_refills() {
+    for (refilled_after_millis, fanout) in [(10, 0), (50, 1)] {
+        let (mut cluster, set) = set_with_revoked(3, false);
+        let ticket = cluster.begin_read(&set, Want::Values);
+        cluster.wait(millis(refilled_after_millis));
+        set[..3].iter().for_each(|key| refill(&mut cluster, key, 1));
+        assert_eq!(cluster.end_read(ticket).fanout, fanout);
+    }
+}
+
+#[test]
+fn a_query_waits_for_the_first_fills_of_its_set() {
+    let (mut cluster, _) = holding();
+    let set = keys("b", 6);
+    (cluster.refills, cluster.answers_refills) = (true, false);
+    cluster.put(&set, None);
+    cluster.items.values_mut().for_each(|item| item.offer = CopyOffer::Advised);
+    (0..2).for_each(|_| _ = cluster.read(&set));
+    let ticket = cluster.begin_read(&set, Want::Values);
+    cluster.wait(millis(50));
+    set.iter().for_each(|key| refill(&mut cluster, key, 0));
+    assert_eq!(cluster.end_read(ticket).fanout, 0);
+}
+
+#[test]
+fn a_slow_leader_is_still_asked_for_fills() {
+    let (mut cluster, _) = holding();
+    cluster.delays.insert(cluster.leader(CELL), millis(20));
+    for _ in 0..40 {
+        (0..10).for_each(|_| _ = cluster.read(&keys("other", 1)));
+        cluster.wait(millis(100));
+    }
+    let key = keys("b", 1);
+    cluster.refills = true;
+    cluster.put(&key, None);
+    make_busy(&mut cluster);
+    (0..100).for_each(|_| _ = cluster.read(&key));
+    cluster.wait(millis(50));
+    assert_eq!(cluster.read(&key).fanout, 0);
 }
 
 #[test]

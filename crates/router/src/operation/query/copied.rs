@@ -2,7 +2,8 @@
 //!
 //! A key whose copy was revoked a moment ago is read at its owner, unless all its readers together
 //! would crowd that cell. Then it waits for its refill, and so for as long as the write takes. So do
-//! the keys of a query that finds several such: its set is both loud and much written.
+//! the keys of a query that finds several on their way: its set has just turned loud, or is loud and
+//! much written. Its readers would otherwise fill the links over which the copies must come.
 //!
 //! A copy that holds at a time read after the query began was the latest value at some instant of the
 //! query: then, or when it was granted.
@@ -25,7 +26,7 @@ use crate::{Found, Want};
 const REFILL_WAIT: Duration = Duration::from_millis(30);
 /// A query waits for all its refills if it lacks this many. Guessed, as is the next.
 const SEVERAL_REFILLS: usize = 3;
-/// It waits longer, since one cell can't answer all the readers of such a set.
+/// It waits longer if one cell may be unable to answer all the readers of its set.
 const SEVERAL_REFILLS_WAIT: Duration = Duration::from_millis(200);
 /// It looks for them only if copies have answered one in this many of its keys. Guessed.
 const COPIED_SET_PART_MIN: usize = 8;
@@ -40,19 +41,20 @@ impl Query {
         self.take_held(now, shared);
         shared.uncounted.add_query(self.search.per_key.iter().map(|key_search| key_search.hash));
         let may_wait = self.may_wait_for_refills();
-        let workload = if k(16) { huddle_placement::Workload { cells: 40, utilization: 0.55 } } else { shared.cluster.workload(now) };
+        let workload = shared.cluster.workload(now);
         let copies = match may_wait || shared.uncounted.is_full() {
             true => Some(shared.common.copies()),
             false => shared.common.copies_if_free(),
         };
         let Some(mut copies) = copies else { return };
         shared.uncounted.count(now, workload, &mut copies);
-        if may_wait || k(4) && self.meets_fill(now, &copies) {
+        if may_wait || self.meets_fill(now, &copies) {
             self.await_refills(now, &mut copies, &shared.signal);
         }
     }
 
-    /// Whether its middle key's copy is on the way, as a whole set's are when it has just turned loud.
+    /// Whether a copy of its middle key is on the way. One key stands for a set that has no copies
+    /// yet, since a look at each would cost all queries time.
     fn meets_fill(&self, now: Time, copies: &Copies) -> bool {
         let middle = self.search.per_key.get(self.keys.len() / 2);
         middle.is_some_and(|it| copies.is_refilling(now, it.cell, it.hash))
@@ -79,26 +81,26 @@ impl Query {
     }
 
     fn await_refills(&mut self, now: Time, copies: &mut Copies, signal: &Arc<Signal>) {
-        let copied = self.search.per_key.iter().filter(|it| it.reason == Reason::Copy).count();
-        let mut written: Vec<_> = copyable(&mut self.search.per_key, &self.projections)
-            .filter(|(_, it)| awaited(copies, now, it))
-            .filter(|(_, it)| !k(512) || !copies.is_being_written(now, it.cell, it.hash) || copies.would_crowd_owner(it.hash, 0))
+        let mut awaited: Vec<_> = copyable(&mut self.search.per_key, &self.projections)
+            .filter(|(_, it)| copies.is_refilling(now, it.cell, it.hash))
             .collect();
-        written.sort_unstable_by_key(|(_, it)| it.cell);
-        let mut by_cell = written.chunk_by(|left, right| left.1.cell == right.1.cell);
-        let is_set = !k(2) || by_cell.any(|keys| keys.len() >= SEVERAL_REFILLS) || 2 * (written.len() + copied) >= self.keys.len();
-        let wait = if written.len() >= SEVERAL_REFILLS && is_set {
+        let is_written = |it: &KeySearch| copies.is_being_written(now, it.cell, it.hash);
+        let mut wait = REFILL_WAIT;
+        if awaited.len() < SEVERAL_REFILLS {
+            let keys = self.keys.len();
+            awaited.retain(|(_, it)| is_written(it) && copies.would_crowd_owner(it.hash, keys));
+        } else if awaited.iter().all(|(_, it)| !is_written(it) || copies.set_crowds_owner(it.hash))
+        {
+            // A write can wait a whole lease for a dead holder. That must not hold up the readers
+            // of a set that its cell could serve. How loud a set is at its first fill isn't known yet.
             probe::hit("router: a read waited for several refills");
-            SEVERAL_REFILLS_WAIT
-        } else {
-            written.retain(|(_, it)| copies.is_being_written(now, it.cell, it.hash) && copies.would_crowd_owner(it.hash, self.keys.len()));
-            REFILL_WAIT
-        };
-        for (position, key_search) in written {
+            wait = SEVERAL_REFILLS_WAIT;
+        }
+        self.has_awaited_refill = !awaited.is_empty();
+        for (position, key_search) in awaited {
             probe::hit("router: a read waited for a refill");
             key_search.stage = Stage::Ready(now + wait);
             self.awaiting_refills.push(position as u32);
-            self.has_awaited_refill = k(1);
             copies.raise_at_next_refill(signal);
         }
     }
@@ -120,8 +122,7 @@ impl Query {
                 shared.counters.copy_hits += 1;
                 return false;
             }
-            let waits =
-                now < until && awaited(&copies, now, key_search);
+            let waits = now < until && copies.is_refilling(now, key_search.cell, key_search.hash);
             match waits {
                 true => copies.raise_at_next_refill(&shared.signal),
                 false => key_search.stage = Stage::NOW,
@@ -139,13 +140,4 @@ fn copyable<'a>(
     per_key.iter_mut().enumerate().filter(|(position, key_search)| {
         key_search.stage == Stage::NOW && projections_of(projections, *position).is_empty()
     })
-}
-
-fn awaited(copies: &Copies, now: Time, it: &KeySearch) -> bool {
-    if k(4) { copies.is_refilling(now, it.cell, it.hash) } else { copies.is_being_written(now, it.cell, it.hash) }
-}
-
-pub fn k(bit: u32) -> bool {
-    static BITS: std::sync::OnceLock<u32> = std::sync::OnceLock::new();
-    *BITS.get_or_init(|| std::env::var("K").map_or(0, |it| it.parse().unwrap())) & bit != 0
 }

@@ -119,9 +119,10 @@ impl Query {
         self.search.deadline = Search::deadline_after(arrived_at, shared);
     }
 
-    /// None if it failed, or needed no server: it then says nothing of the load.
+    /// None if it failed, needed no server, or waited for a copy: it then says nothing of the load.
     pub fn sample(&self) -> Option<Sample> {
-        let round_trips = NonZeroU32::new(self.waits.rounds()).filter(|_| self.unanswered == 0 && !self.has_awaited_refill)?;
+        let shows_load = self.unanswered == 0 && !self.has_awaited_refill;
+        let round_trips = NonZeroU32::new(self.waits.rounds()).filter(|_| shows_load)?;
         Some(Sample { round_trips, mean_value_bytes: self.value_bytes / self.keys.len() })
     }
 

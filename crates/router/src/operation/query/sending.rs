@@ -59,20 +59,20 @@ impl Query {
     ) {
         let cell = keys[0].0;
         let slow = self.slow.iter().rfind(|slow| slow.0 == cell).map(|slow| slow.1);
-        let may_copy = self.want == Want::Values
-            && shared.options.copies > 0
+        let may_fill = self.want == Want::Values && shared.options.copies > 0;
+        // No read goes to a slow leader for a copy. But fills do: reads may be what makes it slow.
+        let may_copy = may_fill
             && slow.is_none()
             && (shared.options.reads != Reads::AnyReplica || !shared.cluster.has_slow_leader(cell));
         let positions: Vec<u32> = keys.iter().map(|&(_, position)| position).collect();
         // An item that is worth a copy will soon be read again, so it can be asked for then.
-        let may_fill = may_copy || super::copied::k(256) && self.want == Want::Values && shared.options.copies > 0;
         let mut copies = may_fill.then(|| shared.common.copies_if_free()).flatten();
         // Reads would hold up the copies that are to replace them.
         let spares_leader =
             is_wide || copies.as_ref().is_some_and(|it| it.awaits_leader(now, cell));
         let mut lookups =
             self.lookups_with_copies(now, cell, &positions, copies.as_deref_mut(), shared);
-        lookups.iter_mut().for_each(|it| it.wants_copy &= may_copy);
+        lookups.iter_mut().for_each(|lookup| lookup.wants_copy &= may_copy);
         drop(copies);
         let needs_leader = lookups.iter().any(|lookup| lookup.wants_copy)
             || self.has_key_for_leader(&positions, shared)
@@ -137,7 +137,7 @@ impl Query {
         mut copies: Option<&mut Copies>,
         shared: &Shared,
     ) -> Vec<Lookup> {
-        let may_fill = shared.cluster.map().format_version.is_at_least_0_4();
+        let has_fills = shared.cluster.map().format_version.is_at_least_0_4();
         self.lookups(positions, |position, key_search| {
             key_search.reason != Reason::Guess
                 && projections_of(&self.projections, position).is_empty()
@@ -145,7 +145,7 @@ impl Query {
                     let (hash, key) = (key_search.hash, &self.keys[position]);
                     let is_wanted =
                         key_search.wants_copy || shared.wants_own_copy(now, copies, cell, hash);
-                    is_wanted && !(may_fill && copies.fill_later(now, cell, hash, key))
+                    is_wanted && !(has_fills && copies.fill_later(now, cell, hash, key))
                 })
         })
     }
