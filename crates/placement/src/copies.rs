@@ -39,6 +39,8 @@ const REQUESTS_BEFORE_BACKOFF: u8 = 6;
 /// Guessed: above it, the visits hurt more than a wait for a write does. `journal/loud-copies.md` has
 /// what waiting costs.
 const CROWDING_CELL_TIME_SHARE: f32 = 0.3;
+/// A loud item's set crowds its owner if its longest recent gap is below this. Guessed: one query in ten reads it.
+const CROWDING_GAP_QUERIES: u64 = 32;
 /// How many are compared when one must be dropped. Guessed.
 const SAMPLE: usize = 8;
 /// Counts of reads are halved after this many reads for each copy that may be kept. Guessed.
@@ -168,7 +170,11 @@ impl CopyChooser {
 
     /// Whether the queries that read this item would crowd its owner, if it had all their keys.
     pub fn set_crowds_owner(&self, hash: KeyHash) -> bool {
-        self.loudness.cell_time_share(hash) >= CROWDING_CELL_TIME_SHARE
+        let candidate = self.positions.get(&hash).map(|&position| &self.candidates[position]);
+        // The counts take dozens of reads to show a set that has just turned loud. The gaps don't.
+        candidate
+            .is_some_and(|it| it.is_loud(self.queries) && it.gap_queries < CROWDING_GAP_QUERIES)
+            || self.loudness.cell_time_share(hash) >= CROWDING_CELL_TIME_SHARE
     }
 
     /// The counts behind these.
