@@ -28,6 +28,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [mirrors](mirrors.md) | Who should hold copies when there are hundreds of routers? |
 | [loud-copies](loud-copies.md) | What sets the p99 when a set turns loud, and how do gateways' copies carry it? |
 | [written-loud-sets](written-loud-sets.md) | Why did a loud set that is also written collapse its cell? |
+| [loud-onset](loud-onset.md) | Why did reads fail in a loud set's first seconds, and stall when a gateway died? |
 | [rivals](rivals.md) | Would another design do better, and what traffic hurts? |
 | [verdicts](verdicts.md) | How does a `MONITOR` capture become a prediction, and when can't it? |
 | [held-out](held-out.md) | Does it hold on traffic that it wasn't tuned on, and what is left to win? |

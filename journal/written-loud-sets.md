@@ -42,6 +42,8 @@ All seven. The runs show that the first four are not enough. **We did not show t
 6. **A refill counts for 400 ms,** and a copy is asked for in a read only if the leader has refused to send it.
 7. **No holder is barred while most are late.**
 
+At four times this rate [they weren't enough](loud-onset.md), and the third has changed since.
+
 No answer depends on any of them. An entry is still applied only once every copy of its items has been given up.
 
 **What it costs.** At a leader that revokes much, a write to a copied item takes up to 1 ms longer for each holder. One client that writes such a key again and again,
