@@ -5,7 +5,8 @@
 
 Two cells each hold that many million items of 2 KB, and answer `tallow` at a fixed rate. Meanwhile all six
 servers' caches are emptied, a follower is killed and started with a cold cache, and then with an empty disk.
-Each step prints a line. Emptying another process's cache needs root, and Linux 5.10.
+Each step prints a line, and shares its last second with the next.
+Emptying another process's cache needs root, and Linux 5.10.
 """
 
 import argparse

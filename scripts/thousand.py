@@ -68,7 +68,7 @@ def churn(options, cluster, bench):
         lab.note(f"fan-out {run['fanout']:.2f}")
         audit = audit_of(options, cluster)
     model = ["--servers", options.servers, "--rate", options.rate, "--routers", options.gateways, "--slack", SLACK]
-    model += ["--move-budget", options.budget, "--value-bytes", options.value_bytes]
+    model += ["--move-budget", options.budget, "--value-bytes", options.value_bytes, "--copies", 0]
     command = [options.program, "simulate", options.trace, *model, "--json"]
     simulated = json.loads(subprocess.check_output(list(map(str, command))))
     return summary(run) | {"kills": len(victims), "simulated": simulated, "audit": audit}
