@@ -1,5 +1,7 @@
 //! Leased copies: when one may answer, and every way in which it stops.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use huddle_router::{Found, Options, Reads, Want};
 use huddle_wire::control::{Control, Notice};
@@ -204,18 +206,40 @@ fn a_set_that_its_owner_could_serve_waits_only_briefly_for_refills() {
     }
 }
 
-#[test]
-fn a_query_waits_for_the_first_fills_of_its_set() {
-    let (mut cluster, _) = holding();
-    let set = keys("b", 6);
-    (cluster.refills, cluster.answers_refills) = (true, false);
+/// A set whose first copies have been asked for, and haven't come.
+fn set_being_filled(is_loud: bool, deadline: Duration) -> (FakeCluster, Vec<Bytes>) {
+    let options = Options { copies: 100, reads: Reads::AnyReplica, deadline, ..Options::default() };
+    let (mut cluster, set) = (FakeCluster::warm(1, options), keys("b", 6));
+    (cluster.stamp, cluster.refills, cluster.answers_refills) = (Some(FIRST), true, false);
     cluster.put(&set, None);
-    cluster.items.values_mut().for_each(|item| item.offer = CopyOffer::Advised);
-    (0..2).for_each(|_| _ = cluster.read(&set));
-    let ticket = cluster.begin_read(&set, Want::Values);
-    cluster.wait(millis(50));
-    set.iter().for_each(|key| refill(&mut cluster, key, 0));
-    assert_eq!(cluster.end_read(ticket).fanout, 0);
+    match is_loud {
+        true => make_busy(&mut cluster),
+        false => cluster.items.values_mut().for_each(|item| item.offer = CopyOffer::Advised),
+    }
+    let is_fill = |(_, control): &(ServerId, Control)| matches!(control, Control::Refill { .. });
+    assert!((0..200).any(|_| {
+        cluster.read(&set);
+        cluster.wait(millis(10));
+        cluster.controls.iter().any(is_fill)
+    }));
+    (cluster, set)
+}
+
+#[test]
+fn only_a_loud_set_waits_for_its_first_fills() {
+    for (is_loud, fanout) in [(true, 0), (false, 1)] {
+        let (mut cluster, set) = set_being_filled(is_loud, millis(3000));
+        let ticket = cluster.begin_read(&set, Want::Values);
+        cluster.wait(millis(if is_loud { 50 } else { 5 }));
+        set.iter().for_each(|key| refill(&mut cluster, key, 0));
+        assert_eq!(cluster.end_read(ticket).fanout, fanout);
+    }
+}
+
+#[test]
+fn a_query_stops_waiting_for_fills_in_time_to_meet_a_short_deadline() {
+    let (mut cluster, set) = set_being_filled(true, millis(100));
+    assert_whole(&cluster.read(&set));
 }
 
 #[test]

@@ -84,17 +84,19 @@ impl Query {
         let mut awaited: Vec<_> = copyable(&mut self.search.per_key, &self.projections)
             .filter(|(_, it)| copies.is_refilling(now, it.cell, it.hash))
             .collect();
-        let is_written = |it: &KeySearch| copies.is_being_written(now, it.cell, it.hash);
         let mut wait = REFILL_WAIT;
-        if awaited.len() < SEVERAL_REFILLS {
-            let keys = self.keys.len();
-            awaited.retain(|(_, it)| is_written(it) && copies.would_crowd_owner(it.hash, keys));
-        } else if awaited.iter().all(|(_, it)| !is_written(it) || copies.set_crowds_owner(it.hash))
+        // A write can wait a whole lease for a dead holder, and a fill for a slow leader. That must
+        // not long hold up the readers of a set that its cell could serve.
+        if awaited.len() >= SEVERAL_REFILLS
+            && awaited.iter().all(|(_, it)| copies.set_crowds_owner(it.hash))
         {
-            // A write can wait a whole lease for a dead holder. That must not hold up the readers
-            // of a set that its cell could serve. How loud a set is at its first fill isn't known yet.
             probe::hit("router: a read waited for several refills");
             wait = SEVERAL_REFILLS_WAIT;
+        } else {
+            awaited.retain(|(_, it)| copies.is_being_written(now, it.cell, it.hash));
+            if awaited.len() < SEVERAL_REFILLS {
+                awaited.retain(|(_, it)| copies.would_crowd_owner(it.hash, self.keys.len()));
+            }
         }
         self.has_awaited_refill = !awaited.is_empty();
         for (position, key_search) in awaited {
@@ -110,6 +112,8 @@ impl Query {
         if self.awaiting_refills.is_empty() {
             return;
         }
+        // The owner must still have time to answer.
+        let has_time = self.search.deadline - now > shared.options.deadline / 2;
         let mut copies = shared.common.copies();
         self.awaiting_refills.retain(|&position| {
             let (position, key_search) =
@@ -122,7 +126,9 @@ impl Query {
                 shared.counters.copy_hits += 1;
                 return false;
             }
-            let waits = now < until && copies.is_refilling(now, key_search.cell, key_search.hash);
+            let waits = has_time
+                && now < until
+                && copies.is_refilling(now, key_search.cell, key_search.hash);
             match waits {
                 true => copies.raise_at_next_refill(&shared.signal),
                 false => key_search.stage = Stage::NOW,
