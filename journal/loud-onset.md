@@ -26,14 +26,16 @@ For later commits, put those two figures in place of `shared.cluster.workload(no
 | both (`K=276`; `279` twice; `287`) | 4 | 4 | 0 | 123 to 208 |
 | both, and no wait for a refill unless the counts say that the set crowds its cell (`K=790`; `791` twice) | 3 | 2 | 0 | 2 to 34 |
 | both, and such a set waits 30 ms (`6779ef4`) | 4 | 2 | 40 and 44, in two runs | 5 to 36 |
-| **the same, and the gaps between reads also count (`29d4e57`)** | 4 | 4 | 0 | 29 to 34 |
+| the same, and the gaps between reads also count (`29d4e57`) | 4 | 4 | 0 | 29 to 34 |
+| **the same, and only a set that crowds its cell waits for first fills (`e55c095`)** | 3 | 2; the third had 15 ms | 0 | 7 to 36 |
 
-A run *recovered* if the loud set's median was under 1 ms from its third second on. In the others it was 0.4 to 5 s. The first two seconds stay slow: in the last row their p99 was 1.1 to 2.3 s.
+A run *recovered* if the loud set's median was under 1 ms from its third second on. In the others it was 0.4 to 5 s. The first two seconds stay slow: in the last two rows their p99 was 0.7 to 2.6 s.
 
 ## The causes, and what was chosen
 
 1. **A router asked a slow leader for no copies,** not even in the background. But the flood is what makes the leader slow, and only copies end it. Fills now go to it regardless.
-2. **Queries were sent while their set's first fills were on the way,** and filled the links that those need. They now wait for the fills, as they did for refills.
+2. **Queries were sent while their set's first fills were on the way,** and filled the links that those need. If the set would crowd its cell, they now wait for the fills.
+   At first any three fills were waited for. A reviewer showed that a slow leader would then delay ordinary reads, and fail those with a deadline under 200 ms. No query now waits beyond half of its deadline.
 3. **Any copied set waited 200 ms for its refills,** and a dead holder delays every refill by a lease. Only a set that would crowd its cell now waits that long, and others 30 ms.
    The counts need about 50 reads to say which is which, and in that time the race was lost. The gaps between reads say it at once.
 4. **Such waits counted as queueing,** and could cut the router's limit on queries. They no longer count. We kept this by argument: the runs show no effect of it.
@@ -42,6 +44,7 @@ A run *recovered* if the loud set's median was under 1 ms from its third second 
 
 - **Loudness goes by CPU.** A cell whose links are full while the cluster's CPUs are nearly idle gets no copies of a loud set. Without `K=16`, reads took seconds, before and after these changes.
 - The readers of a set that does crowd its cell still wait 200 ms when a holder dies.
+- The reviewer also found that a query that has waited no longer counts toward the router's limit, even if it then asks its owner; and that requests for a copy which are withheld from a slow leader count as unanswered, which delays that copy.
 - [Merging a gateway's queries](written-loud-sets.md#what-we-didnt-build) would need no race to be won. We still think it the better design.
 
 ## Wrong guesses
