@@ -45,6 +45,7 @@ A run *recovered* if the loud set's median was under 1 ms from its third second 
 - **Loudness goes by CPU.** A cell whose links are full while the cluster's CPUs are nearly idle gets no copies of a loud set. Without `K=16`, reads took seconds, before and after these changes.
 - The readers of a set that does crowd its cell still wait 200 ms when a holder dies.
 - The reviewer also found that a query that has waited no longer counts toward the router's limit, even if it then asks its owner; and that requests for a copy which are withheld from a slow leader count as unanswered, which delays that copy.
+- A second reviewer found that one quiet key among the awaited ones ends a loud set's long wait, and that with a deadline under 600 ms a waiting key may be looked up at its home for nothing.
 - [Merging a gateway's queries](written-loud-sets.md#what-we-didnt-build) would need no race to be won. We still think it the better design.
 
 ## Wrong guesses

@@ -2,8 +2,8 @@
 //!
 //! A key whose copy was revoked a moment ago is read at its owner, unless all its readers together
 //! would crowd that cell. Then it waits for its refill, and so for as long as the write takes. So do
-//! the keys of a query that finds several on their way: its set has just turned loud, or is loud and
-//! much written. Its readers would otherwise fill the links over which the copies must come.
+//! the keys of a query that finds several such. If its set would crowd its owner, it waits longer, and
+//! for first fills too, or its readers would fill the links that those need. None waits past half its deadline.
 //!
 //! A copy that holds at a time read after the query began was the latest value at some instant of the
 //! query: then, or when it was granted.
