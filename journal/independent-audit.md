@@ -14,7 +14,53 @@ cluster is broken under load, and its own checker judges the record.
     checks/independent-audit/remote.py judge DIR
     checks/independent-audit/remote_founding.py huddle DIR SEEDS_1 SEEDS_2 ...    # several clusters, not yet founded
 
-The last audit of 0.4 comes first. Its [earlier ones](#release-04), and those of [0.3](#release-03-the-last-audit), [0.1](#release-01) and [0.2](#release-02) follow.
+The audit of 0.4's final program comes first. [The one before it](#release-04-the-last-audit), 0.4's [earlier ones](#release-04), and those of [0.3](#release-03-the-last-audit), [0.1](#release-01) and [0.2](#release-02) follow.
+
+# Release 0.4: the final program
+
+The way that routers wait for copies of loud sets was changed after the last audit. So another auditor, who didn't read the source either, repeated it on `e55c095`,
+and cut the power of separate machines. **170 of 175 scenarios passed, and no answer was wrong in any run.** No scenario or check was changed.
+
+    sudo checks/independent-audit/run.py target/release/huddle --previous huddle-0.3 --at-once 18
+
+That took 33 minutes, with 32 cores, data in memory, seed 1 and the default 150 s. It had 3,864 faults, 12,142,933 reads, 4,269,788 writes and 1,184,315 moves.
+The upgrades and `thousand` passed. The load average reached at least 114, partly from the trials below. A run on `29d4e57` was stopped when `e55c095` came: 56 had passed, and `huge_writes` had failed (1,049 MiB).
+
+## The five failures
+
+- **`loud_sets` and `loud_sets_limited`, which passed on `d998f6b`.** Each looks once, 10 s into its load, for more than 6 copies at one gateway, and each found 6.
+  All their other checks passed, through 67 faults, with 13.7 million keys answered from copies.
+- **`dead_pipelines`,** [as before](#the-three-failures), and with one more breach: 4,000 `SET`s to a frozen cell took two deadlines (5.9 s). To a dead cell they took one. We didn't find out why.
+- **`huge_writes`,** as before: a gateway took 1,087 MiB of the 1,024 allowed.
+- **`huge_writes_and_faults`,** as before: a paused leader was not ready again within 60 s, so the scenario's other faults weren't tried.
+
+The first two don't seem to come from the change. We repeated the start of `loud_sets_limited` by hand on both builds, side by side, and watched `huddle_copies` for 25 s.
+`--only loud_sets_limited --seconds 1` prints the figure at 10 s, as "copies before the faults".
+
+| build | trials | copies at 10 s: least, median, most | trials with 6 or fewer | trials that had 16 or more by then |
+|---|---|---|---|---|
+| `d998f6b` | 13 | 6, 26, 65 | 3 | all |
+| `e55c095` | 13 | 3, 54, 132 | 2 | all |
+
+So on both builds **a gateway can lose the copies of a set that is still loud,** and stay without them for up to 14 s (`d998f6b`) or 9 s (`e55c095`). We didn't find out why.
+With the default read limit, as in `loud_sets`, one trial of each build never had more than 12 copies, and a set has 20 keys. On so busy a machine, that scenario may not get a whole set copied before its faults.
+
+## Power cuts on separate machines
+
+Nine servers ran on six virtual machines with one core each: three machines had one server, and three had two, of different cells. A seventh, with four cores, had three gateways and the clients.
+A cut kills the processes and drops all unsynced writes. Each of the first two runs had about 140 s of faults, with one partition. Between them they had 21 cuts:
+4 of one server, 2 of a machine with two, 4 of one cell's machines, 4 of two cells', and 7 of all servers (once 5 s into a recovery).
+
+| `remote.py record` | cuts | reads | writes | items moved | also | verdict |
+|---|---|---|---|---|---|---|
+| every kind of command; servers had `--read-limit 3000` | 11 | 135,061 | 52,770 | 68,574 | 8 cells drained and added, and 120 backups; the last 4 cuts on disks held to 1,000 operations a second | **kept** |
+| `--together` | 10 | 123,913 | 38,778 | 8,199 | 53 million keys from copies, 9,561 revocations, and 1.9 million refusals for overload | **kept** |
+| the control: `--no-drains`, and syncs did nothing for the last 8 s before the cut | 1 | 13,478 | 5,420 | | 8 keys weren't linearizable, and two cells never came back | failed, as it must |
+
+The control's clients couldn't finish, so only its plain strings were judged.
+
+**Not covered:** on separate machines, founding, mirrors, TLS, upgrades, locks and windows, and cuts of a gateway. Otherwise, [as in the last audit](#what-the-last-audit-left-out).
+No scenario was added for the change itself, so how long a read waits for a first copy wasn't judged.
 
 # Release 0.4: the last audit
 
