@@ -16,8 +16,12 @@ const FIRST: CopyStamp = CopyStamp { term: 1, lease: 1, revocations: 0 };
 
 /// A router that holds copies of two shared items.
 fn holding() -> (FakeCluster, Vec<Bytes>) {
-    let options = Options { copies: 10, reads: Reads::AnyReplica, ..Options::default() };
-    let (mut cluster, shared) = (FakeCluster::warm(1, options), keys("a", 2));
+    holding_copies(2, 10)
+}
+
+fn holding_copies(items: usize, copies: usize) -> (FakeCluster, Vec<Bytes>) {
+    let options = Options { copies, reads: Reads::AnyReplica, ..Options::default() };
+    let (mut cluster, shared) = (FakeCluster::warm(1, options), keys("a", items));
     cluster.stamp = Some(FIRST);
     cluster.put(&shared, None);
     cluster.items.values_mut().for_each(|item| item.offer = CopyOffer::Advised);
@@ -160,12 +164,7 @@ fn a_read_goes_to_the_owner_if_the_refill_does_not_come() {
 
 /// Sixteen copies that have paid, of which some are then revoked.
 fn set_with_revoked(count: usize, crowds_owner: bool) -> (FakeCluster, Vec<Bytes>) {
-    let options = Options { copies: 100, reads: Reads::AnyReplica, ..Options::default() };
-    let (mut cluster, set) = (FakeCluster::warm(1, options), keys("a", 16));
-    cluster.stamp = Some(FIRST);
-    cluster.put(&set, None);
-    cluster.items.values_mut().for_each(|item| item.offer = CopyOffer::Advised);
-    read_until_copied(&mut cluster, &set);
+    let (mut cluster, set) = holding_copies(16, 100);
     (0..5).for_each(|_| _ = cluster.read(&set));
     if crowds_owner {
         make_busy(&mut cluster);
