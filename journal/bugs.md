@@ -900,6 +900,8 @@ could take all of a follower's 1,024 places. Without a lease it then refused rea
 
 ## Open
 
+**Five scenarios of [the audit](independent-audit.md) fail,** none with a wrong answer: `dead_pipelines`, `huge_writes`, `huge_writes_and_faults`, `loud_sets` and `loud_sets_limited`.
+
 **In a surge of five times its capacity, a simulated cluster can answer just under the 80% that the check demands.** Seed 1092840 answers 79%, and seed 2064720 with `--death` just under 80%.
 Both have two routers, of which one can keep almost no hints, so that its queries cost more requests. No work is wasted: the busiest servers are full throughout, and each router's
 cost stays as it was. But the dear router gets more of them in the surge than in the closed loop that measured the capacity. At `bdc983b`, counted from `--trace`:

@@ -5,6 +5,8 @@ The set is written too, and its cell's three servers get links that carry only a
 It shapes the loopback device, so run it in a network namespace of its own:
 
     unshare --net --map-root-user scripts/loud_onset.py target/release/huddle ./older-huddle
+
+Nothing is loud while the servers' CPUs are nearly idle, so builds differ here only with the patch in journal/loud-onset.md.
 """
 
 import argparse
