@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{Malformed, from_postcard};
 
 /// The newest version that this build supports.
-pub const WIRE_VERSION: FormatVersion = FormatVersion(6);
+pub const WIRE_VERSION: FormatVersion = FormatVersion(7);
 /// The oldest. It is at most the previous release's newest, from 0.3 on.
 const OLDEST_VERSION: FormatVersion = FormatVersion(5);
 
@@ -35,6 +35,11 @@ impl FormatVersion {
     /// Whether the messages and log entries that release 0.4 added may be used.
     pub fn is_at_least_0_4(self) -> bool {
         self >= Self(6)
+    }
+
+    /// Whether the messages and log entries that release 0.5 added may be used.
+    pub fn is_at_least_0_5(self) -> bool {
+        self >= Self(7)
     }
 }
 
