@@ -169,7 +169,10 @@ impl World {
 
     fn take_a_backup(&mut self) {
         for server in 0..self.servers.len() {
-            if self.random.random_bool(0.4) && !self.is_foreign(server) {
+            if self.random.random_bool(0.4)
+                && !self.is_foreign(server)
+                && !self.servers[server].keeps_backup
+            {
                 let host = &mut self.servers[server];
                 host.backup = Backup::of(&host.folder.borrow());
             }
@@ -190,6 +193,9 @@ impl World {
         backup: Backup,
         down_for: Micros,
     ) -> Option<Folder> {
+        if self.wide.is_some() {
+            return self.spoil(server, backup, down_for);
+        }
         let map = self.newest_map().filter(|_| !self.is_foreign(server))?;
         let me = ServerId(server as u32);
         let cells = map.live_cells().map(|(cell, entry)| (Group::Cell(cell), entry.seats));

@@ -20,8 +20,6 @@ use crate::operator::CONNECTION;
 use crate::scenario::pick;
 use crate::world::{Event, MILLISECOND, Micros, SECOND, World};
 
-/// The servers that first host the coordinator.
-pub(crate) const HOSTS: [usize; 3] = [0, 3, 5];
 /// How long faults are aimed at a founding. Without them it takes about half a second.
 const FOUNDING_FAULTS_SPAN: Micros = 3 * SECOND;
 /// How long the emptied hosts are watched: longer than `init` listens, and a founding takes.
@@ -48,7 +46,7 @@ impl World {
 
     /// Takes one step of a run of `init`, and schedules the next unless it has succeeded.
     pub fn step_init(&mut self, listen_time: Duration) -> Checked {
-        let seeds = HOSTS.iter().map(|&host| &self.servers[host]);
+        let seeds = self.scenario.hosts.iter().map(|&host| &self.servers[host]);
         let statuses: Vec<_> = seeds
             .filter(|seed| seed.paused_until <= self.now)
             .filter_map(|seed| Some(seed.node.as_ref()?.founding_status(seed.clock.read(self.now))))
@@ -90,7 +88,10 @@ impl World {
         probe::hit("sim: init refused");
         if matches!(obstacle, Obstacle::IdsDiffer(..)) && self.checks.identity.founded().is_none() {
             probe::hit("sim: two runs of init left two ids");
-            HOSTS.into_iter().for_each(|host| self.empty_folder(host, 100 * MILLISECOND));
+            self.scenario
+                .hosts
+                .into_iter()
+                .for_each(|host| self.empty_folder(host, 100 * MILLISECOND));
         }
     }
 
@@ -100,21 +101,22 @@ impl World {
             let affiliation = self.servers[host].folder.borrow().affiliation;
             self.checks.identity.founded().map(Affiliation::Member) == Some(affiliation)
         };
-        if HOSTS.iter().any(is_member) {
+        if self.scenario.hosts.iter().any(is_member) {
             probe::hit("sim: init was run again");
             self.schedule_within(MILLISECOND, Event::Init(LISTEN_TIME));
         }
     }
 
     fn inject_founding_fault(&mut self) -> Checked {
-        let host = pick(&mut self.random, &HOSTS);
+        let host = pick(&mut self.random, &self.scenario.hosts);
         if self.random.random_bool(0.7) {
             return self.inject_fault();
         }
         // Of a coordinator that has started, only one disk may be bad.
         let is_sound =
             |&peer: &usize| self.checks.current_disks.contains(&(peer, Group::Coordinator));
-        let current_peers = HOSTS.into_iter().filter(|&peer| peer != host).filter(is_sound).count();
+        let current_peers =
+            self.scenario.hosts.into_iter().filter(|&peer| peer != host).filter(is_sound).count();
         if current_peers != 1 && self.checks.identity.founded().is_none() {
             probe::hit("sim: a host was emptied during the founding");
             self.tally.faults += 1;
@@ -145,13 +147,17 @@ impl World {
     pub fn empty_first_hosts(&mut self) -> Checked {
         probe::hit("sim: the first hosts were emptied");
         let rest_of_a_cell = self.random.random_bool(0.5).then_some(4);
-        for server in HOSTS.into_iter().chain(rest_of_a_cell) {
+        for server in self.scenario.hosts.into_iter().chain(rest_of_a_cell) {
             self.empty_folder(server, 500 * MILLISECOND);
         }
         // For a moment they hear only each other.
         let until = self.now + self.random.random_range(0..1500 * MILLISECOND);
-        for member in (0..self.servers.len()).filter(|server| !HOSTS.contains(server)) {
-            let cuts = HOSTS.map(|host| ((Process::Server(member), Process::Server(host)), until));
+        for member in (0..self.servers.len()).filter(|server| !self.scenario.hosts.contains(server))
+        {
+            let cuts = self
+                .scenario
+                .hosts
+                .map(|host| ((Process::Server(member), Process::Server(host)), until));
             self.network.cuts.extend(cuts);
         }
         if self.random.random() {

@@ -10,7 +10,8 @@
 //!    drain must end, and every key must be readable. Then each key's history is checked for
 //!    linearizability.
 //!
-//! Some runs then end with more load than the network or the servers can take (`surge`).
+//! Some runs then end with more load than the network or the servers can take (`surge`). The `wide`
+//! mode aims long sequences of faults at one group.
 //!
 //! The durations and odds in this crate are guessed. `tests/seeds.rs` requires that they reach the
 //! rare paths and catch every planted bug.
@@ -35,6 +36,7 @@ mod servers;
 mod stale_exclusion;
 mod surge;
 mod upgrading;
+mod wide;
 mod world;
 
 use std::collections::BTreeMap;
@@ -106,6 +108,8 @@ pub struct Options {
     pub mirrors: bool,
     /// Whether one server dies for good.
     pub death: bool,
+    /// Whether disks go bad beside replacements, and plots are played. Not beside `death`.
+    pub wide: bool,
     /// Whether every seed ends with a surge, rather than a few.
     pub surges: bool,
     /// A bug to plant.
@@ -119,7 +123,9 @@ pub struct Options {
 /// Runs one seed.
 pub fn run(seed: u64, options: Options) -> Tally {
     let mut world = world::World::new(seed, options);
-    world.foreign_folders = foreign::folders(world.scenario.founders);
+    if !options.wide {
+        world.foreign_folders = foreign::folders(world.scenario.founders);
+    }
     planted::plant(options.bug);
     probe::take();
     if options.mirrors {
@@ -130,7 +136,14 @@ pub fn run(seed: u64, options: Options) -> Tally {
         let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic");
         Err(Violation::new(Promise::Invariants, text))
     });
-    let violations = result.err().map(|violation| (seed, violation)).into_iter().collect();
+    let with_plots = |violation: Violation| match &world.wide {
+        Some(wide) => {
+            Violation::new(violation.promise, format!("{:?}: {}", wide.played, violation.detail))
+        }
+        None => violation,
+    };
+    let violations =
+        result.err().map(|violation| (seed, with_plots(violation))).into_iter().collect();
     Tally { seeds: 1, probes: probe::take(), violations, ..world.tally }
 }
 

@@ -29,12 +29,18 @@ struct Args {
     /// Let one server die for good, and require that the others go on without it.
     #[arg(long)]
     death: bool,
+    /// Spoil disks beside replacements, drains and upgrades, and give ids to second machines.
+    #[arg(long, conflicts_with = "death")]
+    wide: bool,
     /// End every seed of strings with a surge of load, rather than a few.
     #[arg(long)]
     surges: bool,
     /// How many to run at once; by default, one for each core.
     #[arg(long)]
     threads: Option<usize>,
+    /// How many failing seeds to print.
+    #[arg(long, default_value_t = 40)]
+    shown: usize,
     /// Print every step; use it with `--seeds 1`.
     #[arg(long)]
     trace: bool,
@@ -58,6 +64,7 @@ fn main() -> ExitCode {
         reading_threads: args.reading_threads,
         mirrors: args.mirrors,
         death: args.death,
+        wide: args.wide,
         surges: args.surges,
         bug: args.plant,
         trace: args.trace,
@@ -68,7 +75,7 @@ fn main() -> ExitCode {
     for (name, hits) in tally.probes.iter().filter(|_| args.probes) {
         println!("{hits:>12} {name}");
     }
-    for (seed, violation) in tally.violations.iter().take(40) {
+    for (seed, violation) in tally.violations.iter().take(args.shown) {
         println!("seed {seed}: {violation}");
     }
     println!(

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use huddle_router::Port;
+use huddle_wire::ServerId;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::{Reply, Request};
 use huddle_wire::founding::Sender;
@@ -30,7 +31,9 @@ pub(crate) struct Network {
 
 pub(crate) struct Link {
     pub router: usize,
+    /// The machine, and the id with which it ran.
     pub server: usize,
+    pub id: ServerId,
     pub port: Port,
     /// Whether the server's present incarnation has accepted it, and not seen it close.
     pub is_accepted: bool,
@@ -73,10 +76,14 @@ impl World {
         (self.now < until).then(|| until.min(self.now + 500 * MILLISECOND) + self.latency())
     }
 
-    pub fn send_to_peer(&mut self, from: Sender, to: usize, message: PeerMessage) {
-        let is_cut = self.is_cut(Process::Server(from.server.0 as usize), Process::Server(to));
+    pub fn send_to_peer(&mut self, machine: usize, from: Sender, to: usize, message: PeerMessage) {
+        let to = self.machine_reached(Process::Server(machine), to);
+        let is_cut = self.is_cut(Process::Server(machine), Process::Server(to));
         // A foreign folder's map may name servers that don't exist.
         if is_cut || to >= self.servers.len() || self.should_inject(self.scenario.loss_odds) {
+            return;
+        }
+        if !self.passes_filters(machine, from, to, &message) {
             return;
         }
         let repeat = self.should_inject(self.scenario.repeat_odds).then(|| message.clone());
@@ -88,12 +95,14 @@ impl World {
         }
     }
 
-    pub fn open_link(&mut self, router: usize, server: usize, port: Port) -> usize {
+    pub fn open_link(&mut self, router: usize, id: ServerId, port: Port) -> usize {
         let (to_server, to_router) = (VecDeque::new(), VecDeque::new());
+        let server = self.machine_reached(Process::Router(router), id.0 as usize);
         let link = self.network.links.len();
         self.network.links.push(Link {
             router,
             server,
+            id,
             port,
             is_accepted: false,
             to_server,

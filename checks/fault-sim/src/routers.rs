@@ -111,7 +111,7 @@ impl World {
         let links = &mut self.routers[router].links;
         match output {
             Output::Connect(server, port) => {
-                let link = self.open_link(router, server.0 as usize, port);
+                let link = self.open_link(router, server, port);
                 let replaced = self.routers[router].links.insert((server, port), link);
                 assert!(replaced.is_none(), "a router opens one connection to a port at a time");
             }
@@ -163,8 +163,7 @@ impl World {
 
     pub fn deliver_to_router(&mut self, link: usize) -> Checked {
         let open = &self.network.links[link];
-        let (router, from, port) = (open.router, open.server, open.port);
-        let server = ServerId(from as u32);
+        let (router, from, server, port) = (open.router, open.server, open.id, open.port);
         if self.routers[router].links.get(&(server, port)) != Some(&link) {
             return Ok(());
         }

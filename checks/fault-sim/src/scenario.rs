@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use huddle_node::Timing;
 use huddle_router::Reads;
+use huddle_wire::version::FormatVersion;
 use huddle_wire::{Placement, Settings};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -20,6 +21,8 @@ pub(crate) const VALUE_BYTES_MAX: usize = 120;
 pub(crate) struct Scenario {
     pub founders: usize,
     pub spares: usize,
+    /// The servers that first host the coordinator.
+    pub hosts: [usize; 3],
     pub routers: Vec<huddle_router::Options>,
     pub keys: usize,
     pub settings: Settings,
@@ -41,8 +44,8 @@ pub(crate) struct Scenario {
     pub sync_max: Micros,
     /// Whether operators add and drain cells, and change settings.
     pub reshapes: bool,
-    /// Whether spares take over seats. A new holder starts with an empty disk, and the promises
-    /// cover one bad disk in a group at a time, so such a run replaces no other disk.
+    /// Whether spares take over seats, at random and for silent servers. Only in the wide mode does
+    /// such a run spoil disks as well.
     pub replaces: bool,
     /// Whether faults are aimed at the founding, before the fault phase.
     pub has_founding_faults: bool,
@@ -50,6 +53,8 @@ pub(crate) struct Scenario {
     pub empties_first_hosts: bool,
     /// Whether servers change to the next build. Only a build with debug assertions has one.
     pub upgrades: bool,
+    /// The newest version of the release that servers begin on, if that is an earlier one.
+    pub older_build: Option<FormatVersion>,
     /// Faults last 5 s at most, so some runs exclude a silent replica sooner than a server would.
     pub timing: Timing,
 }
@@ -67,6 +72,7 @@ impl Scenario {
         Self {
             founders: 3 * cells,
             spares: 3 * usize::from(reshapes) + usize::from(replaces),
+            hosts: [0, 3, 5],
             routers: (0..random.random_range(2..=3)).map(|_| router_options(random)).collect(),
             settings: settings(random, keys / cells, is_long),
             keys,
@@ -89,7 +95,12 @@ impl Scenario {
             has_founding_faults: random.random_bool(0.25),
             empties_first_hosts: random.random_bool(0.08),
             upgrades: random.random_bool(0.15) && cfg!(debug_assertions),
+            older_build: None,
         }
+    }
+
+    pub fn servers(&self) -> usize {
+        self.founders + self.spares
     }
 
     /// So few routers would never make a leader batch its revocations. It does in the runs with the

@@ -12,58 +12,74 @@ use huddle_wire::data::{Answer, CopyOffer, Reply, ReplyBody};
 use huddle_wire::founding::Sender;
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
-use huddle_wire::version::rehearsal;
+use huddle_wire::version::FormatVersion;
 use huddle_wire::{ConnectionId, Map, ServerEntry, ServerId, Time};
 use rand::Rng;
 
+use crate::checks::entries::replicas;
 use crate::checks::{Checked, MoveEvent};
 use crate::folder::{Backup, Folder};
-use crate::founding::HOSTS;
 use crate::network::{Process, ToRouter, ToServer};
 use crate::reading_threads::ReadingThreads;
+use crate::scenario::{Scenario, pick};
 use crate::world::{Clock, Event, MILLISECOND, Micros, SECOND, World};
 
 pub(crate) struct Server {
+    pub entry: ServerEntry,
     /// None while the process is down.
     pub node: Option<Node>,
     pub reading_threads: Option<ReadingThreads>,
     pub folder: Rc<RefCell<Folder>>,
     pub backup: Backup,
+    /// Whether a plot needs the backup as it is.
+    pub keeps_backup: bool,
+    /// Whether a plot keeps it from starting.
+    pub is_kept_down: bool,
     pub clock: Clock,
     pub paused_until: Micros,
     pub disk_stalled_until: Micros,
     pub is_stopping: bool,
     pub runs_next_build: bool,
+    /// The newest version that it supports, until it is upgraded to the present build.
+    pub older_build: Option<FormatVersion>,
+    /// What the trace last said of its replicas.
+    traced: String,
     wake_at: Option<Micros>,
     is_syncing: bool,
 }
 
 impl Server {
-    pub fn new(clock: Clock) -> Self {
+    pub fn new(machine: usize, scenario: &Scenario, clock: Clock) -> Self {
         Self {
+            entry: entry(machine),
             node: None,
             reading_threads: None,
             folder: Rc::default(),
             backup: Backup::default(),
+            keeps_backup: false,
+            is_kept_down: machine >= scenario.servers(),
             clock,
             paused_until: 0,
             disk_stalled_until: 0,
             is_stopping: false,
             runs_next_build: false,
+            older_build: scenario.older_build,
+            traced: String::new(),
             wake_at: None,
             is_syncing: false,
         }
     }
 }
 
-fn entry(server: usize) -> ServerEntry {
+pub(crate) fn entry(server: usize) -> ServerEntry {
     let (address, peer_address) = (format!("server{server}:1"), format!("server{server}:2"));
     ServerEntry { id: ServerId(server as u32), address, peer_address, domain: String::new() }
 }
 
 impl World {
     pub fn start_server(&mut self, server: usize) -> Checked {
-        if self.servers[server].node.is_some() || self.dead_server() == Some(server) {
+        let host = &self.servers[server];
+        if host.node.is_some() || host.is_kept_down || self.dead_server() == Some(server) {
             return Ok(());
         }
         // Spares wait for the founding, so that they don't become founders.
@@ -79,22 +95,33 @@ impl World {
         // three.
         let founders =
             if self.checks.identity.init_has_succeeded() { 3 } else { self.scenario.founders };
-        let hosts = HOSTS.map(host);
+        let hosts = self.scenario.hosts.map(host);
         let config = Config {
             settings: self.scenario.settings.clone(),
             log_bytes_max: self.scenario.log_bytes_max,
             timing: self.scenario.timing,
             revocation_interval: self.scenario.revocation_interval(),
             replace_after: self.scenario.replaces.then_some(Duration::from_secs(3)),
-            ..Config::new(entry(server), hosts, founders, self.random.random())
+            ..Config::new(self.servers[server].entry.clone(), hosts, founders, self.random.random())
         };
+        let clock = self.clock_at_start(server);
         let host = &mut self.servers[server];
-        (host.clock, host.is_stopping) = (Clock::new(&mut self.random), false);
+        (host.clock, host.is_stopping) = (clock, false);
         let storage =
             Box::new(SharedFolder { folder: host.folder.clone(), new_disk: MemoryDisk::new });
         host.reading_threads = self.has_reading_threads.then(ReadingThreads::default);
         host.node = Some(Node::new(config, storage, host.clock.read(self.now)));
         self.step_server(server, |_, _| {})
+    }
+
+    /// In the wide mode a clock goes on, or begins again at a reboot. Otherwise it reads anything.
+    fn clock_at_start(&mut self, server: usize) -> Clock {
+        if self.wide.is_none() {
+            return Clock::new(&mut self.random);
+        }
+        let clock = self.servers[server].clock;
+        let rebooted = clock.rebooted(self.now, self.random.random_range(0..3 * SECOND));
+        pick(&mut self.random, &[clock, rebooted])
     }
 
     /// Ends a server's process. Of its unsynced writes, some first few reach the disk.
@@ -129,18 +156,19 @@ impl World {
 
     fn note_disks(&mut self, server: usize) {
         if !self.is_foreign(server) {
-            self.checks.durability.note_disks(server, &self.servers[server].folder.borrow());
+            let id = self.id_of(server);
+            self.checks.durability.note_disks(id, &self.servers[server].folder.borrow());
         }
     }
 
     /// Gives a running server an input, lets it work, and checks what it did.
     pub fn step_server(&mut self, server: usize, input: impl FnOnce(&mut Node, Time)) -> Checked {
         let host = &mut self.servers[server];
+        host.act_as_its_build();
         let (Some(node), now) = (&mut host.node, host.clock.read(self.now)) else { return Ok(()) };
         if let Some(commands) = &self.commands {
             node.set_wall_clock(commands.wall_clocks.of(server, self.now, now));
         }
-        rehearsal::switch(host.runs_next_build);
         let affiliation_before = node.affiliation();
         input(node, now);
         // A real shell takes in several inputs before it lets the node work.
@@ -159,13 +187,15 @@ impl World {
         let offered = outputs.iter().any(carries_offer).then_some(MoveEvent::Offer);
         let step_taken = self.check_server(server)?.or(offered);
         self.follow_seat_moves(server);
+        self.note_joins(server);
+        self.trace_replicas(server);
         self.note_step_for_survival(server);
         if affiliation != affiliation_before && self.crash_at_founding_step(server) {
             return Ok(());
         }
         let will_crash = step_taken.is_some() && self.should_inject(self.scenario.move_crash_odds);
         if !will_crash || self.random.random() {
-            outputs.into_iter().for_each(|output| self.carry_out(sender, output));
+            outputs.into_iter().for_each(|output| self.carry_out(server, sender, output));
         }
         match step_taken.filter(|_| will_crash) {
             Some(step) => self.crash_at_move_step(server, step),
@@ -175,9 +205,37 @@ impl World {
         Ok(())
     }
 
-    fn carry_out(&mut self, sender: Sender, output: Output) {
+    /// Traces a server's replicas whenever their seats, terms or exclusions change.
+    fn trace_replicas(&mut self, server: usize) {
+        let Some(node) = self.servers[server].node.as_ref().filter(|_| self.trace) else { return };
+        let mut state =
+            format!("map {:?}", node.map().map(|map| (map.version, map.format_version.0)));
+        let mut logs = Vec::new();
+        for (group, it) in replicas(node) {
+            let (generation, holders) = (it.seats().generation, it.seats().servers.map(|id| id.0));
+            let role = if it.leads() {
+                "leads"
+            } else if it.joined() {
+                "joined"
+            } else {
+                "out"
+            };
+            let (term, exclusions) = (it.term(), Vec::from_iter(it.exclusions()));
+            state +=
+                &format!("; {group:?} {generation}:{holders:?} {role}, term {term} {exclusions:?}");
+            logs.push((it.last().term, it.last().index));
+        }
+        if state != self.servers[server].traced {
+            self.note(format_args!("server {server} has {state}; logs end at {logs:?}"));
+            self.servers[server].traced = state;
+        }
+    }
+
+    fn carry_out(&mut self, server: usize, sender: Sender, output: Output) {
         let (connection, what) = match output {
-            Output::Peer(to, message) => return self.send_to_peer(sender, to.0 as usize, message),
+            Output::Peer(to, message) => {
+                return self.send_to_peer(server, sender, to.0 as usize, message);
+            }
             Output::Reply(connection, reply) => {
                 (connection, ToRouter::Reply(self.add_copy_advice(reply)))
             }

@@ -3,16 +3,28 @@
 //!
 //! The next build is [`rehearsal`]'s. A server goes back to the present one whenever its folder
 //! allows, even if the cluster has moved on. That counts as being down, until the recovery phase.
+//!
+//! A wide run may begin on an earlier release instead. That is the present code, saying that it
+//! supports no later version: it shows what waits for the upgrade, but not what old programs do.
 
 use huddle_wire::probe;
 use huddle_wire::version::{WIRE_VERSION, rehearsal};
 use rand::Rng;
 
 use crate::checks::{Checked, Promise, ensure};
+use crate::servers::Server;
 use crate::world::{MILLISECOND, World};
 
 /// High, so that all servers are often upgraded while faults go on.
 const NEXT_BUILD_ODDS: f64 = 0.85;
+
+impl Server {
+    /// Makes this thread support the versions that the server's build does.
+    pub fn act_as_its_build(&self) {
+        rehearsal::switch(self.runs_next_build);
+        rehearsal::support_at_most(self.older_build);
+    }
+}
 
 impl World {
     /// Picks the build for a server that is about to start.
@@ -25,14 +37,20 @@ impl World {
         if was_next && !host.runs_next_build {
             probe::hit("sim: a server went back to the older build");
         }
-        rehearsal::switch(host.runs_next_build);
+        if !self.is_fault_phase {
+            host.older_build = None;
+        }
+        host.act_as_its_build();
     }
 
-    /// Restarts one server that is still on the present build.
+    /// Restarts one server that isn't on the run's last build.
     pub fn upgrade_one(&mut self) -> bool {
-        let is_due =
-            |&at: &usize| self.servers[at].node.is_some() && !self.servers[at].runs_next_build;
-        let due = (0..self.servers.len()).find(is_due).filter(|_| self.scenario.upgrades);
+        let is_due = |host: &Server| {
+            let is_behind =
+                host.older_build.is_some() || (self.scenario.upgrades && !host.runs_next_build);
+            host.node.is_some() && is_behind
+        };
+        let due = self.servers.iter().position(is_due);
         due.inspect(|&server| self.crash_server(server, 100 * MILLISECOND)).is_some()
     }
 

@@ -25,6 +25,7 @@ use crate::scenario::Scenario;
 use crate::servers::Server;
 use crate::stale_exclusion::StaleExclusion;
 use crate::surge::{SEEDS_PER_SURGE, Surge};
+use crate::wide::Wide;
 use crate::{Options, Tally, Workload};
 
 /// True time, which no process can read.
@@ -40,7 +41,9 @@ const STEPS_MAX: u64 = 5_000_000;
 /// A process's clock. It runs at a steady rate, within the stated bound of every other.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Clock {
+    /// What it read at the true time `since`.
     origin: Micros,
+    since: Micros,
     parts_per_million: u64,
 }
 
@@ -49,17 +52,23 @@ impl Clock {
         let spread = u64::from(CLOCK_DRIFT_PERCENT_MAX) * 10_000 * 49 / 100;
         let offset = [0, spread, 2 * spread][random.random_range(0..3)];
         let origin = random.random_range(0..1000 * SECOND);
-        Self { origin, parts_per_million: 1_000_000 - spread + offset }
+        Self { origin, since: 0, parts_per_million: 1_000_000 - spread + offset }
+    }
+
+    /// The same machine's clock after a reboot, which began it again from zero `uptime` ago.
+    pub fn rebooted(self, now: Micros, uptime: Micros) -> Self {
+        Self { origin: uptime, since: now, ..self }
     }
 
     pub fn read(self, now: Micros) -> Time {
-        Time { micros: self.origin + now * self.parts_per_million / 1_000_000 }
+        Time { micros: self.origin + (now - self.since) * self.parts_per_million / 1_000_000 }
     }
 
     /// When the clock will have reached `time`, if that is within a day.
     pub fn when(self, time: Time) -> Option<Micros> {
         let ahead = time.micros.saturating_sub(self.origin);
-        (ahead < 86_400 * SECOND).then(|| (ahead * 1_000_000).div_ceil(self.parts_per_million))
+        (ahead < 86_400 * SECOND)
+            .then(|| self.since + (ahead * 1_000_000).div_ceil(self.parts_per_million))
     }
 }
 
@@ -113,12 +122,13 @@ pub(crate) struct World {
     pub seems_busy: bool,
     pub has_reading_threads: bool,
     pub death: Option<Death>,
+    pub wide: Option<Wide>,
     pub is_injecting_founding_faults: bool,
     pub foreign_folders: Rc<crate::foreign::Folders>,
     pub foreign_server: Option<ForeignServer>,
     queue: BTreeMap<(Micros, u64), Event>,
     events_scheduled: u64,
-    trace: bool,
+    pub trace: bool,
 }
 
 impl World {
@@ -127,14 +137,18 @@ impl World {
         let mut random = SmallRng::seed_from_u64(seed);
         let mut scenario = Scenario::choose(&mut random);
         let death = options.death.then(|| Death::plan(&mut scenario, &mut random));
-        let servers = scenario.founders + scenario.spares;
+        let wide = options.wide.then(|| Wide::plan(&mut scenario, &mut random));
+        // A wide run has one more machine, for a stand-in.
+        let servers = scenario.servers() + usize::from(options.wide);
         let mut clients = Clients::new(seed, scenario.keys);
         let commands = (workload != Workload::Strings).then(|| {
             Commands::new(&mut random, servers, &mut clients.keys, workload == Workload::Scripts)
         });
         Self {
             now: 0,
-            servers: (0..servers).map(|_| Server::new(Clock::new(&mut random))).collect(),
+            servers: (0..servers)
+                .map(|at| Server::new(at, &scenario, Clock::new(&mut random)))
+                .collect(),
             routers: scenario
                 .routers
                 .iter()
@@ -148,9 +162,11 @@ impl World {
             is_fault_phase: true,
             surge: None,
             seems_busy: seed % 8 == 5,
-            ends_with_surge: options.surges || seed.is_multiple_of(SEEDS_PER_SURGE),
+            ends_with_surge: options.surges
+                || (seed.is_multiple_of(SEEDS_PER_SURGE) && !options.wide),
             has_reading_threads: options.reading_threads,
             death,
+            wide,
             is_injecting_founding_faults: false,
             foreign_folders: Rc::default(),
             foreign_server: None,
@@ -172,7 +188,11 @@ impl World {
             self.schedule_within(2 * SECOND, event);
         }
         self.aim_death_at_any_instant();
-        self.run_for(self.scenario.fault_phase)
+        if self.wide.is_some() {
+            self.play_plots()
+        } else {
+            self.run_for(self.scenario.fault_phase)
+        }
     }
 
     pub fn run(&mut self) -> Checked {

@@ -230,6 +230,7 @@ fn every_planted_bug_is_caught() {
             reading_threads,
             mirrors: matches!(bug, Bug::MirrorKeepsRevoked | Bug::MirrorBeyondCapacity),
             death: bug == Bug::ForgetAnswers,
+            wide: false,
             surges: bug == Bug::AdmitEverything,
             bug: Some(bug),
             stop_at_first: true,

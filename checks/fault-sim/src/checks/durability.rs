@@ -24,6 +24,14 @@ impl Durability {
         }
     }
 
+    /// A second machine with the first's id must catch up with all that the first has applied.
+    pub fn hand_over(&mut self, first: usize, second: usize) {
+        self.applied.retain(|&(_, server), _| server != second);
+        let own = self.applied.iter().filter(|((_, server), _)| *server == first);
+        self.applied
+            .extend(Vec::from_iter(own.map(|(&(group, _), &index)| ((group, second), index))));
+    }
+
     pub(super) fn check_applied(&mut self, server: usize, group: Group, index: u64) -> Checked {
         let highest = self.applied.entry((group, server)).or_default();
         *highest = index.max(*highest);

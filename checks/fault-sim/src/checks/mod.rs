@@ -5,6 +5,7 @@
 
 mod drains;
 mod durability;
+pub(crate) mod entries;
 mod fanout;
 mod identity;
 mod limits;
@@ -123,6 +124,9 @@ impl World {
             return Ok(None);
         }
         checks.identity.check_server(node)?;
+        if let Some(wide) = &mut self.wide {
+            wide.entries.check(server, node, host.clock.read(self.now))?;
+        }
         if let Some(map) = node.map() {
             checks.limits.note_map(self.now, map)?;
         }

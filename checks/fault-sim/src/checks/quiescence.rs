@@ -23,7 +23,7 @@ impl World {
         if !self.checks.identity.init_has_succeeded() || self.foreign_server.is_some() {
             return Some("init hasn't succeeded, or a server has a foreign folder".into());
         }
-        self.servers.iter().enumerate().find_map(|(server, host)| {
+        self.servers.iter().take(self.scenario.servers()).enumerate().find_map(|(server, host)| {
             let now = host.clock.read(self.now);
             let Some(node) = host.node.as_ref().filter(|_| !host.is_stopping) else {
                 return Some(format!("server {server} is down, or still stopping"));

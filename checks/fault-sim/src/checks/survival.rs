@@ -57,13 +57,7 @@ impl World {
     /// Notes a message that is about to reach a server.
     pub fn note_message_for_survival(&mut self, from: usize, to: usize, message: &PeerMessage) {
         let Some(death) = &mut self.death else { return };
-        let (group, message) = match message {
-            PeerMessage::CoordinatorReplica(message) => (Group::Coordinator, message),
-            PeerMessage::Cell { cell, message: CellMessage::Replica(message) } => {
-                (Group::Cell(*cell), message)
-            }
-            _ => return,
-        };
+        let Some((group, message)) = replica_message(message) else { return };
         let asker = self.servers[to].node.as_ref().and_then(|node| replica_of(node, group));
         if let ReplicaMessage::Welcome { incarnation, status, seats, .. } = *message
             && asker.is_some_and(|it| (it.incarnation(), it.seats()) == (incarnation, seats))
@@ -208,7 +202,7 @@ impl World {
         is_needed && (bad.len() >= 2 || bad.iter().any(heard_dead_is_empty))
     }
 
-    fn replica(&self, server: usize, group: Group) -> Option<&Replica> {
+    pub fn replica(&self, server: usize, group: Group) -> Option<&Replica> {
         replica_of(self.servers[server].node.as_ref().filter(|_| !self.is_foreign(server))?, group)
     }
 }
@@ -246,7 +240,18 @@ impl Survival {
     }
 }
 
-fn groups(map: &Map) -> impl Iterator<Item = (Group, Seats)> {
+/// What one replica says to another, and in which group.
+pub(crate) fn replica_message(message: &PeerMessage) -> Option<(Group, &ReplicaMessage)> {
+    match message {
+        PeerMessage::CoordinatorReplica(message) => Some((Group::Coordinator, message)),
+        PeerMessage::Cell { cell, message: CellMessage::Replica(message) } => {
+            Some((Group::Cell(*cell), message))
+        }
+        _ => None,
+    }
+}
+
+pub(crate) fn groups(map: &Map) -> impl Iterator<Item = (Group, Seats)> {
     let cells = map.live_cells().map(|(cell, entry)| (Group::Cell(cell), entry.seats));
     cells.chain([(Group::Coordinator, map.coordinator)])
 }

@@ -55,8 +55,7 @@ pub struct Supported {
 impl Supported {
     /// What this build supports.
     pub fn by_this_build() -> Self {
-        let newest = if rehearsal::is_on() { rehearsal::NEXT_VERSION } else { WIRE_VERSION };
-        Self { oldest: OLDEST_VERSION, newest }
+        Self { oldest: OLDEST_VERSION, newest: rehearsal::newest_version() }
     }
 
     /// Whether `version` is in the range.

@@ -20,11 +20,23 @@ pub const NEXT_VERSION: FormatVersion = FormatVersion(WIRE_VERSION.0 + 1);
 
 thread_local! {
     static IS_ON: Cell<bool> = Cell::new(std::env::var_os("HUDDLE_REHEARSE_UPGRADE").is_some());
+    static NEWEST: Cell<Option<FormatVersion>> = const { Cell::new(None) };
 }
 
 /// Makes this thread act as the next release, or as the present one.
 pub fn switch(is_on: bool) {
     IS_ON.set(is_on);
+}
+
+/// Makes this thread say that it supports no later version, as an earlier release does.
+pub fn support_at_most(version: Option<FormatVersion>) {
+    NEWEST.set(version);
+}
+
+/// The newest version that this thread supports.
+pub(super) fn newest_version() -> FormatVersion {
+    let older = if cfg!(debug_assertions) { NEWEST.get() } else { None };
+    older.unwrap_or(if is_on() { NEXT_VERSION } else { WIRE_VERSION })
 }
 
 pub(crate) fn is_on() -> bool {

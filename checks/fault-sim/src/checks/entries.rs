@@ -1,0 +1,73 @@
+//! Promises 1, 2 and 6, entry by entry: a command that a leader has applied is never replaced, and
+//! whoever may read holds it.
+//!
+//! So a loss shows at once, even if no client happens to ask for the key. A leader's empty first
+//! entry may be replaced: see `journal/seats.md`.
+
+use std::collections::BTreeMap;
+
+use huddle_node::Node;
+use huddle_replica::Replica;
+use huddle_store::LogEntry;
+use huddle_wire::{Group, Time};
+
+use super::{Checked, Promise, ensure};
+
+#[derive(Default)]
+pub(crate) struct Entries {
+    /// Each group's applied commands, by index.
+    applied: BTreeMap<Group, BTreeMap<u64, LogEntry>>,
+    /// Each leader's term, and what it had yet to apply when it last worked.
+    pending: BTreeMap<(usize, Group), (u64, Vec<LogEntry>)>,
+}
+
+impl Entries {
+    /// How many commands the group has applied.
+    pub fn count(&self, group: Group) -> usize {
+        self.applied.get(&group).map_or(0, BTreeMap::len)
+    }
+
+    /// The index of the last of them.
+    pub fn last_index(&self, group: Group) -> u64 {
+        self.applied.get(&group).and_then(|it| it.last_key_value()).map_or(0, |(&index, _)| index)
+    }
+
+    /// Checks a server that has just worked.
+    pub(super) fn check(&mut self, server: usize, node: &Node, now: Time) -> Checked {
+        for (group, replica) in replicas(node) {
+            let before = self.pending.remove(&(server, group));
+            if replica.leader() == Some(node.as_sender().server) {
+                let entries =
+                    before.filter(|it| it.0 == replica.term()).into_iter().flat_map(|it| it.1);
+                for entry in entries.take_while(|it| it.index <= replica.applied()) {
+                    self.note_applied(server, group, entry)?;
+                }
+                let unapplied = replica.unapplied(0).cloned().collect();
+                self.pending.insert((server, group), (replica.term(), unapplied));
+            }
+            let (held, needed) = (replica.last_index(), self.last_index(group));
+            ensure(held >= needed || !replica.may_read(now), Promise::Latest, || {
+                format!("server {server} may read {group:?} with {held} entries, of {needed}")
+            })?;
+        }
+        Ok(())
+    }
+
+    fn note_applied(&mut self, server: usize, group: Group, entry: LogEntry) -> Checked {
+        let (applied, index) = (self.applied.entry(group).or_default(), entry.index);
+        let is_same = |it: &LogEntry| it.term == entry.term && it.command == entry.command;
+        ensure(applied.get(&index).is_none_or(is_same), Promise::Durable, || {
+            format!("server {server} applied another entry {index} of {group:?}")
+        })?;
+        if !entry.command.is_empty() {
+            applied.insert(index, entry);
+        }
+        Ok(())
+    }
+}
+
+/// The replicas in which a server has a seat.
+pub(crate) fn replicas(node: &Node) -> impl Iterator<Item = (Group, &Replica)> {
+    let cell = node.cell().map(|cell| (Group::Cell(cell.id()), cell.replica()));
+    cell.into_iter().chain(node.coordinator().map(|it| (Group::Coordinator, it.replica())))
+}

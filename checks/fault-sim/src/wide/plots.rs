@@ -1,0 +1,231 @@
+//! The plots: stories in which a group once lost a write, and random ones.
+//!
+//! A story is seldom played as it is written. Acts are left out, added, swapped and recast, since
+//! the next bug is likely to lie a step or two from the last.
+
+use huddle_wire::replica::ExclusionStage::{self, Excluded, Excluding, Readmitting};
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use self::Act::*;
+use super::filters::Kind::{self, Any, Grants, Hellos, Maps, News, Pongs, Welcomes};
+use crate::scenario::pick;
+
+/// A set of roles.
+pub(super) type Roles = u8;
+/// The group's holders when the plot begins. `A` leads more often than the others.
+pub(super) const A: Roles = 1;
+pub(super) const B: Roles = 2;
+pub(super) const C: Roles = 4;
+/// The latest successor.
+pub(super) const N: Roles = 8;
+/// A second machine with a holder's id.
+pub(super) const STAND_IN: Roles = 16;
+/// Every server without another role.
+pub(super) const REST: Roles = 32;
+pub(super) const ALL: Roles = 63;
+
+/// One step of a plot. One that the promises don't cover, such as a second bad disk, does nothing.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Act {
+    /// They stay down until they are started.
+    Kill(Roles),
+    Start(Roles),
+    /// For 5 s.
+    Pause(Roles),
+    BackUp(Roles),
+    Restore(Roles),
+    Empty(Roles),
+    /// Empties two holders' folders. The group must wait until the plot's end brings them back.
+    EmptyBoth(Roles),
+    /// Nothing passes between the first servers and the second.
+    Cut(Roles, Roles),
+    /// Some messages from the first to the second are lost.
+    Lose(Roles, Roles, Kind),
+    /// Or they are held until `Release`.
+    Hold(Roles, Roles, Kind),
+    /// Or they arrive, and once more at `Release`.
+    Record(Roles, Roles, Kind),
+    /// Ends every `Cut`, `Lose`, `Hold` and `Record`.
+    Heal,
+    Release,
+    /// Orders that, until the seat has moved in the coordinator's map.
+    Replace(Roles),
+    /// Drains the group, or the cell of the coordinator's `A`.
+    Drain,
+    /// Restarts them on the present build.
+    Upgrade(Roles),
+    /// Starts a second machine with this server's id, on an empty folder or on its backup.
+    StartStandIn(Roles),
+    RestartRouters,
+    /// Waits until the group has saved a few more commands. Every wait has a limit.
+    Write,
+    /// Milliseconds.
+    Wait(u64),
+    AwaitStage(ExclusionStage),
+    AwaitJoin(Roles),
+    /// Until they have the latest map.
+    AwaitNews(Roles),
+    AwaitWaking(Roles),
+    /// Until all three holders have caught up.
+    AwaitWhole,
+}
+
+/// Each with the probe that counts it. A number is that of a bug in `journal/bugs`.
+#[rustfmt::skip]
+const STORIES: [(&str, &[Act]); 14] = [
+    // 1.
+    ("plot: an old disk beside a successor", &[
+        BackUp(A), Lose(ALL, ALL, Maps), Replace(B), Cut(C, ALL), Write, Kill(A), Restore(A), Heal,
+        AwaitNews(N | C), Start(A), Wait(3000),
+    ]),
+    ("plot: an old disk beside a dead server's successor", &[
+        BackUp(A), Lose(ALL, ALL, News), Replace(B), Cut(C, ALL), Write, Kill(A | B), Restore(A),
+        Heal, Start(A), Wait(3000), Start(B), Wait(1000),
+    ]),
+    // 2.
+    ("plot: an old disk beside an emptied former member", &[
+        Cut(C, ALL), AwaitStage(Excluded), BackUp(A), Heal, AwaitWhole, Replace(B), AwaitWhole,
+        Write, Kill(ALL), Empty(B), Restore(A), RestartRouters, Start(A | B), Wait(9000),
+        Start(ALL), Wait(2000),
+    ]),
+    // 3.
+    ("plot: an old disk beside two former members", &[
+        BackUp(A), Kill(B), Replace(B), AwaitWhole, Replace(C), AwaitWhole, Write, Kill(ALL),
+        Empty(C), Restore(A), RestartRouters, Start(A | B | C), Wait(4000), Start(ALL), Wait(2000),
+    ]),
+    ("plot: an old disk beside a surviving former member", &[
+        BackUp(A), Lose(ALL, ALL, Maps), Replace(B), Kill(B), Heal, Cut(C, N), AwaitJoin(N),
+        Write, Kill(ALL), Restore(A), Heal, Start(A | B | C), Wait(3000), Start(ALL), Wait(2000),
+    ]),
+    // 4.
+    ("plot: a paused server wakes beside its stand-in", &[
+        Pause(B), StartStandIn(B), AwaitJoin(STAND_IN), Cut(A | STAND_IN, B | C), AwaitWaking(B),
+        Write, Wait(4000), Heal, Wait(2000),
+    ]),
+    ("plot: a server is heard again after its stand-in", &[
+        Cut(B, ALL), StartStandIn(B), AwaitJoin(STAND_IN), Cut(C, ALL), Write, Kill(STAND_IN | C),
+        Heal, Cut(B, ALL), Start(C), AwaitJoin(C), Heal, Cut(A, ALL), Wait(4500), Heal, Wait(1000),
+    ]),
+    // 6.
+    ("plot: a former holder hears nothing, beside an exclusion", &[
+        Lose(ALL, ALL, Maps), Replace(B), Kill(C), AwaitStage(Excluded), Heal, Cut(B, ALL),
+        AwaitJoin(N), Write, Kill(A), Empty(A), Heal, Cut(A | B, N | REST), Start(A), Wait(4000),
+    ]),
+    // 7.
+    ("plot: a successor is wiped after it joined with one answer", &[
+        Lose(ALL, ALL, Maps), Replace(B), Cut(C, ALL), AwaitStage(Excluded), Heal, Cut(C, ALL),
+        Lose(ALL & !A, B, Any), AwaitJoin(N), Heal, Lose(ALL & !A, B, Any), Lose(N, C, Any),
+        Wait(1000), Heal, Lose(ALL & !A, B, Any), AwaitWhole, Cut(C, ALL), Write, Kill(A),
+        Empty(N), Heal, Wait(4000),
+    ]),
+    // 8.
+    ("plot: a grant outlives a reboot", &[
+        Hold(B, A, Pongs), Wait(150), Kill(B), Heal, Lose(B, A, Hellos), Start(B), Wait(400),
+        Hold(A, B, Grants), Release, Wait(150), Heal, AwaitWhole, Release, Wait(30), Cut(B, ALL),
+        Write, Wait(500),
+    ]),
+    ("plot: an earlier life's messages come again", &[
+        BackUp(B), Record(B, ALL, Any), Record(ALL, B, Any), Kill(B), Start(B), AwaitWhole, Heal,
+        Cut(C, ALL), Write, Kill(B), Restore(B), Heal, Cut(A, ALL), Start(B), Wait(200), Release,
+        Wait(2000),
+    ]),
+    // 10.
+    ("plot: two empty disks after a replacement", &[
+        Lose(REST, B, Any), Replace(B), AwaitWhole, Cut(C, ALL), Write, EmptyBoth(A | N), Heal,
+        Lose(REST, B, Any), Wait(4000),
+    ]),
+    // 60.
+    ("plot: a seat moves while an exclusion is half done", &[
+        BackUp(A), Lose(ALL, ALL, Maps), Replace(B), Kill(C), AwaitStage(Excluding), Heal,
+        AwaitJoin(N), Start(C), AwaitStage(Readmitting), Restore(A), Wait(2000),
+    ]),
+    ("plot: an old disk during a drain", &[
+        BackUp(A), Drain, Wait(1500), Cut(C, ALL), Write, Restore(A), Heal, Wait(3000),
+    ]),
+];
+
+/// A plot's name, and its acts.
+pub(super) fn choose(random: &mut SmallRng) -> (&'static str, Vec<Act>) {
+    if random.random_bool(0.15) {
+        let acts = (0..random.random_range(8..24)).map(|_| any_act(random));
+        return ("plot: random acts", [BackUp(ALL)].into_iter().chain(acts).collect());
+    }
+    let (name, story) = pick(random, &STORIES);
+    let odds = pick(random, &[0.0, 0.03, 0.08, 0.2]);
+    let mut acts = Vec::new();
+    for &act in story {
+        if random.random_bool(odds) {
+            acts.push(any_act(random));
+        }
+        if random.random_bool(odds) {
+            acts.push(any_wait(random));
+        }
+        acts.push(if random.random_bool(2.0 * odds) { varied(act, random) } else { act });
+        let count = acts.len();
+        if count >= 2 && random.random_bool(odds / 2.0) {
+            acts.swap(count - 2, count - 1);
+        }
+        acts.pop_if(|_| random.random_bool(odds / 2.0));
+    }
+    // A backup may then be from before the upgrade, and the rest of the story after it.
+    acts.insert(random.random_range(0..=acts.len()), Upgrade(pick(random, &[0, ALL & !REST, ALL])));
+    (name, acts)
+}
+
+/// Nearly the same act.
+fn varied(act: Act, random: &mut SmallRng) -> Act {
+    let one = any_player(random);
+    match act {
+        Restore(roles) => pick(random, &[Empty(roles), Restore(one)]),
+        Empty(roles) => pick(random, &[Restore(roles), Empty(one)]),
+        Kill(roles) => pick(random, &[Kill(roles ^ one), Cut(roles, ALL), Pause(roles)]),
+        Start(roles) => Start(roles ^ one),
+        Cut(from, to) => {
+            pick(random, &[Lose(from, to, Any), Lose(to, from, Any), Cut(from, to ^ one)])
+        }
+        Lose(from, to, kind) => pick(random, &[Hold(from, to, kind), Lose(from, to ^ one, kind)]),
+        AwaitStage(_) => AwaitStage(pick(random, &[Excluding, Excluded, Readmitting])),
+        AwaitWhole | AwaitJoin(_) | AwaitNews(_) | Wait(_) => any_wait(random),
+        other => other,
+    }
+}
+
+fn any_player(random: &mut SmallRng) -> Roles {
+    pick(random, &[A, A, B, B, C, C, N, N, STAND_IN])
+}
+
+fn any_wait(random: &mut SmallRng) -> Act {
+    let millis = pick(random, &[5, 50, 700, 2000]);
+    let (stage, one) = (pick(random, &[Excluding, Excluded, Readmitting]), any_player(random));
+    let wait = Wait(random.random_range(0..=millis));
+    pick(
+        random,
+        &[
+            wait,
+            wait,
+            wait,
+            Write,
+            Write,
+            AwaitStage(stage),
+            AwaitJoin(one),
+            AwaitNews(one),
+            AwaitWhole,
+        ],
+    )
+}
+
+fn any_act(random: &mut SmallRng) -> Act {
+    let (one, other, some) = (any_player(random), any_player(random), random.random_range(1..=ALL));
+    let kind = pick(random, &[Any, Any, Maps, News, Hellos, Welcomes]);
+    let wait = any_wait(random);
+    #[rustfmt::skip]
+    let acts = [
+        wait, wait, wait, wait, wait, wait, Kill(one), Kill(some), Start(one), Start(some), Start(ALL),
+        Pause(one), BackUp(some), Restore(one), Restore(one), Empty(one), Empty(one), Cut(one, ALL),
+        Cut(one, other), Cut(some, ALL & !some), Lose(some, one, kind), Lose(one, some, kind),
+        Hold(some, one, kind), Record(ALL, ALL, kind), Heal, Heal, Heal, Release, Replace(one),
+        Replace(one), Replace(other), Drain, StartStandIn(one), RestartRouters,
+    ];
+    pick(random, &acts)
+}
