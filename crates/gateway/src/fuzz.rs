@@ -64,9 +64,11 @@ fn fuzz_connections() {
         let runtime = builder.enable_time().start_paused(true).build().unwrap();
         mutants(random, &examples(), |stream| {
             let mut output = Vec::new();
+            let _clock = runtime.enter();
             runtime.block_on(connection::serve(
                 tokio::io::join(stream, &mut output),
                 Record::without_socket(),
+                connection::Login::from_now(),
                 &worker,
             ));
             assert_eq!(worker.gateway.memory.held_bytes(), 0);

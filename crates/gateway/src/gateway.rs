@@ -62,10 +62,12 @@ pub struct Running<'a>(&'a AtomicUsize);
 
 impl Gateway {
     pub fn new(args: Args, passwords: Passwords) -> Self {
+        // Half of what strangers may take is then for TLS.
+        let halves = if args.tls_certificate.is_some() { 2 } else { 1 };
         Self {
             passwords,
             memory: Memory::new(args.buffer_bytes),
-            strangers_memory: Memory::new(args.buffer_bytes / STRANGERS_MEMORY_DIVISOR),
+            strangers_memory: Memory::new(args.buffer_bytes / STRANGERS_MEMORY_DIVISOR / halves),
             overload: Overload::default(),
             metrics: Metrics::default(),
             connections: Connections::default(),
@@ -93,6 +95,11 @@ impl Gateway {
         let options =
             Args::augment_args(Command::new("")).get_matches_from(["", "--seeds=nowhere"]);
         Self::new(Args::from_arg_matches(&options).unwrap(), Passwords::default())
+    }
+
+    /// What TLS may keep for connections that haven't logged in.
+    pub fn strangers_tls_bytes(&self) -> usize {
+        self.args.buffer_bytes / STRANGERS_MEMORY_DIVISOR
     }
 
     /// Whether every thread has reached the cluster, and the gateway isn't stopping.

@@ -3,27 +3,29 @@
 //! The first thread accepts connections and serves HTTP. The second holds the peer connections: it
 //! keeps hints and copies fresh for the whole gateway, and confirms revocations without waiting behind
 //! any query. Each of the others has a router that shares those, and keeps the clients that it is
-//! given, so a query never changes threads.
+//! given, so a query never changes threads. With TLS, each port has one more, for its handshakes.
 
+use std::io::{ErrorKind, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use huddle_client::{Client, Options};
-use huddle_net::Security;
-use socket2::{SockRef, TcpKeepalive};
-use tokio::net::{TcpListener, TcpStream};
+use huddle_net::{Call, Listener, Security, StrangerLimits, Stream};
+use socket2::{SockAddr, SockRef, TcpKeepalive};
+use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use crate::connection::{LOGIN_TIMEOUT, Login};
 use crate::gateway::{Gateway, Worker};
 use crate::observe::Record;
 use crate::session::Passwords;
 use crate::{Args, connection, observe};
 
-/// How long to wait before asking the seeds again, or accepting after a failure. Guessed.
+/// How long to wait before asking the seeds again. Guessed.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// The first attempt to reach the cluster is short, so that a mistake is reported at once. Guessed.
 const FIRST_CONNECT_TIMEOUT: Duration = Duration::from_millis(400);
@@ -68,9 +70,18 @@ async fn serve(
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let Args { listen, http, .. } = &gateway.args;
-    let listener = huddle_net::listen(listen)?;
+    // A quarter of the files, at least, are kept for the routers, so that a flood can't cut them off.
+    let files_max = usize::try_from(huddle_net::raise_open_file_limit()).unwrap_or(usize::MAX);
+    let clients_max = gateway.args.max_clients.min(files_max / 2);
+    let limits = StrangerLimits {
+        count_max: files_max / 4,
+        bytes_max: gateway.strangers_tls_bytes(),
+        timeout: LOGIN_TIMEOUT,
+    };
+    let listener = Listener::new(huddle_net::listen(listen)?, tls.clone(), limits)?;
     if let Some(address) = http {
-        tokio::spawn(observe::serve(huddle_net::listen(address)?, tls.clone(), gateway.clone()));
+        let listener = huddle_net::http::listen(address, tls.clone())?;
+        tokio::spawn(observe::serve(listener, gateway.clone()));
     }
     let background = start_thread("gateway-peers".into()).context("can't start a thread")?;
     background.spawn(connect(gateway.clone(), options));
@@ -81,7 +92,7 @@ async fn serve(
     tracing::info!(listen, http, threads = threads.len(), tls = tls.is_some(), "listening");
 
     tokio::select! {
-        () = accept(listener, &threads, tls, &gateway) => {}
+        () = accept(listener, &threads, clients_max, &gateway) => {}
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}
     }
@@ -143,53 +154,48 @@ async fn connect(gateway: Arc<Gateway>, mut options: Options) {
     assert!(gateway.first_client.set(client).is_ok(), "a gateway connects once");
 }
 
-async fn accept(
-    listener: TcpListener,
-    threads: &[Thread],
-    tls: Option<TlsAcceptor>,
-    gateway: &Gateway,
-) {
-    // Half of the files are kept for the routers, so that a flood can't cut them off.
-    let files_max = usize::try_from(huddle_net::raise_open_file_limit()).unwrap_or(usize::MAX);
-    let clients_max = gateway.args.max_clients.min(files_max / 2);
+async fn accept(mut listener: Listener, threads: &[Thread], clients_max: usize, gateway: &Gateway) {
     for id in 1.. {
-        let socket = match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
-            Ok(socket) => socket,
-            Err(error) => {
-                tracing::warn!(%error, "can't accept a connection");
-                sleep(RETRY_PAUSE).await;
-                continue;
-            }
-        };
+        let call = listener.accept().await;
         if threads.iter().map(Thread::connection_count).sum::<usize>() >= clients_max {
             gateway.metrics.connections_refused.inc();
-            let _best_effort =
-                SockRef::from(&socket).send(b"-ERR max number of clients reached\r\n");
+            refuse(call.stream);
             continue;
         }
         gateway.metrics.connections_accepted.inc();
         let thread = threads.iter().min_by_key(|thread| thread.connection_count());
         let Thread { runtime, worker } = thread.expect("there is a thread");
-        runtime.spawn(serve_client(socket, id, tls.clone(), worker.clone()));
+        runtime.spawn(serve_client(call, id, worker.clone()));
     }
 }
 
-async fn serve_client(
-    socket: std::net::TcpStream,
-    id: u64,
-    tls: Option<TlsAcceptor>,
-    worker: Arc<Worker>,
-) -> std::io::Result<()> {
-    let record = Record::new(id, socket.peer_addr()?, socket.local_addr()?);
-    socket.set_nodelay(true)?;
-    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_IDLE))?;
-    let socket = TcpStream::from_std(socket)?;
-    match tls {
-        None => connection::serve(socket, record, &worker).await,
-        Some(tls) => {
-            let stream = Box::pin(timeout(connection::LOGIN_TIMEOUT, tls.accept(socket))).await??;
-            connection::serve(Box::new(stream), record, &worker).await;
+/// Says why, if that takes no waiting.
+fn refuse(mut stream: Stream) {
+    const REFUSAL: &[u8] = b"-ERR max number of clients reached\r\n";
+    let mut bytes = Vec::new();
+    match &mut stream {
+        Stream::Plain(_) => bytes.extend(REFUSAL),
+        Stream::Tls(stream) => {
+            let tls = stream.get_mut().1;
+            _ = tls.writer().write_all(REFUSAL).and_then(|()| tls.write_tls(&mut bytes));
         }
+    }
+    _ = SockRef::from(&stream).send(&bytes);
+}
+
+async fn serve_client(call: Call, id: u64, worker: Arc<Worker>) -> std::io::Result<()> {
+    let Call { stream, deadline, stranger } = call;
+    let socket = SockRef::from(&stream);
+    let ip = |address: SockAddr| address.as_socket().ok_or(ErrorKind::Unsupported);
+    let record = Record::new(id, ip(socket.peer_addr()?)?, ip(socket.local_addr()?)?);
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_IDLE))?;
+    let login = Login { deadline, stranger };
+    match stream {
+        Stream::Plain(socket) => {
+            connection::serve(TcpStream::from_std(socket)?, record, login, &worker).await;
+        }
+        Stream::Tls(stream) => connection::serve(stream, record, login, &worker).await,
     }
     Ok(())
 }

@@ -15,9 +15,10 @@ use huddle_wire::{Port, ServerId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 
-use crate::{Connection, Error, FrameReader, Security};
+use crate::sockets::tune;
+use crate::{Call, Connection, Error, FrameReader, Security, Stream};
 
 /// How long the other machine may take to answer. Short, because TCP's own retries grow further and
 /// further apart. Guessed.
@@ -25,7 +26,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(1800);
 /// How long either end then waits for TLS and the greetings. Long, because a process that is too
 /// busy to greet would only be made busier by another call. Guessed; `journal/handshakes.md`
 /// measures what a short limit cost.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 
 const MAGIC: &[u8] = b"huddle";
 /// Builds before this version give one number, not a range.
@@ -110,14 +111,19 @@ pub async fn connect(
 }
 
 /// Answers a call to `port` of the server `me`. A caller that is refused is told why.
-pub async fn accept(
-    socket: TcpStream,
-    security: &Security,
-    me: &Welcome,
-    port: Port,
-) -> Result<(Connection, Hello), Error> {
+pub async fn accept(call: Call, me: &Welcome, port: Port) -> Result<(Connection, Hello), Error> {
+    let Call { stream, deadline, stranger } = call;
+    // Under TLS it has shown a member's certificate.
+    drop(stranger);
+    tune(&stream)?;
+    let mut connection = match stream {
+        Stream::Plain(socket) => Connection::plain(TcpStream::from_std(socket)?),
+        Stream::Tls(stream) => {
+            let (reader, writer) = tokio::io::split(stream);
+            Connection::new(reader, writer)
+        }
+    };
     let handshake = async {
-        let mut connection = security.accept(socket).await?;
         let verdict = match receive_greeting(&mut connection.reader).await {
             Ok(hello) => admit(&hello, me, port).map(|()| hello),
             Err(Error::Refused(reason)) => Err(reason),
@@ -126,7 +132,7 @@ pub async fn accept(
         connection.writer.send(&Greeting(verdict.clone().map(|_| me.clone()))).await?;
         Ok((connection, verdict.map_err(Error::Refused)?))
     };
-    timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| Error::TimedOut)?
+    timeout_at(deadline, handshake).await.map_err(|_| Error::TimedOut)?
 }
 
 pub(crate) fn admit(hello: &Hello, me: &Welcome, port: Port) -> Result<(), String> {

@@ -20,11 +20,11 @@ use hyper_util::rt::TokioIo;
 use prometheus_client::encoding::prometheus_text;
 use prometheus_client::registry::Registry;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpListener;
+use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
 use tokio_rustls::TlsAcceptor;
 
-use crate::Password;
+use crate::{Call, Listener, Password, StrangerLimits, Stream};
 
 /// The most connections that one server keeps open. Guessed.
 pub const CONNECTIONS_MAX: usize = 128;
@@ -32,8 +32,9 @@ pub const CONNECTIONS_MAX: usize = 128;
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most bytes of a request's headers. Guessed.
 const HEAD_BYTES_MAX: usize = 16 << 10;
-/// How long to wait when the process has no file to spare for a connection. Guessed.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+/// What unfinished TLS handshakes may take. Guessed.
+const STRANGER_LIMITS: StrangerLimits =
+    StrangerLimits { count_max: CONNECTIONS_MAX, bytes_max: 2 << 20, timeout: CONNECTION_TIMEOUT };
 /// A page may use only what this server gives it.
 const CONTENT_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 
@@ -91,29 +92,30 @@ impl Response {
     }
 }
 
-/// Answers requests for ever, over TLS if there is an acceptor.
+/// Listens on `HOST:PORT`, over TLS if there is an acceptor.
+pub fn listen(address: &str, tls: Option<TlsAcceptor>) -> std::io::Result<Listener> {
+    Listener::new(crate::listen(address)?, tls, STRANGER_LIMITS)
+}
+
+/// Answers requests for ever.
 pub async fn serve<F: Future<Output = Response> + Send + 'static>(
-    listener: TcpListener,
-    tls: Option<TlsAcceptor>,
+    mut listener: Listener,
     answer: impl Fn(Request) -> F + Clone + Send + Sync + 'static,
 ) {
     let mut open: VecDeque<JoinHandle<_>> = VecDeque::new();
     loop {
-        let Ok((socket, _)) = listener.accept().await else {
-            tokio::time::sleep(ACCEPT_PAUSE).await;
-            continue;
-        };
+        let Call { stream, deadline, .. } = listener.accept().await;
         open.retain(|task| !task.is_finished());
         if open.len() == CONNECTIONS_MAX {
             open.pop_front().inspect(JoinHandle::abort);
         }
-        let (tls, answer) = (tls.clone(), answer.clone());
-        open.push_back(tokio::spawn(tokio::time::timeout(CONNECTION_TIMEOUT, async move {
-            match tls {
-                None => serve_connection(socket, answer).await,
-                Some(tls) => {
-                    if let Ok(stream) = tls.accept(socket).await {
-                        serve_connection(stream, answer).await;
+        let answer = answer.clone();
+        open.push_back(tokio::spawn(tokio::time::timeout_at(deadline, async move {
+            match stream {
+                Stream::Tls(stream) => serve_connection(stream, answer).await,
+                Stream::Plain(socket) => {
+                    if let Ok(socket) = TcpStream::from_std(socket) {
+                        serve_connection(socket, answer).await;
                     }
                 }
             }

@@ -23,19 +23,23 @@ mod fuzz;
 mod hello;
 #[cfg(feature = "http")]
 pub mod http;
+mod listener;
 mod password;
 mod security;
 mod sockets;
+mod strangers;
 
 pub use frames::{Connection, FrameReader, FrameWriter, poll_write_pieces};
-pub use hello::{Caller, Hello, Welcome, accept, connect};
+pub use hello::{Caller, HANDSHAKE_TIMEOUT, Hello, Welcome, accept, connect};
 pub use huddle_wire::Port;
+pub use listener::{Call, Listener, Socket, Stream};
 pub use password::{Password, read_password};
 pub use security::{
     AUTHORITY_FILE, CERTIFICATE_FILE, GATEWAY_CERTIFICATE_FILE, GATEWAY_KEY_FILE, KEY_FILE,
     MEMBER_NAME, Security, public_acceptor, public_client,
 };
 pub use sockets::{is_loopback, listen, raise_open_file_limit};
+pub use strangers::{Stranger, StrangerLimits};
 
 /// Why a connection can't be made or used any more.
 #[derive(Debug, thiserror::Error)]

@@ -56,7 +56,7 @@ impl Security {
         let key_path = folder.join(KEY_FILE);
         let key = PrivateKeyDer::from_pem_file(&key_path).map_err(unusable(&key_path))?;
 
-        let provider = provider();
+        let provider = quick_provider();
         let versions = [&rustls::version::TLS13];
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
         let mut server = ServerConfig::builder_with_provider(provider.clone())
@@ -84,11 +84,10 @@ impl Security {
         Ok(Connection::new(reader, writer))
     }
 
-    pub(crate) async fn accept(&self, socket: TcpStream) -> io::Result<Connection> {
-        tune(&socket)?;
-        let Self::Mutual { acceptor, .. } = self else { return Ok(Connection::plain(socket)) };
-        let (reader, writer) = tokio::io::split(acceptor.accept(socket).await?);
-        Ok(Connection::new(reader, writer))
+    /// What a [`Listener`](crate::Listener) for members needs.
+    pub fn acceptor(&self) -> Option<TlsAcceptor> {
+        let Self::Mutual { acceptor, .. } = self else { return None };
+        Some(acceptor.clone())
     }
 }
 
@@ -101,7 +100,7 @@ impl fmt::Debug for Security {
 /// TLS for clients outside the cluster, who show no certificate of their own.
 pub fn public_acceptor(certificate: &Path, key: &Path) -> io::Result<TlsAcceptor> {
     let private_key = PrivateKeyDer::from_pem_file(key).map_err(unusable(key))?;
-    let server = ServerConfig::builder_with_provider(provider())
+    let server = ServerConfig::builder_with_provider(quick_provider())
         .with_safe_default_protocol_versions()
         .map_err(unusable(certificate))?
         .with_no_client_auth()
@@ -112,7 +111,7 @@ pub fn public_acceptor(certificate: &Path, key: &Path) -> io::Result<TlsAcceptor
 
 /// TLS for a program that calls a gateway, and trusts the authority in this file.
 pub fn public_client(authority: &Path) -> io::Result<Arc<ClientConfig>> {
-    let client = ClientConfig::builder_with_provider(provider())
+    let client = ClientConfig::builder_with_provider(provider().into())
         .with_safe_default_protocol_versions()
         .map_err(unusable(authority))?
         .with_root_certificates(roots(authority)?)
@@ -121,10 +120,17 @@ pub fn public_client(authority: &Path) -> io::Result<Arc<ClientConfig>> {
 }
 
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
-fn provider() -> Arc<CryptoProvider> {
+fn provider() -> CryptoProvider {
     let mut provider = rustls::crypto::ring::default_provider();
     // The first is the one that a caller offers. The default, P-384, takes milliseconds.
     provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
+    provider
+}
+
+/// Without P-384, which a stranger would choose. Every program that has TLS 1.3 also has P-256.
+fn quick_provider() -> Arc<CryptoProvider> {
+    let mut provider = provider();
+    provider.kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
     Arc::new(provider)
 }
 

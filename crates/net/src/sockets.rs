@@ -2,11 +2,12 @@
 
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use rustix::net::sockopt;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket};
 
 /// Room for every server of a large cluster to call at once. Derived: Linux's default limit.
 const BACKLOG: u32 = 4096;
@@ -20,8 +21,8 @@ const KEEPALIVE: Duration = Duration::from_secs(60);
 #[cfg(target_os = "linux")]
 const UNACKNOWLEDGED_MILLIS_MAX: u32 = 4_000;
 
-pub(crate) fn tune(socket: &TcpStream) -> io::Result<()> {
-    socket.set_nodelay(true)?;
+pub(crate) fn tune(socket: &impl AsFd) -> io::Result<()> {
+    sockopt::set_tcp_nodelay(socket, true)?;
     // A system that lacks these options only notices a dead peer later.
     let _ = sockopt::set_socket_keepalive(socket, true);
     let _ = sockopt::set_tcp_keepidle(socket, KEEPALIVE);

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use huddle_net::{Caller, Connection, Error, Hello, Port, Security, Welcome};
+use huddle_net::{
+    Caller, Connection, Error, HANDSHAKE_TIMEOUT, Hello, Listener, Port, Security, StrangerLimits,
+    Welcome,
+};
 use huddle_wire::control::Control;
 use huddle_wire::founding::ClusterId;
 use huddle_wire::limits::FRAME_BYTES_MAX;
@@ -23,8 +26,9 @@ async fn shake_hands(hello: Hello, cluster_id: Option<ClusterId>) -> Result<(), 
     let versions = Versions { active: Some(WIRE_VERSION), ..Versions::of_this_build() };
     let me = Welcome { cluster: "shop".into(), cluster_id, server: ServerId(4), versions };
     let answer = async {
-        let (socket, _) = listener.accept().await.unwrap();
-        huddle_net::accept(socket, &Security::Plain, &me, Port::Peer).await
+        let limits = StrangerLimits { count_max: 1, bytes_max: 0, timeout: HANDSHAKE_TIMEOUT };
+        let call = Listener::new(listener, None, limits).unwrap().accept().await;
+        huddle_net::accept(call, &me, Port::Peer).await
     };
     let (called, answered) =
         tokio::join!(huddle_net::connect(&address, &Security::Plain, &hello), answer);

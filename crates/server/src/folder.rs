@@ -11,6 +11,7 @@
 //! The map and each disk carry the cluster's id too, since a folder may be restored piece by piece.
 //!
 //! The folder is locked while a server uses it. One that is refused is left exactly as it was.
+//! Any other is made private.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
@@ -110,6 +111,7 @@ impl Folder {
             if let Some(found) = folder.read(IDENTITY_FILE)? {
                 folder.identity = check_identity(&found, &folder.identity)?;
             }
+            crate::privacy::make_private(path, is_own_name)?;
             // The folder may be new, or the previous process may have crashed before it synced its
             // identity.
             huddle_store::sync_names(path)?;
@@ -288,6 +290,13 @@ fn disk_name(group: Group) -> String {
         Group::Coordinator => "coordinator".to_owned(),
         Group::Cell(cell) => format!("cell-{cell}"),
     }
+}
+
+/// Whether a server may have made this entry of its folder, or a draft or an earlier form of it.
+fn is_own_name(name: &str) -> bool {
+    let stem = name.split('.').next().unwrap_or(name);
+    [IDENTITY_FILE, MAP_FILE, SYNCED_MAP_FILE, "coordinator"].contains(&stem)
+        || stem.strip_prefix("cell-").is_some_and(|number| number.parse::<u16>().is_ok())
 }
 
 /// Turns "no such file" into none.

@@ -19,6 +19,7 @@ mod memory_faults;
 mod metrics;
 mod outbound;
 mod ports;
+mod privacy;
 mod readers;
 mod status_log;
 
@@ -28,7 +29,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use args::{Args, SettingsArgs, default_threads, parse_bytes};
-use huddle_net::{Password, Security, clock};
+use huddle_net::{Password, Security, clock, http};
 use huddle_node::Node;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Notify;
@@ -58,6 +59,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     unsafe {
         libc::signal(libc::SIGXFSZ, libc::SIG_IGN)
     };
+    privacy::make_new_files_private();
     let runtime = runtime().build_local(Default::default())?;
     let result = runtime.block_on(serve(args));
     // Whatever was acknowledged is synced already, so a slow disk needn't hold up the exit.
@@ -82,8 +84,10 @@ async fn serve(args: Args) -> anyhow::Result<()> {
 
     let data_port = retry_while_held(|| Ok(huddle_net::listen(&args.listen)?)).await?;
     let peer_port = retry_while_held(|| Ok(huddle_net::listen(&args.peer_listen)?)).await?;
-    let http_port =
-        retry_while_held(|| Ok(args.http.as_deref().map(huddle_net::listen).transpose()?)).await?;
+    let http_port = retry_while_held(|| {
+        Ok(args.http.as_deref().map(|it| http::listen(it, None)).transpose()?)
+    })
+    .await?;
     let folder =
         retry_while_held(|| Folder::claim(&args.dir, &args.cluster, config.server.id)).await?;
     tracing::info!(server = args.id, cluster = args.cluster, listen = args.listen, "starting");
@@ -109,6 +113,8 @@ async fn serve(args: Args) -> anyhow::Result<()> {
 
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
+    let (data_port, peer_port) =
+        (accept_config.listener(data_port)?, accept_config.listener(peer_port)?);
     spawn_local(ports::serve_data(accept_config.clone(), server.clone(), data_port));
     spawn_local(ports::serve_peers(accept_config, server.clone(), peer_port));
     if let Some(http_port) = http_port {

@@ -14,15 +14,14 @@ use huddle_wire::usage::Usage;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::event_loop::{Server, Shared};
 
 /// Answers requests for ever. Only `/metrics` needs the password, if there is one.
-pub async fn serve(server: Shared, listener: TcpListener, password: Option<Password>) {
+pub async fn serve(server: Shared, listener: huddle_net::Listener, password: Option<Password>) {
     let (ask, mut asked) = mpsc::channel(http::CONNECTIONS_MAX);
-    tokio::spawn(http::serve(listener, None, move |request| {
+    tokio::spawn(http::serve(listener, move |request| {
         let ask = ask.clone();
         async move {
             let (reply, response) = oneshot::channel();

@@ -2,17 +2,20 @@
 //!
 //! Invariants: unfinished handshakes are bounded, and the oldest is dropped for the newest, so a
 //! flood of silent connections can't keep members out. An eighth of the connections is reserved for
-//! servers, so routers can't use them all.
+//! servers, so routers can't use them all. TLS is done before a call gets here, on threads that do
+//! nothing else (see [`Listener`]).
 
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
-use huddle_net::{Caller, Connection, Hello, Port, Security, Welcome};
+use huddle_net::{
+    Call, Caller, Connection, HANDSHAKE_TIMEOUT, Hello, Listener, Port, Security, StrangerLimits,
+    Welcome,
+};
 use huddle_wire::founding::Sender;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::task::{JoinHandle, spawn_local};
 
 use crate::data_port::DataPort;
@@ -23,8 +26,8 @@ use crate::inbound::Totals;
 const CONNECTIONS_MAX: usize = 32_768;
 /// The most unfinished handshakes on one port. Guessed.
 const HANDSHAKES_MAX: usize = 1024;
-/// How long to wait when the system can't give us a socket. Guessed.
-const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+/// The memory of unfinished TLS handshakes on one port. Derived: that many honest ones fit.
+const HANDSHAKES_BYTES_MAX: usize = 16 << 20;
 
 /// What any thread needs in order to admit a client.
 #[derive(Clone)]
@@ -42,6 +45,20 @@ pub struct AcceptConfig {
 }
 
 impl AcceptConfig {
+    /// Takes members' calls on `port`.
+    pub fn listener(&self, port: TcpListener) -> std::io::Result<Listener> {
+        let limits = StrangerLimits {
+            count_max: self.handshakes_max(),
+            bytes_max: HANDSHAKES_BYTES_MAX,
+            timeout: HANDSHAKE_TIMEOUT,
+        };
+        Listener::new(port, self.security.acceptor(), limits)
+    }
+
+    fn handshakes_max(&self) -> usize {
+        HANDSHAKES_MAX.min(self.open_files_max / 8)
+    }
+
     /// Half of the open files are for inbound connections, and the rest for handshakes, links and
     /// disks.
     fn has_room_for(&self, caller: Caller) -> bool {
@@ -72,20 +89,18 @@ impl Handshakes {
     /// Runs a connection's handshake, and then has `serve` take over in a task of its own.
     pub fn begin(
         &mut self,
-        socket: TcpStream,
+        call: Call,
         me: Welcome,
         serve: impl AsyncFnOnce(Connection, Hello) + 'static,
     ) {
         let (accept_config, port) = (self.accept_config.clone(), self.port);
         let threads = if port == Port::Data { accept_config.threads } else { 1 };
         self.running.retain(|handshake| !handshake.is_finished());
-        if self.running.len()
-            >= (HANDSHAKES_MAX.min(accept_config.open_files_max / 8) / threads).max(1)
-        {
+        if self.running.len() >= (accept_config.handshakes_max() / threads).max(1) {
             self.running.pop_front().inspect(|oldest| oldest.abort());
         }
         self.running.push_back(spawn_local(async move {
-            match huddle_net::accept(socket, &accept_config.security, &me, port).await {
+            match huddle_net::accept(call, &me, port).await {
                 Ok((connection, hello)) if accept_config.has_room_for(hello.caller) => {
                     spawn_local(serve(connection, hello));
                 }
@@ -99,35 +114,26 @@ impl Handshakes {
 }
 
 /// Accepts connections to the peer port for ever.
-pub async fn serve_peers(accept_config: AcceptConfig, server: Shared, listener: TcpListener) {
+pub async fn serve_peers(accept_config: AcceptConfig, server: Shared, mut listener: Listener) {
     let mut handshakes = Handshakes::new(accept_config.clone(), Port::Peer);
     loop {
-        let (socket, server) = (accept(&listener).await, server.clone());
-        handshakes.begin(socket, accept_config.welcome(&server), async move |connection, hello| {
+        let (call, server) = (listener.accept().await, server.clone());
+        handshakes.begin(call, accept_config.welcome(&server), async move |connection, hello| {
             event_loop::serve_peer(server, connection, hello).await;
         });
     }
 }
 
 /// Accepts connections to the data port for ever. They go to the reading threads, if there are any.
-pub async fn serve_data(accept_config: AcceptConfig, server: Shared, listener: TcpListener) {
+pub async fn serve_data(accept_config: AcceptConfig, server: Shared, mut listener: Listener) {
     let mut handshakes = Handshakes::new(accept_config.clone(), Port::Data);
     let (readers, port) = (server.borrow().readers.clone(), DataPort::start(server.clone()));
     loop {
-        let (socket, port) = (accept(&listener).await, port.clone());
+        let (call, port) = (listener.accept().await, port.clone());
         let me = accept_config.welcome(&server);
         match &readers {
-            Some(readers) => readers.assign(socket, me).await,
-            None => handshakes.begin(socket, me, async move |it, _| port.serve(it).await),
-        }
-    }
-}
-
-async fn accept(listener: &TcpListener) -> TcpStream {
-    loop {
-        match listener.accept().await {
-            Ok((socket, _)) => return socket,
-            Err(_) => tokio::time::sleep(ACCEPT_RETRY).await,
+            Some(readers) => readers.assign(call, me).await,
+            None => handshakes.begin(call, me, async move |it, _| port.serve(it).await),
         }
     }
 }

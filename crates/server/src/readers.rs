@@ -19,7 +19,6 @@ use huddle_node::{Reader, Served};
 use huddle_store::Fetch;
 use huddle_wire::ConnectionId;
 use huddle_wire::data::{Read, Refusal, Reply, ReplyBody, Request, RequestBody};
-use tokio::net::TcpStream;
 use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot};
 
 use crate::data_port::{DataPort, QueueLimit, RequestHandler};
@@ -51,7 +50,7 @@ enum ToThread {
     AskIfFlushed(oneshot::Sender<bool>),
 }
 
-type Call = (std::net::TcpStream, Welcome, Arc<()>);
+type Call = (huddle_net::Call, Welcome, Arc<()>);
 
 /// What all the threads share.
 struct Shared {
@@ -131,9 +130,9 @@ impl Readers {
     }
 
     /// Gives a new connection to the thread that has fewest.
-    pub async fn assign(&self, socket: TcpStream, me: Welcome) {
-        if let (Ok(socket), Some((calls, load))) = (socket.into_std(), self.least_loaded()) {
-            _ = calls.send((socket, me, load)).await;
+    pub async fn assign(&self, call: huddle_net::Call, me: Welcome) {
+        if let Some((calls, load)) = self.least_loaded() {
+            _ = calls.send((call, me, load)).await;
         }
     }
 
@@ -175,9 +174,9 @@ async fn run(
         Rc::new(RefCell::new(ReadingThread { shared, inbound, to_node: QueueLimit::new() }));
     let port = DataPort::start(thread.clone());
     tokio::task::spawn_local(async move {
-        while let Some((socket, me, load)) = calls.recv().await {
-            let (Ok(socket), port) = (TcpStream::from_std(socket), port.clone()) else { continue };
-            handshakes.begin(socket, me, async move |connection, _| {
+        while let Some((call, me, load)) = calls.recv().await {
+            let port = port.clone();
+            handshakes.begin(call, me, async move |connection, _| {
                 port.serve(connection).await;
                 drop(load);
             });

@@ -25,6 +25,8 @@ mod recovery;
 mod scripts;
 mod security;
 mod slow_log;
+#[cfg(target_os = "linux")]
+mod strangers;
 mod support;
 mod talk;
 mod transactions;

@@ -1,9 +1,10 @@
 //! Passwords and TLS keep strangers out, and let members work.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use huddle_launch::http_get;
+use huddle_launch::{Process, http_get};
 use huddle_net::{Hello, Port, Security};
 use redis::Commands;
 
@@ -97,5 +98,25 @@ fn without_a_password_a_web_page_cannot_read_the_dashboard_by_rebinding_its_name
     }
     for host in ["localhost", "LOCALHOST:8080", "127.0.0.1:8080", "[::1]:8080"] {
         assert_eq!(status("/dashboard.json", host), 200, "{host}");
+    }
+}
+
+#[test]
+fn a_data_folder_and_all_in_it_are_private_even_if_they_were_not() {
+    fn tree(path: &Path) -> Vec<PathBuf> {
+        let inside = fs::read_dir(path).into_iter().flatten();
+        inside.flat_map(|entry| tree(&entry.unwrap().path())).chain([path.into()]).collect()
+    }
+    let mut cluster = TestCluster::start(3);
+    let dir = cluster.manifest.servers[0].dir.clone();
+    for _ in ["new", "left open"] {
+        wait_until("it is ready", || cluster.is_ready(Process::Server(0)));
+        cluster.kill(Process::Server(0));
+        for path in tree(&dir) {
+            let mode = fs::metadata(&path).unwrap().permissions().mode();
+            assert_eq!(mode & 0o077, 0, "{}", path.display());
+            fs::set_permissions(&path, fs::Permissions::from_mode(mode | 0o055)).unwrap();
+        }
+        cluster.restart(Process::Server(0)).unwrap();
     }
 }

@@ -18,6 +18,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Buf;
+use huddle_net::Stranger;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -52,13 +53,29 @@ const IDLE_TRANSACTION_BYTES_MAX: usize = 64 << 10;
 
 const OVERLOADED: &str = "ERR the gateway is short of memory, and closes its greediest connections";
 
+/// What a connection has until it logs in.
+pub struct Login {
+    pub deadline: Instant,
+    /// Its place among the callers that TLS keeps memory for.
+    pub stranger: Option<Stranger>,
+}
+
+impl Login {
+    /// The whole time, and no place among the strangers.
+    pub fn from_now() -> Self {
+        Self { deadline: Instant::now() + LOGIN_TIMEOUT, stranger: None }
+    }
+}
+
 /// Serves a client until it leaves, or is closed.
 pub async fn serve(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     record: Arc<Record>,
+    mut login: Login,
     worker: &Worker,
 ) {
     let session = Session::new(record.clone(), &worker.gateway);
+    login.stranger.take_if(|_| !session.is_unauthenticated());
     let mut connection = Connection {
         stream,
         worker,
@@ -73,7 +90,7 @@ pub async fn serve(
         outbox: Outbox::default(),
         is_flushed: true,
         history: ChunkHistory::default(),
-        login_deadline: Instant::now() + LOGIN_TIMEOUT,
+        login,
     };
     if let Some(Err(error)) = worker.gateway.connections.list_while(&record, connection.run()).await
     {
@@ -103,7 +120,7 @@ struct Connection<'a, S> {
     is_flushed: bool,
     history: ChunkHistory,
     reservation: Reservation<'a>,
-    login_deadline: Instant,
+    login: Login,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
@@ -255,7 +272,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
 
     fn deadline(&self) -> Option<Instant> {
         if self.session.is_unauthenticated() {
-            return Some(self.login_deadline);
+            return Some(self.login.deadline);
         }
         let is_idle = self.input.bytes.is_empty()
             && self.is_written()

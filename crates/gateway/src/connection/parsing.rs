@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use tokio::time::Instant;
 
-use super::{Connection, LOGIN_TIMEOUT, join_budget};
+use super::{Connection, Login, join_budget};
 use crate::command::words::is;
 use crate::failure::name_refused;
 use crate::queue::Room;
@@ -82,7 +82,7 @@ impl<S> Connection<'_, S> {
         // After `RESET`, it has as long to log in as a new connection.
         if was_logged_in == self.session.is_unauthenticated() {
             self.reservation = join_budget(self.worker, &self.session);
-            self.login_deadline = Instant::now() + LOGIN_TIMEOUT;
+            self.login = Login::from_now();
         }
         self.worker.counters().commands.fetch_add(commands, Relaxed);
         if reads > 0 {

@@ -9,12 +9,11 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use huddle_net::Listener;
 use huddle_net::http::{self, Request, Response};
 use huddle_wire::coordination::Overview;
 use serde_json::json;
-use tokio::net::TcpListener;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
-use tokio_rustls::TlsAcceptor;
 
 use super::history::History;
 use super::{Status, metrics};
@@ -50,10 +49,10 @@ struct Seen {
 }
 
 /// Serves for ever.
-pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, gateway: Arc<Gateway>) {
+pub async fn serve(listener: Listener, gateway: Arc<Gateway>) {
     let site = Arc::new(Site { gateway, seen: Mutex::default(), status: Default::default() });
     let served = site.clone();
-    let requests = http::serve(listener, tls, move |request| served.clone().answer(request));
+    let requests = http::serve(listener, move |request| served.clone().answer(request));
     tokio::join!(requests, site.record_history(), site.follow_coordinator());
 }
 
