@@ -166,8 +166,8 @@ impl Display for Report {
         if let Some(kept) = &self.earlier_backup_kept_as {
             write!(
                 output,
-                "\nthe earlier backup is kept as {kept}: it is of another cluster, or from before a \
-                 cell was written off"
+                "\nthe earlier backup is kept as {kept}: it is of another cluster, from before a \
+                 cell was written off, or unreadable"
             )?;
         }
         Ok(())

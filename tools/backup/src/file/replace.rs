@@ -18,6 +18,8 @@ use super::{Origin, Reader};
 
 /// Only its owner may read a backup: it has everything that the cluster's password guards.
 const FILE_MODE: u32 = 0o600;
+/// How many names are tried for a backup that is kept. Guessed.
+const KEPT_NAMES_TRIED: i64 = 1000;
 
 /// A backup that is being written. Unless it is committed, dropping it deletes it.
 pub struct Draft {
@@ -32,6 +34,8 @@ impl Draft {
         let destination =
             destination.canonicalize().or_else(|_| std::path::absolute(destination))?;
         ensure!(destination.is_file() || !destination.exists(), "it is not an ordinary file");
+        let is_like_a_draft = destination.extension().is_some_and(|it| it == "partial");
+        ensure!(!is_like_a_draft, "a later backup would take that name for a leftover");
         let path = with_suffix(&destination, ".partial");
         remove_leftover(&path).with_context(|| format!("{} is in the way", path.display()))?;
         let file = create_private(&path)?;
@@ -50,17 +54,24 @@ impl Draft {
 
     /// A backup of another cluster, or from before a cell was written off, may be the only copy of
     /// some items. A nightly job must not replace it with what is left, so it gets a second name.
+    /// So does a file that can't be read, since it may be either.
     fn keep_if_irreplaceable(&self, new: &Origin) -> anyhow::Result<Option<PathBuf>> {
         let earlier = match File::open(&self.destination) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             file => file?,
         };
-        let Ok((_, old)) = Reader::new(&earlier) else { return Ok(None) };
-        if old.cluster_id == new.cluster_id && old.lost_cells == new.lost_cells {
-            return Ok(None);
-        }
-        let kept = with_suffix(&self.destination, &format!(".kept-{}", old.started_unix_millis));
-        remove_leftover(&kept)?;
+        let started = match Reader::new(&earlier).map(|(_, old)| old) {
+            Ok(old) if old.cluster_id == new.cluster_id && old.lost_cells == new.lost_cells => {
+                return Ok(None);
+            }
+            Ok(old) => old.started_unix_millis,
+            Err(_) if earlier.metadata()?.len() == 0 => return Ok(None),
+            Err(_) => new.started_unix_millis,
+        };
+        // A file that has the name may be another backup that was kept.
+        let name = |time: i64| with_suffix(&self.destination, &format!(".kept-{time}"));
+        let mut names = (0..KEPT_NAMES_TRIED).map(|later| name(started.wrapping_add(later)));
+        let kept = names.find(|it| fs::symlink_metadata(it).is_err()).context("no name is free")?;
         if fs::hard_link(&self.destination, &kept).is_err() {
             // Some file systems have no hard links.
             let mut copy = create_private(&kept)?;

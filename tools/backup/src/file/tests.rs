@@ -156,3 +156,20 @@ fn a_backup_that_may_be_the_last_copy_of_something_is_kept() {
     let of_the_old_cluster = save(&path, &origin("b", &[4], 4)).unwrap();
     assert_eq!(fs::read(of_the_old_cluster).unwrap(), backup(&origin("a", &[4], 3)));
 }
+
+#[test]
+fn a_file_that_cant_be_read_is_kept_and_no_kept_file_is_replaced() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("shop");
+    let of_a_later_release = [&MAGIC[..], &(VERSION + 1).to_le_bytes(), b"items"].concat();
+    let mut damaged = backup(&origin("a", &[], 1));
+    damaged[0] ^= 1;
+    let all = [of_a_later_release, damaged, backup(&origin("b", &[], 1))];
+    let kept = all.each_ref().map(|earlier| {
+        fs::write(&path, earlier).unwrap();
+        save(&path, &origin("a", &[], 1)).expect("the earlier file is gone")
+    });
+    assert_eq!(kept.map(|path| fs::read(path).unwrap()), all);
+    // The next backup to `shop` would remove it.
+    assert!(Draft::create(&folder.path().join("shop.partial")).is_err());
+}

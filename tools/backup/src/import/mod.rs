@@ -88,7 +88,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             return copy(&mut source, address.database, sink, &mut skipped);
         };
         for primary in primaries {
-            let mut source = Source::connect(&address.at(&primary.host_and_port), authority)?;
+            let mut source = primary.connect(&address, authority)?;
             copy(&mut source, address.database, sink, &mut skipped)
                 .with_context(|| primary.host_and_port.clone())?;
         }

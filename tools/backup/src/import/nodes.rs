@@ -1,8 +1,9 @@
 //! The primaries of a Redis Cluster, found from any one of its nodes.
 //!
 //! They are scanned one after another, so a key that changed nodes meanwhile could be missed.
-//! Invariant: an import succeeds only if each primary had the same slots, in the same epoch, before
-//! and after, and was neither giving nor taking any.
+//! Invariants: an import succeeds only if the primaries have every slot between them, and each had
+//! the same slots, in the same epoch, before and after, and was neither giving nor taking any. Each
+//! connection is shown to lead to the primary that it is meant for.
 
 use std::path::Path;
 
@@ -12,30 +13,53 @@ use super::address::Address;
 use super::source::Source;
 
 const RESHARDED: &str = "the Redis Cluster is being resharded, or has failed over";
+const ONE_BY_ONE: &str = "or import from each primary with --one-node";
+const SLOTS: usize = 16_384;
 
 /// A node that has slots.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Primary {
     pub host_and_port: String,
     id: String,
+    /// Whether it is the node that gave the listing.
+    is_myself: bool,
     epoch: String,
     slots: Vec<String>,
 }
 
 /// The primaries that the node at `address` knows of, once each has confirmed its slots.
 pub fn primaries(address: &Address, authority: Option<&Path>) -> anyhow::Result<Vec<Primary>> {
-    let ask = |address: &Address| {
-        let listing = Source::connect(address, authority)?.cluster_nodes()?;
-        parse(&listing, address).context("a bad reply to CLUSTER NODES")
-    };
-    let primaries = ask(address)?;
+    let primaries = list(&mut Source::connect(address, authority)?, address)?;
     for primary in &primaries {
-        // Only a node's own line shows the slots that it is giving or taking.
-        let theirs = ask(&address.at(&primary.host_and_port))?;
-        let is_settled = !primary.slots.iter().any(|slots| slots.starts_with('['));
-        ensure!(is_settled && theirs.iter().any(|it| it.has_same_slots(primary)), RESHARDED);
+        let (_, theirs) = primary.reach(address, authority)?;
+        // One may not have heard of another yet, but none may know of a different owner.
+        let is_known = |it: &Primary| primaries.iter().any(|known| known.has_same_slots(it));
+        ensure!(theirs.iter().all(is_known), RESHARDED);
     }
+    let owners = count_owners(&primaries).context(RESHARDED)?;
+    let covered = owners.iter().filter(|&&count| count == 1).count();
+    ensure!(
+        covered == SLOTS,
+        "{} knows the primary of only {covered} of the Redis Cluster's {SLOTS} slots: name another \
+         node, {ONE_BY_ONE}",
+        address.host_and_port
+    );
     Ok(primaries)
+}
+
+fn list(source: &mut Source, address: &Address) -> anyhow::Result<Vec<Primary>> {
+    parse(&source.cluster_nodes()?, address).context("a bad reply to CLUSTER NODES")
+}
+
+/// How many of them claim each slot. None if a slot is being given or taken.
+fn count_owners(primaries: &[Primary]) -> Option<Vec<usize>> {
+    let mut owners = vec![0; SLOTS];
+    for range in primaries.iter().flat_map(|primary| &primary.slots) {
+        let (first, last) = range.split_once('-').unwrap_or((range, range));
+        let range = first.parse::<usize>().ok()?..=last.parse().ok()?;
+        owners.get_mut(range)?.iter_mut().for_each(|count| *count += 1);
+    }
+    Some(owners)
 }
 
 /// Fails unless the cluster is still laid out as `before`.
@@ -49,6 +73,32 @@ pub fn check_unchanged(
 }
 
 impl Primary {
+    /// A connection that leads to this very node. `entry` has the credentials.
+    pub fn connect(&self, entry: &Address, authority: Option<&Path>) -> anyhow::Result<Source> {
+        Ok(self.reach(entry, authority)?.0)
+    }
+
+    /// The same, with the primaries that it knows of.
+    fn reach(
+        &self,
+        entry: &Address,
+        authority: Option<&Path>,
+    ) -> anyhow::Result<(Source, Vec<Self>)> {
+        let address = entry.at(&self.host_and_port);
+        let mut source = Source::connect(&address, authority)?;
+        let theirs = list(&mut source, &address)?;
+        let reached = theirs.iter().find(|it| it.is_myself && it.id == self.id).with_context(|| {
+            let Self { host_and_port, id, .. } = self;
+            format!(
+                "{host_and_port} doesn't lead to the primary {id}: give each node an address of \
+                 its own, {ONE_BY_ONE}"
+            )
+        })?;
+        // Only a node's own line shows the slots that it is giving or taking.
+        ensure!(reached.has_same_slots(self), RESHARDED);
+        Ok((source, theirs))
+    }
+
     fn has_same_slots(&self, other: &Self) -> bool {
         (&self.id, &self.slots) == (&other.id, &other.slots)
     }
@@ -63,7 +113,8 @@ fn parse(listing: &str, asked: &Address) -> Option<Vec<Primary>> {
         if slots.is_empty() {
             continue;
         }
-        let host_and_port = match flags.contains("myself") {
+        let is_myself = flags.contains("myself");
+        let host_and_port = match is_myself {
             true => asked.host_and_port.clone(),
             false => host_and_port(endpoint)?,
         };
@@ -71,6 +122,7 @@ fn parse(listing: &str, asked: &Address) -> Option<Vec<Primary>> {
         primaries.push(Primary {
             host_and_port,
             id: id.to_string(),
+            is_myself,
             epoch: epoch.to_string(),
             slots,
         });
@@ -91,7 +143,65 @@ fn host_and_port(endpoint: &str) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
     use super::*;
+
+    /// Asks the first of some nodes that answer `CLUSTER NODES` with these listings, in which `#N`
+    /// stands for the address of node N.
+    fn ask<const N: usize>(listings: [&str; N]) -> Result<usize, String> {
+        let ports = listings.map(|_| TcpListener::bind("127.0.0.1:0").unwrap());
+        let addresses = ports.each_ref().map(|port| port.local_addr().unwrap().to_string());
+        for (port, listing) in ports.into_iter().zip(listings) {
+            let fill = |text: String, (node, at)| text.replace(&format!("#{node}"), at);
+            let listing =
+                addresses.iter().map(String::as_str).enumerate().fold(listing.into(), fill);
+            std::thread::spawn(move || {
+                for mut socket in port.incoming().flatten() {
+                    for line in
+                        BufReader::new(socket.try_clone().unwrap()).lines().map_while(Result::ok)
+                    {
+                        _ = match line.as_str() {
+                            "NODES" => write!(socket, "${}\r\n{listing}\r\n", listing.len()),
+                            "DBSIZE" | "INFO" | "PEXPIRETIME" | "SELECT" => {
+                                write!(socket, ":0\r\n")
+                            }
+                            _ => Ok(()),
+                        };
+                    }
+                }
+            });
+        }
+        let entry = Address::parse(&format!("redis://{}", addresses[0])).unwrap();
+        primaries(&entry, None).map(|all| all.len()).map_err(|error| format!("{error:#}"))
+    }
+
+    const A: &str = "a #0@1 myself,master - 0 0 1 connected 0-99\n";
+    const AS_B: &str = "a #0@1 master - 0 0 1 connected 0-99\n\
+                        b #1@1 myself,master - 0 0 2 connected 100-16383\n";
+
+    #[test]
+    fn the_primaries_must_have_every_slot() {
+        let whole = format!("{A}b #1@1 master - 0 0 2 connected 100-16383\n");
+        assert_eq!(ask([&whole, AS_B]), Ok(2));
+        let part = format!("{A}b #1@1 master - 0 0 2 disconnected\n");
+        assert!(ask([&part, AS_B]).unwrap_err().contains("only 100 of"));
+        let none = "a #0@1 myself,master - 0 0 0 connected\n";
+        assert!(ask([none]).unwrap_err().contains("only 0 of"));
+    }
+
+    #[test]
+    fn an_address_must_lead_to_the_primary_that_announced_it() {
+        let one_address = format!("{A}b #0@1 master - 0 0 2 connected 100-16383\n");
+        assert!(ask([&one_address]).unwrap_err().contains("doesn't lead to the primary b"));
+    }
+
+    #[test]
+    fn a_primary_that_another_knows_to_be_replaced_is_not_read() {
+        let stale = format!("{A}b #1@1 master - 0 0 2 connected 100-16383\n");
+        assert_eq!(ask([&stale, &AS_B.replacen("a #0", "c #0", 1)]), Err(RESHARDED.into()));
+    }
 
     #[test]
     fn nodes_with_slots_are_listed_by_the_address_that_reaches_them() {

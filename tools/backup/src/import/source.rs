@@ -68,7 +68,7 @@ pub struct Source {
     info: String,
     /// `PEXPIRETIME` is exact, but came with Redis 7.
     has_expiry_times: bool,
-    /// Whether it is a node of a Redis Cluster.
+    /// Whether it is, or may be, a node of a Redis Cluster.
     pub is_cluster_node: bool,
     /// A Redis that is over its `maxmemory` answers reads, but not inside `MULTI`.
     is_full: bool,
@@ -95,10 +95,14 @@ impl Source {
         let is_refused_by_cluster =
             |error: anyhow::Error| error.to_string().contains("cluster mode");
         let info: String = convert(info).unwrap_or_default();
+        // Only `CLUSTER NODES` can tell then, and a part must not pass for the whole.
+        let is_unknown =
+            !info.contains("cluster_enabled:") && error_code(&selected) == Some("NOPERM");
         Ok(Self {
             connection,
             has_expiry_times: matches!(error_code(&expiry_time), None | Some("MOVED" | "ASK")),
             is_cluster_node: info.contains("cluster_enabled:1")
+                || is_unknown
                 || convert::<()>(selected).is_err_and(is_refused_by_cluster),
             is_full: false,
             info,
