@@ -5,12 +5,11 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use huddle_client::{Client, Contents, Error, Rejected};
-use huddle_wire::dump::{IfExists, LOAD_BYTES_MAX, LOAD_ENTRIES_MAX, entries};
+use huddle_wire::dump::{IfExists, LOAD_BYTES_MAX, LOAD_ENTRIES_MAX, Loaded, entries};
 use huddle_wire::keyspace::Cursor;
 
 use crate::chunk::Chunk;
 use crate::resp::Reply;
-use crate::upgrade::Upgrade;
 
 /// A page is cut once its values pass this. Derived: one reply of a server.
 const PAGE_BYTES_MAX: usize = huddle_wire::limits::REPLY_BYTES_MAX;
@@ -34,7 +33,7 @@ pub async fn page(
 
 /// Replies with one byte for each entry.
 pub async fn load(
-    upgrade: &Upgrade,
+    chunk: &Chunk<'_>,
     client: &Client,
     encoded: Bytes,
     if_exists: IfExists,
@@ -49,10 +48,13 @@ pub async fn load(
         return Err(too_many());
     }
     if entries.iter().any(|entry| matches!(entry.item.contents, Contents::Set(_)))
-        && !upgrade.is_complete(client).await
+        && !chunk.worker.gateway.upgrade.is_complete(client).await
     {
         return Err(Error::Refused(Rejected::NeedsUpgrade.to_string()));
     }
     let outcomes = client.load(entries, if_exists).await?;
+    if outcomes.contains(&Loaded::Unknown) {
+        chunk.setbacks.doubt_all();
+    }
     Ok(Reply::Bulk(outcomes.into_iter().map(|outcome| outcome as u8).collect()))
 }

@@ -12,6 +12,7 @@
 //! 6. Each command's `reply_format` turns its share of the results into its reply, in order.
 //!
 //! A `script` or a `watch` takes its own turns with the cluster, between two chunks.
+//! After a write whose outcome is unknown, `setbacks` keeps the rest of the pipeline from overtaking it.
 //!
 //! The gateway holds nothing that can't be recomputed, so it may be killed at any time.
 
@@ -38,6 +39,7 @@ pub mod resp;
 mod script;
 mod serve;
 mod session;
+mod setbacks;
 mod slow_log;
 mod step;
 mod task;

@@ -10,6 +10,7 @@ use huddle_wire::guard::Snapshot;
 
 use crate::failure::{Failure, name_keys};
 use crate::gateway::Worker;
+use crate::setbacks::{IN_DOUBT, Setbacks};
 
 /// A key of a database.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -52,6 +53,21 @@ impl Key {
                 Err(Trouble::unavailable(error))
             }
             Err(error) => Err(Trouble(Failure::Unknown, Some(error.to_string()))),
+        }
+    }
+
+    /// Refuses a command that could overtake an earlier write of its pipeline.
+    pub fn check_doubt(&self, setbacks: &Setbacks) -> Result<(), Trouble> {
+        match setbacks.is_in_doubt(self.database, &self.name) {
+            true => Err(Trouble::unavailable(IN_DOUBT)),
+            false => Ok(()),
+        }
+    }
+
+    /// Keeps the rest of a pipeline from overtaking a write that has ended so.
+    pub fn note_trouble(&self, setbacks: &Setbacks, trouble: &Trouble) {
+        if trouble.0 == Failure::Unknown {
+            setbacks.doubt(self.database, &self.name);
         }
     }
 

@@ -19,10 +19,20 @@ const ARGUMENT_OVERHEAD_BYTES: usize = 96;
 /// Steps, the oldest first.
 #[derive(Debug, Default)]
 pub struct Queue {
-    /// Each with the name of its command, and the memory that it keeps.
-    steps: VecDeque<(Step, Bytes, usize)>,
+    steps: VecDeque<Entry>,
+    /// Where, in all the connection's input, the command that is being parsed begins.
+    position: u64,
     held_bytes: usize,
     read_keys: usize,
+}
+
+#[derive(Debug)]
+struct Entry {
+    step: Step,
+    /// The name of its command, and where that begins.
+    name: Bytes,
+    position: u64,
+    held_bytes: usize,
 }
 
 /// A queue is full once it has reached either of these.
@@ -42,12 +52,22 @@ impl Queue {
     pub fn push(&mut self, step: Step, name: Bytes, held_bytes: usize) {
         self.held_bytes += held_bytes;
         self.read_keys += step.read_keys();
-        self.steps.push_back((step, name, held_bytes));
+        self.steps.push_back(Entry { step, name, position: self.position, held_bytes });
+    }
+
+    /// The next steps are those of the command that begins here.
+    pub fn set_position(&mut self, position: u64) {
+        self.position = position;
+    }
+
+    /// Where the oldest unanswered command begins.
+    pub fn front_position(&self) -> u64 {
+        self.steps.front().map_or(self.position, |entry| entry.position)
     }
 
     /// Forgets the `count` oldest steps.
     pub fn remove(&mut self, count: usize) {
-        for (step, _, held_bytes) in self.steps.drain(..count) {
+        for Entry { step, held_bytes, .. } in self.steps.drain(..count) {
             self.held_bytes -= held_bytes;
             self.read_keys -= step.read_keys();
         }
@@ -57,12 +77,12 @@ impl Queue {
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Step> + Clone {
-        self.steps.iter().map(|(step, ..)| step)
+        self.steps.iter().map(|entry| &entry.step)
     }
 
     /// The name of each step's command, as the client wrote it.
     pub fn names(&self) -> impl Iterator<Item = &Bytes> {
-        self.steps.iter().map(|(_, name, _)| name)
+        self.steps.iter().map(|entry| &entry.name)
     }
 
     #[cfg(test)]
@@ -81,6 +101,6 @@ impl Queue {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.held_bytes + self.steps.capacity() * size_of::<(Step, Bytes, usize)>()
+        self.held_bytes + self.steps.capacity() * size_of::<Entry>()
     }
 }

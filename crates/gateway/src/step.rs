@@ -107,6 +107,17 @@ impl Step {
     }
 }
 
+impl Task {
+    /// Whether it reads or writes keys that its command doesn't name.
+    pub fn may_touch_any_key(&self) -> bool {
+        use Task::{CountKeys, Dump, FlushAll, FlushDatabase, Keys, Load, Scan};
+        matches!(
+            self,
+            Scan { .. } | Keys(_) | CountKeys | FlushDatabase | FlushAll | Dump(..) | Load(..)
+        )
+    }
+}
+
 impl Access {
     pub fn read(format: ReplyFormat, keys: Words, projection: Projection) -> Self {
         Self::Read { format, keys, projection }

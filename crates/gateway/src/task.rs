@@ -13,6 +13,7 @@ use crate::memory_budget::Reservation;
 use crate::observe::Status;
 use crate::queue::Queue;
 use crate::resp::{Outbox, Reply};
+use crate::setbacks::IN_DOUBT;
 use crate::step::Task;
 use crate::{dump, info, script};
 
@@ -33,10 +34,10 @@ pub async fn run(
     outbox: &mut Outbox,
 ) -> usize {
     match task {
-        Task::Script(_) => return script::run_pipeline(chunk.worker, queue, outbox).await,
+        Task::Script(_) => return script::run_pipeline(chunk, queue, outbox).await,
         Task::ScriptCache(request) => script::manage(chunk.worker, request).await.write(outbox),
-        Task::Watch(watch) => watch.begin(chunk.worker).await.write(outbox),
-        Task::Watched(watch, transaction) => watch.execute(chunk.worker, transaction, outbox).await,
+        Task::Watch(watch) => watch.begin(chunk).await.write(outbox),
+        Task::Watched(watch, transaction) => watch.execute(chunk, transaction, outbox).await,
         _ => reply_to(chunk, database, task).await.write(outbox),
     }
     1
@@ -46,8 +47,14 @@ async fn reply_to(chunk: &Chunk<'_>, database: Database, task: &Task) -> Reply {
     let result = match task {
         Task::Info(sections) => return info::run(chunk.worker, sections).await,
         Task::SlowLog(request) => return chunk.worker.gateway.slow_log.answer(*request),
+        _ if task.may_touch_any_key() && chunk.setbacks.has_doubts() => {
+            Err(Error::Unavailable(IN_DOUBT.into()))
+        }
         _ => attempt(chunk, database, task).await,
     };
+    if task.may_touch_any_key() && matches!(result, Err(Error::Unknown(_) | Error::Stopped)) {
+        chunk.setbacks.doubt_all();
+    }
     result.unwrap_or_else(|error| Reply::Error(describe(&error, chunk.worker)))
 }
 
@@ -84,7 +91,7 @@ async fn attempt(chunk: &Chunk<'_>, database: Database, task: &Task) -> Result<R
             dump::page(chunk, client, range.clone(), after.as_ref(), *count).await?
         }
         Task::Load(entries, if_exists) => {
-            dump::load(&chunk.worker.gateway.upgrade, client, entries.clone(), *if_exists).await?
+            dump::load(chunk, client, entries.clone(), *if_exists).await?
         }
         Task::Order(order) => {
             let result = client.admin().order(order.clone()).await;

@@ -12,8 +12,8 @@ use std::sync::OnceLock;
 use huddle_client::{Edit, ItemError, Operation, Value, Written};
 use huddle_wire::guard::Version;
 
+use crate::chunk::Chunk;
 use crate::failure::Failure;
-use crate::gateway::Worker;
 use crate::one_key::{Key, Trouble};
 use crate::resp::{Outbox, Reply};
 use crate::step::{Access, Member, Transaction};
@@ -34,11 +34,11 @@ impl Watch {
     }
 
     /// Carries out `WATCH`. A repeat keeps the first version, as in Redis, unless there is none.
-    pub async fn begin(&self, worker: &Worker) -> Reply {
+    pub async fn begin(&self, chunk: &Chunk<'_>) -> Reply {
         if self.version.get().is_some() {
             return Reply::OK;
         }
-        let trouble = match self.key.write(worker, Edit::Watch).await {
+        let trouble = match self.write(chunk, Edit::Watch).await {
             Ok(Written::Ran(values)) if let [Value::Version(version)] = values[..] => {
                 self.version.get_or_init(|| version);
                 return Reply::OK;
@@ -47,15 +47,15 @@ impl Watch {
             Ok(_) | Err(Trouble(Failure::Unknown, _)) => Trouble(Failure::Unavailable, None),
             Err(trouble) => trouble,
         };
-        Reply::Error(self.key.report(worker, &trouble))
+        Reply::Error(self.key.report(chunk.worker, &trouble))
     }
 
     /// Carries out `EXEC`.
-    pub async fn execute(&self, worker: &Worker, transaction: &Transaction, outbox: &mut Outbox) {
+    pub async fn execute(&self, chunk: &Chunk<'_>, transaction: &Transaction, outbox: &mut Outbox) {
         let Some(&version) = self.version.get() else { return outbox.error(WATCH_FAILED) };
         let operations: Vec<_> = transaction.accesses().flat_map(Access::operations).collect();
         let (count, writes) = (operations.len(), !operations.iter().all(Operation::only_reads));
-        let trouble = match self.key.write(worker, Edit::Watched(version, operations)).await {
+        let trouble = match self.write(chunk, Edit::Watched(version, operations)).await {
             Ok(Written::ConditionFailed) => return outbox.null_array(),
             Ok(Written::Ran(values)) if values.len() == count => {
                 match ItemError::undoing(&values).filter(|_| writes) {
@@ -66,7 +66,13 @@ impl Watch {
             Ok(_) => Trouble(Failure::Unknown, None),
             Err(trouble) => trouble,
         };
-        outbox.error(&self.key.report(worker, &trouble));
+        self.key.note_trouble(chunk.setbacks, &trouble);
+        outbox.error(&self.key.report(chunk.worker, &trouble));
+    }
+
+    async fn write(&self, chunk: &Chunk<'_>, edit: Edit) -> Result<Written, Trouble> {
+        self.key.check_doubt(chunk.setbacks)?;
+        self.key.write(chunk.worker, edit).await
     }
 }
 

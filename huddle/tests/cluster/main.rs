@@ -24,6 +24,7 @@ mod pipelines;
 mod recovery;
 mod scripts;
 mod security;
+mod setbacks;
 mod slow_log;
 #[cfg(target_os = "linux")]
 mod strangers;

@@ -4,6 +4,7 @@
 //! their writes into one batch. `read` and `write` send those, and `replies` gives each command its
 //! share of the results. Invariants: replies are in the order of the commands, and the commands on one
 //! key take effect in that order. Commands on different keys may take effect in any order.
+//! Nothing is sent for a key that is [in doubt](crate::setbacks).
 //!
 //! The size of values is unknown until they arrive. A chunk reads as many keys as should bring
 //! [`VALUE_BYTES_USUAL`], judging by the previous chunk. If far more comes and the chunk has
@@ -17,6 +18,7 @@ mod tests;
 mod write;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -29,6 +31,7 @@ use crate::gateway::Worker;
 use crate::memory_budget::Reservation;
 use crate::queue::Queue;
 use crate::resp::Outbox;
+use crate::setbacks::Setbacks;
 use crate::slow_log::Cost;
 use crate::step::Step;
 use crate::task;
@@ -52,6 +55,10 @@ pub struct ChunkHistory {
     query_number: u64,
     /// Whether commands have been sent while a chunk was running, since the client last caught up.
     is_backlog: bool,
+    /// Follows `is_backlog`, but only once `dropped_steps` is zero, so that those keep their numbers.
+    splits_multi_gets: bool,
+    /// How many of the oldest steps have been sent in a chunk that was dropped.
+    dropped_steps: usize,
     /// The last query that was answered, and the distinct servers that it contacted.
     answered_number: u64,
     servers: Vec<ServerId>,
@@ -67,6 +74,7 @@ pub struct Chunk<'a> {
     pub reservation: &'a Reservation<'a>,
     /// What the connection holds, beside this chunk's values.
     pub other_bytes: usize,
+    pub setbacks: &'a Arc<Setbacks>,
 }
 
 impl ChunkHistory {
@@ -91,14 +99,23 @@ impl ChunkHistory {
             self.servers.clear();
         }
         self.servers.extend(&answers.servers);
-        while let Some(&(number, server)) = self.dropped.first()
-            && number <= answers.number
-        {
-            self.dropped.pop_first();
-            self.servers.extend(Some(server).filter(|_| number == answers.number));
-        }
+        let dropped = self.dropped.range((answers.number, ServerId(0))..);
+        self.servers.extend(dropped.take_while(|it| it.0 == answers.number).map(|it| it.1));
         self.servers.sort_unstable();
         self.servers.dedup();
+    }
+
+    fn note_dropped(&mut self, plan: &Plan, results: &Results) {
+        for answers in results.answers() {
+            self.dropped.extend(answers.servers.iter().map(|&server| (answers.number, server)));
+        }
+        self.dropped_steps = self.dropped_steps.max(plan.step_count);
+    }
+
+    fn note_replied(&mut self, plan: &Plan) {
+        self.query_number = plan.query_number;
+        self.dropped_steps = self.dropped_steps.saturating_sub(plan.step_count);
+        self.dropped.retain(|&(number, _)| number >= plan.query_number);
     }
 }
 
@@ -114,6 +131,9 @@ impl Chunk<'_> {
         if let Some(Step::Task(database, task)) = queue.iter().next() {
             return Box::pin(task::run(self, *database, task, queue, outbox)).await;
         }
+        if history.dropped_steps == 0 {
+            history.splits_multi_gets = history.is_backlog;
+        }
         let mut has_waited = false;
         loop {
             let mut plan = Plan::new(queue.iter(), history);
@@ -125,11 +145,7 @@ impl Chunk<'_> {
                 history.read_keys_max.take_if(|_| results.overflow().is_some());
                 return self.reply(queue, &plan, results, history, outbox);
             };
-            for answers in results.answers() {
-                history
-                    .dropped
-                    .extend(answers.servers.iter().map(|&server| (answers.number, server)));
-            }
+            history.note_dropped(&plan, &results);
             if plan.can_be_cut() {
                 history.read_keys_max = Some((plan.read_keys / 4).clamp(1, SAFE_READ_KEYS));
                 self.reservation.set(self.other_bytes);
@@ -155,10 +171,11 @@ impl Chunk<'_> {
             // If it isn't, the router refuses, and says why.
             self.worker.gateway.upgrade.is_complete(client).await;
         }
+        let database = plan.database.unwrap_or_default();
         for Phase { queries, runs } in std::mem::take(&mut plan.phases) {
-            let read = |query| read::send(self, &client, query, bytes_max, value_bytes);
+            let read = |query| read::send(self, &client, database, query, bytes_max, value_bytes);
             let reads = join_all(queries.into_iter().map(read));
-            results.phases.push(join(reads, write::send(self.worker, &client, runs)).await);
+            results.phases.push(join(reads, write::send(self, &client, database, runs)).await);
         }
         results
     }
@@ -187,7 +204,7 @@ impl Chunk<'_> {
     ) -> usize {
         let steps = queue.iter().take(plan.step_count);
         results.reply(steps, &plan.sources, history, outbox, self.worker.counters());
-        history.query_number = plan.query_number;
+        history.note_replied(plan);
         plan.step_count
     }
 }

@@ -231,15 +231,21 @@ impl<'a> Planner<'a> {
     ) {
         // Multi-gets that arrived while an earlier chunk was running are a busy client's separate
         // requests.
-        let is_alone = format.is_own_query() || keys.len() > 1 && self.history.is_backlog;
-        if format.is_own_query() {
-            self.close_query();
-        }
+        let is_alone = format.is_own_query() || keys.len() > 1 && self.history.splits_multi_gets;
+        self.mark_boundary(format, is_alone);
         let source =
             self.ask(phase, is_alone, keys, (*format != ReplyFormat::Cells).then_some(projection));
         self.plan.sources.push(source);
+        self.mark_boundary(format, is_alone);
+    }
+
+    /// A read that goes alone is counted alone. Single reads on either side of a multi-get still share
+    /// their requests.
+    fn mark_boundary(&mut self, format: &ReplyFormat, is_alone: bool) {
         if format.is_own_query() {
             self.close_query();
+        } else if is_alone {
+            self.plan.query_number += 1;
         }
     }
 

@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use huddle_client::{Client, Error, ItemError, ServerId, Value, Waits};
+use huddle_client::{Asked, Client, Database, Error, ItemError, ServerId, Value, Waits};
 
 use super::Chunk;
 use super::plan::Query;
@@ -21,6 +21,8 @@ pub struct Answers {
     /// Why it has no values at all.
     pub error: Option<Error>,
     pub overflow: Option<Overflow>,
+    /// Whether some key was left out, because it is in doubt.
+    pub has_doubts: bool,
 }
 
 /// Which limit a query's values broke.
@@ -36,23 +38,27 @@ pub enum Overflow {
 pub async fn send(
     chunk: &Chunk<'_>,
     client: &Result<Client, Error>,
-    Query { number, asked }: Query,
+    database: Database,
+    Query { number, mut asked }: Query,
     value_bytes_max: usize,
     chunk_bytes: &AtomicUsize,
 ) -> Answers {
     let (gateway, key_count, started) =
         (&chunk.worker.gateway, asked.keys().count(), Instant::now());
     gateway.sharing.observe_query(asked.keys(), huddle_net::clock::now());
+    let in_doubt = leave_out_doubted(chunk, database, &mut asked);
+    let has_doubts = in_doubt.contains(&true);
     let failed = |error, servers, overflow| {
         let values = vec![None; key_count].into_iter();
-        Answers { number, servers, waits: Waits::default(), values, error: Some(error), overflow }
+        let (waits, error) = (Waits::default(), Some(error));
+        Answers { number, servers, waits, values, error, overflow, has_doubts }
     };
     let result =
         async { client.as_ref().map_err(Error::clone)?.query_each(asked, value_bytes_max).await }
             .await;
     let fanout = result.as_ref().map_or(0, |each| each.servers.len() as u32);
     chunk.worker.observe_query(fanout, started.elapsed());
-    let each = match result {
+    let mut each = match result {
         Ok(each) if each.too_large => {
             return failed(Error::TooLarge { fanout }, each.servers, Some(Overflow::Query));
         }
@@ -79,6 +85,11 @@ pub async fn send(
         );
     }
     chunk.worker.counters().count_lookups(key_count as u64 - misses, misses);
+    if has_doubts {
+        let mut values = each.values.into_iter();
+        let value = |is_in_doubt: bool| if is_in_doubt { None } else { values.next().flatten() };
+        each.values = in_doubt.into_iter().map(value).collect();
+    }
     Answers {
         number,
         servers: each.servers,
@@ -86,5 +97,22 @@ pub async fn send(
         values: each.values.into_iter(),
         error: None,
         overflow,
+        has_doubts,
     }
+}
+
+/// Says of each key whether it was left out, or says nothing if no key is in doubt.
+fn leave_out_doubted(chunk: &Chunk<'_>, database: Database, asked: &mut Asked) -> Vec<bool> {
+    if !chunk.setbacks.has_doubts() {
+        return Vec::new();
+    }
+    let in_doubt: Vec<_> =
+        asked.keys().map(|key| chunk.setbacks.is_in_doubt(database, key)).collect();
+    let mut rest = in_doubt.iter();
+    let mut is_kept = || rest.next() == Some(&false);
+    match asked {
+        Asked::Strings(keys) | Asked::Cells(keys) => keys.retain(|_| is_kept()),
+        Asked::Projections(asked) => asked.retain(|_| is_kept()),
+    }
+    in_doubt
 }

@@ -17,6 +17,7 @@ use crate::failure::{Failure, name_keys};
 use crate::observe::ThreadCounters;
 use crate::reply_format::ReplyFormat;
 use crate::resp::Outbox;
+use crate::setbacks::IN_DOUBT;
 use crate::step::{Access, Member, Step, Transaction};
 
 /// All that the cluster said in one chunk.
@@ -86,6 +87,13 @@ impl Results {
 
     /// Why a source failed as a whole, if it did.
     fn reason(&self, source: Source) -> Option<String> {
+        let is_in_doubt = match source {
+            Source::Query { phase, index } => self.phases[phase].0[index].has_doubts,
+            Source::Run { phase, index } => self.phases[phase].1.in_doubt.contains(&index),
+        };
+        if is_in_doubt {
+            return Some(format!(" ({IN_DOUBT})"));
+        }
         let error = match source {
             Source::Query { phase, index } => &self.phases[phase].0[index].error,
             Source::Run { phase, index } => match self.phases[phase].1.undone.get(&index) {
@@ -114,7 +122,7 @@ impl<'a> Replier<'a> {
     fn reply_to_read(&mut self, format: &ReplyFormat, keys: &[Bytes]) {
         let source = self.next_sources(1)[0];
         let Source::Query { phase, index } = source else { unreachable!("a read is in a query") };
-        let Answers { values, servers, .. } = &mut self.results.phases[phase].0[index];
+        let Answers { values, .. } = &mut self.results.phases[phase].0[index];
         let own = &values.as_slice()[..keys.len()];
         let needs_strings = *format == ReplyFormat::Fetch;
         let is_sound = |value: &Option<Value>| {
@@ -122,7 +130,8 @@ impl<'a> Replier<'a> {
         };
         if own.iter().all(is_sound) {
             let own = values.take(keys.len()).map(|value| value.expect("it was just checked"));
-            return format.write(own, servers.len(), self.outbox);
+            // The history has the servers of dropped tries too.
+            return format.write(own, self.history.servers.len(), self.outbox);
         }
         let take = |_| match self.results.take(source) {
             Ok(Value::Absent) if needs_strings => Err(Failure::Missing),

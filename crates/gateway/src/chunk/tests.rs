@@ -1,19 +1,20 @@
 //! How pipelines are cut into chunks, phases, queries and runs.
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
+use huddle_client::{ServerId, Value, Waits};
 
 use super::ChunkHistory;
-use super::plan::{Phase, Plan};
+use super::plan::{Phase, Plan, Query};
+use super::read::Answers;
+use super::replies::Results;
 use crate::gateway::Gateway;
-use crate::observe::Record;
+use crate::observe::{Record, ThreadCounters};
 use crate::queue::Queue;
-use crate::resp::{Reply, Words};
+use crate::resp::{Outbox, Reply, Words};
 use crate::session::Session;
 use crate::step::Step;
 
-/// The first chunk of a pipeline: each query as `?keys`, each run as `key*operations`, with a bar
-/// between phases, and then how many steps are left for later chunks.
-fn first_chunk(pipeline: &str, history: &ChunkHistory) -> String {
+fn queue_of(pipeline: &str) -> Queue {
     let gateway = Gateway::without_cluster();
     let (mut session, mut queue) =
         (Session::new(Record::without_socket(), &gateway), Queue::default());
@@ -23,6 +24,13 @@ fn first_chunk(pipeline: &str, history: &ChunkHistory) -> String {
             queue.push(step, Bytes::new(), held_bytes)
         });
     }
+    queue
+}
+
+/// The first chunk of a pipeline: each query as `?keys`, each run as `key*operations`, with a bar
+/// between phases, and then how many steps are left for later chunks.
+fn first_chunk(pipeline: &str, history: &ChunkHistory) -> String {
+    let queue = queue_of(pipeline);
     let plan = Plan::new(queue.iter(), history);
     let phases: Vec<_> = plan.phases.iter().map(describe).collect();
     format!("{} +{}", phases.join(" | "), queue.len() - plan.step_count)
@@ -54,7 +62,7 @@ fn commands_that_report_a_fanout_separate_queries() {
 
 #[test]
 fn multi_gets_that_piled_up_are_separate_queries() {
-    let history = ChunkHistory { is_backlog: true, ..ChunkHistory::default() };
+    let history = ChunkHistory { splits_multi_gets: true, ..ChunkHistory::default() };
     assert_eq!(first_chunk("MGET a b, GET c, MGET d e, GET f", &history), "?ab ?cf ?de +0");
 }
 
@@ -96,4 +104,51 @@ fn a_pattern_that_would_take_hours_to_match_is_refused_before_any_chunk() {
             },
         );
     }
+}
+
+/// A plan that only reads, and its results if each of its queries contacted one of `servers`.
+fn sent(queue: &Queue, history: &ChunkHistory, servers: &[u32]) -> (Plan, Results) {
+    let plan = Plan::new(queue.iter(), history);
+    let answers = |(query, &server): (&Query, &u32)| Answers {
+        number: query.number,
+        servers: vec![ServerId(server)],
+        waits: Waits::default(),
+        values: vec![Some(Value::Bytes("v".into())); query.asked.keys().count()].into_iter(),
+        error: None,
+        overflow: None,
+        has_doubts: false,
+    };
+    let answers = plan.phases[0].queries.iter().zip(servers).map(answers).collect();
+    (plan, Results { phases: vec![(answers, Default::default())] })
+}
+
+/// The counts of servers in the replies to a pipeline.
+fn counts(pipeline: &str, history: &mut ChunkHistory, servers: &[u32]) -> Vec<u32> {
+    let (queue, mut outbox) = (queue_of(pipeline), Outbox::default());
+    let (plan, results) = sent(&queue, history, servers);
+    results.reply(queue.iter(), &plan.sources, history, &mut outbox, &ThreadCounters::default());
+    history.note_replied(&plan);
+    let text = String::from_utf8(outbox.copy_to_bytes(outbox.remaining()).into()).unwrap();
+    text.lines().filter_map(|line| line.strip_prefix(':')?.parse().ok()).collect()
+}
+
+#[test]
+fn a_fetch_counts_the_servers_of_a_try_that_was_dropped() {
+    let mut history = ChunkHistory::default();
+    let (plan, results) = sent(&queue_of("HUDDLE.FETCH a, HUDDLE.FETCH b"), &history, &[1, 2]);
+    history.note_dropped(&plan, &results);
+    assert_eq!(counts("HUDDLE.FETCH a, HUDDLE.FETCH b", &mut history, &[3, 2]), [2, 1]);
+    assert_eq!(counts("HUDDLE.FETCH a", &mut history, &[4]), [1]);
+}
+
+#[test]
+fn multi_gets_that_piled_up_are_counted_apart_and_the_parts_of_one_pipeline_together() {
+    let mut history = ChunkHistory::default();
+    counts("MGET a b", &mut history, &[1]);
+    assert_eq!(counts("MGET c d, HUDDLE.LAST", &mut history, &[2]), [2]);
+    counts("MGET a b", &mut history, &[1]);
+    history.splits_multi_gets = true;
+    assert_eq!(counts("MGET c d, HUDDLE.LAST", &mut history, &[2]), [1]);
+    counts("MGET a b", &mut history, &[1]);
+    assert_eq!(counts("GET c, HUDDLE.LAST", &mut history, &[2]), [1]);
 }

@@ -10,10 +10,11 @@
 use std::time::Instant;
 
 use huddle_client::{
-    Change, Client, Condition, Edit, Error, Expiry, ItemError, Operation, Value, Written,
+    Change, Client, Condition, Database, Edit, Error, Expiry, ItemError, Operation, Value, Written,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::Chunk;
 use super::plan::Run;
 use crate::failure::Failure;
 use crate::gateway::Worker;
@@ -27,6 +28,8 @@ pub struct Outcomes {
     pub error: Option<Error>,
     /// The transactions that were undone: each one's position among the runs, and the limit it passed.
     pub undone: FxHashMap<usize, ItemError>,
+    /// The positions of the runs that weren't sent, because their key was in doubt.
+    pub in_doubt: FxHashSet<usize>,
 }
 
 /// Consecutive runs of one key, which are sent as one write.
@@ -38,7 +41,12 @@ struct Group {
     may_join: bool,
 }
 
-pub async fn send(worker: &Worker, client: &Result<Client, Error>, mut runs: Vec<Run>) -> Outcomes {
+pub async fn send(
+    &Chunk { worker, setbacks, .. }: &Chunk<'_>,
+    client: &Result<Client, Error>,
+    database: Database,
+    mut runs: Vec<Run>,
+) -> Outcomes {
     if runs.is_empty() {
         return Outcomes::default();
     }
@@ -51,7 +59,12 @@ pub async fn send(worker: &Worker, client: &Result<Client, Error>, mut runs: Vec
     };
     let unsent = vec![Err(Failure::Unavailable); runs.len()];
     let mut outcomes = Outcomes { runs: unsent, ..Outcomes::default() };
-    let firsts = (0..runs.len()).filter(|&position| !runs[position].has_predecessor);
+    if setbacks.has_doubts() {
+        let is_in_doubt = |&at: &usize| setbacks.is_in_doubt(database, &runs[at].key);
+        outcomes.in_doubt = (0..runs.len()).filter(is_in_doubt).collect();
+    }
+    let is_first = |at: &usize| !runs[*at].has_predecessor && !outcomes.in_doubt.contains(at);
+    let firsts = (0..runs.len()).filter(is_first);
     let mut groups: Vec<_> = firsts.map(|first| Group::starting_at(first, true, &runs)).collect();
     while !groups.is_empty() {
         let changes: Vec<_> = groups.iter().map(|it| it.change(&mut runs, can_undo)).collect();
@@ -60,6 +73,11 @@ pub async fn send(worker: &Worker, client: &Result<Client, Error>, mut runs: Vec
         let record = |(group, (written, form))| outcomes.record(group, written, form, &runs);
         groups =
             groups.into_iter().zip(written.into_iter().zip(forms)).filter_map(record).collect();
+    }
+    for (run, outcome) in runs.iter().zip(&outcomes.runs) {
+        if matches!(outcome, Err(Failure::Unknown)) {
+            setbacks.doubt(database, &run.key);
+        }
     }
     outcomes
 }

@@ -22,6 +22,8 @@ pub struct Input {
     pub parser: Parser,
     pub backlog: Backlog,
     pub has_ended: bool,
+    /// All that the connection has ever read.
+    pub received_bytes: u64,
     /// The size of the allocation that `bytes` is the end of.
     allocated_bytes: usize,
     /// How much had come of the next command, if the parser found that it wasn't whole.
@@ -61,6 +63,7 @@ impl Input {
             self.has_ended = count == 0;
         }
         let count = self.bytes.len() - bytes_before;
+        self.received_bytes += count as u64;
         if count > 0 {
             self.backlog.forget_parsed(bytes_before);
             self.backlog.note_read(clock::now(), count);
@@ -80,6 +83,11 @@ impl Input {
         let parsed = self.parser.next(&mut self.bytes, limits);
         self.unfinished_bytes = if parsed == Ok(None) { self.bytes.len() } else { 0 };
         parsed
+    }
+
+    /// Where the next command begins, in all that the connection has read.
+    pub fn position(&self) -> u64 {
+        self.received_bytes - self.bytes.len() as u64
     }
 
     pub fn held_bytes(&self) -> usize {

@@ -6,6 +6,7 @@
 //! half-way through a command or a reply is closed after a while; an idle one never is.
 
 mod backlog;
+mod horizon;
 mod input;
 mod parsing;
 
@@ -30,6 +31,7 @@ use crate::pacing::Pacing;
 use crate::queue::Queue;
 use crate::resp::Outbox;
 use crate::session::Session;
+use crate::setbacks::Setbacks;
 use crate::slow_log::Finished;
 use crate::step::Step;
 pub use backlog::Overload;
@@ -91,6 +93,7 @@ pub async fn serve(
         is_flushed: true,
         history: ChunkHistory::default(),
         login,
+        setbacks: Arc::default(),
     };
     if let Some(Err(error)) = worker.gateway.connections.list_while(&record, connection.run()).await
     {
@@ -119,6 +122,7 @@ struct Connection<'a, S> {
     /// Whether all that has left the outbox has also left TLS's buffer.
     is_flushed: bool,
     history: ChunkHistory,
+    setbacks: Arc<Setbacks>,
     reservation: Reservation<'a>,
     login: Login,
 }
@@ -173,6 +177,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
     async fn run_chunks(&mut self) -> io::Result<bool> {
         while self.may_run_chunk() {
             self.parse_ahead();
+            self.setbacks.pass(self.queue.front_position());
             if self.queue.is_empty() {
                 self.note_caught_up();
                 return Ok(true);
@@ -191,6 +196,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
                 && poll_fn(|context| Poll::Ready(self.poll_read(context))).await?.is_ready()
             {
                 self.history.note_backlog();
+            }
+            if self.setbacks.has_open() {
+                Box::pin(self.find_horizon()).await?;
             }
             let _whatever_the_socket_takes =
                 poll_fn(|context| Poll::Ready(self.poll_write(context))).await?;
@@ -222,6 +230,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
             worker: self.worker,
             reservation: &self.reservation,
             other_bytes: self.held_bytes(),
+            setbacks: &self.setbacks,
         };
         let started = Instant::now();
         let answered = chunk.run(&self.queue, &mut self.history, &mut self.outbox).await;
@@ -267,7 +276,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
 
     fn held_bytes(&self) -> usize {
         let commands_bytes = self.session.held_bytes() + self.queue.held_bytes();
-        self.input.held_bytes() + commands_bytes + self.outbox.held_bytes()
+        self.input.held_bytes()
+            + commands_bytes
+            + self.outbox.held_bytes()
+            + self.setbacks.held_bytes()
     }
 
     fn deadline(&self) -> Option<Instant> {

@@ -34,6 +34,7 @@ use huddle_item::Scratch;
 use huddle_wire::limits::KEY_BYTES_MAX;
 use tokio::time::Instant;
 
+use crate::chunk::Chunk;
 use crate::command::Refusal;
 use crate::command::words::{integer, is, unknown_subcommand};
 use crate::gateway::Worker;
@@ -158,7 +159,8 @@ async fn load(worker: &Worker, text: &Bytes) -> Result<String, Refusal> {
 
 /// Runs and answers the scripts at the front of `queue`, and says how many. Those that declare just one
 /// key run side by side, in order for each key. Any other runs alone, since its key isn't known yet.
-pub async fn run_pipeline(worker: &Worker, queue: &Queue, outbox: &mut Outbox) -> usize {
+pub async fn run_pipeline(chunk: &Chunk<'_>, queue: &Queue, outbox: &mut Outbox) -> usize {
+    let worker = chunk.worker;
     let mut calls = queue.iter().map_while(|step| match step {
         Step::Task(database, Task::Script(call)) => Some((*database, &**call)),
         _ => None,
@@ -166,7 +168,7 @@ pub async fn run_pipeline(worker: &Worker, queue: &Queue, outbox: &mut Outbox) -
     let (protocol, deadline) = (outbox.protocol, Instant::now() + worker.gateway.deadline());
     let submit = |(database, call): (Database, &Call)| {
         let key = Key { database, name: Bytes::copy_from_slice(call.only_key()?) };
-        Some(call.script(worker, protocol).map(|it| Turns::join(worker, key, it, deadline)))
+        Some(call.script(worker, protocol).map(|it| Turns::join(chunk, key, it, deadline)))
     };
     let waiting: Vec<_> = calls.clone().take(PIPELINED_SCRIPTS_MAX).map_while(submit).collect();
     let count = waiting.len();
@@ -177,25 +179,25 @@ pub async fn run_pipeline(worker: &Worker, queue: &Queue, outbox: &mut Outbox) -
     }
     replies.into_iter().for_each(|reply| write(reply, outbox));
     if let Some((database, call)) = calls.next().filter(|_| count == 0) {
-        write(run_alone(worker, database, call, protocol, deadline).await, outbox);
+        write(run_alone(chunk, database, call, protocol, deadline).await, outbox);
     }
     count.max(1)
 }
 
 /// Runs it once without any item, to see which key it touches first.
 async fn run_alone(
-    worker: &Worker,
+    chunk: &Chunk<'_>,
     database: Database,
     call: &Call,
     protocol: Protocol,
     deadline: Instant,
 ) -> Result<Bytes, Refusal> {
-    let (scripts, script) = (&worker.gateway.scripts, call.script(worker, protocol)?);
+    let (scripts, script) = (&chunk.worker.gateway.scripts, call.script(chunk.worker, protocol)?);
     match scripts.run(&script, None, deadline).await {
         Ending::Replied { reply, .. } => Ok(reply),
         Ending::Invalid(error) | Ending::Stopped(error) => Err(error),
         Ending::Wants(name) if call.may_choose_key || call.keys.contains(&name) => {
-            Turns::join(worker, Key { database, name }, script, deadline).await
+            Turns::join(chunk, Key { database, name }, script, deadline).await
         }
         Ending::Wants(name) => Err(calls::other_key(&name)),
     }

@@ -21,10 +21,12 @@ use tokio::time::Instant;
 
 use super::runners::{Ending, Item, Script};
 use super::{NO_ROOM, calls, lock};
+use crate::chunk::Chunk;
 use crate::command::Refusal;
 use crate::failure::Failure;
 use crate::gateway::Worker;
 use crate::one_key::{Key, Trouble};
+use crate::setbacks::Setbacks;
 
 /// Guessed: running so many takes about as long as a slow sync.
 const BATCH_SCRIPTS_MAX: usize = 64;
@@ -41,6 +43,8 @@ struct Job {
     answer: oneshot::Sender<Result<Bytes, Refusal>>,
     /// Whether it must have a batch to itself.
     is_alone: bool,
+    /// Those of its connection.
+    setbacks: Arc<Setbacks>,
 }
 
 /// A script that has run, and whose reply holds if its batch is saved.
@@ -59,13 +63,13 @@ struct Drain {
 impl Turns {
     /// Queues a script at once. The future is its encoded reply, or an error.
     pub fn join(
-        worker: &Worker,
+        &Chunk { worker, setbacks, .. }: &Chunk<'_>,
         key: Key,
         script: Arc<Script>,
         deadline: Instant,
     ) -> impl Future<Output = Result<Bytes, Refusal>> + use<> {
         let (answer, answered) = oneshot::channel();
-        let job = Job { script, deadline, answer, is_alone: false };
+        let job = Job { script, deadline, answer, is_alone: false, setbacks: setbacks.clone() };
         match lock(&worker.gateway.scripts.turns.0).entry(key) {
             Entry::Occupied(mut queue) => queue.get_mut().push_back(job),
             Entry::Vacant(place) => {
@@ -80,8 +84,19 @@ impl Turns {
 impl Drain {
     async fn run(self) {
         while let Some(batch) = self.take_batch() {
-            self.settle(batch).await;
+            let batch: Vec<_> =
+                batch.into_iter().filter_map(|job| self.unless_in_doubt(job)).collect();
+            if !batch.is_empty() {
+                self.settle(batch).await;
+            }
         }
+    }
+
+    /// An earlier command of its pipeline, perhaps in the previous batch, may have ended as unknown.
+    fn unless_in_doubt(&self, job: Job) -> Option<Job> {
+        let Err(trouble) = self.key.check_doubt(&job.setbacks) else { return Some(job) };
+        self.fail(job, &trouble);
+        None
     }
 
     fn take_batch(&self) -> Option<Vec<Job>> {
@@ -188,6 +203,7 @@ impl Drain {
     }
 
     fn fail(&self, job: Job, trouble: &Trouble) {
+        self.key.note_trouble(&job.setbacks, trouble);
         job.end(Err(self.key.report(&self.worker, trouble)));
     }
 }

@@ -1,0 +1,124 @@
+//! What has gone wrong on one connection, and still concerns the commands that its client had sent.
+//!
+//! A write that ends as unknown may be applied later. Its key is then *in doubt*: a command on it that
+//! the client had already sent could overtake that write, and is refused. Commands that the client
+//! sends once it can have seen the error are its own choice.
+//!
+//! A setback lasts up to a *horizon*, which is a position in the connection's input. It is *open*
+//! until the connection has taken in all that had been sent. This module does no I/O.
+
+use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use huddle_client::Database;
+
+/// The reason in the error of a command that is refused for a doubt.
+pub const IN_DOUBT: &str = "an earlier write of this pipeline may yet be applied";
+
+/// Beyond this many keys, all are in doubt. Derived: those of the largest command.
+const KEYS_MAX: usize = 1 << 16;
+const OPEN: u64 = u64::MAX;
+
+/// Shared with the connection's scripts, which may run on another thread.
+#[derive(Debug, Default)]
+pub struct Setbacks(Mutex<State>);
+
+#[derive(Debug, Default)]
+struct State {
+    /// The horizon of each key in doubt, by its hash. A collision only refuses one key too many.
+    keys: HashMap<u64, u64>,
+    hasher: RandomState,
+    /// The horizon of a doubt about every key.
+    all_keys: Option<u64>,
+    /// The nearest horizon that isn't open.
+    nearest: Option<u64>,
+    has_open: bool,
+}
+
+impl Setbacks {
+    /// A write to this key has ended as unknown.
+    pub fn doubt(&self, database: Database, key: &[u8]) {
+        let state = &mut *self.lock();
+        if state.keys.len() < KEYS_MAX {
+            state.keys.insert(state.hasher.hash_one((database, key)), OPEN);
+        } else {
+            state.all_keys = Some(OPEN);
+        }
+        state.has_open = true;
+    }
+
+    /// So has a write to keys that can't be named, such as a flush.
+    pub fn doubt_all(&self) {
+        let state = &mut *self.lock();
+        (state.all_keys, state.has_open) = (Some(OPEN), true);
+    }
+
+    pub fn is_in_doubt(&self, database: Database, key: &[u8]) -> bool {
+        let State { keys, hasher, all_keys, .. } = &*self.lock();
+        all_keys.is_some() || keys.contains_key(&hasher.hash_one((database, key)))
+    }
+
+    pub fn has_doubts(&self) -> bool {
+        let state = self.lock();
+        state.all_keys.is_some() || !state.keys.is_empty()
+    }
+
+    pub fn has_open(&self) -> bool {
+        self.lock().has_open
+    }
+
+    /// All that the client had sent lies before `position`.
+    pub fn close(&self, position: u64) {
+        let State { keys, all_keys, nearest, has_open, .. } = &mut *self.lock();
+        keys.values_mut().chain(all_keys).for_each(|horizon| *horizon = position.min(*horizon));
+        nearest.get_or_insert(position);
+        *has_open = false;
+    }
+
+    /// Every command that begins before `position` has been answered.
+    pub fn pass(&self, position: u64) {
+        let State { keys, all_keys, nearest, .. } = &mut *self.lock();
+        if nearest.is_some_and(|horizon| horizon <= position) {
+            keys.retain(|_, horizon| position < *horizon);
+            keys.shrink_to_fit();
+            all_keys.take_if(|horizon| *horizon <= position);
+            *nearest = keys.values().chain(&*all_keys).copied().filter(|&it| it != OPEN).min();
+        }
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.lock().keys.capacity() * size_of::<(u64, u64)>()
+    }
+
+    /// Nothing is ever left half done under this lock, so poisoning can be ignored.
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_doubt_lasts_to_its_own_horizon() {
+        let (setbacks, database) = (Setbacks::default(), Database::default());
+        let doubted = || ["a", "b", "c"].map(|key| setbacks.is_in_doubt(database, key.as_bytes()));
+        setbacks.doubt(database, b"a");
+        setbacks.pass(50);
+        setbacks.close(100);
+        setbacks.doubt(database, b"b");
+        setbacks.close(200);
+        setbacks.pass(99);
+        assert_eq!(doubted(), [true, true, false]);
+        setbacks.pass(100);
+        assert_eq!(doubted(), [false, true, false]);
+        setbacks.doubt_all();
+        setbacks.pass(250);
+        setbacks.close(300);
+        assert_eq!(doubted(), [true; 3]);
+        setbacks.pass(300);
+        assert!(!setbacks.has_doubts());
+    }
+}

@@ -1,0 +1,68 @@
+//! What becomes of the rest of a pipeline, after one of its commands has met a cell that is frozen.
+
+use huddle_launch::{Process, Signal};
+
+use crate::support::{TestCluster, eventually, wait_until};
+use crate::talk::Talk;
+
+const IN_DOUBT: &str = "(an earlier write of this pipeline may yet be applied)";
+const SCRIPT: &str = r#"EVAL "return redis.call('SET', KEYS[1], 'script')" 1 k"#;
+
+fn signal(cluster: &TestCluster, servers: &[u32], signal: Signal) {
+    servers.iter().for_each(|&server| cluster.signal(Process::Server(server), signal));
+}
+
+/// Sends `first` and then `rest` to a frozen cell, which thaws once `first` has ended as unknown.
+/// Gives the replies to `rest`.
+fn after_unknown(
+    cluster: &TestCluster,
+    talk: &mut Talk,
+    first: &str,
+    rest: &[&str],
+) -> Vec<String> {
+    eventually("a write is sent, and isn't answered", || {
+        wait_until("the cell takes writes", || talk.ask("SET k 0") == "+OK");
+        let (before, last) = first.rsplit_once(", ").unwrap_or(("PING", first));
+        before.split(", ").for_each(|command| drop(talk.ask(command)));
+        signal(cluster, &[0, 1, 2], Signal::STOP);
+        talk.send(format!("{last}\r\n{}\r\n", rest.join("\r\n")));
+        let is_unknown = talk.reply().starts_with("-UNKNOWN");
+        signal(cluster, &[0, 1, 2], Signal::CONT);
+        Some(rest.iter().map(|_| talk.reply()).collect()).filter(|_| is_unknown)
+    })
+}
+
+#[track_caller]
+fn assert_refused(reply: &str) {
+    assert!(reply.starts_with("-UNAVAILABLE") && reply.ends_with(IN_DOUBT), "{reply}");
+}
+
+#[test]
+fn nothing_that_was_already_sent_overtakes_a_write_of_unknown_outcome() {
+    let cluster = TestCluster::start(3);
+    let mut talk = Talk::open(cluster.address());
+    let rest =
+        ["GET k", "SET k second", SCRIPT, "DEL k", "FLUSHDB", "FLUSHALL", "KEYS *", "WATCH k"];
+    after_unknown(&cluster, &mut talk, "SET k first", &rest)
+        .iter()
+        .for_each(|it| assert_refused(it));
+    talk.ask("UNWATCH");
+
+    let watched = "WATCH k, MULTI, SET k first, EXEC";
+    assert_refused(&after_unknown(&cluster, &mut talk, watched, &["SET k second"])[0]);
+
+    let rest = ["SCRIPT FLUSH", "MGET other k", "SELECT 1", "SET k 1", "SELECT 0"];
+    let replies = after_unknown(&cluster, &mut talk, "SET k first", &rest);
+    assert_refused(&replies[1]);
+    assert!(!replies[3].ends_with(IN_DOUBT), "another database's key: {}", replies[3]);
+    assert!(!talk.ask("SET k third").ends_with(IN_DOUBT), "it was sent after the error");
+}
+
+#[test]
+fn nor_does_what_was_still_held_back_in_the_sockets() {
+    let cluster = TestCluster::start(3);
+    let mut talk = Talk::open(cluster.address());
+    let filler = format!("SCRIPT EXISTS {}", "x".repeat(1000));
+    let rest = [vec![&filler[..]; 500], vec!["SET k second"]].concat();
+    assert_refused(after_unknown(&cluster, &mut talk, "SET k first", &rest).last().unwrap());
+}
