@@ -92,7 +92,8 @@ Where an option lost by argument and was never built, its entry says so.
 
 | entry | the question |
 |---|---|
-| [bugs](bugs.md) | What did the checks find? |
+| [bugs since 0.4](bugs/README.md) | What was broken in 0.4, how was each fixed, and what did that cost? |
+| [bugs](bugs.md) | What did the checks find before that? |
 | [reviews](reviews.md) | What did reading the source find that the checks had missed? |
 | [simulation](simulation.md) | Do the promises hold under 200,000 seeds of faults? |
 | [audit](audit.md) | Do they hold on real processes, and why is there now one audit? |

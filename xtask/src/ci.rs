@@ -61,10 +61,12 @@ const SIDE_BY_SIDE: [&[Check]; 4] = [
     ],
 ];
 
-const ONE_AT_A_TIME: [Check; 4] = [
+const ONE_AT_A_TIME: [Check; 5] = [
     check("test", "cargo test --workspace", &[]),
     // It uses the program that `build` or `test` last made, and itself says what it lacks.
     check("audit", "checks/independent-audit/short.py target/debug/huddle", &["python3"]),
+    // It uses the program that `dist` last made.
+    check("known-bugs", "checks/faults/known_bugs.py target/release/huddle", &["python3", "git"]),
     check("package", "checks/check_package.sh", PACKAGE_TOOLS),
     Check {
         download: Some(".ci/stock/install"),
