@@ -57,8 +57,8 @@ with a hung disk thus kept a restarted peer out, although the other two disks we
 it now answers at once, if its *synced* state has the present seats. It gives its synced exclusion records, so the
 answer is what it would say after a crash, but for a later term and log. Those only ask more of the peer.
 
-It also no longer begins an exclusion, which it could neither finish nor undo. If it began one just before it
-knew that its disk hangs, the returning server waits until it can save the readmission, as in the last case below.
+It also no longer begins an exclusion, which it could neither finish nor undo: [a trial sync](bugs/59-exclusion-on-slow-disks.md) comes first. If its disk
+hangs just after that, the returning server waits until it can save the readmission, as in the last case below.
 
 ## A graceful stop beside a death
 

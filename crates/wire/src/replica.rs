@@ -114,7 +114,8 @@ pub enum Body {
     /// The leader's heartbeat.
     Ping(Ping),
     /// The sender promises not to vote for one lease. `sent` is the ping's, `last` ends the
-    /// sender's log, synced or not, and `asked` is its clock if it wants a read lease.
+    /// sender's log, synced or not, and `asked` is there if it wants a read lease: its clock, plus an
+    /// offset that differs in each incarnation.
     Pong { sent: Time, last: Position, asked: Option<Time> },
     /// The leader has applied this entry, so followers may.
     Applied(Position),
@@ -177,9 +178,9 @@ pub struct Ping {
 /// A follower's read lease.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Grant {
-    /// The follower's clock when it asked.
+    /// From the follower's pong.
     pub asked: Time,
-    /// How long the lease lasts from then.
+    /// How long the lease lasts from when it was asked for.
     pub span: Duration,
     /// The follower must apply this entry before it uses the lease.
     pub floor: u64,

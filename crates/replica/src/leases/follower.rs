@@ -3,14 +3,20 @@
 //! - By answering a ping it promises neither to vote nor to campaign until that ping's lease has
 //!   surely run out. The promise outlasts changes of term, and only the leader can lift it.
 //! - A read lease counts from when it was asked for, so a grant that was delayed extends nothing.
+//! - A grant counts only in the incarnation that asked for it, since a reboot resets the clock.
+
+use std::time::Duration;
 
 use huddle_wire::Time;
-use huddle_wire::replica::Grant;
+use huddle_wire::replica::{Grant, Incarnation};
 
-#[derive(Default)]
 pub(crate) struct FollowerLeases {
+    /// Added to the time in each request. It is random, so no other incarnation's are near these.
+    offset_micros: u64,
     promised_until: Time,
     read_lease: Option<ReadLease>,
+    /// When it made the first request after the last grant.
+    ungranted_since: Option<Time>,
 }
 
 #[derive(Clone, Copy)]
@@ -21,6 +27,11 @@ struct ReadLease {
 }
 
 impl FollowerLeases {
+    pub fn new(incarnation: Incarnation) -> Self {
+        let offset_micros = incarnation.0 / 2;
+        Self { offset_micros, promised_until: Time::ZERO, read_lease: None, ungranted_since: None }
+    }
+
     pub fn promise_not_to_vote(&mut self, until: Time) {
         self.promised_until = self.promised_until.max(until);
     }
@@ -29,11 +40,27 @@ impl FollowerLeases {
         now >= self.promised_until
     }
 
-    pub fn take_grant(&mut self, grant: Grant) {
-        let until = grant.asked + grant.span;
+    /// What to put in a pong, for the leader to echo in its grant.
+    pub fn request(&mut self, now: Time, wants_lease: bool) -> Option<Time> {
+        self.ungranted_since = wants_lease.then(|| self.ungranted_since.unwrap_or(now));
+        wants_lease.then(|| now + Duration::from_micros(self.offset_micros))
+    }
+
+    /// Says whether the grant answers a request of this incarnation.
+    pub fn take_grant(&mut self, now: Time, grant: Grant) -> bool {
+        let asked = grant.asked.micros.checked_sub(self.offset_micros);
+        let Some(micros) = asked.filter(|micros| *micros <= now.micros) else { return false };
+        let until = Time { micros } + grant.span;
         if self.read_lease.is_none_or(|lease| lease.until < until) {
             self.read_lease = Some(ReadLease { until, floor: grant.floor });
         }
+        self.ungranted_since = None;
+        true
+    }
+
+    /// How long it has asked in vain, as it does if it lags, or if the leader can't hear it.
+    pub fn ungranted_for(&self, now: Time) -> Duration {
+        self.ungranted_since.map_or(Duration::ZERO, |since| now - since)
     }
 
     /// When the read lease ends, if there is one that may be used with so much applied.
@@ -42,11 +69,11 @@ impl FollowerLeases {
     }
 
     pub fn drop_read_lease(&mut self) {
-        self.read_lease = None;
+        (self.read_lease, self.ungranted_since) = (None, None);
     }
 
     /// The leader of this term has resigned. Leases of earlier terms ended before it was elected.
     pub fn release(&mut self) {
-        *self = Self::default();
+        (self.promised_until, self.read_lease, self.ungranted_since) = (Time::ZERO, None, None);
     }
 }

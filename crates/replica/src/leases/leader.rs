@@ -26,8 +26,9 @@ pub(crate) struct LeaderLeases {
     /// What was committed one ping ago. A follower that still lacks it is lagging.
     committed_at_ping: u64,
     followers: [Follower; 3],
-    /// Stands for fenced incarnations, which may still read but will never acknowledge again.
-    fenced: Follower,
+    /// Fenced incarnations, which may still read but will never acknowledge again. Each got its
+    /// lease from a different ping within one lease, so they are few.
+    fenced: Vec<Follower>,
     /// When it decided to hand over.
     handover_since: Option<Time>,
     preferred_successor: Option<Seat>,
@@ -64,7 +65,7 @@ impl LeaderLeases {
             unanswered_since: None,
             committed_at_ping: 0,
             followers: [Follower::default(); 3],
-            fenced: Follower::default(),
+            fenced: Vec::new(),
             handover_since: None,
             preferred_successor: None,
             table_full_since: None,
@@ -130,9 +131,8 @@ impl LeaderLeases {
         let former = std::mem::take(&mut self.followers[peer]);
         if now < former.lease_until {
             probe::hit("replica: a fenced incarnation still has a lease");
-            let earlier = if now < self.fenced.lease_until { self.fenced } else { former };
-            self.fenced.held_index = former.held_index.min(earlier.held_index);
-            self.fenced.lease_until = former.lease_until.max(earlier.lease_until);
+            self.fenced.retain(|earlier| now < earlier.lease_until);
+            self.fenced.push(former);
         }
     }
 
@@ -224,6 +224,6 @@ impl LeaderLeases {
     }
 
     fn holders(&self, now: Time) -> impl Iterator<Item = &Follower> {
-        self.followers.iter().chain([&self.fenced]).filter(move |holder| now < holder.lease_until)
+        self.followers.iter().chain(&self.fenced).filter(move |holder| now < holder.lease_until)
     }
 }

@@ -14,7 +14,7 @@ use huddle_wire::{Time, probe};
 
 use super::memory_log::MemoryLog;
 use super::recovery::SavedState;
-use crate::Event;
+use crate::{Event, Timing};
 
 /// Guessed: a second of syncs of a millisecond each, after which a leader hands over anyway.
 const WAITING_MAX: usize = 1024;
@@ -29,6 +29,16 @@ pub(crate) struct LogWriter {
     unsynced: VecDeque<Write>,
     /// Whether the latest write didn't ask for a sync.
     owes_sync: bool,
+    trial: Trial,
+}
+
+/// A sync that is made to learn whether the disk works, however slowly.
+#[derive(Clone, Copy)]
+enum Trial {
+    None,
+    Wanted,
+    Running(Ticket),
+    Passed { at: Time, took: Duration },
 }
 
 /// One write, and what waits for it.
@@ -51,7 +61,20 @@ impl LogWriter {
             held_count: 0,
             unsynced: VecDeque::new(),
             owes_sync: false,
+            trial: Trial::None,
         }
+    }
+
+    /// Whether the disk has just passed a trial. If not, one begins. A slow disk's counts for
+    /// longer, so that two replicas' overlap.
+    pub fn try_disk(&mut self, now: Time, timing: Timing) -> bool {
+        let lasts = |took: Duration| (timing.lease + took * 2).min(timing.exclude_after);
+        match self.trial {
+            Trial::Passed { at, took } if now < at + lasts(took) => return true,
+            Trial::Passed { .. } | Trial::None => self.trial = Trial::Wanted,
+            Trial::Wanted | Trial::Running(_) => {}
+        }
+        false
     }
 
     pub fn hold(&mut self, message: Event) {
@@ -78,11 +101,13 @@ impl LogWriter {
         let state_changed = self.written_state.as_ref() != Some(state);
         // The last place in the queue is kept for a write that syncs.
         let has_room = self.unsynced.len() + 1 < WAITING_MAX;
-        let syncs = !puts_off_sync || !has_room || state_changed || !self.held.is_empty();
+        let is_trial = matches!(self.trial, Trial::Wanted);
+        let must_sync = state_changed || is_trial;
+        let syncs = !puts_off_sync || !has_room || must_sync || !self.held.is_empty();
         let ticket = if !syncs && log.is_dirty() {
             self.owes_sync = true;
             self.disk.write_without_sync(log.take_write())
-        } else if syncs && (log.is_dirty() || state_changed || self.owes_sync) {
+        } else if syncs && (log.is_dirty() || must_sync || self.owes_sync) {
             let mut write = log.take_write();
             write.state = state_changed.then(|| state.encode());
             (self.written_state, self.owes_sync) = (Some(*state), false);
@@ -94,6 +119,9 @@ impl LogWriter {
         } else {
             Ticket(0)
         };
+        if is_trial {
+            self.trial = Trial::Running(ticket);
+        }
         let held = std::mem::take(&mut self.held);
         self.unsynced.push_back(Write {
             ticket,
@@ -105,12 +133,15 @@ impl LogWriter {
     }
 
     /// Once the oldest write is durable: the end of its log, and the messages that waited for it.
-    pub fn pop_synced(&mut self) -> Option<(Position, Vec<Event>)> {
+    pub fn pop_synced(&mut self, now: Time) -> Option<(Position, Vec<Event>)> {
         let ticket = self.unsynced.front()?.ticket;
         if ticket > self.disk.synced() && !planted::is_on(Bug::AcknowledgeBeforeSync) {
             return None;
         }
         let write = self.unsynced.pop_front()?;
+        if matches!(self.trial, Trial::Running(it) if it == ticket) {
+            self.trial = Trial::Passed { at: now, took: now - write.began };
+        }
         self.held_count -= write.held.len();
         self.synced_state = Some(write.state);
         Some((write.last, write.held))
@@ -129,7 +160,7 @@ impl LogWriter {
     /// Whether [`LogWriter::write`] has something to do.
     pub fn is_behind(&self, log: &MemoryLog, state: &SavedState) -> bool {
         let changed = log.is_dirty() || self.written_state.as_ref() != Some(state);
-        !self.is_full() && (changed || !self.held.is_empty())
+        !self.is_full() && (changed || !self.held.is_empty() || matches!(self.trial, Trial::Wanted))
     }
 
     /// Whether everything handed to the disk is durable.

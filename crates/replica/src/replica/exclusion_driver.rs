@@ -10,11 +10,16 @@ impl Replica {
     /// The leader says that it misses the third replica. If this follower does too, they begin.
     pub(super) fn consider_excluding_third(&mut self, leader: Seat) {
         let third = third_seat(self.seat, leader);
-        if self.exclusions.stage(third) == Stage::Included
-            && self.exclusions.is_missing(self.now, third)
-        {
+        if self.exclusions.is_missing(self.now, third) && self.may_begin_excluding(third) {
             self.set_exclusion_stage(third, Stage::Excluding);
         }
+    }
+
+    /// An exclusion that this disk can't save could be neither finished nor undone. An idle disk
+    /// gives no sign that it hangs, so it is tried first.
+    pub(super) fn may_begin_excluding(&mut self, seat: Seat) -> bool {
+        self.exclusions.stage(seat) == Stage::Included
+            && self.writer.try_disk(self.now, self.config.timing)
     }
 
     pub(super) fn handle_exclusions(&mut self, peer: Seat, term: u64, report: ExclusionReport) {

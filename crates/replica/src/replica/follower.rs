@@ -107,14 +107,13 @@ impl Replica {
         if !self.lacks(ping.applied) {
             self.leader_progress.matched_until = self.now + self.config.timing.lease;
         }
-        if let Some(grant) = ping.grant {
-            self.follower_leases.take_grant(grant);
+        if ping.grant.is_some_and(|grant| self.follower_leases.take_grant(self.now, grant)) {
             self.read_checks.forget_failures();
         }
-        if ping.misses_third && !self.log_disk_is_slow() {
+        if ping.misses_third {
             self.consider_excluding_third(peer);
         }
-        let asked = self.wants_read_lease().then_some(self.now);
+        let asked = self.follower_leases.request(self.now, self.wants_read_lease());
         if !planted::is_on(Bug::HoldWithoutPending) {
             self.vouched_index = self.vouched_index.max(self.last_index());
         }

@@ -15,7 +15,7 @@ use huddle_wire::{ServerId, Time, probe};
 use super::Replica;
 use crate::leases::LeaderLeases;
 use crate::stragglers::Stragglers;
-use crate::{ProposeError, Seat};
+use crate::{ProposeError, Seat, third_seat};
 
 /// A checkpoint may take this many times as long as a log write before the disk counts as stalled.
 /// Guessed: it writes megabytes all over a file, where a log write appends.
@@ -192,14 +192,13 @@ impl Replica {
 
     fn send_pings(&mut self) {
         let (now, leads, committed) = (self.now, self.leads(), self.consensus.committed_index());
-        // An exclusion that this disk can't save could be neither finished nor undone.
-        let may_exclude = !self.log_disk_is_slow();
         for peer in self.peers() {
+            let misses_third = self.exclusions.misses_only_third(now, self.seat, peer)
+                && self.may_begin_excluding(third_seat(self.seat, peer));
             let granting = self.leader_leases.as_mut().filter(|_| leads);
             let ping = Ping {
                 grant: granting.and_then(|leases| leases.grant(now, peer, self.applied.index)),
-                misses_third: may_exclude
-                    && self.exclusions.misses_only_third(now, self.seat, peer),
+                misses_third,
                 ..self.plain_ping(peer)
             };
             self.send(peer, Body::Ping(ping));

@@ -107,6 +107,7 @@ impl Replica {
             state: recovered.state.hard,
             read_checks: ReadChecks::new(fencing.incarnation()),
             receiver: Receiver::new(fencing.incarnation()),
+            follower_leases: FollowerLeases::new(fencing.incarnation()),
             fencing,
             exclusions: Exclusions::new(now, config.timing, recovered.state.exclusions),
             greet_former_at: now,
@@ -121,7 +122,6 @@ impl Replica {
             checkpoints: Checkpoints::new(recovered.applied.index),
             leader_leases: None,
             stragglers: Stragglers::default(),
-            follower_leases: FollowerLeases::default(),
             leader_progress: LeaderProgress::default(),
             election_timer: ElectionTimer::new(config.timing),
             resignation: Resignation::default(),
@@ -317,7 +317,7 @@ impl Replica {
     fn write_log(&mut self) {
         let (state, puts_off_sync) = (self.state_to_save(), self.puts_off_sync());
         self.writer.write(self.now, self.consensus.log_mut(), &state, puts_off_sync);
-        while let Some((last, held)) = self.writer.pop_synced() {
+        while let Some((last, held)) = self.writer.pop_synced(self.now) {
             self.vouched_index = self.vouched_index.max(last.index);
             // Raft must hear of the sync before any peer does: it may win an election next.
             if self.joined() {

@@ -87,12 +87,16 @@ impl Replica {
     }
 
     /// Whether the group could rely on this replica if it lost another: it has joined, holds what
-    /// the leader has applied, and its disk keeps up. A replica that has joined may be far behind.
+    /// the leader has applied, is heard and counted, and its disk keeps up. A replica that has
+    /// joined may be far behind.
     pub fn is_caught_up(&self, now: Time) -> bool {
         let is_level = self.is_leader()
             || (self.leader_progress.was_matched_lately(now) && self.receiver.is_idle());
-        let disk_keeps_up = self.writer.delay(now) < self.config.timing.disk_stall;
-        self.leader().is_some() && is_level && disk_keeps_up
+        let stall = self.config.timing.disk_stall;
+        let is_counted =
+            self.exclusions.counts(self.seat) && self.follower_leases.ungranted_for(now) < stall;
+        let disk_keeps_up = self.writer.delay(now).max(self.checkpoints.delay(now)) < stall;
+        self.leader().is_some() && is_level && is_counted && disk_keeps_up
     }
 
     /// The seats that this replica doesn't count toward quorums, each with its holder and stage.

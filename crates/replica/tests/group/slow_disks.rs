@@ -75,3 +75,43 @@ fn a_leader_stays_when_its_followers_disks_are_nearly_as_slow() {
         assert_eq!(group.leader(), Some(0));
     }
 }
+
+/// Writes keep coming, so that neither survivor's disk is ever idle.
+#[test]
+fn a_dead_server_is_excluded_within_ten_seconds_on_slow_disks() {
+    for sync_millis in [[250, 250], [250, 2], [2, 250]] {
+        let mut group = Group::started();
+        [group.servers[0].sync_millis, group.servers[1].sync_millis] = sync_millis;
+        write_steadily(&mut group, 1000);
+        group.crash(2);
+        write_steadily(&mut group, 10_000);
+        group.start(1);
+        group.wait_until("the survivor rejoins", |group| group.joined(1));
+    }
+}
+
+#[test]
+fn a_dead_server_is_excluded_at_last_on_very_slow_disks() {
+    for sync_millis in [[1500, 1500], [300, 2000], [2000, 300]] {
+        let mut group = Group::started();
+        [group.servers[0].sync_millis, group.servers[1].sync_millis] = sync_millis;
+        group.crash(2);
+        write_steadily(&mut group, 40_000);
+        group.start(1);
+        group.wait_until("the survivor rejoins", |group| group.joined(1));
+    }
+}
+
+#[test]
+fn a_replica_whose_checkpoint_hangs_is_not_caught_up() {
+    let mut group = Group::started();
+    let is_caught_up = |group: &Group| group.replica(2).is_caught_up(group.servers[2].now);
+    group.servers[2].table_stalled = true;
+    group.write(1);
+    assert!(is_caught_up(&group));
+    group.run(6100);
+    assert!(!is_caught_up(&group));
+    group.servers[2].table_stalled = false;
+    group.run(100);
+    assert!(is_caught_up(&group));
+}

@@ -1,0 +1,14 @@
+# 57. One follower in a quick crash loop stops all writes
+
+**Fixed.**
+
+**How it showed.** `crash_looping_follower` and `follower_that_crashes_whenever_it_is_ready`: no write succeeded while the loop lasted.
+
+**Cause.** A leader honours the lease of a fenced incarnation. It kept all those in one record, with the lowest index and the
+latest end. Each life got a lease before the last one's had ended, so the limit on applying never moved.
+
+**Fix.** Each fenced lease has its own record, and ends by itself (`replica/src/leases/leader.rs`).
+
+**Test.** `reboots::a_follower_in_a_crash_loop_does_not_stop_writes`, in `crates/replica/tests/group`.
+
+**Cost.** None. During such a loop a write may still wait for one lease, 0.6 s.
