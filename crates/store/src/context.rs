@@ -36,7 +36,7 @@ pub(crate) struct Context {
     pub current: PathBuf,
     /// The size at which the log begins a new file.
     pub log_file_bytes: u64,
-    /// How many commits each has made durable, over all incarnations.
+    /// How many commits each has made durable, over all incarnations. Each append to the log is one.
     pub log_commits: AtomicU64,
     pub table_commits: AtomicU64,
     _lock: File,

@@ -4,6 +4,7 @@
 //! lock                  held by the one process that has the disk open
 //! current/manifest      the format and the table's file; replaced atomically
 //! current/log/          the log, on raft-engine
+//! current/log-synced    how far the log is known to be synced
 //! current/table-N       the table, on LMDB
 //! current/damage        why a running process gave the disk up
 //! draft/                a disk that is being made; it is renamed to `current` once it is whole

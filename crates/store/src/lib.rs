@@ -21,6 +21,7 @@ mod folder;
 mod log;
 mod log_files;
 mod log_io;
+mod log_seal;
 mod manifest;
 pub mod memory_disk;
 mod salvage;

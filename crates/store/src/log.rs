@@ -3,7 +3,8 @@
 //! Entries are stored as the engine's plain pairs, keyed by index. Its own entries would save
 //! memory, but it panics on finding a hole in them, and damage must not be a crash loop. Every
 //! append also writes a summary: the range of indexes, a digest and the state. What is recovered
-//! must match the last summary exactly, so the only loss that goes unseen is that of a whole tail.
+//! must match the last summary exactly, which leaves only the loss of a whole tail. Seals show that:
+//! see `log_seal`.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -18,6 +19,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::context::{Commits, Context, decode_numbers, encode_numbers};
 use crate::error::{damaged, require};
 use crate::log_io::{PlainFiles, report_panics_to};
+use crate::log_seal::{SealFile, Sealer};
 use crate::worker::Worker;
 use crate::{DiskError, Log, LogContents, LogEntry, LogWrite, Ticket, log_files};
 
@@ -25,6 +27,7 @@ pub(crate) const LOG_FOLDER: &str = "log";
 /// The engine can hold many Raft groups. We use one.
 const GROUP: u64 = 1;
 const SUMMARY_KEY: &[u8] = b"summary";
+const SEAL_KEY: &[u8] = b"seal";
 /// A purge copies what is live out of the oldest 70% of the files. It runs when the files are this
 /// many times the live bytes. Derived: the live entries then lie in the newest quarter, so nothing
 /// is copied.
@@ -55,6 +58,9 @@ struct Writer {
     engine: Engine<PlainFiles>,
     context: Arc<Context>,
     batch: LogBatch,
+    sealer: Sealer,
+    /// How many appends there have been, synced or not, over all incarnations.
+    appends: u64,
     first_index: u64,
     /// The checksum and size of each live entry.
     live: VecDeque<(u64, u64)>,
@@ -101,6 +107,9 @@ impl FileLog {
     pub fn open(context: Arc<Context>) -> Result<(OpenedLog, Commits), DiskError> {
         let mut writer = Writer::open(context, RecoveryMode::TolerateTailCorruption)?;
         let (recovered, commits) = writer.recover()?;
+        let synced_appends = writer.sealer.synced_appends(&writer.context.current)?;
+        require(commits.log >= synced_appends, "the log has lost records that were synced")?;
+        writer.appends = commits.log;
         writer.context.log_commits.store(commits.log, Ordering::Release);
         Ok((OpenedLog { writer, recovered }, commits))
     }
@@ -111,6 +120,8 @@ impl OpenedLog {
         let Self { mut writer, recovered } = self;
         log_files::sync(writer.engine.path().as_ref())?;
         writer.commit()?;
+        let seal_file = SealFile::open(&writer.context.current)?;
+        seal_file.write(&writer.seal())?;
         let synced = Arc::new(AtomicU64::new(0));
         let progress = synced.clone();
         let mut written = 0;
@@ -122,6 +133,7 @@ impl OpenedLog {
                 return writer.append(false);
             }
             writer.commit()?;
+            seal_file.write(&writer.seal())?;
             progress.store(written, Ordering::Release);
             (writer.context.options.on_progress)();
             writer.purge()
@@ -176,6 +188,8 @@ impl Writer {
         )?;
         let batch = LogBatch::default();
         Ok(Self {
+            sealer: Sealer::after(engine.get(GROUP, SEAL_KEY).as_deref()),
+            appends: context.commits().log,
             engine,
             context,
             batch,
@@ -273,21 +287,27 @@ impl Writer {
 
     fn commit(&mut self) -> Result<(), DiskError> {
         self.append(true)?;
-        self.context.log_commits.fetch_add(1, Ordering::Release);
+        self.context.log_commits.store(self.appends, Ordering::Release);
         Ok(())
     }
 
-    /// Writes what has been added, and a summary.
+    fn seal(&self) -> Vec<u8> {
+        self.sealer.seal(self.context.commits().log)
+    }
+
+    /// Writes what has been added, a summary and a seal.
     fn append(&mut self, syncs: bool) -> Result<(), DiskError> {
         report_panics_to(&self.context);
         let (commits, Range { start, end }) = (self.context.commits(), self.indexes());
         let has_state = self.state.is_some().into();
+        self.appends += 1;
         let mut summary =
-            encode_numbers(&[commits.log + 1, commits.table, start, end, self.digest, has_state]);
+            encode_numbers(&[self.appends, commits.table, start, end, self.digest, has_state]);
         summary.extend_from_slice(self.state.as_deref().unwrap_or_default());
         // A fresh batch each time gives back the buffer of a large one.
         let mut batch = std::mem::take(&mut self.batch);
         batch.put(GROUP, SUMMARY_KEY.to_vec(), summary)?;
+        batch.put(GROUP, SEAL_KEY.to_vec(), self.seal())?;
         self.engine.write(&mut batch, syncs)?;
         Ok(())
     }

@@ -18,10 +18,10 @@ use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::DiskError;
-use crate::context::Context;
+use crate::context::{Context, sync_folder};
 
 /// Holds the bytes that a recovery last cut from the end of a file.
-const CUT_FILE: &str = "last-cut";
+pub(crate) const CUT_FILE: &str = "last-cut";
 
 thread_local! {
     /// The disk whose engine this thread called last.
@@ -113,6 +113,8 @@ impl Handle for OpenFile {
             let mut copy = File::create(self.path.with_file_name(CUT_FILE))?;
             copy.write_all(&cut[..=last])?;
             copy.sync_all()?;
+            // Its seals may be the only sign of damage, so its name must outlast the cut.
+            self.path.parent().map_or(Ok(()), sync_folder)?;
         }
         self.file.set_len(offset as u64)
     }

@@ -60,6 +60,8 @@ impl TableFile {
             found.contents.digest == digest && found.transaction == transaction,
             "the table doesn't match its digest",
         )?;
+        // After a kill, a power loss could still bring back a manifest that names another table.
+        crate::context::sync_folder(&context.current)?;
         remove_other_table_files(&context.current, &path)?;
         let mut file = Self::map(context, manifest, found.contents)?;
         let pages = file.last_pages()?;

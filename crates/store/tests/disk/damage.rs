@@ -312,3 +312,45 @@ fn a_large_value_whose_key_rots_is_not_taken_for_absent() {
         assert!(matches!(failures.lock().unwrap()[..], [DiskError::Damaged(_)]));
     }
 }
+
+/// A log of five synced entries, of which the table knows nothing, with a bit flipped in one.
+fn log_with_a_flipped_bit(flipped_index: u64) -> Files {
+    let folder = tempfile::tempdir().unwrap();
+    let mut disk = open(folder.path()).unwrap();
+    for index in 1..=5 {
+        let entries = vec![LogEntry { index, term: 1, command: format!("entry {index}").into() }];
+        // As a leader writes: the sync comes with a later write.
+        disk.log.write_without_sync(LogWrite { entries, ..Default::default() });
+        let ticket = disk.log.write(LogWrite::default());
+        wait_until(|| disk.log.synced() >= ticket);
+    }
+    drop(disk);
+    let mut files = Files::read(folder.path());
+    let log = files.0.get_mut(Path::new("current/log/0000000000000001.raftlog")).unwrap();
+    let command = format!("entry {flipped_index}");
+    let at = log.windows(command.len()).position(|it| it == command.as_bytes()).unwrap();
+    log[at] ^= 1;
+    files
+}
+
+#[test]
+fn a_flipped_bit_in_a_synced_record_does_not_pass_for_a_torn_write() {
+    for index in 1..=5 {
+        let folder = log_with_a_flipped_bit(index).write();
+        assert!(matches!(open(folder.path()), Err(DiskError::Damaged(_))), "entry {index}");
+    }
+}
+
+/// A power cut may take the file that counts the syncs, but the later records count them too.
+#[test]
+fn a_flipped_bit_before_the_last_sync_is_noticed_after_a_power_cut() {
+    for index in 1..=4 {
+        let mut files = log_with_a_flipped_bit(index);
+        files.0.remove(Path::new("current/log-synced"));
+        let folder = files.write();
+        // The first opening cuts the log.
+        for _ in 0..2 {
+            assert!(matches!(open(folder.path()), Err(DiskError::Damaged(_))), "entry {index}");
+        }
+    }
+}
