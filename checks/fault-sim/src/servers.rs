@@ -90,6 +90,7 @@ impl World {
         self.note(format_args!("server {server} starts"));
         self.install_build(server);
         self.note_start_for_survival(server);
+        self.note_start_for_revivals(server);
         let host = |at| Host { id: entry(at).id, peer_address: entry(at).peer_address };
         // Later starts leave `--founders` at its default, as in a cluster that has grown from
         // three.
@@ -334,6 +335,7 @@ impl World {
         }
         self.note(format_args!("server {} -> server {to}: {message:?}", from.server));
         self.note_message_for_survival(from.server.0 as usize, to, &message);
+        self.note_message_for_revivals(from.server.0 as usize, to, &message);
         self.step_server(to, |node, now| node.handle_peer(now, from, *message))
     }
 

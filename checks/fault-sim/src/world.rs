@@ -198,6 +198,9 @@ impl World {
     pub fn run(&mut self) -> Checked {
         self.run_fault_phase()?;
         self.end_fault_phase();
+        if self.has_revival() {
+            return self.check_end_of_revival();
+        }
         self.check_survival()?;
         self.bring_dead_server_back();
         self.await_quiescence()?;

@@ -27,9 +27,13 @@ impl Entries {
         self.applied.get(&group).map_or(0, BTreeMap::len)
     }
 
-    /// The index of the last of them.
+    /// The last of them.
+    pub fn last(&self, group: Group) -> Option<&LogEntry> {
+        self.applied.get(&group)?.values().next_back()
+    }
+
     pub fn last_index(&self, group: Group) -> u64 {
-        self.applied.get(&group).and_then(|it| it.last_key_value()).map_or(0, |(&index, _)| index)
+        self.last(group).map_or(0, |entry| entry.index)
     }
 
     /// Checks a server that has just worked.

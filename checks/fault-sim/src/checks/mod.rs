@@ -116,6 +116,10 @@ impl Checks {
 impl World {
     /// Checks a server that has just worked. Says so if it was the first to apply a step of a move.
     pub fn check_server(&mut self, server: usize) -> Checked<Option<MoveEvent>> {
+        self.watch_for_revival(server);
+        if self.has_revival() {
+            return Ok(None);
+        }
         let is_foreign = self.is_foreign(server);
         let (host, checks) = (&self.servers[server], &mut self.checks);
         let Some(node) = &host.node else { return Ok(None) };

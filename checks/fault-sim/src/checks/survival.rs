@@ -251,12 +251,20 @@ pub(crate) fn replica_message(message: &PeerMessage) -> Option<(Group, &ReplicaM
     }
 }
 
+/// Whose hello a message answers, if it is an answer.
+pub(crate) fn answered_incarnation(message: &ReplicaMessage) -> Option<Incarnation> {
+    match *message {
+        ReplicaMessage::Welcome { incarnation, .. } => Some(incarnation),
+        _ => None,
+    }
+}
+
 pub(crate) fn groups(map: &Map) -> impl Iterator<Item = (Group, Seats)> {
     let cells = map.live_cells().map(|(cell, entry)| (Group::Cell(cell), entry.seats));
     cells.chain([(Group::Coordinator, map.coordinator)])
 }
 
-fn holders(seats: Seats) -> [usize; 3] {
+pub(crate) fn holders(seats: Seats) -> [usize; 3] {
     seats.servers.map(|server| server.0 as usize)
 }
 

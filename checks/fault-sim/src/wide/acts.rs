@@ -42,6 +42,7 @@ impl World {
                 world.spoil(server, Backup::default(), 20 * MILLISECOND);
             }),
             Act::EmptyBoth(roles) => self.empty_both(&self.players(roles)),
+            Act::RestoreBoth(roles) => self.restore_both(&self.players(roles)),
             Act::Cut(some, others) => {
                 self.add_filter(some, others, Kind::Any, Effect::Lose);
                 self.add_filter(others, some, Kind::Any, Effect::Lose);

@@ -8,9 +8,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use huddle_wire::{Group, Map, ServerId, probe};
+use huddle_wire::{Group, Map, Seats, ServerId, probe};
 
-use crate::checks::survival::groups;
+use crate::checks::survival::{groups, holders};
 use crate::folder::{Backup, Folder};
 use crate::world::{MILLISECOND, Micros, World};
 
@@ -22,6 +22,10 @@ pub(super) struct BadDisks {
     spoilt: BTreeSet<(usize, Group)>,
     /// A server that had a stand-in is sound only once it has caught up with so many entries.
     lacking: BTreeMap<(usize, Group), u64>,
+    /// Former members that were emptied when their group no longer relied on them.
+    emptied_without_seat: BTreeSet<(usize, Group)>,
+    /// For two servers that were restored at once, their group's third, until they have joined.
+    thirds: BTreeMap<(usize, Group), usize>,
     /// The folders of two servers that were emptied at once.
     set_aside: Vec<(usize, Folder)>,
 }
@@ -29,7 +33,7 @@ pub(super) struct BadDisks {
 impl World {
     /// Notes what a machine that has just worked takes part in.
     pub fn note_joins(&mut self, machine: usize) {
-        if self.wide.is_none() {
+        if self.wide.is_none() || self.has_revival() {
             return;
         }
         let (server, shares_id) = (self.id_of(machine), self.shares_id(machine));
@@ -44,6 +48,8 @@ impl World {
             let is_level = needed == 0 || replica.applied() >= needed;
             if !shares_id && is_level {
                 disks.spoilt.remove(&(server, group));
+                disks.emptied_without_seat.remove(&(server, group));
+                disks.thirds.remove(&(server, group));
             }
         }
     }
@@ -67,8 +73,11 @@ impl World {
                 "sim: an old disk while a seat moves"
             });
         }
-        if map.cell_of(ServerId(server as u32)).is_none() && is_empty {
-            probe::hit("sim: a server without a seat was emptied");
+        let joined = self.wide().bad_disks.joined.keys();
+        let left = joined.filter(|it| it.0 == server && !self.went_bad(server, it.1) && is_empty);
+        for left in Vec::from_iter(left.copied()) {
+            probe::hit("sim: a former member was emptied");
+            self.wide_mut().bad_disks.emptied_without_seat.insert(left);
         }
         self.note(format_args!(
             "server {server} gets the folder of {:?}",
@@ -82,6 +91,7 @@ impl World {
     pub(super) fn claim_bad_disk(&mut self, server: usize, backup: &Backup) -> bool {
         let affected = self.groups_affected(server, backup);
         let may = self.newest_map().is_some()
+            && !self.has_revival()
             && affected.iter().all(|&it| self.are_sound_but(it, &[server]));
         if may {
             self.wide_mut().bad_disks.spoilt.extend(affected.into_iter().map(|it| (server, it)));
@@ -100,11 +110,7 @@ impl World {
 
     /// Two empty disks can be noticed, so the group must wait, and answer nothing wrongly.
     pub(super) fn empty_both(&mut self, servers: &[usize]) {
-        let affected = |&server: &usize| self.groups_affected(server, &Backup::default());
-        let affected = BTreeSet::from_iter(servers.iter().flat_map(affected));
-        let is_settled =
-            |&it: &Group| self.are_sound_but(it, &[]) && self.seat_in_transit(it).is_none();
-        if servers.len() != 2 || self.stand_in().is_some() || !affected.iter().all(is_settled) {
+        if !self.may_spoil_two(servers) {
             return;
         }
         probe::hit("sim: two disks were emptied at once");
@@ -114,6 +120,71 @@ impl World {
             let folder = self.servers[server].folder.take();
             self.wide_mut().bad_disks.set_aside.push((server, folder));
         }
+    }
+
+    /// Two old disks can be noticed where the third has all that they have forgotten.
+    pub(super) fn restore_both(&mut self, servers: &[usize]) {
+        let (&[first, second], Some(map)) = (servers, self.newest_map()) else { return };
+        let has_same_seats = |server: usize| {
+            let saved = self.servers[server].backup.map.as_ref();
+            saved.is_some_and(|saved| groups(saved).eq(groups(&map)))
+        };
+        let affected = |server: usize| self.groups_affected(server, &Backup::default());
+        let (of_first, of_second) = (affected(first), affected(second));
+        let third_of = |group| self.holders_of(group)?.into_iter().find(|it| !servers.contains(it));
+        let shared = Vec::from_iter(
+            of_first.intersection(&of_second).filter_map(|&it| Some((it, third_of(it)?))),
+        );
+        let has_everything = |&(group, third): &(Group, usize)| {
+            let last = self.wide().entries.last(group);
+            last.is_some_and(|it| self.entry_on_disk(third, group, it.index).as_ref() == Some(it))
+        };
+        if !(has_same_seats(first) && has_same_seats(second))
+            || !self.may_spoil_two(servers)
+            || !shared.iter().all(has_everything)
+        {
+            return;
+        }
+        probe::hit("sim: two disks were restored at once");
+        self.tally.faults += 1;
+        for (server, groups) in [(first, of_first), (second, of_second)] {
+            self.crash_server(server, 20 * MILLISECOND);
+            self.servers[server].folder.replace(self.servers[server].backup.clone().restore());
+            let disks = &mut self.wide_mut().bad_disks;
+            disks.spoilt.extend(groups.into_iter().map(|group| (server, group)));
+            disks.thirds.extend(shared.iter().map(|&(group, third)| ((server, group), third)));
+        }
+    }
+
+    fn may_spoil_two(&self, servers: &[usize]) -> bool {
+        let mut affected =
+            servers.iter().flat_map(|&it| self.groups_affected(it, &Backup::default()));
+        let is_settled = |it| self.are_sound_but(it, &[]) && self.seat_in_transit(it).is_none();
+        servers.len() == 2
+            && self.stand_in().is_none()
+            && !self.has_revival()
+            && affected.all(is_settled)
+    }
+
+    pub(super) fn third_beside_two_old_disks(&self, server: usize, group: Group) -> Option<usize> {
+        self.wide().bad_disks.thirds.get(&(server, group)).copied()
+    }
+
+    /// Whether the server's disk went bad, and it hasn't caught up since.
+    pub(super) fn went_bad(&self, server: usize, group: Group) -> bool {
+        self.wide().bad_disks.spoilt.contains(&(server, group))
+    }
+
+    /// Whether the server was emptied after its successor had caught up.
+    pub(super) fn was_emptied_without_seat(&self, server: usize, group: Group) -> bool {
+        self.wide().bad_disks.emptied_without_seat.contains(&(server, group))
+    }
+
+    /// Whether one of these seats has gone to a successor that has caught up.
+    pub(super) fn is_outlived(&self, group: Group, seats: Seats) -> bool {
+        self.wide().bad_disks.joined.iter().any(|(&(server, it), &generation)| {
+            it == group && generation > seats.generation && !holders(seats).contains(&server)
+        })
     }
 
     /// The operator finds the two folders again. One that a server has done without is left.

@@ -6,7 +6,7 @@ use huddle_wire::probe;
 use huddle_wire::replica::{Body, ReplicaMessage};
 
 use super::plots::Roles;
-use crate::checks::survival::replica_message;
+use crate::checks::survival::{answered_incarnation, replica_message};
 use crate::world::{Event, World};
 
 /// Later ones are lost.
@@ -48,13 +48,13 @@ pub(super) struct Filters {
 
 impl Kind {
     fn takes(self, message: &PeerMessage) -> bool {
-        use ReplicaMessage::{Hello, Linked, Welcome};
+        use ReplicaMessage::{Hello, Linked};
         match (self, replica_message(message).map(|(_, it)| it)) {
             (Self::Any, _)
             | (Self::Hellos, Some(Hello { .. }))
-            | (Self::Welcomes, Some(Welcome { .. }))
             | (Self::Pongs, Some(Linked { body: Body::Pong { .. }, .. })) => true,
             (Self::Grants, Some(Linked { body: Body::Ping(ping), .. })) => ping.grant.is_some(),
+            (Self::Welcomes, Some(message)) => answered_incarnation(message).is_some(),
             (Self::Maps, _) => matches!(message, PeerMessage::Map(_)),
             (Self::News, _) => {
                 matches!(message, PeerMessage::Map(_) | PeerMessage::HeartbeatReply(_))

@@ -9,6 +9,7 @@ mod acts;
 mod bad_disks;
 mod filters;
 mod plots;
+mod revivals;
 mod stand_in;
 
 use std::time::Duration;
@@ -22,6 +23,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use self::bad_disks::BadDisks;
 use self::filters::Filters;
 use self::plots::{A, B, C, N, REST, Roles, STAND_IN};
+use self::revivals::Revivals;
 use self::stand_in::StandIn;
 use crate::checks::Checked;
 use crate::checks::entries::Entries;
@@ -41,6 +43,7 @@ pub(crate) struct Wide {
     pub played: Vec<&'static str>,
     bad_disks: BadDisks,
     filters: Filters,
+    revivals: Revivals,
     stand_in: Option<StandIn>,
     /// Of the plot that is being played.
     cast: Option<Cast>,
@@ -118,6 +121,9 @@ impl World {
             self.note(format_args!("{name}, with {cast:?}"));
             acts.into_iter().try_for_each(|act| self.play(act))?;
             self.end_plot()?;
+            if self.has_revival() {
+                break;
+            }
         }
         Ok(())
     }

@@ -38,6 +38,8 @@ pub(super) enum Act {
     Empty(Roles),
     /// Empties two holders' folders. The group must wait until the plot's end brings them back.
     EmptyBoth(Roles),
+    /// Restores two holders, if the third has every command that was applied.
+    RestoreBoth(Roles),
     /// Nothing passes between the first servers and the second.
     Cut(Roles, Roles),
     /// Some messages from the first to the second are lost.
@@ -73,7 +75,7 @@ pub(super) enum Act {
 
 /// Each with the probe that counts it. A number is that of a bug in `journal/bugs`.
 #[rustfmt::skip]
-const STORIES: [(&str, &[Act]); 14] = [
+const STORIES: [(&str, &[Act]); 16] = [
     // 1.
     ("plot: an old disk beside a successor", &[
         BackUp(A), Lose(ALL, ALL, Maps), Replace(B), Cut(C, ALL), Write, Kill(A), Restore(A), Heal,
@@ -129,6 +131,15 @@ const STORIES: [(&str, &[Act]); 14] = [
         BackUp(B), Record(B, ALL, Any), Record(ALL, B, Any), Kill(B), Start(B), AwaitWhole, Heal,
         Cut(C, ALL), Write, Kill(B), Restore(B), Heal, Cut(A, ALL), Start(B), Wait(200), Release,
         Wait(2000),
+    ]),
+    // 9.
+    ("plot: two old disks, and the third is a little late", &[
+        Cut(C, ALL), AwaitStage(Excluded), BackUp(A | B), Heal, AwaitWhole, Write, Kill(A | B),
+        Kill(C), RestoreBoth(A | B), Start(A | B), Wait(700), Start(C), Wait(2000),
+    ]),
+    ("plot: two old disks, and the third stays away", &[
+        Cut(C, ALL), AwaitStage(Excluded), BackUp(A | B), Heal, AwaitWhole, Write, Kill(A | B),
+        Cut(C, ALL), RestoreBoth(A | B), Start(A | B), AwaitJoin(A | B), Write, Write,
     ]),
     // 10.
     ("plot: two empty disks after a replacement", &[
