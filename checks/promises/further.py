@@ -94,7 +94,9 @@ def zones(c):
     client = c.client("drill", c.gateways[0])
     c.fill(c.client("first", c.gateways[-1]), load.REGISTERS), read_for(1)
     c.figures["near"], _ = share, spans = read_for(8)
-    if share < 0.8 and c.allowed(0, spans[0][0], now(), slack=0) > 0: c.log("not judged, since the machine was too busy:", share)
+    usual = sorted(end - start for start, end in spans)[len(spans) // 2]
+    slow = c.figures["slow reads"] = sum(end - start > 3 * usual + 0.002 for start, end in spans)  # Each rightly sends one cell of three elsewhere for 0.5 s.
+    if 0.8 - slow * 0.5 / 3 / 8 <= share < 0.8: c.log("not judged, since the zone's servers weren't well:", share)
     else: c.expect("near", share >= 0.8, f"the gateway's own zone answered {share:.0%} of its reads")
     delay.value = 0.3
     c.figures["slow"], _ = share, spans = read_for(10)
