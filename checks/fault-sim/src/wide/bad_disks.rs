@@ -139,10 +139,8 @@ impl World {
             let last = self.wide().entries.last(group);
             last.is_some_and(|it| self.entry_on_disk(third, group, it.index).as_ref() == Some(it))
         };
-        if !(has_same_seats(first) && has_same_seats(second))
-            || !self.may_spoil_two(servers)
-            || !shared.iter().all(has_everything)
-        {
+        let may = has_same_seats(first) && has_same_seats(second) && self.may_spoil_two(servers);
+        if !(may && shared.iter().all(has_everything)) {
             return;
         }
         probe::hit("sim: two disks were restored at once");
