@@ -29,7 +29,8 @@ snapshot and share one swap, so a key isn't limited to one script for each sync.
 
 **Time.** A snapshot carries its server's clock, even for an absent key, so a gateway's clock never matters. We first meant to write the expiry that the
 script computed. But the snapshot may come from a follower whose clock is behind, and a lock would then run out early. So a relative expiry is sent as a
-duration, and starts at the leader.
+duration, and starts at the leader. That was not enough: since 0.5 the snapshot is [the leader's](bugs/13-script-on-a-followers-clock.md), and a script that has
+seen the time [writes the expiry that it computed](bugs/18-scripts-keep-a-key-from-expiring.md).
 
 ## Who wins a busy key
 

@@ -14,6 +14,8 @@ use crate::{Args, cluster_mode, script};
 
 /// The version of Redis whose commands the gateway follows. Clients choose features by it.
 pub const REDIS_VERSION: &str = "7.2.0";
+/// The same, with a byte for each part.
+pub const REDIS_VERSION_NUMBER: u32 = 0x07_02_00;
 
 pub fn hello(protocol: Protocol, connection_id: u64, args: &Args) -> Reply {
     Reply::Map(vec![

@@ -28,6 +28,8 @@ pub struct Draft<'a> {
     pub(super) is_changed: bool,
     /// Whether the expiry was last set as a time from now.
     pub(super) is_expiry_relative: bool,
+    /// Whether somebody has learned what time it is, or how long a given time is from now.
+    pub(super) has_shown_time: bool,
     pub(super) allowance: Allowance,
 }
 
@@ -106,6 +108,7 @@ impl<'a> Draft<'a> {
             wall_time,
             is_changed: false,
             is_expiry_relative: false,
+            has_shown_time: false,
             allowance,
         }
     }
@@ -113,6 +116,12 @@ impl<'a> Draft<'a> {
     /// Whether any operation has changed it.
     pub fn is_changed(&self) -> bool {
         self.is_changed
+    }
+
+    /// The time of day that operations see. Whoever asks may work out an expiry from it.
+    pub fn show_time(&mut self) -> UnixMillis {
+        self.has_shown_time = true;
+        self.wall_time
     }
 
     /// How much of its allowance has been used, for results or for other work.
@@ -147,6 +156,11 @@ impl<'a> Draft<'a> {
             return self.snapshot();
         }
         let Some(kind) = self.body.kind() else { return Ok(Value::Absent) };
+        self.has_shown_time |= self.expires_at.is_some()
+            && match projection {
+                Projection::TimeToLive => !self.is_expiry_relative,
+                other => *other == Projection::ExpiryTime,
+            };
         let Self { body, allowance, .. } = self;
         let (expires_at, wall_time) = (self.expires_at, self.wall_time);
         let time_left = |at: UnixMillis| at.0.saturating_sub(wall_time.0).max(0);

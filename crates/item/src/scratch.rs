@@ -4,8 +4,9 @@
 //! yields a newer snapshot, start again from that. If the outcome is unknown, stop: nothing is repeated.
 //!
 //! Invariants: the operations take effect at the instant of the swap, or of the read if they changed
-//! nothing. They see one time of day, the snapshot's, which is a server's. A time to live that they set
-//! runs from the swap, so it is never cut short by their own delay or by the difference of two clocks.
+//! nothing. They see one time of day, the snapshot's, which is the leader's. A time to live that they set
+//! runs from the swap, so it is never cut short by their own delay. But if they have seen the time, or
+//! the item's expiry, it runs from the snapshot: one that is read and written back would otherwise grow.
 
 use bytes::Bytes;
 use huddle_wire::UnixMillis;
@@ -31,11 +32,6 @@ impl Scratch {
         Self { stored, wall_time, is_changed: false, is_expiry_relative: false }
     }
 
-    /// The time of day that operations see.
-    pub fn wall_time(&self) -> UnixMillis {
-        self.wall_time
-    }
-
     /// The item as it is stored, for a caller that accounts for memory. It must not change the bytes.
     pub fn stored_mut(&mut self) -> Option<&mut Bytes> {
         self.stored.as_mut()
@@ -50,7 +46,10 @@ impl Scratch {
 
     /// What a draft has become. None if it is unchanged.
     pub fn changed_to(draft: &Draft<'_>) -> Option<Self> {
-        let &Draft { wall_time, is_changed, is_expiry_relative, .. } = draft;
+        let &Draft { wall_time, has_shown_time, .. } = draft;
+        // Even a script that only reads can fix an expiry, which an earlier one has set.
+        let is_changed = draft.is_changed || draft.is_expiry_relative && has_shown_time;
+        let is_expiry_relative = draft.is_expiry_relative && !has_shown_time;
         is_changed.then(|| {
             let stored = draft.encode().map(Bytes::from);
             Self { stored, wall_time, is_changed, is_expiry_relative }

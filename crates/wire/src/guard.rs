@@ -18,7 +18,7 @@ const STORED_BYTES_MAX: usize = VALUE_BYTES_MAX + 9;
 pub struct Snapshot {
     /// The item as its cell stores it, which only `huddle-item` understands. None if it is absent.
     pub stored: Option<Bytes>,
-    /// The time of day on the server that read it.
+    /// The time of day on the leader that read it.
     pub wall_time: UnixMillis,
 }
 

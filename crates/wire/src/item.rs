@@ -289,6 +289,13 @@ impl Projection {
         matches!(self, Self::Members | Self::MemberCount | Self::AreMembers(_) | Self::Snapshot)
     }
 
+    /// Whether its answer holds a time of day, or depends on one. Keys expire by their leader's clock,
+    /// so only the leader answers it.
+    #[inline]
+    pub fn needs_leader(&self) -> bool {
+        matches!(self, Self::TimeToLive | Self::Snapshot)
+    }
+
     /// How 0.3 asks the same, if it does so in other words.
     pub fn before_0_4(&self) -> Option<Self> {
         match self {

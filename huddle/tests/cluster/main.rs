@@ -22,6 +22,7 @@ mod operating;
 mod overload;
 mod pipelines;
 mod recovery;
+mod script_times;
 mod scripts;
 mod security;
 mod setbacks;

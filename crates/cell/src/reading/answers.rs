@@ -82,6 +82,8 @@ pub(super) fn missing(table: &dyn store::Lookup, read: &Read) -> Option<Fetch> {
 /// A cell's state, as far as reads need it.
 pub(super) struct Holdings<'a> {
     pub id: CellId,
+    /// Whether this replica's clock is the one that keys expire by.
+    pub leads: bool,
     pub table: &'a dyn store::Lookup,
     pub slots: &'a Slots,
     /// The item that a move has staged here under a key.
@@ -90,7 +92,7 @@ pub(super) struct Holdings<'a> {
 
 /// `is_pending` says whether another replica may have applied a change to an item that this hasn't.
 pub(super) fn look_up(
-    Holdings { id, table, slots, staged }: Holdings,
+    Holdings { id, leads, table, slots, staged }: Holdings,
     is_pending: impl Fn(KeyHash) -> bool,
     read: &Read,
     time: ReadTime,
@@ -106,6 +108,10 @@ pub(super) fn look_up(
         };
         if is_pending(key.hash) {
             probe::hit("cell: a follower sent a reader to the leader");
+            return Answer::AskLeader;
+        }
+        let asked = read.projections.get(position);
+        if !leads && asked.is_some_and(|all| all.iter().any(Projection::needs_leader)) {
             return Answer::AskLeader;
         }
         let staged = |id| staged(id, key.bytes);

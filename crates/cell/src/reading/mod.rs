@@ -169,8 +169,8 @@ impl Reading<'_> {
         let is_latest = self.pending.is_empty() || pending_keys == PendingKeys::Answer;
         let is_pending = |hash| !is_latest && self.pending.index_for(hash).is_some();
         let staged = &|id, key: &[u8]| state.staged(id, key);
-        let holdings =
-            Holdings { id: state.id, table: replica.table(), slots: &state.slots, staged };
+        let (id, leads) = (state.id, replica.leads());
+        let holdings = Holdings { id, leads, table: replica.table(), slots: &state.slots, staged };
         answers::look_up(holdings, is_pending, read, time)
     }
 

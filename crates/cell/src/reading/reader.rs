@@ -148,10 +148,12 @@ impl Reader {
             needs_staged.update(|needs| needs || self.staged_moves.contains(&id.number));
             None
         };
-        let holdings = Holdings { id: self.cell, table: &*self.table, slots: &self.slots, staged };
+        let leads = self.authority.leads;
+        let holdings =
+            Holdings { id: self.cell, leads, table: &*self.table, slots: &self.slots, staged };
         let ReadResults { mut answers, served, due } =
             answers::look_up(holdings, |_| false, read, ReadTime::at(self.wall_clock.at(now)));
-        if needs_staged.get() || self.authority.leads && !due.is_empty() {
+        if needs_staged.get() || leads && !due.is_empty() {
             return None;
         }
         self.advise(read, &mut answers);

@@ -92,6 +92,13 @@ impl Metrics {
         }
     }
 
+    /// The same for what a script asked for.
+    pub fn count_unsupported_in_script(&self, name: &str, digest: &str) {
+        if let Some(command) = self.unsupported_commands.add(name, 1) {
+            tracing::warn!(command, script = digest, "a script needs what Huddle doesn't have");
+        }
+    }
+
     pub fn observe_write(&self, took: Duration) {
         self.write_seconds.observe(took.as_secs_f64());
     }

@@ -9,13 +9,13 @@ use bytes::Bytes;
 pub fn split_words(line: &[u8]) -> Option<Vec<Bytes>> {
     let mut words = Vec::new();
     let mut rest = line.trim_ascii_start();
-    while let Some(&first) = rest.first() {
-        let (word, after) = if first == b'"' || first == b'\'' {
-            unquote(&rest[1..], first)?
-        } else {
-            let end = rest.iter().position(u8::is_ascii_whitespace).unwrap_or(rest.len());
-            (rest[..end].to_vec(), &rest[end..])
-        };
+    while !rest.is_empty() {
+        let is_plain = |byte: &&u8| !byte.is_ascii_whitespace() && !b"\"'".contains(byte);
+        let (plain, mut after) = rest.split_at(rest.iter().take_while(is_plain).count());
+        let mut word = plain.to_vec();
+        if let [quote @ (b'"' | b'\''), quoted @ ..] = after {
+            after = unquote(quoted, *quote, &mut word)?;
+        }
         if after.first().is_some_and(|byte| !byte.is_ascii_whitespace()) {
             return None;
         }
@@ -25,13 +25,12 @@ pub fn split_words(line: &[u8]) -> Option<Vec<Bytes>> {
     Some(words)
 }
 
-/// Reads up to the closing `quote`. Returns the word and what follows it.
-fn unquote(mut rest: &[u8], quote: u8) -> Option<(Vec<u8>, &[u8])> {
-    let mut word = Vec::new();
+/// Adds to `word` what comes before the closing `quote`. Returns what follows it.
+fn unquote<'a>(mut rest: &'a [u8], quote: u8, word: &mut Vec<u8>) -> Option<&'a [u8]> {
     loop {
         let (byte, used) = match *rest {
             [] => return None,
-            [byte, ..] if byte == quote => return Some((word, &rest[1..])),
+            [byte, ..] if byte == quote => return Some(&rest[1..]),
             [b'\\', b'\'', ..] => (b'\'', 2),
             [b'\\', ..] if quote == b'"' => unescape(&rest[1..])?,
             [byte, ..] => (byte, 1),
@@ -87,6 +86,12 @@ mod tests {
         assert_eq!(words, ["a", "bA\n\"", "c'\\n"]);
         assert_eq!(split_words(br#""a"b"#), None);
         assert_eq!(split_words(br#""a\"#), None);
+    }
+
+    #[test]
+    fn quotes_may_begin_inside_a_word() {
+        assert_eq!(split_words(br#"a"b c" d'e'"#).unwrap(), ["ab c", "de"]);
+        assert_eq!(split_words(b"it's"), None);
     }
 
     #[test]

@@ -13,8 +13,8 @@ use huddle_wire::UnixMillis;
 use mlua::{Error, Function, Lua, MultiValue, Table, Value};
 use typed_arena::Arena;
 
-use super::runners::{Ending, Item};
-use crate::command::words::echoed;
+use super::runners::{Ending, Item, Notes};
+use crate::command::words::{echoed, name_if_unknown};
 use crate::command::{self, Action, Refusal, Spec};
 use crate::reply_format::TOO_MANY_REPEATS;
 use crate::resp::{Outbox, Reply, Words};
@@ -22,6 +22,9 @@ use crate::step::Access;
 
 /// What the operations of one script may take. The draft borrows them, so all are kept. Guessed.
 const OPERATIONS_BYTES_MAX: usize = 64 << 20;
+
+/// The most that one script is noted to lack. Guessed.
+const LACKS_MAX: usize = 8;
 
 const STOPPED: &str = "ERR the script has been stopped";
 
@@ -43,15 +46,7 @@ pub struct Calls<'a> {
     ending: RefCell<Option<Ending>>,
     /// A command or a name that Redis may have. If the script fails after that, Redis's might not have.
     lack: RefCell<Option<String>>,
-}
-
-/// The error for a script that touches a key which isn't its own.
-pub fn other_key(key: &[u8]) -> Refusal {
-    format!(
-        "ERR a script on Huddle may touch only one key, which it declares; this one also touched '{}', \
-         and changed nothing",
-        echoed(key)
-    )
+    notes: &'a RefCell<Notes>,
 }
 
 impl<'a> Calls<'a> {
@@ -60,6 +55,7 @@ impl<'a> Calls<'a> {
         item: Option<&'a Item>,
         may_write: bool,
         operations: &'a Arena<Operation>,
+        notes: &'a RefCell<Notes>,
     ) -> mlua::Result<Self> {
         Ok(Self {
             item,
@@ -70,6 +66,7 @@ impl<'a> Calls<'a> {
             format: lua.globals().get::<Table>("string")?.get("format")?,
             ending: RefCell::default(),
             lack: RefCell::default(),
+            notes,
         })
     }
 
@@ -88,9 +85,22 @@ impl<'a> Calls<'a> {
         }
     }
 
-    /// The script has asked for something that Huddle doesn't have. `what` is its kind.
-    pub fn note_lack(&self, what: &str, name: &[u8]) {
+    /// The script has looked for a library, or a part of one, that Huddle doesn't have.
+    pub fn note_lacking_name(&self, name: &[u8]) {
+        self.note_lack("name", name, &format!("eval|{}", echoed(name)));
+    }
+
+    /// `what` is its kind.
+    fn note_lack(&self, what: &str, name: &[u8], counted_as: &str) {
         self.lack.replace(Some(format!("{what} '{}'", echoed(name))));
+        self.count(counted_as);
+    }
+
+    fn count(&self, name: &str) {
+        let lacks = &mut self.notes.borrow_mut().lacks;
+        if lacks.len() < LACKS_MAX {
+            lacks.insert(name.to_ascii_lowercase());
+        }
     }
 
     pub fn call(&self, lua: &Lua, words: MultiValue) -> mlua::Result<Value> {
@@ -126,6 +136,9 @@ impl<'a> Calls<'a> {
             words.push(Bytes::copy_from_slice(&text.as_bytes()));
         }
         if let Err(error) = self.run(words, &mut outbox) {
+            if let Some(name) = name_if_unknown(&error) {
+                self.note_lack("command", name.as_bytes(), &name);
+            }
             return Ok(Err(error));
         }
         let mut reply = outbox.copy_to_bytes(outbox.remaining());
@@ -144,7 +157,7 @@ impl<'a> Calls<'a> {
         }
         let name = words.remove(0);
         let Some(spec) = Spec::find(&name) else {
-            self.note_lack("command", &name);
+            self.note_lack("command", &name, &echoed(&name));
             return Err("ERR Unknown Redis command called from script".into());
         };
         if !spec.takes(words.len() + 1) {
@@ -157,15 +170,25 @@ impl<'a> Calls<'a> {
             (Action::Access(parse), _) if !spec.name.starts_with("huddle.") => {
                 self.access(&parse(words)?, outbox)?
             }
-            (_, Some(item)) if spec.name == "time" => time(item.scratch.wall_time()).write(outbox),
+            (_, Some(item)) if spec.name == "time" => self.time(item).write(outbox),
             (Action::Answer(answer), _) => answer(&words)?.write(outbox),
             _ => {
+                self.count(&format!("eval|{}", spec.name));
                 return Err(
                     self.stop(format!("ERR Huddle doesn't allow '{}' in a script", spec.name))
                 );
             }
         }
         Ok(())
+    }
+
+    /// `TIME` by the clock that the item's expiry goes by.
+    fn time(&self, item: &Item) -> Reply {
+        self.notes.borrow_mut().has_read_time = true;
+        let UnixMillis(millis) =
+            self.draft.borrow_mut().as_mut().expect("it has an item").show_time();
+        let parts = [millis / 1000, millis % 1000 * 1000 + i64::from(item.micros)];
+        Reply::Array(parts.map(|part| Reply::bulk(part.to_string())).into())
     }
 
     fn access(&self, access: &Access, outbox: &mut Outbox) -> Result<(), Refusal> {
@@ -213,13 +236,6 @@ fn held_bytes(operation: &Operation) -> usize {
         _ => 1,
     };
     size_of::<Operation>() + operation.size_bytes() + strings * 2 * size_of::<Bytes>()
-}
-
-/// `TIME` by the clock that the item's expiry goes by.
-fn time(UnixMillis(millis): UnixMillis) -> Reply {
-    Reply::Array(
-        [millis / 1000, millis % 1000 * 1000].map(|part| Reply::bulk(part.to_string())).into(),
-    )
 }
 
 /// Converts the first of the RESP2 replies that an outbox has written.

@@ -1,6 +1,6 @@
 //! `cjson.encode`, `cjson.decode` and `cjson.null`, with the defaults that Redis's have.
 //!
-//! `serde_json` does the decoding, so the text must be UTF-8 and strictly JSON. Encoding is written out,
+//! `serde_json` does the decoding, so the text must be UTF-8, and JSON but for its numbers. Encoding is written out,
 //! because it follows Lua's order of keys, `%.14g` and cjson's own escapes.
 
 use std::fmt;
@@ -8,7 +8,7 @@ use std::fmt;
 use mlua::{BString, Error, Function, Lua, Table, Value};
 use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
 
-use super::lua::{REPLY_BYTES_MAX, script_line};
+use super::lua::{REPLY_BYTES_MAX, failure};
 
 /// cjson's default.
 const DEPTH_MAX: usize = 1000;
@@ -17,7 +17,7 @@ const TEXT_BYTES_MAX: usize = REPLY_BYTES_MAX;
 
 /// The error for JSON that Redis's `cjson` would have taken. It stops the script.
 pub const BEYOND_LIMITS: &str = "Huddle's cjson takes only UTF-8 with its control characters \
-    escaped and its numbers finite, of at most 8 MiB, and nested at most 127 deep";
+    escaped and its numbers finite and decimal, of at most 8 MiB, and nested at most 127 deep";
 
 pub fn table(lua: &Lua) -> mlua::Result<Table> {
     let cjson = lua.create_table()?;
@@ -33,23 +33,46 @@ pub fn table(lua: &Lua) -> mlua::Result<Table> {
     Ok(cjson)
 }
 
-fn failure(lua: &Lua, message: impl fmt::Display) -> Error {
-    Error::runtime(format!("user_script:{}: {message}", script_line(lua).unwrap_or(0)))
-}
-
 fn decode(lua: &Lua, text: BString) -> mlua::Result<Value> {
     if text.len() > TEXT_BYTES_MAX {
         return Err(failure(lua, BEYOND_LIMITS));
     }
-    let mut json = serde_json::Deserializer::from_slice(&text);
-    match Decoder(lua).deserialize(&mut json).and_then(|value| json.end().map(|()| value)) {
-        Ok(value) => Ok(value),
+    let text = match parse(lua, &text) {
         // An error about the data is Lua's own: it has run out of memory.
-        Err(error) if !error.is_data() && has_json_syntax(&text) => {
-            Err(failure(lua, BEYOND_LIMITS))
-        }
-        Err(error) => Err(failure(lua, error)),
+        Err(error) if !error.is_data() => with_strict_numbers(&text),
+        parsed => return parsed.map_err(|error| failure(lua, error)),
+    };
+    parse(lua, &text).map_err(|error| match !error.is_data() && has_json_syntax(&text) {
+        true => failure(lua, BEYOND_LIMITS),
+        false => failure(lua, error),
+    })
+}
+
+fn parse(lua: &Lua, text: &[u8]) -> serde_json::Result<Value> {
+    let mut json = serde_json::Deserializer::from_slice(text);
+    Decoder(lua).deserialize(&mut json).and_then(|value| json.end().map(|()| value))
+}
+
+/// Rewrites as JSON the numbers that Redis takes too, such as `007`, `1.` and `+1`.
+fn with_strict_numbers(text: &[u8]) -> Vec<u8> {
+    let is_in_word = |byte: &u8| byte.is_ascii_alphanumeric() || b"+-.".contains(byte);
+    let (mut strict, mut is_in_string, mut is_escaped) = (Vec::new(), false, false);
+    for piece in text.chunk_by(|left, right| is_in_word(left) && is_in_word(right)) {
+        let number = if is_in_string { None } else { strict_number(piece) };
+        strict.extend(number.as_ref().map_or(piece, String::as_bytes));
+        is_in_string ^= piece == b"\"" && !is_escaped;
+        is_escaped = piece == b"\\" && !is_escaped;
     }
+    strict
+}
+
+/// One that isn't finite or decimal becomes one that is beyond the limits.
+fn strict_number(word: &[u8]) -> Option<String> {
+    let word = str::from_utf8(word).ok().filter(|word| !word.starts_with('.'))?;
+    let unsigned = word.strip_prefix(['+', '-']).unwrap_or(word);
+    let is_hexadecimal = unsigned.get(..2).is_some_and(|it| it.eq_ignore_ascii_case("0x"));
+    let number = if is_hexadecimal { f64::NAN } else { word.parse().ok()? };
+    Some(if number.is_finite() { format!("{number:e}") } else { "1e999".into() })
 }
 
 /// Whatever its depth, the bytes in its strings, and the size of its numbers.

@@ -3,7 +3,7 @@
 //! Invariants: each run has a new Lua state, so nothing passes from one script to the next. Its memory
 //! is bounded, and it reaches nothing but its item. Its time is bounded by `runner`.
 
-use std::hash::{BuildHasher, RandomState};
+use std::cell::RefCell;
 
 use bytes::{Buf, Bytes};
 use huddle_item::Scratch;
@@ -12,10 +12,10 @@ use mlua::{Error, Function, Lua, LuaOptions, MultiValue, StdLib, Table, Value};
 use typed_arena::Arena;
 
 use super::cache::sha1;
-use super::calls::Calls;
-use super::cjson;
-use super::runners::{Ending, Item, Script};
-use crate::handshake::REDIS_VERSION;
+use super::calls::{Calls, Raised};
+use super::runners::{Ending, Item, Notes, Ran, Script};
+use super::{cjson, random};
+use crate::handshake::{REDIS_VERSION, REDIS_VERSION_NUMBER};
 use crate::resp::Outbox;
 
 /// The most that Lua may allocate. Guessed: it fits the widest hash as a table.
@@ -28,6 +28,9 @@ const CHUNK_NAME: &str = "@user_script";
 const OUT_OF_MEMORY: &str = "not enough memory";
 /// How `mlua` says that a call has more arguments than it can hold. Redis takes a few more.
 const OUT_OF_STACK: &str = "out of Lua stack";
+/// How Lua says that calls are nested too deeply. Our own frames count too, and near the limit an error
+/// can't be looked at, so it might have been another limit's.
+const TOO_DEEP: [&str; 2] = ["stack overflow", "error in error handling"];
 
 /// Only says whether a script is valid.
 pub fn compile(text: &[u8]) -> Ending {
@@ -39,23 +42,25 @@ pub fn compile(text: &[u8]) -> Ending {
 }
 
 /// Runs a script, which may touch only `item`.
-pub fn run(script: &Script, item: Option<&Item>) -> Ending {
-    try_run(script, item).unwrap_or_else(|ending| ending)
+pub fn run(script: &Script, item: Option<&Item>) -> Ran {
+    let notes = RefCell::default();
+    let ending = try_run(script, item, &notes).unwrap_or_else(|ending| ending);
+    Ran { ending, notes: notes.take() }
 }
 
-fn try_run(script: &Script, item: Option<&Item>) -> Result<Ending, Ending> {
+fn try_run(script: &Script, item: Option<&Item>, notes: &RefCell<Notes>) -> Result<Ending, Ending> {
     let lua = new_state().map_err(stopped)?;
     let (function, may_write) = load(&lua, &script.text)?;
     let operations = Arena::new();
-    let calls =
-        Calls::new(&lua, item, script.may_write && may_write, &operations).map_err(stopped)?;
+    let calls = Calls::new(&lua, item, script.may_write && may_write, &operations, notes)
+        .map_err(stopped)?;
     let result = lua.scope(|scope| {
         let redis = redis_table(&lua)?;
         redis.set("call", scope.create_function(|lua, words| calls.call(lua, words))?)?;
         redis
             .set("pcall", scope.create_function(|lua, words| calls.protected_call(lua, words))?)?;
         let note_lack = scope.create_function(|_, name: mlua::BString| {
-            calls.note_lack("name", &name);
+            calls.note_lacking_name(&name);
             Ok(())
         })?;
         let note_error = scope.create_function(|_, error: Value| {
@@ -104,6 +109,8 @@ fn own_limit(message: &str) -> Option<String> {
         Some(format!("ERR a script may allocate at most {MEMORY_BYTES_MAX} bytes"))
     } else if message.contains(OUT_OF_STACK) {
         Some("ERR a call in a script may have at most about 7,900 arguments".into())
+    } else if TOO_DEEP.iter().any(|it| message.contains(it)) {
+        Some("ERR a script's calls are nested too deeply".into())
     } else {
         message.contains(cjson::BEYOND_LIMITS).then(|| format!("ERR {}", cjson::BEYOND_LIMITS))
     }
@@ -143,14 +150,14 @@ fn prepare(
     }
     globals.set("redis", redis)?;
     globals.set("cjson", cjson::table(lua)?)?;
-    let seed = RandomState::new().hash_one(0) as i32;
-    globals.get::<Table>("math")?.get::<Function>("randomseed")?.call::<()>(seed)?;
+    random::install(lua, &globals.get("math")?)?;
     let digest = script.digest.clone();
     let describe = lua.create_function(move |lua, error| describe(lua, &error, &digest))?;
-    let message_of = lua.create_function(message_of)?;
+    let (message_of, as_raised) =
+        (lua.create_function(message_of)?, lua.create_function(as_raised)?);
     lua.load(include_str!("prelude.lua"))
         .set_name("=prelude")
-        .call((message_of, describe, note_lack, note_error))
+        .call((message_of, as_raised, describe, note_lack, note_error))
 }
 
 /// All of `redis` that doesn't need the item.
@@ -175,6 +182,7 @@ fn redis_table(lua: &Lua) -> mlua::Result<Table> {
         redis.set(*name, level)?;
     }
     redis.set("REDIS_VERSION", REDIS_VERSION)?;
+    redis.set("REDIS_VERSION_NUM", REDIS_VERSION_NUMBER)?;
     Ok(redis)
 }
 
@@ -187,10 +195,30 @@ fn message_of(lua: &Lua, error: Value) -> mlua::Result<Value> {
     })
 }
 
+/// An error as Redis would have raised it: a command's is a table.
+fn as_raised(lua: &Lua, error: Value) -> mlua::Result<Value> {
+    match &error {
+        Value::Error(error) if is_a_commands(error) => {
+            lua.create_table_from([("err", innermost(error))]).map(Value::Table)
+        }
+        Value::Error(_) => message_of(lua, error),
+        _ => Ok(error),
+    }
+}
+
+fn is_a_commands(error: &Error) -> bool {
+    error.chain().any(|cause| cause.is::<Raised>())
+}
+
+/// An error of a library's function, with the script's line before it, as Lua's own have.
+pub fn failure(lua: &Lua, message: impl std::fmt::Display) -> Error {
+    Error::runtime(format!("user_script:{}: {message}", script_line(lua).unwrap_or(0)))
+}
+
 /// The reply for an error that nothing caught.
 fn describe(lua: &Lua, error: &Value, digest: &str) -> mlua::Result<String> {
     let has_code = match error {
-        Value::Error(error) => error.chain().any(|cause| cause.is::<super::calls::Raised>()),
+        Value::Error(error) => is_a_commands(error),
         other => other.is_table(),
     };
     let message = text_of(&message_of(lua, error.clone())?);
@@ -200,7 +228,7 @@ fn describe(lua: &Lua, error: &Value, digest: &str) -> mlua::Result<String> {
 }
 
 /// The line that the script itself has reached.
-pub fn script_line(lua: &Lua) -> Option<usize> {
+fn script_line(lua: &Lua) -> Option<usize> {
     let line = |level| {
         lua.inspect_stack(level, |frame| {
             frame.current_line().filter(|_| frame.source().source.as_deref() == Some(CHUNK_NAME))
@@ -217,9 +245,11 @@ fn innermost(error: &Error) -> String {
     }
 }
 
+/// It runs no `__tostring`, whose error would be lost.
 fn text_of(value: &Value) -> String {
     match value {
         Value::String(text) => text.to_string_lossy(),
+        Value::Table(_) => value.type_name().into(),
         other => other.to_string().unwrap_or_default(),
     }
 }

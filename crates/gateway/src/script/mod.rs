@@ -7,10 +7,11 @@
 //! |---|---|
 //! | `cache` | scripts by their SHA-1 |
 //! | `turns` | each key's queue, and the loop of read, run and swap |
+//! | `clock` | gives each script a `TIME` of its own |
 //! | `room` | the limit on the items and replies that scripts keep |
 //! | `runners` | the child processes that run Lua, and the messages to them |
 //! | `runner` | one such process: its limits on time and on what it may open |
-//! | `lua`, `calls`, `cjson` | the sandbox, `redis.call`, and JSON |
+//! | `lua`, `calls`, `cjson`, `random` | the sandbox, `redis.call`, JSON and `math.random` |
 //!
 //! Invariants: a script takes effect at one instant and at most once. One that passes a limit of
 //! Huddle's own, such as by touching a second key, changes nothing. No script runs on a gateway's thread.
@@ -18,7 +19,9 @@
 mod cache;
 mod calls;
 mod cjson;
+mod clock;
 mod lua;
+mod random;
 mod room;
 mod runner;
 mod runners;
@@ -36,16 +39,17 @@ use tokio::time::Instant;
 
 use crate::chunk::Chunk;
 use crate::command::Refusal;
-use crate::command::words::{integer, is, unknown_subcommand};
+use crate::command::words::{echoed, integer, is, unknown_subcommand};
 use crate::gateway::Worker;
 use crate::one_key::Key;
 use crate::queue::Queue;
 use crate::resp::{Outbox, Protocol, Reply, Words};
 use crate::step::{Step, Task};
 use cache::{Cache, Origin};
+use clock::Clock;
 use room::Room;
 pub use runner::serve_scripts;
-use runners::{Ending, Runners, Script, Work};
+use runners::{Ending, Ran, Runners, Script, Work};
 use turns::Turns;
 
 /// So many consecutive scripts of one pipeline run side by side. Guessed.
@@ -62,6 +66,7 @@ const NO_ROOM: &str = "the gateway has no room for the script's item or reply ju
 pub struct Scripts {
     cache: Mutex<Cache>,
     turns: Turns,
+    clock: Clock,
     runners: Runners,
     room: Room,
 }
@@ -149,7 +154,7 @@ pub async fn manage(worker: &Worker, request: &CacheRequest) -> Reply {
 async fn load(worker: &Worker, text: &Bytes) -> Result<String, Refusal> {
     let (scripts, deadline) = (&worker.gateway.scripts, Instant::now() + worker.gateway.deadline());
     check_size("a script", text.len(), TEXT_BYTES_MAX)?;
-    match scripts.runners.run(&Work::Compile(text.clone()), deadline).await {
+    match scripts.runners.run(&Work::Compile(text.clone()), deadline).await.ending {
         Ending::Invalid(error) | Ending::Stopped(error) => Err(error),
         Ending::Replied { .. } | Ending::Wants(_) => {
             Ok(lock(&scripts.cache).add(text, Origin::Loaded).0)
@@ -192,14 +197,47 @@ async fn run_alone(
     protocol: Protocol,
     deadline: Instant,
 ) -> Result<Bytes, Refusal> {
-    let (scripts, script) = (&chunk.worker.gateway.scripts, call.script(chunk.worker, protocol)?);
-    match scripts.run(&script, None, deadline).await {
+    let (worker, script) = (chunk.worker, call.script(chunk.worker, protocol)?);
+    match run(worker, &script, None, deadline).await.ending {
         Ending::Replied { reply, .. } => Ok(reply),
         Ending::Invalid(error) | Ending::Stopped(error) => Err(error),
         Ending::Wants(name) if call.may_choose_key || call.keys.contains(&name) => {
             Turns::join(chunk, Key { database, name }, script, deadline).await
         }
-        Ending::Wants(name) => Err(calls::other_key(&name)),
+        Ending::Wants(name) => Err(refuse_key(worker, &script, &name)),
+    }
+}
+
+async fn run(
+    worker: &Worker,
+    script: &Arc<Script>,
+    item: Option<runners::Item>,
+    deadline: Instant,
+) -> Ran {
+    let scripts = &worker.gateway.scripts;
+    let Ran { ending, notes } =
+        scripts.runners.run(&Work::Run(script.clone(), item), deadline).await;
+    notes.lacks.iter().for_each(|name| count_lack(worker, script, name));
+    if notes.lacks.is_empty() && matches!(&ending, Ending::Stopped(it) if it.starts_with("ERR")) {
+        count_lack(worker, script, "eval|limit");
+    }
+    Ran { ending: scripts.admit(script, ending), notes }
+}
+
+/// The error for a script that touches a key which isn't its own.
+fn refuse_key(worker: &Worker, script: &Script, key: &[u8]) -> Refusal {
+    count_lack(worker, script, "eval|second-key");
+    format!(
+        "ERR a script on Huddle may touch only one key, which it declares; this one also touched '{}', \
+         and changed nothing",
+        echoed(key)
+    )
+}
+
+/// Libraries swallow a script's errors, and so may the script.
+fn count_lack(worker: &Worker, script: &Script, name: &str) {
+    if lock(&script.counted).insert(name.to_owned()) {
+        worker.gateway.metrics.count_unsupported_in_script(name, &script.digest);
     }
 }
 
@@ -212,17 +250,13 @@ fn write(reply: Result<Bytes, Refusal>, outbox: &mut Outbox) {
 
 impl Scripts {
     pub fn new(room_bytes: usize) -> Self {
-        let (cache, turns, runners) = Default::default();
-        Self { cache, turns, runners, room: Room::new(room_bytes) }
+        let (cache, turns, clock, runners) = Default::default();
+        Self { cache, turns, clock, runners, room: Room::new(room_bytes) }
     }
 
-    async fn run(
-        &self,
-        script: &Arc<Script>,
-        item: Option<runners::Item>,
-        deadline: Instant,
-    ) -> Ending {
-        match self.runners.run(&Work::Run(script.clone(), item), deadline).await {
+    /// Finds room for what a script has made, and forgets one that doesn't compile.
+    fn admit(&self, script: &Script, ending: Ending) -> Ending {
+        match ending {
             Ending::Replied { mut reply, mut changed } => {
                 let item = changed.as_mut().and_then(Scratch::stored_mut);
                 match item.is_none_or(|it| self.room.admit(it)) && self.room.admit(&mut reply) {
@@ -265,7 +299,8 @@ impl Call {
             Source::Text(text) => lock(cache).add(text, Origin::Evaluated),
         };
         let (keys, arguments, may_write) = (keys.clone(), arguments.clone(), *may_write);
-        Ok(Arc::new(Script { digest, text, keys, arguments, may_write, protocol }))
+        let counted = Mutex::default();
+        Ok(Arc::new(Script { digest, text, keys, arguments, may_write, protocol, counted }))
     }
 }
 

@@ -1,5 +1,5 @@
 -- Runs before each script, and returns the function that runs the script itself.
-local message_of, describe, note_lack, note_error = ...
+local message_of, as_raised, describe, note_lack, note_error = ...
 local raw_pcall, raw_xpcall, error, tostring = pcall, xpcall, error, tostring
 
 -- As in Redis, a command's error is caught as a string. Catching a limit of Huddle's own doesn't undo it.
@@ -15,11 +15,14 @@ end
 function pcall(...) return plain(raw_pcall(...)) end
 
 local function noted(ok, ...)
-  if not ok then note_error((...)) end
+  if not ok then caught((...)) end
   return ok, ...
 end
 function xpcall(body, handler)
-  return noted(raw_xpcall(body, function(failure) return handler(caught(failure)) end))
+  return noted(raw_xpcall(body, function(failure)
+    caught(failure)
+    return handler(as_raised(failure))
+  end))
 end
 
 -- Lua 5.1 counts the results in a signed integer, and writes beyond its stack if that overflows.
@@ -34,11 +37,14 @@ function unpack(list, first, last)
   return raw_unpack(list, first, last)
 end
 
--- These reach files or the standard output, load bytecode, or run code while collecting garbage.
-dofile, loadfile, load, loadstring, print, newproxy = nil
+-- These reach files or the standard output, load bytecode, run code while collecting garbage, or catch
+-- an error unseen.
+dofile, loadfile, load, loadstring, print, newproxy, coroutine = nil
 
 -- Redis has these. A script that fails after it has looked for one must change nothing.
-local lacking = {bit = true, cmsgpack = true, coroutine = true, loadstring = true, os = true, struct = true}
+local lacking = {
+  bit = true, cmsgpack = true, coroutine = true, load = true, loadstring = true, os = true, struct = true,
+}
 local function lacks(_, name) note_lack(tostring(name)) end
 setmetatable(redis, {__index = lacks})
 setmetatable(cjson, {__index = lacks})

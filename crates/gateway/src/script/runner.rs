@@ -12,7 +12,7 @@ use rustix::process::{Resource, Rlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::lua;
-use super::runners::{Ending, Work, frame};
+use super::runners::{Ending, Ran, Work, frame};
 
 /// Guessed: thousands of times what a lock or a rate limiter takes, and well within a deadline.
 const CPU_TIME_MAX: Duration = Duration::from_secs(1);
@@ -34,12 +34,12 @@ pub fn serve_scripts() -> io::Result<()> {
         input.read_exact(&mut request)?;
         let work = postcard::from_bytes(&request).map_err(io::Error::other)?;
         notes.send(()).map_err(io::Error::other)?;
-        let ending = match &work {
-            Work::Compile(text) => lua::compile(text),
+        let ran = match &work {
+            Work::Compile(text) => lua::compile(text).into(),
             Work::Run(script, item) => lua::run(script, item.as_ref()),
         };
         notes.send(()).map_err(io::Error::other)?;
-        answer(&ending)?;
+        answer(&ran)?;
     }
     Ok(())
 }
@@ -57,14 +57,14 @@ fn keep_time(noted: &Receiver<()>) {
                     format!("ERR the script ran for over {CPU_TIME_MAX:?}, and changed nothing");
                 // The lock is kept, so that no second answer can follow.
                 let _output = io::stdout().lock();
-                std::process::exit(answer(&Ending::Stopped(error)).map_or(1, |()| 0));
+                std::process::exit(answer(&Ending::Stopped(error).into()).map_or(1, |()| 0));
             }
         }
     }
 }
 
-fn answer(ending: &Ending) -> io::Result<()> {
+fn answer(ran: &Ran) -> io::Result<()> {
     let mut output = io::stdout().lock();
-    output.write_all(&frame(ending))?;
+    output.write_all(&frame(ran))?;
     output.flush()
 }

@@ -6,6 +6,7 @@
 //! Invariants: running a script has no effect but its answer, so it may be repeated or given up at any
 //! point. There are at most [`RUNNERS_MAX`] runners, started when needed, and each exits with the gateway.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::process::Stdio;
 use std::sync::{Arc, Mutex};
@@ -39,6 +40,9 @@ pub struct Script {
     pub may_write: bool,
     /// The client's, in which the reply is encoded.
     pub protocol: Protocol,
+    /// What it lacks, as far as that has been counted: it may run several times.
+    #[serde(skip)]
+    pub counted: Mutex<BTreeSet<String>>,
 }
 
 /// The one key that a script may touch.
@@ -46,6 +50,8 @@ pub struct Script {
 pub struct Item {
     pub key: Bytes,
     pub scratch: Scratch,
+    /// What `TIME` adds to the snapshot's time, which is in whole milliseconds.
+    pub micros: u16,
 }
 
 /// What a runner is asked.
@@ -53,6 +59,21 @@ pub struct Item {
 pub enum Work {
     Compile(Bytes),
     Run(Arc<Script>, Option<Item>),
+}
+
+/// What a runner answers.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Ran {
+    pub ending: Ending,
+    pub notes: Notes,
+}
+
+/// What a script asked for on its way, however it ended.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Notes {
+    pub has_read_time: bool,
+    /// What Huddle lacks or refuses, by the names that are counted.
+    pub lacks: BTreeSet<String>,
 }
 
 /// How a script ended. Only the first way can change anything.
@@ -88,6 +109,12 @@ pub fn frame(message: &impl Serialize) -> Vec<u8> {
     frame
 }
 
+impl From<Ending> for Ran {
+    fn from(ending: Ending) -> Self {
+        Self { ending, notes: Notes::default() }
+    }
+}
+
 impl Default for Runners {
     fn default() -> Self {
         Self { idle: Mutex::default(), places: Semaphore::new(RUNNERS_MAX) }
@@ -95,27 +122,28 @@ impl Default for Runners {
 }
 
 impl Runners {
-    pub async fn run(&self, work: &Work, deadline: Instant) -> Ending {
-        let ending = timeout_at(deadline, self.run_on_any(work)).await;
-        ending.unwrap_or_else(|_| Ending::Stopped(LATE.into()))
+    pub async fn run(&self, work: &Work, deadline: Instant) -> Ran {
+        let ran = timeout_at(deadline, self.run_on_any(work)).await;
+        ran.unwrap_or_else(|_| Ending::Stopped(LATE.into()).into())
     }
 
-    async fn run_on_any(&self, work: &Work) -> Ending {
+    async fn run_on_any(&self, work: &Work) -> Ran {
         let _place = self.places.acquire().await;
         let (request, idle) = (frame(work), lock(&self.idle).pop());
         // An idle runner may have been killed, so only a new one's end is blamed on the script.
         if let Some(runner) = idle
-            && let Ok(ending) = self.ask(runner, &request).await
+            && let Ok(ran) = self.ask(runner, &request).await
         {
-            return ending;
+            return ran;
         }
+        let stopped = |error| Ending::Stopped(error).into();
         match Runner::start() {
-            Ok(new) => self.ask(new, &request).await.unwrap_or(Ending::Stopped(CRASHED.into())),
-            Err(error) => Ending::Stopped(format!("UNAVAILABLE (can't start Lua: {error})")),
+            Ok(new) => self.ask(new, &request).await.unwrap_or_else(|_| stopped(CRASHED.into())),
+            Err(error) => stopped(format!("UNAVAILABLE (can't start Lua: {error})")),
         }
     }
 
-    async fn ask(&self, mut runner: Runner, request: &[u8]) -> io::Result<Ending> {
+    async fn ask(&self, mut runner: Runner, request: &[u8]) -> io::Result<Ran> {
         runner.input.write_all(request).await?;
         let length = runner.output.read_u32_le().await? as usize;
         if length > ANSWER_BYTES_MAX {
@@ -123,9 +151,9 @@ impl Runners {
         }
         let mut answer = vec![0; length];
         runner.output.read_exact(&mut answer).await?;
-        let ending = postcard::from_bytes(&answer).map_err(io::Error::other)?;
+        let ran = postcard::from_bytes(&answer).map_err(io::Error::other)?;
         lock(&self.idle).push(runner);
-        Ok(ending)
+        Ok(ran)
     }
 }
 

@@ -1,7 +1,7 @@
 //! Scripts in the sandbox, without a cluster. `.ci/stock/differential.py` compares them with Redis's.
 
 use bytes::Bytes;
-use huddle_item::Scratch;
+use huddle_item::{Scratch, Stored};
 use huddle_wire::UnixMillis;
 use huddle_wire::data::Edit;
 use huddle_wire::guard::Snapshot;
@@ -13,6 +13,10 @@ use crate::resp::Protocol;
 const ABSENT: Snapshot = Snapshot { stored: None, wall_time: UnixMillis(5_000_250) };
 
 fn run(text: &str) -> Ending {
+    run_on(text, &ABSENT)
+}
+
+fn run_on(text: &str, snapshot: &Snapshot) -> Ending {
     let script = Script {
         digest: "digest".into(),
         text: text.to_owned().into(),
@@ -20,8 +24,10 @@ fn run(text: &str) -> Ending {
         arguments: vec![Bytes::from_static(b"\xff")],
         may_write: true,
         protocol: Protocol::Resp2,
+        counted: Default::default(),
     };
-    lua::run(&script, Some(&Item { key: "k".into(), scratch: Scratch::of(&ABSENT) }))
+    lua::run(&script, Some(&Item { key: "k".into(), scratch: Scratch::of(snapshot), micros: 0 }))
+        .ending
 }
 
 /// The reply with spaces for line endings, and whether the item has changed.
@@ -146,4 +152,98 @@ fn unpacking_a_range_whose_length_overflows_is_an_error() {
     }
     assert_eq!(reply("return {unpack({1, 2, 3}, 2)}").0, "*2 :2 :3");
     assert_eq!(reply("return {select('#', unpack({}, -1, 1)), unpack({7})}").0, "*2 :3 :7");
+}
+
+/// The lifetime that a script's swap carries, if its item had 700 ms to live. With none, the expiry
+/// is the one that the script worked out from its snapshot's time.
+fn lifetime_after(text: &str) -> Option<i64> {
+    let expires_at = Some(ABSENT.wall_time.plus(700));
+    let stored = Some(Stored { expires_at, ..Stored::string(b"1") }.encode().into());
+    let snapshot = Snapshot { stored, ..ABSENT };
+    let Ending::Replied { changed, .. } = run_on(text, &snapshot) else { panic!() };
+    let Some(Edit::Swap(swap)) = changed.unwrap().into_swap(&snapshot) else { panic!() };
+    swap.lifetime_millis
+}
+
+#[test]
+fn a_time_to_live_that_was_worked_out_from_the_clock_does_not_start_again_at_the_swap() {
+    for text in [
+        "redis.call('SET', 'k', 2, 'PX', redis.call('PTTL', 'k'))",
+        "redis.call('PEXPIRE', 'k', redis.call('PTTL', 'k')) redis.call('INCR', 'k')",
+        "redis.call('EXPIRE', 'k', redis.call('TTL', 'k') + 1)",
+        "redis.call('SET', 'k', 2, 'PX', redis.call('PEXPIRETIME', 'k') - 5000250)",
+        "redis.call('SET', 'k', 2, 'EX', 5060 - redis.call('TIME')[1])",
+        "redis.call('PEXPIRE', 'k', 70) return redis.call('PEXPIRETIME', 'k')",
+    ] {
+        assert_eq!(lifetime_after(text), None, "{text}");
+    }
+    let own = "redis.call('PEXPIRE', 'k', 70) return redis.call('PTTL', 'k')";
+    assert_eq!(lifetime_after(own), Some(70));
+}
+
+#[test]
+fn no_construct_hides_a_passed_limit() {
+    let hiding = [
+        "coroutine.resume(coroutine.create(pass))",
+        "pcall(coroutine.wrap(pass))",
+        "load(pass)",
+        "redis.error_reply(setmetatable({}, {__tostring = pass})) pass()",
+        "xpcall(error, pass)",
+        "xpcall(pass, error)",
+        "pcall(table.sort, {1, 2}, pass)",
+        "pcall(string.gsub, 'a', 'a', pass)",
+    ];
+    // Near the end of the stack, looking at an error can itself fail.
+    let deep = (180..205).map(|depth| {
+        format!(
+            "local function down(n) if n == 0 then pass() end pcall(down, n - 1) end down({depth})"
+        )
+    });
+    for hiding in hiding.map(String::from).into_iter().chain(deep) {
+        for passing in ["string.rep('x', 2^27)", r#"cjson.decode('"\255"')"#] {
+            let text =
+                format!("redis.call('SET', 'k', 1) local function pass() {passing} end {hiding}");
+            assert!(matches!(run(&text), Ending::Stopped(_)), "{text}: {:?}", run(&text));
+        }
+    }
+}
+
+#[test]
+fn making_a_reply_runs_none_of_the_scripts_code() {
+    let odd = "setmetatable({}, {__tostring = function() redis.call('SET', 'k', 1) end})";
+    for text in [format!("return redis.error_reply({odd})"), format!("error({odd})")] {
+        assert!(!reply(&text).1, "{text}");
+    }
+}
+
+#[test]
+fn a_handler_gets_a_commands_error_as_a_table() {
+    let handle = |body| {
+        reply(&format!("return {{xpcall(function() {body} end, function(e) return e.err end)}}")).0
+    };
+    assert_eq!(handle("redis.call('SET', 'k', 1, 2)"), "*2 $-1 $16 ERR syntax error");
+    assert_eq!(handle("error({err = 'MINE'})"), "*2 $-1 $4 MINE");
+}
+
+#[test]
+fn json_may_have_the_loose_numbers_that_redis_takes() {
+    let text = r#"return cjson.encode({cjson.decode('007'), cjson.decode('1.'),
+        cjson.decode('[+1, -.5, "+1\\" 007"]'), (pcall(cjson.decode, '.5')), (pcall(cjson.decode, '1x'))})"#;
+    assert_eq!(reply(text).0, r#"$37 [7,1,[1,-0.5,"+1\" 007"],false,false]"#);
+    for number in ["nan", "[-Infinity]", "0x1F"] {
+        let ending = run(&format!("pcall(cjson.decode, '{number}')"));
+        assert!(matches!(ending, Ending::Stopped(_)), "{number}: {ending:?}");
+    }
+}
+
+#[test]
+fn the_version_is_also_a_number() {
+    assert_eq!(reply("return redis.REDIS_VERSION_NUM").0, format!(":{}", 0x07_02_00));
+}
+
+#[test]
+fn a_seed_gives_the_numbers_that_it_gives_in_redis() {
+    let text =
+        "math.randomseed(42) return {math.random(1000), math.random(-5, 5), math.random() * 1e6}";
+    assert_eq!(reply(text).0, "*3 :745 :-2 :111085");
 }

@@ -11,16 +11,17 @@
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_client::{Edit, Value, Written};
 use huddle_item::Scratch;
 use huddle_wire::guard::Snapshot;
 use tokio::sync::oneshot;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
-use super::runners::{Ending, Item, Script};
-use super::{NO_ROOM, calls, lock};
+use super::runners::{Ending, Item, Ran, Script};
+use super::{NO_ROOM, clock, lock, refuse_key, run};
 use crate::chunk::Chunk;
 use crate::command::Refusal;
 use crate::failure::Failure;
@@ -29,9 +30,11 @@ use crate::one_key::{Key, Trouble};
 use crate::setbacks::Setbacks;
 
 /// Guessed: running so many takes about as long as a slow sync.
-const BATCH_SCRIPTS_MAX: usize = 64;
+pub const BATCH_SCRIPTS_MAX: usize = 64;
 /// A batch takes no more scripts once its replies hold this much. Guessed.
 const BATCH_REPLY_BYTES_MAX: usize = 8 << 20;
+/// Nor once it has run this long, on a key that others write. Derived: well within a cell's turn of 50 ms.
+const CONTENDED_BATCH_TIME_MAX: Duration = Duration::from_millis(15);
 
 /// A key has a queue exactly while a task is draining it. Each connection adds a bounded number.
 #[derive(Default)]
@@ -58,6 +61,8 @@ struct Tentative {
 struct Drain {
     worker: Worker,
     key: Key,
+    /// Whether a swap has found the item changed, since the queue was last empty.
+    is_contended: bool,
 }
 
 impl Turns {
@@ -73,7 +78,8 @@ impl Turns {
         match lock(&worker.gateway.scripts.turns.0).entry(key) {
             Entry::Occupied(mut queue) => queue.get_mut().push_back(job),
             Entry::Vacant(place) => {
-                tokio::spawn(Drain { worker: worker.clone(), key: place.key().clone() }.run());
+                let (worker, key) = (worker.clone(), place.key().clone());
+                tokio::spawn(Drain { worker, key, is_contended: false }.run());
                 place.insert([job].into());
             }
         }
@@ -82,7 +88,7 @@ impl Turns {
 }
 
 impl Drain {
-    async fn run(self) {
+    async fn run(mut self) {
         while let Some(batch) = self.take_batch() {
             let batch: Vec<_> =
                 batch.into_iter().filter_map(|job| self.unless_in_doubt(job)).collect();
@@ -117,8 +123,10 @@ impl Drain {
     }
 
     /// Answers each script of a batch, or puts it back.
-    async fn settle(&self, mut batch: Vec<Job>) {
-        let mut snapshot = match self.key.snapshot(&self.worker).await {
+    async fn settle(&mut self, mut batch: Vec<Job>) {
+        let deadline = batch.iter().map(|job| job.deadline).max().expect("a batch has a script");
+        let read = timeout_at(deadline, self.key.snapshot(&self.worker)).await;
+        let mut snapshot = match read.unwrap_or(Err(Trouble(Failure::Unavailable, None))) {
             Ok(snapshot) => snapshot,
             Err(trouble) => return self.fail_unread(batch, &trouble),
         };
@@ -148,7 +156,7 @@ impl Drain {
                 Ok(_) => return self.fail_unsaved(tentative, &Trouble(Failure::Unknown, None)),
                 Err(trouble) => return self.fail_unsaved(tentative, trouble),
             };
-            has_failed = true;
+            (has_failed, self.is_contended) = (true, true);
             self.worker.gateway.metrics.script_conflicts.inc();
             batch = tentative.into_iter().map(|it| it.job).collect();
         }
@@ -157,26 +165,39 @@ impl Drain {
     /// A script that is late, or that passes a limit, is answered here and leaves no trace.
     async fn run_all(&self, batch: Vec<Job>, snapshot: &Snapshot) -> (Vec<Tentative>, Scratch) {
         let (mut tentative, mut scratch) = (Vec::new(), Scratch::of(snapshot));
+        let (read_at, mut has_read_time) = (Instant::now(), false);
+        let mut micros = self.worker.gateway.scripts.clock.take_micros(batch.len());
         let (mut jobs, mut reply_bytes) = (batch.into_iter(), 0);
+        let is_long = || self.is_contended && read_at.elapsed() > CONTENDED_BATCH_TIME_MAX;
         while reply_bytes < BATCH_REPLY_BYTES_MAX
-            && let Some(job) = jobs.next()
+            && (tentative.is_empty() || !is_long())
+            && let Some((job, micros)) = jobs.next().zip(micros.next())
         {
             if job.deadline <= Instant::now() {
                 self.fail(job, &Trouble::unavailable("the script didn't get its turn on this key"));
                 continue;
             }
-            let item = Item { key: self.key.name.clone(), scratch: scratch.clone() };
-            match self.worker.gateway.scripts.run(&job.script, Some(item), job.deadline).await {
+            let item = Item { key: self.key.name.clone(), scratch: scratch.clone(), micros };
+            let Ran { ending, notes } =
+                run(&self.worker, &job.script, Some(item), job.deadline).await;
+            has_read_time |= notes.has_read_time;
+            match ending {
                 Ending::Replied { reply, changed } => {
                     reply_bytes += reply.len();
                     tentative.push(Tentative { job, reply, has_written: changed.is_some() });
                     scratch = changed.unwrap_or(scratch);
                 }
-                Ending::Wants(other) => job.end(Err(calls::other_key(&other))),
+                Ending::Wants(other) => {
+                    let refusal = refuse_key(&self.worker, &job.script, &other);
+                    job.end(Err(refusal));
+                }
                 Ending::Invalid(error) | Ending::Stopped(error) => job.end(Err(error)),
             }
         }
         self.put_back(jobs);
+        if has_read_time {
+            clock::outlast_millisecond(read_at).await;
+        }
         (tentative, scratch)
     }
 

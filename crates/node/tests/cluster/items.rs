@@ -75,6 +75,42 @@ fn a_follower_whose_clock_is_ahead_expires_nothing() {
     (0..50).for_each(|_| assert_eq!(count_present(&mut shop, CARTS), CARTS.len()));
 }
 
+/// Asks often enough for every replica to have had its turn, while the followers' clocks are wrong.
+fn ask_beside_wrong_clocks(projection: Projection, check: impl Fn(&Shop, &Value)) {
+    let mut shop = Shop::open(3, 3);
+    run_all(&mut shop, vec![set_for("lock".into(), "mine", 60_000)]);
+    let ask = |shop: &mut Shop| {
+        let answered = project(shop, vec![("lock".into(), projection.clone())], Want::Values);
+        let Found::Projected(value) = &answered.found[0] else { panic!("{:?}", answered.found) };
+        check(shop, value);
+        answered.fanout
+    };
+    let leader = shop.leader_of(CellId(0)).unwrap();
+    set_clocks(&mut shop, (0..3).filter(|&server| server != leader), -HOUR_MILLIS);
+    (0..50).for_each(|_| assert_eq!(ask(&mut shop), 1));
+    // A new router doesn't know who leads, so the followers must refuse.
+    for _ in 0..20 {
+        shop.restart_router(Default::default());
+        ask(&mut shop);
+    }
+}
+
+#[test]
+fn a_script_starts_from_the_leaders_time_of_day() {
+    ask_beside_wrong_clocks(Projection::Snapshot, |shop, value| {
+        let Value::Snapshot(snapshot) = value else { panic!("{value:?}") };
+        let behind_millis = WallClock { offset_micros: 0 }.at(shop.now).0 - snapshot.wall_time.0;
+        assert!((0..1000).contains(&behind_millis), "it is {behind_millis} ms behind");
+    });
+}
+
+#[test]
+fn a_time_to_live_is_by_the_leaders_clock() {
+    ask_beside_wrong_clocks(Projection::TimeToLive, |_, value| {
+        assert!(matches!(value, Value::Integer(30_000..=60_000)), "{value:?}");
+    });
+}
+
 #[test]
 fn an_expired_key_stays_gone_when_every_clock_is_set_back_and_the_leader_dies() {
     let mut shop = Shop::open(3, 3);

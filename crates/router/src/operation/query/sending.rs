@@ -2,6 +2,7 @@
 //! the query's summary. `receiving` takes the replies.
 
 use huddle_wire::data::{Lookup, Read, ReadMode, RequestBody};
+use huddle_wire::item::Projection;
 use huddle_wire::limits::REQUEST_KEYS_MAX;
 use huddle_wire::policy::Summary;
 use huddle_wire::{CellId, Placement, Time, probe};
@@ -150,11 +151,14 @@ impl Query {
         })
     }
 
-    /// Whether a follower has sent one of the keys to the leader, or a mirrored one needs the
+    /// Whether a follower has sent one of the keys to the leader or would, or a mirrored one needs the
     /// leader's advice again.
     fn has_key_for_leader(&self, positions: &[u32], shared: &mut Shared) -> bool {
         let mut searches = positions.iter().map(|&at| &self.search.per_key[at as usize]);
+        let mut asked =
+            positions.iter().flat_map(|&at| projections_of(&self.projections, at as usize));
         searches.clone().any(|it| it.needs_leader)
+            || self.projections.is_some() && asked.any(Projection::needs_leader)
             || positions.len() <= STRAY_KEYS_MAX
                 && searches.any(|it| shared.mirrors.seeks_advice(it.hash))
     }

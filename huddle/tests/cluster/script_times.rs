@@ -1,0 +1,63 @@
+//! Scripts and time: what those that share a key or a write see of it, and how they share a turn.
+
+use std::collections::BTreeSet;
+
+use redis::cmd;
+
+use crate::support::*;
+
+const LOG_TIME: &str = "local now = redis.call('TIME') local micros = now[1] * 1e6 + now[2] \
+    redis.call('APPEND', KEYS[1], string.format('%.0f ', micros)) return micros";
+
+#[test]
+fn each_script_on_a_key_sees_a_later_time_than_the_one_before() {
+    let cluster = TestCluster::start_with(3, |options, _| {
+        options.gateways = 3;
+        options.gateway_args.push("--deadline-ms=100000".into());
+    });
+    std::thread::scope(|scope| {
+        for (gateway, depth) in cluster.manifest.gateways.iter().zip([1, 1, 50]) {
+            let (mut redis, mut pipeline) = (redis(&gateway.address), redis::pipe());
+            (0..depth).for_each(|_| _ = pipeline.cmd("EVAL").arg(LOG_TIME).arg(1).arg("log"));
+            scope.spawn(move || (0..200 / depth).for_each(|_| pipeline.exec(&mut redis).unwrap()));
+        }
+    });
+    let log: String = cmd("GET").arg("log").query(&mut cluster.redis()).unwrap();
+    let times: Vec<u64> = log.split_whitespace().map(|it| it.parse().unwrap()).collect();
+    assert_eq!(times.len(), 600);
+    assert_eq!(times.windows(2).find(|pair| pair[0] >= pair[1]), None);
+
+    let mut pipeline = redis::pipe();
+    keys("id", 30).iter().for_each(|key| _ = pipeline.cmd("EVAL").arg(LOG_TIME).arg(1).arg(key));
+    let times: Vec<u64> = pipeline.query(&mut cluster.redis()).unwrap();
+    assert_eq!(BTreeSet::from_iter(times).len(), 30, "scripts on different keys shared a time");
+}
+
+#[test]
+fn scripts_that_write_back_the_time_to_live_leave_the_expiry_as_it_was() {
+    let cluster = TestCluster::start(3);
+    let mut redis = cluster.redis();
+    let keep = "redis.call('SET', KEYS[1], 1, 'PX', redis.call('PTTL', KEYS[1])) \
+        for _ = 1, 1e6 do end";
+    cmd("SETEX").arg("window").arg(1000).arg(0).exec(&mut redis).unwrap();
+    let expiry: u64 = cmd("PEXPIRETIME").arg("window").query(&mut redis).unwrap();
+    (0..10).for_each(|_| cmd("EVAL").arg(keep).arg(1).arg("window").exec(&mut redis).unwrap());
+    assert_eq!(cmd("PEXPIRETIME").arg("window").query(&mut redis), Ok(expiry));
+}
+
+/// Together they take longer than a turn.
+#[test]
+fn slow_scripts_that_share_a_busy_key_each_get_a_turn() {
+    let cluster = TestCluster::start_with(3, |options, _| {
+        options.gateway_args.push("--deadline-ms=100000".into());
+    });
+    let (mut redis, mut other, mut pipeline) = (cluster.redis(), cluster.redis(), redis::pipe());
+    let slow = "for _ = 1, 1e6 do end return redis.call('INCR', KEYS[1])";
+    (0..32).for_each(|_| _ = pipeline.cmd("EVAL").arg(slow).arg(1).arg("counter"));
+    std::thread::scope(|scope| {
+        let scripts = scope.spawn(move || pipeline.exec(&mut redis).unwrap());
+        while !scripts.is_finished() {
+            cmd("INCR").arg("counter").exec(&mut other).unwrap();
+        }
+    });
+}

@@ -1,0 +1,19 @@
+# 20. A coroutine hides a passed limit, so half a script is saved
+
+**Fixed.**
+
+**How it showed.** `coroutine.resume` caught the limit on memory unseen, and a `DEL` was kept without its `SET`
+(`limit_caught_by_a_coroutine`, `a_coroutine_hides_a_passed_limit`).
+
+**Cause.** Lua's base library opens `coroutine`, though the documents said that there was none. Three other ways hid a limit: a
+`__tostring` whose error was dropped while a reply was made; a `pcall` so deep that looking at its error overflowed the stack; and
+`load`, whose absence wasn't noted as Huddle's.
+
+**Fix.** `coroutine` is removed, and it and `load` count as lacking. Making a reply runs no metamethod. An overflow of Lua's stack
+counts as a limit of Huddle's own.
+
+**Test.** `no_construct_hides_a_passed_limit` and `making_a_reply_runs_none_of_the_scripts_code`, in
+`crates/gateway/src/script/tests.rs`.
+
+**Cost.** Scripts that used coroutines now fail. One that overflows its stack changes nothing, where Redis keeps its earlier
+writes.

@@ -1,0 +1,13 @@
+# 86. An inline command keeps quotes that begin inside a word
+
+**Fixed.**
+
+**How it showed.** Found by comparing with Redis 7.0. `SET k a"b"` stored the quotes, where Redis stores `ab`.
+
+**Cause.** Only a word's first byte could open a quotation.
+
+**Fix.** Any may.
+
+**Test.** `quotes_may_begin_inside_a_word`, in `crates/gateway/src/resp/inline.rs`.
+
+**Cost.** An inline `it's` is now a protocol error, as in Redis.
