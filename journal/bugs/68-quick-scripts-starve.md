@@ -12,7 +12,8 @@
 scripts' last deadline. A swap that has been sent still has a deadline of its own, since giving it up would only make its outcome
 unknown.
 
-**Test.** `slow_scripts_that_share_a_busy_key_each_get_a_turn` and `a_script_behind_another_fails_at_its_own_deadline`, in
+**Test.** `slow_scripts_that_share_a_busy_key_each_get_a_turn`, in `huddle/tests/cluster/script_times.rs`, and
+`a_script_behind_another_fails_at_its_own_deadline`, in
 `crates/gateway/src/script/turns.rs`.
 
 **Cost.** Slow scripts on a contended key share fewer writes.

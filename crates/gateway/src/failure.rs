@@ -60,6 +60,13 @@ pub fn name_refused<'a>(keys: impl ExactSizeIterator<Item = &'a [u8]>) -> String
     error + " (overloaded)"
 }
 
+/// One key, as errors write it.
+pub fn name_key(key: &[u8]) -> String {
+    let mut name = String::new();
+    push_key(&mut name, key);
+    name.split_off(1)
+}
+
 #[inline]
 fn push_key(error: &mut String, key: &[u8]) {
     let is_word = WORDS.iter().any(|(_, word)| word.as_bytes() == key);

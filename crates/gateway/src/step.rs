@@ -4,7 +4,7 @@
 //! commands that are sent to the cluster with it; and all that a step does to one key has one
 //! outcome, so what its reply says of a key covers everything that the step did to that key.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use huddle_client::{
@@ -44,11 +44,13 @@ pub enum Access {
 }
 
 /// Commands from between `MULTI` and `EXEC`. What they do to each key is atomic.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Transaction {
     pub members: Vec<Member>,
     /// Whether these are all of `EXEC`'s commands, so that its reply is theirs to write.
     pub is_whole: bool,
+    /// Set once `EXEC` has given its commands' replies, for a session that waits to hear of that.
+    pub replied: Option<Arc<OnceLock<()>>>,
 }
 
 /// One command of a [`Transaction`].
@@ -193,6 +195,20 @@ impl Transaction {
             Member::Access(access) => Some(access),
             Member::Reply(_) => None,
         })
+    }
+
+    /// Writes `EXEC`'s list of replies, from one value for each key of each access.
+    pub fn reply(&self, mut values: impl Iterator<Item = Value>, outbox: &mut Outbox) {
+        outbox.array(self.members.len());
+        for member in &self.members {
+            match member {
+                Member::Reply(reply) => reply.write(outbox),
+                Member::Access(access) => {
+                    access.reply(values.by_ref().take(access.key_count()).collect(), outbox);
+                }
+            }
+        }
+        self.replied.iter().for_each(|replied| _ = replied.set(()));
     }
 
     /// For each key that is written, all that is done to it, reads included, in order.

@@ -5,9 +5,10 @@
 //!
 //! Invariant: the transaction runs only if the key was not written, deleted or expired since the watch,
 //! even back to what it was. It may also be refused without that: if the item has moved, or if the key
-//! was absent and a minute has passed.
+//! was absent and a minute has passed. If an earlier `WATCH` of the connection gave an error, what the client
+//! has read since then is unguarded, so `EXEC` gives nil. Clients try again after that.
 
-use std::sync::OnceLock;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use huddle_client::{Edit, ItemError, Operation, Value, Written};
 use huddle_wire::guard::Version;
@@ -16,7 +17,7 @@ use crate::chunk::Chunk;
 use crate::failure::Failure;
 use crate::one_key::{Key, Trouble};
 use crate::resp::{Outbox, Reply};
-use crate::step::{Access, Member, Transaction};
+use crate::step::{Access, Transaction};
 
 const WATCH_FAILED: &str = "EXECABORT Transaction discarded because its WATCH failed.";
 
@@ -24,42 +25,72 @@ const WATCH_FAILED: &str = "EXECABORT Transaction discarded because its WATCH fa
 #[derive(Debug)]
 pub struct Watch {
     pub key: Key,
-    /// Empty until the cell has said.
-    version: OnceLock<Version>,
+    state: Mutex<State>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum State {
+    /// The cell hasn't answered yet.
+    New,
+    Watching(Version),
+    Failed,
+    /// It follows a `WATCH` that gave an error.
+    Void,
 }
 
 impl Watch {
     pub fn new(key: Key) -> Self {
-        Self { key, version: OnceLock::new() }
+        Self { key, state: Mutex::new(State::New) }
     }
 
-    /// Carries out `WATCH`. A repeat keeps the first version, as in Redis, unless there is none.
+    /// One that follows a `WATCH` that gave an error.
+    pub fn void(key: Key) -> Self {
+        Self { key, state: Mutex::new(State::Void) }
+    }
+
+    pub fn has_failed(&self) -> bool {
+        *self.state() == State::Failed
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Carries out `WATCH`. A repeat keeps the first version, as in Redis.
     pub async fn begin(&self, chunk: &Chunk<'_>) -> Reply {
-        if self.version.get().is_some() {
+        if self.has_failed() {
+            *self.state() = State::Void;
+        }
+        if *self.state() != State::New {
             return Reply::OK;
         }
         let trouble = match self.write(chunk, Edit::Watch).await {
             Ok(Written::Ran(values)) if let [Value::Version(version)] = values[..] => {
-                self.version.get_or_init(|| version);
+                *self.state() = State::Watching(version);
                 return Reply::OK;
             }
             // Nothing that a client can see was written, whatever became of it.
             Ok(_) | Err(Trouble(Failure::Unknown, _)) => Trouble(Failure::Unavailable, None),
             Err(trouble) => trouble,
         };
+        *self.state() = State::Failed;
         Reply::Error(self.key.report(chunk.worker, &trouble))
     }
 
     /// Carries out `EXEC`.
     pub async fn execute(&self, chunk: &Chunk<'_>, transaction: &Transaction, outbox: &mut Outbox) {
-        let Some(&version) = self.version.get() else { return outbox.error(WATCH_FAILED) };
+        let version = match *self.state() {
+            State::Watching(version) => version,
+            State::Void => return outbox.null_array(),
+            State::New | State::Failed => return outbox.error(WATCH_FAILED),
+        };
         let operations: Vec<_> = transaction.accesses().flat_map(Access::operations).collect();
         let (count, writes) = (operations.len(), !operations.iter().all(Operation::only_reads));
         let trouble = match self.write(chunk, Edit::Watched(version, operations)).await {
             Ok(Written::ConditionFailed) => return outbox.null_array(),
             Ok(Written::Ran(values)) if values.len() == count => {
                 match ItemError::undoing(&values).filter(|_| writes) {
-                    None => return reply(transaction, values, outbox),
+                    None => return transaction.reply(values.into_iter(), outbox),
                     Some(limit) => Trouble(Failure::Full, Some(limit.to_string())),
                 }
             }
@@ -73,18 +104,5 @@ impl Watch {
     async fn write(&self, chunk: &Chunk<'_>, edit: Edit) -> Result<Written, Trouble> {
         self.key.check_doubt(chunk.setbacks)?;
         self.key.write(chunk.worker, edit).await
-    }
-}
-
-fn reply(transaction: &Transaction, values: Vec<Value>, outbox: &mut Outbox) {
-    let mut values = values.into_iter();
-    outbox.array(transaction.members.len());
-    for member in &transaction.members {
-        match member {
-            Member::Reply(reply) => reply.write(outbox),
-            Member::Access(access) => {
-                access.reply(values.by_ref().take(access.key_count()).collect(), outbox);
-            }
-        }
     }
 }

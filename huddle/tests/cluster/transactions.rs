@@ -1,5 +1,7 @@
 //! `MULTI` and `EXEC`: atomic for each key, and never across keys.
 
+use huddle_launch::{Process, Signal};
+
 use crate::support::TestCluster;
 use crate::talk::Talk;
 
@@ -195,4 +197,80 @@ fn a_transaction_that_is_undone_takes_none_of_its_neighbours_in_a_pipeline_with_
         transaction("GET n", "*2 :1 $1 1"),
     ];
     Talk::open(cluster.address()).script(&pipeline.concat());
+}
+
+#[test]
+fn a_transaction_that_gives_no_replies_leaves_its_connection_as_it_was() {
+    let cluster = TestCluster::start_with(3, |options, scratch| {
+        let path = scratch.join("password");
+        std::fs::write(&path, "the operator's").unwrap();
+        options.gateway_args.push(format!("--operator-password-file={}", path.display()));
+    });
+    let changes = r#"
+        SELECT 1                -> +QUEUED
+        CLIENT SETNAME new      -> +QUEUED
+        HELLO 3                 -> +QUEUED
+        AUTH "the operator's"   -> +QUEUED"#;
+    let unchanged = "
+        GET stock       -> $1 4
+        CLIENT GETNAME  -> $-1
+        HELLO           -> *14...
+        CLIENT LIST     -> -NOPERM...";
+    Talk::open(cluster.address()).script(&format!(
+        "
+        WATCH stock     -> +OK
+        SET stock 4     -> +OK
+        MULTI           -> +OK
+        DECR stock      -> +QUEUED {changes}
+        EXEC            -> *-1 {unchanged}
+        MULTI           -> +OK
+        DEL stock       -> +QUEUED
+        SETRANGE stock 2000000 x -> +QUEUED {changes}
+        EXEC            -> -FULL stock... {unchanged}
+        WATCH stock     -> +OK
+        MULTI           -> +OK
+        DECR stock      -> +QUEUED {changes}
+        EXEC            -> *5 :3 +OK +OK %7...
+        GET stock       -> _
+        CLIENT GETNAME  -> $3 new
+        CLIENT KILL ID 999999 -> :0
+        MULTI           -> +OK
+        SELECT 0        -> +QUEUED
+        EXEC            -> *1 +OK
+        GET stock       -> $1 3
+        "
+    ));
+}
+
+#[test]
+fn the_error_of_a_transaction_names_every_key_that_was_not_written() {
+    let cluster = TestCluster::start(6);
+    let mut talk = Talk::open(cluster.address());
+    let transaction = |commands: &[&str], reply: &str| {
+        let queued = String::from_iter(commands.iter().map(|it| format!("{it} -> +QUEUED \n")));
+        format!("MULTI -> +OK \n {queued} EXEC -> {reply}")
+    };
+    let (large, reason) = ("SETRANGE a 2000000 x", "(ERR string exceeds...");
+    talk.script("MSET text x lock theirs -> +OK");
+    talk.script(&transaction(&[large], &format!("-FULL a {reason}")));
+    let others = [large, "DEL a", "SETRANGE b 2000000 x", "SET fine 1", "GET lock"];
+    talk.script(&transaction(&others, &format!("-FULL a b {reason}")));
+    let unmet = [large, "INCR text", "SET lock mine NX", "EXPIRE none 9", "DEL absent"];
+    talk.script(&transaction(&unmet, &format!("-FULL a text lock none {reason}")));
+
+    let mut in_cell = |cell: &str| {
+        let mut names = (0..).map(|number| format!("k{number}"));
+        names.find(|key| talk.ask(&format!("HUDDLE.LOCATE {key}")).ends_with(cell)).unwrap()
+    };
+    let (up, down) = (in_cell(":0"), in_cell(":1"));
+    talk.script(&format!("SET {up} x -> +OK"));
+    for server in cluster.servers().iter().filter(|server| server["cell"] == 1) {
+        cluster.signal(Process::Server(server["id"].as_u64().unwrap() as u32), Signal::STOP);
+    }
+    let (count, get, keep) =
+        (format!("INCR {up}"), format!("GET {down}"), format!("APPEND {up} y"));
+    let unwritten = format!("-UNAVAILABLE {up} {down} ({up}: ERR value is not an integer...");
+    talk.script(&transaction(&[&count, &get], &unwritten));
+    let in_part = format!("-UNAVAILABLE {down} ({up}: ERR value is not an integer...");
+    talk.script(&transaction(&[&count, &keep, &get], &in_part));
 }

@@ -1,6 +1,8 @@
 //! `WATCH` of one key.
 
-use crate::support::TestCluster;
+use huddle_launch::{Process, Signal};
+
+use crate::support::{TestCluster, wait_until};
 use crate::talk::Talk;
 
 const SET_MINE: &str = "MULTI -> +OK \n SET k mine -> +QUEUED \n EXEC ->";
@@ -67,4 +69,22 @@ fn a_watch_shows_no_key_and_covers_no_other() {
         DBSIZE          -> :0
         "
     ));
+}
+
+/// redis-py sends no `UNWATCH` after a `WATCH` that gave an error, and uses the connection again.
+#[test]
+fn after_a_watch_that_failed_the_next_watched_transaction_gives_nil_and_the_one_after_it_runs() {
+    let cluster = TestCluster::start(3);
+    let mut talks = [(); 3].map(|()| Talk::open(cluster.address()));
+    let signal = |signal| (0..3).for_each(|id| cluster.signal(Process::Server(id), signal));
+    talks[0].script("WATCH a b -> -ERR...");
+    signal(Signal::STOP);
+    talks[1].script("WATCH other -> -UNAVAILABLE...");
+    talks[2].script("WATCH k -> -UNAVAILABLE...");
+    signal(Signal::CONT);
+    wait_until("the cell is back", || talks[0].ask("SET k theirs") == "+OK");
+    for talk in talks.iter_mut().rev() {
+        talk.script(&format!("WATCH k -> +OK \n {SET_MINE} *-1"));
+        talk.script(&format!("WATCH k -> +OK \n {SET_MINE} *1 +OK"));
+    }
 }

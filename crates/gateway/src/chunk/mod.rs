@@ -15,6 +15,7 @@ mod read;
 mod replies;
 #[cfg(test)]
 mod tests;
+mod unwritten;
 mod write;
 
 use std::collections::BTreeSet;

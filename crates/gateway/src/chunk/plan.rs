@@ -349,6 +349,27 @@ impl<'a> Planner<'a> {
     }
 }
 
+impl Run {
+    /// Whether one of its writes could pass a limit of Huddle's own, and another would then have to be undone.
+    pub fn may_need_undoing(&self) -> bool {
+        use Operation::{Delete, DeleteFields, Expire, Increment, Persist, RemoveMembers, Set};
+        let writes = self.operations.iter().filter(|it| !it.only_reads());
+        let always_fits = |operation: &Operation| {
+            matches!(
+                operation,
+                Set { get: false, .. }
+                    | Delete
+                    | Expire { .. }
+                    | Persist
+                    | Increment(_)
+                    | DeleteFields(_)
+                    | RemoveMembers(_)
+            )
+        };
+        self.is_transaction && writes.clone().count() > 1 && !writes.clone().all(always_fits)
+    }
+}
+
 impl RunSize {
     fn of(operations: &[Operation]) -> Self {
         Self {

@@ -9,10 +9,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use huddle_client::{ItemError, Value};
 
-use super::ChunkHistory;
 use super::plan::Source;
 use super::read::{Answers, Overflow};
 use super::write::Outcomes;
+use super::{ChunkHistory, unwritten};
 use crate::failure::{Failure, name_keys};
 use crate::observe::ThreadCounters;
 use crate::reply_format::ReplyFormat;
@@ -37,7 +37,7 @@ struct Replier<'a> {
     counters: &'a ThreadCounters,
 }
 
-type Taken = Result<Value, Failure>;
+pub type Taken = Result<Value, Failure>;
 
 impl Results {
     pub fn answers(&self) -> impl Iterator<Item = &Answers> {
@@ -138,7 +138,7 @@ impl<'a> Replier<'a> {
             taken => taken,
         };
         let taken: Vec<_> = keys.iter().map(take).collect();
-        if !self.report_failures(keys.iter(), &taken, &[source]) {
+        if !self.report_failures(keys.iter(), &taken, &[source], None) {
             self.outbox.error(&ItemError::WrongType.to_string());
         }
     }
@@ -154,7 +154,7 @@ impl<'a> Replier<'a> {
     fn reply_to_keys(&mut self, access: &Access) {
         let sources = self.next_sources(access.key_count());
         let taken: Vec<_> = sources.iter().map(|&source| self.results.take(source)).collect();
-        if !self.report_failures(access.keys(), &taken, sources) {
+        if !self.report_failures(access.keys(), &taken, sources, None) {
             access.reply(taken.into_iter().map(succeeded).collect(), self.outbox);
         }
     }
@@ -167,19 +167,11 @@ impl<'a> Replier<'a> {
             });
         }
         let sources = self.next_sources(transaction.accesses().map(Access::key_count).sum());
-        let taken: Vec<_> = sources.iter().map(|&source| self.results.take(source)).collect();
-        if self.report_failures(transaction.accesses().flat_map(Access::keys), &taken, sources) {
-            return;
-        }
-        self.outbox.array(transaction.members.len());
-        let mut values = taken.into_iter().map(succeeded);
-        for member in &transaction.members {
-            match member {
-                Member::Reply(reply) => reply.write(self.outbox),
-                Member::Access(access) => {
-                    access.reply(values.by_ref().take(access.key_count()).collect(), self.outbox);
-                }
-            }
+        let mut taken: Vec<_> = sources.iter().map(|&source| self.results.take(source)).collect();
+        let reason = unwritten::mark(transaction, &mut taken);
+        let keys = transaction.accesses().flat_map(Access::keys);
+        if !self.report_failures(keys, &taken, sources, reason) {
+            transaction.reply(taken.into_iter().map(succeeded), self.outbox);
         }
     }
 
@@ -189,13 +181,15 @@ impl<'a> Replier<'a> {
         keys: impl Iterator<Item = &'key Bytes>,
         taken: &[Taken],
         sources: &[Source],
+        other_reason: Option<String>,
     ) -> bool {
         let failures = taken.iter().map(|taken| taken.as_ref().err().copied());
         let Some(most_severe) = failures.clone().flatten().min() else { return false };
         self.counters.count_failure(most_severe);
         let named =
             name_keys(failures.zip(keys).filter_map(|(failure, key)| Some((failure?, key))));
-        let reason = sources.iter().find_map(|&source| self.results.reason(source));
+        let reason =
+            sources.iter().find_map(|&source| self.results.reason(source)).or(other_reason);
         self.outbox.error(&(named.unwrap_or_default() + &reason.unwrap_or_default()));
         true
     }

@@ -10,7 +10,8 @@
 use std::time::Instant;
 
 use huddle_client::{
-    Change, Client, Condition, Database, Edit, Error, Expiry, ItemError, Operation, Value, Written,
+    Change, Client, Condition, Database, Edit, Error, Expiry, ItemError, Operation, Rejected,
+    Value, Written,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -63,8 +64,12 @@ pub async fn send(
         let is_in_doubt = |&at: &usize| setbacks.is_in_doubt(database, &runs[at].key);
         outcomes.in_doubt = (0..runs.len()).filter(is_in_doubt).collect();
     }
-    let is_first = |at: &usize| !runs[*at].has_predecessor && !outcomes.in_doubt.contains(at);
-    let firsts = (0..runs.len()).filter(is_first);
+    if !can_undo && runs.iter().any(Run::may_need_undoing) {
+        outcomes.error =
+            Some(client.as_ref().err().cloned().unwrap_or(Rejected::NeedsUpgrade.into()));
+    }
+    let firsts = first_runs(&mut runs, can_undo).into_iter();
+    let firsts = firsts.filter(|at| !outcomes.in_doubt.contains(at));
     let mut groups: Vec<_> = firsts.map(|first| Group::starting_at(first, true, &runs)).collect();
     while !groups.is_empty() {
         let changes: Vec<_> = groups.iter().map(|it| it.change(&mut runs, can_undo)).collect();
@@ -80,6 +85,20 @@ pub async fn send(
         }
     }
     outcomes
+}
+
+/// The first run to send on each key. A transaction that might have to be undone, and can't be, is never
+/// sent: it is taken out of its key's chain.
+pub fn first_runs(runs: &mut [Run], can_undo: bool) -> Vec<usize> {
+    let first_to_send = |runs: &[Run], position: usize| match &runs[position] {
+        refused if !can_undo && refused.may_need_undoing() => refused.successor,
+        _ => Some(position),
+    };
+    for position in (0..runs.len()).rev() {
+        runs[position].successor = runs[position].successor.and_then(|it| first_to_send(runs, it));
+    }
+    let firsts = (0..runs.len()).filter(|&position| !runs[position].has_predecessor);
+    firsts.filter_map(|position| first_to_send(runs, position)).collect()
 }
 
 /// Sets `failure` if the batch fails as a whole.

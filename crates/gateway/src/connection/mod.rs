@@ -243,6 +243,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
             client_name: self.session.name(),
         });
         self.queue.remove(answered);
+        if self.queue.is_empty() {
+            self.session.note_answered();
+        }
         self.lacks_room = answered == 0;
         self.activity.note_answered(&self.session, &mut self.outbox, self.queue.is_empty());
     }

@@ -47,7 +47,10 @@ impl<S> Connection<'_, S> {
     pub(super) fn parse_ahead(&mut self) {
         let (was_logged_in, room) = (!self.session.is_unauthenticated(), self.queue_room());
         let (mut commands, mut reads) = (0, 0);
-        while !self.session.has_ended() && !self.queue.is_full(room) {
+        while !self.session.has_ended()
+            && !self.session.awaits_transaction()
+            && !self.queue.is_full(room)
+        {
             self.queue.set_position(self.input.position());
             if self.refuse_unparsed() {
                 commands += 1;

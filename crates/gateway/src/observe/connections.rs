@@ -43,7 +43,7 @@ pub struct State {
 }
 
 /// What a client said of itself with `CLIENT SETINFO`.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Library {
     pub name: Option<Bytes>,
     pub version: Option<Bytes>,

@@ -235,3 +235,30 @@ impl Job {
         drop(self.answer.send(reply));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::gateway::Gateway;
+    use crate::resp::Protocol;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_script_behind_another_fails_at_its_own_deadline() {
+        let worker = Worker { gateway: Arc::new(Gateway::without_cluster()), index: 0 };
+        let (reservation, setbacks) = (&worker.gateway.memory.join(), &Arc::default());
+        let chunk = Chunk { worker: &worker, reservation, other_bytes: 0, setbacks };
+        let join = || {
+            let (digest, text, keys, arguments, counted) = Default::default();
+            let (may_write, protocol) = (true, Protocol::Resp2);
+            let script = Script { digest, text, keys, arguments, may_write, protocol, counted };
+            let key = Key { database: Default::default(), name: "k".into() };
+            let deadline = Instant::now() + worker.gateway.deadline();
+            (Turns::join(&chunk, key, script.into(), deadline), deadline)
+        };
+        let _first = join();
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        let (second, deadline) = join();
+        assert!(second.await.unwrap_err().starts_with("UNAVAILABLE k"));
+        assert!(deadline.elapsed() < Duration::from_millis(10), "{:?} late", deadline.elapsed());
+    }
+}

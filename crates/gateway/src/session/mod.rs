@@ -1,6 +1,7 @@
 //! One connection's state: its rights, protocol version, database and open transaction.
 //!
-//! Commands are interpreted here in the order sent, before any of them is carried out. Invariants:
+//! Commands are interpreted here in the order sent, before any of them is carried out, unless they
+//! follow a transaction that would change the session. Invariants:
 //! no step is made for a client without the right to it; none is made between `MULTI` and `EXEC`;
 //! and none touches a key if the connection's last `SELECT` was refused.
 
@@ -23,7 +24,7 @@ use crate::resp::{Limits, Protocol, Reply, Words};
 use crate::step::{Step, Task};
 use crate::{cluster_mode, config};
 pub use login::Passwords;
-use transaction::Queued;
+use transaction::{Queued, Tentative};
 use watching::Watching;
 
 /// Derived: room for an `MSET` of the most keys, or of some of the largest values.
@@ -71,6 +72,8 @@ pub struct Session<'a> {
     database: Option<Database>,
     /// The commands since `MULTI`.
     queued: Option<Queued>,
+    /// What it becomes if its last `EXEC` runs.
+    tentative: Option<Tentative<'a>>,
     watching: Watching,
     ended: bool,
 }
@@ -88,6 +91,7 @@ impl<'a> Session<'a> {
             wrong_passwords: 0,
             database: Some(Database::default()),
             queued: None,
+            tentative: None,
             watching: Watching::Nothing,
             ended: false,
         }
@@ -151,7 +155,9 @@ impl<'a> Session<'a> {
     }
 
     fn refuse(&self, refusal: Refusal) -> Step {
-        if let Some(name) = name_if_unknown(&refusal).filter(|_| !self.is_unauthenticated()) {
+        let is_wide_watch = refusal.ends_with(watching::ONLY_ONE_KEY);
+        let name = name_if_unknown(&refusal).or(is_wide_watch.then(|| "watch|second-key".into()));
+        if let Some(name) = name.filter(|_| !self.is_unauthenticated()) {
             self.gateway.metrics.count_unsupported(&name, self.record.remote);
         }
         Step::Reply(Reply::Error(refusal))

@@ -3,9 +3,11 @@
 //! Commands are queued as they were sent, and interpreted only at `EXEC`, as in Redis. The rule is
 //! `MSET`'s: all that a transaction does to one key is atomic, and nothing is atomic across keys.
 //! Invariant: a transaction that can't be run under that rule, or under the stricter one of
-//! `--strict-multi`, is aborted before any of it has run.
+//! `--strict-multi`, is aborted before any of it has run. One whose `EXEC` gives nil or an error leaves
+//! the session as it was.
 
 use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use huddle_client::{DATABASES, Database, Operation, Rejected};
@@ -34,6 +36,13 @@ pub enum Queued {
     },
     /// One was refused, so none will be run.
     Aborted,
+}
+
+/// A session as a transaction would leave it.
+#[derive(Clone)]
+pub struct Tentative<'a> {
+    session: Box<Session<'a>>,
+    replied: Arc<OnceLock<()>>,
 }
 
 impl Queued {
@@ -110,7 +119,6 @@ impl Session<'_> {
         let Queued::Commands { commands, mut held_bytes, .. } = queued else {
             return Err("EXECABORT Transaction discarded because of previous errors.".into());
         };
-        // A SELECT in a transaction that is aborted must leave no trace.
         let mut tentative = self.clone();
         let (count, mut steps) = (commands.len(), Vec::new());
         for (spec, arguments) in commands {
@@ -119,6 +127,8 @@ impl Session<'_> {
                 Err(Refused::AsInRedis(refusal)) => Step::Reply(Reply::Error(refusal)),
                 Err(Refused::OwnRule(refusal)) => return Err(aborted(refusal)),
             };
+            // Guesses of a password count, whatever becomes of their transaction.
+            (self.wrong_passwords, self.ended) = (tentative.wrong_passwords, tentative.ended);
             held_bytes += step.reply_bytes();
             check_size(held_bytes).map_err(aborted)?;
             append(&mut steps, step);
@@ -127,17 +137,43 @@ impl Session<'_> {
         check(&steps, self.gateway.args.strict_multi).map_err(aborted)?;
         cluster_mode::check_tags(&self.gateway.args, written_keys(&steps)).map_err(aborted)?;
         if let Watching::Key(watch) = watching {
-            let step = guard(watch, steps).map_err(aborted)?;
-            *self = tentative;
-            return Ok((Vec::new(), step, held_bytes));
+            steps = vec![guard(watch, steps).map_err(aborted)?];
         }
-        *self = tentative;
         match &mut steps[..] {
-            [Step::Transaction(_, transaction)] => transaction.is_whole = true,
-            _ => steps.insert(0, Step::Reply(Reply::ArrayStart(count))),
+            [Step::Transaction(_, transaction) | Step::Task(_, Task::Watched(_, transaction))] => {
+                transaction.is_whole = true;
+                if tentative.settings() != self.settings() {
+                    let replied = transaction.replied.insert(Arc::default()).clone();
+                    self.tentative = Some(Tentative { session: Box::new(tentative), replied });
+                }
+            }
+            _ => {
+                steps.insert(0, Step::Reply(Reply::ArrayStart(count)));
+                *self = tentative;
+            }
         }
         let last = steps.pop().expect("there is a transaction, or the start of an array");
         Ok((steps, last, held_bytes))
+    }
+
+    /// Whether the meaning of its next command depends on how its last `EXEC` ends.
+    pub fn awaits_transaction(&self) -> bool {
+        self.tentative.is_some()
+    }
+
+    /// Every step that it has made has been answered.
+    pub fn note_answered(&mut self) {
+        if let Some(Tentative { session, replied }) = self.tentative.take() {
+            if replied.get().is_some() {
+                *self = Self { ended: self.ended, ..*session };
+            }
+            self.update_record();
+        }
+    }
+
+    /// All of it that a transaction's commands can change.
+    fn settings(&self) -> impl PartialEq {
+        (self.database, self.protocol, self.right, &self.name, &self.library)
     }
 }
 
@@ -186,7 +222,7 @@ fn append(steps: &mut Vec<Step>, step: Step) {
             transaction.members.push(member);
         }
         _ => {
-            let transaction = Transaction { members: vec![member], is_whole: false };
+            let transaction = Transaction { members: vec![member], ..Transaction::default() };
             steps.push(Step::Transaction(database.unwrap_or_default(), transaction));
         }
     }

@@ -2,7 +2,8 @@
 //!
 //! Invariant: a transaction that follows a `WATCH` is either one write to the one watched key, or is
 //! aborted with nothing run. Nothing shows whether a client has read a refusal, however long it waits,
-//! so a refused `WATCH` aborts the next transaction too, unless `UNWATCH` comes first.
+//! so a refused `WATCH` aborts the next transaction too, unless `UNWATCH` comes first. After another
+//! `WATCH` it gives nil instead, since some clients send no `UNWATCH` after an error, and must get on.
 
 use std::sync::Arc;
 
@@ -16,7 +17,7 @@ use crate::one_key::Key;
 use crate::step::{Access, Step, Task, Transaction};
 use crate::watch::Watch;
 
-const ONLY_ONE_KEY: &str =
+pub const ONLY_ONE_KEY: &str =
     "ERR Huddle can WATCH only one key, for a transaction that names no other and runs no script";
 
 #[derive(Clone, Default)]
@@ -42,7 +43,8 @@ impl Session<'_> {
             _ if keys.iter().any(|other| *other != key.name) => return Err(ONLY_ONE_KEY.into()),
             Watching::Nothing => Arc::new(Watch::new(key)),
             Watching::Key(watch) if watch.key == key => watch,
-            Watching::Key(_) | Watching::Refused => return Err(ONLY_ONE_KEY.into()),
+            Watching::Key(watch) if !watch.has_failed() => return Err(ONLY_ONE_KEY.into()),
+            Watching::Key(_) | Watching::Refused => Arc::new(Watch::void(key)),
         };
         self.watching = Watching::Key(watch.clone());
         Ok(Step::Task(database, Task::Watch(watch)))
@@ -53,7 +55,7 @@ impl Session<'_> {
 pub fn guard(watch: Arc<Watch>, mut steps: Vec<Step>) -> Result<Step, Refusal> {
     let Key { database, name } = &watch.key;
     let transaction = match steps.pop() {
-        None => Transaction { members: Vec::new(), is_whole: true },
+        None => Transaction::default(),
         Some(Step::Transaction(own, transaction))
             if steps.is_empty()
                 && transaction
