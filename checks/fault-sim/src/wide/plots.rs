@@ -75,7 +75,7 @@ pub(super) enum Act {
 
 /// Each with the probe that counts it. A number is that of a bug in `journal/bugs`.
 #[rustfmt::skip]
-const STORIES: [(&str, &[Act]); 16] = [
+const STORIES: [(&str, &[Act]); 19] = [
     // 1.
     ("plot: an old disk beside a successor", &[
         BackUp(A), Lose(ALL, ALL, Maps), Replace(B), Cut(C, ALL), Write, Kill(A), Restore(A), Heal,
@@ -100,6 +100,11 @@ const STORIES: [(&str, &[Act]); 16] = [
         BackUp(A), Lose(ALL, ALL, Maps), Replace(B), Kill(B), Heal, Cut(C, N), AwaitJoin(N),
         Write, Kill(ALL), Restore(A), Heal, Start(A | B | C), Wait(3000), Start(ALL), Wait(2000),
     ]),
+    ("plot: a former member was emptied before it lost its seat", &[
+        Cut(C, ALL), AwaitStage(Excluded), BackUp(A), Heal, AwaitWhole, Cut(B, A | C), Empty(B),
+        Wait(1500), Cut(B, ALL), Replace(B), AwaitWhole, Write, Kill(A), Restore(A), Heal,
+        Cut(A | B, C | N | REST), Start(A), AwaitJoin(A), AwaitJoin(A), Write,
+    ]),
     // 4.
     ("plot: a paused server wakes beside its stand-in", &[
         Pause(B), StartStandIn(B), AwaitJoin(STAND_IN), Cut(A | STAND_IN, B | C), AwaitWaking(B),
@@ -108,6 +113,10 @@ const STORIES: [(&str, &[Act]); 16] = [
     ("plot: a server is heard again after its stand-in", &[
         Cut(B, ALL), StartStandIn(B), AwaitJoin(STAND_IN), Cut(C, ALL), Write, Kill(STAND_IN | C),
         Heal, Cut(B, ALL), Start(C), AwaitJoin(C), Heal, Cut(A, ALL), Wait(4500), Heal, Wait(1000),
+    ]),
+    ("plot: a stand-in while a seat moves", &[
+        Lose(ALL, ALL, Maps), Replace(B), Cut(A, ALL), StartStandIn(A), Heal, Cut(A, ALL),
+        AwaitJoin(STAND_IN | N), Write, Heal, Cut(A | B | C, N | STAND_IN), Wait(4000),
     ]),
     // 6.
     ("plot: a former holder hears nothing, beside an exclusion", &[
@@ -150,6 +159,10 @@ const STORIES: [(&str, &[Act]); 16] = [
     ("plot: a seat moves while an exclusion is half done", &[
         BackUp(A), Lose(ALL, ALL, Maps), Replace(B), Kill(C), AwaitStage(Excluding), Heal,
         AwaitJoin(N), Start(C), AwaitStage(Readmitting), Restore(A), Wait(2000),
+    ]),
+    ("plot: a seat goes back to its former holder", &[
+        Lose(ALL, B, News), Replace(B), AwaitWhole, Write, Lose(ALL, ALL, Maps), Replace(N),
+        Cut(C, ALL), Write, Kill(A), Empty(A), Heal, Start(A), Wait(3000),
     ]),
     ("plot: an old disk during a drain", &[
         BackUp(A), Drain, Wait(1500), Cut(C, ALL), Write, Restore(A), Heal, Wait(3000),
