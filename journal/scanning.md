@@ -54,4 +54,4 @@ the records of a large one.
 
 - Keys that were made to share a hash must fit in one page. Beyond 12 MiB of them, a scan fails there.
 - A page is read on the server's thread of logic. From a cold disk, other work waits for its 1,024 heads.
-- A page relies on the leader's lease, even through a gateway started with `--reads quorum`.
+- A page relies on the leader's lease. Through a gateway started with `--reads quorum`, a witness vouches for it too.

@@ -2,7 +2,8 @@
 //!
 //! Each has a waker of its own that only queues its server and port, so a wake-up costs the same
 //! with five connections as with five hundred. A request is written at once or reported as unsent:
-//! only the rest of one that has been begun is ever left waiting for the socket.
+//! only the rest of one that has been begun is ever left waiting for the socket. Nor is one
+//! written that TCP would hold back from a silent server: it would count in fan-out, and might never leave.
 //!
 //! It never retries or reconnects: it reports each failure, and the router decides.
 
@@ -10,6 +11,7 @@ use std::collections::VecDeque;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Wake, Waker};
+use std::time::Duration;
 
 use huddle_net::Connection;
 use huddle_router::{Port, Router};
@@ -32,6 +34,9 @@ const VALUE_BYTES_PER_TURN: usize = 128 << 10;
 const VALUE_BYTES_PER_TURN_MAX: usize = 4 << 20;
 /// A peer connection with this much unwritten is closed. Guessed.
 const CONTROL_BYTES_MAX: usize = 1 << 20;
+/// A connection that has owed a reply for less than this isn't asked whether it is stuck, which spares
+/// most requests a system call. Guessed: above a usual round trip.
+const SILENCE_MIN: Duration = Duration::from_millis(2);
 
 type Endpoint = (ServerId, Port);
 type Opening = Pin<Box<dyn Future<Output = Result<Connection, huddle_net::Error>> + Send>>;
@@ -74,9 +79,24 @@ struct Link {
     queued: Vec<(RequestId, usize)>,
     /// Whether the last flush left something behind.
     blocked: bool,
+    /// The requests that have been written and not answered.
+    awaited: usize,
+    /// Since when some have been, without any reply.
+    silent_since: Time,
 }
 
 impl Link {
+    fn new(state: State, waker: Waker) -> Self {
+        Self {
+            state,
+            waker,
+            queued: Vec::new(),
+            blocked: false,
+            awaited: 0,
+            silent_since: Time::ZERO,
+        }
+    }
+
     /// Reads and writes what it can, and tells the router.
     fn poll(
         &mut self,
@@ -96,9 +116,10 @@ impl Link {
         let State::Open(Connection { reader, writer }) = &mut self.state else { return Ok(()) };
         for _ in 0..MESSAGES_PER_TURN_MAX {
             let received = match port {
-                Port::Data => reader
-                    .poll_receive(context)?
-                    .map(|reply| router.handle_reply(now, server, reply)),
+                Port::Data => reader.poll_receive(context)?.map(|reply| {
+                    (self.awaited, self.silent_since) = (self.awaited.saturating_sub(1), now);
+                    router.handle_reply(now, server, reply);
+                }),
                 Port::Peer => (reader.poll_receive(context)?)
                     .map(|notice| router.handle_notice(now, server, notice)),
             };
@@ -116,8 +137,15 @@ impl Link {
 
     /// Writes what is queued, and takes back the requests of which nothing was written. Says
     /// whether the connection is still of use.
-    fn flush(&mut self, unsent: &mut Vec<RequestId>) -> bool {
+    fn flush(&mut self, now: Time, unsent: &mut Vec<RequestId>) -> bool {
         let State::Open(Connection { writer, .. }) = &mut self.state else { return true };
+        if self.awaited == 0 {
+            self.silent_since = now;
+        } else if now - self.silent_since >= SILENCE_MIN && writer.is_stuck() {
+            writer.retract(self.queued.iter().map(|&(_, bytes)| bytes).sum());
+            unsent.extend(self.queued.drain(..).map(|(id, _)| id));
+            return true;
+        }
         let flushed = writer.poll_flush(&mut Context::from_waker(&self.waker));
         self.blocked = flushed.is_pending();
         let is_control = self.queued.is_empty();
@@ -125,6 +153,7 @@ impl Link {
             writer.retract(bytes);
             unsent.push(id);
         }
+        self.awaited += self.queued.len();
         self.queued.clear();
         let is_backed_up = is_control && writer.queued_bytes() > CONTROL_BYTES_MAX;
         !is_backed_up && !matches!(flushed, Poll::Ready(Err(_)))
@@ -154,9 +183,7 @@ impl Connections {
             async move { dialer.dial(server.ok_or(huddle_net::Error::Closed)?, endpoint.1).await };
         let waker = Waker::from(Arc::new(LinkWaker { endpoint, woken: Arc::clone(&self.woken) }));
         waker.wake_by_ref();
-        let state = State::Opening(Box::pin(opening));
-        self.connections
-            .insert(endpoint, Link { state, waker, queued: Vec::new(), blocked: false });
+        self.connections.insert(endpoint, Link::new(State::Opening(Box::pin(opening)), waker));
     }
 
     pub fn close(&mut self, endpoint: Endpoint) {
@@ -198,7 +225,7 @@ impl Connections {
             let broken = self
                 .connections
                 .get_mut(endpoint)
-                .is_some_and(|link| !link.flush(&mut self.unsent));
+                .is_some_and(|link| !link.flush(now, &mut self.unsent));
             broken && self.connections.remove(endpoint).is_some()
         });
         let failed = !self.unsent.is_empty() || !self.unflushed.is_empty();
@@ -232,5 +259,83 @@ impl Connections {
         if has_more || !self.waiting.is_empty() {
             task.wake_by_ref();
         }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use huddle_net::{Call, HANDSHAKE_TIMEOUT, Hello, Security, Stream, Welcome, clock};
+    use huddle_wire::CellId;
+    use huddle_wire::data::{RequestBody, Write};
+    use huddle_wire::version::Versions;
+    use tokio::net::TcpSocket;
+
+    use super::*;
+    use crate::Change;
+
+    /// A connection, and its other end, which has little room and reads nothing.
+    async fn to_a_silent_server() -> (Link, Connection) {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(4096).unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (address, listener) =
+            (socket.local_addr().unwrap().to_string(), socket.listen(1).unwrap());
+        let (server, versions) = (ServerId(0), Versions::of_this_build());
+        let welcome = Welcome { cluster: "test".into(), cluster_id: None, server, versions };
+        let accept = async {
+            let (socket, _) = listener.accept().await.unwrap();
+            let call = Call {
+                stream: Stream::Plain(socket.into_std().unwrap()),
+                deadline: tokio::time::Instant::now() + HANDSHAKE_TIMEOUT,
+                stranger: None,
+            };
+            huddle_net::accept(call, &welcome, Port::Data).await.unwrap().0
+        };
+        let hello = Hello::from_router(Port::Data);
+        let (near, far) =
+            tokio::join!(huddle_net::connect(&address, &Security::Plain, &hello), accept);
+        (Link::new(State::Open(near.unwrap().0), Waker::noop().clone()), far)
+    }
+
+    fn queue(link: &mut Link, value_bytes: usize) {
+        let State::Open(Connection { writer, .. }) = &mut link.state else { unreachable!() };
+        let Change { key, edit } = Change::set("key", vec![0; value_bytes]);
+        let body = RequestBody::Write(vec![Write { key, proof: None, edit }]);
+        let before = writer.queued_bytes();
+        writer.push(&Request { id: RequestId(1), cell: CellId(0), body });
+        link.queued.push((RequestId(1), writer.queued_bytes() - before));
+    }
+
+    fn is_written(link: &mut Link, value_bytes: usize) -> bool {
+        queue(link, value_bytes);
+        let mut unsent = Vec::new();
+        assert!(
+            link.flush(clock::now(), &mut unsent) && !link.blocked,
+            "set-up: the socket has room"
+        );
+        unsent.is_empty()
+    }
+
+    #[tokio::test]
+    async fn a_request_that_tcp_would_hold_back_is_not_written() {
+        let (mut link, _far) = to_a_silent_server().await;
+        assert!(is_written(&mut link, 12_000));
+        // TCP probes now and then, and a request just after that is written.
+        for _ in 0..20 {
+            tokio::time::sleep(Duration::from_millis(30)).await;
+            if !is_written(&mut link, 1) {
+                return;
+            }
+        }
+        panic!("requests were written, and so counted, that could not leave");
+    }
+
+    // Expected to fail: bug 23.
+    #[tokio::test]
+    #[should_panic(expected = "a request was written behind more than TCP could send")]
+    async fn nor_is_one_at_the_end_of_a_burst_that_fills_the_window() {
+        let (mut link, _far) = to_a_silent_server().await;
+        queue(&mut link, 12_000);
+        assert!(!is_written(&mut link, 1), "a request was written behind more than TCP could send");
     }
 }

@@ -14,6 +14,7 @@ mod rebuilding;
 mod rediscovery;
 mod types;
 mod unsaved;
+mod witnessing;
 
 use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
@@ -68,6 +69,7 @@ struct Inner {
     admin: Arc<AdminConnections>,
     moves: Arc<Mutex<MoveCounts>>,
     deadline: Duration,
+    reads: Reads,
     /// A sibling keeps the task that works for it from ending.
     _first: Option<Arc<Inner>>,
 }
@@ -77,14 +79,14 @@ impl Client {
     pub async fn connect(seeds: &[impl AsRef<str>], options: Options) -> Result<Self, Error> {
         let seeds: Vec<String> = seeds.iter().map(|seed| seed.as_ref().to_owned()).collect();
         let (dialer, map) = Dialer::discover(&seeds, &options).await?;
-        let deadline = options.router.deadline;
+        let RouterOptions { deadline, reads, .. } = options.router;
         let id = RouterId(RandomState::new().hash_one(SystemTime::now()));
         let router = Router::new(id, options.router, map, clock::now());
 
         let (admin, moves) = (Arc::new(AdminConnections::new(dialer)), Arc::default());
         let (task, settled) = Task::spawn(router, &admin.dialer);
         drop(tokio::time::timeout(LEADER_SEARCH_TIMEOUT, settled).await);
-        let inner = Arc::new(Inner { task, admin, moves, deadline, _first: None });
+        let inner = Arc::new(Inner { task, admin, moves, deadline, reads, _first: None });
         Ok(Self { inner, database: Database::default() })
     }
 
@@ -97,11 +99,12 @@ impl Client {
     /// Outside a Tokio runtime.
     #[must_use]
     pub fn sibling(&self) -> Self {
-        let Inner { task, admin, moves, deadline, .. } = &*self.inner;
+        let Inner { task, admin, moves, deadline, reads, .. } = &*self.inner;
         let (task, _) =
             Task::spawn(Router::sibling(Arc::clone(&task.common), clock::now()), &admin.dialer);
         let (admin, moves, first) = (admin.clone(), moves.clone(), Arc::clone(&self.inner));
-        let inner = Inner { task, admin, moves, deadline: *deadline, _first: Some(first) };
+        let inner =
+            Inner { task, admin, moves, deadline: *deadline, reads: *reads, _first: Some(first) };
         Self { inner: Arc::new(inner), database: self.database }
     }
 

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
+use std::os::fd::RawFd;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
@@ -12,7 +13,7 @@ use huddle_wire::limits::FRAME_BYTES_MAX;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 
-use crate::Error;
+use crate::{Error, tcp_state};
 
 /// The least room offered to one read. Guessed.
 const READ_BYTES_MIN: usize = 4 << 10;
@@ -55,7 +56,7 @@ impl Connection {
             frame_bytes_max: FRAME_BYTES_MAX,
         };
         let (stream, outbox) = (Box::new(writer), SendBuffer::default());
-        Self { reader, writer: FrameWriter { stream, outbox, fails_cleanly: false } }
+        Self { reader, writer: FrameWriter { stream, outbox, fails_cleanly: false, socket: None } }
     }
 
     /// Frames a bare socket.
@@ -199,6 +200,8 @@ pub struct FrameWriter {
     outbox: SendBuffer,
     /// Whether a write that fails has sent nothing. TLS may fail after it has sent some records.
     fails_cleanly: bool,
+    /// The socket under `stream`, which keeps it open, if this end dialled.
+    pub(crate) socket: Option<RawFd>,
 }
 
 impl FrameWriter {
@@ -215,6 +218,12 @@ impl FrameWriter {
     /// Bytes queued, of which none has been sent, even if the connection has failed.
     pub fn queued_bytes(&self) -> usize {
         self.outbox.remaining()
+    }
+
+    /// Whether TCP would hold a new frame back, since the other end has fallen silent. It takes a
+    /// system call, and only the end that dialled can tell.
+    pub fn is_stuck(&self) -> bool {
+        self.socket.is_some_and(tcp_state::is_stuck)
     }
 
     /// Copies the values that are still queued, and lets go of the originals.

@@ -4,6 +4,7 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
@@ -102,7 +103,9 @@ pub async fn connect(
     let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
     let socket = socket.map_err(io::Error::from)??;
     let handshake = async {
+        let descriptor = socket.as_raw_fd();
         let mut connection = security.connect(socket).await?;
+        connection.writer.socket = Some(descriptor);
         connection.writer.send(&Greeting(hello.clone())).await?;
         let answer: Result<Welcome, String> = receive_greeting(&mut connection.reader).await?;
         Ok((connection, answer.map_err(Error::Refused)?))

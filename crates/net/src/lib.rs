@@ -28,6 +28,7 @@ mod password;
 mod security;
 mod sockets;
 mod strangers;
+mod tcp_state;
 
 pub use frames::{Connection, FrameReader, FrameWriter, poll_write_pieces};
 pub use hello::{Caller, HANDSHAKE_TIMEOUT, Hello, Welcome, accept, connect};

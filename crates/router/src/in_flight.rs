@@ -47,6 +47,8 @@ pub(crate) enum Purpose {
     Write,
     /// Asks for a page of a scan.
     List,
+    /// Asks a second replica whether that page counts.
+    PageWitness,
 }
 
 /// What a server answered to a quorum read, believing that it led.
@@ -58,7 +60,7 @@ pub(crate) struct UnconfirmedRead {
 }
 
 impl SentRequest {
-    /// Whether it is part of a query.
+    /// Whether a server answers it as a read.
     pub fn is_read(&self) -> bool {
         !matches!(self.purpose, Purpose::Write | Purpose::List)
     }
@@ -125,7 +127,9 @@ impl InFlight {
         let read_timeout = self.read_timeout().min(HEDGE_AFTER_MAX);
         let timeout = |sent: &SentRequest| match sent.purpose {
             Purpose::Write | Purpose::List => LATE_AFTER_MAX,
-            Purpose::Read { .. } | Purpose::Witness(_) | Purpose::Mirror => read_timeout,
+            Purpose::Read { .. } | Purpose::Witness(_) | Purpose::PageWitness | Purpose::Mirror => {
+                read_timeout
+            }
         };
         let old = self.by_id.iter_mut().take_while(|(_, old)| now - old.sent_at >= read_timeout);
         old.filter(|(_, sent)| !sent.late && now - sent.sent_at >= timeout(sent))

@@ -55,6 +55,14 @@ pub struct Read {
     pub summary: Option<Summary>,
 }
 
+impl Read {
+    /// Asks only for a replica's [`Reply::quorum_stamp`].
+    pub fn witness(router: RouterId) -> Self {
+        let (lookups, projections, summary) = Default::default();
+        Self { router, mode: ReadMode::Witness, wants_values: false, lookups, projections, summary }
+    }
+}
+
 /// What lets a server answer a read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadMode {

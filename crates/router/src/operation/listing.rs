@@ -1,23 +1,33 @@
 //! One page of a scan: it is asked of the leader of the cursor's home, wherever that has gone.
 //!
-//! Listing changes nothing, so it is asked again after any failure, until the deadline.
+//! Listing changes nothing, so it is asked again after any failure, until the deadline. A leader
+//! lists under its lease. So for quorum reads, which rely on no clock, a witness must vouch for it.
 
-use huddle_wire::data::{Reply, ReplyBody, RequestBody};
+use huddle_wire::data::{Read, Reply, ReplyBody, RequestBody};
 use huddle_wire::keyspace::{Cursor, List, Page};
-use huddle_wire::{KeyHash, RequestId, Time};
+use huddle_wire::{CellId, KeyHash, RequestId, ServerId, Time, probe};
 
 use super::key_search::{KeySearch, Stage};
 use super::search::{Search, SubRequest};
 use crate::in_flight::{Purpose, SentRequest};
 use crate::server::Need;
 use crate::shared::Shared;
-use crate::{Output, Ticket};
+use crate::{Output, Reads, Ticket};
 
 pub(crate) struct Listing {
     /// It searches for one hash, to find the home.
     search: Search,
     list: List,
     page: Option<Page>,
+    unconfirmed: Option<UnconfirmedPage>,
+}
+
+/// What a server listed, believing that it led.
+struct UnconfirmedPage {
+    cell: CellId,
+    leader: ServerId,
+    stamp: Option<u64>,
+    page: Page,
 }
 
 impl Listing {
@@ -26,7 +36,12 @@ impl Listing {
         let page = hash.is_none().then(|| Page { keys: Vec::new(), next: Cursor::END });
         let hash = hash.unwrap_or(KeyHash(0));
         let per_key = vec![KeySearch::new(hash, shared.cluster.home(hash))];
-        Self { search: Search::from_key_searches(now, ticket, per_key, shared), list, page }
+        Self {
+            search: Search::from_key_searches(now, ticket, per_key, shared),
+            list,
+            page,
+            unconfirmed: None,
+        }
     }
 
     pub fn has_ended(&self, now: Time) -> bool {
@@ -35,9 +50,17 @@ impl Listing {
 
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
         for (cell, position) in self.search.ready(now, shared) {
-            let Some(server) = shared.cluster.pick(now, cell, Need::Leader, None) else { continue };
+            self.unconfirmed.take_if(|it| it.cell != cell);
+            let leader = self.unconfirmed.as_ref().map(|it| it.leader);
+            let (need, purpose, body) = match leader {
+                None => (Need::Leader, Purpose::List, RequestBody::List(self.list)),
+                Some(_) => {
+                    (Need::Any, Purpose::PageWitness, RequestBody::Read(Read::witness(shared.id)))
+                }
+            };
+            let Some(server) = shared.cluster.pick(now, cell, need, leader) else { continue };
             let part = SubRequest { cell, server, positions: vec![position] };
-            self.search.send(now, part, Purpose::List, RequestBody::List(self.list), shared);
+            self.search.send(now, part, purpose, body, shared);
         }
     }
 
@@ -50,11 +73,38 @@ impl Listing {
     ) {
         let key_search = &mut self.search.per_key[0];
         match reply.body {
-            ReplyBody::List(Ok(page)) if page.next > self.list.from => self.page = Some(page),
+            ReplyBody::Read { .. } if matches!(sent.purpose, Purpose::PageWitness) => {
+                self.take_witness(now, &sent, &reply, shared);
+            }
+            ReplyBody::List(Ok(page)) if page.next > self.list.from => {
+                if shared.options.reads != Reads::Quorum {
+                    self.page = Some(page);
+                } else if self.unconfirmed.is_none() && key_search.cell == sent.cell {
+                    let (cell, leader, stamp) = (sent.cell, sent.server, reply.quorum_stamp);
+                    self.unconfirmed = Some(UnconfirmedPage { cell, leader, stamp, page });
+                    key_search.stage = Stage::NOW;
+                } else {
+                    self.handle_failure(now, reply.id, &sent);
+                }
+            }
             ReplyBody::List(Err(redirect)) if key_search.stage == Stage::Sent(reply.id) => {
                 key_search.follow(now, redirect, shared);
             }
             _ => self.handle_failure(now, reply.id, &sent),
+        }
+    }
+
+    fn take_witness(&mut self, now: Time, sent: &SentRequest, reply: &Reply, shared: &mut Shared) {
+        let is_about = |it: &mut UnconfirmedPage| it.cell == sent.cell && it.leader != sent.server;
+        match self.unconfirmed.take_if(is_about) {
+            Some(it) if it.stamp.is_some() && it.stamp == reply.quorum_stamp => {
+                self.page = Some(it.page);
+            }
+            _ => {
+                probe::hit("router: a page didn't count");
+                shared.cluster.server(sent.server).fail(now);
+                self.handle_failure(now, reply.id, sent);
+            }
         }
     }
 

@@ -232,15 +232,7 @@ impl Query {
             };
             // The witness ignores the keys. They tell a packet capture which query this is for.
             let lookups = self.lookups(&positions, |_, _| false);
-            let (router, mode) = (shared.id, ReadMode::Witness);
-            let read = Read {
-                router,
-                mode,
-                wants_values: false,
-                lookups,
-                projections: Vec::new(),
-                summary: None,
-            };
+            let read = Read { lookups, ..Read::witness(shared.id) };
             let part = SubRequest { cell, server, positions };
             self.search.send(
                 now,

@@ -1,0 +1,20 @@
+# 23. Beside a cut link, a query reports servers that were sent nothing
+
+**Fixed in part.**
+
+**How it showed.** The check's `fanout` cuts a gateway off from a cell. Three to six queries of each run reported more servers than a capture ever showed.
+
+**Cause.** Behind a lost packet, a socket takes requests that TCP doesn't send. They were counted, and were dropped with the connection.
+
+**Fix.** If a connection has owed a reply for 2 ms, the client asks the kernel (`TCP_INFO`, on Linux) whether it is *stuck*: its window is full, and nothing has been
+acknowledged for 5 ms. Nothing is then written to it. The request counts as unsent, and goes elsewhere or waits.
+
+**Test.** `a_request_that_tcp_would_hold_back_is_not_written`, in `crates/client/src/connections.rs`. The check's `fanout` passes.
+
+**Cost.** One system call before a write to a server that owes a reply. On a link with a round trip above 5 ms, requests beyond a full window wait for the router's
+next try, 10 to 20 ms, and no longer in the socket. Writes that used to end as `UNKNOWN` there are now sent to the next leader, or end as `UNAVAILABLE`.
+
+**What failed.** What is left: a burst that overfills the window in the last 5 ms before a cut is written whole, and its end never leaves if the cut lasts for 4 s.
+The test beside the one above shows that, and is expected to fail. Two cures were thought through, and neither was built. Taking such a request out of the count afterwards needs the connection
+to be reset, which makes every write on it `UNKNOWN`, and an observer of the socket's writes, as in the audit, would then count more than the query. Never writing beyond the window
+would keep reads out for as long as large writes fill it.

@@ -1,0 +1,14 @@
+# 41. Even with `--reads quorum`, a scan misses a saved key
+
+**Fixed.**
+
+**How it showed.** A leader was frozen with its clock, and its successor saved a key. It thawed, and gave a quorum router a whole scan without that key. `KEYS`, `DBSIZE`, flushes and backups use the same pages.
+
+**Cause.** A leader lists under its lease, and the router asked no witness. `DBSIZE` above 20,000 keys took the leaders' running counts on the same grounds.
+
+**Fix.** Under quorum reads a page counts only once another replica has given the same quorum stamp. For the running counts, the client first finds a leader that
+has such a witness, and then asks only that one. The statistics in `INFO`, which may be old anyway, still rest on leases.
+
+**Test.** `crates/node/tests/cluster/frozen_clocks.rs`, and `crates/client/tests/scripted`.
+
+**Cost.** Only under quorum reads: one more round trip for each page, and three new connections to each cell for a `DBSIZE` above 20,000 keys. No format changes.
