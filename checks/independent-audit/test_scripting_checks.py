@@ -3,6 +3,7 @@
 import unittest
 
 from check_scripting import chronicles, doubts, locks, pools, windows
+from script_clocks import keeps, saves, stamps
 
 LOST, REFUSED = {"error": "UNKNOWN k"}, {"error": "UNAVAILABLE k"}
 
@@ -84,3 +85,20 @@ class ScriptingChecks(unittest.TestCase):
             [put, line("take", 1, "a;"), line("pool", 9, ["a;"])],
             [line("put", 0, REFUSED, token="a;"), line("pool", 9, ["a;"])],
         )
+
+    def test_stamps(self):
+        def seen(*times):
+            return [line("stamp", 1, [place, str(1_000_000 + micros)]) for place, micros in enumerate(times)]
+
+        self.judge(lambda lines: stamps(lines, 2), seen(1, 5, 3), seen(1, 1), seen(5, 4, 3, 2, 1), seen(200_000))
+
+    def test_keeps(self):
+        first = line("keep", 0, 5000)
+        good = [first, line("keep", 1, REFUSED), line("keep", 2, 5000)]
+        self.judge(lambda lines: keeps(lines, 2), good, [first, line("keep", 1, 5001)])
+
+    def test_saves(self):
+        def left(millis):
+            return [line("save", 1, None, until=61_000) | {"replies": ["OK", millis]}]
+
+        self.judge(lambda lines: saves(lines, 2), left(59_995), left(-2), left(60_200), left(59_800))

@@ -17,14 +17,14 @@ from structures import Session
 
 
 @contextlib.contextmanager
-def scripting(run, old_gateways=()):
-    """Old gateways are sent no transaction that passes a limit: during an upgrade from 0.3, part of it is applied."""
+def scripting(run, gateways_of_0_3=()):
+    """Gateways of 0.3 are sent no transaction that passes a limit: that program applies a part of it."""
     folder = run.record / "scripting"  # apart from the record of `structures`, so that both can run together
     folder.mkdir()
 
     def open_session(_record, name):
         session = Session(folder, name)
-        session.memory["old gateways"] = [gateway.address for gateway in old_gateways]
+        session.memory["gateways of 0.3"] = [gateway.address for gateway in gateways_of_0_3]
         return session
 
     with beside(run, *STEPS, client_type=open_session):

@@ -24,7 +24,7 @@ from scenarios.membership import drain_and_add
 from scenarios.power import LAZIER, cut_power, give_disks
 from scenarios.scripts import scripting
 from scenarios.surges import BULK, HEAVY, streamer, surging
-from scenarios.upgrades import expect_format, install
+from scenarios.upgrades import expect_format, gateways_of_0_3, install
 from structures import Session, is_error
 
 UNDECODED, JUNK = "malformed", b"\3\0\0\0~~~"  # a frame of three bytes, of a kind that no release has
@@ -173,7 +173,7 @@ def upgrade_waits(run):
                     install(run, server, new)
                 expect_format(run, old, is_raised=False)
             finish_upgrade(run, old, spare)
-            with counting(run, gateways[:1], MIRRORS, at_least=100), scripting(run, old_gateways=gateways[1:]):
+            with counting(run, gateways[:1], MIRRORS, at_least=100), scripting(run, gateways_of_0_3(run, old)):
                 time.sleep(20)
                 calm_until = time.monotonic() - 3
                 for _ in range(4):

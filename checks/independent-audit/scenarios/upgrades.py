@@ -13,6 +13,8 @@ from scenarios.commands import structures
 from scenarios.loud import FAULTS, loudness
 from scenarios.scripts import scripting
 
+FORMAT_OF_0_3 = 5
+
 
 def start(run):
     run.start(
@@ -30,6 +32,11 @@ def install(run, process, program, how=signal.SIGTERM):
         process.start()
 
     run.inflict(restart)
+
+
+def gateways_of_0_3(run, old):
+    """All but the first still run the previous release, whose format is `old`."""
+    return run.cluster.gateways[1:] if old == FORMAT_OF_0_3 else []
 
 
 def expect_format(run, old, is_raised):
@@ -55,7 +62,7 @@ def upgrade(run):
         calm_until = time.monotonic()
         time.sleep(3)
         install(run, run.cluster.gateways[0], new)
-        with scripting(run, old_gateways=run.cluster.gateways[1:]):
+        with scripting(run, gateways_of_0_3(run, old)):
             run.inflict_all()
     catalogue.expect("an upgrade loses nothing")
     run.stop_load()
@@ -67,7 +74,7 @@ def upgrade_with_faults(run):
     """A gateway goes first, and tries scripts. Servers are killed into the new release, with a fault after each."""
     catalogue, old = start(run)
     install(run, run.cluster.gateways[0], run.options.program)
-    with structures(run), scripting(run, old_gateways=run.cluster.gateways):
+    with structures(run), scripting(run, gateways_of_0_3(run, old)):
         for server in run.rng.sample(run.cluster.servers, 13):
             run.inflict(run.rng.choice(faults.ALL + cuts.ALL))
             install(run, server, run.options.program, signal.SIGKILL)
