@@ -172,6 +172,7 @@ queries equalled the capture's. The audit's own timer was once 0.8 s late.
 | promise | scenarios | how it is judged |
 |---|---|---|
 | Scripts, `WATCH` and transactions are atomic, at most once, and whole or nothing | the four `scripts_` ones, `refusals` | each adds a token to one string, whose last value orders them all; watched keys are changed and changed back |
+| Each script has its own time, by its leader's clock; a time to live that is written back stays (added in 0.5) | the four `skewed_` ones | servers' times of day differ; each script returns its time and its place on its key |
 | A lock is never held twice; a window expires on time; a set loses nothing | the same, `travelling_sets` | the times for which each was certainly held; each member leaves once |
 | Cluster mode refuses writes to two keys of one tag | `refusals` | the keys are unchanged |
 | 2. No old value from a copy or a mirror of a loud set | `loud_sets`, `loud_sets_limited`, `loud_mirrors`, `loud_crowd` | linearizability, with servers on two cores; metrics show the hits and revocations |

@@ -10,7 +10,8 @@ one millisecond.
 
 **Fix.** `crates/gateway/src/script/clock.rs`. The scripts of a batch get rising microseconds. If one has read the time, the batch
 is saved and answered only after a millisecond, so any snapshot that follows it has a later time. That holds between gateways too.
-Scripts on different keys get different microseconds from one gateway; from two they may, rarely, get the same.
+Scripts that overlap, and of which neither sees the other's write, may have their times in either order. Scripts on different keys
+get different microseconds from one gateway; from two they may, rarely, get the same.
 
 **Test.** `each_script_on_a_key_sees_a_later_time_than_the_one_before`, in `huddle/tests/cluster/script_times.rs`.
 

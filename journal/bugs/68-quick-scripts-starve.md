@@ -13,7 +13,6 @@ scripts' last deadline. A swap that has been sent still has a deadline of its ow
 unknown.
 
 **Test.** `slow_scripts_that_share_a_busy_key_each_get_a_turn`, in `huddle/tests/cluster/script_times.rs`, and
-`a_script_behind_another_fails_at_its_own_deadline`, in
-`crates/gateway/src/script/turns.rs`.
+`a_script_behind_another_fails_at_its_own_deadline`, in `crates/gateway/src/script/turns.rs`.
 
 **Cost.** Slow scripts on a contended key share fewer writes.

@@ -49,6 +49,8 @@ pub struct Transaction {
     pub members: Vec<Member>,
     /// Whether these are all of `EXEC`'s commands, so that its reply is theirs to write.
     pub is_whole: bool,
+    /// The keys of its writes whose arguments were refused, which have no access that writes.
+    pub refused_keys: Vec<Bytes>,
     /// Set once `EXEC` has given its commands' replies, for a session that waits to hear of that.
     pub replied: Option<Arc<OnceLock<()>>>,
 }

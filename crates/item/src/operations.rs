@@ -162,6 +162,8 @@ impl<'a> Draft<'a> {
             && (!only_if.is_later || old.is_some_and(|old| new > old))
             && (!only_if.is_earlier || old.is_none_or(|old| new < old));
         if holds {
+            // An expiry that was found to be earlier must not be put off afterwards.
+            self.has_shown_time |= only_if.is_earlier && old.is_some() && !self.is_expiry_relative;
             self.set_expiry(Expiry::Set(deadline));
         }
         holds

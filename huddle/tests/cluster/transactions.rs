@@ -257,6 +257,9 @@ fn the_error_of_a_transaction_names_every_key_that_was_not_written() {
     talk.script(&transaction(&others, &format!("-FULL a b {reason}")));
     let unmet = [large, "INCR text", "SET lock mine NX", "EXPIRE none 9", "DEL absent"];
     talk.script(&transaction(&unmet, &format!("-FULL a text lock none {reason}")));
+    let malformed =
+        ["SET b 1 EX 0", "INCRBY a x", large, "GETEX text EX 0", "MSET c 1 d", "SET d 1"];
+    talk.script(&transaction(&malformed, &format!("-FULL a b text c {reason}")));
 
     let mut in_cell = |cell: &str| {
         let mut names = (0..).map(|number| format!("k{number}"));

@@ -77,12 +77,12 @@ fn after_a_watch_that_failed_the_next_watched_transaction_gives_nil_and_the_one_
     let cluster = TestCluster::start(3);
     let mut talks = [(); 3].map(|()| Talk::open(cluster.address()));
     let signal = |signal| (0..3).for_each(|id| cluster.signal(Process::Server(id), signal));
-    talks[0].script("WATCH a b -> -ERR...");
+    talks[0].script("SET k theirs -> +OK \n WATCH a b -> -ERR...");
     signal(Signal::STOP);
     talks[1].script("WATCH other -> -UNAVAILABLE...");
     talks[2].script("WATCH k -> -UNAVAILABLE...");
     signal(Signal::CONT);
-    wait_until("the cell is back", || talks[0].ask("SET k theirs") == "+OK");
+    wait_until("the cell is back", || talks[0].ask("SET probe 1") == "+OK");
     for talk in talks.iter_mut().rev() {
         talk.script(&format!("WATCH k -> +OK \n {SET_MINE} *-1"));
         talk.script(&format!("WATCH k -> +OK \n {SET_MINE} *1 +OK"));

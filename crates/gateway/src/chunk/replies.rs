@@ -169,7 +169,7 @@ impl<'a> Replier<'a> {
         let sources = self.next_sources(transaction.accesses().map(Access::key_count).sum());
         let mut taken: Vec<_> = sources.iter().map(|&source| self.results.take(source)).collect();
         let reason = unwritten::mark(transaction, &mut taken);
-        let keys = transaction.accesses().flat_map(Access::keys);
+        let keys = transaction.accesses().flat_map(Access::keys).chain(&transaction.refused_keys);
         if !self.report_failures(keys, &taken, sources, reason) {
             transaction.reply(taken.into_iter().map(succeeded), self.outbox);
         }

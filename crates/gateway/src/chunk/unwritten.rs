@@ -13,8 +13,9 @@ use crate::failure::{Failure, name_key};
 use crate::step::{Access, Transaction};
 
 /// Turns into failures those of `taken`, one for each key of each access, that the reply must name.
+/// If there are any, it adds one outcome for each of the transaction's refused keys.
 /// Returns what the first write that failed in its cell would have replied, as a reason.
-pub fn mark(transaction: &Transaction, taken: &mut [Taken]) -> Option<String> {
+pub fn mark(transaction: &Transaction, taken: &mut Vec<Taken>) -> Option<String> {
     let mut reason = None;
     // A key's only command is sent as a plain write, so its cell takes a limit for an ordinary error.
     for (_, _, taken) in writes(transaction, taken) {
@@ -26,19 +27,25 @@ pub fn mark(transaction: &Transaction, taken: &mut [Taken]) -> Option<String> {
         }
     }
     let gravest = taken.iter().filter_map(|taken| taken.as_ref().err().copied()).min()?;
-    let written: FxHashSet<_> = writes(transaction, taken)
-        .filter(|(_, operation, taken)| taken.as_ref().is_ok_and(|it| took_effect(operation, it)))
+    // Both of the words that this can give say that nothing was changed.
+    let unwritten = Err(gravest.max(Failure::Unavailable));
+    let written_or_named: FxHashSet<_> = writes(transaction, taken)
+        .filter(|(_, operation, taken)| {
+            taken.as_ref().map_or(true, |it| took_effect(operation, it))
+        })
         .map(|(key, ..)| key)
         .collect();
     for (key, _, taken) in writes(transaction, taken) {
         if let Ok(Value::Error(error)) = *taken {
             reason.get_or_insert_with(|| blame(key, error));
         }
-        if taken.is_ok() && !written.contains(key) {
-            // Both of the words that this can give say that nothing was changed.
-            *taken = Err(gravest.max(Failure::Unavailable));
+        if !written_or_named.contains(key) {
+            *taken = unwritten.clone();
         }
     }
+    let outcome =
+        |key| if written_or_named.contains(key) { Ok(Value::Absent) } else { unwritten.clone() };
+    taken.extend(transaction.refused_keys.iter().map(outcome));
     reason
 }
 

@@ -3,8 +3,8 @@
 //! The scripts of a batch get rising microseconds within that millisecond. If one has read the time,
 //! the batch is neither saved nor answered until the millisecond is over on its leader's clock.
 //!
-//! Invariant: while one clock serves a key, a script that comes after another sees a later time, through
-//! whichever gateway. Scripts on different keys seldom share a time.
+//! Invariant: while one clock serves a key, a script sees a later time than one whose write it sees, or that
+//! ended before it began, through whichever gateway. Scripts on different keys seldom share a time.
 
 use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;

@@ -170,6 +170,7 @@ fn a_time_to_live_that_was_worked_out_from_the_clock_does_not_start_again_at_the
     for text in [
         "redis.call('SET', 'k', 2, 'PX', redis.call('PTTL', 'k'))",
         "redis.call('PEXPIRE', 'k', redis.call('PTTL', 'k')) redis.call('INCR', 'k')",
+        "redis.call('PEXPIRE', 'k', 699, 'LT')",
         "redis.call('EXPIRE', 'k', redis.call('TTL', 'k') + 1)",
         "redis.call('SET', 'k', 2, 'PX', redis.call('PEXPIRETIME', 'k') - 5000250)",
         "redis.call('SET', 'k', 2, 'EX', 5060 - redis.call('TIME')[1])",

@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use super::watching::{Watching, guard};
 use super::{Refused, Session};
 use crate::command::words::is;
-use crate::command::{self, Action, KEYS_MAX, Refusal, SessionCommand, Spec};
+use crate::command::{self, Action, KEYS_MAX, KeyPlaces, Refusal, SessionCommand, Spec};
 use crate::queue::held_bytes_of;
 use crate::resp::{Reply, Words};
 use crate::step::{Access, Member, Step, Task, Transaction};
@@ -120,13 +120,17 @@ impl Session<'_> {
             return Err("EXECABORT Transaction discarded because of previous errors.".into());
         };
         let mut tentative = self.clone();
-        let (count, mut steps) = (commands.len(), Vec::new());
+        let (count, mut steps, mut refused_keys) = (commands.len(), Vec::new(), Vec::new());
         for (spec, arguments) in commands {
+            let keys = keys_to_write(spec, &arguments);
             let step = match tentative.step_within_limits(spec, arguments) {
                 Ok(step) => step,
                 Err(Refused::AsInRedis(refusal)) => Step::Reply(Reply::Error(refusal)),
                 Err(Refused::OwnRule(refusal)) => return Err(aborted(refusal)),
             };
+            if !matches!(step, Step::Access(_, Access::Write { .. })) {
+                refused_keys.extend(keys);
+            }
             // Guesses of a password count, whatever becomes of their transaction.
             (self.wrong_passwords, self.ended) = (tentative.wrong_passwords, tentative.ended);
             held_bytes += step.reply_bytes();
@@ -141,7 +145,7 @@ impl Session<'_> {
         }
         match &mut steps[..] {
             [Step::Transaction(_, transaction) | Step::Task(_, Task::Watched(_, transaction))] => {
-                transaction.is_whole = true;
+                (transaction.is_whole, transaction.refused_keys) = (true, refused_keys);
                 if tentative.settings() != self.settings() {
                     let replied = transaction.replied.insert(Arc::default()).clone();
                     self.tentative = Some(Tentative { session: Box::new(tentative), replied });
@@ -179,6 +183,15 @@ impl Session<'_> {
 
 fn aborted(reason: Refusal) -> Refusal {
     format!("EXECABORT Transaction discarded because of: {reason}")
+}
+
+/// Those of a write whose arguments may yet be refused.
+fn keys_to_write(spec: &Spec, arguments: &[Bytes]) -> Words {
+    match (spec.flag, spec.keys) {
+        ("write", KeyPlaces::First) => arguments.iter().take(1).cloned().collect(),
+        ("write", KeyPlaces::Alternate) => arguments.iter().step_by(2).cloned().collect(),
+        _ => Words::new(),
+    }
 }
 
 fn written_keys(steps: &[Step]) -> impl Iterator<Item = &Bytes> {
