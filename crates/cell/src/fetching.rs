@@ -6,8 +6,10 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use huddle_store::{Fetch, Table};
+use huddle_wire::Time;
 
 use crate::state::{Command, missing_records};
 
@@ -21,6 +23,8 @@ pub(crate) struct Fetching {
     /// The entries that wait, by index.
     entries: Vec<(u64, Awaited)>,
     unstarted: VecDeque<Fetch>,
+    /// The limit on applying, if there is one, and since when it has been that.
+    limited: Option<(u64, Time)>,
 }
 
 /// A fetch that has been asked for.
@@ -58,6 +62,14 @@ impl Fetching {
 
     pub fn poll_fetch(&mut self) -> Option<Fetch> {
         self.unstarted.pop_front()
+    }
+
+    /// How long the first entry that waits for a fetch has been the first.
+    pub fn delay(&mut self, now: Time) -> Duration {
+        let limit = self.apply_limit();
+        let since = self.limited.filter(|it| it.0 == limit).map_or(now, |it| it.1);
+        self.limited = (limit != u64::MAX).then_some((limit, since));
+        now - since
     }
 
     /// The last entry before the first one that still waits for a fetch.

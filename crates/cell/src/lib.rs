@@ -205,6 +205,7 @@ impl Cell {
     /// when the disk has made progress.
     pub fn advance(&mut self, now: Time) {
         self.context.replica.set_table_bytes(self.context.state.totals.bytes);
+        self.context.replica.set_read_delay(self.context.fetching.delay(now));
         self.writing().advance(now);
         let shares_write = self.context.take_has_proposed();
         self.context.end_round_if_due(now, shares_write);

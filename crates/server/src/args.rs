@@ -76,7 +76,7 @@ pub struct Args {
     #[arg(long, default_value_t = Config::REPLACE_AFTER_DEFAULT.as_secs(), value_name = "SECONDS")]
     pub replace_after: u64,
     /// Come back without hearing from both peers, on a disk that was given up if there is one. If
-    /// this disk is old, saved writes are lost
+    /// this disk is old, saved writes are lost. It acts once, until the server is started without it
     #[arg(long)]
     pub trust_own_disk: bool,
 

@@ -6,8 +6,6 @@
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
-use std::os::unix::process::CommandExt;
-use std::process::Command;
 use std::sync::Arc;
 
 use huddle_node::{Config, Group, Storage};
@@ -179,10 +177,8 @@ fn stop(error: impl Display) -> ! {
     std::process::exit(1)
 }
 
-/// Replaces this process with a fresh run of the same command, under the same process id. To the
-/// rest of the cluster that is a crash and a restart. The store has recorded the damage.
+/// The store has recorded the damage.
 fn restart(error: DiskError) -> ! {
     tracing::error!(%error, "starting again");
-    let program = std::env::current_exe().unwrap_or_else(|error| stop(error));
-    stop(Command::new(program).args(std::env::args_os().skip(1)).exec())
+    stop(crate::restart::start_again())
 }

@@ -4,6 +4,7 @@
 //! identity       its format, its server, and its cluster's name and id
 //! map            the last cluster map, which a power loss may take back or damage
 //! synced-map     the last one that changed this server's groups, the coordinator, the settings or the losses
+//! override-used  there while the last start had `--trust-own-disk`
 //! cell-N/        a replica's disk, as the store lays it out
 //! coordinator/   likewise
 //! ```
@@ -29,6 +30,7 @@ use xxhash_rust::xxh3::xxh3_64;
 /// Tells this layout from those of 0.1 and 0.2. Later changes raise the [`FormatVersion`] instead.
 const FORMAT: u32 = 3;
 const IDENTITY_FILE: &str = "identity";
+const OVERRIDE_FILE: &str = "override-used";
 const MAP_FILE: &str = "map";
 const SYNCED_MAP_FILE: &str = "synced-map";
 /// A file ends with a line of sixteen hexadecimal digits, between two newlines.
@@ -147,6 +149,21 @@ impl Folder {
 
     fn save_identity(&self) -> io::Result<()> {
         write_and_sync(&self.path, IDENTITY_FILE, &serde_json::to_vec(&self.identity)?)
+    }
+
+    /// Notes, with a sync, that this start has the override. Says whether the last one hadn't.
+    pub fn note_override(&self) -> io::Result<bool> {
+        let is_new = !self.path.join(OVERRIDE_FILE).try_exists()?;
+        if is_new {
+            write_and_sync(&self.path, OVERRIDE_FILE, b"--trust-own-disk")?;
+        }
+        Ok(is_new)
+    }
+
+    /// Notes that it hasn't.
+    pub fn forget_override(&self) -> io::Result<()> {
+        let removed = or_missing(fs::remove_file(self.path.join(OVERRIDE_FILE)))?;
+        removed.map_or(Ok(()), |()| self.lock.sync_all())
     }
 
     /// Where a group's disk is.

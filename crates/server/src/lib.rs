@@ -15,12 +15,13 @@ mod folder;
 mod folder_crash_test;
 mod inbound;
 pub mod init;
-mod memory_faults;
 mod metrics;
 mod outbound;
+mod overriding;
 mod ports;
 mod privacy;
 mod readers;
+mod restart;
 mod status_log;
 
 use std::io::{self, ErrorKind};
@@ -28,6 +29,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 pub use args::{Args, SettingsArgs, default_threads, parse_bytes};
 use huddle_net::{Password, Security, clock, http};
 use huddle_node::Node;
@@ -76,7 +78,8 @@ fn runtime() -> tokio::runtime::Builder {
 
 async fn serve(args: Args) -> anyhow::Result<()> {
     let seed = getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?;
-    let config = args.config(seed)?;
+    let mut config = args.config(seed)?;
+    restart::prepare()?;
     let is_local = huddle_net::is_loopback(&args.listen)?;
     let scope = if is_local { CpuScope::Process } else { CpuScope::Machine };
     let security = Security::load(args.certs.as_deref())?;
@@ -91,16 +94,15 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let folder =
         retry_while_held(|| Folder::claim(&args.dir, &args.cluster, config.server.id)).await?;
     tracing::info!(server = args.id, cluster = args.cluster, listen = args.listen, "starting");
-    if args.trust_own_disk {
-        tracing::warn!("--trust-own-disk can lose saved writes: remove it once the cell serves");
-    }
+    config.trust_own_disk = overriding::acts(&folder, args.trust_own_disk)
+        .context("can't note the use of --trust-own-disk in the data folder")?;
 
     let wake = Arc::new(Notify::new());
     let published = Published::default();
     let disks = Disks::new(folder, &config, wake.clone(), published.clone());
     let node = Node::new(config, Box::new(disks), clock::now());
     // Only now, so that a fault in opening the disks ends the process instead of repeating.
-    memory_faults::restart_on_fault()?;
+    restart::on_memory_fault()?;
     let open_files_max = usize::try_from(huddle_net::raise_open_file_limit()).unwrap_or(usize::MAX);
     let (cluster, threads, totals) = (args.cluster.clone(), args.threads(), Arc::default());
     let accept_config = AcceptConfig { cluster, security, open_files_max, threads, totals };

@@ -75,7 +75,7 @@ impl Context {
             // Without the note, the next open still finds any damage that has reached the disk.
             let _ = fs::write(self.current.join(DAMAGE_NOTE), reason);
         }
-        (self.options.on_failure)(error);
+        (self.options.on_failure)(error.explained(&self.options.folder));
     }
 
     /// The result of a read. There is no right answer to give in place of a failed one.

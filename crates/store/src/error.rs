@@ -1,6 +1,10 @@
 //! How a disk fails. Damage is told apart from the rest, because only a damaged disk is given up.
 
 use std::io::{self, ErrorKind};
+use std::path::Path;
+
+/// With less room than this a disk counts as full. Guessed: a failed write may give a little back.
+const FULL_BELOW_BYTES: u64 = 4 << 20;
 
 /// Why a disk can't be used.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -19,6 +23,21 @@ pub enum DiskError {
         "these files belong to another cluster or another cell, and were left as they are: move them away"
     )]
     Foreign,
+}
+
+impl DiskError {
+    /// Adds that the disk with `folder` is full, if it is. LMDB calls a short write an I/O error,
+    /// which would have the operator replace a sound disk.
+    pub(crate) fn explained(self, folder: &Path) -> Self {
+        let free_bytes =
+            rustix::fs::statvfs(folder).map(|it| it.f_bavail.saturating_mul(it.f_frsize));
+        match (self, free_bytes) {
+            (Self::Failed(reason), Ok(bytes @ ..FULL_BELOW_BYTES)) => {
+                Self::Failed(format!("{reason}; it is full, with {bytes} bytes of space left"))
+            }
+            (error, _) => error,
+        }
+    }
 }
 
 impl From<io::Error> for DiskError {

@@ -44,7 +44,8 @@ const LOCK_PAUSE: Duration = Duration::from_millis(20);
 
 /// Opens or creates a disk, and checks all of it. Call it on the thread that will use the disk.
 pub fn open(options: Options) -> Result<Disk, DiskError> {
-    open_with_log_files_of(LOG_FILE_BYTES, options)
+    let folder = options.folder.clone();
+    open_with_log_files_of(LOG_FILE_BYTES, options).map_err(|error| error.explained(&folder))
 }
 
 /// Like [`open`], for tests that want the log to rotate and purge its files after few writes.
@@ -207,6 +208,19 @@ mod tests {
         };
         let (current, lock) = (folder.into(), lock(folder).unwrap());
         Arc::new(Context::new(options, current, lock))
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_failure_on_a_full_disk_says_that_it_is_full() {
+        let (folder, (reports, reported)) =
+            (tempfile::tempdir().unwrap(), std::sync::mpsc::channel());
+        let mut context = Arc::into_inner(context_in(folder.path())).unwrap();
+        // That file system never has room.
+        context.options.folder = "/proc".into();
+        context.options.on_failure = Arc::new(move |error| reports.send(error).unwrap());
+        context.report(DiskError::Failed("the table: Input/output error".into()));
+        assert!(reported.recv().unwrap().to_string().contains("it is full"));
     }
 
     /// A log is found damaged, or has lost at most its tail, as it may in a crash.

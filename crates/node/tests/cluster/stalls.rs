@@ -5,7 +5,7 @@ use std::time::Duration;
 use huddle_router::{Change, Port, Written};
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
-use huddle_wire::{CellId, ServerId};
+use huddle_wire::{CellId, Group, ServerId};
 
 use crate::harness::Packet;
 use crate::seconds;
@@ -161,4 +161,44 @@ fn an_order_makes_no_server_wait_for_its_disk_unless_its_own_groups_change() {
     shop.order(Order::Replace(ServerId(0))).unwrap();
     shop.wait_until_ready();
     assert_eq!(awaited(&shop)[6..9], before[6..9]);
+}
+
+/// The harness runs no fetch, so each one hangs.
+fn hang_reads(shop: &Shop, server: u32) {
+    shop.servers[server as usize].folder.borrow().disks[&Group::Cell(CELL)].make_cold();
+}
+
+#[test]
+fn a_leader_whose_disk_reads_hang_hands_over() {
+    let mut shop = Shop::open(6, 6);
+    shop.run(seconds(2));
+    let leader = shop.leader_of(CELL).unwrap();
+    hang_reads(&shop, leader);
+    let stall = stall(&mut shop);
+    assert!(stall < seconds(2), "{stall:?}");
+    shop.run(seconds(10));
+    assert_ne!(shop.leader_of(CELL).unwrap(), leader);
+}
+
+#[test]
+fn a_follower_whose_disk_reads_hang_is_not_ready() {
+    let mut shop = Shop::open(6, 6);
+    shop.run(seconds(2));
+    let follower = 3 + (shop.leader_of(CELL).unwrap() + 1) % 3;
+    hang_reads(&shop, follower);
+    assert!(stall(&mut shop) < seconds(1));
+    shop.run(seconds(2));
+    let now = shop.now;
+    assert!(!shop.node(follower).is_ready(now));
+    assert!(!shop.node(follower).cell().unwrap().replica().is_caught_up(now));
+}
+
+#[test]
+fn a_leader_stays_when_the_reads_of_all_three_disks_are_slow() {
+    let mut shop = Shop::open(6, 6);
+    shop.run(seconds(2));
+    let term = shop.status_of(CELL).term;
+    (3..6).for_each(|server| hang_reads(&shop, server));
+    shop.try_change(vec![Change::set(key(shop.native_of(CELL)), "write 1")]);
+    assert_eq!(shop.status_of(CELL).term, term);
 }

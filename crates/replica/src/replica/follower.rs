@@ -154,8 +154,7 @@ impl Replica {
         if self.now < self.election_timer.campaign_at() {
             return;
         }
-        if self.resignation.has_begun() || self.receiver.is_swapping_table() || self.table_is_full()
-        {
+        if self.resignation.has_begun() || self.receiver.is_swapping_table() || self.is_held_up() {
             self.step_down(0);
         } else if self.may_vote() && self.writer.is_synced() {
             self.campaign();
@@ -191,7 +190,7 @@ impl Replica {
 
     /// With a slow disk it would keep both its readers and the leader's writers waiting.
     fn wants_read_lease(&self) -> bool {
-        !self.resignation.has_begun() && !self.log_disk_is_slow() && !self.table_is_full()
+        !self.resignation.has_begun() && !self.log_disk_is_slow() && !self.is_held_up()
     }
 
     /// Whether the disk and the caller keep up well enough to take more entries.

@@ -99,14 +99,18 @@ impl Replica {
         let synced_indexes = self.peers().map(|peer| self.consensus.matched_index(peer));
         self.stragglers.note_progress(now, self.last_index(), synced_indexes);
         let disk_is_behind = self.disk_is_behind_followers();
-        let has_no_more_to_apply = table_is_full || self.applied.index == self.last_index();
+        let read_is_late = self.read_delay >= self.config.timing.disk_stall;
+        let is_stuck = table_is_full || read_is_late;
+        let has_no_more_to_apply = is_stuck || self.applied.index == self.last_index();
         let Some(leases) = &mut self.leader_leases else { return };
         leases.note_table(now, table_is_full);
         if leases.is_unheard(now) {
             probe::hit("replica: an unheard leader steps down");
             return self.step_down(0);
         }
-        let is_stalled = disk_is_behind || leases.is_blocked_by_own_table(now);
+        // Followers whose reads are slow too have given their leases up by then.
+        let reads_hang = read_is_late && leases.are_followers_sound(now);
+        let is_stalled = disk_is_behind || reads_hang || leases.is_blocked_by_own_table(now);
         if is_stalled {
             probe::hit("replica: a leader's disk has stalled");
         }

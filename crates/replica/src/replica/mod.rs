@@ -15,6 +15,7 @@ mod read_check_driver;
 mod succession;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use huddle_store::{Disk, LogEntry, Table};
 use huddle_wire::replica::{Body, Exclusion, Position, RaftMessage, ReplicaMessage};
@@ -42,7 +43,7 @@ use crate::stragglers::Stragglers;
 use crate::{Config, Event, ReadCheck, Seat, peers_of};
 use follower::LeaderProgress;
 
-/// A disk counts as slow while a log write has taken this many ping intervals. Guessed.
+/// A disk counts as slow while a log write or a read has taken this many ping intervals. Guessed.
 const SLOW_DISK_PINGS: u32 = 2;
 
 /// One replica.
@@ -74,6 +75,8 @@ pub struct Replica {
     table: Box<dyn Table>,
     /// About how much the table holds, as the caller says.
     table_bytes: u64,
+    /// How long applying has waited for a read of the disk, as the caller says.
+    read_delay: Duration,
     applied: Position,
     checkpoints: Checkpoints,
 
@@ -94,8 +97,10 @@ pub struct Replica {
 
 impl Replica {
     /// Starts from what is on `disk`. It is in no quorum until it has rejoined.
-    pub fn new(config: Config, mut disk: Disk, now: Time) -> Self {
+    pub fn new(mut config: Config, mut disk: Disk, now: Time) -> Self {
         let recovered = recovery::recover(&mut disk, &config);
+        // On an empty disk the override would trust a peer's, which nobody has vouched for.
+        config.trust_own_disk &= recovered.state.hard.trusted;
         let mut random = SmallRng::seed_from_u64(config.seed);
         let fencing = Fencing::new(&mut random);
         let mut replica = Self {
@@ -118,6 +123,7 @@ impl Replica {
             writer: LogWriter::new(disk.log, recovered.state_on_disk),
             table: disk.table,
             table_bytes: 0,
+            read_delay: Duration::ZERO,
             applied: recovered.applied,
             checkpoints: Checkpoints::new(recovered.applied.index),
             leader_leases: None,
@@ -156,6 +162,12 @@ impl Replica {
     /// Says about how much the table holds, which decides how much log is worth keeping.
     pub fn set_table_bytes(&mut self, bytes: u64) {
         self.table_bytes = bytes;
+    }
+
+    /// Says how long applying has waited for one read of the disk. A replica that is stuck there
+    /// takes no read lease, doesn't campaign, and hands over.
+    pub fn set_read_delay(&mut self, delay: Duration) {
+        self.read_delay = delay;
     }
 
     /// Says which format version the cluster has reached.
@@ -355,6 +367,11 @@ impl Replica {
 
     fn log_disk_is_slow(&self) -> bool {
         self.writer.delay(self.now) >= self.config.timing.renew * SLOW_DISK_PINGS
+    }
+
+    /// Whether applying waits for this replica's own disk.
+    fn is_held_up(&self) -> bool {
+        self.table_is_full() || self.read_delay >= self.config.timing.renew * SLOW_DISK_PINGS
     }
 
     /// Whether too much of the table is only in memory to add more.

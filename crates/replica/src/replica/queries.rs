@@ -95,7 +95,8 @@ impl Replica {
         let stall = self.config.timing.disk_stall;
         let is_counted =
             self.exclusions.counts(self.seat) && self.follower_leases.ungranted_for(now) < stall;
-        let disk_keeps_up = self.writer.delay(now).max(self.checkpoints.delay(now)) < stall;
+        let disk_keeps_up =
+            self.writer.delay(now).max(self.checkpoints.delay(now)).max(self.read_delay) < stall;
         self.leader().is_some() && is_level && is_counted && disk_keeps_up
     }
 

@@ -426,3 +426,20 @@ fn a_pull_that_is_very_many_transfers_late_does_not_let_a_later_one_begin_again(
     group.deliver(old_page);
     group.settle();
 }
+
+/// Its disk was given up, or emptied. The operator didn't vouch for the peer's.
+#[test]
+fn the_override_on_an_empty_disk_does_not_make_a_stale_peer_the_source() {
+    let mut group = Group::started();
+    group.crash(2);
+    group.write(5);
+    group.crash(1);
+    group.wipe(0);
+    group.servers[0].config.trust_own_disk = true;
+    group.start(0);
+    group.start(2);
+    group.run(10_000);
+    assert!(!group.joined(0) && !group.joined(2));
+    group.start(1);
+    group.settle();
+}

@@ -121,6 +121,10 @@ impl Lookup for FrozenPairs {
 }
 
 impl Lookup for MemoryTable {
+    fn missing(&self, keys: crate::LazyKeys<'_>, _: usize) -> Option<crate::Fetch> {
+        (self.link.disk.0.borrow().is_cold && keys.len() > 0).then(|| crate::Fetch::new(|| {}))
+    }
+
     fn head(&self, key: &[u8]) -> Option<Head<'_>> {
         Snapshot::get(&self.pairs, key).map(Head::of)
     }

@@ -49,6 +49,7 @@ struct Hardware {
     log_synced: Ticket,
     table_synced: Ticket,
     syncs_at_once: bool,
+    is_cold: bool,
     incarnation: u64,
     value_bytes_read: u64,
 }
@@ -76,6 +77,11 @@ impl MemoryDisk {
         let mut hardware = self.0.borrow_mut();
         hardware.syncs_at_once = at_once;
         hardware.sync_if_instant();
+    }
+
+    /// Makes the table ask for a fetch before each use, as one does that isn't in the kernel's cache.
+    pub fn make_cold(&self) {
+        self.0.borrow_mut().is_cold = true;
     }
 
     /// Starts a new incarnation on what is durable. An earlier incarnation ends, losing its

@@ -157,11 +157,13 @@ fn remove_other_table_files(folder: &Path, kept: &Path) -> Result<(), DiskError>
 
 impl From<heed::Error> for DiskError {
     fn from(error: heed::Error) -> Self {
-        use MdbError::{Corrupted, CursorFull, Invalid, PageNotFound};
+        use MdbError::*;
         match error {
-            heed::Error::Mdb(Corrupted | CursorFull | Invalid | PageNotFound) => {
-                damaged(&format!("the table: {error}"))
-            }
+            // No other process has the file, and our use of it gives none of these.
+            heed::Error::Mdb(
+                Corrupted | CursorFull | Incompatible | Invalid | MapResized | PageFull
+                | PageNotFound | Problem,
+            ) => damaged(&format!("the table: {error}")),
             other => Self::Failed(format!("the table: {other}")),
         }
     }

@@ -354,3 +354,21 @@ fn a_flipped_bit_before_the_last_sync_is_noticed_after_a_power_cut() {
         }
     }
 }
+
+/// LMDB reads its header afresh for each transaction.
+#[test]
+fn a_header_that_rots_while_the_disk_is_open_is_damage_and_no_failure() {
+    /// The fifth byte of the last page's number.
+    const OFFSET: usize = 140;
+    let (folder, failures) = (tempfile::tempdir().unwrap(), Failures::default());
+    let mut disk = disk_with_two_large_values(folder.path(), failures.clone());
+    let file = fs::OpenOptions::new().write(true).open(folder.path().join(TABLE)).unwrap();
+    for page in [0, PAGE_BYTES] {
+        file.write_all_at(&[1], (page + OFFSET) as u64).unwrap();
+    }
+    disk.table.put(b"key 2", "value".into());
+    disk.table.checkpoint();
+    wait_until(|| !failures.lock().unwrap().is_empty());
+    let failures = failures.lock().unwrap();
+    assert!(matches!(failures[..], [DiskError::Damaged(_)]), "{failures:?}");
+}
