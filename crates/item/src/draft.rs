@@ -165,8 +165,9 @@ impl<'a> Draft<'a> {
         let (expires_at, wall_time) = (self.expires_at, self.wall_time);
         let time_left = |at: UnixMillis| at.0.saturating_sub(wall_time.0).max(0);
         Ok(match projection {
-            Projection::KindBefore0_4 if kind == Kind::Set => Value::Kind(Kind::Hash),
-            Projection::ItemBefore0_4 if kind == Kind::Set => return Err(ItemError::WrongType),
+            Projection::KindBefore0_4 | Projection::ItemBefore0_4 if kind == Kind::Set => {
+                return Err(ItemError::WrongType);
+            }
             Projection::Kind | Projection::KindBefore0_4 => Value::Kind(kind),
             Projection::TimeToLive => Value::Integer(expires_at.map_or(-1, time_left)),
             Projection::ExpiryTime => Value::Integer(expires_at.map_or(-1, |at| at.0)),

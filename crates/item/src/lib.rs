@@ -28,7 +28,7 @@ mod tests;
 use bytes::{Buf, Bytes};
 use huddle_wire::UnixMillis;
 use huddle_wire::data::{Answer, CopyOffer, Read};
-use huddle_wire::item::{Kind, Projection};
+use huddle_wire::item::{Kind, Projection, Value};
 use huddle_wire::planted::{self, Bug};
 
 pub use draft::Draft;
@@ -45,6 +45,8 @@ pub enum Question<'a> {
     Presence,
     /// Its string.
     String,
+    /// Its type, for a scan by a router of 0.3.
+    ScannedKind,
     /// These.
     Projections(&'a [Projection]),
 }
@@ -54,6 +56,9 @@ impl<'a> Question<'a> {
     #[inline]
     pub fn of(read: &'a Read, position: usize) -> Self {
         match read.projections.get(position) {
+            Some(only) if !read.wants_values && *only == [Projection::KindBefore0_4] => {
+                Self::ScannedKind
+            }
             Some(projections) if !projections.is_empty() => Self::Projections(projections),
             _ if read.wants_values => Self::String,
             _ => Self::Presence,
@@ -79,6 +84,8 @@ pub fn answer(mut bytes: Bytes, question: Question<'_>, wall_time: UnixMillis) -
         }
         (Question::String, _) => Answer::NotAString,
         (Question::Presence, _) => Answer::Present,
+        (Question::ScannedKind, Kind::Set) => Answer::Projected(vec![Value::Kind(Kind::Hash)]),
+        (Question::ScannedKind, kind) => Answer::Projected(vec![Value::Kind(kind)]),
         (Question::Projections(projections), _) => project(Some(stored), projections, wall_time),
     })
 }

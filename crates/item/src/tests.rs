@@ -214,13 +214,13 @@ fn one_run_adds_few_floats_that_take_long_to_read_or_print() {
 }
 
 #[test]
-fn a_set_is_no_hash_but_to_a_router_that_knows_no_sets() {
+fn a_set_is_no_hash_even_to_a_router_that_knows_no_sets() {
     let mut key = Key::default();
     let members = vec!["b".into(), "".into(), "b".into()];
     assert_eq!(key.run(Operation::AddMembers(members)), Value::Integer(2));
     assert_eq!(key.read(Projection::Kind), Value::Kind(Kind::Set));
-    assert_eq!(key.read(Projection::KindBefore0_4), Value::Kind(Kind::Hash));
     let wrong_type = Value::Error(ItemError::WrongType);
+    assert_eq!(key.read(Projection::KindBefore0_4), wrong_type);
     assert_eq!(key.read(Projection::ItemBefore0_4), wrong_type);
     assert_eq!(key.read(Projection::AllFields), wrong_type);
     assert_eq!(key.run(set_fields(&[("a", "1")])), wrong_type);
@@ -249,4 +249,14 @@ fn a_seed_decides_which_members_are_popped_and_any_may_be() {
     let lasts: Vec<_> = (0..50).map(pop).collect();
     assert_eq!(lasts, Vec::from_iter((0..50).map(pop)));
     assert_eq!(std::collections::BTreeSet::from_iter(lasts).len(), 3);
+}
+
+// Expected to fail: bug 94. A router of 0.3 asks the same for a `SCAN` with `TYPE hash` as for one without.
+#[test]
+#[should_panic(expected = "a set is called a hash")]
+fn a_scan_by_a_router_that_knows_no_sets_is_not_told_that_one_is_a_hash() {
+    let set = Stored { kind: Kind::Set, expires_at: None, payload: &[] }.encode();
+    let answer = crate::answer(set.into(), crate::Question::ScannedKind, UnixMillis(0));
+    let hash = huddle_wire::data::Answer::Projected(vec![Value::Kind(Kind::Hash)]);
+    assert!(answer != Some(hash), "a set is called a hash");
 }
