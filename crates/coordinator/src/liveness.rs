@@ -43,7 +43,9 @@ impl Liveness {
             let names = [&server.address, &server.peer_address, &server.domain];
             let count = map.map_or(0, |map| map.servers.len()).max(self.heard.len());
             let has_room = listed.is_some() || count < SERVERS_MAX;
-            if !has_room || names.iter().any(|name| name.len() > NAME_BYTES_MAX) {
+            // It may yet refuse the map, for a limit of its own, and must then get no seat.
+            let is_undecided = map.is_some() && listed.is_none() && heartbeat.map_version == 0;
+            if !has_room || is_undecided || names.iter().any(|name| name.len() > NAME_BYTES_MAX) {
                 return;
             }
             self.unlisted.insert(server.id);

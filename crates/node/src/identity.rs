@@ -23,7 +23,7 @@ use std::time::Duration;
 use huddle_wire::founding::{Affiliation, ClusterId, FoundingStatus, Host, Sender};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::version::{FormatVersion, Supported, Versions};
-use huddle_wire::{ServerEntry, ServerId, Time, probe};
+use huddle_wire::{Group, ServerEntry, ServerId, Time, probe};
 
 use crate::init::LISTEN_TIME;
 use crate::{Config, Storage};
@@ -64,6 +64,8 @@ pub(crate) struct Identity {
     /// The servers heard before the founding, this one included. At most `founders` of them.
     servers_heard: BTreeSet<ServerId>,
     last_call: Option<(Time, ServerId, ClusterId)>,
+    /// Who invited it, if that was in this incarnation.
+    invited_by: Option<(ServerId, ClusterId)>,
     /// When each last peer of a group first called with an empty folder. At most two.
     empty_peers: BTreeMap<ServerId, Time>,
 }
@@ -81,12 +83,14 @@ impl Identity {
                 active: storage.format_version(),
             },
             started_with_disks: !storage.groups().is_empty(),
-            trusts_own_disk: config.trust_own_disk,
+            trusts_own_disk: config.trust_own_disk
+                && storage.groups().contains(&Group::Coordinator),
             // With the override, the operator says that this disk is right, even if it is the last.
             was_answered: config.trust_own_disk,
             was_asked_to_found: false,
             servers_heard: BTreeSet::from([config.server.id]),
             last_call: None,
+            invited_by: None,
             empty_peers: BTreeMap::new(),
         }
     }
@@ -179,9 +183,10 @@ impl Identity {
     }
 
     /// Makes an empty server a member.
-    pub fn join(&mut self, cluster_id: ClusterId, storage: &mut dyn Storage) {
+    pub fn join(&mut self, by: ServerId, cluster_id: ClusterId, storage: &mut dyn Storage) {
         assert_eq!(self.affiliation, Affiliation::Empty, "a folder's id never changes");
         probe::hit("node: an empty server was invited");
+        self.invited_by = Some((by, cluster_id));
         self.was_answered = true;
         self.save(Affiliation::Member(cluster_id), storage);
     }
@@ -213,7 +218,7 @@ impl Identity {
             trusts_own_disk: self.trusts_own_disk,
             hosts: self.hosts.clone(),
             founders_missing: self.founders.saturating_sub(self.servers_heard.len()) as u32,
-            called_by: recent_call.map(|(_, server, cluster_id)| (server, cluster_id)),
+            called_by: self.invited_by.or(recent_call.map(|(_, server, id)| (server, id))),
         }
     }
 

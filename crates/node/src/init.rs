@@ -73,6 +73,23 @@ pub fn next_step(statuses: &[FoundingStatus], new_id: ClusterId, listen_time: Du
     decide(statuses, new_id, listen_time).unwrap_or_else(|step| step)
 }
 
+/// Whether, after [`Step::Done`], the cluster is one that took the hosts in when they started on
+/// empty folders. Whoever runs `init` on those most likely wants a new cluster, and hasn't got one.
+pub fn have_hosts_only_joined(statuses: &[FoundingStatus]) -> bool {
+    let started_empty = |status: &FoundingStatus| {
+        status
+            .affiliation
+            .cluster_id()
+            .is_none_or(|id| status.called_by.is_some_and(|it| it.1 == id))
+    };
+    let is_host = |status: &&FoundingStatus| status.hosts.iter().any(|it| it.id == status.server);
+    match statuses.iter().filter(is_host).count() {
+        0 => false,
+        1 | 2 => statuses.iter().all(started_empty),
+        _ => statuses.iter().filter(is_host).all(started_empty),
+    }
+}
+
 /// Each check returns early, with `Err`, if it settles the step.
 fn decide(
     statuses: &[FoundingStatus],
@@ -101,7 +118,8 @@ fn decide(
     if let Some((server, id)) = hosts.iter().find_map(|host| host.called_by) {
         return Ok(Step::Refuse(Obstacle::ExistingMember(server, id)));
     }
-    let is_overridden = statuses.iter().any(|status| status.trusts_own_disk);
+    // Only the coordinator's own disk has the map that such disks belong to.
+    let is_overridden = hosts.iter().any(|host| host.trusts_own_disk);
     if let Some(status) = statuses.iter().find(|it| it.has_unclaimed_disks && !is_overridden) {
         return Ok(Step::Refuse(Obstacle::UnclaimedDisks(status.server)));
     }
@@ -170,7 +188,8 @@ impl fmt::Display for Obstacle {
             Self::UnclaimedDisks(server) => write!(
                 formatter,
                 "server {server} has data in a folder that has lost its identity. To recover that \
-                 data, restart it with --trust-own-disk. To give it up, start it on an empty folder"
+                 data, restart with --trust-own-disk a server that still has its `map` file, or a host \
+                 of the coordinator that has that disk. To give it up, start it on an empty folder"
             ),
             Self::ExistingMember(server, id) => write!(
                 formatter,

@@ -7,6 +7,8 @@ use anyhow::{Context, ensure};
 use huddle_node::{Config, Host};
 use huddle_wire::{Placement, ServerEntry, ServerId, Settings};
 
+use crate::own_limits::OwnLimits;
+
 /// Derived: so many threads fill a link of 100 Gbit/s with values of 2 KB.
 const DEFAULT_THREADS_MAX: usize = 8;
 
@@ -162,6 +164,11 @@ impl Args {
     /// How many threads answer reads.
     pub fn threads(&self) -> usize {
         self.threads.unwrap_or_else(|| default_threads(1)).into()
+    }
+
+    pub(crate) fn own_limits(&self) -> OwnLimits {
+        let SettingsArgs { capacity, move_budget, .. } = self.settings;
+        OwnLimits { server: ServerId(self.id), capacity_bytes: capacity, move_budget }
     }
 
     /// Checks the options against each other, and says how the node is to start.

@@ -16,6 +16,7 @@ use huddle_wire::version::FormatVersion;
 use tokio::sync::Notify;
 
 use crate::folder::Folder;
+use crate::own_limits::{Conflict, OwnLimits};
 use crate::readers::Published;
 
 /// Address space for a table is sized for at least this, since an operator may raise the capacity.
@@ -27,6 +28,8 @@ pub struct Disks {
     folder: Folder,
     /// The capacity in force, as far as is known.
     capacity_bytes: u64,
+    /// None once they have been compared with a map.
+    own_limits: Option<OwnLimits>,
     trust_own_disk: bool,
     /// The groups whose disk was deleted by this process. Their next must start empty, whatever is
     /// kept.
@@ -41,15 +44,35 @@ pub struct Disks {
 }
 
 impl Disks {
-    pub fn new(folder: Folder, config: &Config, wake: Arc<Notify>, published: Published) -> Self {
+    pub fn new(
+        folder: Folder,
+        config: &Config,
+        own_limits: OwnLimits,
+        wake: Arc<Notify>,
+        published: Published,
+    ) -> Self {
         Self {
             folder,
             capacity_bytes: config.settings.capacity_bytes,
+            own_limits: Some(own_limits),
             trust_own_disk: config.trust_own_disk,
             deleted: BTreeSet::new(),
             catching_up: BTreeSet::new(),
             wake,
             published,
+        }
+    }
+
+    /// Stops the server before it uses a map that would take it past a limit of its own.
+    fn check_own_limits(&mut self, map: &Map, is_first: bool) {
+        for conflict in self.own_limits.take().iter().flat_map(|it| it.conflicts(map, is_first)) {
+            match conflict {
+                Conflict::Overruled(warning) => tracing::warn!("{warning}"),
+                Conflict::Refused(reason) => {
+                    tracing::error!("stopping: {reason}");
+                    std::process::exit(1)
+                }
+            }
         }
     }
 
@@ -153,7 +176,10 @@ impl Storage for Disks {
     }
 
     fn load_map(&mut self) -> Option<Map> {
-        self.folder.load_map().inspect(|map| self.capacity_bytes = map.promised.capacity_bytes)
+        let map = self.folder.load_map()?;
+        self.check_own_limits(&map, false);
+        self.capacity_bytes = map.promised.capacity_bytes;
+        Some(map)
     }
 
     fn save_map(&mut self, map: &Arc<Map>) {
@@ -164,6 +190,7 @@ impl Storage for Disks {
     }
 
     fn sync_map(&mut self, map: &Arc<Map>) {
+        self.check_own_limits(map, true);
         self.folder.sync_map(map, stop);
     }
 

@@ -21,7 +21,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, bail, ensure};
 use huddle_node::Group;
-use huddle_wire::founding::Affiliation;
+use huddle_wire::founding::{Affiliation, ClusterId};
 use huddle_wire::version::{FormatVersion, Supported, decode_stored, encode_stored};
 use huddle_wire::{CellId, Map, ServerId};
 use serde::{Deserialize, Serialize};
@@ -130,8 +130,35 @@ impl Folder {
         self.identity.affiliation
     }
 
-    /// Saves that, with a sync.
+    /// If the identity is lost and disks are left, takes the cluster's id from the saved maps. Only
+    /// an operator can vouch that they are this server's.
+    pub fn recall_identity(&mut self) -> io::Result<()> {
+        let mut found = Vec::new();
+        for name in [SYNCED_MAP_FILE, MAP_FILE] {
+            let contents = self.read(name)?.unwrap_or_default();
+            if let Some((map, mark)) = contents.split_last_chunk()
+                && let Ok(map) = decode_stored::<Map>(map)
+            {
+                found.push((ClusterId(u64::from_le_bytes(*mark)), map.format_version));
+            }
+        }
+        let Some(&(id, version)) = found.iter().max() else { return Ok(()) };
+        let do_maps_agree = found.iter().all(|&(other, _)| other == id);
+        if self.affiliation() != Affiliation::Empty || !do_maps_agree || self.groups()?.is_empty() {
+            return Ok(());
+        }
+        tracing::warn!(cluster_id = %id, "--trust-own-disk: taking the lost identity from the map");
+        self.identity.affiliation = Affiliation::Member(id);
+        self.save_format_version(version)
+    }
+
+    /// Saves that, with a sync. Maps from before the folder lost its identity are then removed.
     pub fn save_affiliation(&mut self, affiliation: Affiliation) -> io::Result<()> {
+        if self.affiliation() == Affiliation::Empty {
+            for name in [MAP_FILE, SYNCED_MAP_FILE] {
+                or_missing(fs::remove_file(self.path.join(name)))?;
+            }
+        }
         self.identity.affiliation = affiliation;
         self.save_identity()
     }
@@ -229,15 +256,13 @@ impl Folder {
     }
 
     /// Makes a folder of no known cluster ours. Disks in it could be anybody's, so none is used.
+    /// Nor are its maps, which have a cluster's id, and are left for [`Self::recall_identity`].
     fn adopt(&mut self) -> anyhow::Result<()> {
         for group in self.groups()? {
             tracing::warn!(?group, "the identity is lost: setting a disk aside");
             huddle_store::give_up(&self.disk_path(group))?;
         }
-        for name in [MAP_FILE, SYNCED_MAP_FILE] {
-            or_missing(fs::remove_file(self.path.join(name)))?;
-        }
-        Ok(self.save_affiliation(Affiliation::Empty)?)
+        Ok(self.save_identity()?)
     }
 
     /// A file's contents; none if it is missing or fails its checksum.
@@ -370,7 +395,7 @@ mod tests {
     /// Each mutant is read as it is, and then with a checksum that lets it reach the parsers.
     #[test]
     fn fuzz_identities_and_maps() {
-        let affiliation = Affiliation::Member(huddle_wire::founding::ClusterId(u64::MAX));
+        let affiliation = Affiliation::Member(ClusterId(u64::MAX));
         let me = Identity {
             format: FORMAT,
             cluster: "shop".into(),

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use huddle_net::{Error, Hello, Port, Security};
-use huddle_node::init::{LISTEN_TIME, Step, next_step};
+use huddle_node::init::{LISTEN_TIME, Step, have_hosts_only_joined, next_step};
 use huddle_wire::ServerId;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::founding::{ClusterId, FoundingStatus};
@@ -69,13 +69,19 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         std::thread::sleep(POLL_INTERVAL);
     };
-    match (args.json, init.has_ordered) {
+    match (args.json, init.has_ordered && !init.have_hosts_only_joined) {
         (true, is_new) => {
             println!("{}", serde_json::json!({"cluster_id": cluster_id.to_string(), "new": is_new}))
         }
         (false, true) => println!("founded cluster {cluster_id}"),
         (false, false) => println!("cluster {cluster_id} was founded already; nothing was changed"),
     }
+    ensure!(
+        !init.have_hosts_only_joined,
+        "nothing was founded: the --coordinators started on empty folders, and have joined cluster \
+         {cluster_id}, which knows their addresses. A gateway would serve that cluster's data. For a \
+         new cluster, empty their folders again, and give every server another --cluster name"
+    );
     Ok(())
 }
 
@@ -95,6 +101,7 @@ pub struct Init {
     security: Security,
     listen_time: Duration,
     has_ordered: bool,
+    have_hosts_only_joined: bool,
 }
 
 /// The servers that answered in one step, and why one of the others didn't.
@@ -113,7 +120,14 @@ impl Init {
         listen_time: Duration,
     ) -> Self {
         let hello = Hello { cluster: name, ..Hello::from_router(Port::Peer) };
-        Self { seeds, hello, security, listen_time, has_ordered: false }
+        Self {
+            seeds,
+            hello,
+            security,
+            listen_time,
+            has_ordered: false,
+            have_hosts_only_joined: false,
+        }
     }
 
     /// Asks the servers once, and sends any orders that are due. An error is one that retrying
@@ -132,7 +146,10 @@ impl Init {
         let statuses: Vec<_> = by_server.values().map(|(_, status)| status.clone()).collect();
         let new_id = getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?;
         let awaited = match next_step(&statuses, ClusterId(new_id), self.listen_time) {
-            Step::Done(cluster_id) => return Ok(Progress::Founded(cluster_id)),
+            Step::Done(cluster_id) => {
+                self.have_hosts_only_joined = have_hosts_only_joined(&statuses);
+                return Ok(Progress::Founded(cluster_id));
+            }
             Step::Refuse(obstacle) => bail!("nothing was founded, because {obstacle}"),
             Step::Wait(awaited) => awaited.to_string(),
             Step::Send(orders) => {
@@ -140,7 +157,9 @@ impl Init {
                 let addressed = |(to, order)| (by_server[&to].0.clone(), order);
                 let orders = orders.into_iter().map(addressed).collect();
                 self.send(orders, &mut Answers::default()).await?;
-                "the coordinator to write the first map".to_owned()
+                "the coordinator to write the first map, which it won't while any server has a \
+                 cell's disk in a folder that has lost its identity"
+                    .to_owned()
             }
         };
         let problem = problem.map_or_else(String::new, |problem| format!(" ({problem})"));

@@ -18,6 +18,7 @@ pub mod init;
 mod metrics;
 mod outbound;
 mod overriding;
+mod own_limits;
 mod ports;
 mod privacy;
 mod readers;
@@ -91,15 +92,18 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         Ok(args.http.as_deref().map(|it| http::listen(it, None)).transpose()?)
     })
     .await?;
-    let folder =
+    let mut folder =
         retry_while_held(|| Folder::claim(&args.dir, &args.cluster, config.server.id)).await?;
     tracing::info!(server = args.id, cluster = args.cluster, listen = args.listen, "starting");
     config.trust_own_disk = overriding::acts(&folder, args.trust_own_disk)
         .context("can't note the use of --trust-own-disk in the data folder")?;
+    if config.trust_own_disk {
+        folder.recall_identity()?;
+    }
 
     let wake = Arc::new(Notify::new());
     let published = Published::default();
-    let disks = Disks::new(folder, &config, wake.clone(), published.clone());
+    let disks = Disks::new(folder, &config, args.own_limits(), wake.clone(), published.clone());
     let node = Node::new(config, Box::new(disks), clock::now());
     // Only now, so that a fault in opening the disks ends the process instead of repeating.
     restart::on_memory_fault()?;

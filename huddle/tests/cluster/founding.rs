@@ -27,6 +27,15 @@ fn init(cluster: &TestCluster) -> Value {
     founded(init_command(cluster).output().unwrap())
 }
 
+/// Runs `init` on hosts that a cluster has taken in, and returns what it says of that cluster.
+fn joined(cluster: &TestCluster) -> Value {
+    let host = &cluster.manifest.servers[0].peer_address;
+    let output = huddle(&format!("init --json --timeout 120 --seeds {host}"));
+    let said = serde_json::from_slice(&output.stdout).unwrap();
+    fails_saying(output, "have joined cluster");
+    said
+}
+
 fn restart_empty(cluster: &mut TestCluster, servers: &[u32]) {
     servers.iter().for_each(|&id| cluster.kill(Process::Server(id)));
     for &id in servers {
@@ -69,7 +78,7 @@ fn emptied_first_hosts_give_errors_and_never_an_empty_store() {
     restart_empty(&mut cluster, &[0, 1, 2]);
     std::thread::sleep(std::time::Duration::from_secs(2));
     (3..6).for_each(|id| cluster.signal(Process::Server(id), Signal::CONT));
-    assert_eq!(init(&cluster), before);
+    assert_eq!(joined(&cluster), before);
 
     cluster.restart(GATEWAY).unwrap();
     let mut redis = eventually("the gateway listens", || {
@@ -155,6 +164,7 @@ fn an_override_for_one_cell_does_not_start_another_empty_over_its_kept_disks() {
     cluster.manifest.servers.iter().for_each(|it| _ = command.args(["--seeds", &it.peer_address]));
     founded(command.output().unwrap());
 
+    wait_until("it is rebuilt", || cluster.command("admin rebuild-coordinator").status.success());
     wait_until("the first cell serves", || cluster.is_ready(survivors[0]));
     let mut redis = eventually("the gateway listens", || {
         std::net::TcpStream::connect(cluster.address()).ok().map(|_| cluster.redis())
@@ -163,4 +173,57 @@ fn an_override_for_one_cell_does_not_start_another_empty_over_its_kept_disks() {
 
     trust(&mut cluster, survivors[1]);
     wait_until("the items can be read", || try_fetch(&mut redis, &keys).is_ok());
+}
+
+#[test]
+fn init_reports_no_success_when_reused_machines_have_joined_their_old_cluster() {
+    let mut cluster = TestCluster::start(3);
+    (0..3).for_each(|_| _ = cluster.add_server().unwrap());
+    cluster.wait_ready().unwrap();
+    wait_until("a cell is added", || cluster.command("admin add-cell").status.success());
+    let old = init(&cluster)["cluster_id"].clone();
+    wait_until("a drain is ordered", || cluster.command("admin drain 0").status.success());
+    wait_until("the first three have nothing left", || {
+        let disks = cluster.manifest.servers[..3]
+            .iter()
+            .flat_map(|it| ["cell-0", "coordinator"].map(|disk| it.dir.join(disk)));
+        disks.into_iter().all(|disk| !disk.exists())
+    });
+    restart_empty(&mut cluster, &[0, 1, 2]);
+    assert_eq!(joined(&cluster)["cluster_id"], old);
+}
+
+/// The cluster has shrunk, so a new first map would give half of the keys to an empty cell.
+fn lose_identities_after_a_drain(also_lost: &[&str]) -> (TestCluster, Vec<String>) {
+    let (mut cluster, keys) = (TestCluster::start(6), keys("item", 200));
+    fill(&mut cluster.redis(), &keys);
+    wait_until("a drain is ordered", || cluster.command("admin drain 1").status.success());
+    let servers = cluster.manifest.servers.clone();
+    wait_until("it ends", || servers.iter().all(|it| !it.dir.join("cell-1").exists()));
+    let Process::Server(survivor) = cluster.leader(0) else { unreachable!() };
+    cluster.all().for_each(|process| cluster.kill(process));
+    for server in &servers {
+        _ = fs::remove_dir_all(server.dir.join("coordinator"));
+        also_lost
+            .iter()
+            .chain(&["identity"])
+            .for_each(|it| fs::remove_file(server.dir.join(it)).unwrap());
+    }
+    cluster.manifest.servers[survivor as usize].command.push("--trust-own-disk".into());
+    cluster.launch().unwrap();
+    (cluster, keys)
+}
+
+#[test]
+fn the_override_recalls_a_lost_identity_from_the_map() {
+    let (cluster, keys) = lose_identities_after_a_drain(&[]);
+    init(&cluster);
+    wait_until("the gateway listens", || std::net::TcpStream::connect(cluster.address()).is_ok());
+    wait_until("the items can be read", || try_fetch(&mut cluster.redis(), &keys).is_ok());
+}
+
+#[test]
+fn init_makes_up_no_map_for_disks_that_have_lost_theirs() {
+    let (cluster, _) = lose_identities_after_a_drain(&["map", "synced-map"]);
+    fails_saying(init_command(&cluster).output().unwrap(), "has lost its identity");
 }

@@ -21,6 +21,7 @@ mod load;
 mod operating;
 mod overload;
 mod overriding;
+mod own_limits;
 mod pipelines;
 mod recovery;
 mod restarting;

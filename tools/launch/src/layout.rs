@@ -222,7 +222,10 @@ impl Layout {
             let share = || huddle_server::default_threads(self.servers.len());
             command.extend(["--threads".into(), options.threads.unwrap_or_else(share).to_string()]);
         }
-        command.extend(self.settings.to_words());
+        // A later server would refuse a capacity that an order has raised since.
+        if id < self.founders {
+            command.extend(self.settings.to_words());
+        }
         command.extend_from_slice(&options.server_args);
         let dir = path::absolute(dir)?;
         Ok(ServerEntry { id, cell: None, address, peer_address, http, pid: 0, dir, command })

@@ -23,6 +23,11 @@ impl Leader {
             probe::hit("coordinator: refused to found a cluster twice");
             return None;
         }
+        // The same goes for a cell's disk, in a folder that has lost its identity and its map.
+        let mut disks = self.liveness.heartbeats().flat_map(|heartbeat| &heartbeat.disks);
+        if disks.any(|&group| group != huddle_wire::Group::Coordinator) {
+            return None;
+        }
         let servers: Vec<_> =
             self.liveness.heartbeats().map(|heartbeat| heartbeat.server.clone()).collect();
         let founders = context.config.founders.max(3);

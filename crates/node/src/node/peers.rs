@@ -56,7 +56,7 @@ impl Node {
         let member = message.introduction().filter(|it| it.id == from);
         let Some(member) = member.filter(|it| identity.may_join(now, it)) else { return };
         if matches!(message, PeerMessage::Invitation { .. }) {
-            identity.join(id, &mut *self.replicas.storage);
+            identity.join(from, id, &mut *self.replicas.storage);
             self.replicas.follow_map(now, &self.membership);
             self.membership.schedule_heartbeat_soon();
         }

@@ -260,3 +260,15 @@ fn a_late_message_from_its_former_cluster_does_not_vouch_for_a_foreign_folder() 
     shop.run(seconds(1));
     assert!(shop.node(2).map_for_routers().is_none());
 }
+
+// Expected to fail: bug 34.
+#[test]
+#[should_panic(expected = "an earlier cluster is served")]
+fn two_folders_of_an_earlier_cluster_give_a_new_router_no_map() {
+    let (folders, mut shop) = ([1, 2].map(|it| foreign_folder(3, it)), Shop::open(3, 3));
+    shop.wipe(0);
+    [1, 2].into_iter().zip(folders).for_each(|(server, it)| restart_on(&mut shop, server, it));
+    shop.start(0);
+    shop.run(seconds(10));
+    assert!(shop.node(2).map_for_routers().is_none(), "an earlier cluster is served");
+}

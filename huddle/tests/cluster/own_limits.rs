@@ -1,0 +1,61 @@
+//! Servers whose own `--capacity` or `--move-budget` is lower than their cluster's.
+
+use std::fs;
+
+use huddle_launch::Process;
+
+use crate::support::*;
+
+fn restart_with(cluster: &mut TestCluster, id: u32, option: &str) {
+    cluster.manifest.servers[id as usize].command.push(option.into());
+    cluster.restart(Process::Server(id)).unwrap();
+}
+
+fn empty(cluster: &mut TestCluster, id: u32) {
+    cluster.kill(Process::Server(id));
+    fs::remove_dir_all(&cluster.manifest.servers[id as usize].dir).unwrap();
+}
+
+#[track_caller]
+fn assert_refuses(cluster: &mut TestCluster, id: u32, reason: &str) {
+    let server = Process::Server(id);
+    wait_until("it stops or serves", || !cluster.is_running(server) || cluster.is_ready(server));
+    assert!(!cluster.is_running(server), "it serves");
+    assert!(fs::read_to_string(cluster.log_path(server)).unwrap().contains(reason));
+}
+
+#[test]
+fn a_founder_with_a_lower_limit_refuses_to_take_part() {
+    let mut cluster = TestCluster::start(6);
+    (0..6).for_each(|id| empty(&mut cluster, id));
+    (0..4).for_each(|id| cluster.restart(Process::Server(id)).unwrap());
+    restart_with(&mut cluster, 4, "--capacity=1000000");
+    restart_with(&mut cluster, 5, "--move-budget=10");
+    let seed = &cluster.manifest.servers[0].peer_address;
+    succeeds(huddle(&format!("init --listen-for 0 --timeout 120 --seeds {seed}")));
+    assert_refuses(&mut cluster, 4, "this server has --capacity 1000000");
+    assert_refuses(&mut cluster, 5, "this server has --move-budget 10");
+}
+
+#[test]
+fn an_order_replaces_the_capacity_of_members_but_not_that_of_a_new_server() {
+    let mut cluster =
+        TestCluster::start_with(3, |options, _| options.settings.capacity = Some(1_000_000));
+    succeeds(cluster.command("admin capacity 2000000"));
+    empty(&mut cluster, 2);
+    cluster.restart(Process::Server(2)).unwrap();
+    cluster.add_server().unwrap();
+    cluster.wait_ready().unwrap();
+
+    // The spare's command, for an id that the cluster has never had.
+    empty(&mut cluster, 3);
+    let command = &mut cluster.manifest.servers[3].command;
+    let id = command.iter().position(|word| word == "--id").unwrap() + 1;
+    command[id] = "4".into();
+    command.push("--capacity=1000000".into());
+    for _ in 0..2 {
+        cluster.restart(Process::Server(3)).unwrap();
+        assert_refuses(&mut cluster, 3, "its cluster has 2000000");
+    }
+    assert_eq!(cluster.servers().len(), 4);
+}

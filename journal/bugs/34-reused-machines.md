@@ -1,0 +1,20 @@
+# 34. Reused machines join their old cluster, while `init` exits with 0
+
+**Fixed in part.**
+
+**How it showed.** Three drained machines were emptied and started for a new cluster of the same name. The old one took them in, and `init`
+succeeded. Separately, two folders of an earlier cluster gave a new gateway that cluster's values. Each was seen once.
+
+**Cause.** `init` couldn't tell hosts that had just been invited from those of a cluster that it had founded earlier.
+
+**Fix.** A server says who invited it since it started. If the hosts all started empty, `init` prints the cluster's id, says what happened
+and what to do, and exits with 1.
+
+**Test.** `founding::init_reports_no_success_when_reused_machines_have_joined_their_old_cluster`. For what is open:
+`two_folders_of_an_earlier_cluster_give_a_new_router_no_map`, which is expected to fail.
+
+**Cost.** `init` also exits with 1 if all three hosts got new disks on purpose, until one of them restarts. A status's `called_by` has a second meaning,
+which an older `init` doesn't read.
+
+**What failed.** Two folders of an earlier cluster, or reused machines that have restarted since they joined, are byte for byte a
+cluster that is running again after a stop. Servers and `init` must accept that. Only a gateway's `--cluster-id` tells the two apart.
