@@ -27,10 +27,11 @@ impl Cell {
     }
 
     /// The capacity that the cell's own items leave on this server. A lower one that an operator has
-    /// asked for counts at once.
-    pub fn free_bytes(&self) -> u64 {
-        let capacity_bytes =
-            self.context.capacity_bytes().min(self.context.map.settings.capacity_bytes);
-        capacity_bytes.saturating_sub(self.context.state.totals.bytes)
+    /// asked for counts at once. Without a lease it may not have heard of one, so it leaves none.
+    pub fn free_bytes(&self, now: Time) -> u64 {
+        let asked = self.context.map.settings.capacity_bytes.min(self.pending.capacity_bytes());
+        let capacity_bytes = self.context.capacity_bytes().min(asked);
+        let free_bytes = capacity_bytes.saturating_sub(self.context.state.totals.bytes);
+        if self.context.replica.may_read(now) { free_bytes } else { 0 }
     }
 }

@@ -35,6 +35,8 @@ pub(crate) struct Pending {
     in_order: VecDeque<(u64, KeyHash)>,
     /// The last unapplied entry that gives slots away.
     slots_index: Option<u64>,
+    /// The last unapplied entry that sets the capacity, and the least that any of them sets.
+    capacity: Option<(u64, u64)>,
     /// The last result of [`Pending::items`], until something changes.
     shared: Option<PendingItems>,
 }
@@ -52,6 +54,9 @@ impl Pending {
             self.tracked_through = entry.index;
             let Some(command) = Command::decode(&entry.command) else { continue };
             inspect(entry.index, &command);
+            if let Command::SetCapacity(capacity) = &command {
+                self.capacity = Some((entry.index, capacity.bytes.min(self.capacity_bytes())));
+            }
             let touched = command.touched();
             if self.decoded.len() < DECODED_ENTRIES_MAX {
                 self.decoded.push_back((position(entry), command));
@@ -89,6 +94,12 @@ impl Pending {
             }
         }
         self.slots_index = self.slots_index.filter(|&at| at > index);
+        self.capacity = self.capacity.filter(|&(at, _)| at > index);
+    }
+
+    /// The least capacity that another replica may have applied before this one.
+    pub fn capacity_bytes(&self) -> u64 {
+        self.capacity.map_or(u64::MAX, |(_, bytes)| bytes)
     }
 
     /// The items, for other threads. None if there are too many, or if slots are being given away.

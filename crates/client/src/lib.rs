@@ -56,6 +56,10 @@ use driver::{Call, Caller, Task};
 
 /// How long a new client looks for leaders before it takes calls regardless. Guessed.
 const LEADER_SEARCH_TIMEOUT: Duration = Duration::from_millis(500);
+/// A longer time in the options means this long, which no sum of times overflows. Guessed.
+const FOR_EVER: Duration = Duration::from_secs(365 * 24 * 60 * 60);
+/// More memory for hints means this much. Derived: four bytes for each of four billion items.
+const HINT_BYTES_MAX: usize = (u32::MAX as usize).saturating_mul(4);
 
 /// A handle on one router. Clones are cheap, and share it. It stops when the last is dropped.
 #[derive(Clone)]
@@ -76,7 +80,10 @@ struct Inner {
 
 impl Client {
     /// Gets the map from any of `seeds`: the `HOST:PORT` of servers' peer ports.
-    pub async fn connect(seeds: &[impl AsRef<str>], options: Options) -> Result<Self, Error> {
+    pub async fn connect(seeds: &[impl AsRef<str>], mut options: Options) -> Result<Self, Error> {
+        options.connect_timeout = options.connect_timeout.min(FOR_EVER);
+        options.router.deadline = options.router.deadline.min(FOR_EVER);
+        options.router.hint_bytes_max = options.router.hint_bytes_max.min(HINT_BYTES_MAX);
         let seeds: Vec<String> = seeds.iter().map(|seed| seed.as_ref().to_owned()).collect();
         let (dialer, map) = Dialer::discover(&seeds, &options).await?;
         let RouterOptions { deadline, reads, .. } = options.router;

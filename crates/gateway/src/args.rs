@@ -13,6 +13,8 @@ use crate::cluster_mode::Endpoint;
 /// Measured (journal/gateway-protocol.md): from 4 to 8 threads the rate rose by 27%, and from 8 to
 /// 16 by 8%.
 const DEFAULT_THREADS_MAX: usize = 8;
+/// A larger `--threads` means this many. Guessed: more than any machine has cores.
+const THREADS_MAX: usize = 1024;
 
 /// Routers share as much again as `--buffer-bytes` for the values of unfinished queries, but each has
 /// at least this part of it, since one query must fit. Guessed.
@@ -118,7 +120,7 @@ pub enum ReadsOption {
 impl Args {
     pub(crate) fn thread_count(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        self.threads.map_or(cores.min(DEFAULT_THREADS_MAX), usize::from)
+        self.threads.map_or(cores.min(DEFAULT_THREADS_MAX), |it| it.get().min(THREADS_MAX))
     }
 
     pub(crate) fn router_options(&self) -> RouterOptions {

@@ -231,3 +231,15 @@ fn databases_are_scanned_counted_and_flushed_apart_wherever_their_items_are() {
         runtime.block_on(first.key_counts()) == Ok([KeyCount::default(); DATABASES])
     });
 }
+
+#[test]
+fn options_may_stand_for_no_limit() {
+    let (cluster, runtime) = (TestCluster::start(3), Runtime::new().unwrap());
+    let mut options = Options::default();
+    (options.connect_timeout, options.router.deadline) = (Duration::MAX, Duration::MAX);
+    (options.router.hint_bytes_max, options.router.copies) = (usize::MAX, usize::MAX);
+    let seeds = [&cluster.manifest.servers[0].peer_address];
+    let client = runtime.block_on(Client::connect(&seeds, options)).unwrap();
+    let keys = fill(&client, &runtime, 1, &"tea".into());
+    assert_eq!(runtime.block_on(client.get(keys[0].clone())), Ok(Some("tea".into())));
+}

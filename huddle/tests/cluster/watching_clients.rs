@@ -176,3 +176,25 @@ fn what_a_script_lacks_and_a_refused_second_key_are_counted_once_for_each_call_a
         assert_eq!(log.matches(name).count(), 1, "{name} in {log}");
     }
 }
+
+#[test]
+fn only_an_operator_reads_or_changes_the_slow_log() {
+    let cluster = start();
+    for (password, refused) in [("low", true), ("high", false)] {
+        let mut talk = log_in(&cluster, password);
+        for command in ["SLOWLOG LEN", "SLOWLOG RESET", "CONFIG SET slowlog-log-slower-than -1"] {
+            assert_eq!(talk.ask(command).starts_with("-NOPERM"), refused, "{command}");
+        }
+    }
+}
+
+/// A server's HTTP port has no TLS.
+#[test]
+fn the_shipped_server_has_a_password_of_its_own() {
+    let password_file =
+        |text: &'static str| text.lines().find(|it| it.starts_with("password-file"));
+    assert_ne!(
+        password_file(include_str!("../../../deploy/server.toml")),
+        password_file(include_str!("../../../deploy/gateway.toml"))
+    );
+}

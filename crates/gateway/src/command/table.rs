@@ -138,7 +138,7 @@ pub const COMMANDS: &[Spec] = &[
     Spec { right: Right::Unauthenticated, ..session("quit", -1, SessionCommand::Quit) },
 
     on_cluster("info", -1, "fast", |words| Ok(Task::Info(words.into_vec()))),
-    on_cluster("slowlog", -2, "admin", crate::slow_log::parse),
+    Spec { right: Right::Operator, ..on_cluster("slowlog", -2, "admin", crate::slow_log::parse) },
     answer("ping", -1, handshake::ping),
     answer("echo", 2, |words| Ok(Reply::Bulk(words[0].clone()))),
     answer("time", 1, |_| Ok(handshake::time())),

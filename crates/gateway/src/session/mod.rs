@@ -219,6 +219,11 @@ impl<'a> Session<'a> {
             SessionCommand::Auth => self.authenticate(arguments)?,
             SessionCommand::Hello => return self.hello(arguments),
             SessionCommand::Client => return self.client(arguments),
+            SessionCommand::Config
+                if self.right < Right::Operator && config::changes_a_setting(arguments) =>
+            {
+                return Err("NOPERM the slow log's settings need the operator's password".into());
+            }
             SessionCommand::Config => return config::run(arguments, self.gateway),
             SessionCommand::Cluster => {
                 return cluster_mode::run(arguments, &self.gateway.args, self.record.local);

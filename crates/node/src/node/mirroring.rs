@@ -80,7 +80,7 @@ impl Node {
 
     /// Call it whenever the cell may have grown, so that the copies give way in the same step.
     pub(super) fn advance_mirror(&mut self, now: Time) {
-        let room_bytes = self.cell().map_or(0, |cell| cell.free_bytes());
+        let room_bytes = self.cell().map_or(0, |cell| cell.free_bytes(now));
         self.mirror.set_room(room_bytes);
         self.mirror.advance(now);
         while let Some((to, message)) =

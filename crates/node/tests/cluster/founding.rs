@@ -272,3 +272,13 @@ fn two_folders_of_an_earlier_cluster_give_a_new_router_no_map() {
     shop.run(seconds(10));
     assert!(shop.node(2).map_for_routers().is_none(), "an earlier cluster is served");
 }
+
+#[test]
+fn an_emptied_host_that_names_the_hosts_in_another_order_rejoins_the_coordinator() {
+    let mut shop = Shop::open(3, 3);
+    shop.wipe(2);
+    shop.servers[2].reverses_hosts = true;
+    shop.start(2);
+    shop.run(seconds(10));
+    assert!(shop.node(2).coordinator().is_some_and(|it| it.replica().joined()));
+}

@@ -14,9 +14,17 @@ use crate::log::memory_log::{NUMBER_MAX, is_possible};
 use crate::{Event, Seat};
 
 impl Replica {
-    /// Takes note that seats have changed hands. Ignored unless the generation is higher.
+    /// Takes note that seats have changed hands. Ignored unless the generation is higher, or they
+    /// correct the first seats of a replica that has never joined.
     pub fn set_seats(&mut self, seats: Seats) {
         let former = self.state.seats;
+        // The first seats come from a command line, which may have been wrong. No peer has then
+        // answered it, so it has promised nothing.
+        let is_blank = !self.state.trusted && self.last_index() == 0 && !self.joined();
+        if is_blank && (seats.generation, former.generation) == (0, 0) && seats != former {
+            self.state.seats = seats;
+            return self.begin_incarnation();
+        }
         if seats.generation <= former.generation {
             return;
         }

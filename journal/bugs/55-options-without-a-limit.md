@@ -1,0 +1,13 @@
+# 55. Options that mean "no limit" panic
+
+**Fixed.**
+
+**How it showed.** The largest `connect_timeout` or `deadline` overflowed a sum. The largest `--hint-bytes`, or a gateway's `--threads`, aborted in an allocation.
+
+**Cause.** They were used as given.
+
+**Fix.** A time is cut to a year, the hints' memory to 16 GiB, and a gateway's threads to 1,024.
+
+**Test.** `library::options_may_stand_for_no_limit`.
+
+**Cost.** None.
