@@ -337,7 +337,7 @@ fn disk_name(group: Group) -> String {
 /// Whether a server may have made this entry of its folder, or a draft or an earlier form of it.
 fn is_own_name(name: &str) -> bool {
     let stem = name.split('.').next().unwrap_or(name);
-    [IDENTITY_FILE, MAP_FILE, SYNCED_MAP_FILE, "coordinator"].contains(&stem)
+    [IDENTITY_FILE, OVERRIDE_FILE, MAP_FILE, SYNCED_MAP_FILE, "coordinator"].contains(&stem)
         || stem.strip_prefix("cell-").is_some_and(|number| number.parse::<u16>().is_ok())
 }
 
