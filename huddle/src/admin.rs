@@ -1,13 +1,19 @@
 //! An operator's commands. Each is one `HUDDLE.ADMIN` command to a gateway.
 
+use huddle_gateway::status::Status;
 use huddle_launch::Target;
 use huddle_server::parse_bytes;
+use huddle_wire::recovery::vouchers_needed;
+use huddle_wire::version::FormatVersion;
 
 const EXAMPLES: &str = "\
 Examples:
   huddle admin move-budget 120000
   huddle admin capacity 30GiB --gateway shop.example:6379 --password-file operator.txt
   huddle admin drain 4";
+
+const MAY_STILL_SERVE: &str = "Make sure that the written-off servers have stopped. If they are only \
+    cut off, they can't tell that from the loss of the other cells, and may go on serving old values";
 
 /// The options of `huddle admin`.
 #[derive(clap::Args)]
@@ -57,7 +63,8 @@ enum Order {
     Replace { server: u32 },
     /// Give up a cell whose three disks are lost for good: the items that it owned become absent
     ///
-    /// Empty the folders of its servers before they boot again.
+    /// Stop its servers first. A cell that is only cut off stops by itself, but not in a cluster of
+    /// two cells or during an upgrade, nor if half of the cells, or four, are cut off together.
     WriteOff {
         cell: u16,
         /// Confirm that those items are to be lost; it can't be undone
@@ -71,10 +78,9 @@ enum Order {
 /// Gives the order, and returns once the coordinator has committed it.
 pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
     const UNDER_WAY: &str = "under way; `huddle status` shows how far it has got";
-    const WRITTEN_OFF: &str = "under way; `huddle status` shows how far it has got. Empty the folders \
-        of that cell's servers before they boot again";
-    const PENDING: &str =
-        "pending: `huddle status` shows the new budget once the last minute fits it";
+    const PENDING: &str = "pending: it holds once every cell has heard of it, and for a lower budget \
+        once the last minute fits it. Give the order again to find out";
+    let is_write_off = matches!(order, Order::WriteOff { .. });
     let (name, value, outcome) = match order {
         Order::MoveBudget { budget } => ("BUDGET", Some(budget.to_string()), "done"),
         Order::Capacity { bytes } => ("CAPACITY", Some(bytes.to_string()), "done"),
@@ -86,14 +92,32 @@ pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
         Order::Drain { cell } => ("DRAIN", Some(cell.to_string()), UNDER_WAY),
         Order::CancelDrain { cell } => ("CANCEL-DRAIN", Some(cell.to_string()), "done"),
         Order::WriteOff { cell, .. } => {
-            ("WRITE-OFF", Some(format!("{cell} ACCEPT-DATA-LOSS")), WRITTEN_OFF)
+            ("WRITE-OFF", Some(format!("{cell} ACCEPT-DATA-LOSS")), UNDER_WAY)
         }
         Order::RebuildCoordinator => ("REBUILD-COORDINATOR", None, "done"),
         Order::Replace { server } => ("REPLACE", Some(server.to_string()), UNDER_WAY),
     };
     let values = value.iter().flat_map(|value| value.split(' '));
     let words: Vec<_> = ["HUDDLE.ADMIN", name].into_iter().chain(values).collect();
-    let is_pending = target.connect()?.call(&words)? == "PENDING";
+    let mut gateway = target.connect()?;
+    let is_pending = gateway.call(&words)? == "PENDING";
     println!("{}", if is_pending { PENDING } else { outcome });
+    if is_write_off {
+        let status = gateway.call(&["HUDDLE.STATUS"]).ok();
+        let status = status.and_then(|it| serde_json::from_str::<Status>(&it).ok());
+        if !status.is_some_and(|it| stops_by_itself(&it)) {
+            println!("{MAY_STILL_SERVE}");
+        }
+    }
     Ok(())
+}
+
+/// Whether a cell that was just written off is sure to stop, even if it is only cut off. Any other
+/// that was written off or is down may be cut off with it.
+fn stops_by_itself(status: &Status) -> bool {
+    let lost_count = status.lost_cells.len().max(1);
+    let missing_count =
+        lost_count + status.cells.iter().filter(|cell| cell.health == "down").count();
+    FormatVersion(status.format_version).is_at_least_0_5()
+        && missing_count <= vouchers_needed(status.cells.len() + lost_count)
 }

@@ -50,6 +50,17 @@ impl Cell {
         }
     }
 
+    /// Whether this replica has applied a write-off of `cell`.
+    pub fn has_written_off(&self, cell: CellId) -> bool {
+        self.context.state.is_lost(cell)
+    }
+
+    /// The permits that the cell was ever granted, as far as this replica has heard.
+    pub fn granted_total(&self) -> u64 {
+        let heard = self.leader.as_ref().map_or(0, |leader| leader.granted_total);
+        heard.max(self.context.state.totals.permits.granted_total)
+    }
+
     /// Whether a client's write is still waiting for its answer.
     pub fn owes_answers(&self) -> bool {
         self.context.proposals().any(|purpose| matches!(purpose, Purpose::Write(_)))

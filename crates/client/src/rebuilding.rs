@@ -1,14 +1,16 @@
 //! Giving a cluster a new coordinator, after the old one was lost for good.
 //!
 //! It takes the newest map that any server has, chooses three hosts, and sends each the same first
-//! map. It keeps nothing, so it may be run again after any failure.
+//! map. That has every cell and limit that was confirmed, provided that a cell with a leader has
+//! answered. It keeps nothing, so it may be run again after any failure.
 
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_wire::control::{Control, Notice};
-use huddle_wire::{CellStage, Map, ServerEntry, ServerId};
+use huddle_wire::{CellStage, Group, Map, ServerEntry, ServerId};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -28,13 +30,30 @@ impl Client {
     pub(crate) async fn rebuild_coordinator(&self) -> Result<(), Error> {
         // The newest map may list servers that this client's doesn't.
         let (map, _) = self.newest_map(self.map()).await;
-        let (map, running) = self.newest_map(map).await;
+        let (map, mut running) = self.newest_map(map).await;
         if self.overview().await.is_some() {
             return Err(Error::Refused("the coordinator is up".into()));
         }
-        let hosts = choose_hosts(&map, &running).ok_or_else(|| {
-            Error::Refused(format!("it needs 3 servers, and {} answered", running.len()))
+        if !self.has_led_cell(&map, &running).await {
+            return Err(Error::Refused(
+                "no cell has a leader and two servers that answer, so the latest map may be \
+                 missing: start more servers, or use --trust-own-disk"
+                    .into(),
+            ));
+        }
+        let (mut map, listed) = (Map::clone(&map), running.clone());
+        if running.len() < 3 {
+            running.extend(self.add_newcomers(&mut map, &listed).await);
+        }
+        let mut hosts = choose_hosts(&map, &running).ok_or_else(|| {
+            Error::Refused(format!(
+                "it needs 3 servers, and {} answered: start a new one, whose --coordinators name \
+                 those",
+                running.len()
+            ))
         })?;
+        // A newcomer may have started too lately to obey, and must refuse before others have begun.
+        hosts.sort_by_key(|host| listed.contains(&host.id));
         let random = RandomState::new().hash_one(map.version) as u16;
         let map = Arc::new(map.with_new_coordinator(hosts.map(|host| host.id), random));
         let version = map.version;
@@ -62,19 +81,64 @@ impl Client {
 
     /// The newest map among `known` and its servers' maps, and the servers that answered.
     async fn newest_map(&self, known: Arc<Map>) -> (Arc<Map>, Vec<ServerId>) {
+        let answers = self.ask_each(&known.servers, Control::GetMap { known_version: 0 }).await;
+        let maps = answers.into_iter().filter_map(|(server, notice)| match notice {
+            Notice::Map(map) => Some((server, map)),
+            _ => None,
+        });
+        let (running, maps): (_, Vec<_>) = maps.unzip();
+        (
+            maps.into_iter().chain([known]).max_by_key(|map| map.version).expect("one is known"),
+            running,
+        )
+    }
+
+    /// Whether a cell has two servers that have caught up among those `running`. One of the two has
+    /// every map that the old coordinator acted on, and no old disk has hidden it.
+    async fn has_led_cell(&self, map: &Map, running: &[ServerId]) -> bool {
+        let servers = running.iter().filter_map(|&id| map.server(id));
+        let answers = self.ask_each(servers, Control::GetStatus { id: REQUEST_ID }).await;
+        answers.into_iter().any(|(_, notice)| {
+            let Notice::Status { status, .. } = notice else { return false };
+            let led = status.cell.filter(|cell| cell.leads && status.map_version <= map.version);
+            led.and_then(|cell| map.seats(Group::Cell(cell.id))).is_some_and(|seats| {
+                seats.servers.iter().filter(|server| running.contains(server)).count() >= 2
+            })
+        })
+    }
+
+    /// Adds to the map the running servers that have joined since the coordinator was lost.
+    async fn add_newcomers(&self, map: &mut Map, listed: &[ServerId]) -> Vec<ServerId> {
+        let servers = listed.iter().filter_map(|&id| map.server(id));
+        let mut newcomers = BTreeMap::new();
+        for (_, notice) in self.ask_each(servers, Control::GetNewcomers).await {
+            if let Notice::Newcomers(servers) = notice {
+                newcomers.extend(servers.into_iter().map(|server| (server.id, server)));
+            }
+        }
+        newcomers.retain(|&id, _| map.server(id).is_none());
+        let answers = self.ask_each(newcomers.values(), Control::GetMap { known_version: 0 }).await;
+        let running = Vec::from_iter(answers.into_iter().map(|(server, _)| server));
+        map.servers.extend(running.iter().filter_map(|id| newcomers.remove(id)));
+        map.servers.sort_by_key(|server| server.id);
+        running
+    }
+
+    /// Asks the servers at once, and returns the answers that came.
+    async fn ask_each(
+        &self,
+        servers: impl IntoIterator<Item = &ServerEntry>,
+        question: Control,
+    ) -> Vec<(ServerId, Notice)> {
         let mut asking = JoinSet::new();
-        for server in known.servers.iter().cloned() {
-            let client = self.clone();
+        for server in servers.into_iter().cloned() {
+            let (client, question) = (self.clone(), question.clone());
             asking.spawn(async move {
-                let question = Control::GetMap { known_version: 0 };
-                match client.inner.admin.ask(&server, &question, ANSWER_TIMEOUT).await {
-                    Ok(Notice::Map(map)) => Some((server.id, map)),
-                    _ => None,
-                }
+                let answer = client.inner.admin.ask(&server, &question, ANSWER_TIMEOUT).await;
+                Some((server.id, answer.ok()?))
             });
         }
-        let (running, maps): (_, Vec<_>) = asking.join_all().await.into_iter().flatten().unzip();
-        (maps.into_iter().max_by_key(|map| map.version).unwrap_or(known), running)
+        asking.join_all().await.into_iter().flatten().collect()
     }
 }
 

@@ -21,6 +21,8 @@ use crate::{draining, homes};
 
 struct LatestReport {
     report: Report,
+    /// The permits that the cell has ever been granted, if it said.
+    granted_total: Option<u64>,
     from: ServerId,
     at: Time,
     /// No cycle has seen it yet.
@@ -46,7 +48,13 @@ pub(crate) fn wants_permits(report: &Report) -> bool {
 }
 
 impl Bids {
-    pub fn record(&mut self, now: Time, from: ServerId, report: Report) {
+    pub fn record(
+        &mut self,
+        now: Time,
+        from: ServerId,
+        report: Report,
+        granted_total: Option<u64>,
+    ) {
         if self.recent(now, report.cell).is_some_and(|last| last.applied > report.applied) {
             return;
         }
@@ -55,7 +63,15 @@ impl Bids {
         // A report that was sent before the cell heard of a grant asks for the same permits again.
         let granting = self.latest.get(&report.cell).is_some_and(|last| last.granting);
         let waiting = granting || wants_permits(&report);
-        let latest = LatestReport { report, from, at: now, fresh: !granting, granting, waiting };
+        let latest = LatestReport {
+            report,
+            granted_total,
+            from,
+            at: now,
+            fresh: !granting,
+            granting,
+            waiting,
+        };
         self.latest.insert(latest.report.cell, latest);
     }
 
@@ -89,8 +105,8 @@ impl Bids {
             map.live_cells().map(|(cell, _)| Some(self.latest.get(&cell)?.report.items));
         self.items_total = items.try_fold(0, |total, items| Some(items?.saturating_add(total)));
         let settings = &map.settings;
-        let mut free =
-            if settings.moves_paused { 0 } else { permits.free(map.asked_move_budget()) };
+        let is_paused = settings.moves_paused || permits.unaccounted(map);
+        let mut free = if is_paused { 0 } else { permits.free(map.asked_move_budget()) };
 
         let bids: Vec<_> = self.latest.values().filter_map(|it| it.bid(now, map)).collect();
         let supply = Supply {
@@ -114,23 +130,29 @@ impl Bids {
     }
 
     fn changed_accounts(&self, map: &Map, permits: &Permits) -> BTreeMap<CellId, Account> {
-        let change = |report: &Report| {
+        let change = |LatestReport { report, granted_total, .. }: &LatestReport| {
             // A removed cell can spend nothing more, and will never give anything back.
             let removed = map.cell(report.cell)?.stage == CellStage::Removed;
             let returned = if removed { u64::MAX } else { report.returned_total };
             let before = permits.account(report.cell);
+            // After a rebuild, an account is opened only by a report that names the cell's grants.
+            let is_opening = map.is_rebuilt() && !permits.has_account(report.cell);
+            if is_opening && granted_total.is_none() {
+                return None;
+            }
+            let accounted = report.moved_total.saturating_add(report.returned_total);
             let granted = match map.is_rebuilt() {
-                true => before.with_earlier_grants(report.moved_total, report.returned_total),
+                true => before.with_earlier_grants(granted_total.unwrap_or(0).max(accounted)),
                 false => before,
             };
             let after = granted.reported(report.moved_total, returned);
-            (after != before).then_some((report.cell, after))
+            (after != before || is_opening).then_some((report.cell, after))
         };
         // A lost cell may have spent all that it held.
         let lost = map.losses.cells.iter().map(|&cell| (cell, permits.account(cell)));
         let lost = lost.filter(|(_, account)| account.outstanding() > 0);
         let spent = lost.map(|(cell, account)| (cell, account.reported(u64::MAX, 0)));
-        self.reports().filter_map(change).chain(spent).collect()
+        self.latest.values().filter_map(change).chain(spent).collect()
     }
 
     /// Answers a cell's latest report, unless it must wait for a cycle.

@@ -143,7 +143,7 @@ impl Layout {
     }
 
     /// Makes a new cell active. Unless it was founded with slots, it takes a fair share of them.
-    fn activate(&mut self, cell: CellId) {
+    pub fn activate(&mut self, cell: CellId) {
         let was_member = self.members().contains(&cell);
         self.set_stage(cell, CellStage::Active);
         if was_member {
@@ -249,17 +249,29 @@ pub(crate) fn follow_slots(draft: &mut Draft<'_>, report: &Report) -> bool {
     changed
 }
 
-/// Moves a cell on to the stage that its report shows it to have reached.
-pub(crate) fn follow_stage(draft: &mut Draft<'_>, now: Time, liveness: &Liveness, report: &Report) {
-    // A new cell's seats may change at any time, so a report may come from its former holders.
-    let has_begun = |seats: Seats| {
-        let is_ready =
-            |&&holder: &&_| liveness.is_ready(now, holder, Group::Cell(report.cell), seats);
-        seats.servers.iter().filter(is_ready).count() >= 2
-    };
-    match draft.map.cell(report.cell).map(|cell| (cell.stage, cell.seats)) {
-        Some((CellStage::New, seats)) if has_begun(seats) => draft.to_mut().activate(report.cell),
-        Some((CellStage::Draining, _)) => draining::follow(draft, report),
+/// Whether a new cell's group has started. Its seats may change at any time, so a report alone
+/// may come from its former holders.
+pub(crate) fn has_begun(now: Time, liveness: &Liveness, cell: CellId, seats: Seats) -> bool {
+    let is_ready = |&&holder: &&_| liveness.is_ready(now, holder, Group::Cell(cell), seats);
+    seats.servers.iter().filter(is_ready).count() >= 2
+}
+
+/// Moves a cell on to the stage that its report shows it to have reached. One that was added stays
+/// new, and so holds nothing, until the map `is_spread`.
+pub(crate) fn follow_stage(
+    draft: &mut Draft<'_>,
+    now: Time,
+    liveness: &Liveness,
+    report: &Report,
+    is_spread: bool,
+) {
+    let Some(entry) = draft.map.cell(report.cell) else { return };
+    let is_known = is_spread || entry.founding_slots.is_some();
+    match entry.stage {
+        CellStage::New if is_known && has_begun(now, liveness, report.cell, entry.seats) => {
+            draft.to_mut().activate(report.cell);
+        }
+        CellStage::Draining => draining::follow(draft, report),
         _ => {}
     }
 }
@@ -281,7 +293,7 @@ pub(crate) fn finish(draft: Draft<'_>, committed: &Layout, entry: Position) -> O
 
 /// The servers that should hear of a new map at once. The rest get it at their next heartbeat.
 pub(crate) fn servers_to_notify(before: Option<&Map>, after: &Map) -> BTreeSet<ServerId> {
-    let is_alike = |it: &&Map| it.settings == after.settings && it.losses == after.losses;
+    let is_alike = |it: &&Map| it.has_same_essentials(after) && it.losses == after.losses;
     let Some(before) = before.filter(is_alike) else {
         return after.servers.iter().map(|server| server.id).collect();
     };

@@ -56,6 +56,7 @@ mod permits;
 mod rebuilding;
 mod recovery;
 mod seat_assignment;
+mod spread;
 mod state;
 mod upgrading;
 
@@ -124,7 +125,20 @@ impl Coordinator {
     /// Takes a cell's report. Only the leader acts on it.
     pub fn handle_report(&mut self, now: Time, from: ServerId, report: Report) {
         if let Some((leader, mut context)) = self.leading(now) {
-            leader.handle_report(&mut context, from, report);
+            leader.handle_report(&mut context, from, report, None);
+        }
+    }
+
+    /// The same, with the permits that the cell was ever granted, by any coordinator.
+    pub fn handle_report_with_grants(
+        &mut self,
+        now: Time,
+        from: ServerId,
+        report: Report,
+        granted_total: u64,
+    ) {
+        if let Some((leader, mut context)) = self.leading(now) {
+            leader.handle_report(&mut context, from, report, Some(granted_total));
         }
     }
 

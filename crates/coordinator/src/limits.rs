@@ -10,9 +10,12 @@
 //! - A **budget**, once the permits that are outstanding or cooling fit in it. Every move of the
 //!   last minute, and every move that may yet happen without a new grant, holds one of those. An
 //!   automatic budget changes in the same way when a cell is added or removed.
+//!
+//! A lower figure is promised only once the setting is spread, and no order is confirmed until the
+//! promise is too. So a rebuilt coordinator forgets neither.
 
-use huddle_wire::coordination::Effect;
-use huddle_wire::{MoveBudget, probe};
+use huddle_wire::coordination::{Effect, Order};
+use huddle_wire::{CellId, Group, Map, MoveBudget, probe};
 
 use crate::layout::{Draft, Layout};
 use crate::orders::Observations;
@@ -23,11 +26,15 @@ impl Observations<'_> {
         let (promised, asked) = (draft.map.promised, draft.map.settings.capacity_bytes);
         if bytes < promised.capacity_bytes {
             self.check_peaks(draft, bytes)?;
+            self.check_left_disks(&draft.map)?;
             if asked != bytes && asked != promised.capacity_bytes {
                 return Err(NotYet("the capacity is already being lowered".into()));
             }
             ask_capacity(draft, bytes);
             self.check_logged(draft)?;
+            if !self.is_spread(&draft.map) {
+                return Err(NotYet("some cell has fewer than two servers with the new map".into()));
+            }
             probe::hit("coordinator: promised a lower capacity");
         }
         ask_capacity(draft, bytes);
@@ -35,11 +42,25 @@ impl Observations<'_> {
         Ok(())
     }
 
-    pub fn set_move_budget(self, draft: &mut Draft<'_>, budget: MoveBudget) -> Effect {
+    pub fn set_move_budget(self, draft: &mut Draft<'_>, budget: MoveBudget) {
         draft.to_mut().map_mut().settings.move_budget = budget;
         self.promise_move_budget(draft);
-        let is_promised = draft.map.promised.move_budget == draft.map.asked_move_budget();
-        if is_promised { Effect::Done } else { Effect::Pending }
+    }
+
+    /// The answer to a committed order that sets a limit, unless it is worth waiting for a better.
+    pub fn confirm_limit(self, committed: &Map, order: &Order) -> Option<Effect> {
+        let (settings, asked) = (&committed.settings, committed.asked_move_budget());
+        let is_in_force = match *order {
+            Order::SetCapacity(bytes) => committed.promised.capacity_bytes == bytes,
+            Order::SetMoveBudget(items) => settings.move_budget == MoveBudget::Items(items),
+            _ => settings.move_budget == MoveBudget::Auto,
+        };
+        let is_lowering =
+            !matches!(order, Order::SetCapacity(_)) && committed.promised.move_budget != asked;
+        if !is_in_force || (is_lowering && self.permits_taken > asked) {
+            return Some(Effect::Pending);
+        }
+        (!is_lowering && self.is_spread(committed)).then_some(Effect::Done)
     }
 
     /// Promises the budget that was asked for, as soon as that is safe.
@@ -47,7 +68,7 @@ impl Observations<'_> {
         let (promised, asked) = (draft.map.promised.move_budget, draft.map.asked_move_budget());
         if asked < promised && self.permits_taken > asked {
             probe::hit("coordinator: a lower budget waited for permits");
-        } else if asked != promised {
+        } else if asked > promised || (asked < promised && self.is_spread(&draft.map)) {
             draft.to_mut().map_mut().promised.move_budget = asked;
         }
     }
@@ -68,6 +89,20 @@ impl Observations<'_> {
         }
     }
 
+    /// Nobody knows how much a written-off cell's disks hold, nor after a rebuild a drained one's.
+    fn check_left_disks(self, map: &Map) -> Result<(), Refusal> {
+        let is_unknown = |&(_, cell): &(_, CellId)| {
+            let is_gone = map.seats(Group::Cell(cell)).is_none();
+            map.losses.cells.contains(&cell) || (is_gone && map.is_rebuilt())
+        };
+        self.liveness.cell_disks(self.now).find(is_unknown).map_or(Ok(()), |(server, cell)| {
+            Err(NotYet(format!(
+                "server {server} still has a disk of cell {cell}, which may hold more: stop that \
+                 server, and empty its folder"
+            )))
+        })
+    }
+
     /// A new cell isn't asked: it takes its first capacity from a later map than this.
     fn check_logged(self, layout: &Layout) -> Result<(), Refusal> {
         let serial = layout.map.capacity_serial;
@@ -76,6 +111,10 @@ impl Observations<'_> {
             None => Ok(()),
         }
     }
+}
+
+pub(crate) fn sets_a_limit(order: &Order) -> bool {
+    matches!(order, Order::SetCapacity(_) | Order::SetMoveBudget(_) | Order::SetAutomaticMoveBudget)
 }
 
 /// Lets cells fill up to the promised capacity again, because no order waits to lower it.

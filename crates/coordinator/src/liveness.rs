@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use huddle_wire::coordination::Heartbeat;
-use huddle_wire::{Group, Map, Seats, ServerEntry, ServerId, Time};
+use huddle_wire::{CellId, Group, Map, Seats, ServerEntry, ServerId, Time};
 
 use crate::SILENCE;
 
@@ -67,6 +67,17 @@ impl Liveness {
     /// Every server's last heartbeat, in order of id.
     pub fn heartbeats(&self) -> impl Iterator<Item = &Heartbeat> {
         self.heard.values().map(|heard| &heard.heartbeat)
+    }
+
+    /// The cells of which each running server keeps a disk.
+    pub fn cell_disks(&self, now: Time) -> impl Iterator<Item = (ServerId, CellId)> {
+        let alive = self.heartbeats().filter(move |it| self.alive(now, it.server.id).is_some());
+        alive.flat_map(|heartbeat| {
+            heartbeat.disks.iter().filter_map(|&disk| match disk {
+                Group::Cell(cell) => Some((heartbeat.server.id, cell)),
+                Group::Coordinator => None,
+            })
+        })
     }
 
     /// A server's last heartbeat, if it came lately.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use huddle_wire::coordination::{Effect, Order, Report};
+use huddle_wire::coordination::{Order, Report};
 use huddle_wire::{CellStage, Group, Map, MoveBudget, ServerId, Time, probe};
 
 use crate::bids::Bids;
@@ -37,6 +37,8 @@ pub(crate) struct Observations<'a> {
     pub bids: &'a Bids,
     /// Permits that are outstanding or cooling.
     pub permits_taken: u64,
+    /// The committed map, if it is spread.
+    pub spread: Option<&'a Map>,
 }
 
 impl<'a> Observations<'a> {
@@ -46,17 +48,13 @@ impl<'a> Observations<'a> {
         draft: &mut Draft<'_>,
         order: &Order,
         overdue: bool,
-    ) -> Result<Effect, Refusal> {
+    ) -> Result<(), Refusal> {
         match *order {
-            Order::SetMoveBudget(items) => {
-                return Ok(self.set_move_budget(draft, MoveBudget::Items(items)));
-            }
+            Order::SetMoveBudget(items) => self.set_move_budget(draft, MoveBudget::Items(items)),
             Order::SetAutomaticMoveBudget if !draft.map.format_version.is_at_least_0_4() => {
                 return Err(NotYet("an automatic budget needs every server on 0.4".into()));
             }
-            Order::SetAutomaticMoveBudget => {
-                return Ok(self.set_move_budget(draft, MoveBudget::Auto));
-            }
+            Order::SetAutomaticMoveBudget => self.set_move_budget(draft, MoveBudget::Auto),
             Order::SetCapacity(bytes) => self.set_capacity(draft, bytes)?,
             Order::SetReadLimit(huddle_wire::ReadLimit::ItemsPerSecond(0)) => {
                 return Err(Never("a read limit can't be zero".into()));
@@ -71,7 +69,7 @@ impl<'a> Observations<'a> {
             Order::RebuildCoordinator => return Err(Never("the coordinator is up".into())),
             Order::Replace(server) => self.replace(draft, server, overdue)?,
         }
-        Ok(Effect::Done)
+        Ok(())
     }
 
     /// Gives away whichever seats it safely can of the servers that have been silent for `span`.
@@ -89,6 +87,11 @@ impl<'a> Observations<'a> {
         }
     }
 
+    /// Whether a rebuilt coordinator would know all the essentials of `map`: see `spread`.
+    pub fn is_spread(self, map: &Map) -> bool {
+        self.spread.is_some_and(|spread| spread.has_same_essentials(map))
+    }
+
     pub fn assigner(self, layout: &'a Layout) -> SeatAssigner<'a> {
         let Self { now, asked_at, hosts_caught_up, liveness, .. } = self;
         SeatAssigner {
@@ -101,13 +104,15 @@ impl<'a> Observations<'a> {
         }
     }
 
-    /// A recent report from every cell that may hold anything.
+    /// A recent report from every cell that may hold anything. A rebuilt coordinator's map may
+    /// call one new that no longer is.
     pub fn reports(self, map: &Map) -> Result<Vec<&'a Report>, Refusal> {
         let report = |cell| {
             let unknown = || NotYet(format!("cell {cell} hasn't said lately how much it holds"));
             self.bids.recent(self.now, cell).ok_or_else(unknown)
         };
-        let cells = map.live_cells().filter(|(_, cell)| cell.stage != CellStage::New);
+        let cells =
+            map.live_cells().filter(|(_, cell)| cell.stage != CellStage::New || map.is_rebuilt());
         cells.map(|(id, _)| report(id)).collect()
     }
 
@@ -115,6 +120,7 @@ impl<'a> Observations<'a> {
         if draft.map.cells.len() >= usize::from(u16::MAX) {
             return Err(Never("every cell number has been used".into()));
         }
+        self.check_no_cell_is_unknown(&draft.map)?;
         let trio = self.assigner(draft).new_trio().map_err(NotYet)?;
         draft.to_mut().add_cell(trio);
         Ok(())

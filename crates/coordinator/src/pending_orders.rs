@@ -1,7 +1,8 @@
 //! The orders that a leader has taken and not answered yet. Each gets exactly one answer.
 //!
 //! An order that can't be carried out *yet* waits a little, because a new leader hasn't heard from
-//! everyone, and a cell may be between leaders. An order is confirmed only once it is committed.
+//! everyone, and a cell may be between leaders. An order is confirmed only once it is committed,
+//! and one that sets a limit only once that is spread.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -9,9 +10,10 @@ use std::time::Duration;
 use huddle_wire::control::Notice;
 use huddle_wire::coordination::{Effect, Order};
 use huddle_wire::peer::Output;
-use huddle_wire::{ConnectionId, RequestId, ServerId, Time};
+use huddle_wire::{ConnectionId, Map, RequestId, ServerId, Time};
 
 use crate::layout::Draft;
+use crate::limits;
 use crate::orders::{Observations, Refusal};
 
 /// How long an order that can't be carried out yet may wait. Derived: a new leader has heard from
@@ -41,7 +43,9 @@ impl PendingOrder {
 pub(crate) struct PendingOrders {
     waiting: Vec<PendingOrder>,
     /// The orders that the cycle in flight carries out.
-    proposed: Vec<(PendingOrder, Effect)>,
+    proposed: Vec<PendingOrder>,
+    /// Committed orders that set a limit, until it is spread.
+    confirming: Vec<PendingOrder>,
     vacating: Option<ServerId>,
 }
 
@@ -55,7 +59,7 @@ impl PendingOrders {
         order: Order,
     ) -> Option<Output> {
         let pending = PendingOrder { connection, id, order, asked_at: now };
-        if self.waiting.len() >= WAITING_MAX {
+        if self.waiting.len() + self.confirming.len() >= WAITING_MAX {
             return Some(pending.answer(Err("too many orders are waiting".into())));
         }
         self.waiting.push(pending);
@@ -63,7 +67,7 @@ impl PendingOrders {
     }
 
     pub fn has_waiting(&self) -> bool {
-        !self.waiting.is_empty()
+        !self.waiting.is_empty() || !self.confirming.is_empty()
     }
 
     /// Whether an order is waiting for the cells to accept this capacity.
@@ -93,7 +97,7 @@ impl PendingOrders {
             let overdue = observations.now >= pending.asked_at + ORDER_TIMEOUT;
             let observations = Observations { asked_at: pending.asked_at, ..observations };
             match observations.execute(draft, &pending.order, overdue) {
-                Ok(effect) => self.proposed.push((pending, effect)),
+                Ok(()) => self.proposed.push(pending),
                 Err(Refusal::NotYet(_)) if !overdue => self.waiting.push(pending),
                 Err(Refusal::Never(reason) | Refusal::NotYet(reason)) => {
                     outputs.push_back(pending.answer(Err(reason)));
@@ -106,19 +110,40 @@ impl PendingOrders {
         }
     }
 
+    /// Answers the orders whose limits are now spread, or have taken too long.
+    pub fn confirm_limits(
+        &mut self,
+        observations: Observations<'_>,
+        committed: &Map,
+        outputs: &mut VecDeque<Output>,
+    ) {
+        self.confirming.retain(|pending| {
+            let overdue = observations.now >= pending.asked_at + ORDER_TIMEOUT;
+            let effect = observations.confirm_limit(committed, &pending.order);
+            let effect = effect.or(overdue.then_some(Effect::Pending));
+            outputs.extend(effect.map(|effect| pending.answer(Ok(effect))));
+            effect.is_none()
+        });
+    }
+
     pub fn cycle_committed(&mut self, outputs: &mut VecDeque<Output>) {
-        outputs.extend(self.proposed.drain(..).map(|(pending, effect)| pending.answer(Ok(effect))));
+        for pending in self.proposed.drain(..) {
+            match limits::sets_a_limit(&pending.order) {
+                true => self.confirming.push(pending),
+                false => outputs.push_back(pending.answer(Ok(Effect::Done))),
+            }
+        }
     }
 
     /// The cycle never entered the log, so its orders may safely be given again.
     pub fn cycle_refused(&mut self, outputs: &mut VecDeque<Output>) {
-        outputs.extend(self.proposed.drain(..).map(|(pending, _)| pending.redirect(None)));
+        outputs.extend(self.proposed.drain(..).map(|pending| pending.redirect(None)));
     }
 
     /// Answers everything, because the leader is deposed.
     pub fn abandon(self, successor: Option<ServerId>, outputs: &mut VecDeque<Output>) {
-        outputs
-            .extend(self.proposed.iter().map(|(pending, _)| pending.answer(Ok(Effect::Unknown))));
+        outputs.extend(self.proposed.iter().map(|pending| pending.answer(Ok(Effect::Unknown))));
+        outputs.extend(self.confirming.iter().map(|pending| pending.answer(Ok(Effect::Pending))));
         outputs.extend(self.waiting.iter().map(|pending| pending.redirect(successor)));
     }
 }

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use huddle_wire::planted::{self, Bug};
-use huddle_wire::{CellId, Time, stretched};
+use huddle_wire::{CellId, Map, Time, stretched};
 use serde::{Deserialize, Serialize};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -41,11 +41,9 @@ impl Account {
         self.granted.saturating_sub(self.moved).saturating_sub(self.returned)
     }
 
-    /// After the coordinator was rebuilt, counts as granted whatever the cell reports as spent or
-    /// returned.
-    pub fn with_earlier_grants(self, moved: u64, returned: u64) -> Self {
-        let accounted = moved.saturating_add(returned).min(EARLIER_GRANTS_MAX);
-        Self { granted: self.granted.max(accounted), ..self }
+    /// After the coordinator was rebuilt, counts as granted whatever the cell says that it was.
+    pub fn with_earlier_grants(self, granted: u64) -> Self {
+        Self { granted: self.granted.max(granted.min(EARLIER_GRANTS_MAX)), ..self }
     }
 
     /// The account after a report of these totals, which may be old. No report can account for
@@ -93,6 +91,15 @@ impl Permits {
 
     pub fn account(&self, cell: CellId) -> Account {
         self.accounts.get(&cell).copied().unwrap_or_default()
+    }
+
+    pub fn has_account(&self, cell: CellId) -> bool {
+        self.accounts.contains_key(&cell)
+    }
+
+    /// Whether some cell may hold a lost coordinator's permits, and hasn't said how many.
+    pub fn unaccounted(&self, map: &Map) -> bool {
+        map.is_rebuilt() && map.live_cells().any(|(cell, _)| !self.has_account(cell))
     }
 
     pub fn moved_total(&self) -> u64 {

@@ -3,6 +3,8 @@
 //! Only an operator's order begins it. The map then names one step at a time, and the next only
 //! when every cell has reported that it finished that one. Between `Settle` and `Announce` no slot
 //! is changing hands, so the coordinator can tell which slots have no home, and gives them one.
+//! Keys become absent in `Rebuild`. The lost cell may only be cut off, so that step also waits until
+//! it must have stopped serving.
 //!
 //! A second loss starts the steps again. The lost cell's number is never used again, and its
 //! servers' disks are never deleted by the cluster: they may be the last copies.
@@ -10,8 +12,8 @@
 use std::time::Duration;
 
 use huddle_wire::coordination::Report;
-use huddle_wire::recovery::{Progress, RecoveryStep};
-use huddle_wire::{CellEntry, CellId, CellStage, Map, probe};
+use huddle_wire::recovery::{PASS_SPAN, Progress, RecoveryStep};
+use huddle_wire::{CellEntry, CellId, CellStage, Map, Time, probe, stretched};
 
 use crate::draining;
 use crate::layout::{self, Draft};
@@ -21,6 +23,26 @@ use crate::orders::Refusal::{self, Never, NotYet};
 /// A cell can be written off once its servers have been silent for this long. Guessed: it is far
 /// longer than any lease, and than a restart takes.
 const SILENCE_MIN: Duration = Duration::from_secs(10);
+
+/// Time beyond a pass, in which the leases of replicas and of copies end too. Derived from those.
+const FENCE_SLACK: Duration = Duration::from_millis(1500);
+
+/// Times how long no surviving cell has vouched for the lost ones. A new leader starts again.
+#[derive(Default)]
+pub(crate) struct Fence {
+    /// A recovery's serial, and when every cell was first seen to have begun it.
+    since: Option<(u32, Time)>,
+}
+
+impl Fence {
+    /// Notes that every cell has begun this recovery, and says whether the lost cells' passes have
+    /// run out since.
+    fn has_held(&mut self, now: Time, serial: u32) -> bool {
+        self.since.take_if(|(timed, _)| *timed != serial);
+        let (_, since) = *self.since.get_or_insert((serial, now));
+        now - since >= stretched(PASS_SPAN + FENCE_SLACK)
+    }
+}
 
 impl Observations<'_> {
     pub fn write_off(self, draft: &mut Draft<'_>, cell: CellId) -> Result<(), Refusal> {
@@ -46,43 +68,48 @@ impl Observations<'_> {
             return Err(NotYet("some of the cluster's first cells haven't started".into()));
         }
         let reports = map.live_cells().filter_map(|(other, _)| self.bids.recent(self.now, other));
-        let rooms = draining::rooms(map, reports.filter(|report| report.cell != cell));
+        let mut rooms = draining::rooms(map, reports.filter(|report| report.cell != cell));
         if rooms.is_empty() {
-            return Err(NotYet("no other cell is active and up, to take its place".into()));
+            // It can't wait for the lost cell to hear of it. It gets nothing before the recovery,
+            // which waits for all the others to.
+            let heir = self.begun_cell(map).ok_or_else(|| {
+                NotYet("no other cell is active and up, to take its place: add a cell first".into())
+            })?;
+            draft.to_mut().activate(heir);
+            rooms.push((heir, 1));
         }
         probe::hit("coordinator: wrote off a cell");
         draft.to_mut().write_off(cell, &rooms);
         Ok(())
     }
 
+    fn begun_cell(self, map: &Map) -> Option<CellId> {
+        let mut new = map.live_cells().filter(|(_, entry)| entry.stage == CellStage::New);
+        let begun = new.find(|(id, it)| layout::has_begun(self.now, self.liveness, *id, it.seats));
+        begun.map(|(id, _)| id)
+    }
+
     /// Goes on to the next step of a recovery, if every cell has finished the present one.
-    pub fn advance_recovery(self, draft: &mut Draft<'_>) {
+    pub fn advance_recovery(self, draft: &mut Draft<'_>, fence: &mut Fence) {
         let Some(step) = draft.map.losses.step else { return };
         let Ok(reports) = self.reports(&draft.map) else { return };
         let due = Some(Progress { serial: draft.map.losses.serial(), finished: step });
         if reports.iter().any(|report| report.recovery < due) {
             return;
         }
+        let is_fenced = fence.has_held(self.now, draft.map.losses.serial());
         let next = match step {
-            RecoveryStep::Stop if !self.is_map_spread(&draft.map) => return,
+            RecoveryStep::Stop if !self.is_spread(&draft.map) => return,
             RecoveryStep::Stop => Some(RecoveryStep::Settle),
             RecoveryStep::Settle => {
                 give_every_slot_a_home(draft, &reports);
                 Some(RecoveryStep::Announce)
             }
+            RecoveryStep::Announce if !is_fenced => return,
             RecoveryStep::Announce => Some(RecoveryStep::Rebuild),
             RecoveryStep::Rebuild => None,
         };
         draft.to_mut().map_mut().losses.step = next;
-    }
-
-    /// Whether two servers of every cell have `map`, and so have synced its losses. A written-off
-    /// server that asks any two of a cell is then told.
-    fn is_map_spread(self, map: &Map) -> bool {
-        map.live_cells().all(|(_, entry)| {
-            let heard = entry.seats.servers.map(|server| self.liveness.alive(self.now, server));
-            heard.into_iter().flatten().filter(|it| it.map_version >= map.version).count() >= 2
-        })
     }
 }
 

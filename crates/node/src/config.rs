@@ -87,4 +87,8 @@ pub trait Storage {
     fn sync_map(&mut self, map: &Arc<Map>);
     /// The same, but it returns at once, and the sync follows.
     fn sync_map_soon(&mut self, map: &Arc<Map>);
+    /// Whether such a sync has yet to end.
+    fn is_syncing_map(&self) -> bool {
+        false
+    }
 }

@@ -28,13 +28,15 @@ const REPLY_INTERVAL: Duration = Duration::from_secs(4);
 const HEARTBEATS_PER_ADDRESS: u32 = 3;
 /// The most addresses kept beside the map's. Derived: the most servers that a map lists.
 const ADDRESSES_MAX: usize = 16_384;
+/// The most servers remembered that the map lacks. Guessed: a rebuild needs only one.
+const NEWCOMERS_MAX: usize = 64;
 
 /// When a new map must reach the disk. While a server waits for that, it answers nobody.
 pub(crate) enum MapSync {
     /// Before the server acts on it: disks are made and deleted because of it, or it has a write-off
     /// that roll calls must be told of.
     First,
-    /// It says where the coordinator is, or has settings that a rebuilt one can learn only from a map.
+    /// It says where the coordinator is, or has what a rebuilt one can learn only from a map.
     Soon,
     /// Whatever it changes is learnt again from the coordinator.
     Never,
@@ -45,6 +47,8 @@ pub(crate) struct Membership {
     me: ServerEntry,
     incarnation: u64,
     map: Option<Arc<Map>>,
+    /// While a map is being synced, the version that it had before. Its heartbeats name that one.
+    version_before_sync: Option<u64>,
     founding_hosts: Seats,
     /// Peer addresses that the map lacks or may have wrong, until a map comes from a running
     /// coordinator.
@@ -52,6 +56,8 @@ pub(crate) struct Membership {
     /// Where the command line says that the coordinator's hosts are, until each has been heard from.
     /// Either that or the saved map may be out of date, so they are tried in turn.
     configured: BTreeMap<ServerId, String>,
+    /// Servers that have called this one while the map lacked them. A rebuild may need them as hosts.
+    newcomers: BTreeMap<ServerId, ServerEntry>,
     heartbeats_sent: u32,
     /// The coordinator's leader, unless it has left a heartbeat without the reply that it wanted.
     leader: Option<ServerId>,
@@ -80,8 +86,10 @@ impl Membership {
             me: config.server.clone(),
             incarnation,
             map: map.map(Arc::new),
+            version_before_sync: None,
             founding_hosts: Seats::new(0, hosts.each_ref().map(|host| host.id)),
             addresses: BTreeMap::new(),
+            newcomers: BTreeMap::new(),
             heartbeats_sent: 0,
             configured: hosts.iter().map(|host| (host.id, host.peer_address.clone())).collect(),
             leader: None,
@@ -110,11 +118,33 @@ impl Membership {
         self.map.as_ref().map_or(0, |map| map.version)
     }
 
+    /// The version for its heartbeats: no power cut can take that map's essentials from this server.
+    pub fn synced_version(&self) -> u64 {
+        self.version_before_sync.unwrap_or(self.map_version())
+    }
+
+    /// Notes that the map of `held_version` is being replaced by one that must be synced.
+    pub fn note_sync_begun(&mut self, held_version: u64) {
+        self.version_before_sync.get_or_insert(held_version);
+    }
+
+    /// Notes that no sync is under way. The coordinator may be waiting to hear of the last.
+    pub fn note_synced(&mut self) {
+        if self.version_before_sync.take().is_some() {
+            self.schedule_heartbeat_soon();
+        }
+    }
+
+    pub fn awaits_sync(&self) -> bool {
+        self.version_before_sync.is_some()
+    }
+
     /// Takes the map if it is later than the one held, and says whether it was.
     pub fn adopt(&mut self, map: &Arc<Map>) -> bool {
         let is_later = map.version > self.map_version();
         if is_later {
             self.map = Some(Arc::clone(map));
+            self.newcomers.retain(|&id, _| map.server(id).is_none());
             // Until the coordinator has answered, the map may be from before every address changed.
             if self.confirmed_version.is_some() {
                 self.addresses.clear();
@@ -139,7 +169,7 @@ impl Membership {
             || held.losses != map.losses
         {
             MapSync::First
-        } else if changes_hosts || held.settings != map.settings || held.promised != map.promised {
+        } else if changes_hosts || !held.has_same_essentials(map) {
             MapSync::Soon
         } else {
             MapSync::Never
@@ -169,11 +199,26 @@ impl Membership {
 
     pub fn note_address(&mut self, server: &ServerEntry) {
         self.configured.remove(&server.id);
+        let is_unlisted = self.map.as_ref().is_some_and(|map| map.server(server.id).is_none());
+        if is_unlisted && self.newcomers.len() < NEWCOMERS_MAX {
+            self.newcomers.insert(server.id, server.clone());
+        }
         if self.mapped_address(server.id) == Some(&server.peer_address) {
             self.addresses.remove(&server.id);
         } else if self.addresses.len() < ADDRESSES_MAX {
             self.addresses.insert(server.id, server.peer_address.clone());
         }
+    }
+
+    pub fn newcomers(&self) -> Vec<ServerEntry> {
+        self.newcomers.values().cloned().collect()
+    }
+
+    /// Whom a server greets while the map lacks it: those that `--coordinators` names. The map's
+    /// hosts may be lost, and nobody else knows of it.
+    pub fn sponsors(&self) -> impl Iterator<Item = ServerId> + use<> {
+        let is_unlisted = self.map.as_ref().is_some_and(|map| map.server(self.me.id).is_none());
+        self.founding_hosts.servers.into_iter().filter(move |_| is_unlisted)
     }
 
     pub fn forget_address(&mut self, server: ServerId) {

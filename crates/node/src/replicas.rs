@@ -347,7 +347,7 @@ impl Replicas {
         Heartbeat {
             server: membership.me().clone(),
             incarnation: membership.incarnation(),
-            map_version: membership.map_version(),
+            map_version: membership.synced_version(),
             newest_version: membership.identity.versions().supported.newest,
             ready: heartbeat_state.ready.into_iter().flatten().collect(),
             disks: self.disks.iter().copied().collect(),

@@ -1,84 +1,165 @@
-//! Keeps a cell that was written off from serving when its servers boot before all others.
+//! Keeps a cell that was written off from serving, whether it was stopped, paused or cut off.
 //!
-//! Their disks can't tell them of the write-off: it happened while they were stopped. So after a
-//! start, a server answers no router until it has *passed a roll call*, in one of two ways:
+//! Its own disks can't tell it of the write-off. So a server answers routers only under a *pass*,
+//! which lasts for [`PASS_SPAN`] from when it asked. Another cell *vouches* for this one through its
+//! leader, which alone knows that its cell's log has no write-off of it.
 //!
-//! - A server of its own cell has passed. So a restart beside a serving peer waits for nobody else.
-//! - Two servers in each of enough other cells say that its cell isn't written off: enough to make
-//!   more than half of all cells with its own, but at most [`CELLS_NEEDED_MAX`].
+//! - To keep its pass, a server needs enough cells to vouch to make half of all with its own, but
+//!   at most three ([`vouchers_needed`]). With two cells that is none.
+//! - To get a pass when it has none, one of those cells must itself be serving. If none is, *every*
+//!   other cell must vouch, since any one of them may have written off all the rest.
+//! - A server of its own cell may share what is left of its pass.
 //!
-//! A recovery makes no key absent before two servers of every surviving cell have synced the
-//! write-off. So any two of a surviving cell include one that knows, and it answers with its map.
-//!
-//! The replica runs meanwhile, so an operator can write off the cells that don't answer. It leaves
-//! out written-off cells that are numerous enough to answer each other's roll calls.
+//! A recovery makes no key absent until every surviving cell has logged the write-off, and a pass
+//! has then had time to run out. `journal/recovery.md` shows why no rule can stop half of the cells
+//! while they run. The replica needs no pass, so the cells that don't answer can be written off.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use huddle_wire::{CellEntry, CellId, Map, ServerId, Time, probe};
+use huddle_wire::recovery::{PASS_SPAN, vouchers_needed};
+use huddle_wire::{CellEntry, CellId, Map, ServerId, Time, probe, shrunk};
 
-/// Guessed: four written-off cells seldom boot together, and a large cluster's cold start shouldn't
-/// connect every server to every other.
-const CELLS_NEEDED_MAX: usize = 3;
+/// A pass is renewed once it is this old. Guessed: the rest of it outlasts several elections.
+const RENEWAL_AGE: Duration = Duration::from_secs(2);
 /// How often it asks again. Guessed: shorter than an election.
 const INTERVAL: Duration = Duration::from_millis(100);
+/// How many other cells it asks at a time, so that a large cluster doesn't connect every server to
+/// every other. Derived: the most that it needs.
+const WINDOW_CELLS: usize = 3;
+/// After this many rounds without a pass, it turns to the next cells. Guessed.
+const ROUNDS_PER_WINDOW: usize = 5;
+
+/// A server of another cell has said that it knows of no write-off of this one.
+#[derive(Clone, Copy)]
+pub(crate) struct Answer {
+    pub asked_at: Time,
+    /// Whether that server had a pass itself.
+    pub is_serving: bool,
+    /// Programs before 0.5 answer from their maps, whether they lead or not. It takes two of them.
+    pub is_leaders: bool,
+}
 
 #[derive(Default)]
 pub(crate) struct RollCall {
-    has_passed: bool,
-    /// The servers of the map that have answered this incarnation.
-    answered: BTreeSet<ServerId>,
-    /// How many times it has asked. Other cells are asked in turn.
+    /// The cell that the rest is about.
+    cell: Option<CellId>,
+    pass_until: Time,
+    /// The operator's override stands in for other cells, until enough of them have vouched once.
+    is_overridden: bool,
+    /// The latest answer of each server of the map, while it can count.
+    answers: BTreeMap<ServerId, Answer>,
+    /// How many times it has asked since it last had a fresh pass.
     rounds: usize,
+    /// How many times it has turned to other cells.
+    windows: usize,
     next_round: Time,
 }
 
 impl RollCall {
-    pub fn has_passed(&self) -> bool {
-        self.has_passed
+    pub fn new(is_overridden: bool) -> Self {
+        Self { is_overridden, ..Self::default() }
     }
 
-    /// For a server that needn't ask.
-    pub fn pass(&mut self) {
-        *self = Self { has_passed: true, ..Self::default() };
-    }
-
-    /// Notes that `from` knows of no write-off of `cell`, in which this server has a seat.
-    pub fn handle_answer(&mut self, map: &Map, cell: CellId, from: ServerId, has_passed: bool) {
-        match map.cell_of(from) {
-            Some(theirs) if theirs == cell && has_passed => self.pass(),
-            Some(theirs) if theirs != cell && !self.has_passed => _ = self.answered.insert(from),
-            _ => {}
+    /// Says which cell the server has a seat in. A pass is good for one cell only.
+    pub fn set_cell(&mut self, cell: CellId) {
+        if self.cell.replace(cell).is_some_and(|former| former != cell) {
+            *self = Self { cell: Some(cell), ..Self::default() };
         }
     }
 
-    /// Passes if enough servers have answered. If not, returns those that are to be asked now.
-    pub fn advance(&mut self, now: Time, map: &Map, cell: CellId) -> Vec<ServerId> {
-        let others = map.live_cells().filter(|&(id, _)| id != cell).map(|(_, entry)| entry);
-        let (heard, unheard): (Vec<_>, Vec<_>) = others.partition(|entry| self.is_heard(entry));
-        let cell_count = 1 + heard.len() + unheard.len();
-        let needed = (cell_count / 2).min(CELLS_NEEDED_MAX);
-        if heard.len() >= needed {
-            probe::hit("node: passed its roll call without a serving peer");
-            self.pass();
+    pub fn has_pass(&self, now: Time) -> bool {
+        now < self.pass_until
+    }
+
+    /// What is left of its pass, on any other server's clock.
+    pub fn pass_left(&self, now: Time) -> Duration {
+        shrunk(self.pass_until - now)
+    }
+
+    pub fn extend_pass(&mut self, until: Time) {
+        self.pass_until = self.pass_until.max(until);
+    }
+
+    pub fn handle_answer(&mut self, from: ServerId, answer: Answer) {
+        if self.answers.get(&from).is_none_or(|last| last.asked_at <= answer.asked_at) {
+            self.answers.insert(from, answer);
         }
-        if self.has_passed || now < self.next_round {
+    }
+
+    /// Extends the pass as far as the answers allow, and returns those that are to be asked now.
+    /// Until every server `can_renew`, a pass runs out only while its own server is paused.
+    pub fn advance(&mut self, now: Time, map: &Map, can_renew: bool) -> Vec<ServerId> {
+        let is_due = now >= self.next_round;
+        let has_news = !self.answers.is_empty() && !self.has_pass(now);
+        let Some(cell) = self.cell.filter(|_| is_due || has_news) else { return Vec::new() };
+        let others = Vec::from_iter(map.live_cells().filter(|&(id, _)| id != cell));
+        let needed = if can_renew { vouchers_needed(others.len() + 1) } else { 0 };
+        self.count_answers(now, &others, needed);
+        if self.pass_until - now > PASS_SPAN - RENEWAL_AGE && !self.is_overridden {
+            self.answers.clear();
+            let renew_at = now + (self.pass_until - now - (PASS_SPAN - RENEWAL_AGE));
+            (self.rounds, self.next_round) = (0, renew_at);
             return Vec::new();
         }
-        // A serving peer usually answers the first round, and then no other cell is asked.
-        let asked_count = if self.rounds == 0 { 0 } else { needed.min(unheard.len()) };
-        let first = (usize::from(cell.0) + self.rounds * needed) % unheard.len();
+        if !is_due {
+            return Vec::new();
+        }
         (self.rounds, self.next_round) = (self.rounds + 1, now + INTERVAL);
-        let asked = unheard.into_iter().cycle().skip(first).take(asked_count).chain(map.cell(cell));
+        if self.rounds.is_multiple_of(ROUNDS_PER_WINDOW) {
+            self.windows += 1;
+        }
+        let asked = self.cells_to_ask(now, cell, &others).chain(map.cell(cell));
         asked.flat_map(|entry| entry.seats.servers).collect()
     }
 
-    pub fn poll_timeout(&self) -> Option<Time> {
-        (!self.has_passed).then_some(self.next_round)
+    pub fn poll_timeout(&self) -> Time {
+        self.next_round
     }
 
-    fn is_heard(&self, cell: &CellEntry) -> bool {
-        cell.seats.servers.iter().filter(|server| self.answered.contains(server)).count() >= 2
+    fn count_answers(&mut self, now: Time, others: &[(CellId, &CellEntry)], needed: usize) {
+        self.answers.retain(|_, answer| now < answer.asked_at + PASS_SPAN);
+        let mut vouchers = Vec::from_iter(others.iter().filter_map(|(_, it)| self.word_of(it)));
+        vouchers.sort_by_key(|answer| std::cmp::Reverse(answer.asked_at));
+        let latest = |count: usize| match count {
+            0 => Some(now),
+            _ => vouchers.get(count - 1).map(|answer| answer.asked_at),
+        };
+        let serving = vouchers.iter().find(|answer| answer.is_serving);
+        let since = match self.has_pass(now) {
+            true => latest(needed),
+            false => latest(needed).min(serving.map(|it| it.asked_at)).max(latest(others.len())),
+        };
+        if since.is_some() && !self.has_pass(now) {
+            probe::hit("node: passed its roll call without a serving peer");
+        }
+        if let Some(since) = since.max(self.is_overridden.then_some(now)) {
+            self.extend_pass(since + PASS_SPAN);
+        }
+        self.is_overridden &= latest(needed).is_none();
+    }
+
+    /// What a cell has said, if it vouches.
+    fn word_of(&self, cell: &CellEntry) -> Option<Answer> {
+        let answers = || cell.seats.servers.iter().filter_map(|it| self.answers.get(it)).copied();
+        let leaders = answers().filter(|it| it.is_leaders).max_by_key(|it| it.asked_at);
+        leaders.or(answers().min_by_key(|it| it.asked_at).filter(|_| answers().count() >= 2))
+    }
+
+    /// After a cold start only the first cell asks all others. They ask it, and hear that it serves.
+    fn cells_to_ask<'a>(
+        &self,
+        now: Time,
+        cell: CellId,
+        others: &[(CellId, &'a CellEntry)],
+    ) -> impl Iterator<Item = &'a CellEntry> {
+        let (has_pass, own) = (self.has_pass(now), others.partition_point(|&(id, _)| id < cell));
+        let (count, first) = (others.len(), own + self.windows * WINDOW_CELLS);
+        let is_asked = move |position: usize| {
+            let is_in_window = (position + count - first % count) % count < WINDOW_CELLS;
+            is_in_window || (!has_pass && (own == 0 || position == 0))
+        };
+        let asked = others.iter().enumerate().filter(move |&(position, _)| is_asked(position));
+        asked.map(|(_, &(_, entry))| entry)
     }
 }

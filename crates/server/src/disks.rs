@@ -197,6 +197,10 @@ impl Storage for Disks {
     fn sync_map_soon(&mut self, map: &Arc<Map>) {
         self.folder.sync_map_soon(map, stop);
     }
+
+    fn is_syncing_map(&self) -> bool {
+        self.folder.is_syncing_map()
+    }
 }
 
 fn stop(error: impl Display) -> ! {

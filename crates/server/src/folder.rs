@@ -251,6 +251,13 @@ impl Folder {
         }
     }
 
+    /// Whether a map has yet to be synced.
+    pub fn is_syncing_map(&self) -> bool {
+        let SyncedMap { wanted, writing } = &*self.synced_map;
+        // In this order, since a writer holds the second before it empties the first.
+        wanted.lock().expect("nothing panics with it").is_some() || writing.try_lock().is_err()
+    }
+
     fn encode_map(&self, map: &Map) -> Vec<u8> {
         [&encode_stored(map.format_version, map)[..], &self.cluster_mark()].concat()
     }

@@ -40,7 +40,8 @@ impl StatusLog {
             tracing::info!(cell, ready, leads, leads_coordinator, term, applied, "status changed");
             if latest.awaits_other_cells {
                 tracing::info!(
-                    "serving nothing until other cells say that this one wasn't written off"
+                    "serving nothing until other cells say that this one wasn't written off: \
+                     bring back the cells that have no leader, or write them off"
                 );
             }
         }

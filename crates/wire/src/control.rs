@@ -15,7 +15,7 @@ use crate::founding::{ClusterId, FoundingStatus};
 use crate::keyspace::{DATABASES, KeyCount};
 use crate::mirror::CopyHolders;
 use crate::policy::ClusterPrices;
-use crate::{CellId, KeyHash, Map, RequestId, RouterId, ServerId, Time};
+use crate::{CellId, KeyHash, Map, RequestId, RouterId, ServerEntry, ServerId, Time};
 
 /// From a router or an operator to a server.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -69,6 +69,8 @@ pub enum Control {
     SubscribeToRelay,
     /// Stops a replica's feed until the next `Subscribe`, since a relay brings the same. From 0.4.
     UsesRelay,
+    /// Asks any server for [`Notice::Newcomers`]. From 0.5.
+    GetNewcomers,
 }
 
 /// Which of a cell's displaced items a router wants hints for.
@@ -134,6 +136,8 @@ pub enum Notice {
     /// The latest parts of any cells' feeds, though some may have been lost. Without news, an empty
     /// one comes every second.
     Relayed(Arc<[News]>),
+    /// Servers that have called this one, and that its map lacks. Only a coordinator adds them.
+    Newcomers(Vec<ServerEntry>),
 }
 
 /// What a server says of itself.

@@ -19,7 +19,7 @@ pub struct Heartbeat {
     pub server: ServerEntry,
     /// Drawn at random each time that the server starts.
     pub incarnation: u64,
-    /// The version of its map; zero if it has none.
+    /// The version of its map, or of the one before while that is being synced; zero if it has none.
     pub map_version: u64,
     /// The newest format version that its build supports.
     pub newest_version: FormatVersion,
@@ -145,8 +145,8 @@ pub enum Order {
 pub enum Effect {
     /// The map has the change.
     Done,
-    /// Grants obey the lower budget, but it isn't promised until the permits already taken fit in
-    /// it.
+    /// The map has the new limit, but too few servers have it for a rebuilt coordinator to be sure
+    /// to. Or grants obey a lower budget, but the permits already taken don't fit in it yet.
     Pending,
     /// The leader was deposed before it knew whether the order was committed.
     Unknown,

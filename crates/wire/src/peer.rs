@@ -39,15 +39,20 @@ pub enum PeerMessage {
     Invitation { server: ServerEntry },
     /// A newer map than the receiver had.
     Map(Arc<Map>),
-    /// From a server that has just started: is its `cell` still part of the cluster? Since 0.4.
-    RollCall { server: ServerEntry, map_version: u64, cell: CellId, incarnation: u64 },
-    /// The answer to that `incarnation`: the sender knows of no write-off of `cell`. It also says
-    /// whether the sender has passed its own roll call.
-    RollCallAnswer { cell: CellId, incarnation: u64, has_passed: bool },
+    /// Is the sender's `cell` still part of the cluster? Since 0.4. In the format of 0.3, it goes
+    /// only to a server whose handshake shows a later program.
+    RollCall { server: ServerEntry, map_version: u64, cell: CellId, nonce: u64 },
+    /// The answer to that `nonce`: the sender knows of no write-off of `cell`. It also says whether
+    /// the sender has passed its own roll call.
+    RollCallAnswer { cell: CellId, nonce: u64, has_pass: bool },
     /// Between a mirror and a cell. From 0.4.
     Mirror(MirrorMessage),
     /// Between a relay and a cell. From 0.4.
     Feed(FeedMessage),
+    /// The answer to a roll call within one cell: the sender may serve for so long. From 0.5.
+    SharedPass { cell: CellId, nonce: u64, left: Duration },
+    /// To a rebuilt coordinator: also the permits that the cell was ever granted. From 0.5.
+    ReportWithGrants { report: Report, granted_total: u64 },
 }
 
 impl PeerMessage {

@@ -2,10 +2,25 @@
 //!
 //! `journal/recovery.md` explains both procedures.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{CellId, Map, Seats, ServerId};
+
+/// For how long a server may answer routers after other cells have vouched for its own. Guessed:
+/// several elections, and less than a write-off takes anyway.
+pub const PASS_SPAN: Duration = Duration::from_secs(8);
+/// Guessed: four cells are seldom cut off together, and in a large cluster every server shouldn't
+/// keep asking half of the others.
+const VOUCHERS_MAX: usize = 3;
+
+/// How many other cells must keep vouching for one of `cell_count`, if it is to go on serving. So
+/// this many can be written off together while they run, and are sure to stop.
+pub fn vouchers_needed(cell_count: usize) -> usize {
+    (cell_count.saturating_sub(1) / 2).min(VOUCHERS_MAX)
+}
 
 /// The cells that were lost for good, and how far the others have got in doing without them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,12 +83,21 @@ const TIE_BREAK_BITS: u32 = 20;
 
 impl Map {
     /// The first map of a new coordinator on `hosts`. Its version is above any that the lost one
-    /// can have reached. It is also the generation of the seats, and the term and index of the new
-    /// log.
+    /// can have reached. It is also the generation of the seats, the term and index of the new log,
+    /// and the capacity's serial, since a cell may have logged a later one than this map has.
     pub fn with_new_coordinator(&self, hosts: [ServerId; 3], random: u16) -> Self {
         let rebuilds = (self.version >> REBUILD_BITS).saturating_add(1);
         let version = (rebuilds << REBUILD_BITS) + (u64::from(random) << TIE_BREAK_BITS);
-        Self { version, coordinator: Seats::new(version, hosts), ..self.clone() }
+        let coordinator = Seats::new(version, hosts);
+        Self { version, coordinator, capacity_serial: version, ..self.clone() }
+    }
+
+    /// Whether two maps agree on all that a rebuilt coordinator must not forget.
+    pub fn has_same_essentials(&self, other: &Self) -> bool {
+        self.cells.len() == other.cells.len()
+            && self.settings == other.settings
+            && self.promised == other.promised
+            && self.losses.cells == other.losses.cells
     }
 
     /// Whether the coordinator has ever been rebuilt.

@@ -62,3 +62,41 @@ fn the_first_cell_and_the_coordinator_are_lost_and_the_rest_is_kept() {
     fill(&mut redis, &lost);
     fetch(&mut redis, &keys);
 }
+
+#[test]
+fn two_servers_are_left_and_a_new_one_helps_to_rebuild_the_coordinator() {
+    let mut cluster = TestCluster::start_with(6, |options, _| {
+        options.server_args.push("--placement=hash".into());
+    });
+    let (mut redis, keys) = (cluster.redis(), keys("item", 100));
+    fill(&mut redis, &keys);
+    let owners: Vec<u16> = redis::cmd("HUDDLE.LOCATE").arg(&keys).query(&mut redis).unwrap();
+    let kept = keys.iter().zip(owners).filter(|&(_, owner)| owner == 0);
+    let kept = Vec::from_iter(kept.map(|(key, _)| key.clone()));
+
+    (0..3).for_each(|host| cluster.kill(Process::Server(host)));
+    for host in 0..3 {
+        let disk = cluster.manifest.servers[host as usize].dir.join("coordinator");
+        std::fs::remove_dir_all(disk).unwrap();
+        cluster.restart(Process::Server(host)).unwrap();
+    }
+    wait_until("the first cell is whole", || cluster.status()["cells"][0]["health"] == "healthy");
+    (2..6).for_each(|server| cluster.kill(Process::Server(server)));
+    fails_saying(cluster.command("admin rebuild-coordinator"), "start");
+
+    cluster.add_server().unwrap();
+    wait_until("the coordinator is rebuilt", || {
+        _ = cluster.command("admin rebuild-coordinator");
+        cluster.status()["coordinator"]["up"] == true
+    });
+    let said = eventually("the cell is written off", || {
+        let output = cluster.command("admin write-off 1 --accept-data-loss");
+        output.status.success().then(|| succeeds(output))
+    });
+    assert!(said.contains("only cut off"), "with two cells, it rests on the operator: {said}");
+    wait_until("the recovery is over", || {
+        let status = cluster.status();
+        status["lost_cells"] == serde_json::json!([1]) && status["recovery"].is_null()
+    });
+    fetch(&mut redis, &kept);
+}

@@ -48,7 +48,7 @@ pub(crate) struct Leader {
     /// The most items that one turn of spending may start for each purpose.
     turn_items_max: usize,
     prices: Arc<ClusterPrices>,
-    granted_total: u64,
+    pub granted_total: u64,
     handover: Option<(SlotRange, CellId)>,
     pub in_flight: InFlight,
     spend_at: Time,

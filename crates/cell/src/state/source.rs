@@ -59,7 +59,7 @@ impl Decided {
 
 impl State {
     /// Whether `cell` has been written off. Its servers may yet come back and send messages.
-    pub(super) fn is_lost(&self, cell: CellId) -> bool {
+    pub fn is_lost(&self, cell: CellId) -> bool {
         self.decided.get(&cell).is_some_and(|decided| decided.is_lost)
     }
 

@@ -50,16 +50,20 @@ impl Leader {
         for server in self.liveness.take_unlisted() {
             draft.to_mut().register(server);
         }
+        let is_spread = self.spread.check(context.now, &committed.map, &self.liveness);
         let homes_are_due = context.now >= self.next_homes;
         for report in self.bids.reports() {
             if homes_are_due && layout::follow_slots(&mut draft, report) {
                 let servers = committed.map.servers.len() as u32;
                 self.next_homes = context.now + HOMES_GAP_PER_SERVER * servers;
             }
-            layout::follow_stage(&mut draft, context.now, &self.liveness, report);
+            layout::follow_stage(&mut draft, context.now, &self.liveness, report, is_spread);
         }
         let (now, permits) = (context.now, &context.state.permits);
-        let permits_taken = permits.outstanding() + permits.cooling(self.clock(now));
+        let permits_taken = match permits.unaccounted(&committed.map) {
+            true => u64::MAX,
+            false => permits.outstanding() + permits.cooling(self.clock(now)),
+        };
         let (liveness, bids, hosts_caught_up) =
             (&self.liveness, &self.bids, context.hosts_caught_up);
         let observations = Observations {
@@ -69,13 +73,15 @@ impl Leader {
             liveness,
             bids,
             permits_taken,
+            spread: is_spread.then_some(&*committed.map),
         };
+        self.pending_orders.confirm_limits(observations, &committed.map, context.outputs);
         self.pending_orders.execute_ready(observations, &mut draft, context.outputs);
         if !self.pending_orders.awaits_capacity(draft.map.settings.capacity_bytes) {
             limits::restore_capacity(&mut draft);
         }
         observations.promise_move_budget(&mut draft);
-        observations.advance_recovery(&mut draft);
+        observations.advance_recovery(&mut draft, &mut self.fence);
         if let Some(span) = context.config.replace_after {
             observations.replace_silent(&mut draft, span.max(SILENCE));
         }

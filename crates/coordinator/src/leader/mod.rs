@@ -20,6 +20,8 @@ use crate::bids::{self, Bids};
 use crate::liveness::Liveness;
 use crate::pending_orders::PendingOrders;
 use crate::permits::PermitUpdate;
+use crate::recovery::Fence;
+use crate::spread::Spread;
 use crate::state::{Decisions, State};
 use crate::{Config, HEARTBEAT_INTERVAL, SILENCE, layout, upgrading};
 
@@ -61,6 +63,8 @@ pub(crate) struct Leader {
     liveness: Liveness,
     bids: Bids,
     pending_orders: PendingOrders,
+    spread: Spread,
+    fence: Fence,
     /// The index of the cycle in flight.
     in_flight: Option<u64>,
     last_cycle: Time,
@@ -85,6 +89,8 @@ impl Leader {
             liveness: Liveness::new(now),
             bids: Bids::default(),
             pending_orders: PendingOrders::default(),
+            spread: Spread::default(),
+            fence: Fence::default(),
             in_flight: None,
             last_cycle: now,
             next_cycle: now + HEARTBEAT_INTERVAL,
@@ -145,7 +151,13 @@ impl Leader {
         }
     }
 
-    pub fn handle_report(&mut self, context: &mut Context<'_>, from: ServerId, mut report: Report) {
+    pub fn handle_report(
+        &mut self,
+        context: &mut Context<'_>,
+        from: ServerId,
+        mut report: Report,
+        granted_total: Option<u64>,
+    ) {
         let (cell, state) = (report.cell, context.state);
         if self.is_outdated(context.now, state) {
             return;
@@ -164,7 +176,7 @@ impl Leader {
             self.schedule_cycle_soon();
         }
         report.demand.load.utilization = self.bids.accounting.utilization(context.now, entry.seats);
-        self.bids.record(context.now, from, report);
+        self.bids.record(context.now, from, report, granted_total);
         context.outputs.extend(self.bids.answer(context.now, cell, state));
     }
 
@@ -271,11 +283,15 @@ impl Leader {
         }
         let map = context.state.map();
         let discard = map.map(|map| self.liveness.unneeded_disks(context.now, heartbeat, map));
+        let mut discard = discard.unwrap_or_default();
+        if let Some(layout) = &context.state.layout {
+            discard.retain(|&group| layout.knows_disk(heartbeat.server.id, group));
+        }
         let reply = HeartbeatReply {
             incarnation: heartbeat.incarnation,
             map_version: context.state.map_version(),
             vacate: self.pending_orders.vacating() == Some(heartbeat.server.id),
-            discard: discard.unwrap_or_default(),
+            discard,
         };
         if heartbeat.wants_reply || reply.vacate || !reply.discard.is_empty() {
             context.send(heartbeat.server.id, PeerMessage::HeartbeatReply(reply));
@@ -301,5 +317,8 @@ impl Leader {
     fn finish_cycle(&mut self, context: &mut Context<'_>) {
         self.bids.finish_cycle(context.now, context.state, context.outputs);
         self.pending_orders.cycle_committed(context.outputs);
+        if self.pending_orders.has_waiting() {
+            self.schedule_cycle_soon();
+        }
     }
 }

@@ -1,7 +1,8 @@
 //! Passes each input to the part of the server that it is for, and gathers what the parts send.
 //!
 //! Messages from other servers are in `peers`, and those from routers and operators in `requests`.
-//! `mirroring` and `relaying` connect the mirror and the relay, and `status` only looks.
+//! `mirroring`, `relaying` and `vouching` connect the mirror, the relay and the roll call, and
+//! `status` only looks.
 //! A message that the server addresses to itself never leaves it.
 
 mod mirroring;
@@ -9,6 +10,7 @@ mod peers;
 mod relaying;
 mod requests;
 mod status;
+mod vouching;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -19,7 +21,6 @@ use huddle_replica::Replica;
 use huddle_router::Mirror;
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::usage::CpuTime;
-use huddle_wire::version::FormatVersion;
 use huddle_wire::{Map, RouterId, ServerId, Time, WallClock};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -66,10 +67,7 @@ impl Node {
         let (identity, map) = (Identity::new(&config, &*storage, now), storage.load_map());
         let membership = Membership::new(&config, identity, map, random.random(), now);
         config.seed = random.random();
-        let mut roll_call = RollCall::default();
-        if config.trust_own_disk {
-            roll_call.pass();
-        }
+        let roll_call = RollCall::new(config.trust_own_disk);
         let mut replicas = Replicas::new(config, storage);
         replicas.follow_map(now, &membership);
         let mut node = Self {
@@ -145,7 +143,7 @@ impl Node {
             (!self.to_self.is_empty()).then_some(self.advanced_at),
             exit.filter(|&exit| exit > self.advanced_at),
             self.cell().map(Cell::poll_timeout),
-            self.cell().and(self.roll_call.poll_timeout()),
+            self.cell().map(|_| self.roll_call.poll_timeout()),
             Some(self.mirror.poll_timeout()),
             self.relay.poll_timeout(),
             self.cell().and_then(|cell| self.supplier.poll_timeout(cell)),
@@ -198,7 +196,7 @@ impl Node {
             return self.replicas.close_as_outdated(map.format_version);
         }
         let sync = self.membership.sync_needed(map);
-        let is_first = self.map().is_none();
+        let (is_first, held_version) = (self.map().is_none(), self.membership.map_version());
         if !self.membership.adopt(map) {
             return;
         }
@@ -209,7 +207,10 @@ impl Node {
         self.membership.identity.raise_version(map.format_version, &mut *self.replicas.storage);
         match sync {
             MapSync::First => self.replicas.storage.sync_map(map),
-            MapSync::Soon => self.replicas.storage.sync_map_soon(map),
+            MapSync::Soon => {
+                self.replicas.storage.sync_map_soon(map);
+                self.membership.note_sync_begun(held_version);
+            }
             MapSync::Never => {}
         }
         self.replicas.storage.save_map(map);
@@ -258,26 +259,6 @@ impl Node {
         self.collect_outputs();
     }
 
-    fn advance_roll_call(&mut self, now: Time) {
-        let seat = self.replicas.seat.as_ref().filter(|_| !self.roll_call.has_passed());
-        let Some((cell, map)) = seat.map(|seat| seat.id).zip(self.membership.map()) else { return };
-        // The folder's version, since a power cut may have brought back an older map.
-        let version = self.membership.identity.versions().active;
-        // A new cell has nothing old to serve.
-        if !version.is_some_and(FormatVersion::is_at_least_0_4)
-            || self.membership.may_bootstrap(cell)
-        {
-            return self.roll_call.pass();
-        }
-        let (map_version, incarnation) = (map.version, self.membership.incarnation());
-        for to in self.roll_call.advance(now, map, cell) {
-            let server = self.membership.me().clone();
-            if to != server.id {
-                self.send(to, PeerMessage::RollCall { server, map_version, cell, incarnation });
-            }
-        }
-    }
-
     fn collect_outputs(&mut self) {
         while let Some(output) = self.replicas.poll_output() {
             match self.holders.redirect(output) {
@@ -286,11 +267,20 @@ impl Node {
             }
         }
         while let Some(report) = self.cell_mut().and_then(Cell::poll_report) {
-            self.send_to_coordinator(PeerMessage::Report(report));
+            let wants_grants =
+                |map: &Arc<Map>| map.is_rebuilt() && map.format_version.is_at_least_0_5();
+            let cell = self.cell().filter(|_| self.map().is_some_and(wants_grants));
+            self.send_to_coordinator(match cell.map(Cell::granted_total) {
+                Some(granted_total) => PeerMessage::ReportWithGrants { report, granted_total },
+                None => PeerMessage::Report(report),
+            });
         }
     }
 
     fn send_heartbeat(&mut self, now: Time) {
+        if self.membership.awaits_sync() && !self.replicas.storage.is_syncing_map() {
+            self.membership.note_synced();
+        }
         let heartbeat_state = self.replicas.heartbeat_state(now);
         if heartbeat_state != self.heartbeat_state {
             self.membership.schedule_heartbeat_soon();
@@ -302,7 +292,7 @@ impl Node {
         self.send_to_coordinator(PeerMessage::Heartbeat(
             self.replicas.heartbeat(now, &self.membership),
         ));
-        for peer in self.replicas.peers() {
+        for peer in self.replicas.peers().into_iter().chain(self.membership.sponsors()) {
             self.send(peer, self.membership.greeting());
         }
     }

@@ -18,7 +18,7 @@ impl Node {
         match self.membership.identity.classify_sender(now, sender, &mut *self.replicas.storage) {
             Relation::Foreign => {}
             _ if !self.duplicates.admit(now, sender) => {}
-            Relation::SameCluster => self.handle_member(now, from, message),
+            Relation::SameCluster => self.handle_member(now, sender, message),
             Relation::SenderIsEmpty => self.handle_empty_server(now, from, message),
             Relation::ReceiverIsEmpty(id) => self.consider_joining(now, from, id, message),
         }
@@ -64,7 +64,8 @@ impl Node {
         self.send(from, self.membership.greeting());
     }
 
-    fn handle_member(&mut self, now: Time, from: ServerId, message: PeerMessage) {
+    fn handle_member(&mut self, now: Time, sender: Sender, message: PeerMessage) {
+        let from = sender.server;
         match message {
             PeerMessage::Cell { cell, message } => {
                 self.handle_cell_message(now, from, cell, message)
@@ -84,6 +85,11 @@ impl Node {
                     coordinator.handle_report(now, from, report);
                 }
             }
+            PeerMessage::ReportWithGrants { report, granted_total } => {
+                if let Some(coordinator) = &mut self.replicas.coordinator {
+                    coordinator.handle_report_with_grants(now, from, report, granted_total);
+                }
+            }
             PeerMessage::Heartbeat(heartbeat) if heartbeat.server.id == from => {
                 self.compare_maps(&heartbeat.server, heartbeat.map_version);
                 if let Some(coordinator) = &mut self.replicas.coordinator {
@@ -92,22 +98,17 @@ impl Node {
             }
             PeerMessage::Greeting { server, map_version } if server.id == from => {
                 self.compare_maps(&server, map_version);
+                self.note_greeting(now, sender, map_version);
             }
-            PeerMessage::RollCall { server, map_version, cell, incarnation }
-                if server.id == from =>
-            {
+            PeerMessage::RollCall { server, map_version, cell, nonce } if server.id == from => {
                 self.compare_maps(&server, map_version);
-                if self.map().is_some_and(|map| map.seats(Group::Cell(cell)).is_some()) {
-                    let has_passed = self.roll_call.has_passed();
-                    self.send(from, PeerMessage::RollCallAnswer { cell, incarnation, has_passed });
-                }
+                self.answer_roll_call(now, sender, cell, nonce);
             }
-            PeerMessage::RollCallAnswer { cell, incarnation, has_passed } => {
-                let is_current = incarnation == self.membership.incarnation()
-                    && self.replicas.seat.as_ref().is_some_and(|seat| seat.id == cell);
-                if let Some(map) = self.membership.map().filter(|_| is_current) {
-                    self.roll_call.handle_answer(map, cell, from, has_passed);
-                }
+            PeerMessage::RollCallAnswer { cell, nonce, has_pass } => {
+                self.handle_roll_call_answer(now, sender, (cell, nonce), has_pass);
+            }
+            PeerMessage::SharedPass { cell, nonce, left } => {
+                self.handle_shared_pass(now, (cell, nonce), left);
             }
             PeerMessage::Heartbeat(_)
             | PeerMessage::RollCall { .. }

@@ -25,7 +25,7 @@ impl Node {
             stopping.note_write(now);
         }
         // A replica that is resigning or has resigned refuses for itself, and names its successor.
-        if let Some(seat) = self.serving_seat().filter(|seat| seat.id == request.cell) {
+        if let Some(seat) = self.serving_seat(now).filter(|seat| seat.id == request.cell) {
             if let RequestBody::Mirror(read) = request.body {
                 return self.read_mirror(now, (connection, request.id), read);
             }
@@ -35,7 +35,7 @@ impl Node {
             return self.collect_outputs();
         }
         let knows_cell = self.map().is_some_and(|map| map.cell(request.cell).is_some());
-        let is_elsewhere = knows_cell && !self.awaits_roll_call();
+        let is_elsewhere = knows_cell && (self.cell().is_none() || self.roll_call.has_pass(now));
         let refusal = if is_elsewhere { Refusal::WrongCell } else { Refusal::NotReady };
         let body = ReplyBody::Refused(refusal);
         let reply =
@@ -46,7 +46,7 @@ impl Node {
     /// Takes a request that has waited long. A read is refused: its router has asked elsewhere or
     /// given up by now, and answering it would only make the next one late too.
     pub fn handle_old_request(&mut self, now: Time, connection: ConnectionId, request: Request) {
-        match (self.serving_seat(), &request.body) {
+        match (self.serving_seat(now), &request.body) {
             (Some(seat), RequestBody::Read(_) | RequestBody::Mirror(_))
                 if seat.id == request.cell =>
             {
@@ -67,7 +67,7 @@ impl Node {
     /// What other threads may answer reads from, if it has a seat in a cell. Publish a new one, or
     /// the lack of one, before sending any output.
     pub fn reader(&mut self) -> Option<Reader> {
-        self.serving_seat().map(|seat| seat.cell.reader())
+        self.serving_seat(self.advanced_at).map(|seat| seat.cell.reader())
     }
 
     /// Work for a thread that may wait for the disk. Advance the node when it has been done.
@@ -96,6 +96,7 @@ impl Node {
                 return self.handle_control(now, connection, Control::GetFoundingStatus);
             }
             Control::GetStatus { id } => Some(Notice::Status { id, status: self.status(now) }),
+            Control::GetNewcomers => Some(Notice::Newcomers(self.membership.newcomers())),
             Control::SubscribeToRelay => {
                 if self.map_for_routers().is_some_and(|map| map.format_version.is_at_least_0_4()) {
                     self.relay.subscribe(connection);
@@ -116,7 +117,7 @@ impl Node {
                 let result = self.rebuild_coordinator(now, &map).map(|()| Effect::Done);
                 Some(Notice::Ordered { id, result })
             }
-            control => match self.serving_seat() {
+            control => match self.serving_seat(now) {
                 Some(seat) => return seat.cell.handle_control(now, connection, control),
                 None => Some(Notice::NotLeader { id: request_id(&control), leader: None }),
             },
@@ -133,8 +134,8 @@ impl Node {
         }
     }
 
-    pub(super) fn serving_seat(&mut self) -> Option<&mut Seat> {
-        self.replicas.seat.as_mut().filter(|_| self.roll_call.has_passed())
+    pub(super) fn serving_seat(&mut self, now: Time) -> Option<&mut Seat> {
+        self.replicas.seat.as_mut().filter(|_| self.roll_call.has_pass(now))
     }
 
     fn not_coordinator(&self, id: RequestId) -> Notice {

@@ -19,7 +19,7 @@ impl Node {
     /// What the server says of itself.
     pub fn status(&self, now: Time) -> ServerStatus {
         let mut cell = self.cell().map(|cell| cell.status(now));
-        cell.iter_mut().for_each(|cell| cell.ready &= self.roll_call.has_passed());
+        cell.iter_mut().for_each(|cell| cell.ready &= self.roll_call.has_pass(now));
         ServerStatus { id: self.id(), map_version: self.membership.map_version(), cell }
     }
 
@@ -63,10 +63,10 @@ impl Node {
         self.replicas.unsupported_version
     }
 
-    /// Whether it answers no router yet, because too few other cells have said that its own wasn't
+    /// Whether it answers no router, because too few other cells have said that its own wasn't
     /// written off.
     pub fn awaits_roll_call(&self) -> bool {
-        self.cell().is_some() && !self.roll_call.has_passed()
+        self.cell().is_some() && !self.roll_call.has_pass(self.advanced_at)
     }
 
     /// Its map, if it has one yet.

@@ -1,0 +1,121 @@
+//! The messages of roll calls: asking for this server's cell, and vouching for others.
+//!
+//! 0.3 knows no roll call. So in its format a server first asks for a greeting, whose sender's
+//! handshake shows which program it runs. Only a later one is then asked properly.
+
+use std::time::Duration;
+
+use huddle_wire::founding::Sender;
+use huddle_wire::peer::PeerMessage;
+use huddle_wire::recovery::PASS_SPAN;
+use huddle_wire::version::FormatVersion;
+use huddle_wire::{CellId, Group, ServerId, Time};
+
+use super::Node;
+use crate::roll_call::Answer;
+
+impl Node {
+    pub(super) fn advance_roll_call(&mut self, now: Time) {
+        let Some((cell, map)) = self.seated_cell().zip(self.membership.map()) else { return };
+        self.roll_call.set_cell(cell);
+        // A new cell has nothing old to serve.
+        if self.membership.may_bootstrap(cell) {
+            self.roll_call.extend_pass(now + PASS_SPAN);
+        }
+        let (me, can_renew) = (self.id(), self.uses(FormatVersion::is_at_least_0_5));
+        for to in self.roll_call.advance(now, map, can_renew).into_iter().filter(|&to| to != me) {
+            if self.uses(FormatVersion::is_at_least_0_4) {
+                self.call_roll(now, cell, to);
+            } else {
+                // A server greets whoever claims a later map.
+                let server = self.membership.me().clone();
+                self.send(to, PeerMessage::Greeting { server, map_version: u64::MAX });
+            }
+        }
+    }
+
+    /// Takes a greeting as the first half of a roll call, or from 0.3 as all the answer there is.
+    pub(super) fn note_greeting(&mut self, now: Time, sender: Sender, map_version: u64) {
+        let is_asking = self.awaits_roll_call() && !self.uses(FormatVersion::is_at_least_0_4);
+        let Some(cell) = self.seated_cell().filter(|_| is_asking) else { return };
+        if map_version > self.membership.map_version() {
+            return;
+        }
+        if sender.versions.supported.newest.is_at_least_0_4() {
+            self.call_roll(now, cell, sender.server);
+        } else {
+            self.handle_roll_call_answer(now, sender, (cell, self.nonce(now)), true);
+        }
+    }
+
+    pub(super) fn answer_roll_call(&mut self, now: Time, asker: Sender, cell: CellId, nonce: u64) {
+        let is_listed = self.map().is_some_and(|map| map.seats(Group::Cell(cell)).is_some());
+        let Some(own) = self.cell().filter(|_| is_listed) else { return };
+        if own.id() == cell && self.uses(FormatVersion::is_at_least_0_5) {
+            let left = self.roll_call.pass_left(now);
+            return self.send(asker.server, PeerMessage::SharedPass { cell, nonce, left });
+        }
+        // A server of 0.4 waits for two answers from a cell.
+        let wants_followers = !asker.versions.supported.newest.is_at_least_0_5();
+        let replica = own.replica();
+        let is_current = replica.may_read(now) && (replica.leads() || wants_followers);
+        if own.id() == cell || (is_current && !own.has_written_off(cell)) {
+            let has_pass = self.roll_call.has_pass(now);
+            self.send(asker.server, PeerMessage::RollCallAnswer { cell, nonce, has_pass });
+        }
+    }
+
+    pub(super) fn handle_roll_call_answer(
+        &mut self,
+        now: Time,
+        sender: Sender,
+        question: (CellId, u64),
+        is_serving: bool,
+    ) {
+        let Some(asked_at) = self.asked_at(now, question) else { return };
+        let Some(theirs) = self.map().and_then(|map| map.cell_of(sender.server)) else { return };
+        if theirs != question.0 {
+            let is_leaders = sender.versions.supported.newest.is_at_least_0_5();
+            self.roll_call
+                .handle_answer(sender.server, Answer { asked_at, is_serving, is_leaders });
+        } else if is_serving && !self.uses(FormatVersion::is_at_least_0_5) {
+            self.roll_call.extend_pass(asked_at + PASS_SPAN);
+        }
+    }
+
+    pub(super) fn handle_shared_pass(
+        &mut self,
+        now: Time,
+        question: (CellId, u64),
+        left: Duration,
+    ) {
+        if let Some(asked_at) = self.asked_at(now, question) {
+            self.roll_call.extend_pass(asked_at + left.min(PASS_SPAN));
+        }
+    }
+
+    fn call_roll(&mut self, now: Time, cell: CellId, to: ServerId) {
+        let (server, map_version) = (self.membership.me().clone(), self.membership.map_version());
+        self.send(to, PeerMessage::RollCall { server, map_version, cell, nonce: self.nonce(now) });
+    }
+
+    /// Names a question, so that its answer shows which incarnation asked, and when.
+    fn nonce(&self, now: Time) -> u64 {
+        self.membership.incarnation().wrapping_add(now.micros)
+    }
+
+    /// When this incarnation asked that about its present cell, if it did.
+    fn asked_at(&self, now: Time, (cell, nonce): (CellId, u64)) -> Option<Time> {
+        let asked_at = Time { micros: nonce.wrapping_sub(self.membership.incarnation()) };
+        (asked_at <= now && self.seated_cell() == Some(cell)).then_some(asked_at)
+    }
+
+    fn seated_cell(&self) -> Option<CellId> {
+        self.replicas.seat.as_ref().map(|seat| seat.id)
+    }
+
+    /// Goes by the folder's version, since a power cut may have brought back an older map.
+    fn uses(&self, format: fn(FormatVersion) -> bool) -> bool {
+        self.membership.identity.versions().active.is_some_and(format)
+    }
+}

@@ -1,0 +1,186 @@
+//! A cell that was written off never answers again, and what that costs the others.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use huddle_wire::coordination::Order;
+use huddle_wire::peer::PeerMessage;
+use huddle_wire::recovery::RecoveryStep;
+use huddle_wire::version::FormatVersion;
+use huddle_wire::{CellId, CellStage};
+
+use crate::harness::Packet;
+use crate::recovery::{lose, order, rebuild_coordinator};
+use crate::seconds;
+use crate::shop::{ITEMS, Shop};
+
+/// Loses everything between these servers and all others.
+pub fn cut_off(shop: &mut Shop, servers: Range<u32>) {
+    shop.loses = Box::new(move |packet| match packet {
+        Packet::Peer { from, to, .. } => servers.contains(&from.0) != servers.contains(&to.0),
+        _ => false,
+    });
+}
+
+fn write_off(shop: &mut Shop, cells: &[u16]) {
+    shop.run(seconds(11));
+    cells.iter().for_each(|&cell| _ = order(shop, Order::WriteOffCell(CellId(cell))).unwrap());
+    shop.wait_until("the recovery is over", |it| it.map().losses.step.is_none());
+}
+
+/// Checks for a while that none of these servers would let a router's request through.
+fn assert_serve_nothing(shop: &mut Shop, servers: Range<u32>) {
+    let end = shop.now + seconds(10);
+    while shop.now < end {
+        shop.step();
+        for server in servers.clone() {
+            assert!(shop.node(server).reader().is_none(), "written-off server {server} serves");
+        }
+    }
+}
+
+#[test]
+fn an_empty_disk_and_a_server_that_missed_a_write_off_do_not_vouch_for_the_cell() {
+    let mut shop = Shop::open(6, 6);
+    (2..6).for_each(|server| shop.kill(server));
+    write_off(&mut shop, &[1]);
+
+    shop.kill(0);
+    shop.wipe(1);
+    (1..6).for_each(|server| shop.start(server));
+    assert_serve_nothing(&mut shop, 3..6);
+}
+
+#[test]
+fn most_cells_are_written_off_and_boot_first() {
+    let mut shop = Shop::open(9, 9);
+    (3..9).for_each(|server| shop.kill(server));
+    write_off(&mut shop, &[1, 2]);
+    shop.write(ITEMS);
+
+    (0..3).for_each(|server| shop.kill(server));
+    (3..9).for_each(|server| shop.start(server));
+    assert_serve_nothing(&mut shop, 3..9);
+
+    (0..3).for_each(|server| shop.start(server));
+    shop.wait_until_ready();
+    shop.read(ITEMS);
+}
+
+#[test]
+fn a_written_off_cell_that_stopped_in_the_format_of_0_3_boots_first() {
+    let mut shop = Shop::open(6, 6);
+    for server in 3..6 {
+        shop.kill(server);
+        let mut folder = shop.servers[server as usize].folder.borrow_mut();
+        folder.format_version = Some(FormatVersion(5));
+        Arc::make_mut(folder.map.as_mut().unwrap()).format_version = FormatVersion(5);
+    }
+    write_off(&mut shop, &[1]);
+
+    (0..3).for_each(|server| shop.kill(server));
+    (3..6).for_each(|server| shop.start(server));
+    assert_serve_nothing(&mut shop, 3..6);
+}
+
+#[test]
+fn a_cell_that_is_only_cut_off_has_stopped_before_its_keys_become_absent() {
+    let mut shop = Shop::open(9, 9);
+    // The coordinator hears nothing of it, while the other cells vouch for it to the last.
+    shop.loses = Box::new(|packet| match packet {
+        Packet::Peer { from, to, message } => {
+            (from.0 >= 6 && to.0 < 3) || (to.0 >= 6 && matches!(message, PeerMessage::Map(_)))
+        }
+        _ => false,
+    });
+    shop.run(seconds(11));
+    order(&mut shop, Order::WriteOffCell(CellId(2))).unwrap();
+    shop.wait_until("keys may be absent", |it| it.map().losses.step == Some(RecoveryStep::Rebuild));
+    assert_serve_nothing(&mut shop, 6..9);
+}
+
+#[test]
+fn one_cell_of_two_is_paused_and_written_off_and_wakes_alone() {
+    let mut shop = Shop::open(6, 6);
+    let paused = [3, 4, 5].map(|server| shop.servers[server].node.take());
+    write_off(&mut shop, &[1]);
+
+    cut_off(&mut shop, 3..6);
+    (3..).zip(paused).for_each(|(server, node)| shop.servers[server].node = node);
+    assert_serve_nothing(&mut shop, 3..6);
+}
+
+#[test]
+fn half_of_the_cells_go_on_serving_and_one_of_them_may_restart() {
+    for (servers, dead) in [(6, 3..6), (9, 6..9), (12, 6..12), (27, 12..27)] {
+        let mut shop = Shop::open(servers, servers);
+        let item = shop.native_of(CellId(0));
+        dead.for_each(|server| shop.kill(server));
+        for _ in 0..300 {
+            shop.run(seconds(1) / 10);
+            shop.read(item..item + 1);
+        }
+        if servers > 6 {
+            (0..3).for_each(|server| shop.kill(server));
+            (0..3).for_each(|server| shop.start(server));
+            shop.wait_until_ready();
+        }
+    }
+}
+
+#[test]
+fn a_server_that_reaches_only_its_own_cell_goes_on_serving() {
+    let mut shop = Shop::open(9, 9);
+    shop.loses = Box::new(|packet| match packet {
+        Packet::Peer { from, to, .. } => from.0.max(to.0) == 8 && from.0.min(to.0) < 6,
+        _ => false,
+    });
+    for _ in 0..30_000 {
+        shop.step();
+        assert!(shop.node(8).reader().is_some());
+    }
+}
+
+#[test]
+fn a_large_cluster_serves_soon_after_a_cold_start() {
+    let mut shop = Shop::open(30, 30);
+    (0..30).for_each(|server| shop.kill(server));
+    (0..30).for_each(|server| shop.start(server));
+    shop.run(seconds(3));
+    assert!(shop.nodes().all(|(_, node)| node.is_ready(shop.now)), "{}", shop.describe());
+}
+
+#[test]
+fn the_override_lets_the_cells_that_are_left_serve_without_a_write_off() {
+    let mut shop = Shop::open(9, 9);
+    let items = [0, 1].map(|cell| shop.native_of(CellId(cell)));
+    (0..9).for_each(|server| shop.kill(server));
+    shop.servers[0].trusts_own_disk = true;
+    (0..6).for_each(|server| shop.start(server));
+    shop.run(seconds(30));
+    items.into_iter().for_each(|item| _ = shop.read(item..item + 1));
+
+    // It stands in for other cells only until they have answered.
+    cut_off(&mut shop, 0..3);
+    shop.run(seconds(9));
+    assert_serve_nothing(&mut shop, 0..3);
+}
+
+#[test]
+fn a_new_cell_takes_the_place_of_the_last_active_one() {
+    let mut shop = Shop::open(9, 6);
+    shop.order(Order::PauseMoves(true)).unwrap();
+    shop.order(Order::DrainCell(CellId(1))).unwrap();
+    lose(&mut shop, CellId(0));
+    shop.run(seconds(11));
+    rebuild_coordinator(&mut shop, [3, 4, 5]).unwrap();
+    shop.run(seconds(13));
+    let reason = order(&mut shop, Order::WriteOffCell(CellId(0))).unwrap_err();
+    assert!(reason.contains("add a cell"), "{reason}");
+
+    order(&mut shop, Order::AddCell).unwrap();
+    write_off(&mut shop, &[0]);
+    assert_eq!(shop.map().cells[2].stage, CellStage::Active);
+    shop.write(ITEMS);
+    shop.read(ITEMS);
+}
