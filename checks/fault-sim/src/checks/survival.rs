@@ -116,6 +116,15 @@ impl World {
     /// Whether it has a leader with nothing left to commit, and every running holder answers.
     fn serves(&self, group: Group, seats: Seats) -> bool {
         let mut living = holders(seats).into_iter().filter(|&it| Some(it) != self.dead_server());
+        let has_pass = |server: usize| {
+            self.servers[server].node.as_ref().is_some_and(|node| !node.awaits_roll_call())
+        };
+        self.could_serve(group, seats) && (group == Group::Coordinator || living.all(has_pass))
+    }
+
+    /// The same, but for the roll call.
+    fn could_serve(&self, group: Group, seats: Seats) -> bool {
+        let mut living = holders(seats).into_iter().filter(|&it| Some(it) != self.dead_server());
         let is_led = living
             .clone()
             .filter_map(|server| self.replica(server, group))
@@ -125,11 +134,27 @@ impl World {
                 let host = &self.servers[server];
                 let now = host.clock.read(self.now);
                 self.replica(server, group).is_some_and(|replica| replica.may_read(now))
-                    && host.node.as_ref().is_some_and(|node| !node.awaits_roll_call())
             })
     }
 
+    /// Whether a cell lacks only a roll call, which no cell that serves and not every other cell can
+    /// answer. The one without a leader is judged by itself.
+    fn awaits_other_cell(&self, map: &Map, group: Group, seats: Seats) -> bool {
+        let mut cells = groups(map).filter(|&(it, _)| it != Group::Coordinator);
+        let is_led = |(group, seats)| {
+            let mut replicas = holders(seats).into_iter().filter_map(|it| self.replica(it, group));
+            replicas.any(Replica::leads)
+        };
+        self.could_serve(group, seats)
+            && !groups(map).any(|(it, seats)| it != Group::Coordinator && self.serves(it, seats))
+            && !cells.all(is_led)
+    }
+
     fn judge(&self, map: &Map, group: Group, seats: Seats, dead: usize) -> Checked {
+        if self.awaits_other_cell(map, group, seats) {
+            probe::hit("sim: a roll call waits for a cell without a leader");
+            return Ok(());
+        }
         match self.named_wait(map, group, seats, dead) {
             Some(Wait::NewCell) => probe::hit("sim: a new cell waits for a dead server"),
             Some(Wait::RestartBeforeExclusion) => {
