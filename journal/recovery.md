@@ -53,31 +53,39 @@ same number. To the existing code, every old disk is then simply old, and every 
 What only the old coordinator knew is assumed at its worst. The whole budget counts as spent for a
 minute, and no drain that was under way can be cancelled.
 
-## Written-off servers that boot first
+Any one cell may be all that is left, so whatever must not be forgotten is first *spread*: two servers of every cell sync the map that has it.
+An added cell holds nothing until then, and a capacity or budget is answered with `PENDING`. A rebuild needs a cell with a leader, whose servers have
+caught up with each other, so that an old disk can't hide that map. This also disarms an old coordinator that was only cut off: it reaches
+no cell that the new one does. The new one grants no permit until each cell has said how many it holds.
 
-In 0.3, a written-off cell's servers learned of it only from somebody else's map. If they booted first after a power cut, they
-served old values, and acknowledged writes that vanished when the others came up. Their disks are exactly as they would be
-had the *others* been lost, so no rule on their own disks can tell the two apart. Some availability has to go.
+## Written-off servers that come back
 
-| option | verdict |
+A written-off cell's disks are exactly as they would be had the *others* been lost, so no rule on its own disks can tell the two apart. Some
+availability has to go. A server serves under a *pass* of 8 s, which other cells' leaders renew (`crates/node/src/roll_call.rs`). A recovery makes no
+key absent until every surviving cell has logged the write-off, and a pass has had time to run out.
+
+| who must vouch | verdict |
 |---|---|
-| Only tell the operator to empty the machines | A machine that was given up for dead is the one that nobody can empty. Kept as advice. |
-| Wait for the coordinator after a cold start | The old coordinator may be on the same three machines, and would confirm its old map. Not built. |
-| Wait for another cell's leader | Exact, but a power cut from which one server doesn't return leaves its cell without a leader, and would then stop a second cell. Not built. |
-| Wait for more than half of all servers | A cold start of 399 servers would open 80,000 connections or more. Not built. |
-| **Wait for a serving peer, or for two servers in each of a few other cells** | Chosen (`crates/node/src/roll_call.rs`). |
+| Nobody: tell the operator to empty the machines | A machine that was given up for dead is the one that nobody can empty. |
+| The coordinator | The old one may be on the same three machines, and would confirm its old map. And reads must go on without it. |
+| Two servers in each of a few cells, once after a start | 0.4. One may have missed the write-off, and the other have an old or empty disk. Many written-off cells answered each other, and one that ran on was never asked. |
+| Half of all cells, always | Every server of a large cluster would keep asking hundreds. So it is at most three. |
+| **To keep a pass, half of the cells or three. To get one, also a cell that serves, or else every cell** | Chosen. |
 
-"A few" is enough to make more than half of the cells, but at most three. A recovery now waits at its first step until two servers of
-every surviving cell have synced the loss, so any two include one that knows. Only routers are kept waiting: the replica runs and reports,
-so an operator can still write off the cells that don't answer.
+## What no rule can do
 
-**The cost:** in a cluster of two cells, one that restarts as a whole while the other is down now waits for it.
-**What is left:** written-off cells that are more than half of the cluster, or more than three, answer each other. So does a surviving
-cell in which one server has an old disk and another missed the write-off, while the third is down. The command and the guide say to empty the folders.
+**Stop one cell of two while it runs.** Cell 1 hears nothing of cell 0. Either cell 0 is down, and cell 1 must go on ("other queries go on"), or it is
+itself cut off and written off, and must stop. It gets the same messages in both cases, so it does the same. The same holds for any half of the cells. We keep
+the promise, and `huddle admin write-off` says that the servers must be stopped. Once they stop or pause for 8 s, they never serve again.
+
+**Serve after a cold start, beside a cell without a leader.** That cell has servers A, B and C, and B doesn't return. Either nothing else happened. Or C and all other cells
+were down, A and B wrote those cells off, and A has now come back with an old disk. A and C hold the same in both cases. A cell with two servers must be
+able to write off the rest, or that loss could never be mended. So the others wait.
 
 ## Checked by
 
     cargo test -p huddle-node recovery::              # RECOVERY_SEEDS=1000 for more random runs
+    cargo test -p huddle-node -- write_offs:: rebuilds::
     cargo test -p huddle-node disasters::             # DISASTER_SEEDS=1000 likewise
     cargo test -p huddle --test cluster recovery::    # real processes
 
@@ -90,9 +98,5 @@ So `disasters` loses cells and coordinators again and again, among all other ord
 
 - Every other cell must be up, or be written off too, for a recovery to end.
 - A home without room for its new pointers waits until the capacity is raised.
-- The operator vouches that the lost servers are gone. If they are merely cut off, together with some
-  gateway, that gateway goes on using them.
-- A cell that was down during a coordinator's rebuild may later spend permits that the new one doesn't
-  know of, and pass the budget once.
-- A rebuild starts from the newest map among the servers that answer. A change that reached only lost
-  servers, in the second before they were lost, is forgotten.
+- A rebuild forgets a change of seats, or the end of a drain, that reached none of the servers that answer.
+- Nothing is known of the bytes on a written-off server that is down, so a lower capacity ignores it.

@@ -184,3 +184,13 @@ fn a_new_cell_takes_the_place_of_the_last_active_one() {
     shop.write(ITEMS);
     shop.read(ITEMS);
 }
+
+// Expected to fail: bug 29. It can't tell this from the other cell's death, in which it must go on.
+#[test]
+#[should_panic(expected = "written-off server 3 serves")]
+fn one_cell_of_two_that_is_only_cut_off_stops_too() {
+    let mut shop = Shop::open(6, 6);
+    cut_off(&mut shop, 3..6);
+    write_off(&mut shop, &[1]);
+    assert_serve_nothing(&mut shop, 3..6);
+}

@@ -1,0 +1,16 @@
+# 25. `rebuild-coordinator` forgets a running cell
+
+**Fixed.**
+
+**How it showed.** `rebuild_forgets_a_running_cell`: a saved key read as absent. `old_coordinator_was_only_cut_off`: the next `add-cell` had the forgotten cell's disks deleted.
+
+**Cause.** A cell became active though no other cell knew of it. A rebuild started from whatever servers answered. Disks were deleted by the cell's number alone.
+
+**Fix.** An added cell holds nothing until two servers of every cell have synced a map that lists it (`crates/coordinator/src/spread.rs`). A rebuild needs a cell with a leader and two
+servers that answer. A rebuilt coordinator waits for a cell that its map calls new, since it may be active. It deletes only the disks of known former holders, and adds no cell
+while a server has a disk of one that it doesn't know. That covers a cell that a coordinator of 0.4 added.
+
+**Test.** In `crates/node/tests/cluster/rebuilds.rs`: `an_added_cell_holds_nothing_…`, `a_recovery_waits_for_a_cell_…` and `the_disks_of_a_cell_that_a_rebuild_forgot_…`.
+
+**Cost.** An added cell stays new while another cell has two servers down. If no active cell is left, a write-off activates it. A rebuild is refused while no cell has a leader, and from a
+gateway of an earlier release. Every server syncs the map when a cell is added. After a rebuild, a server that was replaced before it, and not last, may keep its old disk.

@@ -1,0 +1,15 @@
+# 27. A written-off cell serves again, on the word of an empty disk
+
+**Fixed.**
+
+**How it showed.** `written_off_cell_is_vouched_for_by_an_empty_disk`: a key read `old` after `new` was saved.
+
+**Cause.** Any server answered a roll call from whatever map it had, even one that the asker had just given it.
+
+**Fix.** Only a leader with its lease vouches for another cell, and only if neither its log nor its map has the write-off (`crates/node/src/node/vouching.rs`). During an upgrade,
+an earlier release's servers still count as they did, two for a cell.
+
+**Test.** `an_empty_disk_and_a_server_that_missed_a_write_off_…`, in `crates/node/tests/cluster/write_offs.rs`.
+
+**Cost.** A cell without a leader vouches for nobody. With bug 28's fix, **one server that doesn't return from a power cut of the whole cluster keeps every cell waiting**, unless it had been
+excluded. The override, which its own cell needs anyway, ends that. [No rule avoids it](../recovery.md#what-no-rule-can-do).

@@ -1,0 +1,14 @@
+# 28. Written-off cells serve again if many boot together, or if they stopped on 0.3
+
+**Fixed.**
+
+**How it showed.** `most_cells_were_written_off_and_boot_first` and `written_off_cell_had_stopped_on_0_3`: a key read `old` after `new` was saved.
+
+**Cause.** A roll call needed only most cells, or three, though any one cell can write off the rest. In the format of 0.3 there was none.
+
+**Fix.** A server without a pass needs a cell that is serving, or else every other cell (`crates/node/src/roll_call.rs`). In the format of 0.3 it asks for greetings, and puts a roll call
+to those whose handshakes show a later program.
+
+**Test.** `most_cells_are_written_off_and_boot_first` and `a_written_off_cell_that_stopped_in_the_format_of_0_3_…`, in `crates/node/tests/cluster/write_offs.rs`.
+
+**Cost.** After a cold start no cell serves until every cell has a leader, is written off, or the override is used. The slowest cell sets the time. A roll call may now be sent while the format is 5.
