@@ -118,6 +118,7 @@ fn stops_by_itself(status: &Status) -> bool {
     let lost_count = status.lost_cells.len().max(1);
     let missing_count =
         lost_count + status.cells.iter().filter(|cell| cell.health == "down").count();
+    let started_count = status.cells.iter().filter(|cell| cell.stage != "new").count();
     FormatVersion(status.format_version).is_at_least_0_5()
-        && missing_count <= vouchers_needed(status.cells.len() + lost_count)
+        && missing_count <= vouchers_needed(started_count + lost_count)
 }

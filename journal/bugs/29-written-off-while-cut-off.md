@@ -6,7 +6,8 @@
 
 **Cause.** A process passed its roll call once, for good.
 
-**Fix.** A pass lasts 8 s, and is renewed by enough cells to make half of all, or by three. A recovery outwaits it before any key becomes absent. A pause ends a pass in a cluster of any size.
+**Fix.** A pass lasts 8 s, and is renewed by enough cells to make half of all, or by three. A recovery outwaits it before any key becomes absent. A cell that is being added can't
+keep another serving by itself. A pause ends a pass in a cluster of any size.
 What is left is a cell that keeps running in a cluster of two, or beside half of the cells, where [no fix exists](../recovery.md#what-no-rule-can-do); or beside three others in a cluster of
 nine or more, or before the format is 7. `huddle admin write-off` says so in those cases.
 

@@ -266,7 +266,7 @@ pub(crate) fn follow_stage(
     is_spread: bool,
 ) {
     let Some(entry) = draft.map.cell(report.cell) else { return };
-    let is_known = is_spread || entry.founding_slots.is_some();
+    let is_known = is_spread || !entry.is_being_added();
     match entry.stage {
         CellStage::New if is_known && has_begun(now, liveness, report.cell, entry.seats) => {
             draft.to_mut().activate(report.cell);

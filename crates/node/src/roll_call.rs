@@ -94,8 +94,7 @@ impl RollCall {
         let has_news = !self.answers.is_empty() && !self.has_pass(now);
         let Some(cell) = self.cell.filter(|_| is_due || has_news) else { return Vec::new() };
         let others = Vec::from_iter(map.live_cells().filter(|&(id, _)| id != cell));
-        let needed = if can_renew { vouchers_needed(others.len() + 1) } else { 0 };
-        self.count_answers(now, &others, needed);
+        self.count_answers(now, &others, can_renew);
         if self.pass_until - now > PASS_SPAN - RENEWAL_AGE && !self.is_overridden {
             self.answers.clear();
             let renew_at = now + (self.pass_until - now - (PASS_SPAN - RENEWAL_AGE));
@@ -117,18 +116,20 @@ impl RollCall {
         self.next_round
     }
 
-    fn count_answers(&mut self, now: Time, others: &[(CellId, &CellEntry)], needed: usize) {
+    fn count_answers(&mut self, now: Time, others: &[(CellId, &CellEntry)], can_renew: bool) {
         self.answers.retain(|_, answer| now < answer.asked_at + PASS_SPAN);
-        let mut vouchers = Vec::from_iter(others.iter().filter_map(|(_, it)| self.word_of(it)));
-        vouchers.sort_by_key(|answer| std::cmp::Reverse(answer.asked_at));
-        let latest = |count: usize| match count {
-            0 => Some(now),
-            _ => vouchers.get(count - 1).map(|answer| answer.asked_at),
+        let all = Vec::from_iter(others.iter().map(|(_, cell)| self.word_of(cell)));
+        // One that is being added may be active by now, or a rebuilt coordinator may not know it.
+        let known = others.iter().zip(&all).filter(|((_, cell), _)| !cell.is_being_added());
+        let known = Vec::from_iter(known.map(|(_, &word)| word));
+        let by_enough = |words: &[Option<Answer>]| {
+            vouched_since(now, words, if can_renew { vouchers_needed(words.len() + 1) } else { 0 })
         };
-        let serving = vouchers.iter().find(|answer| answer.is_serving);
+        let renewed = by_enough(&all).min(by_enough(&known));
+        let serving = all.iter().flatten().filter(|it| it.is_serving).map(|it| it.asked_at).max();
         let since = match self.has_pass(now) {
-            true => latest(needed),
-            false => latest(needed).min(serving.map(|it| it.asked_at)).max(latest(others.len())),
+            true => renewed,
+            false => renewed.min(serving).max(vouched_since(now, &all, all.len())),
         };
         if since.is_some() && !self.has_pass(now) {
             probe::hit("node: passed its roll call without a serving peer");
@@ -136,7 +137,7 @@ impl RollCall {
         if let Some(since) = since.max(self.is_overridden.then_some(now)) {
             self.extend_pass(since + PASS_SPAN);
         }
-        self.is_overridden &= latest(needed).is_none();
+        self.is_overridden &= renewed.is_none();
     }
 
     /// What a cell has said, if it vouches.
@@ -162,4 +163,12 @@ impl RollCall {
         let asked = others.iter().enumerate().filter(move |&(position, _)| is_asked(position));
         asked.map(|(_, &(_, entry))| entry)
     }
+}
+
+/// The latest time since which `count` of these cells have vouched.
+fn vouched_since(now: Time, words: &[Option<Answer>], count: usize) -> Option<Time> {
+    let mut times = Vec::from_iter(words.iter().flatten().map(|answer| answer.asked_at));
+    times.push(now);
+    times.sort_unstable();
+    times.into_iter().nth_back(count)
 }

@@ -106,6 +106,13 @@ pub struct CellEntry {
     pub founding_slots: Option<SlotRange>,
 }
 
+impl CellEntry {
+    /// Whether it is new, and not one of the cluster's first cells.
+    pub fn is_being_added(&self) -> bool {
+        self.stage == CellStage::New && self.founding_slots.is_none()
+    }
+}
+
 /// A Raft group of which a server may keep a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Group {

@@ -18,8 +18,9 @@ impl Node {
     pub(super) fn advance_roll_call(&mut self, now: Time) {
         let Some((cell, map)) = self.seated_cell().zip(self.membership.map()) else { return };
         self.roll_call.set_cell(cell);
-        // A new cell has nothing old to serve.
-        if self.membership.may_bootstrap(cell) {
+        // A cluster's first cells needn't wait for each other to start.
+        let is_first = map.cell(cell).is_some_and(|entry| entry.founding_slots.is_some());
+        if is_first && self.membership.may_bootstrap(cell) && !map.is_rebuilt() {
             self.roll_call.extend_pass(now + PASS_SPAN);
         }
         let (me, can_renew) = (self.id(), self.uses(FormatVersion::is_at_least_0_5));

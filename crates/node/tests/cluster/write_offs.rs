@@ -3,11 +3,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::recovery::RecoveryStep;
 use huddle_wire::version::FormatVersion;
-use huddle_wire::{CellId, CellStage};
+use huddle_wire::{CellId, CellStage, RequestId, ServerId};
 
 use crate::harness::Packet;
 use crate::recovery::{lose, order, rebuild_coordinator};
@@ -97,6 +98,30 @@ fn a_cell_that_is_only_cut_off_has_stopped_before_its_keys_become_absent() {
     order(&mut shop, Order::WriteOffCell(CellId(2))).unwrap();
     shop.wait_until("keys may be absent", |it| it.map().losses.step == Some(RecoveryStep::Rebuild));
     assert_serve_nothing(&mut shop, 6..9);
+}
+
+#[test]
+fn a_cell_that_the_old_coordinator_adds_does_not_vouch_for_a_written_off_one() {
+    let mut shop = Shop::open(12, 9);
+    cut_off(&mut shop, 3..9);
+    order(&mut shop, Order::AddCell).unwrap();
+    shop.run(seconds(11));
+    let map =
+        Arc::new(shop.node(3).map().unwrap().with_new_coordinator([3, 4, 5].map(ServerId), 7));
+    for host in 3..6 {
+        shop.tell(host, Control::RebuildCoordinator { id: RequestId(1), map: map.clone() });
+    }
+    shop.run(seconds(13));
+    let write_off = Control::Order { id: RequestId(1), order: Order::WriteOffCell(CellId(0)) };
+    (3..6).for_each(|host| shop.tell(host, write_off.clone()));
+    shop.wait_until("keys may be absent", |it| it.map().losses.step == Some(RecoveryStep::Rebuild));
+    assert_serve_nothing(&mut shop, 0..3);
+
+    for server in (0..3).chain(9..12) {
+        shop.kill(server);
+        shop.start(server);
+    }
+    assert_serve_nothing(&mut shop, 0..3);
 }
 
 #[test]
