@@ -74,8 +74,10 @@ fn two_servers_are_left_and_a_new_one_helps_to_rebuild_the_coordinator() {
     let kept = keys.iter().zip(owners).filter(|&(_, owner)| owner == 0);
     let kept = Vec::from_iter(kept.map(|(key, _)| key.clone()));
 
-    (0..3).for_each(|host| cluster.kill(Process::Server(host)));
-    for host in 0..3 {
+    let hosts: Vec<u32> =
+        serde_json::from_value(cluster.status()["coordinator"]["servers"].clone()).unwrap();
+    hosts.iter().for_each(|&host| cluster.kill(Process::Server(host)));
+    for host in hosts {
         let disk = cluster.manifest.servers[host as usize].dir.join("coordinator");
         std::fs::remove_dir_all(disk).unwrap();
         cluster.restart(Process::Server(host)).unwrap();
