@@ -646,7 +646,7 @@ Found by a review from outside, and shown by three tests in `huddle/tests/cluste
 ## A written-off cell served again when its servers booted first
 
 Found by trying 0.3 from outside, and shown by `written_off_servers_that_boot_first_serve_nothing`. It gave old values, and acknowledged writes that
-vanished once the other servers were up. After a start, a server now [asks other cells first](recovery.md#written-off-servers-that-boot-first).
+vanished once the other servers were up. After a start, a server now [asks other cells first](recovery.md#written-off-servers-that-come-back).
 
 ## Floats that lie half-way still stopped a cell
 
