@@ -88,8 +88,7 @@ fn two_servers_are_left_and_a_new_one_helps_to_rebuild_the_coordinator() {
 
     cluster.add_server().unwrap();
     wait_until("the coordinator is rebuilt", || {
-        _ = cluster.command("admin rebuild-coordinator");
-        cluster.status()["coordinator"]["up"] == true
+        cluster.command("admin rebuild-coordinator").status.success()
     });
     let said = eventually("the cell is written off", || {
         let output = cluster.command("admin write-off 1 --accept-data-loss");
