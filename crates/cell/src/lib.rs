@@ -225,7 +225,7 @@ impl Cell {
         let replica = &self.context.replica;
         self.reachability.note_progress(now, replica.applied(), replica.last_index());
         if self.copies.has_waiting_changes() {
-            self.reachability.note_excuse(now);
+            self.reachability.note_revocation(now);
         }
         self.feed.advance(now, &mut self.context);
     }

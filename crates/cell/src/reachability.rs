@@ -37,6 +37,8 @@ pub(crate) struct Reachability {
     timed_entry: Option<(u64, Time)>,
     /// Until then, a silence may be due to a slow entry.
     slow_until: Time,
+    /// Until then, a short one may be due to a write that waits for copies to be given up.
+    revoking_until: Time,
 }
 
 impl Reachability {
@@ -44,15 +46,16 @@ impl Reachability {
         self.request_at = now;
     }
 
-    /// A write is waiting for a good reason, so its router may hear nothing for a while.
-    pub fn note_excuse(&mut self, now: Time) {
-        self.slow_until = now + SLOW_ENTRY;
+    /// A write is waiting for copies, so its router may hear nothing for a lease or so. Such writes
+    /// may follow each other for ever, and must not excuse a longer silence.
+    pub fn note_revocation(&mut self, now: Time) {
+        self.revoking_until = now + SLOW_ENTRY;
     }
 
     /// Times one entry after another, from the log to the state.
     pub fn note_progress(&mut self, now: Time, applied_index: u64, last_index: u64) {
         if self.timed_entry.is_some_and(|(_, since)| now - since >= SLOW_ENTRY) {
-            self.note_excuse(now);
+            self.slow_until = now + SLOW_ENTRY;
         }
         self.timed_entry.take_if(|(index, _)| last_index.min(*index) <= applied_index);
         if applied_index < last_index {
@@ -63,6 +66,7 @@ impl Reachability {
     fn should_hand_over(&self, now: Time, silent_for: Duration) -> bool {
         let interval = match now - self.request_at >= ISOLATED_AFTER {
             _ if now < self.slow_until => return false,
+            _ if now < self.revoking_until && silent_for < ONE_ROUTER_SILENCE => return false,
             true => ISOLATED_INTERVAL,
             false if silent_for >= ONE_ROUTER_SILENCE => ONE_ROUTER_INTERVAL,
             false => return false,
@@ -90,5 +94,19 @@ impl Reachability {
             self.handed_over_at = Some(now);
             context.replica.transfer_leadership(now, recipient);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn writes_that_wait_for_copies_excuse_only_a_short_silence() {
+        let (mut reachability, now) = (Reachability::default(), Time::ZERO + ONE_ROUTER_INTERVAL);
+        reachability.note_revocation(now);
+        assert!(!reachability.should_hand_over(now, ONE_ROUTER_SILENCE / 2));
+        reachability.note_request(now);
+        assert!(reachability.should_hand_over(now, ONE_ROUTER_SILENCE));
     }
 }

@@ -42,9 +42,12 @@ pub(crate) enum Call {
     List(List, Caller<Option<Page>>),
 }
 
+/// A call, and whether it is [hasty](Router::hasten).
+type Queued = (Call, bool);
+
 /// A client's hold on its task.
 pub(crate) struct Task {
-    pub calls: mpsc::Sender<Call>,
+    pub calls: mpsc::Sender<Queued>,
     /// As of the task's last turn.
     pub counters: Arc<Mutex<Counters>>,
     pub common: Arc<Common>,
@@ -65,8 +68,8 @@ struct Driver {
     router: Router,
     connections: Connections,
     rediscovery: Rediscovery,
-    calls: mpsc::Receiver<Call>,
-    taken: Vec<Call>,
+    calls: mpsc::Receiver<Queued>,
+    taken: Vec<Queued>,
     readers: FxHashMap<Ticket, Caller<Answered>>,
     writers: FxHashMap<Ticket, Caller<Vec<Written>>>,
     listers: FxHashMap<Ticket, Caller<Option<Page>>>,
@@ -81,7 +84,7 @@ impl Driver {
     fn spawn(
         router: Router,
         dialer: Dialer,
-        calls: mpsc::Receiver<Call>,
+        calls: mpsc::Receiver<Queued>,
         counters: Arc<Mutex<Counters>>,
         ready_sender: oneshot::Sender<()>,
     ) {
@@ -135,24 +138,27 @@ impl Driver {
     }
 
     fn begin_calls(&mut self, now: Time) {
-        for call in self.taken.drain(..) {
-            match call {
+        for (call, is_hasty) in self.taken.drain(..) {
+            let ticket = match call {
                 Call::Read(keys, want, bytes_max, caller) => {
                     let begun = self.router.read(now, keys, want);
                     let limited = begun.inspect(|&it| self.router.limit_values(it, bytes_max));
-                    register(limited, caller, &mut self.readers);
+                    register(limited, caller, &mut self.readers)
                 }
                 Call::Project(asked, want, bytes_max, caller) => {
                     let begun = self.router.project(now, asked, want);
                     let limited = begun.inspect(|&it| self.router.limit_values(it, bytes_max));
-                    register(limited, caller, &mut self.readers);
+                    register(limited, caller, &mut self.readers)
                 }
                 Call::List(list, caller) => {
-                    register(self.router.list(now, list), caller, &mut self.listers);
+                    register(self.router.list(now, list), caller, &mut self.listers)
                 }
                 Call::Write(changes, caller) => {
-                    register(self.router.write(now, changes), caller, &mut self.writers);
+                    register(self.router.write(now, changes), caller, &mut self.writers)
                 }
+            };
+            if let Some(ticket) = ticket.filter(|_| is_hasty) {
+                self.router.hasten(ticket);
             }
         }
     }
@@ -205,11 +211,12 @@ fn register<T>(
     begun: Result<Ticket, Rejected>,
     caller: Caller<T>,
     callers: &mut FxHashMap<Ticket, Caller<T>>,
-) {
+) -> Option<Ticket> {
     match begun {
         Ok(ticket) => drop(callers.insert(ticket, caller)),
         Err(rejected) => drop(caller.send(Err(rejected))),
     }
+    begun.ok()
 }
 
 /// Sends the result, unless the caller has dropped its future.

@@ -66,6 +66,7 @@ const HINT_BYTES_MAX: usize = (u32::MAX as usize).saturating_mul(4);
 pub struct Client {
     inner: Arc<Inner>,
     database: Database,
+    is_hasty: bool,
 }
 
 struct Inner {
@@ -94,7 +95,7 @@ impl Client {
         let (task, settled) = Task::spawn(router, &admin.dialer);
         drop(tokio::time::timeout(LEADER_SEARCH_TIMEOUT, settled).await);
         let inner = Arc::new(Inner { task, admin, moves, deadline, reads, _first: None });
-        Ok(Self { inner, database: Database::default() })
+        Ok(Self { inner, database: Database::default(), is_hasty: false })
     }
 
     /// A client with a task and data connections of its own, on the runtime that calls this. It
@@ -112,13 +113,20 @@ impl Client {
         let (admin, moves, first) = (admin.clone(), moves.clone(), Arc::clone(&self.inner));
         let inner =
             Inner { task, admin, moves, deadline: *deadline, reads: *reads, _first: Some(first) };
-        Self { inner: Arc::new(inner), database: self.database }
+        Self { inner: Arc::new(inner), ..*self }
     }
 
     /// A handle on the same router, whose keys are those of `database`. A new client's is 0.
     #[must_use]
     pub fn database(&self, database: Database) -> Self {
-        Self { inner: Arc::clone(&self.inner), database }
+        Self { inner: Arc::clone(&self.inner), database, ..*self }
+    }
+
+    /// A *hasty* handle's calls don't wait for a cell that has just let another call run out of time:
+    /// its keys fail at once. It is for the rest of a pipeline, which would wait out one deadline after another.
+    #[must_use]
+    pub fn hasty(self, is_hasty: bool) -> Self {
+        Self { is_hasty, ..self }
     }
 
     /// The latest value of each key; none where it is known to be absent. A key that holds
@@ -211,7 +219,12 @@ impl Client {
 
     async fn call<T>(&self, call: impl FnOnce(Caller<T>) -> Call) -> Result<T, Error> {
         let (caller, result) = oneshot::channel();
-        self.inner.task.calls.send(call(caller)).await.map_err(|_| Error::Stopped)?;
+        self.inner
+            .task
+            .calls
+            .send((call(caller), self.is_hasty))
+            .await
+            .map_err(|_| Error::Stopped)?;
         Ok(result.await.map_err(|_| Error::Stopped)??)
     }
 }

@@ -30,9 +30,9 @@ impl Trouble {
 }
 
 impl Key {
-    pub async fn snapshot(&self, worker: &Worker) -> Result<Snapshot, Trouble> {
+    pub async fn snapshot(&self, worker: &Worker, is_hasty: bool) -> Result<Snapshot, Trouble> {
         let asked = vec![(self.name.clone(), Projection::Snapshot)];
-        match self.client(worker).await?.peek(asked).await.map(|mut it| it.values.pop()) {
+        match self.client(worker, is_hasty).await?.peek(asked).await.map(|mut it| it.values.pop()) {
             Ok(Some(Value::Snapshot(snapshot))) => Ok(*snapshot),
             Ok(_) | Err(Error::Unreachable { .. }) => Err(Trouble(Failure::Unavailable, None)),
             Err(error) => Err(Trouble::unavailable(error)),
@@ -40,8 +40,13 @@ impl Key {
     }
 
     /// Gives only the outcomes of a write that its cell has judged, and that found room.
-    pub async fn write(&self, worker: &Worker, edit: Edit) -> Result<Written, Trouble> {
-        let (client, started) = (self.client(worker).await?, Instant::now());
+    pub async fn write(
+        &self,
+        worker: &Worker,
+        edit: Edit,
+        is_hasty: bool,
+    ) -> Result<Written, Trouble> {
+        let (client, started) = (self.client(worker, is_hasty).await?, Instant::now());
         let written = client.write_each(vec![Change { key: self.name.clone(), edit }]).await;
         worker.observe_write(started.elapsed());
         match written.map(|mut written| written.remove(0)) {
@@ -78,11 +83,11 @@ impl Key {
         named + &reason.as_ref().map(|reason| format!(" ({reason})")).unwrap_or_default()
     }
 
-    async fn client(&self, worker: &Worker) -> Result<Client, Trouble> {
+    async fn client(&self, worker: &Worker, is_hasty: bool) -> Result<Client, Trouble> {
         let client = worker.client().await.map_err(Trouble::unavailable)?;
         if !worker.gateway.upgrade.is_complete(client).await {
             return Err(Trouble::unavailable(Rejected::NeedsUpgrade));
         }
-        Ok(client.database(self.database))
+        Ok(client.database(self.database).hasty(is_hasty))
     }
 }

@@ -4,12 +4,16 @@
 //! the client had already sent could overtake that write, and is refused. Commands that the client
 //! sends once it can have seen the error are its own choice.
 //!
+//! A command that waits out its deadline makes the pipeline *late*. The rest of it then doesn't wait
+//! for the same cells again.
+//!
 //! A setback lasts up to a *horizon*, which is a position in the connection's input. It is *open*
 //! until the connection has taken in all that had been sent. This module does no I/O.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use huddle_client::Database;
 
@@ -18,6 +22,8 @@ pub const IN_DOUBT: &str = "an earlier write of this pipeline may yet be applied
 
 /// Beyond this many keys, all are in doubt. Derived: those of the largest command.
 const KEYS_MAX: usize = 1 << 16;
+/// Derived: the router ends an operation a little before its deadline.
+const DEADLINE_MARGIN_DIVISOR: u32 = 10;
 const OPEN: u64 = u64::MAX;
 
 /// Shared with the connection's scripts, which may run on another thread.
@@ -31,6 +37,7 @@ struct State {
     hasher: RandomState,
     /// The horizon of a doubt about every key.
     all_keys: Option<u64>,
+    late: Option<u64>,
     /// The nearest horizon that isn't open.
     nearest: Option<u64>,
     has_open: bool,
@@ -54,6 +61,20 @@ impl Setbacks {
         (state.all_keys, state.has_open) = (Some(OPEN), true);
     }
 
+    /// Some commands have run for `took`. Says whether that made the pipeline late.
+    pub fn note_time(&self, took: Duration, deadline: Duration) -> bool {
+        let is_late = took >= deadline - deadline / DEADLINE_MARGIN_DIVISOR;
+        if is_late {
+            let state = &mut *self.lock();
+            (state.late, state.has_open) = (Some(OPEN), true);
+        }
+        is_late
+    }
+
+    pub fn is_late(&self) -> bool {
+        self.lock().late.is_some()
+    }
+
     pub fn is_in_doubt(&self, database: Database, key: &[u8]) -> bool {
         let State { keys, hasher, all_keys, .. } = &*self.lock();
         all_keys.is_some() || keys.contains_key(&hasher.hash_one((database, key)))
@@ -70,20 +91,30 @@ impl Setbacks {
 
     /// All that the client had sent lies before `position`.
     pub fn close(&self, position: u64) {
-        let State { keys, all_keys, nearest, has_open, .. } = &mut *self.lock();
-        keys.values_mut().chain(all_keys).for_each(|horizon| *horizon = position.min(*horizon));
+        let State { keys, all_keys, late, nearest, has_open, .. } = &mut *self.lock();
+        keys.values_mut()
+            .chain(all_keys)
+            .chain(late)
+            .for_each(|horizon| *horizon = position.min(*horizon));
         nearest.get_or_insert(position);
         *has_open = false;
     }
 
     /// Every command that begins before `position` has been answered.
     pub fn pass(&self, position: u64) {
-        let State { keys, all_keys, nearest, .. } = &mut *self.lock();
+        let State { keys, all_keys, late, nearest, .. } = &mut *self.lock();
         if nearest.is_some_and(|horizon| horizon <= position) {
             keys.retain(|_, horizon| position < *horizon);
             keys.shrink_to_fit();
             all_keys.take_if(|horizon| *horizon <= position);
-            *nearest = keys.values().chain(&*all_keys).copied().filter(|&it| it != OPEN).min();
+            late.take_if(|horizon| *horizon <= position);
+            *nearest = keys
+                .values()
+                .chain(&*all_keys)
+                .chain(&*late)
+                .copied()
+                .filter(|&it| it != OPEN)
+                .min();
         }
     }
 

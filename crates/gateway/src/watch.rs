@@ -103,6 +103,6 @@ impl Watch {
 
     async fn write(&self, chunk: &Chunk<'_>, edit: Edit) -> Result<Written, Trouble> {
         self.key.check_doubt(chunk.setbacks)?;
-        self.key.write(chunk.worker, edit).await
+        self.key.write(chunk.worker, edit, chunk.setbacks.is_late()).await
     }
 }

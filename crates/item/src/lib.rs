@@ -32,6 +32,7 @@ use huddle_wire::item::{Kind, Projection, Value};
 use huddle_wire::planted::{self, Bug};
 
 pub use draft::Draft;
+pub use operations::work_bytes_max;
 pub use scratch::Scratch;
 pub use stored::{
     HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored, is_placeholder, is_watched_placeholder, placeholder,

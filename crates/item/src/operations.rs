@@ -231,6 +231,18 @@ const FLOAT_COST_BYTES: usize = 512;
 /// numbers decide which operations fail, so they are part of the log's format.
 const EXTREME_FLOAT_COST_BYTES: usize = 64 << 10;
 
+/// The most of a draft's allowance that an operation can spend on work, whatever the item holds. What
+/// it yields or picks from the item counts besides.
+pub fn work_bytes_max(operation: &Operation) -> usize {
+    match operation {
+        Operation::IncrementFloat(_) | Operation::IncrementFieldFloat { .. } => {
+            EXTREME_FLOAT_COST_BYTES
+        }
+        Operation::SetRange { offset, .. } => (*offset as usize).min(VALUE_BYTES_MAX),
+        _ => 0,
+    }
+}
+
 /// Reads a counter and its increment, and pays for that. Once the allowance is gone, it reads nothing.
 fn read_floats(
     old: Option<&[u8]>,

@@ -10,6 +10,7 @@ use huddle_wire::data::Answer;
 use huddle_wire::{CellId, RequestId, ServerId, Time};
 
 use crate::Ticket;
+use crate::outages::Service;
 
 /// The shortest delay before a hedge. Guessed. Hedging much earlier was measured, and added 0.06 to
 /// fan-out beside a slow server (`journal/choosing-a-replica.md`).
@@ -63,6 +64,15 @@ impl SentRequest {
     /// Whether a server answers it as a read.
     pub fn is_read(&self) -> bool {
         !matches!(self.purpose, Purpose::Write | Purpose::List)
+    }
+
+    /// What an answer to it shows its cell to offer.
+    pub fn service(&self) -> Option<Service> {
+        match self.purpose {
+            Purpose::Read { .. } => Some(Service::Reads),
+            Purpose::Write | Purpose::List => Some(Service::Writes),
+            Purpose::Witness(_) | Purpose::PageWitness | Purpose::Mirror => None,
+        }
     }
 }
 

@@ -99,6 +99,7 @@ mod in_flight;
 mod mirror;
 mod operation;
 mod options;
+mod outages;
 mod overload;
 mod proofs;
 mod relay;

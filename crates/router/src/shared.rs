@@ -12,6 +12,7 @@ use crate::cluster::Cluster;
 use crate::common::{Common, Signal};
 use crate::copies::{Copies, Uncounted};
 use crate::in_flight::InFlight;
+use crate::outages::Outages;
 use crate::overload::Budget;
 use crate::{Counters, Options, Reads};
 
@@ -23,6 +24,7 @@ pub(crate) struct Shared {
     pub signal: Arc<Signal>,
     pub cluster: Cluster,
     pub in_flight: InFlight,
+    pub outages: Outages,
     pub mirrors: MirrorChooser,
     pub planner: Planner,
     pub counters: Counters,
@@ -77,6 +79,7 @@ impl Shared {
             id: common.id,
             options: common.options.clone(),
             in_flight: InFlight::new(),
+            outages: Outages::new(common.options.deadline),
             mirrors: MirrorChooser::default(),
             planner: Planner::new(cluster.map().live_cells().count()),
             counters: Counters::default(),

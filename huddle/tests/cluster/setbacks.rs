@@ -1,8 +1,10 @@
 //! What becomes of the rest of a pipeline, after one of its commands has met a cell that is frozen.
 
+use std::time::Instant;
+
 use huddle_launch::{Process, Signal};
 
-use crate::support::{TestCluster, eventually, wait_until};
+use crate::support::{PATIENCE, TestCluster, eventually, wait_until};
 use crate::talk::Talk;
 
 const IN_DOUBT: &str = "(an earlier write of this pipeline may yet be applied)";
@@ -65,4 +67,21 @@ fn nor_does_what_was_still_held_back_in_the_sockets() {
     let filler = format!("SCRIPT EXISTS {}", "x".repeat(1000));
     let rest = [vec![&filler[..]; 500], vec!["SET k second"]].concat();
     assert_refused(after_unknown(&cluster, &mut talk, "SET k first", &rest).last().unwrap());
+}
+
+#[test]
+fn a_pipeline_does_not_wait_out_a_deadline_for_each_of_its_parts() {
+    let cluster = TestCluster::start(3);
+    let mut talk = Talk::open(cluster.address());
+    wait_until("the cell takes scripts", || talk.ask(SCRIPT) == "+OK");
+    signal(&cluster, &[0, 1, 2], Signal::STOP);
+    let part = |key| format!("GET {key}\r\nSET {key} 1\r\n{SCRIPT}{key}\r\nSCAN 0\r\n");
+    // One deadline for each command of any one kind would take five minutes.
+    talk.send((0..100).map(part).collect::<String>());
+    let began = Instant::now();
+    for answered in 0..400 {
+        assert!(talk.reply().starts_with("-UN"));
+        assert!(began.elapsed() < PATIENCE, "only {answered} commands have been answered");
+    }
+    signal(&cluster, &[0, 1, 2], Signal::CONT);
 }

@@ -56,6 +56,8 @@ pub struct ChunkHistory {
     query_number: u64,
     /// Whether commands have been sent while a chunk was running, since the client last caught up.
     is_backlog: bool,
+    /// Whether the cluster may still refuse what 0.4 added.
+    is_upgrading: bool,
     /// Follows `is_backlog`, but only once `dropped_steps` is zero, so that those keep their numbers.
     splits_multi_gets: bool,
     /// How many of the oldest steps have been sent in a chunk that was dropped.
@@ -135,6 +137,7 @@ impl Chunk<'_> {
         if history.dropped_steps == 0 {
             history.splits_multi_gets = history.is_backlog;
         }
+        history.is_upgrading = !self.worker.gateway.upgrade.is_known_complete(self.worker);
         let mut has_waited = false;
         loop {
             let mut plan = Plan::new(queue.iter(), history);
@@ -167,16 +170,21 @@ impl Chunk<'_> {
         if plan.read_keys == 0 && !plan.has_writes {
             return results;
         }
-        let client = client_of(self.worker, plan.database).await;
+        let (started, mut client) = (Instant::now(), client_of(self.worker, plan.database).await);
         if let Some(client) = client.as_ref().ok().filter(|_| plan.needs_0_4) {
             // If it isn't, the router refuses, and says why.
             self.worker.gateway.upgrade.is_complete(client).await;
         }
         let database = plan.database.unwrap_or_default();
         for Phase { queries, runs } in std::mem::take(&mut plan.phases) {
+            if !results.phases.is_empty() {
+                self.setbacks.note_time(started.elapsed(), self.worker.gateway.deadline());
+            }
+            client = client.map(|client| client.hasty(self.setbacks.is_late()));
             let read = |query| read::send(self, &client, database, query, bytes_max, value_bytes);
             let reads = join_all(queries.into_iter().map(read));
-            results.phases.push(join(reads, write::send(self, &client, database, runs)).await);
+            let writes = write::send(self, &client, database, runs, plan.write_steps > 1);
+            results.phases.push(join(reads, writes).await);
         }
         results
     }

@@ -7,6 +7,7 @@
 
 use bytes::Bytes;
 use huddle_client::{Asked, Database, Operation, Projection};
+use huddle_item::work_bytes_max;
 use huddle_wire::limits::{
     ARGUMENTS_BYTES_MAX, RESULTS_BYTES_MAX, VALUE_BYTES_MAX, WRITE_BYTES_MAX,
 };
@@ -25,6 +26,8 @@ const PHASES_MAX: usize = 16;
 const YIELDING_WRITES_MAX: usize = 32;
 /// The most such writes that are joined into one run. Derived: so that their results always fit.
 const YIELDING_WRITES_PER_RUN_MAX: usize = RESULTS_BYTES_MAX / VALUE_BYTES_MAX / 2;
+/// What its floats and padding may count as. Derived: most of the allowance that those results leave.
+const WORK_BYTES_PER_RUN_MAX: usize = RESULTS_BYTES_MAX / 8 * 3;
 
 /// One chunk.
 #[derive(Debug, Default)]
@@ -39,6 +42,7 @@ pub struct Plan {
     pub needs_0_4: bool,
     /// What [`ChunkHistory::query_number`] becomes.
     pub query_number: u64,
+    pub write_steps: usize,
     read_steps: usize,
 }
 
@@ -74,6 +78,7 @@ pub struct Run {
 pub struct RunSize {
     bytes: usize,
     yielding_writes: usize,
+    work_bytes: usize,
 }
 
 /// A query or a run. Commands take their results from its front, in the order of the commands.
@@ -153,8 +158,7 @@ impl<'a> Planner<'a> {
         steps: &(impl Iterator<Item = &'a Step> + Clone),
     ) -> bool {
         let is_first = self.key_count == 0;
-        let (mut read_keys, mut has_writes) = (self.plan.read_keys, self.plan.has_writes);
-        let mut needs_0_4 = self.plan.needs_0_4;
+        let (mut read_keys, mut writes, mut needs_0_4) = (self.plan.read_keys, false, false);
         for access in accesses {
             needs_0_4 |= access.needs_0_4();
             self.key_count += access.key_count();
@@ -162,16 +166,19 @@ impl<'a> Planner<'a> {
             match access {
                 Access::Read { keys, .. } => read_keys += keys.len(),
                 Access::Write { operations, .. } => {
-                    has_writes = true;
+                    writes = true;
                     self.yielding_writes +=
                         operations.iter().filter(|(_, it)| yields_string(it)).count();
                 }
             }
         }
+        let has_writes = self.plan.has_writes || writes;
         // A chunk that has written can't be tried again, so it reads few keys while the values'
         // size is unknown.
         let unknown_keys_max = if has_writes { 2 * SAFE_READ_KEYS } else { KEYS_MAX };
         let fits = self.plan.database == Some(database)
+            // The router would refuse the whole batch for one command.
+            && (!self.history.is_upgrading || needs_0_4 == self.plan.needs_0_4)
             && self.key_count <= KEYS_MAX
             && read_keys <= self.history.read_keys_max.unwrap_or(unknown_keys_max)
             && self.projection_bytes <= ARGUMENTS_BYTES_MAX
@@ -182,7 +189,8 @@ impl<'a> Planner<'a> {
         if has_writes && !self.plan.has_writes {
             self.note_earlier_reads(steps.clone().take(self.plan.step_count));
         }
-        self.plan.needs_0_4 = needs_0_4;
+        self.plan.needs_0_4 |= needs_0_4;
+        self.plan.write_steps += usize::from(writes);
         self.plan.read_steps += usize::from(read_keys > self.plan.read_keys);
         (self.plan.database, self.plan.read_keys, self.plan.has_writes) =
             (Some(database), read_keys, has_writes);
@@ -375,6 +383,7 @@ impl RunSize {
         Self {
             bytes: operations.iter().map(Operation::size_bytes).sum(),
             yielding_writes: operations.iter().filter(|it| yields_string(it)).count(),
+            work_bytes: operations.iter().map(work_bytes_max).sum(),
         }
     }
 
@@ -382,8 +391,11 @@ impl RunSize {
     pub fn joined(self, other: Self) -> Option<Self> {
         let bytes = self.bytes + other.bytes;
         let yielding_writes = self.yielding_writes + other.yielding_writes;
-        (bytes <= WRITE_BYTES_MAX && yielding_writes <= YIELDING_WRITES_PER_RUN_MAX)
-            .then_some(Self { bytes, yielding_writes })
+        let work_bytes = self.work_bytes + other.work_bytes;
+        let fits = bytes <= WRITE_BYTES_MAX
+            && yielding_writes <= YIELDING_WRITES_PER_RUN_MAX
+            && work_bytes <= WORK_BYTES_PER_RUN_MAX;
+        fits.then_some(Self { bytes, yielding_writes, work_bytes })
     }
 }
 

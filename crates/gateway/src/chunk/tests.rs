@@ -14,7 +14,7 @@ use crate::resp::{Outbox, Reply, Words};
 use crate::session::Session;
 use crate::step::Step;
 
-fn queue_of(pipeline: &str) -> Queue {
+pub fn queue_of(pipeline: &str) -> Queue {
     let gateway = Gateway::without_cluster();
     let (mut session, mut queue) =
         (Session::new(Record::without_socket(), &gateway), Queue::default());
@@ -173,4 +173,18 @@ fn during_an_upgrade_a_transaction_that_could_be_applied_in_part_is_not_sent() {
     for safe_pair in ["INCR k, EXPIRE k 9", "DEL k, SET k 1", "HSET k a 1, HGETALL k"] {
         assert_eq!(sent(&format!("MULTI, {safe_pair}, EXEC"), false), [0], "{safe_pair}");
     }
+}
+
+#[test]
+fn commands_that_are_joined_stay_within_one_writes_allowance() {
+    check(&["SETRANGE a 1000000 x, DEL a"; 5].join(", "), "a*6 a*4 +0");
+    check(&["INCRBYFLOAT a 0E-8"; 100].join(", "), "a*48 a*48 a*4 +0");
+}
+
+#[test]
+fn during_an_upgrade_a_command_that_may_be_refused_shares_no_chunk_with_older_kinds() {
+    let history = ChunkHistory { is_upgrading: true, ..ChunkHistory::default() };
+    assert_eq!(first_chunk("SET a 1, SADD b x, GET c", &history), "a*1 +2");
+    assert_eq!(first_chunk("SADD b x, SCARD d, GET c", &history), "?d b*1 +1");
+    check("SET a 1, SADD b x, GET c", "?c a*1 b*1 +0");
 }

@@ -4,6 +4,9 @@
 //! sync and not for a thousand. If the cell undoes a group or has no room for it, nothing has
 //! changed, and its runs are sent again one by one. Each batch has a deadline of its own.
 //!
+//! Commands on large items may be too many for one deadline. Those that their cell hadn't come to are
+//! sent again, for as long as each batch saves some.
+//!
 //! Invariants: only a write that is saved yields values, and only one that can never be applied is
 //! called unavailable. A run is sent only once the cell has judged the earlier ones on its key.
 
@@ -18,7 +21,6 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::Chunk;
 use super::plan::Run;
 use crate::failure::Failure;
-use crate::gateway::Worker;
 
 /// What became of a phase's writes.
 #[derive(Default)]
@@ -47,6 +49,7 @@ pub async fn send(
     client: &Result<Client, Error>,
     database: Database,
     mut runs: Vec<Run>,
+    are_several_commands: bool,
 ) -> Outcomes {
     if runs.is_empty() {
         return Outcomes::default();
@@ -71,13 +74,21 @@ pub async fn send(
     let firsts = first_runs(&mut runs, can_undo).into_iter();
     let firsts = firsts.filter(|at| !outcomes.in_doubt.contains(at));
     let mut groups: Vec<_> = firsts.map(|first| Group::starting_at(first, true, &runs)).collect();
+    let mut client = client.clone();
     while !groups.is_empty() {
-        let changes: Vec<_> = groups.iter().map(|it| it.change(&mut runs, can_undo)).collect();
+        let change = |group: &Group| group.change(&mut runs, can_undo, are_several_commands);
+        let changes: Vec<_> = groups.iter().map(change).collect();
         let forms: Vec<_> = changes.iter().map(|change| Form::of(&change.edit)).collect();
-        let written = write_batch(worker, client, changes, &mut outcomes.error).await;
-        let record = |(group, (written, form))| outcomes.record(group, written, form, &runs);
-        groups =
-            groups.into_iter().zip(written.into_iter().zip(forms)).filter_map(record).collect();
+        let started = Instant::now();
+        let written = write_batch(&client, changes, &mut outcomes.error).await;
+        let took = started.elapsed();
+        worker.observe_write(took);
+        let is_late = setbacks.note_time(took, worker.gateway.deadline());
+        if is_late {
+            client = client.map(|client| client.hasty(true));
+        }
+        let ended = groups.into_iter().zip(forms).zip(written).collect();
+        groups = outcomes.record_all(ended, &runs, is_late && are_several_commands);
     }
     for (run, outcome) in runs.iter().zip(&outcomes.runs) {
         if matches!(outcome, Err(Failure::Unknown)) {
@@ -103,14 +114,12 @@ pub fn first_runs(runs: &mut [Run], can_undo: bool) -> Vec<usize> {
 
 /// Sets `failure` if the batch fails as a whole.
 async fn write_batch(
-    worker: &Worker,
     client: &Result<Client, Error>,
     changes: Vec<Change>,
     failure: &mut Option<Error>,
 ) -> Vec<Written> {
-    let (count, started) = (changes.len(), Instant::now());
+    let count = changes.len();
     let written = async { client.as_ref().map_err(Error::clone)?.write_each(changes).await }.await;
-    worker.observe_write(started.elapsed());
     written.unwrap_or_else(|error| {
         let nothing_was_sent = matches!(error, Error::Rejected(_) | Error::Unavailable(_));
         *failure = Some(error);
@@ -132,11 +141,11 @@ impl Group {
         same_key(self.first, runs).take(self.count)
     }
 
-    /// A run that goes alone gives up its operations, since it is never sent again.
-    fn change(self, runs: &mut [Run], can_undo: bool) -> Change {
+    /// A run that goes alone gives up its operations, unless it may be sent again.
+    fn change(self, runs: &mut [Run], can_undo: bool, may_resend: bool) -> Change {
         let is_transaction = can_undo && self.positions(runs).any(|at| runs[at].is_transaction);
         let operations = match self.count {
-            1 => std::mem::take(&mut runs[self.first].operations),
+            1 if !may_resend => std::mem::take(&mut runs[self.first].operations),
             _ => self.positions(runs).flat_map(|at| &runs[at].operations).cloned().collect(),
         };
         let key = runs[self.first].key.clone();
@@ -181,6 +190,22 @@ impl Form {
 }
 
 impl Outcomes {
+    /// Notes what became of a batch, and returns the next.
+    fn record_all(
+        &mut self,
+        ended: Vec<((Group, Form), Written)>,
+        runs: &[Run],
+        shared_a_deadline: bool,
+    ) -> Vec<Group> {
+        let is_judged = |it: &Written| !matches!(it, Written::NotApplied | Written::Unknown);
+        let goes_on = shared_a_deadline && ended.iter().any(|(_, written)| is_judged(written));
+        let record = |((group, form), written)| match written {
+            Written::NotApplied if goes_on => Some(group),
+            written => self.record(group, written, form, runs),
+        };
+        ended.into_iter().filter_map(record).collect()
+    }
+
     /// Notes what became of a group, and returns the one to send next on its key.
     fn record(
         &mut self,
@@ -222,4 +247,32 @@ fn outcome(written: Written, is_delete: bool) -> Result<std::vec::IntoIter<Value
         Written::Unknown => return Err(Failure::Unknown),
     };
     Ok(values.into_iter())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::plan::Plan;
+    use super::super::tests::queue_of;
+    use super::*;
+
+    /// The runs that are sent again after a batch of three has ended so, at its deadline.
+    fn sent_again(written: [Written; 3]) -> Vec<usize> {
+        let plan = Plan::new(queue_of("INCR a, INCR b, INCR c").iter(), &Default::default());
+        let runs = &plan.phases[0].runs;
+        let mut outcomes =
+            Outcomes { runs: vec![Err(Failure::Unavailable); 3], ..Outcomes::default() };
+        let groups = (0..3).map(|first| (Group::starting_at(first, true, runs), Form::Other));
+        let next = outcomes.record_all(groups.zip(written).collect(), runs, true);
+        next.iter().map(|group| group.first).collect()
+    }
+
+    #[test]
+    fn writes_that_a_working_cell_had_not_come_to_get_a_deadline_of_their_own() {
+        let saved = Written::Ran(vec![Value::Integer(1)]);
+        assert_eq!(sent_again([saved, Written::Unknown, Written::NotApplied]), [2]);
+        assert_eq!(
+            sent_again([Written::NotApplied, Written::Unknown, Written::NotApplied]),
+            [0; 0]
+        );
+    }
 }

@@ -26,7 +26,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
     /// Closes the open setbacks, unless the input fills up first.
     pub(super) async fn find_horizon(&mut self) -> io::Result<()> {
         let began = Instant::now();
-        while !self.input.has_ended && !self.session.has_ended() {
+        // A lone command that has run out of time must not be answered later still.
+        let is_lone = self.queue.is_empty() && self.input.bytes.is_empty();
+        let must_look = !is_lone || self.setbacks.has_doubts();
+        while must_look && !self.input.has_ended && !self.session.has_ended() {
             if !self.has_room_for_input() {
                 return Ok(());
             }

@@ -234,8 +234,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
         };
         let started = Instant::now();
         let answered = chunk.run(&self.queue, &mut self.history, &mut self.outbox).await;
+        let took = started.elapsed();
+        self.setbacks.note_time(took, self.worker.gateway.deadline());
         self.worker.gateway.slow_log.observe(&Finished {
-            took: started.elapsed(),
+            took,
             queue: &self.queue,
             step_count: answered,
             cost: std::mem::take(&mut self.history.cost),

@@ -125,7 +125,8 @@ impl Drain {
     /// Answers each script of a batch, or puts it back.
     async fn settle(&mut self, mut batch: Vec<Job>) {
         let deadline = batch.iter().map(|job| job.deadline).max().expect("a batch has a script");
-        let read = timeout_at(deadline, self.key.snapshot(&self.worker)).await;
+        let is_hasty = batch.iter().all(|job| job.setbacks.is_late());
+        let read = timeout_at(deadline, self.key.snapshot(&self.worker, is_hasty)).await;
         let mut snapshot = match read.unwrap_or(Err(Trouble(Failure::Unavailable, None))) {
             Ok(snapshot) => snapshot,
             Err(trouble) => return self.fail_unread(batch, &trouble),
@@ -141,11 +142,11 @@ impl Drain {
                 tentative.into_iter().for_each(|it| it.job.end(Ok(it.reply)));
                 if has_failed {
                     // The cell is holding other writes back for the next try, and can stop.
-                    drop(self.key.write(&self.worker, Edit::Run(Vec::new())).await);
+                    drop(self.key.write(&self.worker, Edit::Run(Vec::new()), is_hasty).await);
                 }
                 return;
             };
-            let written = self.key.write(&self.worker, swap).await;
+            let written = self.key.write(&self.worker, swap, is_hasty).await;
             snapshot = match &written {
                 Ok(Written::Applied { .. }) => {
                     return tentative.into_iter().for_each(|it| it.job.end(Ok(it.reply)));

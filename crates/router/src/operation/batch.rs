@@ -8,6 +8,8 @@
 //! The results of a change can't be refused, since it has been applied. So once they have filled
 //! the batch's room, the changes that are left are not sent, and end as not applied.
 
+use std::time::Duration;
+
 use huddle_wire::data::{Outcome, Reply, ReplyBody, RequestBody, Write};
 use huddle_wire::item::Value;
 use huddle_wire::limits::{REQUEST_KEYS_MAX, WRITE_BYTES_MAX};
@@ -18,17 +20,22 @@ use super::Failure;
 use super::key_search::{KeySearch, Reason, Stage};
 use super::search::{Search, SubRequest};
 use crate::in_flight::{Purpose, SentRequest};
+use crate::outages::Service;
 use crate::shared::Shared;
 use crate::{Change, Output, Ticket, Written};
 
 /// No write is sent in the last one of this many parts of its deadline. Guessed.
 const LAST_ATTEMPT_DIVISOR: u32 = 20;
+/// Nor, if its cell needs many entries for it, once there is no time for this many of the longest. Guessed.
+const LAST_ATTEMPT_ENTRIES: u32 = 3;
+/// An entry counts as at most one part in this many of the deadline. Guessed.
+const ENTRY_DIVISOR: u32 = 8;
 /// A batch's results may take this much, however little the router allows queries. Derived: twice
 /// the strings that one batch of a gateway's pipelined writes can yield.
 const RESULT_ROOM_BYTES_MIN: usize = 64 << 20;
 
 pub(crate) struct Batch {
-    search: Search,
+    pub(super) search: Search,
     changes: Vec<Change>,
     written: Vec<Written>,
     /// For each change, the position of the next one to the same key.
@@ -36,6 +43,8 @@ pub(crate) struct Batch {
     unfinished: usize,
     /// What more results may take.
     room_bytes: usize,
+    /// The longest wait for a reply that left changes for the cell's next entry, up to a limit.
+    longest_entry: Duration,
 }
 
 impl Batch {
@@ -51,7 +60,15 @@ impl Batch {
         }
         let written = vec![Written::NotApplied; count];
         let room_bytes = shared.options.value_bytes_max.max(RESULT_ROOM_BYTES_MIN);
-        Self { search, changes, written, successors, unfinished: count, room_bytes }
+        Self {
+            search,
+            changes,
+            written,
+            successors,
+            unfinished: count,
+            room_bytes,
+            longest_entry: Duration::ZERO,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -69,8 +86,12 @@ impl Batch {
         if self.room_bytes == 0 {
             return probe::hit("router: a batch's results filled its room");
         }
+        for position in self.search.give_up(now, Service::Writes, shared) {
+            self.fail(position, Written::NotApplied);
+        }
         // A last-moment try would more likely turn "not applied" into "unknown" than succeed.
-        if self.search.deadline - now < shared.options.deadline / LAST_ATTEMPT_DIVISOR {
+        let margin = shared.options.deadline / LAST_ATTEMPT_DIVISOR;
+        if self.search.deadline - now < margin.max(self.longest_entry * LAST_ATTEMPT_ENTRIES) {
             return;
         }
         self.search.fall_back(
@@ -137,6 +158,9 @@ impl Batch {
                 }
                 Outcome::Again => {
                     probe::hit("router: a write waited for the next entry");
+                    // One slow entry, as in an election, must leave time for the rest.
+                    let waited = (now - sent.sent_at).min(shared.options.deadline / ENTRY_DIVISOR);
+                    self.longest_entry = self.longest_entry.max(waited);
                     key_search.stage = Stage::NOW;
                     continue;
                 }
@@ -175,14 +199,18 @@ impl Batch {
             Failure::Lost => {
                 probe::hit("router: a write's outcome is unknown");
                 for &position in &sent.positions {
-                    let mut position = position as usize;
-                    self.finish(position, Written::Unknown);
-                    while let Some(next) = self.successors[position] {
-                        position = next as usize;
-                        self.finish(position, Written::NotApplied);
-                    }
+                    self.fail(position as usize, Written::Unknown);
                 }
             }
+        }
+    }
+
+    /// Ends a change that its cell hasn't judged, and so the later ones to its key too.
+    fn fail(&mut self, mut position: usize, written: Written) {
+        self.finish(position, written);
+        while let Some(next) = self.successors[position] {
+            position = next as usize;
+            self.finish(position, Written::NotApplied);
         }
     }
 
@@ -192,7 +220,8 @@ impl Batch {
         self.unfinished -= 1;
     }
 
-    pub fn end(mut self, shared: &mut Shared) -> Output {
+    pub fn end(mut self, now: Time, shared: &mut Shared) -> Output {
+        self.search.note_misses(now, Service::Writes, shared);
         for (key_search, written) in self.search.per_key.iter().zip(&mut self.written) {
             if matches!(key_search.stage, Stage::Sent(_)) {
                 *written = Written::Unknown;

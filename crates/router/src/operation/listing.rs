@@ -10,13 +10,14 @@ use huddle_wire::{CellId, KeyHash, RequestId, ServerId, Time, probe};
 use super::key_search::{KeySearch, Stage};
 use super::search::{Search, SubRequest};
 use crate::in_flight::{Purpose, SentRequest};
+use crate::outages::Service;
 use crate::server::Need;
 use crate::shared::Shared;
 use crate::{Output, Reads, Ticket};
 
 pub(crate) struct Listing {
     /// It searches for one hash, to find the home.
-    search: Search,
+    pub(super) search: Search,
     list: List,
     page: Option<Page>,
     unconfirmed: Option<UnconfirmedPage>,
@@ -45,10 +46,13 @@ impl Listing {
     }
 
     pub fn has_ended(&self, now: Time) -> bool {
-        self.page.is_some() || self.search.deadline <= now
+        self.page.is_some()
+            || self.search.per_key[0].stage == Stage::Done
+            || self.search.deadline <= now
     }
 
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
+        self.search.give_up(now, Service::Writes, shared);
         for (cell, position) in self.search.ready(now, shared) {
             self.unconfirmed.take_if(|it| it.cell != cell);
             let leader = self.unconfirmed.as_ref().map(|it| it.leader);
@@ -113,7 +117,8 @@ impl Listing {
         self.search.for_awaiting(id, sent, |key_search| key_search.retry(now));
     }
 
-    pub fn end(self) -> Output {
+    pub fn end(self, now: Time, shared: &mut Shared) -> Output {
+        self.search.note_misses(now, Service::Writes, shared);
         Output::Listed(self.search.ticket, self.page)
     }
 }

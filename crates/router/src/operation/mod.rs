@@ -54,6 +54,15 @@ impl Operation {
         }
     }
 
+    pub fn hasten(&mut self) {
+        let search = match self {
+            Self::Query(query) => &mut query.search,
+            Self::Batch(batch) => &mut batch.search,
+            Self::Listing(listing) => &mut listing.search,
+        };
+        search.is_hasty = true;
+    }
+
     pub fn has_ended(&self, now: Time) -> bool {
         match self {
             Self::Query(query) => query.has_ended(now),
@@ -102,8 +111,8 @@ impl Operation {
     pub fn end(self, now: Time, shared: &mut Shared) -> Output {
         match self {
             Self::Query(query) => query.end(now, shared),
-            Self::Batch(batch) => batch.end(shared),
-            Self::Listing(listing) => listing.end(),
+            Self::Batch(batch) => batch.end(now, shared),
+            Self::Listing(listing) => listing.end(now, shared),
         }
     }
 }

@@ -8,6 +8,7 @@ use huddle_wire::{CellId, KeyHash, RequestId, ServerId, Time, probe};
 
 use super::key_search::{KeySearch, Reason, Stage};
 use crate::in_flight::{Purpose, SentRequest};
+use crate::outages::Service;
 use crate::shared::Shared;
 use crate::{Output, Ticket};
 
@@ -27,7 +28,10 @@ pub(super) struct SubRequest {
 pub(super) struct Search {
     pub ticket: Ticket,
     pub per_key: Vec<KeySearch>,
+    pub began_at: Time,
     pub deadline: Time,
+    /// As `outages` explains.
+    pub is_hasty: bool,
     fall_back_at: Time,
     /// The server of each request sent.
     contacted: Vec<ServerId>,
@@ -74,7 +78,8 @@ impl Search {
     ) -> Self {
         let fall_back_at = now + shared.options.deadline / FALLBACK_DIVISOR;
         let deadline = Self::deadline_after(now, shared);
-        Self { ticket, per_key, deadline, fall_back_at, contacted: Vec::new() }
+        let (began_at, is_hasty, contacted) = (now, false, Vec::new());
+        Self { ticket, per_key, began_at, deadline, is_hasty, fall_back_at, contacted }
     }
 
     /// When an operation that was asked for at `arrived_at` must end.
@@ -126,6 +131,36 @@ impl Search {
         self.fall_back_at = now + shared.options.deadline / FALLBACK_DIVISOR;
         let stuck = self.per_key.iter_mut().filter(|key_search| may_leave(key_search));
         stuck.for_each(|key_search| key_search.fall_back(shared));
+    }
+
+    /// If it is hasty, ends the search for the keys whose cell is down, and gives their positions. A
+    /// write that has been sent is still waited for.
+    pub fn give_up(&mut self, now: Time, service: Service, shared: &mut Shared) -> Vec<usize> {
+        let mut given_up = Vec::new();
+        if !self.is_hasty {
+            return given_up;
+        }
+        for (position, key_search) in self.per_key.iter_mut().enumerate() {
+            let may_end = match key_search.stage {
+                _ if key_search.reason == Reason::Guess => false,
+                Stage::Ready(_) => true,
+                Stage::Sent(_) => service == Service::Reads,
+                _ => false,
+            };
+            if may_end && shared.outages.gives_up(now, self.began_at, key_search.cell, service) {
+                key_search.stage = Stage::Done;
+                given_up.push(position);
+            }
+        }
+        given_up
+    }
+
+    /// If its time has run out, notes the cells that it was waiting for.
+    pub fn note_misses(&self, now: Time, service: Service, shared: &mut Shared) {
+        if self.deadline <= now {
+            let waiting = self.per_key.iter().filter(|it| it.is_under_way());
+            waiting.for_each(|it| shared.outages.note_miss(now, it.cell, service));
+        }
     }
 
     /// The keys to send now, sorted by cell and then by position.

@@ -44,6 +44,7 @@ pub(crate) struct WaitingQuery {
     pub want: Want,
     pub projections: Option<Vec<Projection>>,
     pub value_bytes_max: usize,
+    pub is_hasty: bool,
 }
 
 /// What a query that servers have answered shows of the load.

@@ -7,10 +7,10 @@ use huddle_wire::data::{Refusal, Reply, ReplyBody};
 use huddle_wire::{RequestId, ServerId, Time, probe};
 
 use super::Router;
-use crate::Port;
 use crate::in_flight::SentRequest;
-use crate::operation::Failure;
+use crate::operation::{Failure, Operation};
 use crate::shared::Shared;
+use crate::{Port, Ticket};
 
 impl Router {
     /// A connection has opened.
@@ -72,6 +72,9 @@ impl Router {
             return self.fail(now, reply.id, Failure::Refused);
         }
         let Some(sent) = self.take_in_flight(reply.id) else { return };
+        if let Some(service) = sent.service() {
+            self.shared.outages.note_answer(now, sent.cell, service);
+        }
         if sent.is_read() {
             let (cluster, latency) = (&mut self.shared.cluster, now - sent.sent_at);
             self.shared.in_flight.measure(latency);
@@ -83,10 +86,33 @@ impl Router {
             self.shared.fallback_budget.earn();
         }
         if let Some(operation) = self.operations.get_mut(&sent.ticket) {
-            self.to_advance.push(sent.ticket);
+            let ticket = sent.ticket;
+            self.to_advance.push(ticket);
             operation.handle_reply(now, sent, reply, &mut self.shared);
             self.shared.learn_places();
+            if matches!(operation, Operation::Query(query) if query.is_crowded_out()) {
+                self.make_room_for(now, ticket);
+            }
         }
+    }
+
+    /// Queries that wait for a silent cell keep the values of their other keys. They end, the oldest
+    /// first, before one that needs only healthy cells is refused for want of that memory.
+    fn make_room_for(&mut self, now: Time, ticket: Ticket) {
+        let Some(Operation::Query(mut crowded)) = self.operations.remove(&ticket) else { return };
+        for (&other, operation) in &mut self.operations {
+            if let Operation::Query(query) = operation
+                && query.give_way_if_stranded(now, &mut self.shared)
+            {
+                probe::hit("router: a stranded query gave way");
+                self.to_advance.push(other);
+                crowded.check_size(&self.shared);
+                if !crowded.is_crowded_out() {
+                    break;
+                }
+            }
+        }
+        self.operations.insert(ticket, Operation::Query(crowded));
     }
 
     fn take_in_flight(&mut self, id: RequestId) -> Option<SentRequest> {

@@ -53,6 +53,16 @@ impl Router {
         }
     }
 
+    /// Makes an operation that has just begun give up, without waiting, its keys in any cell that has
+    /// just let another run out of time. It is for the rest of a pipeline that has met such a cell.
+    pub fn hasten(&mut self, ticket: Ticket) {
+        if let Some(operation) = self.operations.get_mut(&ticket) {
+            operation.hasten();
+        } else if let Some(query) = self.admission.newest().filter(|it| it.ticket == ticket) {
+            query.is_hasty = true;
+        }
+    }
+
     /// Begins to get one page of a scan.
     pub fn list(&mut self, now: Time, list: List) -> Result<Ticket, Rejected> {
         let ticket = self.admit([].iter())?;
@@ -68,8 +78,9 @@ impl Router {
         projections: Option<Vec<Projection>>,
     ) -> Result<Ticket, Rejected> {
         let ticket = self.admit(keys.iter())?;
-        let (arrived_at, value_bytes_max) = (now, usize::MAX);
-        let query = WaitingQuery { ticket, arrived_at, keys, want, projections, value_bytes_max };
+        let (arrived_at, value_bytes_max, is_hasty) = (now, usize::MAX, false);
+        let query =
+            WaitingQuery { ticket, arrived_at, keys, want, projections, value_bytes_max, is_hasty };
         self.admission.push(query);
         self.begin_waiting_queries(now);
         Ok(ticket)
@@ -90,6 +101,9 @@ impl Router {
             query.backdate(waiting.arrived_at, shared);
             query.value_bytes_max = waiting.value_bytes_max;
             self.begin(now, ticket, Operation::Query(query));
+            if waiting.is_hasty {
+                self.hasten(ticket);
+            }
         }
     }
 

@@ -5,6 +5,7 @@ mod failover;
 mod fake_cluster;
 mod finding;
 mod hints;
+mod outages;
 mod overload;
 mod preferring;
 mod restarting;

@@ -89,3 +89,14 @@ fn large_values_go_in_separate_requests_and_too_large_ones_nowhere() {
     let refusal = cluster.router.write(cluster.now, vec![Change::set("c", value)]);
     assert_eq!(refusal, Err(Rejected::ValueTooLong));
 }
+
+#[test]
+fn what_a_slow_cell_has_not_come_to_by_the_deadline_is_not_applied_rather_than_unknown() {
+    let mut cluster = connected();
+    cluster.entry_changes = 1;
+    cluster.delays.insert(cluster.leader(CELL), millis(210));
+    let written =
+        cluster.write(keys("b", 30).into_iter().map(|key| Change::set(key, "1")).collect());
+    assert!(written.contains(&CREATED) && written.contains(&Written::NotApplied));
+    assert!(!written.contains(&Written::Unknown));
+}

@@ -14,6 +14,7 @@ mod sending;
 
 use std::num::NonZeroU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_placement::ReadWork;
@@ -29,12 +30,17 @@ use crate::operation::redirects::Redirects;
 use crate::operation::sampling::Sampling;
 use crate::operation::search::Search;
 use crate::operation::waits::WaitRecord;
+use crate::outages::Service;
 use crate::overload::Sample;
 use crate::shared::Shared;
 use crate::{Answered, Found, Output, Ticket, Want};
 
+/// A query that has waited this long for silent cells is the first to end when memory runs out.
+/// Guessed: several hedges.
+const STRANDED_AFTER: Duration = Duration::from_millis(100);
+
 pub(crate) struct Query {
-    search: Search,
+    pub(super) search: Search,
     keys: Vec<Bytes>,
     found: Vec<Found>,
     want: Want,
@@ -42,6 +48,8 @@ pub(crate) struct Query {
     projections: Option<Projections>,
     /// Distinct keys without an answer.
     unanswered: usize,
+    /// Those of them that are no longer searched for.
+    given_up: usize,
     /// The positions of those that wait for a refill of their copy.
     awaiting_refills: Vec<u32>,
     has_awaited_refill: bool,
@@ -86,6 +94,7 @@ impl Query {
             want,
             projections,
             unanswered: 0,
+            given_up: 0,
             awaiting_refills: Vec::new(),
             has_awaited_refill: false,
             hashed_fanout,
@@ -130,11 +139,34 @@ impl Query {
         self.search.per_key.iter().any(|key_search| matches!(key_search.stage, Stage::Sent(_)))
     }
 
+    /// Whether it is too large only because of what other queries hold.
+    pub fn is_crowded_out(&self) -> bool {
+        self.too_large && self.value_bytes <= self.value_bytes_max
+    }
+
+    /// Ends it now if it holds values, and waits only for cells that have answered nothing for a while.
+    /// Says whether it did.
+    pub fn give_way_if_stranded(&mut self, now: Time, shared: &mut Shared) -> bool {
+        let began_at = self.search.began_at;
+        let mut waiting = self.search.per_key.iter().filter(|it| it.is_under_way());
+        let is_stranded = self.value_bytes > 0
+            && !self.has_ended(now)
+            && now - began_at >= STRANDED_AFTER
+            && waiting
+                .all(|it| shared.outages.silence(now, it.cell, Service::Reads) >= STRANDED_AFTER);
+        if is_stranded {
+            shared.value_bytes -= std::mem::take(&mut self.value_bytes);
+            self.search.deadline = now;
+        }
+        is_stranded
+    }
+
     pub fn has_ended(&self, now: Time) -> bool {
-        self.unanswered == 0 || self.too_large || self.search.deadline <= now
+        self.unanswered == self.given_up || self.too_large || self.search.deadline <= now
     }
 
     pub fn end(mut self, now: Time, shared: &mut Shared) -> Output {
+        self.search.note_misses(now, Service::Reads, shared);
         if self.unanswered > 0 && planted::is_on(Bug::OmitKey) {
             let omitted = self.found.iter_mut().filter(|found| **found == Found::Unreachable);
             omitted.for_each(|found| *found = Found::Absent(CellId(0)));

@@ -153,12 +153,12 @@ impl Query {
         self.check_size(shared);
     }
 
-    pub(super) fn check_size(&mut self, shared: &Shared) {
+    pub fn check_size(&mut self, shared: &Shared) {
         // A query with a limit of its own can be asked again in parts, so it gives way to the
         // others.
         let all_bytes_max =
             shared.options.value_bytes_max >> u8::from(self.value_bytes_max < usize::MAX);
-        self.too_large = self.unanswered > 0
+        self.too_large = self.unanswered > self.given_up
             && (shared.value_bytes > all_bytes_max || self.value_bytes > self.value_bytes_max);
     }
 

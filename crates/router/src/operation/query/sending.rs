@@ -13,6 +13,7 @@ use crate::copies::Copies;
 use crate::in_flight::Purpose;
 use crate::operation::key_search::{KeySearch, Reason, Stage};
 use crate::operation::search::SubRequest;
+use crate::outages::Service;
 use crate::server::Need;
 use crate::shared::Shared;
 use crate::{Reads, Want};
@@ -36,6 +37,7 @@ impl Query {
             sampling.advance(now, &mut self.search.per_key, &shared.cluster);
         }
         self.redirects.advance(now, &mut self.search.per_key);
+        self.given_up += self.search.give_up(now, Service::Reads, shared).len();
         self.ask_witnesses(now, shared);
         let mut summary = None;
         let ready = self.search.ready(now, shared);

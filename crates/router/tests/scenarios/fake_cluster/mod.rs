@@ -54,6 +54,8 @@ pub struct FakeCluster {
     pub recent: Vec<Bytes>,
     /// The most hints in one page.
     pub page_items: usize,
+    /// The most changes of one request that a cell applies. It asks for the rest again.
+    pub entry_changes: usize,
     /// Each cell's term and leader.
     pub leaders: Vec<(u64, Option<ServerId>)>,
     pub dead: BTreeSet<ServerId>,
@@ -127,6 +129,7 @@ impl FakeCluster {
             items: BTreeMap::new(),
             recent: Vec::new(),
             page_items: 16,
+            entry_changes: usize::MAX,
             dead: BTreeSet::new(),
             paused: BTreeSet::new(),
             delays: BTreeMap::new(),

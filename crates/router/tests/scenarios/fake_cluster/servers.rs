@@ -45,7 +45,11 @@ impl FakeCluster {
             RequestBody::List(_) => ReplyBody::Refused(Refusal::Invalid),
             RequestBody::Write(_) if !leads => ReplyBody::Refused(Refusal::NotLeader),
             RequestBody::Write(writes) => {
-                ReplyBody::Write(writes.into_iter().map(|write| self.apply(cell, write)).collect())
+                let apply = |(position, write)| match position < self.entry_changes {
+                    true => self.apply(cell, write),
+                    false => Outcome::Again,
+                };
+                ReplyBody::Write(writes.into_iter().enumerate().map(apply).collect())
             }
         };
         let load = self.loads.get(&server).copied().unwrap_or(0);

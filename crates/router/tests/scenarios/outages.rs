@@ -1,0 +1,69 @@
+//! A cell that is down costs a pipeline one deadline, and other queries nothing.
+
+use bytes::Bytes;
+use huddle_router::{Change, Found, Options, Want, Written};
+use huddle_wire::CellId;
+
+use crate::fake_cluster::{FakeCluster, keys, millis, seats};
+use crate::plain;
+
+const DOWN: CellId = CellId(1);
+
+/// A cluster whose second cell has just frozen, fifty keys of the two others, and one of its own.
+fn with_a_frozen_cell(options: Options) -> (FakeCluster, Vec<Bytes>, Bytes) {
+    let (mut cluster, keys) = (FakeCluster::warm(3, options), keys("key", 100));
+    cluster.put(&keys, None);
+    cluster.read(&keys[..20]);
+    cluster.paused.extend(seats(DOWN));
+    let (lost, well): (Vec<_>, Vec<_>) = keys.into_iter().partition(|it| cluster.home(it) == DOWN);
+    (cluster, well[..50].to_vec(), lost[0].clone())
+}
+
+/// Whether each key was reached, and how many milliseconds that took.
+fn read_hastily(cluster: &mut FakeCluster, keys: &[&Bytes]) -> (Vec<bool>, u128) {
+    let (keys, began) = (keys.iter().copied().cloned().collect(), cluster.now);
+    let ticket = cluster.router.read(cluster.now, keys, Want::Values).unwrap();
+    cluster.router.hasten(ticket);
+    let found = cluster.end_read(ticket).found;
+    (found.iter().map(|it| *it != Found::Unreachable).collect(), (cluster.now - began).as_millis())
+}
+
+#[test]
+fn after_one_deadline_hasty_operations_wait_only_for_the_other_cells() {
+    let (mut cluster, well, lost) = with_a_frozen_cell(plain());
+    assert!(read_hastily(&mut cluster, &[&lost]).1 > 2900, "nothing had been missed yet");
+    let (reached, took) = read_hastily(&mut cluster, &[&well[0], &lost, &lost]);
+    assert!(reached == [true, false, false] && took < 20, "{reached:?} after {took} ms");
+
+    let changes = [&lost, &well[0], &lost].map(|key| Change::set(key.clone(), "1"));
+    let (ticket, began) = (cluster.router.write(cluster.now, changes.into()).unwrap(), cluster.now);
+    cluster.router.hasten(ticket);
+    let saved = Written::Applied { existed: true };
+    assert_eq!(cluster.end_write(ticket), [Written::NotApplied, saved, Written::NotApplied]);
+    assert!(cluster.now - began < millis(200));
+
+    cluster.paused.clear();
+    assert_ne!(cluster.read(std::slice::from_ref(&lost)).found, [Found::Unreachable]);
+    assert_eq!(read_hastily(&mut cluster, &[&lost]).0, [true]);
+}
+
+#[test]
+fn a_cell_that_missed_a_write_gets_one_short_chance_to_answer_a_read() {
+    let (mut cluster, _, lost) = with_a_frozen_cell(plain());
+    let _ = cluster.write(vec![Change::set(lost.clone(), "1")]);
+    assert!((250..400).contains(&read_hastily(&mut cluster, &[&lost]).1));
+    assert!(read_hastily(&mut cluster, &[&lost]).1 < 20);
+}
+
+#[test]
+fn queries_that_wait_for_it_give_up_their_memory_before_others_are_refused() {
+    let (mut cluster, well, lost) = with_a_frozen_cell(Options { value_bytes_max: 300, ..plain() });
+    let stranded = cluster.begin_read(&[&well[..], &[lost]].concat(), Want::Values);
+    cluster.wait(millis(500));
+    cluster.delays.extend(seats(CellId(2)).map(|server| (server, millis(5))));
+    assert!(!cluster.read(&well).too_large);
+    let stranded = cluster.end_read(stranded);
+    let unreachable = stranded.found.iter().filter(|it| **it == Found::Unreachable);
+    assert!(unreachable.count() == 1 && !stranded.too_large);
+    assert_eq!(cluster.router.value_bytes(), 0);
+}

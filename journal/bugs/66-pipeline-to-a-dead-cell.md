@@ -1,0 +1,18 @@
+# 66. A pipeline to a dead cell takes over a minute to fail, and holds up healthy keys
+
+**Fixed.**
+
+**How it showed.** `pipeline_to_a_dead_cell`, `healthy_read_in_front_of_a_dead_cell`, `reads_of_a_dead_cell_fail_eight_at_a_time`, the check's `two_down` and the audit's `dead_pipelines`.
+
+**Cause.** A connection runs one phase, chunk or group of scripts at a time, and each got a new deadline.
+
+**Fix.** The router notes a cell that lets an operation run out of time, and was silent for half of it (`crates/router/src/outages.rs`). A pipeline that has waited out a deadline
+is *late*, up to the same horizon as in [bug 16](16-pipeline-overtakes-unknown-write.md). Its operations are then *hasty*: they give up their keys in such a cell at once, and their
+other keys keep a whole deadline. A cell that has missed only a write gets a tenth of a deadline to answer a read. The note ends with the cell's next answer, or after one deadline.
+
+Replies are in order, so healthy keys in the same pipeline still wait for that first deadline. `DBSIZE` and `HUDDLE.MOVE` don't ask through the router, and each still takes its own.
+
+**Test.** `crates/router/tests/scenarios/outages.rs`, and `a_pipeline_does_not_wait_out_a_deadline_for_each_of_its_parts` on real processes.
+
+**Cost.** If a cell returns just after a pipeline's first deadline, the rest of that pipeline may fail where it used to succeed. The first error comes 20 ms later if commands
+wait behind it, or up to 0.5 s later to a client that keeps sending.

@@ -1,0 +1,13 @@
+# 67. A dead cell makes queries fail that don't need it
+
+**Fixed.**
+
+**How it showed.** `dead_cell_crowds_out_other_queries`: a third of the queries on healthy cells were refused, as too large.
+
+**Cause.** A query that waits for a dead cell keeps its other values until its deadline. Beyond the limit on all queries' values, the router ended whichever next got a reply.
+
+**Fix.** It first ends, oldest first, those that have waited for 100 ms, and only for cells that have been silent that long. They give the values that they have, and name the other keys.
+
+**Test.** `queries_that_wait_for_it_give_up_their_memory_before_others_are_refused`, in `crates/router/tests/scenarios/outages.rs`.
+
+**Cost.** Only when that memory is full: such a query fails before its deadline.
