@@ -7,8 +7,8 @@
 //! disconnects the one that holds most. Routers treat a closed connection as the loss of whatever
 //! was in flight, so that never causes a wrong answer.
 //!
-//! Values are lent by the table, and go from its memory map to the socket. Those that a socket
-//! doesn't take at once are copied, so that no client keeps the table from reusing its pages.
+//! The values of one read share a buffer. Those that a socket doesn't take at once are copied, so
+//! that no client keeps more memory than it is charged for.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

@@ -181,14 +181,15 @@ pub const HEADS_ONLY: usize = 0;
 
 /// Reads single keys of a table. It never returns damaged data: it stops the process instead.
 pub trait Lookup {
-    /// The value of `key`.
+    /// The value of `key`. It may lie in the file, where damage after its check would show: use
+    /// [`Lookup::copy_out`] for one that is to be kept or sent.
     fn get(&self, key: &[u8]) -> Option<&[u8]>;
     /// The head of the value of `key`. A table on a disk doesn't read the rest.
     fn head(&self, key: &[u8]) -> Option<Head<'_>> {
         self.get(key).map(Head::of)
     }
-    /// The values of `keys`, in order. It stops early once they add up to `bytes_max`. A value may
-    /// keep the disk's space from being reused: copy any that must wait for long. The table learns
+    /// The values of `keys`, in order. It stops early once they add up to `bytes_max`. The values
+    /// may share one buffer: copy any that must wait for long. The table learns
     /// from this which values to store together.
     fn lend(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
         self.copy_out(keys, bytes_max)

@@ -34,7 +34,13 @@ impl State {
         key.within(Section::Records, |name| table.get(name)).map(Record::decode)
     }
 
-    /// The same without reading the value.
+    /// The same, encoded, for a value that is to be stored again or sent on. A borrowed one could
+    /// go bad in the file after its check, and would then get a new checksum.
+    pub fn copy_of_record(table: &dyn Table, key: ItemKey<'_>) -> Option<bytes::Bytes> {
+        key.within(Section::Records, |name| table.copy_out(&[name], usize::MAX)).pop()?
+    }
+
+    /// A record without its value, which isn't read.
     pub fn header(table: &dyn Table, key: ItemKey<'_>) -> Option<Header> {
         key.within(Section::Records, |name| table.head(name)).map(Header::decode)
     }

@@ -76,10 +76,10 @@ impl Applier<'_> {
         // A tombstone has no version, since it may be dropped and made again.
         let version = old.filter(|item| item.value_bytes.is_some()).map(|item| item.version);
         let versioned = |index| Version { cell: self.state.id, index, exists };
-        let stored = exists.then(|| match reads_value(&write.edit) {
-            true => State::record(self.table, key).and_then(Record::value).unwrap_or_default(),
-            false => &[],
-        });
+        let needs_value = exists && reads_value(&write.edit);
+        let record = needs_value.then(|| State::copy_of_record(self.table, key)).flatten();
+        let value = record.as_deref().map(Record::decode).and_then(Record::value);
+        let stored = exists.then(|| value.unwrap_or_default());
         let (effect, version) = match &write.edit {
             Edit::Watch => {
                 let index = version.unwrap_or(self.index);

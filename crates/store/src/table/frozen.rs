@@ -89,6 +89,10 @@ impl Lookup for Frozen {
         self.lender().lend(keys, bytes_max)
     }
 
+    fn copy_out(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
+        self.lender().copy_out(keys, bytes_max)
+    }
+
     fn missing(&self, keys: LazyKeys<'_>, bytes_max: usize) -> Option<Fetch> {
         self.lender().missing(keys, bytes_max)
     }

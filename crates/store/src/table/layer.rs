@@ -83,7 +83,11 @@ pub(super) fn scan<'a>(
 ) -> Result<(), DiskError> {
     merge(layers, view, from, |key, found| match found {
         Found::Changed(value) => Ok(visit(key, value)),
-        Found::Stored(entry) => Ok(visit(key, view.value(key, entry)?)),
+        Found::Stored(entry) => {
+            // The value's checksum covers the key, so that is copied first.
+            let key = key.to_vec();
+            Ok(visit(&key, &view.copy_value(&key, entry)?))
+        }
     })
 }
 

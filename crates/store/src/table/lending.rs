@@ -1,8 +1,9 @@
-//! Reading many values at once, without copying any.
+//! Reading many values at once, into one buffer that they share.
 //!
 //! Reading one value after another would spend most of the time waiting for memory. So all are
 //! located first, by the location cache if it knows them and else by the tree. Then they are
-//! checked in the order in which they lie in the file, each while later ones are being fetched.
+//! copied in the order in which they lie in the file, each while later ones are being fetched.
+//! It is the copies that are checked, since the file may go bad at any time.
 
 #![allow(unsafe_code, reason = "prefetching is a processor intrinsic")]
 
@@ -18,16 +19,14 @@ use super::residency::{self, Residency};
 use super::view::{Place, View};
 use crate::context::Context;
 use crate::error::require;
-use crate::{DiskError, Fetch, Head, LazyKeys};
+use crate::{DiskError, Fetch, Head, LazyKeys, take_bytes};
 
-/// How many values ahead of the one being checked the next is prefetched. The distance is guessed;
+/// How many values ahead of the one being copied the next is prefetched. The distance is guessed;
 /// the gain from prefetching is measured (journal/speed.md).
 const FETCH_AHEAD_VALUES: usize = 2;
 /// Past this many bytes of a value, the processor's own prefetcher takes over. Guessed.
 const FETCH_AHEAD_BYTES_MAX: usize = 4096;
 const CACHE_LINE_BYTES: usize = 64;
-/// LMDB's pages are this size, or a multiple of it.
-const PAGE_BYTES_MIN: u64 = 4096;
 /// Values lie together if no more than this many of their length would fit between them. Guessed.
 const GAP_VALUES_MAX: u64 = 4;
 /// This many values that lie together aren't scattered, and nor are fewer with this many bytes.
@@ -99,6 +98,17 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
             Ok(located.values)
         });
         self.shared.context.or_stop(values)
+    }
+
+    pub fn copy_out(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
+        let copy = |key: &&[u8]| {
+            let key_hash = xxh3_64(key);
+            match (self.changes)(key, key_hash) {
+                Some(value) => value.cloned(),
+                None => self.shared.context.or_stop(self.view.copy(key, key_hash)),
+            }
+        };
+        take_bytes(keys.iter().map(copy), bytes_max)
     }
 
     /// What must be read from the disk before [`Lender::lend`] can do without it.
@@ -190,7 +200,7 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
     }
 }
 
-/// Checks the wanted values, which are in the file's order, and puts each in its position.
+/// Copies and checks the wanted values, which are in the file's order, and puts each in its position.
 fn check_all(
     view: &View,
     keys: &[&[u8]],
@@ -201,33 +211,30 @@ fn check_all(
     for Wanted { frame, .. } in wanted {
         view.pages.read(*frame)?.first().inspect(|byte| prefetch(byte));
     }
+    let mut copies = Vec::with_capacity(wanted.iter().map(|it| it.frame.bytes()).sum());
     let mut later = wanted.iter().skip(FETCH_AHEAD_VALUES);
-    for run in wanted.chunk_by(|left, right| has_no_page_between(left.frame, right.frame)) {
-        let span = Span { start: run[0].frame.start, end: run[run.len() - 1].frame.end };
-        let loan = view.pages.lend(span)?;
-        for &Wanted { frame, checksum, key_hash, position } in run {
-            if let Some(later) = later.next() {
-                let bytes = view.pages.read(later.frame)?;
-                let bytes = &bytes[..bytes.len().min(FETCH_AHEAD_BYTES_MAX)];
-                bytes.iter().step_by(CACHE_LINE_BYTES).for_each(prefetch);
-            }
-            let frame = Frame::parse(&loan[(frame.start - span.start) as usize..])?;
-            values[position] = if frame.is_of(keys[position]) {
-                let (value, found) = Entry::check(key_hash, frame.stored)?.plain()?;
-                require(found == checksum, "an old value is in the place of a newer one")?;
-                Some(loan.slice_ref(value))
-            } else {
-                // Two keys have one hash, or else the frame is damaged, which this finds too.
-                view.get(keys[position], key_hash)?.map(Bytes::copy_from_slice)
-            };
+    for Wanted { frame, .. } in wanted {
+        if let Some(later) = later.next() {
+            let bytes = view.pages.read(later.frame)?;
+            let bytes = &bytes[..bytes.len().min(FETCH_AHEAD_BYTES_MAX)];
+            bytes.iter().step_by(CACHE_LINE_BYTES).for_each(prefetch);
         }
+        copies.extend_from_slice(view.pages.read(*frame)?);
+    }
+    let mut copies = Bytes::from(copies);
+    for &Wanted { frame, checksum, key_hash, position } in wanted {
+        let copy = copies.split_to(frame.bytes());
+        let frame = Frame::parse(&copy)?;
+        values[position] = if frame.is_of(keys[position]) {
+            let (value, found) = Entry::check(key_hash, frame.stored)?.plain()?;
+            require(found == checksum, "an old value is in the place of a newer one")?;
+            Some(copy.slice_ref(value))
+        } else {
+            // Two keys have one hash, or else the frame is damaged, which this finds too.
+            view.copy(keys[position], key_hash)?
+        };
     }
     Ok(())
-}
-
-/// Two such frames may share one loan: every page under it holds a live value, so none is free.
-fn has_no_page_between(left: Span, right: Span) -> bool {
-    right.start / PAGE_BYTES_MIN <= (left.end - 1) / PAGE_BYTES_MIN + 1
 }
 
 #[cfg(target_arch = "x86_64")]

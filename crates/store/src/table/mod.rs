@@ -11,7 +11,7 @@
 //! | `writer`, `commit`, `packs` | write it, and reclaim the holes in packs |
 //! | `pages`, `tree`, `view` | read one commit through a memory map: bytes, nodes, checked pairs |
 //! | `page_checksums` | what each page of that commit's tree must hold |
-//! | `lending`, `location_cache` | read a batch without copying it, and mostly without the tree |
+//! | `lending`, `location_cache` | read a batch into one buffer, mostly without the tree |
 //! | `grouping` | learn from those batches which values to pack together |
 //! | `residency` | tell whether a batch would wait for the disk |
 //! | `frozen` | the table at one instant, for other threads |
@@ -226,6 +226,10 @@ impl Lookup for FileTable {
 
     fn lend(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
         self.lender().lend(keys, bytes_max)
+    }
+
+    fn copy_out(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
+        self.lender().copy_out(keys, bytes_max)
     }
 
     fn missing(&self, keys: LazyKeys<'_>, bytes_max: usize) -> Option<Fetch> {

@@ -9,9 +9,8 @@
 
 use std::fs::File;
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 
-use bytes::Bytes;
 use heed::types::Bytes as Raw;
 use heed::{Database, Env, RoTxn, WithoutTls};
 use rustix::mm::{Advice, madvise};
@@ -49,18 +48,6 @@ pub(super) struct Pages {
     _pin: Mutex<RoTxn<'static, WithoutTls>>,
 }
 
-/// Owns a span for [`Bytes`].
-struct Loan {
-    pages: Arc<Pages>,
-    span: Span,
-}
-
-impl AsRef<[u8]> for Loan {
-    fn as_ref(&self) -> &[u8] {
-        self.pages.read(self.span).expect("checked when it was lent")
-    }
-}
-
 impl Pages {
     /// No commit may be under way. LMDB doesn't say where its map starts, so this compares the
     /// summary's address with its place in the file. A second map would double the page tables.
@@ -93,12 +80,6 @@ impl Pages {
 
     fn address(&self, offset: usize) -> *mut u8 {
         std::ptr::with_exposed_provenance_mut(self.map_start.wrapping_add(offset))
-    }
-
-    /// Shares a span beyond the lifetime of this reference, without copying it.
-    pub fn lend(self: &Arc<Self>, span: Span) -> Result<Bytes, DiskError> {
-        self.read(span)?;
-        Ok(Bytes::from_owner(Loan { pages: self.clone(), span }))
     }
 
     /// The numbers of the kernel's pages under a span.

@@ -9,9 +9,10 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::format::{Entry, Frame, Locator, Space};
+use super::format::{Entry, Frame, Kind, Locator, Space, checksum};
 use super::location_cache::LocationCache;
 use super::page_checksums::ExpectedPage;
 use super::pages::{Pages, Span};
@@ -47,6 +48,18 @@ pub(super) struct Entries<'a> {
 impl View {
     pub fn get(&self, key: &[u8], key_hash: u64) -> Result<Option<&[u8]>, DiskError> {
         self.find(key, key_hash)?.map(|(_, entry)| self.value(key, entry)).transpose()
+    }
+
+    /// The same value, where later damage to the file can't reach it.
+    pub fn copy(&self, key: &[u8], key_hash: u64) -> Result<Option<Bytes>, DiskError> {
+        self.find(key, key_hash)?.map(|(_, entry)| self.copy_value(key, entry)).transpose()
+    }
+
+    /// Copies the value that an entry holds or locates, and checks the copy.
+    pub fn copy_value(&self, key: &[u8], entry: Entry<'_>) -> Result<Bytes, DiskError> {
+        let copy = Bytes::copy_from_slice(self.value(key, entry)?);
+        let is_sound = checksum(Kind::Plain, xxh3_64(key), &copy) == entry.value_checksum();
+        require(is_sound, "a value changed while it was being read").map(|()| copy)
     }
 
     pub fn head(&self, key: &[u8], key_hash: u64) -> Result<Option<Head<'_>>, DiskError> {

@@ -1,4 +1,4 @@
-//! Values that are lent out of the memory map.
+//! Values that are read in batches.
 
 use super::*;
 
@@ -138,4 +138,56 @@ fn a_value_whose_key_rotted_in_the_tree_is_not_lent_after_an_overwrite() {
     assert!(disk.table.synced() < ticket);
     let lent = disk.table.lend(&[key], usize::MAX);
     assert_eq!(lent[0].as_ref().map(|value| value[0]), Some(2));
+}
+
+/// Values of each size: in a leaf, in a pack, and on pages of their own.
+#[test]
+fn damage_after_its_check_does_not_reach_a_value_that_was_read() {
+    use std::os::unix::fs::FileExt;
+
+    for value_bytes in [20, 5000, 500_000] {
+        let folder = tempfile::tempdir().unwrap();
+        let mut disk = open(folder.path()).unwrap();
+        let value = [&b"the start"[..], &vec![7; value_bytes]].concat();
+        disk.table.put(b"key", value.clone());
+        checkpoint(&mut disk);
+        drop(disk);
+        let disk = open(folder.path()).unwrap();
+        let path = folder.path().join("current/table-1");
+        let at =
+            std::fs::read(&path).unwrap().windows(9).position(|it| it == b"the start").unwrap();
+        let file = std::fs::OpenOptions::new().write(true).open(path).unwrap();
+        let write = |byte: &[u8]| file.write_all_at(byte, at as u64).unwrap();
+
+        let lent = disk.table.lend(&[b"key"], usize::MAX);
+        write(b"T");
+        assert!(lent == [Some(value.clone().into())], "a read has a damaged value");
+        write(b"t");
+        disk.table.scan(b"key", &mut |_, scanned| {
+            write(b"T");
+            assert!(scanned == value, "a scan has a damaged value");
+            false
+        });
+    }
+}
+
+// Expected to fail: bug 91.
+#[test]
+#[should_panic(expected = "a head is damaged")]
+fn damage_after_its_check_does_not_reach_a_head_that_was_read() {
+    use std::os::unix::fs::FileExt;
+
+    let folder = tempfile::tempdir().unwrap();
+    let mut disk = open(folder.path()).unwrap();
+    disk.table.put(b"key", "the head".into());
+    checkpoint(&mut disk);
+    drop(disk);
+    let disk = open(folder.path()).unwrap();
+    let path = folder.path().join("current/table-1");
+    let at = std::fs::read(&path).unwrap().windows(8).position(|it| it == b"the head").unwrap();
+
+    let head = disk.table.head(b"key").unwrap();
+    let file = std::fs::OpenOptions::new().write(true).open(path).unwrap();
+    file.write_all_at(b"T", at as u64).unwrap();
+    assert!(std::hint::black_box(head.bytes) == b"the head", "a head is damaged");
 }

@@ -93,7 +93,8 @@ fn offered_items(table: &dyn Table, items: &[(Bytes, PlacementTag)]) -> Vec<Offe
             probe::hit("cell: an offer had outgrown its move");
             break;
         }
-        if let Some(item) = State::record(table, ItemKey::new(key)).and_then(Record::owned) {
+        let record = State::copy_of_record(table, ItemKey::new(key));
+        if let Some(item) = record.as_deref().map(Record::decode).and_then(Record::owned) {
             bytes += charge_bytes(key, item.value);
             offered.push(item.into_offered(key.clone(), *tag));
         }
