@@ -71,9 +71,11 @@ fn lend(table: &dyn Lookup, items: &[u32]) -> Vec<Option<Bytes>> {
     table.lend(&keys.iter().map(|key| &key[..]).collect::<Vec<_>>(), usize::MAX)
 }
 
-/// Lent values point into the file's memory map, so their addresses show where they lie.
-fn pieces(values: &[Option<Bytes>]) -> usize {
-    let mut starts: Vec<_> = values.iter().flatten().map(|value| value.as_ptr().addr()).collect();
+/// Reads a set, and counts the places where it lies. `get` points into the file's memory map.
+fn pieces(table: &dyn Lookup, items: &[u32]) -> usize {
+    lend(table, items);
+    let values = items.iter().filter_map(|item| table.get(&item.to_be_bytes()));
+    let mut starts: Vec<_> = values.map(|value| value.as_ptr().addr()).collect();
     starts.sort_unstable();
     starts.chunk_by(|left, right| right - left < 8192).count()
 }
@@ -87,9 +89,9 @@ fn a_set_that_is_read_again_and_again_comes_to_lie_together_without_any_write() 
         (0..20_000_u32).for_each(|item| disk.table.put(&item.to_be_bytes(), value(item)));
         checkpoint(&mut disk);
         let (before, set) = (all_pairs(&disk), (0..20_000).step_by(200).collect::<Vec<_>>());
-        assert_eq!(pieces(&lend(&*disk.table, &set)), 100);
+        assert_eq!(pieces(&*disk.table, &set), 100);
 
-        wait_until(|| disk.table.synced().0 > 0 && pieces(&lend(&*disk.table, &set)) <= 4);
+        wait_until(|| disk.table.synced().0 > 0 && pieces(&*disk.table, &set) <= 4);
         let expected = set.iter().map(|&item| Some(value(item).into()));
         assert!(lend(&*disk.table, &set).into_iter().eq(expected));
         drop(disk);
@@ -111,7 +113,7 @@ fn values_that_are_copied_out_together_stay_where_they_are() {
         assert!(disk.table.copy_out(&keys, usize::MAX).into_iter().eq(expected));
     }
     checkpoint(&mut disk);
-    assert_eq!(pieces(&lend(&*disk.table, &set)), set.len());
+    assert_eq!(pieces(&*disk.table, &set), set.len());
 }
 
 /// The location cache, groups, cleaning and frozen tables all at once, against a plain map.
