@@ -53,9 +53,9 @@ fn write_summary(output: &mut impl Write, status: &Status) -> io::Result<()> {
     }
     writeln!(output)?;
 
-    if let Some((step, cell)) = status.recovery.zip(status.lost_cells.last()) {
+    if let Some(step) = status.recovery {
         let step = format!("{step:?}").to_lowercase();
-        writeln!(output, "RECOVERING   from the loss of cell {cell}, at the step \"{step}\"")?;
+        writeln!(output, "RECOVERING   from a write-off or an override, at the step \"{step}\"")?;
     }
 
     let placement = format!("{placement:?}").to_lowercase();

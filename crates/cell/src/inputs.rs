@@ -44,6 +44,7 @@ impl Cell {
                 leader.ledger.set_share(share_items);
                 leader.direct(now, directive);
             }
+            (CellMessage::Reconcile(answer), Some(leader)) => leader.reconcile(answer),
             (CellMessage::LeaderUnreachable { silent_for }, Some(_)) => {
                 let me = context.config.me;
                 self.reachability.handle_complaint(now, context, from, me, silent_for);

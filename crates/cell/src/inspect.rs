@@ -55,6 +55,16 @@ impl Cell {
         self.context.state.is_lost(cell)
     }
 
+    /// Whether the cell was overridden, and no recovery has since taken from it what it had given away.
+    pub fn is_reconciling(&self) -> bool {
+        self.context.is_reconciling()
+    }
+
+    /// What it calls its override, until the coordinator has begun that recovery.
+    pub fn override_mark(&self) -> Option<u64> {
+        self.context.state.reconciling.mark
+    }
+
     /// The permits that the cell was ever granted, as far as this replica has heard.
     pub fn granted_total(&self) -> u64 {
         let heard = self.leader.as_ref().map_or(0, |leader| leader.granted_total);

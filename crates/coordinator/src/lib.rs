@@ -51,6 +51,7 @@ mod leader;
 mod limits;
 mod liveness;
 mod orders;
+mod overrides;
 mod pending_orders;
 mod permits;
 mod rebuilding;
@@ -69,7 +70,7 @@ use huddle_wire::control::Notice;
 use huddle_wire::coordination::{Heartbeat, Order, Overview, Report};
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::replica::ReplicaMessage;
-use huddle_wire::{ConnectionId, Map, RequestId, ServerId, Settings, Time};
+use huddle_wire::{CellId, ConnectionId, Map, RequestId, ServerId, Settings, Time};
 
 use crate::leader::{Context, Leader};
 pub use crate::rebuilding::write_rebuilt_state;
@@ -139,6 +140,13 @@ impl Coordinator {
     ) {
         if let Some((leader, mut context)) = self.leading(now) {
             leader.handle_report(&mut context, from, report, Some(granted_total));
+        }
+    }
+
+    /// Takes a cell's word that it was overridden. Only the leader acts on it.
+    pub fn handle_overridden(&mut self, now: Time, from: ServerId, cell: CellId, mark: u64) {
+        if let Some((leader, mut context)) = self.leading(now) {
+            leader.handle_overridden(&mut context, from, cell, mark);
         }
     }
 

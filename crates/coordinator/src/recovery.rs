@@ -1,6 +1,6 @@
 //! Writing off a cell that is lost for good, and leading the others through the recovery.
 //!
-//! Only an operator's order begins it. The map then names one step at a time, and the next only
+//! Only an operator's order or override begins it. The map then names one step at a time, and the next only
 //! when every cell has reported that it finished that one. Between `Settle` and `Announce` no slot
 //! is changing hands, so the coordinator can tell which slots have no home, and gives them one.
 //! Keys become absent in `Rebuild`. The lost cell may only be cut off, so that step also waits until
@@ -9,10 +9,11 @@
 //! A second loss starts the steps again. The lost cell's number is never used again, and its
 //! servers' disks are never deleted by the cluster: they may be the last copies.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use huddle_wire::coordination::Report;
-use huddle_wire::recovery::{PASS_SPAN, Progress, RecoveryStep};
+use huddle_wire::recovery::{Losses, PASS_SPAN, Progress, RecoveryStep};
 use huddle_wire::{CellEntry, CellId, CellStage, Map, Time, probe, stretched};
 
 use crate::draining;
@@ -32,15 +33,24 @@ const FENCE_SLACK: Duration = Duration::from_millis(1500);
 pub(crate) struct Fence {
     /// A recovery's serial, and when every cell was first seen to have begun it.
     since: Option<(u32, Time)>,
+    waived: Option<u32>,
 }
 
 impl Fence {
+    /// Says that this recovery has no lost cell to wait for.
+    pub fn waive(&mut self, serial: u32) {
+        self.waived = Some(serial);
+    }
+
     /// Notes that every cell has begun this recovery, and says whether the lost cells' passes have
     /// run out since.
-    fn has_held(&mut self, now: Time, serial: u32) -> bool {
+    fn has_held(&mut self, now: Time, losses: &Losses) -> bool {
+        let serial = losses.serial();
+        let is_waived =
+            self.waived == Some(serial) && losses.cells.last() == Some(&Losses::OVERRIDE);
         self.since.take_if(|(timed, _)| *timed != serial);
         let (_, since) = *self.since.get_or_insert((serial, now));
-        now - since >= stretched(PASS_SPAN + FENCE_SLACK)
+        is_waived || now - since >= stretched(PASS_SPAN + FENCE_SLACK)
     }
 }
 
@@ -97,7 +107,7 @@ impl Observations<'_> {
         if reports.iter().any(|report| report.recovery < due) {
             return;
         }
-        let is_fenced = fence.has_held(self.now, draft.map.losses.serial());
+        let is_fenced = fence.has_held(self.now, &draft.map.losses);
         let next = match step {
             RecoveryStep::Stop if !self.is_spread(&draft.map) => return,
             RecoveryStep::Stop => Some(RecoveryStep::Settle),
@@ -129,8 +139,10 @@ fn give_every_slot_a_home(draft: &mut Draft<'_>, reports: &[&Report]) {
                 .for_each(|(part, new_home)| homes.assign(part, new_home));
         }
     }
-    for report in reports {
-        report.slots.iter().for_each(|&(slots, _)| homes.assign(slots, report.cell));
-    }
+    // An overridden cell may hold slots that have been handed on since.
+    let held = reports
+        .iter()
+        .flat_map(|it| it.slots.iter().map(|&(slots, count)| (count, slots, it.cell)));
+    BTreeSet::from_iter(held).into_iter().for_each(|(_, slots, cell)| homes.assign(slots, cell));
     layout.fix_homes(homes);
 }

@@ -50,7 +50,11 @@ impl MoveMessage {
                 keys_bytes(&directory.pointers)
             }
             Self::Repoint { pointers } => keys_bytes(pointers),
-            Self::Recovery(RecoveryMessage::Announce { keys, .. }) => keys_bytes(keys),
+            Self::Recovery(
+                RecoveryMessage::Announce { keys, .. }
+                | RecoveryMessage::Verify { keys, .. }
+                | RecoveryMessage::Verified { outdone: keys, .. },
+            ) => keys_bytes(keys),
             _ => FIELDS_BYTES,
         }
     }

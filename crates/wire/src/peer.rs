@@ -14,6 +14,7 @@ use crate::data::Reply;
 use crate::feed::FeedMessage;
 use crate::mirror::MirrorMessage;
 use crate::moves::MoveMessage;
+use crate::recovery::Reconciliation;
 use crate::replica::ReplicaMessage;
 use crate::{CellId, ConnectionId, Map, ServerEntry, ServerId};
 
@@ -53,6 +54,8 @@ pub enum PeerMessage {
     SharedPass { cell: CellId, nonce: u64, left: Duration },
     /// To a rebuilt coordinator: also the permits that the cell was ever granted. From 0.5.
     ReportWithGrants { report: Report, granted_total: u64 },
+    /// To the coordinator: `cell` was overridden, and needs a recovery. From 0.5.
+    Overridden { cell: CellId, mark: u64 },
 }
 
 impl PeerMessage {
@@ -84,6 +87,8 @@ pub enum CellMessage {
     Directive(Directive),
     /// From the coordinator, from 0.4 on: also how many items the cell would own with hashing.
     DirectiveWithShare { directive: Directive, share_items: u64 },
+    /// From the coordinator, in answer to [`PeerMessage::Overridden`]. From 0.5.
+    Reconcile(Reconciliation),
 }
 
 /// Something for the shell to send.

@@ -25,7 +25,8 @@ pub fn vouchers_needed(cell_count: usize) -> usize {
 /// The cells that were lost for good, and how far the others have got in doing without them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Losses {
-    /// Every cell that was ever written off, in order. The map calls them removed.
+    /// Every cell that was ever written off, in order. The map calls them removed. From 0.5
+    /// it also has [`Losses::OVERRIDE`] for each recovery that followed an override.
     pub cells: Vec<CellId>,
     /// The step that every cell is to take now; none once all have taken the last.
     pub step: Option<RecoveryStep>,
@@ -34,6 +35,16 @@ pub struct Losses {
 }
 
 impl Losses {
+    /// Stands for what an overridden cell may have forgotten. No cell has this number.
+    pub const OVERRIDE: CellId = CellId(u16::MAX);
+    /// Derived: each recovery raises epochs, which have a limit.
+    pub const SERIAL_MAX: u32 = u16::MAX as u32;
+
+    /// The cells that were written off, in order.
+    pub fn written_off(&self) -> impl Iterator<Item = CellId> {
+        self.cells.iter().copied().filter(|&cell| cell != Self::OVERRIDE)
+    }
+
     /// Names the latest recovery. Each loss starts a new one, in place of any that is under way.
     pub fn serial(&self) -> u32 {
         self.cells.len() as u32
@@ -64,7 +75,7 @@ pub struct Progress {
     pub finished: RecoveryStep,
 }
 
-/// Between an owner and a home, in the step [`RecoveryStep::Announce`].
+/// Between an owner and a home, from the step [`RecoveryStep::Announce`] on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum RecoveryMessage {
@@ -72,6 +83,23 @@ pub enum RecoveryMessage {
     Announce { serial: u32, keys: Vec<(Bytes, u64)> },
     /// Home to owner: the announcement that ended with this key is committed.
     Noted { serial: u32, last_key: Bytes },
+    /// Owner to home, after the `Rebuild`: does its directory point here for these keys? From 0.5.
+    Verify { serial: u32, keys: Vec<(Bytes, u64)> },
+    /// Home to owner: it does for all but those that are `outdone`. From 0.5.
+    Verified { serial: u32, last_key: Bytes, outdone: Vec<(Bytes, u64)> },
+}
+
+/// The coordinator's answer to a cell that was overridden.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reconciliation {
+    /// What the cell called the override.
+    pub mark: u64,
+    /// The recovery that was begun for it.
+    pub serial: u32,
+    /// Permits granted to the cell, ever.
+    pub granted_total: u64,
+    /// Permits that it has given back, ever.
+    pub returned_total: u64,
 }
 
 /// A rebuilt coordinator's numbers start at a multiple of 2 to this power. Derived: at ten log

@@ -14,7 +14,7 @@ use huddle_wire::{CellStage, Time};
 use super::Leader;
 use crate::context::Context;
 use crate::proposal::Purpose;
-use crate::state::{Capacity, Command, Phase, Slots};
+use crate::state::{Capacity, Command, Phase, Reconciling, Recovery, Slots};
 
 /// The usual time between reports. Guessed.
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -35,6 +35,7 @@ pub(super) struct Maintenance {
     urgent_report_at: Time,
     /// The phase, capacity serial and slots in the last report: the coordinator waits for each.
     reported: (Phase, u64, Slots),
+    reported_recovery: (Recovery, Reconciling),
 }
 
 impl Maintenance {
@@ -46,6 +47,7 @@ impl Maintenance {
             report_at: now,
             urgent_report_at: now,
             reported: Default::default(),
+            reported_recovery: Default::default(),
         }
     }
 
@@ -67,7 +69,9 @@ impl Leader {
         let (totals, slots, reported) =
             (&context.state.totals, &context.state.slots, &self.maintenance.reported);
         let (phase, serial) = (totals.phase, totals.capacity_serial);
-        let has_news = (phase, serial, slots) != (reported.0, reported.1, &reported.2);
+        let recovery = (totals.recovery, context.state.reconciling);
+        let has_news = (phase, serial, slots) != (reported.0, reported.1, &reported.2)
+            || recovery != self.maintenance.reported_recovery;
         if has_news || (has_work && self.free_permits(context) == 0) {
             self.maintenance.report_at =
                 self.maintenance.report_at.min(self.maintenance.urgent_report_at);
@@ -75,6 +79,7 @@ impl Leader {
         if now >= self.maintenance.report_at {
             self.maintenance.report = Some(self.report(now, context));
             self.maintenance.reported = (phase, serial, slots.clone());
+            self.maintenance.reported_recovery = recovery;
             self.maintenance.report_at = now + REPORT_INTERVAL;
             self.maintenance.urgent_report_at = now + URGENT_REPORT_INTERVAL;
             if planted::is_on(Bug::DropStagedOnTimeout) {
@@ -108,7 +113,8 @@ impl Leader {
             // until no recovery may yet give the cell slots.
             let is_drained = self.homing.drain.may_seal
                 && context.state.is_empty()
-                && !totals.recovery.is_under_way();
+                && !totals.recovery.is_under_way()
+                && !context.is_reconciling();
             (is_drained && totals.phase == Phase::Founded).then_some(Command::Seal)
         }
     }
@@ -116,6 +122,10 @@ impl Leader {
     fn report(&mut self, now: Time, context: &Context) -> Report {
         let totals = &context.state.totals;
         let lacking = self.permits_needed(now, context).saturating_sub(self.free_permits(context));
+        let mut demand = self.demand(now, context);
+        // Whatever it is granted before the coordinator's answer will count as spent.
+        let lacking = if context.is_marked() { 0 } else { lacking };
+        demand.permits = if context.is_marked() { 0 } else { demand.permits };
         Report {
             cell: context.state.id,
             applied: context.replica.applied(),
@@ -128,7 +138,7 @@ impl Leader {
             moved_total: totals.permits.moved_total,
             returned_total: totals.permits.returned_total,
             permits_needed: u32::try_from(lacking).unwrap_or(u32::MAX),
-            demand: self.demand(now, context),
+            demand,
             slots: context.state.slots.held().collect(),
             recovery: totals.recovery.progress,
         }

@@ -11,6 +11,7 @@ mod maintenance;
 mod orders;
 mod outgoing;
 mod placing;
+mod reconciling;
 mod recovery;
 mod retry;
 
@@ -22,6 +23,7 @@ use huddle_wire::control::Notice;
 use huddle_wire::coordination::{Directive, Report};
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::policy::ClusterPrices;
+use huddle_wire::recovery::Reconciliation;
 use huddle_wire::{CellId, KeyHash, MoveId, RequestId, SlotRange, Time};
 
 use crate::context::Context;
@@ -112,6 +114,10 @@ impl Leader {
         self.ledger.set_prices(self.prices.clone());
     }
 
+    pub fn reconcile(&mut self, answer: Reconciliation) {
+        self.recovering.answer = Some(answer);
+    }
+
     pub fn explain(&self, id: RequestId, key: &[u8]) -> Notice {
         let Explanation { rents, expected_gain, price, move_price } =
             self.ledger.explain(KeyHash::of(key));
@@ -126,6 +132,8 @@ impl Leader {
         message: MoveMessage,
     ) {
         match message {
+            // It doesn't know yet which numbers of moves it has used.
+            MoveMessage::Ask { .. } | MoveMessage::Offer { .. } if context.is_marked() => {}
             MoveMessage::Ask { offer, reason, size } => {
                 self.consider_ask(now, context, (from, offer), reason, size)
             }
@@ -240,6 +248,9 @@ impl Leader {
     }
 
     fn free_permits(&self, context: &Context) -> u64 {
+        if context.is_marked() {
+            return 0;
+        }
         context
             .state
             .totals

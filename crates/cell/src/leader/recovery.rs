@@ -9,13 +9,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_wire::keyspace::is_within_limit;
 use huddle_wire::moves::MoveMessage;
-use huddle_wire::recovery::{Progress, RecoveryMessage, RecoveryStep};
+use huddle_wire::recovery::{Progress, Reconciliation, RecoveryMessage, RecoveryStep};
 use huddle_wire::{CellId, KeyHash, Slot, SlotRange, Time};
 
+use super::reconciling;
 use crate::context::Context;
 use crate::proposal::Purpose;
 use crate::state::{
-    Command, Header, Phase, RecoveryCommand, Section, State, plan_rebuild, scan_keys,
+    Command, Header, Phase, ReconcileCommand, RecoveryCommand, Section, State, plan_rebuild,
+    scan_keys,
 };
 
 /// The most keys in one announcement. Guessed, so that noting them takes about a millisecond.
@@ -29,7 +31,7 @@ const BACKLOG_ENTRIES_MAX: usize = 64;
 #[derive(Debug)]
 pub(crate) enum RecoveryFollowUp {
     /// It is this cell's own next step.
-    Step { rebuilt_before: Option<Slot>, is_rebuild: bool },
+    Step { rebuilt_before: Option<Slot>, is_rebuild: bool, is_drop: bool },
     /// An owner waits for the answer to its announcement.
     Note { owner: CellId, serial: u32, last_key: Bytes },
 }
@@ -40,11 +42,17 @@ pub(super) struct Recovering {
     /// Nothing is repeated before this.
     repeat_at: Option<Time>,
     announcing: Announcing,
+    /// The coordinator's latest answer to an override.
+    pub answer: Option<Reconciliation>,
+    /// Items that their home says have a later owner, or none.
+    outdone: Vec<(Bytes, u64)>,
 }
 
 #[derive(Debug, Default)]
 struct Announcing {
     serial: u32,
+    /// Whether this is the second pass, in which the homes verify the same keys.
+    is_verifying: bool,
     /// The last key that a home has noted.
     noted: Option<Bytes>,
     /// The last key of the announcement under way, and how often that was sent.
@@ -60,7 +68,9 @@ impl Recovering {
         let Some(command) = self.next_command(now, context) else { return };
         let rebuilt_before = context.state.totals.recovery.rebuilt_through;
         let is_rebuild = matches!(command, RecoveryCommand::Rebuild { .. });
-        let purpose = Purpose::Recovery(RecoveryFollowUp::Step { rebuilt_before, is_rebuild });
+        let is_drop = matches!(command, RecoveryCommand::Reconcile(ReconcileCommand::Drop { .. }));
+        let purpose =
+            Purpose::Recovery(RecoveryFollowUp::Step { rebuilt_before, is_rebuild, is_drop });
         self.is_proposing = context.propose(&Command::Recover(command), purpose).is_ok();
     }
 
@@ -77,21 +87,41 @@ impl Recovering {
         match message {
             RecoveryMessage::Announce { serial, keys } => note(context, from, serial, keys),
             RecoveryMessage::Noted { serial, last_key } => {
-                let announcing = &mut self.announcing;
-                if serial == announcing.serial
-                    && announcing.sent.take_if(|(sent, _)| *sent == last_key).is_some()
-                {
-                    (announcing.noted, self.repeat_at) = (Some(last_key), None);
+                self.take_answer((serial, false), last_key);
+            }
+            RecoveryMessage::Verify { serial, keys } if is_sound(&keys) => {
+                if let Some(answer) = reconciling::verify(context, from, serial, keys) {
+                    context.outbox.send(from, MoveMessage::Recovery(answer));
                 }
             }
+            RecoveryMessage::Verified { serial, last_key, outdone } if is_sound(&outdone) => {
+                if self.take_answer((serial, true), last_key) {
+                    self.outdone = outdone;
+                }
+            }
+            RecoveryMessage::Verify { .. } | RecoveryMessage::Verified { .. } => {}
         }
+    }
+
+    /// Goes on to the next keys if this is the answer that it waits for, and says whether it is.
+    fn take_answer(&mut self, pass: (u32, bool), last_key: Bytes) -> bool {
+        let announcing = &mut self.announcing;
+        let is_awaited = pass == (announcing.serial, announcing.is_verifying)
+            && announcing.sent.take_if(|(sent, _)| *sent == last_key).is_some();
+        if is_awaited {
+            (announcing.noted, self.repeat_at) = (Some(last_key), None);
+        }
+        is_awaited
     }
 
     /// Follows up an entry that has just been applied.
     pub fn conclude(&mut self, now: Time, context: &mut Context, follow_up: RecoveryFollowUp) {
         match follow_up {
-            RecoveryFollowUp::Step { rebuilt_before, is_rebuild } => {
+            RecoveryFollowUp::Step { rebuilt_before, is_rebuild, is_drop } => {
                 self.is_proposing = false;
+                if is_drop {
+                    self.outdone.clear();
+                }
                 if is_rebuild && context.state.totals.recovery.rebuilt_through == rebuilt_before {
                     self.repeat_at = Some(now + REPEAT_INTERVAL);
                 }
@@ -106,14 +136,23 @@ impl Recovering {
     }
 
     fn next_command(&mut self, now: Time, context: &mut Context) -> Option<RecoveryCommand> {
+        if let Some(command) = reconciling::opening(context, self.answer) {
+            return Some(RecoveryCommand::Reconcile(command));
+        }
         let (losses, recovery) = (&context.map.losses, context.state.totals.recovery);
         let serial = losses.serial();
-        if serial < recovery.serial || context.state.totals.phase == Phase::Unfounded {
+        let awaited = context.state.reconciling.serial.unwrap_or(0).max(recovery.serial);
+        if serial < awaited || context.state.totals.phase == Phase::Unfounded {
             return None;
         }
         // Also for a cell that was added later: it too must ignore the lost cells' late messages.
         if serial > recovery.serial {
             return Some(RecoveryCommand::Stop { lost: losses.cells.clone() });
+        }
+        // It may have forgotten announcements, so it waits for a recovery that began after its
+        // override. None can before 0.5.
+        if context.is_marked() && context.map.format_version.is_at_least_0_5() {
+            return None;
         }
         let finished = recovery.progress?.finished;
         let Some(asked) = losses.step else { return Some(RecoveryCommand::Resume { serial }) };
@@ -124,27 +163,44 @@ impl Recovering {
                 context.state.incoming.is_empty().then(|| finish(RecoveryStep::Settle))
             }
             RecoveryStep::Settle => {
-                let has_more = self.announce(now, context, serial);
+                if let Some(command) = reconciling::disowning(context) {
+                    return Some(RecoveryCommand::Reconcile(command));
+                }
+                let has_more = self.announce(now, context, serial, false);
                 (!has_more).then(|| finish(RecoveryStep::Announce))
             }
-            RecoveryStep::Announce | RecoveryStep::Rebuild => Some(match unrebuilt(context) {
+            RecoveryStep::Announce | RecoveryStep::Rebuild => match unrebuilt(context) {
                 Some(slots) => {
                     let slots = plan_rebuild(context.replica.table(), slots);
-                    RecoveryCommand::Rebuild {
-                        serial,
-                        slots,
-                        handover_count: losses.handover_count,
-                    }
+                    let handover_count = losses.handover_count;
+                    let dropping =
+                        reconciling::dropping(context, slots).map(RecoveryCommand::Reconcile);
+                    dropping.or(Some(RecoveryCommand::Rebuild { serial, slots, handover_count }))
                 }
-                None => finish(RecoveryStep::Rebuild),
-            }),
+                None if !self.outdone.is_empty() => {
+                    let keys = self.outdone.clone();
+                    Some(RecoveryCommand::Reconcile(ReconcileCommand::Drop { keys }))
+                }
+                None => {
+                    let has_more = context.state.expects_second_owners()
+                        && self.announce(now, context, serial, true);
+                    (!has_more).then(|| finish(RecoveryStep::Rebuild))
+                }
+            },
         }
     }
 
     /// Sends the next announcement, and says whether there was one.
-    fn announce(&mut self, now: Time, context: &mut Context, serial: u32) -> bool {
-        if self.announcing.serial != serial {
-            self.announcing = Announcing { serial, noted: None, sent: None };
+    fn announce(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        serial: u32,
+        is_verifying: bool,
+    ) -> bool {
+        if (self.announcing.serial, self.announcing.is_verifying) != (serial, is_verifying) {
+            self.announcing = Announcing { serial, is_verifying, noted: None, sent: None };
+            self.outdone.clear();
         }
         let (home, keys) = next_announcement(context, self.announcing.noted.as_deref());
         let Some((last_key, _)) = keys.last().cloned() else { return false };
@@ -159,18 +215,22 @@ impl Recovering {
         }
         self.announcing.sent = Some((last_key, attempt.saturating_add(1)));
         self.repeat_at = Some(now + REPEAT_INTERVAL);
-        context
-            .outbox
-            .send(home, MoveMessage::Recovery(RecoveryMessage::Announce { serial, keys }));
+        let message = match is_verifying {
+            true => RecoveryMessage::Verify { serial, keys },
+            false => RecoveryMessage::Announce { serial, keys },
+        };
+        context.outbox.send(home, MoveMessage::Recovery(message));
         true
     }
 }
 
+fn is_sound(keys: &[(Bytes, u64)]) -> bool {
+    keys.len() <= ANNOUNCEMENT_KEYS_MAX && keys.iter().all(|(key, _)| is_within_limit(key))
+}
+
 fn note(context: &mut Context, owner: CellId, serial: u32, keys: Vec<(Bytes, u64)>) {
     let Some((last_key, _)) = keys.last().cloned() else { return };
-    let is_sound =
-        keys.len() <= ANNOUNCEMENT_KEYS_MAX && keys.iter().all(|(key, _)| is_within_limit(key));
-    if is_sound
+    if is_sound(&keys)
         && context.state.takes_announcements(serial)
         && context.proposals().len() < BACKLOG_ENTRIES_MAX
     {

@@ -6,7 +6,7 @@ use huddle_wire::moves::{Decision, Handover, OfferId, Payload, Pointer, Request,
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange, UnixMillis};
 use serde::{Deserialize, Serialize};
 
-use super::RecoveryCommand;
+use super::{ReconcileCommand, RecoveryCommand};
 
 /// One log entry. `room_bytes` is the fill up to which placement admits the entry's bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -148,7 +148,13 @@ impl Command {
                         .collect(),
                 ))
             }
-            Self::ReleaseSlots { .. } => Some(Touched::Slots),
+            Self::ReleaseSlots { .. }
+            | Self::Recover(RecoveryCommand::Reconcile(ReconcileCommand::Disown { .. })) => {
+                Some(Touched::Slots)
+            }
+            Self::Recover(RecoveryCommand::Reconcile(ReconcileCommand::Drop { keys })) => {
+                Some(Touched::Items(keys.iter().map(|(key, _)| KeyHash::of(key)).collect()))
+            }
             _ => None,
         }
     }

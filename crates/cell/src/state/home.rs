@@ -129,7 +129,7 @@ impl Applier<'_> {
         })
     }
 
-    fn stop_being_home(&mut self, key: ItemKey<'_>) {
+    pub(super) fn stop_being_home(&mut self, key: ItemKey<'_>) {
         if State::header(self.table, key).and_then(Header::owned).is_some() {
             self.set_displaced(key, true);
             self.set_homing(key, true);
@@ -180,7 +180,11 @@ impl Applier<'_> {
     }
 
     /// Where this cell takes each key of `slots` to be; none if that counts for over `bytes_max`.
-    fn directory(&self, slots: SlotRange, bytes_max: u64) -> Option<Vec<(Bytes, Pointer)>> {
+    pub(super) fn directory(
+        &self,
+        slots: SlotRange,
+        bytes_max: u64,
+    ) -> Option<Vec<(Bytes, Pointer)>> {
         let (mut pointers, mut bytes) = (Vec::new(), 0);
         scan_keys(self.table, Section::Records, first_hash(slots.first), |key, head| {
             let inside = slots.contains(key.hash.slot());

@@ -33,6 +33,8 @@ pub(crate) enum Section {
     Expiries = 10,
     /// During a recovery, what other cells have said that they own.
     Announced = 16,
+    /// From 0.5, in a cell that was ever overridden.
+    Reconciling = 17,
 }
 
 /// A key with its hash.

@@ -17,6 +17,7 @@ mod key_counts;
 mod layout;
 #[cfg(test)]
 mod model;
+mod reconciling;
 mod recovery;
 mod slots;
 mod source;
@@ -39,6 +40,7 @@ pub(crate) use layout::{
     Header, Item, ItemHeader, ItemKey, Record, Section, charge_bytes, lend_all, missing_records,
     scan_keys,
 };
+pub(crate) use reconciling::{ReconcileCommand, Reconciling};
 pub(crate) use recovery::{Recovery, RecoveryCommand, plan_rebuild};
 pub(crate) use slots::{SlotRole, Slots};
 use source::Decided;
@@ -52,6 +54,7 @@ pub(crate) struct State {
     pub id: CellId,
     pub totals: Totals,
     pub slots: Slots,
+    pub reconciling: Reconciling,
     /// Moves that have released something from this cell, and haven't closed.
     pub outgoing: BTreeMap<MoveId, Outgoing>,
     /// Moves to this cell that are staged and haven't settled, by number.
@@ -125,6 +128,7 @@ impl State {
             id,
             totals: layout::load(table, Section::Totals, ()).unwrap_or_default(),
             slots: layout::load(table, Section::Slots, ()).unwrap_or_default(),
+            reconciling: layout::load(table, Section::Reconciling, ()).unwrap_or_default(),
             outgoing: layout::load_all(table, Section::Outgoing),
             incoming: layout::load_all(table, Section::Incoming),
             decided: layout::load_all(table, Section::Decided),

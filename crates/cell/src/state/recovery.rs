@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::home::first_hash;
 use super::layout::{Header, ItemKey, Section, charge_bytes, scan_keys};
-use super::{Applier, State};
+use super::{Applier, ReconcileCommand, State};
 
 /// A `Rebuild` ends with the slot in which it reaches this many records, or as many announcements.
 /// Guessed, as for a handover.
@@ -63,15 +63,17 @@ pub(crate) enum RecoveryCommand {
     Rebuild { serial: u32, slots: SlotRange, handover_count: u32 },
     /// Lets moves go on.
     Resume { serial: u32 },
+    /// What a recovery also needs after an override. From 0.5.
+    Reconcile(ReconcileCommand),
 }
 
 /// What an owner said of one key. It is stored under the key, and is short enough to be read whole
 /// by a scan of heads.
 #[derive(Serialize, Deserialize)]
-struct Announcement {
-    serial: u32,
-    owner: CellId,
-    epoch: u64,
+pub(crate) struct Announcement {
+    pub serial: u32,
+    pub owner: CellId,
+    pub epoch: u64,
 }
 
 /// The first of `slots` that one `Rebuild` can cover.
@@ -90,6 +92,27 @@ pub(crate) fn plan_rebuild(table: &dyn Table, mut slots: SlotRange) -> SlotRange
 }
 
 impl State {
+    /// The announcements of `slots`. Those of an earlier recovery, which a second loss cut short, are among them.
+    pub fn announcements(table: &dyn Table, slots: SlotRange) -> Vec<(Bytes, Announcement)> {
+        let mut announced = Vec::new();
+        scan_keys(table, Section::Announced, first_hash(slots.first), |key, head| {
+            let inside = slots.contains(key.hash.slot());
+            if inside {
+                let announcement = postcard::from_bytes(head.bytes).expect("what `Note` stored");
+                announced.push((Bytes::copy_from_slice(key.bytes), announcement));
+            }
+            inside
+        });
+        announced
+    }
+
+    /// What another cell has said of `key` in the present recovery.
+    pub(super) fn announced(&self, table: &dyn Table, key: ItemKey<'_>) -> Option<Announcement> {
+        let stored = key.within(Section::Announced, |name| table.get(name))?;
+        let announcement: Announcement = postcard::from_bytes(stored).expect("what `Note` stored");
+        (announcement.serial == self.totals.recovery.serial).then_some(announcement)
+    }
+
     /// Whether a `Note` of this recovery would be kept.
     pub fn takes_announcements(&self, serial: u32) -> bool {
         let recovery = &self.totals.recovery;
@@ -113,6 +136,12 @@ impl Applier<'_> {
                 if self.state.takes_announcements(serial) =>
             {
                 for (key, epoch) in keys {
+                    let rival = self.state.announced(self.table, ItemKey::new(&key));
+                    if self.state.expects_second_owners()
+                        && rival.is_some_and(|it| it.epoch > epoch)
+                    {
+                        continue;
+                    }
                     let stored = postcard::to_stdvec(&Announcement { serial, owner, epoch });
                     let stored = stored.expect("numbers always encode");
                     ItemKey::new(&key).within(Section::Announced, |at| self.table.put(at, stored));
@@ -126,7 +155,9 @@ impl Applier<'_> {
             }
             RecoveryCommand::Resume { serial } if serial == recovery.serial => {
                 self.state.totals.recovery.progress = None;
+                self.end_reconciling(serial);
             }
+            RecoveryCommand::Reconcile(command) => self.reconcile(command),
             _ => {}
         }
     }
@@ -139,11 +170,18 @@ impl Applier<'_> {
     }
 
     fn rebuild(&mut self, serial: u32, slots: SlotRange, handover_count: u32) {
-        let announced = self.announcements(slots);
+        let announced = State::announcements(self.table, slots);
         let mut pointers = self.owned_within(slots);
+        let knows_its_keys =
+            self.state.expects_second_owners() && !self.state.reconciling.is_under_way();
         let mut new_bytes = 0;
         for (key, announcement) in announced.iter().filter(|(_, it)| it.serial == serial) {
-            if State::header(self.table, ItemKey::new(key)).is_none() {
+            let name = ItemKey::new(key);
+            if State::header(self.table, name).is_none() {
+                // An overridden cell may announce a key that has since been deleted elsewhere.
+                if knows_its_keys && self.state.slots.is_home(name.hash.slot()) {
+                    continue;
+                }
                 new_bytes += charge_bytes(key, None);
             }
             let Announcement { owner, epoch, .. } = *announcement;
@@ -160,20 +198,6 @@ impl Applier<'_> {
             ItemKey::new(key).within(Section::Announced, |name| self.table.delete(name));
         }
         self.state.totals.recovery.rebuilt_through = Some(slots.last);
-    }
-
-    /// Those of an earlier recovery, which a second loss cut short, are among them.
-    fn announcements(&self, slots: SlotRange) -> Vec<(Bytes, Announcement)> {
-        let mut announced = Vec::new();
-        scan_keys(self.table, Section::Announced, first_hash(slots.first), |key, head| {
-            let inside = slots.contains(key.hash.slot());
-            if inside {
-                let announcement = postcard::from_bytes(head.bytes).expect("what `Note` stored");
-                announced.push((Bytes::copy_from_slice(key.bytes), announcement));
-            }
-            inside
-        });
-        announced
     }
 
     /// The directory's entries for the items that this cell owns itself.

@@ -47,6 +47,7 @@ impl Leader {
         committed: &'a Layout,
     ) -> Draft<'a> {
         let mut draft = Cow::Borrowed(committed);
+        self.overrides.begin_recovery(&mut draft, &self.bids, &mut self.fence);
         for server in self.liveness.take_unlisted() {
             draft.to_mut().register(server);
         }
@@ -91,6 +92,9 @@ impl Leader {
             observations.move_leaving_host(&mut draft);
         }
         upgrading::raise_version(&mut draft, now, &self.liveness);
+        if draft.map.losses.step.is_some() {
+            self.schedule_cycle_soon();
+        }
         self.advance_waiting_orders(context);
         draft
     }

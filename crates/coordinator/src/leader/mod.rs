@@ -13,11 +13,14 @@ use std::time::Duration;
 use huddle_replica::Position;
 use huddle_wire::control::Notice;
 use huddle_wire::coordination::{Heartbeat, HeartbeatReply, Order, Overview, Report};
-use huddle_wire::peer::{Output, PeerMessage};
-use huddle_wire::{CellStage, ConnectionId, Map, RequestId, Seats, ServerId, Time, probe};
+use huddle_wire::peer::{CellMessage, Output, PeerMessage};
+use huddle_wire::{
+    CellId, CellStage, ConnectionId, Group, Map, RequestId, Seats, ServerId, Time, probe,
+};
 
 use crate::bids::{self, Bids};
 use crate::liveness::Liveness;
+use crate::overrides::Overrides;
 use crate::pending_orders::PendingOrders;
 use crate::permits::PermitUpdate;
 use crate::recovery::Fence;
@@ -65,6 +68,7 @@ pub(crate) struct Leader {
     pending_orders: PendingOrders,
     spread: Spread,
     fence: Fence,
+    overrides: Overrides,
     /// The index of the cycle in flight.
     in_flight: Option<u64>,
     last_cycle: Time,
@@ -91,6 +95,7 @@ impl Leader {
             pending_orders: PendingOrders::default(),
             spread: Spread::default(),
             fence: Fence::default(),
+            overrides: Overrides::default(),
             in_flight: None,
             last_cycle: now,
             next_cycle: now + HEARTBEAT_INTERVAL,
@@ -171,13 +176,34 @@ impl Leader {
         if bids::wants_permits(&report)
             || entry.stage != CellStage::Active
             || account.reported(report.moved_total, report.returned_total) != account
-            || last.is_none_or(|last| last.slots != report.slots)
+            || last
+                .is_none_or(|last| last.slots != report.slots || last.recovery != report.recovery)
         {
             self.schedule_cycle_soon();
         }
         report.demand.load.utilization = self.bids.accounting.utilization(context.now, entry.seats);
         self.bids.record(context.now, from, report, granted_total);
         context.outputs.extend(self.bids.answer(context.now, cell, state));
+    }
+
+    pub fn handle_overridden(
+        &mut self,
+        context: &mut Context<'_>,
+        from: ServerId,
+        cell: CellId,
+        mark: u64,
+    ) {
+        let seats = context.state.map().and_then(|map| map.seats(Group::Cell(cell)));
+        if seats.is_none_or(|it| !it.servers.contains(&from))
+            || self.is_outdated(context.now, context.state)
+        {
+            return;
+        }
+        match self.overrides.handle(cell, mark, context.state) {
+            Some(answer) => context
+                .send(from, PeerMessage::Cell { cell, message: CellMessage::Reconcile(answer) }),
+            None => self.schedule_cycle_soon(),
+        }
     }
 
     pub fn handle_order(

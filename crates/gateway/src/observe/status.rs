@@ -53,7 +53,7 @@ pub struct Status {
     pub coordinator: Coordinator,
     /// The cells that were written off.
     pub lost_cells: Vec<CellId>,
-    /// The step that the recovery from the last of those has reached; none once it is over.
+    /// The step that the recovery from the last of those, or from an override, has reached; none once it is over.
     pub recovery: Option<RecoveryStep>,
     pub cells: Vec<Cell>,
     pub servers: Vec<Server>,
@@ -145,7 +145,7 @@ impl Status {
             format_version: map.format_version.0,
             upgrade_awaits: overview.iter().flat_map(|it| it.upgrade_awaits.clone()).collect(),
             coordinator: Coordinator { up: overview.is_some(), servers: map.coordinator.servers },
-            lost_cells: map.losses.cells.clone(),
+            lost_cells: map.losses.written_off().collect(),
             recovery: map.losses.step,
             cells: map.live_cells().map(|(id, entry)| Cell::new(id, entry, &cluster)).collect(),
             servers: servers.iter().filter_map(|state| Server::new(state, &cluster)).collect(),

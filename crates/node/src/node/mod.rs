@@ -47,6 +47,8 @@ pub struct Node {
     last_writes: LastWrites,
     replicas: Replicas,
     roll_call: RollCall,
+    /// Since when its cell has been able to serve, if that awaits the recovery after an override.
+    reconciling_since: Option<Time>,
     mirror: Mirror,
     relay: Relay,
     supplier: Supplier,
@@ -76,6 +78,7 @@ impl Node {
             last_writes: LastWrites::default(),
             replicas,
             roll_call,
+            reconciling_since: None,
             relay: Relay::default(),
             supplier: Supplier::default(),
             mirror: Mirror::new(RouterId(random.random())),
@@ -206,7 +209,10 @@ impl Node {
         self.membership.identity.note_founded(&mut *self.replicas.storage);
         self.membership.identity.raise_version(map.format_version, &mut *self.replicas.storage);
         match sync {
-            MapSync::First => self.replicas.storage.sync_map(map),
+            MapSync::First => {
+                self.replicas.storage.sync_map(map);
+                self.membership.schedule_heartbeat_soon();
+            }
             MapSync::Soon => {
                 self.replicas.storage.sync_map_soon(map);
                 self.membership.note_sync_begun(held_version);
@@ -256,6 +262,10 @@ impl Node {
             cell.set_wall_clock(wall_clock);
             cell.advance(now);
         }
+        let reconciling = self.cell().filter(|cell| cell.is_reconciling());
+        self.reconciling_since = reconciling.and_then(|cell| {
+            self.reconciling_since.or(cell.replica().may_read(now).then_some(now))
+        });
         self.collect_outputs();
     }
 
@@ -267,6 +277,11 @@ impl Node {
             }
         }
         while let Some(report) = self.cell_mut().and_then(Cell::poll_report) {
+            if let Some((cell, mark)) =
+                self.cell().and_then(|it| Some((it.id(), it.override_mark()?)))
+            {
+                self.send_to_coordinator(PeerMessage::Overridden { cell, mark });
+            }
             let wants_grants =
                 |map: &Arc<Map>| map.is_rebuilt() && map.format_version.is_at_least_0_5();
             let cell = self.cell().filter(|_| self.map().is_some_and(wants_grants));

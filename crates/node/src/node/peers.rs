@@ -90,6 +90,11 @@ impl Node {
                     coordinator.handle_report_with_grants(now, from, report, granted_total);
                 }
             }
+            PeerMessage::Overridden { cell, mark } => {
+                if let Some(coordinator) = &mut self.replicas.coordinator {
+                    coordinator.handle_overridden(now, from, cell, mark);
+                }
+            }
             PeerMessage::Heartbeat(heartbeat) if heartbeat.server.id == from => {
                 self.compare_maps(&heartbeat.server, heartbeat.map_version);
                 if let Some(coordinator) = &mut self.replicas.coordinator {

@@ -4,7 +4,7 @@
 use super::Node;
 use crate::rebuilding;
 use crate::replicas::Seat;
-use huddle_cell::{Reader, Served};
+use huddle_cell::{Cell, Reader, Served};
 use huddle_store::Fetch;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Effect;
@@ -12,6 +12,12 @@ use huddle_wire::data::{Refusal, Reply, ReplyBody, Request, RequestBody};
 use huddle_wire::peer::Output;
 use huddle_wire::{ConnectionId, Map, RequestId, Time, probe};
 use std::sync::Arc;
+use std::time::Duration;
+
+/// How long an overridden cell waits for its recovery before it serves all the same. That needs the
+/// coordinator and every cell, and the override is for when much is down. Guessed: a small cluster
+/// needs two seconds.
+const RECONCILING_WAIT: Duration = Duration::from_secs(8);
 
 impl Node {
     /// Takes a request from the data port.
@@ -35,7 +41,7 @@ impl Node {
             return self.collect_outputs();
         }
         let knows_cell = self.map().is_some_and(|map| map.cell(request.cell).is_some());
-        let is_elsewhere = knows_cell && (self.cell().is_none() || self.roll_call.has_pass(now));
+        let is_elsewhere = knows_cell && (self.cell().is_none() || self.may_serve(now));
         let refusal = if is_elsewhere { Refusal::WrongCell } else { Refusal::NotReady };
         let body = ReplyBody::Refused(refusal);
         let reply =
@@ -135,7 +141,21 @@ impl Node {
     }
 
     pub(super) fn serving_seat(&mut self, now: Time) -> Option<&mut Seat> {
-        self.replicas.seat.as_mut().filter(|_| self.roll_call.has_pass(now))
+        let may_serve = self.may_serve(now);
+        self.replicas.seat.as_mut().filter(|_| may_serve)
+    }
+
+    pub(super) fn may_serve(&self, now: Time) -> bool {
+        self.roll_call.has_pass(now) && !self.awaits_reconciling(now)
+    }
+
+    /// Whether it holds back because its cell was overridden, and may have items that it gave away.
+    pub fn awaits_reconciling(&self, now: Time) -> bool {
+        let can_reconcile =
+            |map: &Arc<Map>| map.cells.len() > 1 && map.format_version.is_at_least_0_5();
+        self.cell().is_some_and(Cell::is_reconciling)
+            && self.map().is_some_and(can_reconcile)
+            && self.reconciling_since.is_none_or(|since| now - since < RECONCILING_WAIT)
     }
 
     fn not_coordinator(&self, id: RequestId) -> Notice {

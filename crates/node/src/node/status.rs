@@ -19,7 +19,7 @@ impl Node {
     /// What the server says of itself.
     pub fn status(&self, now: Time) -> ServerStatus {
         let mut cell = self.cell().map(|cell| cell.status(now));
-        cell.iter_mut().for_each(|cell| cell.ready &= self.roll_call.has_pass(now));
+        cell.iter_mut().for_each(|cell| cell.ready &= self.may_serve(now));
         ServerStatus { id: self.id(), map_version: self.membership.map_version(), cell }
     }
 

@@ -192,6 +192,7 @@ impl Leader {
 pub(in crate::leader) fn may_begin(leader: &Leader, context: &Context) -> bool {
     !context.map.settings.moves_paused
         && !context.state.totals.recovery.is_under_way()
+        && !context.is_reconciling()
         && leader.open_moves(context) < OPEN_MOVES_MAX
         && context.may_add_steps()
 }

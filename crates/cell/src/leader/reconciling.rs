@@ -1,0 +1,90 @@
+//! What a leader adds to a recovery once any cell has been overridden.
+//!
+//! `state/reconciling.rs` says what the entries do. Before it announces, a cell gives up the slots
+//! that have a later home. Before it rebuilds a directory, it drops its own items there that another
+//! cell has announced at a higher epoch. Afterwards it has the homes *verify* its displaced items.
+
+use bytes::Bytes;
+use huddle_wire::recovery::{Reconciliation, RecoveryMessage};
+use huddle_wire::{CellId, CellStage, SlotRange};
+
+use crate::context::Context;
+use crate::state::{Header, ItemKey, ReconcileCommand, State, plan_rebuild};
+
+impl Context {
+    /// Whether the cell has been overridden, and has yet to hear the coordinator's answer to that.
+    pub fn is_marked(&self) -> bool {
+        let reconciling = self.state.reconciling;
+        self.replica.override_count() > reconciling.override_count || reconciling.mark.is_some()
+    }
+
+    /// Whether the cell may hold items or slots that it gave away before an override.
+    pub fn is_reconciling(&self) -> bool {
+        self.is_marked() || self.state.reconciling.is_under_way()
+    }
+}
+
+/// The entry that an overridden cell needs before it goes on with any recovery.
+pub(super) fn opening(
+    context: &Context,
+    answer: Option<Reconciliation>,
+) -> Option<ReconcileCommand> {
+    let (reconciling, override_count) =
+        (context.state.reconciling, context.replica.override_count());
+    if override_count > reconciling.override_count {
+        let mark = ReconcileCommand::Mark { override_count, mark: context.config.seed };
+        return context.map.format_version.is_at_least_0_5().then_some(mark);
+    }
+    let answer = answer.filter(|answer| Some(answer.mark) == reconciling.mark)?;
+    let cells = (0..).map(CellId).zip(&context.map.cells);
+    let gone = cells.filter(|(_, entry)| entry.stage == CellStage::Removed).map(|(id, _)| id);
+    Some(ReconcileCommand::Begin { answer, gone: gone.collect() })
+}
+
+/// Gives up the first slots that this cell holds and the recovery has given to another.
+pub(super) fn disowning(context: &Context) -> Option<ReconcileCommand> {
+    let held = context.state.slots.held().filter(|_| context.state.expects_second_owners());
+    let mut runs = held.flat_map(|(slots, _)| context.map.homes.runs_within(slots));
+    let (slots, home) = runs.find(|&(_, home)| home != context.state.id)?;
+    Some(ReconcileCommand::Disown { slots: plan_rebuild(context.replica.table(), slots), home })
+}
+
+/// Drops this cell's items in `slots` that another has announced at a higher epoch.
+pub(super) fn dropping(context: &Context, slots: SlotRange) -> Option<ReconcileCommand> {
+    if !context.state.expects_second_owners() {
+        return None;
+    }
+    let table = context.replica.table();
+    let outdone = State::announcements(table, slots).into_iter().filter_map(|(key, later)| {
+        let own = State::header(table, ItemKey::new(&key)).and_then(Header::owned)?;
+        let is_outdone =
+            later.serial == context.state.totals.recovery.serial && own.epoch < later.epoch;
+        is_outdone.then_some((key, own.epoch))
+    });
+    let keys = Vec::from_iter(outdone);
+    (!keys.is_empty()).then_some(ReconcileCommand::Drop { keys })
+}
+
+/// A home's answer to `owner`, once it has rebuilt the directory of all those keys.
+pub(super) fn verify(
+    context: &Context,
+    owner: CellId,
+    serial: u32,
+    mut keys: Vec<(Bytes, u64)>,
+) -> Option<RecoveryMessage> {
+    let (state, recovery) = (&context.state, context.state.totals.recovery);
+    let is_rebuilt = |(key, _): &(Bytes, u64)| {
+        let slot = ItemKey::new(key).hash.slot();
+        state.slots.is_home(slot) && Some(slot) <= recovery.rebuilt_through
+    };
+    let is_current = recovery.is_under_way() && recovery.serial == serial && !context.is_marked();
+    if !is_current || !keys.iter().all(is_rebuilt) {
+        return None;
+    }
+    let (last_key, _) = keys.last()?.clone();
+    keys.retain(|(key, _)| {
+        let record = State::header(context.replica.table(), ItemKey::new(key));
+        !matches!(record, Some(Header::Pointer(pointer)) if pointer.cell == owner)
+    });
+    Some(RecoveryMessage::Verified { serial, last_key, outdone: keys })
+}

@@ -1,0 +1,132 @@
+//! A cell's entries after the operator's override has trusted a disk that may be old.
+//!
+//! Such a cell may have forgotten moves: it holds items and slots that it had given away, lacks
+//! some that it was given, and would use numbers of moves and permits again. So it *marks* itself,
+//! takes no part in moves, and has the coordinator begin a recovery. That one, and every later one,
+//! also takes slots from a second home and items from a second owner.
+//!
+//! Invariant: of two owners the one with the higher epoch stays, and a home that has forgotten
+//! nothing knows whether the key exists at all.
+
+use bytes::Bytes;
+use huddle_wire::moves::Decision;
+use huddle_wire::recovery::{Losses, Reconciliation};
+use huddle_wire::{CellId, SlotRange, probe};
+use serde::{Deserialize, Serialize};
+
+use super::layout::{self, Header, ItemKey, Record, Section};
+use super::{Applier, SlotRole, State, settled_pointer};
+
+/// After an override, numbers of moves start at a multiple of 2 to this power. Derived: at 10,000
+/// moves a second, a cell needs three years to count so far.
+const MOVE_BITS_PER_RECOVERY: u32 = 40;
+
+/// How far the cell has got since its last override. It is stored only after the first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Reconciling {
+    /// How many overrides its term showed when it last marked itself.
+    pub override_count: u64,
+    /// Names that override, until the coordinator has begun a recovery for it.
+    pub mark: Option<u64>,
+    /// That recovery's serial, until it or a later one has ended.
+    pub serial: Option<u32>,
+}
+
+impl Reconciling {
+    pub fn is_under_way(&self) -> bool {
+        self.mark.is_some() || self.serial.is_some()
+    }
+}
+
+/// A log entry. From 0.5.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ReconcileCommand {
+    /// The first entry after an override.
+    Mark { override_count: u64, mark: u64 },
+    /// Takes the coordinator's answer. Moves from the cells that are `gone` ended long ago.
+    Begin { answer: Reconciliation, gone: Vec<CellId> },
+    /// Stops being home to slots that it had handed over.
+    Disown { slots: SlotRange, home: CellId },
+    /// Drops those of the items that still have these epochs, since they have a later owner.
+    Drop { keys: Vec<(Bytes, u64)> },
+}
+
+impl State {
+    /// Whether any cell was overridden before the last recovery that this one began.
+    pub fn expects_second_owners(&self) -> bool {
+        self.is_lost(Losses::OVERRIDE)
+    }
+}
+
+impl Applier<'_> {
+    pub(super) fn reconcile(&mut self, command: ReconcileCommand) {
+        let before = self.state.reconciling;
+        match command {
+            ReconcileCommand::Mark { override_count, mark } => {
+                probe::hit("cell: marked itself as overridden");
+                self.set_reconciling(Reconciling {
+                    override_count,
+                    mark: Some(mark),
+                    serial: None,
+                });
+            }
+            ReconcileCommand::Begin { answer, gone } if before.mark == Some(answer.mark) => {
+                self.set_reconciling(Reconciling {
+                    mark: None,
+                    serial: Some(answer.serial),
+                    ..before
+                });
+                self.skip_forgotten_numbers(answer);
+                let stale = self.state.incoming.iter().filter(|(_, it)| gone.contains(&it.source));
+                for number in Vec::from_iter(stale.map(|(&number, _)| number)) {
+                    self.settle(number, Decision::CANCELLED);
+                }
+            }
+            ReconcileCommand::Begin { .. } => {}
+            ReconcileCommand::Disown { slots, home } => {
+                probe::hit("cell: gave up slots that had a later home");
+                let pointers = self.directory(slots, u64::MAX).expect("there is no limit");
+                self.set_role(slots, SlotRole::GoneTo(home));
+                pointers.iter().for_each(|(key, _)| self.stop_being_home(ItemKey::new(key)));
+            }
+            ReconcileCommand::Drop { keys } => {
+                keys.iter().for_each(|(key, epoch)| self.drop_outdone(ItemKey::new(key), *epoch));
+            }
+        }
+    }
+
+    /// Notes that the recovery with this serial has ended.
+    pub(super) fn end_reconciling(&mut self, serial: u32) {
+        if self.state.reconciling.serial.is_some_and(|awaited| awaited <= serial) {
+            self.set_reconciling(Reconciling { serial: None, ..self.state.reconciling });
+        }
+    }
+
+    /// Every permit that the coordinator hasn't had back may have been spent.
+    fn skip_forgotten_numbers(&mut self, answer: Reconciliation) {
+        let totals = &mut self.state.totals;
+        let first_move = u64::from(answer.serial) << MOVE_BITS_PER_RECOVERY;
+        totals.moves_staged = totals.moves_staged.max(first_move);
+        let permits = &mut totals.permits;
+        permits.returned_total = permits.returned_total.max(answer.returned_total);
+        let accounted = permits.moved_total.saturating_add(permits.returned_total);
+        permits.granted_total = permits.granted_total.max(answer.granted_total).max(accounted);
+        permits.moved_total = permits.granted_total - permits.returned_total;
+    }
+
+    /// A home points to the later owner at once, or it would call the key absent.
+    fn drop_outdone(&mut self, key: ItemKey<'_>, epoch: u64) {
+        let old = State::header(self.table, key);
+        if old.and_then(Header::owned).is_some_and(|item| item.epoch == epoch) {
+            probe::hit("cell: dropped an item that had a later owner");
+            let later = self.state.announced(self.table, key);
+            let pointer = later.map(|it| Record::Pointer(settled_pointer(it.owner, it.epoch)));
+            self.replace_known(key, old, pointer);
+        }
+    }
+
+    fn set_reconciling(&mut self, reconciling: Reconciling) {
+        self.state.reconciling = reconciling;
+        layout::save(self.table, Section::Reconciling, (), &reconciling);
+    }
+}
