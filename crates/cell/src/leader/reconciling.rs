@@ -32,7 +32,8 @@ pub(super) fn opening(
     let (reconciling, override_count) =
         (context.state.reconciling, context.replica.override_count());
     if override_count > reconciling.override_count {
-        let mark = ReconcileCommand::Mark { override_count, mark: context.config.seed };
+        let mark =
+            ReconcileCommand::Mark { override_count, mark: context.config.seed ^ override_count };
         return context.map.format_version.is_at_least_0_5().then_some(mark);
     }
     let answer = answer.filter(|answer| Some(answer.mark) == reconciling.mark)?;

@@ -15,6 +15,7 @@ use huddle_wire::{CellId, SlotRange, probe};
 use serde::{Deserialize, Serialize};
 
 use super::layout::{self, Header, ItemKey, Record, Section};
+use super::recovery::EPOCH_BITS_PER_RECOVERY;
 use super::{Applier, SlotRole, State, settled_pointer};
 
 /// After an override, numbers of moves start at a multiple of 2 to this power. Derived: at 10,000
@@ -55,6 +56,13 @@ impl State {
     /// Whether any cell was overridden before the last recovery that this one began.
     pub fn expects_second_owners(&self) -> bool {
         self.is_lost(Losses::OVERRIDE)
+    }
+
+    /// What an item's epoch counts as in a rebuilt directory, and in its next move. An overridden
+    /// cell's items may be behind pointers and messages of moves that it has forgotten.
+    pub fn lifted(&self, epoch: u64) -> u64 {
+        let floor = u64::from(self.totals.recovery.serial) << EPOCH_BITS_PER_RECOVERY;
+        if self.expects_second_owners() { epoch.max(floor) } else { epoch }
     }
 }
 

@@ -27,7 +27,7 @@ use super::{Applier, ReconcileCommand, State};
 const REBUILD_KEYS_MAX: usize = 1024;
 /// Each recovery starts new epochs at a multiple of 2 to this power. Derived: an epoch rises by one
 /// a move, and 65,535 recoveries stay below the highest epoch that a cell accepts.
-const EPOCH_BITS_PER_RECOVERY: u32 = 40;
+pub(super) const EPOCH_BITS_PER_RECOVERY: u32 = 40;
 
 /// The cell's part in the latest recovery.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -184,7 +184,7 @@ impl Applier<'_> {
                 }
                 new_bytes += charge_bytes(key, None);
             }
-            let Announcement { owner, epoch, .. } = *announcement;
+            let (owner, epoch) = (announcement.owner, self.state.lifted(announcement.epoch));
             pointers.push((key.clone(), Pointer { cell: owner, epoch, proof: None }));
         }
         if !self.fits(new_bytes, u64::MAX) {

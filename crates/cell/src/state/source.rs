@@ -108,7 +108,8 @@ impl Applier<'_> {
             return None;
         }
         permits.moved_total += 1;
-        let pointer = Pointer { cell: id.target, epoch: item.epoch + 1, proof: Some(id) };
+        let epoch = self.state.lifted(item.epoch) + 1;
+        let pointer = Pointer { cell: id.target, epoch, proof: Some(id) };
         self.replace_known(key, Some(Header::Owned(item)), Some(Record::Pointer(pointer)));
         Some(pointer.epoch)
     }

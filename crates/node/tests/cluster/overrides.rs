@@ -113,7 +113,7 @@ fn the_override_spends_no_permit_twice() {
 
 #[test]
 fn the_override_comes_at_a_random_moment_among_moves_and_handovers() {
-    let seeds = std::env::var("OVERRIDE_SEEDS").map_or(12, |count| count.parse().unwrap());
+    let seeds = std::env::var("OVERRIDE_SEEDS").map_or(50, |count| count.parse().unwrap());
     for seed in 0..seeds {
         println!("seed {seed}");
         let mut random = SmallRng::seed_from_u64(seed);

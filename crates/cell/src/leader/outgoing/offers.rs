@@ -10,7 +10,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_store::Table;
 use huddle_wire::moves::{Handover, MoveMessage, OfferId, OfferedItem, Payload, Size};
 use huddle_wire::policy::PlacementTag;
 use huddle_wire::{CellId, CellStage, Time, probe};
@@ -39,6 +38,8 @@ pub(in crate::leader) struct Offers {
     /// Offers that are made once their values have been read from the disk.
     cold: Vec<(Awaited, Offer)>,
     last_id: OfferId,
+    /// Offers up to this one were made before a recovery ended, and may name epochs from before it.
+    outdated_through: OfferId,
     retry_timer: RetryTimer,
     /// What has been offered to each target in the period that ends at `period_ends_at`.
     period_bytes: BTreeMap<CellId, u64>,
@@ -74,10 +75,10 @@ impl Offer {
         }
     }
 
-    fn message(&self, id: OfferId, table: &dyn Table) -> MoveMessage {
+    fn message(&self, id: OfferId, context: &Context) -> MoveMessage {
         let payload = match &self.contents {
             Contents::Slots(handover) => Payload::Slots(*handover),
-            Contents::Items(items) => Payload::Items(offered_items(table, items)),
+            Contents::Items(items) => Payload::Items(offered_items(context, items)),
         };
         let Route { reason, rent_per_second, .. } = self.route;
         MoveMessage::Offer { offer: id, reason, rent_per_second, payload }
@@ -86,7 +87,8 @@ impl Offer {
 
 /// Those of the items that are still owned, as they are now. They may have grown since the move was
 /// cut to size, so it is cut again by the same rule, and the rest stay.
-fn offered_items(table: &dyn Table, items: &[(Bytes, PlacementTag)]) -> Vec<OfferedItem> {
+fn offered_items(context: &Context, items: &[(Bytes, PlacementTag)]) -> Vec<OfferedItem> {
+    let table = context.replica.table();
     let (mut offered, mut bytes) = (Vec::with_capacity(items.len()), 0);
     for (key, tag) in items {
         if bytes >= MOVE_BYTES {
@@ -94,8 +96,9 @@ fn offered_items(table: &dyn Table, items: &[(Bytes, PlacementTag)]) -> Vec<Offe
             break;
         }
         let record = State::copy_of_record(table, ItemKey::new(key));
-        if let Some(item) = record.as_deref().map(Record::decode).and_then(Record::owned) {
+        if let Some(mut item) = record.as_deref().map(Record::decode).and_then(Record::owned) {
             bytes += charge_bytes(key, item.value);
+            item.epoch = context.state.lifted(item.epoch);
             offered.push(item.into_offered(key.clone(), *tag));
         }
     }
@@ -110,6 +113,7 @@ impl Offers {
             held: VecDeque::new(),
             cold: Vec::new(),
             last_id: OfferId(term << 32),
+            outdated_through: OfferId(0),
             retry_timer: RetryTimer::OFF,
             period_bytes: BTreeMap::new(),
             period_ends_at: Time::ZERO,
@@ -160,7 +164,7 @@ impl Offers {
             && std::mem::take(&mut progress.awaits_invitation)
         {
             probe::hit("cell: an offer was invited");
-            context.outbox.send(target, offer.message(id, context.replica.table()));
+            context.outbox.send(target, offer.message(id, context));
         }
     }
 
@@ -170,8 +174,15 @@ impl Offers {
         self.open.remove(&id).map(|(offer, _)| offer)
     }
 
+    pub(super) fn is_outdated(&self, id: OfferId) -> bool {
+        id <= self.outdated_through
+    }
+
     /// Repeats the offers that have had no answer, and returns those that it gives up.
     pub(super) fn advance(&mut self, now: Time, context: &mut Context) -> Vec<Offer> {
+        if context.state.totals.recovery.is_under_way() {
+            self.outdated_through = self.last_id;
+        }
         while let Some((_, offer)) = self.held.pop_front_if(|it| it.0 <= context.replica.applied())
         {
             self.make(now, context, offer);
@@ -206,7 +217,7 @@ impl Offers {
 fn send(now: Time, context: &mut Context, id: OfferId, offer: &Offer, progress: &mut Progress) {
     let message = match progress.awaits_invitation {
         true => MoveMessage::Ask { offer: id, reason: offer.route.reason, size: offer.size },
-        false => offer.message(id, context.replica.table()),
+        false => offer.message(id, context),
     };
     context.outbox.send(offer.route.target, message);
     progress.retry.note_sent(now);

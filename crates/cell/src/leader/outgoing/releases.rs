@@ -95,6 +95,7 @@ impl Leader {
             }
             (Some(Contents::Items(offered)), StagedContents::Items(items))
                 if items.len() <= offered.len()
+                    && !self.offers.is_outdated(request.offer)
                     && items.iter().all(|(key, _)| key.len() <= QUALIFIED_KEY_BYTES_MAX) =>
             {
                 items
