@@ -58,6 +58,18 @@ An added cell holds nothing until then, and a capacity or budget is answered wit
 caught up with each other, so that an old disk can't hide that map. This also disarms an old coordinator that was only cut off: it reaches
 no cell that the new one does. The new one grants no permit until each cell has said how many it holds.
 
+## After the override
+
+An old disk has forgotten moves. It holds items and slots that it had given away, lacks some that it was given, and would use numbers of moves and permits again.
+The jump in its term shows the override. The cell logs a mark, takes part in no move, and asks the coordinator for a recovery with no cell lost. The answer also gives it
+fresh numbers, and counts all its permits as spent. Recoveries then do three things more (`crates/cell/src/leader/reconciling.rs`):
+
+- A slot that two cells hold stays with the higher handover count.
+- An item that two cells own stays with the higher epoch. After the Rebuild, each owner has the homes verify its items, and drops the others.
+- Every pointer, and every item's next move, gets an epoch above all earlier ones. Without that, a late Repoint of a forgotten move left a pointer to nothing.
+
+To serve nothing until then would be exact, but the override must work while other cells are down. So the cell waits for 8 s at most.
+
 ## Written-off servers that come back
 
 A written-off cell's disks are exactly as they would be had the *others* been lost, so no rule on its own disks can tell the two apart. Some
@@ -85,7 +97,7 @@ able to write off the rest, or that loss could never be mended. So the others wa
 ## Checked by
 
     cargo test -p huddle-node recovery::              # RECOVERY_SEEDS=1000 for more random runs
-    cargo test -p huddle-node -- write_offs:: rebuilds::
+    cargo test -p huddle-node -- write_offs:: rebuilds:: overrides::   # OVERRIDE_SEEDS=1000 likewise
     cargo test -p huddle-node disasters::             # DISASTER_SEEDS=1000 likewise
     cargo test -p huddle --test cluster recovery::    # real processes
 

@@ -6,11 +6,11 @@
 
 **Cause.** A process passed its roll call once, for good.
 
-**Fix.** A pass lasts 8 s, and is renewed by enough cells to make half of all, or by three. A recovery outwaits it before any key becomes absent. A cell that is being added can't
+**Fix.** A pass lasts 8 s, and is renewed by enough cells to make half of all, or by three. A recovery outwaits it (`crates/node/src/fence.rs`) before any key becomes absent. A cell that is being added can't
 keep another serving by itself. A pause ends a pass in a cluster of any size.
 What is left is a cell that keeps running in a cluster of two, or beside half of the cells, where [no fix exists](../recovery.md#what-no-rule-can-do); or beside three others in a cluster of
 nine or more, or before the format is 7. `huddle admin write-off` says so in those cases.
 
 **Test.** `a_cell_that_is_only_cut_off_…` and `one_cell_of_two_is_paused_…`, in `crates/node/tests/cluster/write_offs.rs`. `one_cell_of_two_that_is_only_cut_off_…` shows what is left.
 
-**Cost.** A cell that reaches too few others stops after 6 to 8 s, and then waits as after a cold start. A recovery takes at least 10 s. Each server sends up to 11 small messages every 2 s. Format 7 adds `SharedPass`.
+**Cost.** A cell that reaches too few others stops after 6 to 8 s, and then waits as after a cold start. A recovery takes 10 s longer if the cell was only cut off, or a leader has just changed. Each server sends up to 11 small messages every 2 s. Format 7 adds `SharedPass`.

@@ -10,7 +10,6 @@ use huddle_wire::recovery::{Losses, Reconciliation, RecoveryStep};
 
 use crate::bids::Bids;
 use crate::layout::Draft;
-use crate::recovery::Fence;
 use crate::state::State;
 
 #[derive(Default)]
@@ -35,7 +34,7 @@ impl Overrides {
 
     /// Begins a recovery if a mark has none, or if a cell has begun one that a rebuild forgot.
     /// Call it first in a cycle.
-    pub fn begin_recovery(&mut self, draft: &mut Draft<'_>, bids: &Bids, fence: &mut Fence) {
+    pub fn begin_recovery(&mut self, draft: &mut Draft<'_>, bids: &Bids) {
         let serial = draft.map.losses.serial();
         let is_unserved = |(_, begun): &(u64, Option<u32>)| begun.is_none_or(|it| it > serial);
         let reported = bids.reports().filter_map(|report| Some(report.recovery?.serial)).max();
@@ -46,10 +45,7 @@ impl Overrides {
             return;
         }
         let losses = &mut draft.to_mut().map_mut().losses;
-        losses.cells.resize(latest as usize + 1, Losses::OVERRIDE);
-        if losses.step.replace(RecoveryStep::Stop).is_none() {
-            fence.waive(losses.serial());
-        }
+        losses.begin_after_override(latest);
         for (_, begun) in self.marks.values_mut().filter(|mark| is_unserved(mark)) {
             *begun = Some(losses.serial());
         }

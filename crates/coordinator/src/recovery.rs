@@ -3,8 +3,8 @@
 //! Only an operator's order or override begins it. The map then names one step at a time, and the next only
 //! when every cell has reported that it finished that one. Between `Settle` and `Announce` no slot
 //! is changing hands, so the coordinator can tell which slots have no home, and gives them one.
-//! Keys become absent in `Rebuild`. The lost cell may only be cut off, so that step also waits until
-//! it must have stopped serving.
+//! Keys become absent in `Rebuild`. The lost cell may only be cut off, so no leader reports the
+//! step before until that cell must have stopped serving (`huddle-node`'s `fence`).
 //!
 //! A second loss starts the steps again. The lost cell's number is never used again, and its
 //! servers' disks are never deleted by the cluster: they may be the last copies.
@@ -13,8 +13,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use huddle_wire::coordination::Report;
-use huddle_wire::recovery::{Losses, PASS_SPAN, Progress, RecoveryStep};
-use huddle_wire::{CellEntry, CellId, CellStage, Map, Time, probe, stretched};
+use huddle_wire::recovery::{Progress, RecoveryStep};
+use huddle_wire::{CellEntry, CellId, CellStage, Map, probe};
 
 use crate::draining;
 use crate::layout::{self, Draft};
@@ -24,35 +24,6 @@ use crate::orders::Refusal::{self, Never, NotYet};
 /// A cell can be written off once its servers have been silent for this long. Guessed: it is far
 /// longer than any lease, and than a restart takes.
 const SILENCE_MIN: Duration = Duration::from_secs(10);
-
-/// Time beyond a pass, in which the leases of replicas and of copies end too. Derived from those.
-const FENCE_SLACK: Duration = Duration::from_millis(1500);
-
-/// Times how long no surviving cell has vouched for the lost ones. A new leader starts again.
-#[derive(Default)]
-pub(crate) struct Fence {
-    /// A recovery's serial, and when every cell was first seen to have begun it.
-    since: Option<(u32, Time)>,
-    waived: Option<u32>,
-}
-
-impl Fence {
-    /// Says that this recovery has no lost cell to wait for.
-    pub fn waive(&mut self, serial: u32) {
-        self.waived = Some(serial);
-    }
-
-    /// Notes that every cell has begun this recovery, and says whether the lost cells' passes have
-    /// run out since.
-    fn has_held(&mut self, now: Time, losses: &Losses) -> bool {
-        let serial = losses.serial();
-        let is_waived =
-            self.waived == Some(serial) && losses.cells.last() == Some(&Losses::OVERRIDE);
-        self.since.take_if(|(timed, _)| *timed != serial);
-        let (_, since) = *self.since.get_or_insert((serial, now));
-        is_waived || now - since >= stretched(PASS_SPAN + FENCE_SLACK)
-    }
-}
 
 impl Observations<'_> {
     pub fn write_off(self, draft: &mut Draft<'_>, cell: CellId) -> Result<(), Refusal> {
@@ -100,14 +71,13 @@ impl Observations<'_> {
     }
 
     /// Goes on to the next step of a recovery, if every cell has finished the present one.
-    pub fn advance_recovery(self, draft: &mut Draft<'_>, fence: &mut Fence) {
+    pub fn advance_recovery(self, draft: &mut Draft<'_>) {
         let Some(step) = draft.map.losses.step else { return };
         let Ok(reports) = self.reports(&draft.map) else { return };
         let due = Some(Progress { serial: draft.map.losses.serial(), finished: step });
         if reports.iter().any(|report| report.recovery < due) {
             return;
         }
-        let is_fenced = fence.has_held(self.now, &draft.map.losses);
         let next = match step {
             RecoveryStep::Stop if !self.is_spread(&draft.map) => return,
             RecoveryStep::Stop => Some(RecoveryStep::Settle),
@@ -115,7 +85,6 @@ impl Observations<'_> {
                 give_every_slot_a_home(draft, &reports);
                 Some(RecoveryStep::Announce)
             }
-            RecoveryStep::Announce if !is_fenced => return,
             RecoveryStep::Announce => Some(RecoveryStep::Rebuild),
             RecoveryStep::Rebuild => None,
         };

@@ -29,6 +29,7 @@
 
 mod config;
 mod duplicates;
+mod fence;
 mod identity;
 pub mod init;
 mod last_writes;

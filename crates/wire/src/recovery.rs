@@ -40,6 +40,19 @@ impl Losses {
     /// Derived: each recovery raises epochs, which have a limit.
     pub const SERIAL_MAX: u32 = u16::MAX as u32;
 
+    /// Whether a recovery is under way that will make a written-off cell's keys absent.
+    pub fn is_writing_off(&self) -> bool {
+        self.step.is_some() && self.cells.last() != Some(&Self::OVERRIDE)
+    }
+
+    /// Begins a recovery with a serial above `serial`, in place of any that is under way.
+    pub fn begin_after_override(&mut self, serial: u32) {
+        let lost = if self.is_writing_off() { self.cells.pop() } else { None };
+        self.cells.resize(serial as usize + usize::from(lost.is_none()), Self::OVERRIDE);
+        self.cells.extend(lost);
+        self.step = Some(RecoveryStep::Stop);
+    }
+
     /// The cells that were written off, in order.
     pub fn written_off(&self) -> impl Iterator<Item = CellId> {
         self.cells.iter().copied().filter(|&cell| cell != Self::OVERRIDE)

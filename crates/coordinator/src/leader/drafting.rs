@@ -47,7 +47,7 @@ impl Leader {
         committed: &'a Layout,
     ) -> Draft<'a> {
         let mut draft = Cow::Borrowed(committed);
-        self.overrides.begin_recovery(&mut draft, &self.bids, &mut self.fence);
+        self.overrides.begin_recovery(&mut draft, &self.bids);
         for server in self.liveness.take_unlisted() {
             draft.to_mut().register(server);
         }
@@ -82,7 +82,7 @@ impl Leader {
             limits::restore_capacity(&mut draft);
         }
         observations.promise_move_budget(&mut draft);
-        observations.advance_recovery(&mut draft, &mut self.fence);
+        observations.advance_recovery(&mut draft);
         if let Some(span) = context.config.replace_after {
             observations.replace_silent(&mut draft, span.max(SILENCE));
         }

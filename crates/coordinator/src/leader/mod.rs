@@ -23,7 +23,6 @@ use crate::liveness::Liveness;
 use crate::overrides::Overrides;
 use crate::pending_orders::PendingOrders;
 use crate::permits::PermitUpdate;
-use crate::recovery::Fence;
 use crate::spread::Spread;
 use crate::state::{Decisions, State};
 use crate::{Config, HEARTBEAT_INTERVAL, SILENCE, layout, upgrading};
@@ -67,7 +66,6 @@ pub(crate) struct Leader {
     bids: Bids,
     pending_orders: PendingOrders,
     spread: Spread,
-    fence: Fence,
     overrides: Overrides,
     /// The index of the cycle in flight.
     in_flight: Option<u64>,
@@ -94,7 +92,6 @@ impl Leader {
             bids: Bids::default(),
             pending_orders: PendingOrders::default(),
             spread: Spread::default(),
-            fence: Fence::default(),
             overrides: Overrides::default(),
             in_flight: None,
             last_cycle: now,

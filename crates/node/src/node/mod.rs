@@ -19,6 +19,7 @@ use huddle_cell::Cell;
 use huddle_coordinator::{Coordinator, HEARTBEAT_INTERVAL};
 use huddle_replica::Replica;
 use huddle_router::Mirror;
+use huddle_wire::coordination::Report;
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::usage::CpuTime;
 use huddle_wire::{Map, RouterId, ServerId, Time, WallClock};
@@ -27,6 +28,7 @@ use rand::{Rng, SeedableRng};
 
 use self::mirroring::Holders;
 use crate::duplicates::Duplicates;
+use crate::fence::Fence;
 use crate::identity::Identity;
 use crate::last_writes::LastWrites;
 use crate::membership::{MapSync, Membership};
@@ -47,6 +49,7 @@ pub struct Node {
     last_writes: LastWrites,
     replicas: Replicas,
     roll_call: RollCall,
+    fence: Fence,
     /// Since when its cell has been able to serve, if that awaits the recovery after an override.
     reconciling_since: Option<Time>,
     mirror: Mirror,
@@ -78,6 +81,7 @@ impl Node {
             last_writes: LastWrites::default(),
             replicas,
             roll_call,
+            fence: Fence::default(),
             reconciling_since: None,
             relay: Relay::default(),
             supplier: Supplier::default(),
@@ -277,19 +281,24 @@ impl Node {
             }
         }
         while let Some(report) = self.cell_mut().and_then(Cell::poll_report) {
-            if let Some((cell, mark)) =
-                self.cell().and_then(|it| Some((it.id(), it.override_mark()?)))
-            {
-                self.send_to_coordinator(PeerMessage::Overridden { cell, mark });
-            }
-            let wants_grants =
-                |map: &Arc<Map>| map.is_rebuilt() && map.format_version.is_at_least_0_5();
-            let cell = self.cell().filter(|_| self.map().is_some_and(wants_grants));
-            self.send_to_coordinator(match cell.map(Cell::granted_total) {
-                Some(granted_total) => PeerMessage::ReportWithGrants { report, granted_total },
-                None => PeerMessage::Report(report),
-            });
+            self.send_report(report);
         }
+    }
+
+    fn send_report(&mut self, mut report: Report) {
+        let Some((seat, map)) = self.replicas.seat.as_ref().zip(self.membership.map()) else {
+            return;
+        };
+        let (term, granted_total) = (seat.cell.replica().term(), seat.cell.granted_total());
+        self.fence.hold_back(self.advanced_at, term, &map.losses, &mut report);
+        let wants_grants = map.is_rebuilt() && map.format_version.is_at_least_0_5();
+        if let Some(mark) = seat.cell.override_mark() {
+            self.send_to_coordinator(PeerMessage::Overridden { cell: report.cell, mark });
+        }
+        self.send_to_coordinator(match wants_grants {
+            true => PeerMessage::ReportWithGrants { report, granted_total },
+            false => PeerMessage::Report(report),
+        });
     }
 
     fn send_heartbeat(&mut self, now: Time) {

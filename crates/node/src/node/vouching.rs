@@ -62,6 +62,7 @@ impl Node {
         let is_current = replica.may_read(now) && (replica.leads() || wants_followers);
         if own.id() == cell || (is_current && !own.has_written_off(cell)) {
             let has_pass = self.roll_call.has_pass(now);
+            self.fence.note_vouched(now, cell);
             self.send(asker.server, PeerMessage::RollCallAnswer { cell, nonce, has_pass });
         }
     }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use huddle_router::{Found, Options, Want};
+use huddle_router::{Change, Found, Options, Want};
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::{CellId, RequestId, Settings};
@@ -72,6 +72,23 @@ fn a_key_that_was_deleted_in_a_sound_cell_stays_deleted_after_the_override() {
 
     shop.read(ITEMS);
     assert_eq!(owners(&shop, item), []);
+}
+
+// Expected to fail: bug 31. The recovery needs every cell, and the override must work without.
+#[test]
+#[should_panic(expected = "it answers for an item that it gave away")]
+fn an_overridden_cell_beside_one_that_is_down_gives_no_old_value() {
+    let mut shop = Shop::open(9, 9);
+    let item = shop.native_of(CellId(1));
+    kill_one_of_cell_1(&mut shop);
+    shop.gather(item..item + 1, CellId(2));
+    shop.change(vec![Change::set(key(item), "new")]);
+    (6..9).for_each(|server| shop.kill(server));
+    override_with_old_disk(&mut shop);
+
+    shop.restart_router(Options { hint_bytes_max: 0, ..Options::default() });
+    let found = shop.query(item..item + 1, Want::Values).found;
+    assert_eq!(found, [Found::Unreachable], "it answers for an item that it gave away");
 }
 
 #[test]
