@@ -5,7 +5,7 @@ use std::ops::Range;
 use huddle_router::{Change, Found, Options, Want};
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
-use huddle_wire::{CellId, RequestId, Settings};
+use huddle_wire::{CellId, KeyHash, RequestId, Settings};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -94,13 +94,17 @@ fn an_overridden_cell_beside_one_that_is_down_gives_no_old_value() {
 #[test]
 fn the_override_uses_no_number_of_a_move_again() {
     let mut shop = Shop::open(9, 9);
-    let [first, second] = [2, 0].map(|home| shop.native_of(CellId(home)));
-    shop.gather(first..first + 1, CellId(0));
+    let (map, second) = (shop.map(), shop.native_of(CellId(0)));
+    let natives = ITEMS.filter(|&item| map.home(KeyHash::of(&key(item))) == CellId(2));
+    let earlier = Vec::from_iter(natives.take(8));
+    earlier.iter().for_each(|&item| _ = shop.gather(item..item + 1, CellId(0)));
     kill_one_of_cell_1(&mut shop);
-    // Its home is down, so the move stays open at its source.
+    // Their home is down, so these moves stay open at their source.
     (6..9).for_each(|server| shop.kill(server));
-    order_move(&mut shop, first..first + 1, 0, 1);
-    shop.run(seconds(2));
+    for item in earlier {
+        order_move(&mut shop, item..item + 1, 0, 1);
+        shop.run(seconds(1));
+    }
     override_with_old_disk(&mut shop);
 
     order_move(&mut shop, second..second + 1, 0, 1);
