@@ -1,14 +1,20 @@
 # 90. A restore's late write undoes one that was confirmed after the restore had ended
 
-**Open.**
+**Fixed.**
 
 **How it showed.** A proxy in front of the gateway breaks one of a restore's connections, and delivers its `HUDDLE.LOAD` late. The restore sends it again, and exits with 0.
 An application then saves `new`, and later reads the backup's `old`. An import writes in the same way.
 
 **Cause.** `tools/backup/src/loader.rs` sends a write of unknown outcome again, and reports success while the first may still be applied.
 
-**Fix.** None yet. A load could carry a deadline, which the tool outwaits before it reports success. Or the tool could exit with an error after such a write.
+**Fix.** Each try first asks for its keys' versions, as `WATCH` does, and writes only where a key still has that version. Any later
+write or delete changes it, so a late try does nothing, wherever it was held up. No clock is involved. A key that loses four such races in a row
+is written without a version, and so is every key through an older gateway, or during an upgrade from 0.3. If the outcome of such
+a write is unknown, the tool fails, and says that it may yet be applied.
 
-**Test.** `late_write_of_a_restore_undoes_a_saved_one` in [`admitted.py`](../../checks/faults/0.4/admitted.py), which fails on `6001281`.
+**Test.** Two in `huddle/tests/cluster/backups/late_writes.rs`. The case is `late_write_of_a_restore_undoes_a_saved_one`.
 
-**Cost.** None so far.
+**Cost.** Each batch passes through the log twice, and an absent key has a placeholder in between, which counts toward the capacity. On a busy
+machine, a debug build restored 300,000 small items in 25 and 36 s, and without versions in 10 s. `HUDDLE.LOAD` gains the
+mode `WATCH`, an optional argument and the outcome `c`. Through an older gateway, a restore no longer outlasts a write of unknown outcome.
+While it still runs, a restore may write a key twice, as before.

@@ -11,11 +11,14 @@ use huddle_net::clock;
 use huddle_router::Want;
 use huddle_wire::KeyHash;
 use huddle_wire::dump::{Entry, IfExists, Loaded};
+use huddle_wire::guard::Version;
 use huddle_wire::keyspace::{Cursor, Database, unqualified};
 
 use crate::driver::Call;
 use crate::keyspace::CALL_KEYS_MAX;
-use crate::{Change, Client, Error, Operation, Projection, Value, Written, complete, projected};
+use crate::{
+    Change, Client, Edit, Error, Item, Operation, Projection, Value, Written, complete, projected,
+};
 
 /// A page whose items are too large is read again with this many times fewer keys. Guessed.
 const SHRINK_FACTOR: usize = 8;
@@ -89,39 +92,73 @@ impl Client {
 
     /// Stores entries, each in its own database and at one instant, and says what became of each.
     /// After an error other than [`Error::Stopped`], nothing was changed.
+    ///
+    /// One that has a version, from [`Self::prepare_load`], is stored only if its key still has that.
+    /// So however late it arrives, it undoes no other write.
     pub async fn load(
         &self,
-        entries: Vec<Entry>,
+        entries: Vec<(Entry, Option<Version>)>,
         if_exists: IfExists,
     ) -> Result<Vec<Loaded>, Error> {
-        let now = clock::wall_clock().at(clock::now());
-        let (mut unsent, mut changes) = (Vec::new(), Vec::new());
-        for entry in entries {
-            let outcome = match entry.item.expires_at {
-                _ if !entry.is_within_limits() => Some(Loaded::TooLarge),
-                // Writing it would delete whatever the key holds now.
-                Some(time) if time <= now => Some(Loaded::Expired),
-                _ => None,
-            };
-            changes.extend(outcome.is_none().then(|| change(entry, if_exists)));
-            unsent.push(outcome);
-        }
+        let changes = entries.into_iter().map(|(entry, version)| {
+            change(entry, |item| {
+                let operations = vec![match if_exists {
+                    IfExists::Replace => Operation::Put(item.into()),
+                    IfExists::Keep => Operation::PutIfAbsent(item.into()),
+                }];
+                match version {
+                    Some(version) => Edit::Watched(version, operations),
+                    None => Edit::Run(operations),
+                }
+            })
+        });
+        let written = self.write_entries(changes.collect()).await?;
+        Ok(written.into_iter().map(|it| it.map_or_else(|unsent| unsent, loaded)).collect())
+    }
+
+    /// The version of each entry's key, or else what keeps it from being loaded. Nothing that can be
+    /// read is changed.
+    pub async fn prepare_load(
+        &self,
+        entries: Vec<Entry>,
+    ) -> Result<Vec<Result<Version, Loaded>>, Error> {
+        let changes = entries.into_iter().map(|entry| change(entry, |_| Edit::Watch)).collect();
+        let version = |written| match written? {
+            Written::Ran(values) if let [Value::Version(version)] = values[..] => Ok(version),
+            Written::Full => Err(Loaded::Full),
+            _ => Err(Loaded::Unavailable),
+        };
+        Ok(self.write_entries(changes).await?.into_iter().map(version).collect())
+    }
+
+    /// Sends the changes, and passes the others' outcomes on.
+    async fn write_entries(
+        &self,
+        changes: Vec<Result<Change, Loaded>>,
+    ) -> Result<Vec<Result<Written, Loaded>>, Error> {
+        let unsent: Vec<_> = changes.iter().map(|it| it.as_ref().err().copied()).collect();
+        let changes: Vec<_> = changes.into_iter().flatten().collect();
         let written = match changes.is_empty() {
             true => Vec::new(),
             false => self.call(|caller| Call::Write(changes, caller)).await?,
         };
-        let mut sent = written.into_iter().map(loaded);
-        Ok(unsent.into_iter().filter_map(|outcome| outcome.or_else(|| sent.next())).collect())
+        let mut sent = written.into_iter().map(Ok);
+        Ok(unsent.into_iter().filter_map(|it| it.map(Err).or_else(|| sent.next())).collect())
     }
 }
 
-fn change(Entry { database, mut key, item }: Entry, if_exists: IfExists) -> Change {
+/// An edit of the entry's key, or else why none is sent.
+fn change(entry: Entry, edit: impl FnOnce(Item) -> Edit) -> Result<Change, Loaded> {
+    if !entry.is_within_limits() {
+        return Err(Loaded::TooLarge);
+    }
+    // Writing it would delete whatever the key holds now.
+    if entry.item.expires_at.is_some_and(|time| time <= clock::wall_clock().at(clock::now())) {
+        return Err(Loaded::Expired);
+    }
+    let Entry { database, mut key, item } = entry;
     database.qualify(&mut key);
-    let operation = match if_exists {
-        IfExists::Replace => Operation::Put(item.into()),
-        IfExists::Keep => Operation::PutIfAbsent(item.into()),
-    };
-    Change::run(key, vec![operation])
+    Ok(Change { key, edit: edit(item) })
 }
 
 fn loaded(written: Written) -> Loaded {
@@ -134,6 +171,7 @@ fn loaded(written: Written) -> Loaded {
         },
         Written::Full => Loaded::Full,
         Written::NotApplied => Loaded::Unavailable,
-        Written::Unknown | Written::Applied { .. } | Written::ConditionFailed => Loaded::Unknown,
+        Written::ConditionFailed => Loaded::Changed,
+        Written::Unknown | Written::Applied { .. } => Loaded::Unknown,
     }
 }

@@ -85,8 +85,10 @@ pub enum Task {
     Order(Order),
     /// A page of whole items, from a range of cursors and after a key, among about so many keys.
     Dump(std::ops::Range<Cursor>, Option<Bytes>, usize),
-    /// Entries in the format of [`huddle_wire::dump`], to be stored.
-    Load(Bytes, IfExists),
+    /// Entries in the format of [`huddle_wire::dump`], to be stored, and perhaps their keys' versions.
+    Load(Bytes, Option<Bytes>, IfExists),
+    /// Such entries, whose keys' versions are wanted.
+    PrepareLoad(Bytes),
     Script(Box<script::Call>),
     ScriptCache(script::CacheRequest),
     Watch(Arc<Watch>),

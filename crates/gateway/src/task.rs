@@ -90,9 +90,10 @@ async fn attempt(chunk: &Chunk<'_>, database: Database, task: &Task) -> Result<R
         Task::Dump(range, after, count) => {
             dump::page(chunk, client, range.clone(), after.as_ref(), *count).await?
         }
-        Task::Load(entries, if_exists) => {
-            dump::load(chunk, client, entries.clone(), *if_exists).await?
+        Task::Load(entries, versions, if_exists) => {
+            dump::load(chunk, client, entries.clone(), versions.as_deref(), *if_exists).await?
         }
+        Task::PrepareLoad(entries) => dump::prepare_load(chunk, client, entries.clone()).await?,
         Task::Order(order) => {
             let result = client.admin().order(order.clone()).await;
             tracing::info!(?order, ?result, "passed on an operator's order");

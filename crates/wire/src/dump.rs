@@ -6,10 +6,11 @@
 
 use bytes::{Buf, BufMut, Bytes};
 
-use crate::UnixMillis;
+use crate::guard::Version;
 use crate::item::{Contents, Item};
 use crate::keyspace::Database;
 use crate::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
+use crate::{CellId, UnixMillis};
 
 /// The most entries in one `HUDDLE.LOAD`. Guessed: enough to share each sync among many.
 pub const LOAD_ENTRIES_MAX: usize = 2048;
@@ -63,6 +64,8 @@ pub enum Loaded {
     Unavailable = b'n',
     /// It may or may not be written, now or later.
     Unknown = b'u',
+    /// The key no longer has the version that was given, and nothing changed.
+    Changed = b'c',
 }
 
 impl IfExists {
@@ -79,7 +82,7 @@ impl Loaded {
     /// The outcome that a byte stands for.
     pub fn from_byte(byte: u8) -> Option<Self> {
         use Loaded::*;
-        let all = [Written, Kept, Expired, TooLarge, Full, Unavailable, Unknown];
+        let all = [Written, Kept, Expired, TooLarge, Full, Unavailable, Unknown, Changed];
         all.into_iter().find(|&outcome| outcome as u8 == byte)
     }
 }
@@ -152,6 +155,33 @@ pub fn entries(mut input: Bytes) -> impl Iterator<Item = Result<Entry, Malformed
     std::iter::from_fn(move || {
         (!input.is_empty()).then(|| Entry::decode(&mut input).inspect_err(|_| input.clear()))
     })
+}
+
+/// The versions of some entries' keys, as `HUDDLE.LOAD` gives and takes them.
+pub fn encode_versions(versions: impl IntoIterator<Item = Option<Version>>) -> Vec<u8> {
+    let mut output = Vec::new();
+    for version in versions {
+        output.put_u8(version.map_or(0, |it| 1 + u8::from(it.exists)));
+        if let Some(Version { cell, index, .. }) = version {
+            output.put_u16_le(cell.0);
+            output.put_u64_le(index);
+        }
+    }
+    output
+}
+
+/// The reverse of [`encode_versions`]. There must be exactly `count`.
+pub fn decode_versions(mut input: &[u8], count: usize) -> Result<Vec<Option<Version>>, Malformed> {
+    let take = |_| match input.try_get_u8()? {
+        0 => Ok(None),
+        kind @ (1 | 2) => {
+            let (cell, index) = (CellId(input.try_get_u16_le()?), input.try_get_u64_le()?);
+            Ok(Some(Version { cell, index, exists: kind == 2 }))
+        }
+        _ => Err(Malformed),
+    };
+    let versions = (0..count).map(take).collect();
+    if input.is_empty() { versions } else { Err(Malformed) }
 }
 
 impl From<bytes::TryGetError> for Malformed {

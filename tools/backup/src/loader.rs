@@ -3,9 +3,9 @@
 //! Invariants: it succeeds only if each entry was saved, was expired, or found its key and kept it;
 //! and it holds no more than a few batches for each connection.
 //!
-//! An entry whose outcome is unknown is sent again, which a gateway never does by itself. That is
-//! safe here since both tries store the same item. They are counted, because the first could still be
-//! applied later, over a write that somebody else has made to that key meanwhile.
+//! An entry whose outcome is unknown is sent again, and the first try may still arrive at any time. So
+//! each try first asks for the key's version, as `WATCH` does, and applies only to that. A late one
+//! then undoes nothing. If one that had to go without a version is left in doubt, the load fails.
 
 use std::fmt::{self, Display};
 use std::sync::Mutex;
@@ -13,7 +13,11 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Instant;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use huddle_wire::dump::{Entry, IfExists, LOAD_ENTRIES_MAX, Loaded};
+use huddle_wire::dump::{
+    Entry, IfExists, LOAD_ENTRIES_MAX, Loaded, decode_versions, encode_versions,
+};
+use huddle_wire::guard::Version;
+use huddle_wire::item::{Contents, Item};
 
 use crate::link::{Cluster, Link, Tried};
 
@@ -21,6 +25,9 @@ use crate::link::{Cluster, Link, Tried};
 const BATCH_BYTES: usize = huddle_wire::limits::WRITE_BYTES_MAX;
 /// Batches that wait for a connection. Guessed.
 const BATCHES_QUEUED_MAX: usize = 4;
+/// A key that has changed under this many tries is written without a version, since its writers
+/// might never pause. Guessed.
+const RACES_LOST_MAX: u8 = 4;
 
 /// The option that `restore` and `import` share.
 #[derive(clap::Args)]
@@ -43,7 +50,14 @@ pub struct Totals {
 }
 
 /// Each entry is encoded apart, so that any of them can be sent again.
-type Batch = Vec<Vec<u8>>;
+struct Unsaved {
+    encoded: Vec<u8>,
+    /// The same without its value.
+    stub: Vec<u8>,
+    races_lost: u8,
+}
+
+type Batch = Vec<Unsaved>;
 
 /// Takes the entries to write.
 pub struct Sink {
@@ -55,13 +69,15 @@ pub struct Sink {
 impl Sink {
     /// It waits while the cluster is behind. The entry must be within Huddle's limits.
     pub fn push(&mut self, entry: &Entry) -> anyhow::Result<()> {
-        let mut encoded = Vec::new();
+        let (mut encoded, mut stub) = (Vec::new(), Vec::new());
         entry.encode(&mut encoded);
+        let item = Item { contents: Contents::String("".into()), ..entry.item };
+        Entry { database: entry.database, key: entry.key.clone(), item }.encode(&mut stub);
         if self.batch.len() == LOAD_ENTRIES_MAX || self.batch_bytes + encoded.len() > BATCH_BYTES {
             self.flush()?;
         }
         self.batch_bytes += encoded.len();
-        self.batch.push(encoded);
+        self.batch.push(Unsaved { encoded, stub, races_lost: 0 });
         Ok(())
     }
 
@@ -112,9 +128,9 @@ fn write(
     let mut last_progress = Instant::now();
     while !batch.is_empty() {
         let (outcomes, error) = send(link, &batch, if_exists)?;
-        let sent = batch.len();
+        let (sent, lost_a_race) = (batch.len(), outcomes.contains(&Loaded::Changed));
         batch = totals.lock().expect("no thread panics").settle(batch, outcomes)?;
-        if batch.len() < sent {
+        if batch.len() < sent || lost_a_race {
             last_progress = Instant::now();
         } else {
             link.pause(last_progress, error)?;
@@ -129,17 +145,68 @@ fn send(
     batch: &Batch,
     if_exists: IfExists,
 ) -> anyhow::Result<(Vec<Loaded>, anyhow::Error)> {
+    let (mut plans, reason) = prepare(link, batch, if_exists)?;
+    let planned = || batch.iter().zip(&plans).filter_map(|(it, plan)| Some((it, plan.ok()?)));
+    let count = planned().count();
     let mut command = redis::cmd("HUDDLE.LOAD");
-    command.arg(if_exists.word()).arg(batch.concat());
-    Ok(match link.try_once::<Vec<u8>>(&command)? {
-        Tried::Done(bytes) => {
-            ensure!(bytes.len() == batch.len(), "the gateway answered for other entries");
-            let outcomes = bytes.into_iter().map(Loaded::from_byte).collect::<Option<_>>();
-            (outcomes.context("an unknown outcome")?, anyhow!("a cell doesn't take writes"))
+    let entries: Vec<_> = planned().map(|(it, _)| &it.encoded[..]).collect();
+    command.arg(if_exists.word()).arg(entries.concat());
+    if planned().any(|(_, version)| version.is_some()) {
+        command.arg(encode_versions(planned().map(|(_, version)| version)));
+    }
+    let tried = if count > 0 { link.try_once(&command)? } else { Tried::Done(Vec::new()) };
+    let (outcomes, reason) = match tried {
+        Tried::Done(bytes) => (decode_outcomes(bytes, count)?, reason),
+        Tried::Unavailable(error) => (vec![Loaded::Unavailable; count], error),
+        Tried::Unknown(error) => (vec![Loaded::Unknown; count], error),
+    };
+    for (plan, outcome) in plans.iter_mut().filter(|plan| plan.is_ok()).zip(outcomes) {
+        ensure!(
+            *plan != Ok(None) || outcome != Loaded::Unknown,
+            "a write may yet be applied, over a later one: its outcome is unknown, and its key is \
+             written very often, or the gateway or the cluster is of an earlier release"
+        );
+        *plan = Err(outcome);
+    }
+    Ok((plans.into_iter().filter_map(Result::err).collect(), reason))
+}
+
+/// The version to send an entry with, if any. Or else the outcome of this try, without sending it.
+type Plan = Result<Option<Version>, Loaded>;
+
+/// The first half of a try, which asks for the keys' versions.
+fn prepare(
+    link: &mut Link,
+    batch: &Batch,
+    if_exists: IfExists,
+) -> anyhow::Result<(Vec<Plan>, anyhow::Error)> {
+    let mut command = redis::cmd("HUDDLE.LOAD");
+    command.arg("watch").arg(batch.iter().map(|it| &it.stub[..]).collect::<Vec<_>>().concat());
+    let (count, reason) = (batch.len(), anyhow!("a cell doesn't take writes"));
+    let (outcomes, versions): (Vec<u8>, Vec<u8>) = match link.try_once(&command) {
+        Ok(Tried::Done(reply)) => reply,
+        Ok(Tried::Unavailable(error) | Tried::Unknown(error)) => {
+            return Ok((vec![Err(Loaded::Unavailable); count], error));
         }
-        Tried::Unavailable(error) => (vec![Loaded::Unavailable; batch.len()], error),
-        Tried::Unknown(error) => (vec![Loaded::Unknown; batch.len()], error),
-    })
+        // A gateway before 0.5 gives no versions, and a cluster before 0.4 has none.
+        Err(error) if error.to_string().starts_with("ERR ") => {
+            return Ok((vec![Ok(None); count], reason));
+        }
+        Err(error) => return Err(error),
+    };
+    let found =
+        decode_versions(&versions, count)?.into_iter().zip(decode_outcomes(outcomes, count)?);
+    let plans = found.zip(batch).map(|((version, outcome), entry)| match version {
+        None => Err(outcome),
+        Some(version) if version.exists && if_exists == IfExists::Keep => Err(Loaded::Kept),
+        Some(_) => Ok(version.filter(|_| entry.races_lost < RACES_LOST_MAX)),
+    });
+    Ok((plans.collect(), reason))
+}
+
+fn decode_outcomes(bytes: Vec<u8>, count: usize) -> anyhow::Result<Vec<Loaded>> {
+    ensure!(bytes.len() == count, "the gateway answered for other entries");
+    bytes.into_iter().map(Loaded::from_byte).collect::<Option<_>>().context("an unknown outcome")
 }
 
 impl Totals {
@@ -153,6 +220,7 @@ impl Totals {
                 Loaded::Expired => self.expired += 1,
                 Loaded::Full => bail!("a cell is FULL: raise the capacity, or add a cell"),
                 Loaded::TooLarge => bail!("the cluster refused an item as too large"),
+                Loaded::Changed => left.push(Unsaved { races_lost: entry.races_lost + 1, ..entry }),
                 Loaded::Unavailable | Loaded::Unknown => {
                     self.sent_again += u64::from(outcome == Loaded::Unknown);
                     left.push(entry);

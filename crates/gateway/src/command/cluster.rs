@@ -34,11 +34,18 @@ pub fn dump(arguments: Words) -> Result<Task, Refusal> {
     Ok(Task::Dump(from..to, arguments.get(3).cloned(), number(&arguments[2])?))
 }
 
-/// `HUDDLE.LOAD REPLACE|KEEP entries`
-pub fn load(mut arguments: Words) -> Result<Task, Refusal> {
-    let modes = [IfExists::Replace, IfExists::Keep];
-    let if_exists = modes.into_iter().find(|mode| is(&arguments[0], mode.word()));
-    Ok(Task::Load(arguments.remove(1), if_exists.ok_or_else(syntax_error)?))
+/// `HUDDLE.LOAD WATCH entries`, or `HUDDLE.LOAD REPLACE|KEEP entries [versions]`
+pub fn load(arguments: Words) -> Result<Task, Refusal> {
+    match &arguments[..] {
+        [mode, entries] if is(mode, "watch") => Ok(Task::PrepareLoad(entries.clone())),
+        [mode, entries, versions @ ..] if versions.len() <= 1 => {
+            let modes = [IfExists::Replace, IfExists::Keep];
+            let if_exists = modes.into_iter().find(|it| is(mode, it.word()));
+            let if_exists = if_exists.ok_or_else(syntax_error)?;
+            Ok(Task::Load(entries.clone(), versions.first().cloned(), if_exists))
+        }
+        _ => Err(syntax_error()),
+    }
 }
 
 /// `HUDDLE.ADMIN verb...`

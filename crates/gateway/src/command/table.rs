@@ -115,7 +115,7 @@ pub const COMMANDS: &[Spec] = &[
     on_cluster("huddle.status", 1, "readonly", |_| Ok(Task::Status)),
     on_cluster("huddle.cluster", 1, "readonly", |_| Ok(Task::Cluster)),
     on_cluster("huddle.dump", -4, "readonly", cluster::dump),
-    on_cluster("huddle.load", 3, "write", cluster::load),
+    on_cluster("huddle.load", -3, "write", cluster::load),
     Spec { right: Right::Operator, ..on_database("huddle.move", -3, "admin", cluster::move_keys) },
     Spec { right: Right::Operator, ..on_cluster("huddle.admin", -2, "admin", cluster::order) },
 
