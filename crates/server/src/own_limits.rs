@@ -25,12 +25,13 @@ pub enum Conflict {
 impl OwnLimits {
     /// `is_first` says that the folder has no map yet.
     pub fn conflicts(&self, map: &Map, is_first: bool) -> Vec<Conflict> {
+        // The coordinator lists no server that has yet to take a map, founders apart.
+        let is_new = is_first && map.server(self.server).is_none();
         let capacity = map.promised.capacity_bytes.max(map.settings.capacity_bytes);
-        let lower_capacity = self.capacity_bytes.filter(|&own| own < capacity).map(|own| {
-            // The coordinator lists no server that has yet to take a map, founders apart.
-            let is_new = is_first && map.server(self.server).is_none();
-            conflict("capacity", own, capacity, is_new || map.capacity_serial == 0)
-        });
+        let lower_capacity = self
+            .capacity_bytes
+            .filter(|&own| own < capacity)
+            .map(|own| conflict("capacity", own, capacity, is_new || map.capacity_serial == 0));
         let budget = map.settings.move_budget;
         let lower_budget = self.move_budget.and_then(|own| {
             let MoveBudget::Items(own) = own else { return None };
@@ -38,7 +39,7 @@ impl OwnLimits {
                 |it: &CellEntry| it.stage == CellStage::New && it.founding_slots.is_some();
             let is_founder = is_first && map.cells.iter().any(is_founding);
             let is_lower = budget == MoveBudget::Auto || own < budget.items(0);
-            is_lower.then(|| conflict("move-budget", own, budget, is_founder))
+            is_lower.then(|| conflict("move-budget", own, budget, is_new || is_founder))
         });
         lower_capacity.into_iter().chain(lower_budget).collect()
     }

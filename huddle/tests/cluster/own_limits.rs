@@ -38,7 +38,7 @@ fn a_founder_with_a_lower_limit_refuses_to_take_part() {
 }
 
 #[test]
-fn an_order_replaces_the_capacity_of_members_but_not_that_of_a_new_server() {
+fn an_order_replaces_the_limits_of_members_but_not_those_of_a_new_server() {
     let mut cluster =
         TestCluster::start_with(3, |options, _| options.settings.capacity = Some(1_000_000));
     succeeds(cluster.command("admin capacity 2000000"));
@@ -57,5 +57,8 @@ fn an_order_replaces_the_capacity_of_members_but_not_that_of_a_new_server() {
         cluster.restart(Process::Server(3)).unwrap();
         assert_refuses(&mut cluster, 3, "its cluster has 2000000");
     }
+    *cluster.manifest.servers[3].command.last_mut().unwrap() = "--move-budget=10".into();
+    cluster.restart(Process::Server(3)).unwrap();
+    assert_refuses(&mut cluster, 3, "this server has --move-budget 10");
     assert_eq!(cluster.servers().len(), 4);
 }
