@@ -77,7 +77,7 @@ has grown from three depends on the listening, so later starts in the simulation
 
 - `init`, run while the three first hosts are empty and *every* other server is down or cut off, founds
   a second cluster. Nothing can tell that from a first founding. The two never mix, but a new gateway
-  without `--cluster-id` may serve the empty one.
+  without `--cluster-id` may serve the empty one, [until the others are back](bugs/92-init-founds-a-second-cluster.md).
 - Two servers with folders from the *same* earlier cluster vouch for each other. They can't harm the
   real cluster's disks, but can recruit an empty server or a new gateway. Three that formed a cell
   would serve that cell's old values to such a gateway.

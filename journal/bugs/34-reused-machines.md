@@ -18,3 +18,7 @@ which an older `init` doesn't read.
 
 **What failed.** Two folders of an earlier cluster, or reused machines that have restarted since they joined, are byte for byte a
 cluster that is running again after a stop. Servers and `init` must accept that. Only a gateway's `--cluster-id` tells the two apart.
+
+**Review.** A review agrees that two folders of an earlier cluster can't be told from a restart while nobody else calls them. Where the real cluster's
+servers do call, and outnumber them, [the rule for bug 92](92-init-founds-a-second-cluster.md) now refuses new gateways. The shipped `gateway.toml`
+now names the id.

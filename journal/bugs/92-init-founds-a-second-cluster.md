@@ -1,14 +1,23 @@
 # 92. `init` on three emptied hosts founds a second cluster, in which saved keys are absent
 
-**Open.**
+**Fixed in part.**
 
 **How it showed.** A cluster grows from three servers to six. The first three come back empty while the others are down, and `init` is run again.
 The others return with a saved key on their sound disks, and a new gateway reads it as absent. With `--founders 6`, `init` failed, and no answer was wrong.
 
 **Cause.** Nothing on the three machines can tell this from a first founding.
 
-**Fix.** None yet. It needs knowledge from outside, such as a cluster's id that gateways must be given.
+**Fix.** The first cluster's servers call the three hosts as soon as they are back, and were refused without a trace. A server now remembers
+such callers for 10 s (`crates/server/src/rivals.rs`). If two of them aren't in its map, or they are most of those that are, it refuses every new
+router that names no cluster id, and says why. The shipped `gateway.toml` now has `cluster-id`, which rules the bug out altogether.
 
-**Test.** `init_founds_a_second_cluster` in [`admitted.py`](../../checks/faults/0.4/admitted.py), which fails on `6001281`.
+**Test.** `founding::a_new_gateway_refuses_a_second_cluster_once_the_first_has_called_it`. The case is `init_founds_a_second_cluster`. For what
+is open: `founding::a_new_gateway_refuses_a_second_cluster_while_the_first_is_down`, which is expected to fail.
 
-**Cost.** None so far.
+**Cost.** While two leftover servers of an abandoned cluster of the same name call a host, `init` and gateways without `--cluster-id` are refused there.
+Stopping those servers ends that. The shipped `gateway.toml` needs the id that `init` printed.
+
+**What is left.** A gateway without `--cluster-id` that starts before the hosts have had those calls serves the second cluster, and stays with it.
+No rule can prevent that. Take two runs: a first founding, and this one. Until a server of the first cluster is heard, `init`, the three hosts and
+the gateway have the same options, the same empty disks and the same messages in both. They must serve in the first, so they serve in the second.
+Only an input that differs can help, and that is the id. Requiring it would stop every command line that starts a gateway today.

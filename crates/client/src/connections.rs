@@ -289,7 +289,7 @@ mod tests {
                 deadline: tokio::time::Instant::now() + HANDSHAKE_TIMEOUT,
                 stranger: None,
             };
-            huddle_net::accept(call, &welcome, Port::Data).await.unwrap().0
+            huddle_net::accept(call, &welcome, Port::Data, |_| Ok(())).await.unwrap().0
         };
         let hello = Hello::from_router(Port::Data);
         let (near, far) =

@@ -114,7 +114,13 @@ pub async fn connect(
 }
 
 /// Answers a call to `port` of the server `me`. A caller that is refused is told why.
-pub async fn accept(call: Call, me: &Welcome, port: Port) -> Result<(Connection, Hello), Error> {
+/// `screen` sees every caller first, and may refuse it too.
+pub async fn accept(
+    call: Call,
+    me: &Welcome,
+    port: Port,
+    screen: impl FnOnce(&Hello) -> Result<(), String>,
+) -> Result<(Connection, Hello), Error> {
     let Call { stream, deadline, stranger } = call;
     // Under TLS it has shown a member's certificate.
     drop(stranger);
@@ -128,7 +134,7 @@ pub async fn accept(call: Call, me: &Welcome, port: Port) -> Result<(Connection,
     };
     let handshake = async {
         let verdict = match receive_greeting(&mut connection.reader).await {
-            Ok(hello) => admit(&hello, me, port).map(|()| hello),
+            Ok(hello) => screen(&hello).and_then(|()| admit(&hello, me, port)).map(|()| hello),
             Err(Error::Refused(reason)) => Err(reason),
             Err(error) => return Err(error),
         };

@@ -28,7 +28,7 @@ async fn shake_hands(hello: Hello, cluster_id: Option<ClusterId>) -> Result<(), 
     let answer = async {
         let limits = StrangerLimits { count_max: 1, bytes_max: 0, timeout: HANDSHAKE_TIMEOUT };
         let call = Listener::new(listener, None, limits).unwrap().accept().await;
-        huddle_net::accept(call, &me, Port::Peer).await
+        huddle_net::accept(call, &me, Port::Peer, |_| Ok(())).await
     };
     let (called, answered) =
         tokio::join!(huddle_net::connect(&address, &Security::Plain, &hello), answer);

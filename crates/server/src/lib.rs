@@ -23,6 +23,7 @@ mod ports;
 mod privacy;
 mod readers;
 mod restart;
+mod rivals;
 mod status_log;
 
 use std::io::{self, ErrorKind};

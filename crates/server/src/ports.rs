@@ -5,6 +5,7 @@
 //! servers, so routers can't use them all. TLS is done before a call gets here, on threads that do
 //! nothing else (see [`Listener`]).
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use std::sync::atomic::Ordering;
 
 use huddle_net::{
     Call, Caller, Connection, HANDSHAKE_TIMEOUT, Hello, Listener, Port, Security, StrangerLimits,
-    Welcome,
+    Welcome, clock,
 };
 use huddle_wire::founding::Sender;
 use tokio::net::TcpListener;
@@ -21,6 +22,7 @@ use tokio::task::{JoinHandle, spawn_local};
 use crate::data_port::DataPort;
 use crate::event_loop::{self, Shared};
 use crate::inbound::Totals;
+use crate::rivals::Rivals;
 
 /// The most inbound connections, if the limit on open files allows. Guessed.
 const CONNECTIONS_MAX: usize = 32_768;
@@ -91,6 +93,7 @@ impl Handshakes {
         &mut self,
         call: Call,
         me: Welcome,
+        screen: impl FnOnce(&Hello) -> Result<(), String> + 'static,
         serve: impl AsyncFnOnce(Connection, Hello) + 'static,
     ) {
         let (accept_config, port) = (self.accept_config.clone(), self.port);
@@ -100,7 +103,7 @@ impl Handshakes {
             self.running.pop_front().inspect(|oldest| oldest.abort());
         }
         self.running.push_back(spawn_local(async move {
-            match huddle_net::accept(call, &me, port).await {
+            match huddle_net::accept(call, &me, port, screen).await {
                 Ok((connection, hello)) if accept_config.has_room_for(hello.caller) => {
                     spawn_local(serve(connection, hello));
                 }
@@ -116,9 +119,16 @@ impl Handshakes {
 /// Accepts connections to the peer port for ever.
 pub async fn serve_peers(accept_config: AcceptConfig, server: Shared, mut listener: Listener) {
     let mut handshakes = Handshakes::new(accept_config.clone(), Port::Peer);
+    let rivals = Rc::new(RefCell::new(Rivals::default()));
     loop {
         let (call, server) = (listener.accept().await, server.clone());
-        handshakes.begin(call, accept_config.welcome(&server), async move |connection, hello| {
+        let me = accept_config.welcome(&server);
+        let (rivals, screener, welcome) = (rivals.clone(), server.clone(), me.clone());
+        let screen = move |hello: &Hello| {
+            let Some(map) = screener.borrow().node.map().cloned() else { return Ok(()) };
+            rivals.borrow_mut().screen(clock::now(), hello, &welcome, &map)
+        };
+        handshakes.begin(call, me, screen, async move |connection, hello| {
             event_loop::serve_peer(server, connection, hello).await;
         });
     }
@@ -133,7 +143,7 @@ pub async fn serve_data(accept_config: AcceptConfig, server: Shared, mut listene
         let me = accept_config.welcome(&server);
         match &readers {
             Some(readers) => readers.assign(call, me).await,
-            None => handshakes.begin(call, me, async move |it, _| port.serve(it).await),
+            None => handshakes.begin(call, me, |_| Ok(()), async move |it, _| port.serve(it).await),
         }
     }
 }

@@ -176,10 +176,15 @@ async fn run(
     tokio::task::spawn_local(async move {
         while let Some((call, me, load)) = calls.recv().await {
             let port = port.clone();
-            handshakes.begin(call, me, async move |connection, _| {
-                port.serve(connection).await;
-                drop(load);
-            });
+            handshakes.begin(
+                call,
+                me,
+                |_| Ok(()),
+                async move |connection, _| {
+                    port.serve(connection).await;
+                    drop(load);
+                },
+            );
         }
     });
     while let Some(first) = inbox.recv().await {

@@ -4,6 +4,9 @@ use std::fs;
 use std::process::{Command, Output, Stdio};
 
 use huddle_launch::{Process, Signal};
+use huddle_net::{Caller, Error, Hello, Port, Security};
+use huddle_wire::ServerId;
+use huddle_wire::founding::ClusterId;
 use redis::Commands;
 use serde_json::Value;
 
@@ -85,6 +88,83 @@ fn emptied_first_hosts_give_errors_and_never_an_empty_store() {
         std::net::TcpStream::connect(cluster.address()).ok().map(|_| cluster.redis())
     });
     assert_eq!(try_fetch(&mut redis, &keys).unwrap_err().code(), Some("UNAVAILABLE"));
+}
+
+/// Founds a second cluster on the first three hosts, while the rest of the first is down. Then says
+/// whether a new gateway takes it for the only one, after the rest has come back or not.
+fn is_a_second_cluster_served(rest_returns: bool) -> bool {
+    let mut cluster = TestCluster::start(3);
+    (0..3).for_each(|_| _ = cluster.add_server().unwrap());
+    cluster.wait_ready().unwrap();
+    wait_until("a cell is added", || cluster.command("admin add-cell").status.success());
+    cluster.leader(1);
+    cluster.all().for_each(|process| cluster.kill(process));
+    restart_empty(&mut cluster, &[0, 1, 2]);
+    let hosts: Vec<_> =
+        cluster.manifest.servers[..3].iter().map(|it| it.peer_address.clone()).collect();
+    let init = format!("init --json --listen-for 0 --timeout 120 --seeds {}", hosts[0]);
+    let second = founded(huddle(&init))["cluster_id"].as_str().unwrap().to_owned();
+    if rest_returns {
+        (3..6).for_each(|id| cluster.restart(Process::Server(id)).unwrap());
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        for host in &hosts {
+            let hello = Hello::from_router(Port::Peer);
+            let call = || runtime.block_on(huddle_net::connect(host, &Security::Plain, &hello));
+            wait_until("it refuses new routers", || matches!(call(), Err(Error::Refused(_))));
+        }
+    }
+    let log = cluster.log_path(GATEWAY);
+    let (has_reached, has_refused) = (format!("cluster_id={second}"), "two clusters claim");
+    let has_logged = |text: &str| fs::read_to_string(&log).unwrap().contains(text);
+    let command = &mut cluster.manifest.gateways[0].command;
+    let seeds = command.iter().position(|word| word == "--seeds").unwrap() + 1;
+    command[seeds] = hosts.join(",");
+    cluster.restart(GATEWAY).unwrap();
+    wait_until("it decides", || has_logged(&has_reached) || has_logged(has_refused));
+    if has_logged(&has_reached) {
+        return true;
+    }
+    // The operator's way out.
+    cluster.kill(GATEWAY);
+    cluster.manifest.gateways[0].command.push(format!("--cluster-id={second}"));
+    cluster.restart(GATEWAY).unwrap();
+    wait_until("it serves the one that it was given", || has_logged(&has_reached));
+    false
+}
+
+#[test]
+fn a_new_gateway_refuses_a_second_cluster_once_the_first_has_called_it() {
+    assert!(!is_a_second_cluster_served(true));
+}
+
+#[test]
+fn new_routers_are_refused_if_another_cluster_has_most_of_the_servers_but_not_for_a_few() {
+    let (cluster, runtime) = (TestCluster::start(5), tokio::runtime::Runtime::new().unwrap());
+    let (host, router) =
+        (&cluster.manifest.servers[0].peer_address, Hello::from_router(Port::Peer));
+    let call = |hello: &Hello| runtime.block_on(huddle_net::connect(host, &Security::Plain, hello));
+    let me = call(&router).unwrap().1;
+    let is_refused_after = |rivals: &[u32]| {
+        for &id in rivals {
+            _ = call(&Hello {
+                cluster: Some(me.cluster.clone()),
+                cluster_id: me.cluster_id.map(|it| ClusterId(!it.0)),
+                caller: Caller::Server(ServerId(id)),
+                server: Some(me.server),
+                ..router.clone()
+            });
+        }
+        matches!(call(&router), Err(Error::Refused(_)))
+    };
+    assert!(!is_refused_after(&[1, 2, 9]));
+    wait_until("it refuses", || is_refused_after(&[1, 2, 3]));
+}
+
+// Expected to fail: bug 92.
+#[test]
+#[should_panic(expected = "a second cluster is served")]
+fn a_new_gateway_refuses_a_second_cluster_while_the_first_is_down() {
+    assert!(!is_a_second_cluster_served(false), "a second cluster is served");
 }
 
 #[test]

@@ -59,7 +59,7 @@ async fn accept(listener: TcpListener, port: Port, me: ServerId, belief: Belief,
             deadline: tokio::time::Instant::now() + HANDSHAKE_TIMEOUT,
             stranger: None,
         };
-        if let Ok((it, _)) = huddle_net::accept(call, &welcome, port).await {
+        if let Ok((it, _)) = huddle_net::accept(call, &welcome, port, |_| Ok(())).await {
             tokio::spawn(serve(it, port, me, belief, map.clone()));
         }
     }
