@@ -63,19 +63,20 @@ restart_everything_in_turn() {
 
 make_hosts
 for folder in certs next public; do "$huddle" certs --dir $folder >/dev/null; done
-for file in password operator-password; do head -c 18 /dev/urandom | base64 >$file; done
+for file in password operator-password metrics-password; do head -c 18 /dev/urandom | base64 >$file; done
 for role in server gateway; do sed 's|/etc/huddle|/run|' "$deploy/$role.toml" >$role.toml; done
 trap 'tail -n 5 ./*.log' ERR
 
 for id in 0 1 2; do start_server $id; done
+founded=$("$huddle" init --certs certs --seeds a.example:7401,b.example:7401,c.example:7401)
+sed -i "s/^cluster-id = .*/cluster-id = \"${founded##* }\"/" gateway.toml
 start_gateway
-"$huddle" init --certs certs --seeds a.example:7401,b.example:7401,c.example:7401
 for id in 0 1 2; do ready $id; done
 gateway_ready
 [[ $(redis set colour green) == OK ]]
 operate admin move-budget 120000
 operate explain colour
-curl -sf --noproxy '*' -H @<(echo "Authorization: Bearer $(<password)") http://a.example:7402/metrics |
+curl -sf --noproxy '*' -H @<(echo "Authorization: Bearer $(<metrics-password)") http://a.example:7402/metrics |
     promtool check metrics
 
 echo "cutting host a off for $partition_seconds s"

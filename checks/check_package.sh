@@ -25,6 +25,7 @@ clean_up() {
     stop_cluster
     dpkg --purge huddle >/dev/null 2>&1 || true
     userdel huddle 2>/dev/null || true
+    rmdir /var/lib/huddle 2>/dev/null || true
     rm -rf "$scratch"
 }
 trap clean_up EXIT
@@ -41,6 +42,12 @@ bash -c 'source /usr/share/bash-completion/completions/huddle && complete -p hud
 test -s /usr/share/zsh/vendor-completions/_huddle
 test -s /usr/share/fish/vendor_completions.d/huddle.fish
 [[ "$(zcat /usr/share/man/man1/huddle-server.1.gz)" == *'peer\-listen'* ]] || fail "no manual page"
+
+# An upgrade closes the data folder that an earlier release left open.
+install --directory --mode 0755 --owner huddle --group huddle /var/lib/huddle
+dpkg --path-include='/usr/share/*' --install "$package"
+[[ "$(stat --format %a /var/lib/huddle)" == 700 ]] || fail "an upgrade left the data folder open"
+rmdir /var/lib/huddle
 
 as_huddle=(setpriv --reuid huddle --regid huddle --clear-groups)
 for role in server gateway; do
