@@ -95,8 +95,10 @@ def zones(c):
     c.fill(c.client("first", c.gateways[-1]), load.REGISTERS), read_for(1)
     c.figures["near"], _ = share, spans = read_for(8)
     usual = sorted(end - start for start, end in spans)[len(spans) // 2]
-    slow = c.figures["slow reads"] = sum(end - start > 3 * usual + 0.002 for start, end in spans)  # Each rightly sends one cell of three elsewhere for 0.5 s.
-    if 0.8 - slow * 0.5 / 3 / 8 <= share < 0.8: c.log("not judged, since the zone's servers weren't well:", share)
+    slow = [end for start, end in spans if end - start > 3 * usual + 0.002]  # Each rightly sends one cell of three elsewhere for 0.5 s.
+    covered = sum(min(0.5, later - end) for end, later in zip(slow, slow[1:] + [spans[-1][1]]))  # A burst excuses only its own time.
+    c.figures["slow reads"] = len(slow)
+    if 0.8 - min(len(slow) * 0.5 / 3, covered) / 8 <= share < 0.8: c.log("not judged, since the zone's servers weren't well:", share)
     else: c.expect("near", share >= 0.8, f"the gateway's own zone answered {share:.0%} of its reads")
     delay.value = 0.3
     c.figures["slow"], _ = share, spans = read_for(10)
