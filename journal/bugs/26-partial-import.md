@@ -14,3 +14,6 @@ it is a cluster's node is taken for one.
 **Test.** Three in `tools/backup/src/import/nodes.rs`, from `the_primaries_must_have_every_slot` on.
 
 **Cost.** Such clusters, and those with slots that nobody has, are copied node by node, with `--one-node`.
+
+**Review.** A review reran both cases, and read the checks against a replica as the named node, slots on their way, and a failover between two scans.
+It found nothing.

@@ -15,3 +15,5 @@ A coordinator writes no first map while any server has a cell's disk, also one t
 
 **Cost.** If every identity, every map and the coordinator's three disks are all lost, the cells' disks can't be used: restore a backup.
 A status's `trusts_own_disk` now speaks only of the coordinator's disk.
+
+**Review.** A review reran the case, and read the recall against maps of two clusters, and a crash between its steps. It found nothing.

@@ -12,3 +12,5 @@
 **Test.** `a_file_that_cant_be_read_is_kept_and_no_kept_file_is_replaced`.
 
 **Cost.** The room for the kept file, until the operator deletes it.
+
+**Review.** A review reran the case, and read the fix against links, empty files and names that are taken. It found nothing.

@@ -12,3 +12,5 @@ an entry only once every follower with a lease has it. A paused process drops it
 **Test.** `mirrors::a_lower_capacity_is_not_confirmed_while_a_mirror_that_is_behind_holds_more`.
 
 **Cost.** A mirror drops its copies whenever its own replica loses its lease, as in an election. Routers then read at the owners, until it has filled again.
+
+**Review.** A review read the fix against spares, elections and paused servers, and found nothing.

@@ -15,3 +15,6 @@ thread hears of a caller until its handshake is done. Servers and gateways no lo
 
 **Cost.** Two more threads in a process with TLS. A port's handshakes use one core at most, so a flood can still slow *new*
 connections, more so with an RSA certificate. A client that has neither X25519 nor P-256 can't connect. P-384 certificates still work.
+
+**Review.** A review reran the case, and read the four ports for work that a stranger can still put on a serving thread. It found none beyond what a
+caller of a plain gateway can.

@@ -14,3 +14,5 @@ private, and the Debian package closes an existing one at once, since the old re
 
 **Cost.** Whatever copies a data folder must run as the server's user, or as root. A server that can close neither its folder nor its
 files refuses to start.
+
+**Review.** A review reran both cases, and installed the package over an open folder. `checks/check_package.sh` now does that too. It found nothing.

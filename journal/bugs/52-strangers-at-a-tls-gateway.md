@@ -15,3 +15,5 @@ deadline, from when the call is accepted. An unfinished handshake no longer coun
 `strangers::the_handshake_counts_toward_the_time_to_log_in`.
 
 **Cost.** By default about 2,500 TLS clients may be logging in at one instant. Beyond that, the slowest must connect again.
+
+**Review.** A review reran both cases, and read the fix against `RESET` and a caller that is turned away as it logs in. It found nothing.

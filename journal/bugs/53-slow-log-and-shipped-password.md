@@ -11,3 +11,5 @@
 **Test.** `watching_clients::only_an_operator_reads_or_changes_the_slow_log` and `watching_clients::the_shipped_server_has_a_password_of_its_own`.
 
 **Cost.** An exporter that reads the slow log needs the operator's password, if there is one. A `server.toml` that was copied from 0.4 must be edited by hand.
+
+**Review.** A review found that `checks/check_guide.sh` could no longer start the shipped server, for want of the new password file. That is mended.

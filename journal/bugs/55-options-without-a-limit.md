@@ -11,3 +11,6 @@
 **Test.** `library::options_may_stand_for_no_limit`.
 
 **Cost.** None.
+
+**Review.** A review started clusters with the largest number for each limit of a gateway and of the settings, and for `--replace-after`. Each served,
+or was refused with a message.

@@ -11,3 +11,5 @@
 **Test.** `founding::an_emptied_host_that_names_the_hosts_in_another_order_rejoins_the_coordinator`.
 
 **Cost.** None.
+
+**Review.** A review reran the case, and read the fix against a replica that has voted or holds entries. It found nothing.
