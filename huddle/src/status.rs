@@ -147,6 +147,11 @@ fn write_exceptions(output: &mut impl Write, status: &Status) -> io::Result<()> 
         };
         writeln!(output, "{}server {id} at {address} is {state}", std::mem::take(&mut gap))?;
     }
+    for Server { id, waits, .. } in &status.servers {
+        for wait in waits {
+            writeln!(output, "{}server {id}: {wait}", std::mem::take(&mut gap))?;
+        }
+    }
     Ok(())
 }
 

@@ -137,10 +137,12 @@ impl Client {
             answers.extend(self.ask_servers(added.cloned().collect()).await);
             map = newer;
         }
+        let mut waits = self.ask_for_waits(&map, &answers).await;
         let state = |&ServerEntry { id, .. }: &ServerEntry| {
             let answer = answers.remove(&id).flatten();
             let (cell, up) = (map.cell_of(id), answer.is_some());
-            ServerState { id, cell, up, replica: answer.and_then(|status| status.cell) }
+            let waits = waits.remove(&id).unwrap_or_default();
+            ServerState { id, cell, up, replica: answer.and_then(|status| status.cell), waits }
         };
         let mut servers: Vec<_> = map.servers.iter().map(state).collect();
         servers.sort_unstable_by_key(|server| server.id);
@@ -156,6 +158,28 @@ impl Client {
                 match client.inner.admin.ask(&server, &question, ANSWER_TIMEOUT).await {
                     Ok(Notice::Status { status, .. }) => (server.id, Some(status)),
                     _ => (server.id, None),
+                }
+            });
+        }
+        asking.join_all().await.into_iter().collect()
+    }
+
+    /// Asks the coordinator's hosts, and the servers that aren't ready.
+    async fn ask_for_waits(&self, map: &Map, answers: &Answers) -> BTreeMap<ServerId, Vec<String>> {
+        let may_wait = |status: &&ServerStatus| {
+            map.format_version.is_at_least_0_5()
+                && (map.coordinator.servers.contains(&status.id)
+                    || status.cell.as_ref().is_some_and(|cell| !cell.ready))
+        };
+        let mut asking = JoinSet::new();
+        for server in answers.values().flatten().filter(may_wait).filter_map(|it| map.server(it.id))
+        {
+            let (client, server) = (self.clone(), server.clone());
+            asking.spawn(async move {
+                let question = Control::GetWaits { id: REQUEST_ID };
+                match client.inner.admin.ask(&server, &question, ANSWER_TIMEOUT).await {
+                    Ok(Notice::Waits { waits, .. }) => (server.id, waits),
+                    _ => (server.id, Vec::new()),
                 }
             });
         }

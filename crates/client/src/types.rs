@@ -172,4 +172,6 @@ pub struct ServerState {
     pub up: bool,
     /// What it said of its replica; none for a spare, or if it didn't answer.
     pub replica: Option<CellStatus>,
+    /// Why its replicas take no part, a sentence for each. Only its log says so during an upgrade.
+    pub waits: Vec<String>,
 }

@@ -226,7 +226,7 @@ impl Layout {
                 let entry = &mut map.cells[usize::from(cell.0)];
                 // The change is in no entry of the cell's own log.
                 let change = SeatChange { former: leaver, successor, entry: Position::default() };
-                entry.seats.change = map.format_version.is_at_least_0_4().then_some(change);
+                entry.seats.change = Some(change);
                 &mut entry.seats
             }
         };

@@ -3,7 +3,8 @@
 //! A group's seats are spread over as many failure domains as the servers at hand allow. A seat
 //! changes hands only while the other two holders are caught up, because its new holder starts
 //! with an empty disk and needs them both. So a group never has two seats changing at once.
-//! If another host of the coordinator fails just afterwards, the former holder's disk stands in.
+//! If another holder fails just afterwards, the former holder's disk stands in. During an upgrade
+//! only a silent server loses its seat, and only among servers that know the rules for that.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -110,13 +111,29 @@ impl<'a> SeatAssigner<'a> {
         if let Some(other) = unheard.filter(|_| !self.is_new(group)) {
             return Err(format!("server {other}, which shares its group, has stopped answering"));
         }
-        let candidates = match group {
+        if !self.map.format_version.is_at_least_0_5() && !self.is_new(group) {
+            if self.liveness.alive(self.now, leaver).is_some() {
+                return Err(format!(
+                    "server {leaver} runs, so its seat waits for the upgrade's end"
+                ));
+            }
+            if let Some(other) = others().find(|&other| !self.is_upgraded(other)) {
+                return Err(format!("server {other}, which shares its group, must be upgraded"));
+            }
+        }
+        let mut candidates = match group {
             Group::Cell(_) => self.spares(Some(group)),
             Group::Coordinator => (self.map.servers.iter())
                 .filter(|server| self.liveness.alive(self.now, server.id).is_some())
                 .filter(|server| !seats.servers.contains(&server.id))
                 .collect(),
         };
+        if !self.is_new(group) && !candidates.is_empty() {
+            candidates.retain(|candidate| self.is_upgraded(candidate.id));
+            if candidates.is_empty() {
+                return Err("no spare server has been upgraded".to_owned());
+            }
+        }
         let domain_conflicts = |candidate: &&ServerEntry| {
             let holders = others().filter_map(|other| self.map.server(other));
             holders.filter(|holder| holder.domain == candidate.domain).count()
@@ -124,6 +141,10 @@ impl<'a> SeatAssigner<'a> {
         let best =
             candidates.iter().min_by_key(|it| (self.shutdown_risk(it.id), domain_conflicts(it)));
         best.map(|server| server.id).ok_or_else(|| "there is no spare server".to_owned())
+    }
+
+    fn is_upgraded(self, server: ServerId) -> bool {
+        self.liveness.alive(self.now, server).is_some_and(|it| it.newest_version.is_at_least_0_5())
     }
 
     fn is_answering(self, group: Group, holder: ServerId) -> bool {

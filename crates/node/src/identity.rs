@@ -11,13 +11,12 @@
 //! - A coordinator starts from three empty disks only in an incarnation in which `init` asked for
 //!   that, and never on a server that knows its cluster to be founded.
 //! - A server that no other member has answered since it started invites nobody, and gives no
-//!   router its map. So one folder from another cluster can't spread its id. The exception is the
-//!   last peer of a group whose third server is excluded, once nobody else has invited it.
+//!   router its map. So one folder from another cluster can't spread its id, nor an old one its map.
 //!
 //! It can't tell which of two *running* clusters an empty server was meant for, if both have the
 //! same name and both know its address. It prefers the one that `--coordinators` names.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use huddle_wire::founding::{Affiliation, ClusterId, FoundingStatus, Host, Sender};
@@ -25,7 +24,6 @@ use huddle_wire::planted::{self, Bug};
 use huddle_wire::version::{FormatVersion, Supported, Versions};
 use huddle_wire::{Group, ServerEntry, ServerId, Time, probe};
 
-use crate::init::LISTEN_TIME;
 use crate::{Config, Storage};
 
 /// For this long after it starts, an empty server listens only to the hosts that `--coordinators`
@@ -66,8 +64,8 @@ pub(crate) struct Identity {
     last_call: Option<(Time, ServerId, ClusterId)>,
     /// Who invited it, if that was in this incarnation.
     invited_by: Option<(ServerId, ClusterId)>,
-    /// When each last peer of a group first called with an empty folder. At most two.
-    empty_peers: BTreeMap<ServerId, Time>,
+    /// The last server that called with an empty folder, and when.
+    empty_caller: Option<(Time, ServerId)>,
 }
 
 impl Identity {
@@ -91,7 +89,7 @@ impl Identity {
             servers_heard: BTreeSet::from([config.server.id]),
             last_call: None,
             invited_by: None,
-            empty_peers: BTreeMap::new(),
+            empty_caller: None,
         }
     }
 
@@ -122,10 +120,14 @@ impl Identity {
         self.is_member() && self.was_answered
     }
 
-    /// Notes a call from an empty server that is the only one left to answer this one, and says
-    /// whether to invite it. Any other running cluster that knows it gets the time to do so first.
-    pub fn may_invite_last_peer(&mut self, now: Time, peer: ServerId) -> bool {
-        self.is_member() && now - *self.empty_peers.entry(peer).or_insert(now) >= LISTEN_TIME
+    pub fn note_empty_caller(&mut self, now: Time, server: ServerId) {
+        self.empty_caller = Some((now, server));
+    }
+
+    /// A server that has called lately with an empty folder, and that this member may not invite.
+    pub fn uninvited(&self, now: Time) -> Option<ServerId> {
+        let (at, server) = self.empty_caller?;
+        (self.is_member() && !self.was_answered && now - at < CALL_MEMORY).then_some(server)
     }
 
     /// Whether the coordinator may start from three empty disks.

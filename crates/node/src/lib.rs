@@ -41,6 +41,7 @@ mod relay;
 mod replicas;
 mod roll_call;
 mod stopping;
+mod witnesses;
 
 pub use config::{Config, Storage};
 pub use huddle_cell::{Reader, Served, WaitCounts};

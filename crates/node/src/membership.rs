@@ -50,6 +50,8 @@ pub(crate) struct Membership {
     /// While a map is being synced, the version that it had before. Its heartbeats name that one.
     version_before_sync: Option<u64>,
     founding_hosts: Seats,
+    /// Hosts of which this server is the newest, from a peer that was quicker than the map.
+    heard_hosts: Option<Seats>,
     /// Peer addresses that the map lacks or may have wrong, until a map comes from a running
     /// coordinator.
     addresses: BTreeMap<ServerId, String>,
@@ -62,6 +64,8 @@ pub(crate) struct Membership {
     /// The coordinator's leader, unless it has left a heartbeat without the reply that it wanted.
     leader: Option<ServerId>,
     awaiting_reply: bool,
+    /// Whether every heartbeat should ask for one.
+    wants_reply: bool,
     replied_at: Time,
     /// The same, but a new leader doesn't reset it.
     answered_at: Time,
@@ -88,12 +92,14 @@ impl Membership {
             map: map.map(Arc::new),
             version_before_sync: None,
             founding_hosts: Seats::new(0, hosts.each_ref().map(|host| host.id)),
+            heard_hosts: None,
             addresses: BTreeMap::new(),
             newcomers: BTreeMap::new(),
             heartbeats_sent: 0,
             configured: hosts.iter().map(|host| (host.id, host.peer_address.clone())).collect(),
             leader: None,
             awaiting_reply: false,
+            wants_reply: false,
             replied_at: now,
             answered_at: now,
             confirmed_version: None,
@@ -141,7 +147,9 @@ impl Membership {
 
     /// Takes the map if it is later than the one held, and says whether it was.
     pub fn adopt(&mut self, map: &Arc<Map>) -> bool {
-        let is_later = map.version > self.map_version();
+        // Hosts that were replaced, and went on from old disks, count versions of their own.
+        let is_later = map.version > self.map_version()
+            && map.coordinator.generation >= self.mapped_hosts().generation;
         if is_later {
             self.map = Some(Arc::clone(map));
             self.newcomers.retain(|&id, _| map.server(id).is_none());
@@ -177,6 +185,23 @@ impl Membership {
     }
 
     pub fn hosts(&self) -> Seats {
+        let mapped = self.mapped_hosts();
+        self.heard_hosts.filter(|heard| heard.generation > mapped.generation).unwrap_or(mapped)
+    }
+
+    /// Takes a host's word that this server has been given a seat, and says whether that is news. The
+    /// map that says so may be only in the coordinator's log, which can't go on without this server.
+    pub fn note_hosts(&mut self, hosts: Seats) -> bool {
+        let is_news = hosts.generation > self.hosts().generation
+            && hosts.change.is_some_and(|change| change.successor == self.me.id)
+            && self.map.is_some();
+        if is_news {
+            self.heard_hosts = Some(hosts);
+        }
+        is_news
+    }
+
+    fn mapped_hosts(&self) -> Seats {
         self.map.as_ref().map_or(self.founding_hosts, |map| map.coordinator)
     }
 
@@ -288,6 +313,14 @@ impl Membership {
         self.next_heartbeat = self.next_heartbeat.min(self.last_heartbeat + HEARTBEAT_GAP);
     }
 
+    /// Says whether a replica is waiting to hear that the map is the latest.
+    pub fn want_reply(&mut self, is_wanted: bool) {
+        if is_wanted && !self.wants_reply {
+            self.schedule_heartbeat_soon();
+        }
+        self.wants_reply = is_wanted;
+    }
+
     pub fn awaits_reply(&self) -> bool {
         self.awaiting_reply
     }
@@ -305,7 +338,8 @@ impl Membership {
             self.leader = None;
         }
         let is_settled = self.leader.is_some() && self.confirmed_version.is_some();
-        self.awaiting_reply = !is_settled || now - self.replied_at >= REPLY_INTERVAL;
+        self.awaiting_reply =
+            !is_settled || self.wants_reply || now - self.replied_at >= REPLY_INTERVAL;
         let searching = self.map.is_none() && self.leader.is_none();
         self.last_heartbeat = now;
         self.heartbeats_sent = self.heartbeats_sent.wrapping_add(1);

@@ -14,9 +14,9 @@ use huddle_coordinator::Coordinator;
 use huddle_replica::{Event, Position, Replica};
 use huddle_wire::coordination::Heartbeat;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
-use huddle_wire::replica::{ExclusionStage, ReplicaMessage};
+use huddle_wire::replica::ReplicaMessage;
 use huddle_wire::version::FormatVersion;
-use huddle_wire::{CellId, Group, Map, Seats, ServerId, Time, probe};
+use huddle_wire::{CellEntry, CellId, Group, Map, Seats, ServerId, Time, probe};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -47,12 +47,14 @@ pub(crate) struct Replicas {
     pub coordinator: Option<Coordinator>,
     /// The coordinator's replica after its seat has gone to another server. It is in no quorum.
     pub former_host: Option<Replica>,
-    /// The same for a cell. It isn't opened again after a restart, when it could vouch for little.
+    /// The same for a cell.
     pub former_seat: Option<(CellId, Replica)>,
     pub storage: Box<dyn Storage>,
     /// Set once the cluster uses a format that this build lacks. No replica runs after that.
     pub unsupported_version: Option<FormatVersion>,
     config: Config,
+    /// The folder's, which may be ahead of the map's.
+    format_version: Option<FormatVersion>,
     disks: BTreeSet<Group>,
     /// The disks that the override is for and that haven't been opened yet. It isn't for a seat
     /// that the server gains later.
@@ -73,6 +75,7 @@ impl Replicas {
             storage,
             unsupported_version: None,
             config,
+            format_version: None,
             disks,
             overridden,
             random,
@@ -87,6 +90,7 @@ impl Replicas {
         {
             return;
         }
+        self.follow_format(membership.identity.versions().active);
         self.follow_hosts(now, membership);
         let Some(map) = membership.map() else { return };
         let seated = map.cell_of(self.config.server.id);
@@ -100,12 +104,7 @@ impl Replicas {
                 self.discard(group);
             }
         }
-        self.former_seat = self.former_seat.take().and_then(|(id, mut replica)| {
-            let seats = map.seats(Group::Cell(id)).filter(|_| seated.is_none())?;
-            seats.seat_left_by(self.config.server.id)?;
-            replica.set_seats(seats);
-            Some((id, replica))
-        });
+        self.follow_former_seat(now, map);
         let Some(id) = seated else { return };
         if let Some(seat) = &mut self.seat {
             seat.cell.set_map(map.clone());
@@ -118,6 +117,33 @@ impl Replicas {
             self.seat = Some(Seat { id, cell, vacating_since: None });
         }
         self.update_bootstrap(membership);
+    }
+
+    /// Runs the replica of a seat that this server has just lost, for as long as it has the disk.
+    fn follow_former_seat(&mut self, now: Time, map: &Map) {
+        let (me, running) = (self.config.server.id, self.former_seat.take());
+        let is_wanted = |&(id, entry): &(CellId, &CellEntry)| {
+            entry.seats.seat_left_by(me).is_some() && self.disks.contains(&Group::Cell(id))
+        };
+        let left = map.live_cells().find(is_wanted).filter(|_| map.cell_of(me).is_none());
+        let Some((id, entry)) = left else { return };
+        let running = running.filter(|&(cell, _)| cell == id).map(|(_, replica)| replica);
+        let mut replica = running.unwrap_or_else(|| self.open(now, Group::Cell(id), entry.seats));
+        replica.set_seats(entry.seats);
+        self.former_seat = Some((id, replica));
+    }
+
+    /// Tells the replicas of the folder's format version, before they get a message in it.
+    pub fn follow_format(&mut self, version: Option<FormatVersion>) {
+        let Some(version) = version.filter(|_| version != self.format_version) else { return };
+        self.format_version = Some(version);
+        let replicas = [
+            self.seat.as_mut().map(|seat| seat.cell.replica_mut()),
+            self.coordinator.as_mut().map(Coordinator::replica_mut),
+            self.former_host.as_mut(),
+            self.former_seat.as_mut().map(|(_, replica)| replica),
+        ];
+        replicas.into_iter().flatten().for_each(|replica| replica.set_format_version(version));
     }
 
     /// Closes its replicas for good, before any can write in a format that it doesn't know.
@@ -138,9 +164,6 @@ impl Replicas {
             Coordinator::new(self.coordinator_config(), self.open(now, Group::Coordinator, hosts))
         });
         coordinator.replica_mut().set_seats(hosts);
-        if let Some(version) = membership.identity.versions().active {
-            coordinator.replica_mut().set_format_version(version);
-        }
         let may_found = membership.identity.may_found() && !self.has_history(Group::Coordinator);
         coordinator.replica_mut().allow_bootstrap(may_found);
         self.coordinator = Some(coordinator);
@@ -185,7 +208,7 @@ impl Replicas {
         let position = Position { term: map.version, index: map.version };
         let mut replica =
             Replica::from_snapshot(self.replica_config(map.coordinator), disk, position, now);
-        replica.set_format_version(map.format_version);
+        replica.set_format_version(self.format_version.unwrap_or(map.format_version));
         self.coordinator = Some(Coordinator::new(self.coordinator_config(), replica));
     }
 
@@ -210,11 +233,14 @@ impl Replicas {
         let trust_own_disk = self.overridden.remove(&group);
         let config = huddle_replica::Config {
             trust_own_disk,
+            doubts_seats: true,
             defers_leader_syncs: group != Group::Coordinator,
             ..self.replica_config(seats)
         };
         self.disks.insert(group);
-        Replica::new(config, self.storage.open(group), now)
+        let mut replica = Replica::new(config, self.storage.open(group), now);
+        self.format_version.into_iter().for_each(|version| replica.set_format_version(version));
+        replica
     }
 
     /// Tells the storage which disks have caught up, before their replicas acknowledge anything.
@@ -311,19 +337,10 @@ impl Replicas {
         }
     }
 
-    fn each(&self) -> impl Iterator<Item = (Group, &Replica)> {
+    /// The replicas in which it has a seat.
+    pub fn each(&self) -> impl Iterator<Item = (Group, &Replica)> {
         let cell = self.seat.iter().map(|seat| (Group::Cell(seat.id), seat.cell.replica()));
         cell.chain(self.coordinator.iter().map(|it| (Group::Coordinator, it.replica())))
-    }
-
-    /// Whether a disk here says that this server and `other` are all that is left of a group.
-    pub fn is_left_alone_with(&self, other: ServerId) -> bool {
-        self.each().any(|(_, replica)| {
-            let is_third = |holder| holder != other && holder != self.config.server.id;
-            let mut exclusions = replica.exclusions();
-            replica.seats().servers.contains(&other)
-                && exclusions.any(|(it, stage)| is_third(it) && stage == ExclusionStage::Excluded)
-        })
     }
 
     /// The other servers of its groups.

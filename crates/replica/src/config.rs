@@ -19,6 +19,9 @@ pub struct Config {
     pub seats: Seats,
     /// Whether the group has never held anything, so that three empty disks may start it.
     pub may_bootstrap: bool,
+    /// Whether `seats` may be from before this server was replaced. An empty disk then takes no part
+    /// until a leader answers it, or [`Replica::confirm_seats`](crate::Replica::confirm_seats).
+    pub doubts_seats: bool,
     /// The operator's override: rejoin with one peer's answer, or beside two empty disks.
     /// Acknowledged writes are lost if this disk is in fact old. It lapses once the group serves.
     pub trust_own_disk: bool,
@@ -41,6 +44,7 @@ impl Config {
             me,
             seats,
             may_bootstrap: false,
+            doubts_seats: false,
             trust_own_disk: false,
             defers_leader_syncs: false,
             timing: Timing::default(),

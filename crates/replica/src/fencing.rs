@@ -10,6 +10,9 @@
 //!
 //! Only the first incarnation that greets after a seat has changed hands is told that it is the
 //! first, since that one may then vote and acknowledge.
+//!
+//! During an upgrade there are no [lives](crate::lineage). An incarnation that greets again after
+//! another has is then given a *marked* token, which tells it to rejoin. Earlier releases see no mark.
 
 use huddle_wire::Time;
 use huddle_wire::replica::{Incarnation, Token};
@@ -18,11 +21,23 @@ use rand::rngs::SmallRng;
 
 use crate::Seat;
 
+/// The upper half of a marked token. Any number would do.
+const MARK: u64 = 0x7265_6a6f;
+/// How many of a seat's latest incarnations are remembered. Guessed.
+const INCARNATIONS_KEPT: usize = 8;
+
+/// Whether the token says that another incarnation has greeted since its receiver first did.
+pub(crate) fn is_marked(token: Token) -> bool {
+    token.0 >> 32 == MARK
+}
+
 /// This incarnation, and the tokens that it has exchanged with each peer.
 pub(crate) struct Fencing {
     incarnation: Incarnation,
     /// The link at a replica's own seat is between that seat's former holder and its successor.
     links: [Link; 3],
+    /// The incarnations of each seat, by when they first greeted. The latest is first.
+    greeted: [[Option<Incarnation>; INCARNATIONS_KEPT]; 3],
 }
 
 struct Link {
@@ -32,6 +47,8 @@ struct Link {
     incoming: Token,
     /// What ours must carry. Without it nothing is sent but hellos.
     outgoing: Option<Token>,
+    /// Whether that came in a welcome, and not just in the peer's own hello.
+    is_answered: bool,
     hello_at: Time,
     /// Whether the welcomed incarnation is the first since the seat changed hands, and whether the
     /// next one will be.
@@ -45,6 +62,7 @@ impl Link {
             welcomed: None,
             incoming: Token(random.random()),
             outgoing: None,
+            is_answered: false,
             hello_at: Time::ZERO,
             is_first: false,
             next_is_first: false,
@@ -56,7 +74,11 @@ impl Fencing {
     /// Begins a new incarnation.
     pub fn new(random: &mut SmallRng) -> Self {
         let incarnation = Incarnation(random.random());
-        Self { incarnation, links: std::array::from_fn(|_| Link::new(random)) }
+        Self {
+            incarnation,
+            links: std::array::from_fn(|_| Link::new(random)),
+            greeted: Default::default(),
+        }
     }
 
     pub fn incarnation(&self) -> Incarnation {
@@ -77,6 +99,22 @@ impl Fencing {
         self.links[peer] = Link { is_first, ..Link::new(random) };
     }
 
+    /// Marks the token that has just been drawn, if a later incarnation than this one has greeted.
+    pub fn mark_if_superseded(&mut self, peer: Seat, incarnation: Incarnation) {
+        if self.greeted[peer][1..].contains(&Some(incarnation)) {
+            let token = &mut self.links[peer].incoming;
+            *token = Token(MARK << 32 | token.0 >> 32);
+        }
+    }
+
+    pub fn remember(&mut self, peer: Seat, incarnation: Incarnation) {
+        let greeted = &mut self.greeted[peer];
+        if !greeted.contains(&Some(incarnation)) {
+            greeted.rotate_right(1);
+            greeted[0] = Some(incarnation);
+        }
+    }
+
     /// The next incarnation to greet from this seat is its new holder's first.
     pub fn expect_successor(&mut self, peer: Seat) {
         self.links[peer].next_is_first = true;
@@ -87,28 +125,41 @@ impl Fencing {
         self.links[peer].is_first
     }
 
-    pub fn has_welcomed(&self, peer: Seat, incarnation: Incarnation) -> bool {
-        self.links[peer].welcomed == Some(incarnation)
+    /// The incarnation that last greeted from a seat.
+    pub fn welcomed(&self, peer: Seat) -> Option<Incarnation> {
+        self.links[peer].welcomed
+    }
+
+    /// Whether the peer's token came in a welcome.
+    pub fn is_answered(&self, peer: Seat) -> bool {
+        self.links[peer].is_answered
     }
 
     pub fn note_hello(&mut self, peer: Seat, incarnation: Incarnation, token: Token) {
         self.links[peer].welcomed = Some(incarnation);
-        self.links[peer].outgoing = Some(token);
+        self.note_token(peer, token);
+    }
+
+    /// Takes a token without counting the peer as having answered.
+    pub fn note_token(&mut self, peer: Seat, token: Token) {
+        let link = &mut self.links[peer];
+        link.is_answered &= link.outgoing.replace(token) == Some(token);
     }
 
     pub fn note_welcome(&mut self, peer: Seat, token: Token) {
-        self.links[peer].outgoing = Some(token);
+        (self.links[peer].outgoing, self.links[peer].is_answered) = (Some(token), true);
     }
 
     /// The peer has dropped a message with this token.
     pub fn note_stale_token(&mut self, peer: Seat, token: Token) {
-        self.links[peer].outgoing.take_if(|outgoing| *outgoing == token);
+        let link = &mut self.links[peer];
+        link.is_answered &= link.outgoing.take_if(|outgoing| *outgoing == token).is_none();
     }
 
-    /// When to say hello: while there is no token for the peer, or its answer is wanted anyway.
+    /// When to say hello: until the peer has answered, or while its answer is wanted anyway.
     pub fn hello_due(&self, peer: Seat, wants_answer: bool) -> Time {
         let link = &self.links[peer];
-        if wants_answer || link.outgoing.is_none() { link.hello_at } else { Time::NEVER }
+        if wants_answer || !link.is_answered { link.hello_at } else { Time::NEVER }
     }
 
     pub fn postpone_hello(&mut self, peer: Seat, until: Time) {

@@ -74,7 +74,9 @@
 //!
 //! 1. It greets both peers with a new *incarnation* number. Each draws a new *fencing token*, which
 //!    messages must carry from then on, so those of its former incarnations no longer count.
-//! 2. Each answers with its term and the end of its log, even while it is rejoining itself.
+//! 2. Each answers with its term and the end of its log, even while it is rejoining itself. The
+//!    replica then claims a new *life*, so that no paused process of its seat counts again, and they
+//!    answer once more.
 //! 3. It fetches entries, or a copy of the table, until its log is as up to date as both answers.
 //! 4. It treats the highest term as one that it has voted in, and withholds its vote for one lease,
 //!    since it may have promised that and forgotten.
@@ -108,12 +110,14 @@
 //! | `read_checks` | reads without a lease, for which a peer vouches |
 //! | `stragglers` | how long followers take to sync, and whether one is late |
 //! | `fencing` | incarnations and tokens |
+//! | `lineage` | lives and eras, which show a superseded process and a revived old group |
+//! | `wait` | why a replica takes no part, for an operator |
 //! | `exclusion` | which seats count toward a quorum |
 //! | `catch_up` | rejoining, both ends of a transfer of the table, and the throttle on writes meanwhile |
 //! | `log` | the log in memory, its writes to disk, recovery, and checkpoints of the table |
 //!
 //! The journal has the reasons: `leases.md`, `coming-back.md`, `exclusion.md`, `seats.md`,
-//! `former-holders.md` and `transfers.md`.
+//! `former-holders.md`, `rejoining.md` and `transfers.md`.
 
 mod catch_up;
 mod config;
@@ -122,11 +126,13 @@ mod election_timer;
 mod exclusion;
 mod fencing;
 mod leases;
+mod lineage;
 mod log;
 mod read_checks;
 mod replica;
 mod resignation;
 mod stragglers;
+mod wait;
 
 use huddle_wire::ServerId;
 use huddle_wire::replica::ReplicaMessage;
@@ -136,6 +142,7 @@ pub use huddle_wire::replica::Position;
 pub use log::recovery::last_applied;
 pub use read_checks::{READ_CHECK_TIMEOUT, ReadCheck};
 pub use replica::Replica;
+pub use wait::Wait;
 
 /// An index into [`huddle_wire::Seats::servers`].
 type Seat = usize;

@@ -1,5 +1,5 @@
 //! Logs the changes in a server's status that an operator would want to know of: its cluster, its
-//! cell, its readiness and its leadership.
+//! cell, its readiness, its leadership and what it waits for.
 //!
 //! The status is sampled at intervals, so a change that is undone at once may not be logged.
 
@@ -8,9 +8,15 @@ use huddle_wire::Time;
 use huddle_wire::founding::Affiliation;
 
 /// What was last logged.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Default)]
 pub struct StatusLog {
     affiliation: Option<Affiliation>,
+    waits: Vec<String>,
+    status: Status,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Status {
     cell: Option<u16>,
     ready: bool,
     awaits_other_cells: bool,
@@ -26,9 +32,13 @@ impl StatusLog {
         if self.affiliation.replace(affiliation) != Some(affiliation) {
             log_affiliation(affiliation);
         }
+        let waits = node.waits(now);
+        for wait in waits.iter().filter(|wait| !self.waits.contains(wait)) {
+            tracing::warn!("{wait}; see \"When things break\" in the operator's guide");
+        }
+        self.waits = waits;
         let status = node.status(now).cell;
-        let latest = Self {
-            affiliation: self.affiliation,
+        let latest = Status {
             cell: status.as_ref().map(|cell| cell.id.0),
             ready: node.is_ready(now),
             awaits_other_cells: node.awaits_roll_call(),
@@ -36,8 +46,8 @@ impl StatusLog {
             leads: status.as_ref().is_some_and(|cell| cell.leads),
             leads_coordinator: node.coordinator().is_some_and(|it| it.replica().leads()),
         };
-        if std::mem::replace(self, latest) != latest {
-            let Self { cell, ready, leads, leads_coordinator, .. } = latest;
+        if std::mem::replace(&mut self.status, latest) != latest {
+            let Status { cell, ready, leads, leads_coordinator, .. } = latest;
             let (term, applied) = status.map(|cell| (cell.term, cell.applied)).unzip();
             tracing::info!(cell, ready, leads, leads_coordinator, term, applied, "status changed");
             if latest.awaits_reconciling {

@@ -71,6 +71,8 @@ pub enum Control {
     UsesRelay,
     /// Asks any server for [`Notice::Newcomers`]. From 0.5.
     GetNewcomers,
+    /// Asks any server for its [`Notice::Waits`]. From 0.5.
+    GetWaits { id: RequestId },
 }
 
 /// Which of a cell's displaced items a router wants hints for.
@@ -138,6 +140,8 @@ pub enum Notice {
     Relayed(Arc<[News]>),
     /// Servers that have called this one, and that its map lacks. Only a coordinator adds them.
     Newcomers(Vec<ServerEntry>),
+    /// Why the server's replicas take no part, a sentence for each.
+    Waits { id: RequestId, waits: Vec<String> },
 }
 
 /// What a server says of itself.

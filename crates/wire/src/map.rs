@@ -129,7 +129,7 @@ pub struct Seats {
     pub generation: u64,
     /// The holder of each seat.
     pub servers: [ServerId; 3],
-    /// How this generation began. A cell's seats say so only since 0.4.
+    /// How this generation began. A cell's seats may not say, if an earlier release changed them.
     pub change: Option<SeatChange>,
 }
 

@@ -49,14 +49,50 @@ pub enum ReplicaMessage {
     Unseated(Seats),
     /// Everything else, with the receiver's token and the sender's term.
     Linked { token: Token, term: u64, body: Body },
+    /// A welcome that also says whether the sender has joined, and what it knows of the group's
+    /// past. Since 0.5.
+    WelcomeWithLineage {
+        incarnation: Incarnation,
+        token: Token,
+        seats: Seats,
+        status: ReplicaStatus,
+        exclusions: [Exclusion; 3],
+        lineage: Box<Lineage>,
+        has_joined: bool,
+    },
+}
+
+/// What a replica knows of its group's past.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The latest life that has been claimed in each seat.
+    pub lives: [u64; 3],
+    /// The latest generation of seats whose new holder has taken its seat up.
+    pub taken_up: u64,
+    /// The latest era.
+    pub era: Era,
+}
+
+/// How many eras are known by name. Guessed: more than a group sees while a backup is kept.
+pub const ERAS_KEPT: usize = 8;
+
+/// The time since a group last started without a leader. Of two, the greater is kept.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Era {
+    /// How many there have been.
+    pub count: u64,
+    /// Its random name, and then those of the eras before it.
+    pub names: [u32; ERAS_KEPT],
+    /// The generation of the seats when it began.
+    pub generation: u64,
 }
 
 /// What a replica tells a peer that is rejoining.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     /// The highest term that it has seen.
     pub term: u64,
-    /// The end of its log.
+    /// The end of its log. A seat's new holder names what it has yet to fetch.
     pub last: Position,
     /// False from when its disk was empty until it first caught up.
     pub trusted: bool,
@@ -64,7 +100,7 @@ pub struct ReplicaStatus {
     pub is_blank: bool,
     /// Whether the operator has declared its disk good enough alone.
     pub overrides: bool,
-    /// Whether it believes that it leads.
+    /// Whether it leads. Since 0.5, only while it holds its lease.
     pub leads: bool,
     /// It was taking part when the asker's seat changed hands, hasn't restarted, and has been greeted
     /// by no other incarnation in that seat since.
@@ -131,6 +167,10 @@ pub enum Body {
     AskLogEnd { check: u64 },
     /// The answer: the sender's log ends at `last`, synced or not. Since 0.4.
     LogEnd { check: u64, last: Position },
+    /// From a replica that is rejoining, and has claimed a new life. A welcome answers it. Since 0.5.
+    Claim(Box<Lineage>),
+    /// Takes the place of `Exclusions`. Since 0.5.
+    ExclusionsWithLineage { report: ExclusionReport, lineage: Box<Lineage> },
 }
 
 /// Raft's messages.

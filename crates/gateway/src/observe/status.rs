@@ -114,6 +114,9 @@ pub struct Server {
     pub items_served: u64,
     pub staged_bytes: u64,
     pub open_moves: u32,
+    /// Why its replicas take no part, a sentence for each.
+    #[serde(default)]
+    pub waits: Vec<String>,
 }
 
 impl Status {
@@ -211,6 +214,7 @@ impl Server {
             items_served: replica.items_served,
             staged_bytes: replica.staged_bytes,
             open_moves: replica.open_moves,
+            waits: state.waits.clone(),
         })
     }
 }

@@ -11,6 +11,7 @@ mod relaying;
 mod requests;
 mod status;
 mod vouching;
+mod waiting;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -36,6 +37,7 @@ use crate::relay::{Relay, Supplier};
 use crate::replicas::{HeartbeatState, Replicas};
 use crate::roll_call::RollCall;
 use crate::stopping::Stopping;
+use crate::witnesses::Witnesses;
 use crate::{Config, Storage};
 
 /// How many times one call of `advance` loops to deliver what the server sent to itself. Guessed:
@@ -52,6 +54,7 @@ pub struct Node {
     fence: Fence,
     /// Since when its cell has been able to serve, if that awaits the recovery after an override.
     reconciling_since: Option<Time>,
+    witnesses: Witnesses,
     mirror: Mirror,
     relay: Relay,
     supplier: Supplier,
@@ -83,6 +86,7 @@ impl Node {
             roll_call,
             fence: Fence::default(),
             reconciling_since: None,
+            witnesses: Witnesses::default(),
             relay: Relay::default(),
             supplier: Supplier::default(),
             mirror: Mirror::new(RouterId(random.random())),
@@ -122,6 +126,7 @@ impl Node {
                 self.handle_peer(now, self.as_sender(), message);
             }
             self.replicas.advance_former_holders(now);
+            self.seek_confirmation(now);
             self.advance_coordinator(now);
             self.advance_cell(now);
             self.advance_roll_call(now);
@@ -151,6 +156,7 @@ impl Node {
             exit.filter(|&exit| exit > self.advanced_at),
             self.cell().map(Cell::poll_timeout),
             self.cell().map(|_| self.roll_call.poll_timeout()),
+            self.witnesses.poll_timeout(),
             Some(self.mirror.poll_timeout()),
             self.relay.poll_timeout(),
             self.cell().and_then(|cell| self.supplier.poll_timeout(cell)),

@@ -15,7 +15,10 @@ impl Node {
     pub fn handle_peer(&mut self, now: Time, sender: Sender, message: PeerMessage) {
         let from = sender.server;
         self.note_any_pause(now);
-        match self.membership.identity.classify_sender(now, sender, &mut *self.replicas.storage) {
+        let identity = &mut self.membership.identity;
+        let relation = identity.classify_sender(now, sender, &mut *self.replicas.storage);
+        self.replicas.follow_format(identity.versions().active);
+        match relation {
             Relation::Foreign => {}
             _ if !self.duplicates.admit(now, sender) => {}
             Relation::SameCluster => self.handle_member(now, sender, message),
@@ -36,9 +39,8 @@ impl Node {
             return;
         };
         let identity = &mut self.membership.identity;
-        if identity.may_invite()
-            || (self.replicas.is_left_alone_with(from) && identity.may_invite_last_peer(now, from))
-        {
+        identity.note_empty_caller(now, from);
+        if identity.may_invite() {
             self.membership.note_address(server);
             self.send(from, PeerMessage::Invitation { server: self.membership.me().clone() });
         } else if let PeerMessage::Heartbeat(heartbeat) = message
@@ -71,6 +73,11 @@ impl Node {
                 self.handle_cell_message(now, from, cell, message)
             }
             PeerMessage::CoordinatorReplica(message) => {
+                if let ReplicaMessage::Hello { seats, .. } = message
+                    && self.membership.note_hosts(seats)
+                {
+                    self.replicas.follow_map(now, &self.membership);
+                }
                 if let Some(coordinator) = &mut self.replicas.coordinator {
                     coordinator.handle_message(now, from, message);
                     if coordinator.replica().was_welcomed() {
@@ -104,6 +111,7 @@ impl Node {
             PeerMessage::Greeting { server, map_version } if server.id == from => {
                 self.compare_maps(&server, map_version);
                 self.note_greeting(now, sender, map_version);
+                self.witnesses.handle_greeting(self.membership.map_version(), from, map_version);
             }
             PeerMessage::RollCall { server, map_version, cell, nonce } if server.id == from => {
                 self.compare_maps(&server, map_version);
@@ -177,6 +185,9 @@ impl Node {
         self.replicas.update_bootstrap(&self.membership);
         // The rest of the reply is about seats, which may differ under another map.
         if reply.map_version == self.membership.map_version() {
+            if reply.map_version > 0 {
+                self.confirm_seats();
+            }
             reply.discard.into_iter().for_each(|group| self.replicas.discard(group));
             if reply.vacate {
                 self.replicas.vacate(now);

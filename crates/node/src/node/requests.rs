@@ -102,6 +102,7 @@ impl Node {
                 return self.handle_control(now, connection, Control::GetFoundingStatus);
             }
             Control::GetStatus { id } => Some(Notice::Status { id, status: self.status(now) }),
+            Control::GetWaits { id } => Some(Notice::Waits { id, waits: self.waits(now) }),
             Control::GetNewcomers => Some(Notice::Newcomers(self.membership.newcomers())),
             Control::SubscribeToRelay => {
                 if self.map_for_routers().is_some_and(|map| map.format_version.is_at_least_0_4()) {

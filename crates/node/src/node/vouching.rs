@@ -39,6 +39,7 @@ impl Node {
     pub(super) fn note_greeting(&mut self, now: Time, sender: Sender, map_version: u64) {
         let is_asking = self.awaits_roll_call() && !self.uses(FormatVersion::is_at_least_0_4);
         let Some(cell) = self.seated_cell().filter(|_| is_asking) else { return };
+        // One with an older map has just been sent this one. A roll call would make it greet again.
         if map_version != self.membership.map_version() {
             return;
         }

@@ -192,6 +192,7 @@ fn no_server_is_replaced_beside_a_follower_whose_syncs_hang() {
     assert!(reason.contains("catching up"), "{reason}");
 }
 
+/// It looks like a restored backup beside a former member that was emptied: see `revivals`.
 #[test]
 fn both_survivors_of_three_machines_restart_and_one_has_an_empty_folder() {
     let mut shop = Shop::open(3, 3);
@@ -201,6 +202,15 @@ fn both_survivors_of_three_machines_restart_and_one_has_an_empty_folder() {
     shop.kill(0);
     shop.wipe(1);
     (0..2).for_each(|server| shop.start(server));
+    shop.run(seconds(30));
+    assert_eq!(shop.query(0..1, Want::Values).found, [Found::Unreachable]);
+    let now = shop.now;
+    let waits = shop.node(0).waits(now);
+    assert!(waits.iter().any(|it| it.contains("server 1 has an empty folder")), "{waits:?}");
+
+    shop.kill(0);
+    shop.servers[0].trusts_own_disk = true;
+    shop.start(0);
     shop.wait_until_ready();
     shop.restart_router(Options::default());
     shop.read(ITEMS);

@@ -12,14 +12,17 @@
 //! the other, provided that one's log is as late as both answers.
 //!
 //! Peers answer while they are rejoining themselves, so a group that lost power needs no leader.
-//! Two disks that are old at once go unnoticed; two that are empty make the group wait. For a replaced
-//! server that hasn't heard so, see `replica::succession`.
+//! Two empty disks make the group wait. For two old ones, see [`crate::lineage`], and for a replaced
+//! server that hasn't heard so, `replica::succession`.
+
+use std::time::Duration;
 
 use huddle_wire::planted::{self, Bug};
-use huddle_wire::replica::{Position, ReplicaStatus};
+use huddle_wire::replica::{ExclusionStage as Stage, Position, ReplicaStatus};
 use huddle_wire::{Time, probe};
 
-use crate::{Seat, Timing};
+use crate::exclusion::Records;
+use crate::{Seat, Timing, peers_of};
 
 /// How many leases the operator's override waits for the second answer. Guessed: a peer that runs
 /// answers within one.
@@ -45,7 +48,27 @@ pub(crate) enum Phase {
         target: Position,
         needed: Position,
     },
-    Joined,
+    Joined {
+        had_both_answers: bool,
+    },
+    /// Its disk has another history than the group's.
+    Forked,
+}
+
+/// What one peer has said.
+#[derive(Clone, Copy)]
+pub(crate) struct Answer {
+    pub status: ReplicaStatus,
+    /// If so, its disk isn't old.
+    pub has_joined: bool,
+}
+
+/// What the former holder of this replica's own seat has said.
+#[derive(Clone, Copy, Default)]
+struct Former {
+    status: ReplicaStatus,
+    /// The seats that it counted when it left. Another may have missed all that followed.
+    counted: [bool; 3],
 }
 
 /// What the peers have said to this incarnation.
@@ -53,8 +76,8 @@ pub(crate) enum Phase {
 pub(crate) struct Answers {
     asked_at: Time,
     by_seat: [Option<ReplicaStatus>; 3],
-    /// From the former holder of this replica's own seat.
-    former: Option<ReplicaStatus>,
+    joined: [bool; 3],
+    former: Option<Former>,
     /// The peers' answers from before it last asked. Those peers may have died since.
     earlier: [Option<ReplicaStatus>; 3],
 }
@@ -69,7 +92,13 @@ pub(crate) struct Plan {
 
 impl Answers {
     pub fn none(now: Time) -> Self {
-        Self { asked_at: now, by_seat: [None; 3], former: None, earlier: [None; 3] }
+        Self {
+            asked_at: now,
+            by_seat: [None; 3],
+            joined: [false; 3],
+            former: None,
+            earlier: [None; 3],
+        }
     }
 
     /// Asks again, to learn which peers still run and what they hold now.
@@ -80,12 +109,59 @@ impl Answers {
         Self { earlier: self.with_earlier().by_seat, ..Self::none(now) }
     }
 
-    pub fn note(&mut self, peer: Seat, status: ReplicaStatus) {
-        self.by_seat[peer] = Some(status);
+    /// Drops all answers, but not the time that it has waited.
+    pub fn without_any(self) -> Self {
+        Self::none(self.asked_at)
     }
 
-    pub fn note_former(&mut self, status: ReplicaStatus) {
-        self.former = Some(status);
+    pub fn note(&mut self, peer: Seat, answer: Answer) {
+        (self.by_seat[peer], self.joined[peer]) = (Some(answer.status), answer.has_joined);
+    }
+
+    pub fn note_former(&mut self, status: ReplicaStatus, records: Records) {
+        self.former =
+            Some(Former { status, counted: records.map(|it| it.stage == Stage::Included) });
+    }
+
+    pub fn note_former_without_disk(&mut self) {
+        self.former = Some(Former::default());
+    }
+
+    pub fn has_former(&self) -> bool {
+        self.former.is_some()
+    }
+
+    pub fn any(&self, holds: impl Fn(ReplicaStatus) -> bool) -> bool {
+        self.by_seat.into_iter().flatten().any(holds)
+    }
+
+    pub fn is_any_joined(&self) -> bool {
+        self.joined.contains(&true)
+    }
+
+    /// Whether a group that has moved on could have left these disks behind.
+    pub fn could_be_from_an_old_group(&self, own: ReplicaStatus) -> bool {
+        !self.any(|it| it.leads) && (!self.is_any_joined() || self.with(own).any(|it| !it.trusted))
+    }
+
+    /// The lowest position that is known to cover all that was saved with the help of the former
+    /// holder of `seat`. A disk that has joined isn't old, and one of them was in every such quorum.
+    pub fn floor(&self, seat: Seat, is_excluded: impl Fn(Seat) -> bool) -> Option<Position> {
+        let nothing = Position::default();
+        let former = self.former.map(|it| if it.status.trusted { it.status.last } else { nothing });
+        let leader = self.by_seat.into_iter().flatten().find(|it| it.leads).map(|it| it.last);
+        let counted = || peers_of(seat).into_iter().filter(|&peer| !is_excluded(peer));
+        let longest = counted().filter_map(|peer| self.by_seat[peer]).map(|it| it.last).max();
+        let joined = longest.filter(|_| counted().all(|peer| self.joined[peer]));
+        // One peer's record may be from an exclusion that has ended.
+        let was_excluded =
+            is_excluded(seat) && peers_of(seat).iter().all(|&it| self.has_answered(it));
+        [former, leader, joined, was_excluded.then_some(nothing)].into_iter().flatten().min()
+    }
+
+    pub fn highest_term(&self) -> u64 {
+        let all = self.by_seat.into_iter().flatten().chain(self.former.map(|it| it.status));
+        all.map(|status| status.term).max().unwrap_or(0)
     }
 
     pub fn has_answered(&self, seat: Seat) -> bool {
@@ -126,34 +202,44 @@ impl Answers {
         is_reachable.then_some(Plan { source: running.source, ..plan })
     }
 
-    /// A plan that takes the former holder's disk for that of `seat`, as if that server had only
-    /// restarted. One peer's answer is then enough if the former holder and that peer both saw the
-    /// seat change hands, and no other incarnation since. One that joined had greeted one of them.
-    pub fn plan_with_former(
+    /// Whether the former holder's disk may be taken for this one, as if that server had only
+    /// restarted. No earlier disk of this replica may have joined. The answers prove that, and one
+    /// peer's is then enough, if the former holder and a peer that it counted both saw the seat change
+    /// hands, and no other incarnation since. One that joined had greeted one of them.
+    pub fn suffice_with_former(
         &self,
         own: ReplicaStatus,
-        seat: Seat,
+        is_first_disk: bool,
         may_do_with_one: bool,
-    ) -> Option<Plan> {
-        let former = self.former.filter(|former| former.trusted && !own.trusted)?;
-        let saw_change = |it: ReplicaStatus| it.saw_seat_change;
-        let is_first = saw_change(former) && self.with(own).any(saw_change);
-        let (known, trusted) = self.count(own);
-        let suffice = (known == 3 && trusted >= 1) || (is_first && may_do_with_one);
+    ) -> bool {
+        let Some(former) = self.former else { return false };
+        let counted = || (0..3).filter(|&it| former.counted[it]).filter_map(|it| self.by_seat[it]);
+        let is_first = former.status.saw_seat_change && counted().any(|it| it.saw_seat_change);
+        let has_both = self.count(own).0 == 3 && self.any(|it| it.trusted);
+        (has_both && (is_first || is_first_disk)) || (is_first && may_do_with_one)
+    }
+
+    /// A plan that includes the former holder's disk, as that of `seat`.
+    pub fn plan_with_former(&self, own: ReplicaStatus, seat: Seat) -> Option<Plan> {
+        let former = self.former.filter(|former| former.status.trusted && !own.trusted)?;
         let mut answers = *self;
-        answers.note(seat, former);
-        suffice.then(|| answers.plan(own.term))
+        answers.by_seat[seat] = Some(former.status);
+        Some(answers.plan(own.term))
+    }
+
+    pub fn have_waited(&self, now: Time, span: Duration) -> bool {
+        now >= self.asked_at + span
     }
 
     /// Whether a peer that hasn't answered yet is unlikely to.
     pub fn are_overdue(&self, now: Time, timing: Timing) -> bool {
-        now >= self.asked_at + timing.lease * PREDECESSOR_WAIT_LEASES
+        self.have_waited(now, timing.lease * PREDECESSOR_WAIT_LEASES)
     }
 
     /// Whether the operator has said to go on with one trusted disk, and one other replica.
     pub fn are_overridden(&self, now: Time, own: ReplicaStatus, timing: Timing) -> bool {
         let (known, trusted) = self.count(own);
-        let has_waited = now >= self.asked_at + timing.lease * OVERRIDE_WAIT_LEASES;
+        let has_waited = self.have_waited(now, timing.lease * OVERRIDE_WAIT_LEASES);
         self.with(own).any(|status| status.overrides) && has_waited && known >= 2 && trusted >= 1
     }
 
@@ -161,9 +247,10 @@ impl Answers {
         let answers = || (0..3).filter_map(|seat| Some((seat, self.by_seat[seat]?)));
         let term = answers().map(|(_, answer)| answer.term).fold(own_term, u64::max);
         let target = answers().map(|(_, answer)| answer.last).max().unwrap_or_default();
-        // A leader is the best source, because it is the one that must keep the log afterwards.
+        // A leader is the best source, because it is the one that must keep the log afterwards. A
+        // seat's new holder is the worst, because it may not have yet what it names.
         let source =
-            answers().max_by_key(|(_, answer)| (answer.leads && answer.term == term, answer.last));
+            answers().max_by_key(|(_, it)| (it.leads && it.term == term, it.last, it.trusted));
         Plan { term, target, source: source.map(|(seat, _)| seat) }
     }
 

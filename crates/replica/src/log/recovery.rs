@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use huddle_store::{Applied, Disk, LogEntry, Table};
-use huddle_wire::replica::Position;
+use huddle_wire::replica::{Era, Lineage, Position};
 use huddle_wire::{Seats, ServerId, probe};
 use serde::{Deserialize, Serialize};
 
@@ -36,38 +36,70 @@ pub(crate) struct HardState {
     pub trusted: bool,
     pub seats: Seats,
     /// For each peer's seat, a former holder that may not know that it has lost it: see
-    /// `replica::succession`. It is saved after the rest, and only if there is one, as 0.3 has none.
+    /// `replica::succession`. This and the rest are saved last, where earlier releases don't look.
     #[serde(skip)]
     pub contested_by: [Option<ServerId>; 3],
+    #[serde(skip)]
+    pub lineage: Lineage,
+    /// The latest era in which this disk took entries.
+    #[serde(skip)]
+    pub written_era: Era,
+    /// Whether that era has turned out not to be the group's: see [`crate::lineage`].
+    #[serde(skip)]
+    pub is_forked: bool,
+    /// On the first disk of a seat's new holder, until it has caught up: a position that covers all
+    /// that was saved with the former holder's help.
+    #[serde(skip)]
+    pub floor: Option<Position>,
 }
 
 impl HardState {
+    fn empty(seats: Seats, trusted: bool) -> Self {
+        Self {
+            term: 0,
+            vote: 0,
+            trusted,
+            seats,
+            contested_by: [None; 3],
+            lineage: Lineage::default(),
+            written_era: Era::default(),
+            is_forked: false,
+            floor: None,
+        }
+    }
+
     /// A disk stays trusted for the seat that it was written in, and for that seat's successor.
     pub fn change_seats(&mut self, me: ServerId, seats: Seats) {
         let seat = self.seats.seat_of(me);
-        self.trusted &= seat.is_some() && seat == seats.seat_of(me).or(seats.seat_left_by(me));
+        // It may get its own seat back without ever having heard that it had lost it.
+        let is_successor = seats.change.is_some_and(|change| change.successor == me);
+        self.trusted &=
+            seat.is_some() && seat == seats.seat_of(me).or(seats.seat_left_by(me)) && !is_successor;
         let keeps_seat = seat.is_some() && seat == seats.seat_of(me);
         self.contested_by = [0, 1, 2].map(|seat| {
             let former = Some(self.seats.servers[seat]).filter(|&it| it != seats.servers[seat]);
             self.contested_by[seat].or(former).filter(|_| keeps_seat)
         });
-        self.seats = seats;
+        (self.seats, self.floor) = (seats, None);
     }
 }
 
 impl SavedState {
     pub fn encode(&self) -> Bytes {
-        let bytes = match self.hard.contested_by {
-            [None, None, None] => postcard::to_stdvec(self),
-            contested_by => postcard::to_stdvec(&(self, contested_by)),
-        };
-        bytes.expect("numbers always encode").into()
+        let HardState { contested_by, lineage, written_era, is_forked, floor, .. } = self.hard;
+        let all = (self, contested_by, (lineage, written_era, is_forked, floor));
+        postcard::to_stdvec(&all).expect("numbers always encode").into()
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        let (mut state, rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
+        let (mut state, mut rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
+        let hard = &mut state.hard;
         if !rest.is_empty() {
-            state.hard.contested_by = postcard::from_bytes(rest).ok()?;
+            (hard.contested_by, rest) = postcard::take_from_bytes(rest).ok()?;
+        }
+        if !rest.is_empty() {
+            (hard.lineage, hard.written_era, hard.is_forked, hard.floor) =
+                postcard::from_bytes(rest).ok()?;
         }
         Some(state)
     }
@@ -103,9 +135,9 @@ pub(crate) fn recover(disk: &mut Disk, config: &Config) -> Recovered {
 
     // A table that was salvaged without its log is old, but whole.
     let trusted = config.trust_own_disk && applied.index > 0;
-    let empty =
-        HardState { term: 0, vote: 0, trusted, seats: config.seats, contested_by: [None; 3] };
+    let empty = HardState::empty(config.seats, trusted);
     let mut state = saved_state.map_or(empty, |state| state.hard);
+    state.is_forked &= !config.trust_own_disk;
     let exclusions = saved_state.map(|state| state.exclusions).unwrap_or_default();
     if config.seats.generation > state.seats.generation {
         state.change_seats(config.me, config.seats);

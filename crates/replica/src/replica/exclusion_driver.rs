@@ -1,6 +1,6 @@
 //! Excluding a silent peer, and readmitting it. The rules are in [`crate::exclusion`].
 
-use huddle_wire::replica::{Body, Exclusion, ExclusionReport, ExclusionStage as Stage};
+use huddle_wire::replica::{Body, Exclusion, ExclusionReport, ExclusionStage as Stage, Lineage};
 
 use super::Replica;
 use crate::exclusion::{Disks, Records};
@@ -22,14 +22,28 @@ impl Replica {
             && self.writer.try_disk(self.now, self.config.timing)
     }
 
-    pub(super) fn handle_exclusions(&mut self, peer: Seat, term: u64, report: ExclusionReport) {
+    pub(super) fn handle_exclusions(
+        &mut self,
+        peer: Seat,
+        term: u64,
+        report: ExclusionReport,
+        lineage: Option<Lineage>,
+    ) {
         // A replaced server must learn that it was replaced before it learns of a readmission, or
         // it could form a quorum with the readmitted server.
         if report.seats != self.state.seats {
             return self.set_seats(report.seats);
         }
-        self.adopt_exclusions(report.records);
-        self.exclusions.note_report(peer, term, report.records);
+        if lineage.is_some() != self.format_version.is_at_least_0_5() {
+            return;
+        }
+        if !self.may_have_forked(report.records, lineage) {
+            if !self.compare_pasts(report.records, lineage) {
+                return;
+            }
+            self.adopt_exclusions(report.records);
+            self.exclusions.note_report(peer, term, report.records);
+        }
         if !report.is_reply {
             self.report_exclusions(peer, true);
         }
@@ -80,10 +94,18 @@ impl Replica {
         }
     }
 
-    /// The report is sent only once the records are synced.
-    fn report_exclusions(&mut self, peer: Seat, is_reply: bool) {
+    /// The report is sent only once the records are synced. A seat's new holder sends none before it
+    /// may answer, since the readmission would hide that the former holder was excluded.
+    pub(super) fn report_exclusions(&mut self, peer: Seat, is_reply: bool) {
+        if self.state.is_forked || self.reason_to_keep_quiet().is_some() {
+            return;
+        }
         let (seats, records) = (self.state.seats, self.exclusions.records());
-        let body = Body::Exclusions(ExclusionReport { seats, records, is_reply });
+        let (report, lineage) = (ExclusionReport { seats, records, is_reply }, self.state.lineage);
+        let body = match self.format_version.is_at_least_0_5() {
+            true => Body::ExclusionsWithLineage { report, lineage: Box::new(lineage) },
+            false => Body::Exclusions(report),
+        };
         if let Some(message) = self.address(peer, self.state.term, body) {
             self.writer.hold(message);
         }

@@ -1,24 +1,27 @@
 //! [`Replica`], which passes inputs to its parts, and one part's results to the next.
 //!
 //! This file has its inputs, its timers, and the path of an entry from Raft to the disk and the
-//! table. `peers` admits messages, `leader` and `follower` act on them, and `queries` only looks.
-//! `catch_up`, `read_checks` and `exclusion` each have a driver here, which connects that part to
+//! table. `peers` admits messages, `greetings`, `leader` and `follower` act on them, and `queries` only looks.
+//! `catch_up`, `read_checks`, `lineage` and `exclusion` each have a driver here, which connects that part to
 //! the rest of the replica. `succession` decides when a seat's new holder may be answered.
 
 mod catch_up_driver;
 mod exclusion_driver;
 mod follower;
+mod greetings;
 mod leader;
+mod lineage_driver;
 mod peers;
 mod queries;
 mod read_check_driver;
+mod rejoining;
 mod succession;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use huddle_store::{Disk, LogEntry, Table};
-use huddle_wire::replica::{Body, Exclusion, Position, RaftMessage, ReplicaMessage};
+use huddle_wire::replica::{Body, Era, Exclusion, Lineage, Position, RaftMessage, ReplicaMessage};
 use huddle_wire::version::{FormatVersion, Supported};
 use huddle_wire::{ServerId, Time, probe};
 use rand::SeedableRng;
@@ -64,6 +67,12 @@ pub struct Replica {
     exclusions: Exclusions,
     /// When the former holders of contested seats are next greeted.
     greet_former_at: Time,
+    /// Whether its seats await a confirmation. It matters only while its disk is empty.
+    doubts_seats: bool,
+    /// The life that this incarnation has claimed.
+    life: Option<u64>,
+    /// When it rejoins, unless it hears from a peer first. Only during an upgrade.
+    solitude_ends: Time,
 
     consensus: Consensus,
     writer: LogWriter,
@@ -116,6 +125,9 @@ impl Replica {
             fencing,
             exclusions: Exclusions::new(now, config.timing, recovered.state.exclusions),
             greet_former_at: now,
+            doubts_seats: config.doubts_seats,
+            life: None,
+            solitude_ends: Time::NEVER,
             vouched_index: recovered.log.last().index,
             was_welcomed: false,
             has_known_leader: false,
@@ -150,6 +162,9 @@ impl Replica {
         // An exclusion on a former disk says nothing about the quorums of this group.
         let records = [Exclusion { readmissions: position.term, ..Exclusion::default() }; 3];
         replica.exclusions = Exclusions::new(now, replica.config.timing, records);
+        let generation = replica.state.seats.generation;
+        let era = Era { count: position.term, generation, ..Era::default() };
+        replica.state.lineage = Lineage { taken_up: generation, era, ..Lineage::default() };
         replica.checkpoints.start(now, &mut *replica.table, replica.applied);
         replica
     }
@@ -157,6 +172,12 @@ impl Replica {
     /// Changes [`Config::may_bootstrap`].
     pub fn allow_bootstrap(&mut self, allowed: bool) {
         self.config.may_bootstrap = allowed;
+    }
+
+    /// Says that the seats were still the group's when it last [needed](Replica::needs_confirmation)
+    /// to know.
+    pub fn confirm_seats(&mut self) {
+        self.doubts_seats = false;
     }
 
     /// Says about how much the table holds, which decides how much log is worth keeping.
@@ -170,23 +191,32 @@ impl Replica {
         self.read_delay = delay;
     }
 
-    /// Says which format version the cluster has reached.
+    /// Says which format version the cluster has reached. A lower one than before is ignored.
     pub fn set_format_version(&mut self, version: FormatVersion) {
-        self.format_version = version;
+        self.format_version = self.format_version.max(version);
     }
 
     /// Takes in a message from another replica of the group.
     pub fn handle_message(&mut self, now: Time, from: ServerId, message: ReplicaMessage) {
         self.now = now;
+        self.rejoin_after_solitude();
+        self.rejoin_if_unchecked();
         let Some((peer, term, body)) = self.admit(from, message) else { return };
         self.exclusions.note_heard(now, peer);
         match body {
+            _ if self.state.is_forked => self.handle_after_fork(peer, &body),
+            Body::Claim(lineage) => self.handle_claim(peer, *lineage),
             Body::Pull(pull) => self.handle_pull(peer, pull),
             Body::Pulled(pulled) => self.handle_pulled(peer, term, pulled),
             // A seat's former holder and its successor only copy a disk.
             _ if peer == self.seat => {}
-            Body::Exclusions(report) => self.handle_exclusions(peer, term, report),
+            Body::Exclusions(report) => self.handle_exclusions(peer, term, report, None),
+            Body::ExclusionsWithLineage { report, lineage } => {
+                self.handle_exclusions(peer, term, report, Some(*lineage));
+            }
             _ if !self.joined() || !self.exclusions.counts(peer) => {}
+            // The peer may take this replica for a process that has superseded it.
+            _ if !self.fencing.is_answered(peer) => {}
             Body::Raft(message) => self.handle_raft(peer, term, message),
             Body::Ping(ping) => self.handle_ping(peer, term, ping),
             Body::Pong { sent, last, asked } => self.handle_pong(peer, term, sent, last, asked),
@@ -201,6 +231,8 @@ impl Replica {
     /// log since the last call shares one write.
     pub fn advance(&mut self, now: Time) {
         self.now = now;
+        self.rejoin_after_solitude();
+        self.rejoin_if_unchecked();
         self.advance_succession();
         self.write_log();
         self.advance_receiver();
@@ -244,6 +276,7 @@ impl Replica {
             role_timeout,
             self.peers_timeout(),
             self.succession_timeout(),
+            self.solitude_ends,
             self.read_checks.timeout(),
             self.resignation.timeout(),
             self.receiver.timeout(),
@@ -323,6 +356,7 @@ impl Replica {
             self.events.push_back(Event::Truncated);
         }
         self.consensus.log_mut().put(entry);
+        self.state.written_era = self.state.lineage.era;
     }
 
     /// Hands the log's changes to the disk, and sends whatever was waiting for a sync.

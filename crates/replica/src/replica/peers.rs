@@ -1,16 +1,16 @@
 //! Whose messages a replica acts on: the sender must hold a seat, and carry the current fencing
-//! token. Greetings and changes of seats are handled here.
+//! token. Changes of seats are handled here.
 //!
 //! A seat's former holder and its successor address each other by that seat's own index. The
 //! successor greets and pulls, and the former holder only answers.
 
-use huddle_wire::replica::{Body, Incarnation, ReplicaMessage, ReplicaStatus, Token};
+use huddle_wire::replica::{Body, ReplicaMessage, Token};
 use huddle_wire::{Seats, ServerId, Time, probe};
 
 use super::Replica;
+use super::greetings::Welcome;
 use crate::catch_up::rejoin::Phase;
-use crate::exclusion::Records;
-use crate::log::memory_log::{NUMBER_MAX, is_possible};
+use crate::log::memory_log::NUMBER_MAX;
 use crate::{Event, Seat};
 
 impl Replica {
@@ -59,6 +59,7 @@ impl Replica {
             self.note_seats_saved(from, seats);
         }
         let peer = self.identify(from, &message)?;
+        self.note_peer_heard();
         match message {
             ReplicaMessage::Hello { .. } | ReplicaMessage::Linked { .. }
                 if self.is_contested(peer) =>
@@ -72,30 +73,18 @@ impl Replica {
                 self.refuse_token(from, token);
             }
             ReplicaMessage::StaleToken(token) => self.fencing.note_stale_token(peer, token),
+            // A former holder whose replica still runs would have sent a welcome.
+            ReplicaMessage::Unseated(seats) if peer == self.seat && seats == self.state.seats => {
+                if let Phase::Asking(answers) = &mut self.phase {
+                    answers.note_former_without_disk();
+                }
+            }
             ReplicaMessage::Unseated(_) => {}
             ReplicaMessage::Hello { incarnation, token, .. } => {
                 self.handle_hello(peer, incarnation, token);
             }
-            ReplicaMessage::Welcome { incarnation, token, seats, status, exclusions } => {
-                let is_current =
-                    incarnation == self.fencing.incarnation() && seats == self.state.seats;
-                if is_possible_status(status) && is_current {
-                    self.fencing.note_welcome(peer, token);
-                    self.was_welcomed = true;
-                    self.adopt_exclusions(exclusions);
-                    if peer != self.seat {
-                        self.note_welcome_for_succession(peer, status);
-                    }
-                    match &mut self.phase {
-                        Phase::Asking(answers) if peer == self.seat => answers.note_former(status),
-                        Phase::Asking(answers) | Phase::CatchingUp { answers, .. }
-                            if peer != self.seat =>
-                        {
-                            answers.note(peer, status);
-                        }
-                        _ => {}
-                    }
-                }
+            ReplicaMessage::Welcome { .. } | ReplicaMessage::WelcomeWithLineage { .. } => {
+                self.handle_welcome(peer, Welcome::from_message(&message)?);
             }
         }
         None
@@ -106,24 +95,18 @@ impl Replica {
     }
 
     /// Puts the peer's token on a message. None if the two haven't greeted each other yet, or
-    /// the peer's seat is contested.
+    /// the peer's seat is contested. All that could make a quorum waits for the peer's welcome.
     pub(super) fn address(&self, peer: Seat, term: u64, body: Body) -> Option<Event> {
         let token = self.fencing.outgoing_token(peer).filter(|_| !self.is_contested(peer))?;
-        Some(Event::Send(self.server(peer), ReplicaMessage::Linked { token, term, body }))
-    }
-
-    pub(super) fn send_hellos(&mut self) {
-        for peer in self.peers().into_iter().chain([self.seat]) {
-            if self.is_seated() && self.now >= self.hello_due(peer) {
-                self.fencing.postpone_hello(peer, self.now + self.config.timing.renew);
-                self.events.push_back(Event::Send(self.server(peer), self.hello(peer)));
-            }
-        }
-    }
-
-    pub(super) fn hello(&self, peer: Seat) -> ReplicaMessage {
-        let (incarnation, seats) = (self.fencing.incarnation(), self.state.seats);
-        ReplicaMessage::Hello { incarnation, token: self.fencing.incoming_token(peer), seats }
+        let may_precede_welcome = matches!(
+            body,
+            Body::Pull(_)
+                | Body::Pulled(_)
+                | Body::Exclusions(_)
+                | Body::ExclusionsWithLineage { .. }
+        );
+        (may_precede_welcome || self.fencing.is_answered(peer))
+            .then(|| Event::Send(self.server(peer), ReplicaMessage::Linked { token, term, body }))
     }
 
     /// When the next hello or report of exclusions is due.
@@ -141,6 +124,7 @@ impl Replica {
     fn identify(&mut self, from: ServerId, message: &ReplicaMessage) -> Option<Seat> {
         if let ReplicaMessage::Hello { seats, .. }
         | ReplicaMessage::Welcome { seats, .. }
+        | ReplicaMessage::WelcomeWithLineage { seats, .. }
         | ReplicaMessage::Unseated(seats) = *message
             && (seats.servers.contains(&from) || self.state.seats.servers.contains(&from))
         {
@@ -174,53 +158,6 @@ impl Replica {
         self.events.push_back(Event::Send(from, ReplicaMessage::StaleToken(token)));
     }
 
-    fn hello_due(&self, peer: Seat) -> Time {
-        if peer == self.seat && self.wanted_former_holder().is_none() {
-            return Time::NEVER;
-        }
-        let wants_answer = matches!(self.phase, Phase::Asking(_)) || self.has_contested_seat();
-        self.fencing.hello_due(peer, wants_answer)
-    }
-
-    fn handle_hello(&mut self, peer: Seat, incarnation: Incarnation, token: Token) {
-        if !self.fencing.has_welcomed(peer, incarnation) {
-            self.fence(peer);
-        }
-        self.fencing.note_hello(peer, incarnation, token);
-        let (to, token, seats) =
-            (self.server(peer), self.fencing.incoming_token(peer), self.state.seats);
-        let welcome = |status, exclusions| {
-            Event::Send(
-                to,
-                ReplicaMessage::Welcome { incarnation, token, seats, status, exclusions },
-            )
-        };
-        if let Some(exclusions) = self.records_to_answer_with_at_once() {
-            probe::hit("replica: it answers a hello though its disk hangs");
-            return self.events.push_back(welcome(self.status(), exclusions));
-        }
-        // Sent only after a sync, so that a crash can't make this replica accept a former holder again.
-        let status =
-            ReplicaStatus { saw_seat_change: self.fencing.is_first(peer), ..self.status() };
-        self.writer.hold(welcome(status, self.exclusions.records()));
-    }
-
-    /// A hung disk must not keep a peer from rejoining. An answer needn't wait for it if it says
-    /// what one would after a crash, but for a later term and log, which only ask more of the peer.
-    fn records_to_answer_with_at_once(&self) -> Option<Records> {
-        let synced = self.writer.synced_state().filter(|_| self.log_disk_is_slow())?;
-        let is_current =
-            synced.hard.seats == self.state.seats && synced.hard.trusted == self.state.trusted;
-        is_current.then_some(synced.exclusions)
-    }
-
-    /// The server that had this seat last, until this replica has first caught up.
-    fn wanted_former_holder(&self) -> Option<ServerId> {
-        let change = self.state.seats.change.filter(|change| change.successor == self.config.me)?;
-        let has_left = self.state.seats.seat_left_by(change.former).is_some();
-        (has_left && self.is_seated() && !self.state.trusted).then_some(change.former)
-    }
-
     /// Forgets all that a seat has said so far, and refuses whatever it still has under way.
     pub(super) fn fence(&mut self, peer: Seat) {
         self.fencing.fence(peer, &mut self.random);
@@ -233,12 +170,8 @@ impl Replica {
         !matches!(self.phase, Phase::Unseated)
     }
 
-    fn server(&self, seat: Seat) -> ServerId {
+    pub(super) fn server(&self, seat: Seat) -> ServerId {
         let former = self.wanted_former_holder().filter(|_| seat == self.seat);
         former.unwrap_or(self.state.seats.servers[seat])
     }
-}
-
-fn is_possible_status(status: ReplicaStatus) -> bool {
-    status.term < NUMBER_MAX && is_possible(status.last, status.term)
 }

@@ -88,7 +88,7 @@ impl Replica {
 
     /// Whether this replica has rejoined since it started, and so votes and acknowledges.
     pub fn joined(&self) -> bool {
-        matches!(self.phase, Phase::Joined)
+        matches!(self.phase, Phase::Joined { .. })
     }
 
     /// Whether the group could rely on this replica if it lost another: it has joined, holds what
@@ -115,6 +115,11 @@ impl Replica {
     /// The number that its hellos carry, and that the answers must.
     pub fn incarnation(&self) -> Incarnation {
         self.fencing.incarnation()
+    }
+
+    /// The life that it has claimed since it started. Only answers that show this one count.
+    pub fn life(&self) -> Option<u64> {
+        self.life
     }
 
     /// The end of its log.

@@ -1,5 +1,6 @@
-//! A replica tells a seat's new holder nothing while the former holder could still revive the old group.
+//! A seat changes hands: when the stayers may answer its new holder, and what that one must fetch.
 //!
+//! A replica tells a seat's new holder nothing while the former holder could still revive the old group.
 //! A former holder that hasn't heard of the change answers hellos. A server that comes back with an
 //! old or empty disk needs that answer, and either the third's or an exclusion of the third. So a
 //! peer's seat is *contested* from the change until one of these holds:
@@ -11,15 +12,18 @@
 //! Invariant: until then the new holder gets no answer and no exclusion record from this replica, so
 //! it can neither join nor consent to a readmission. It may still rely on the former holder's answer.
 //!
-//! It leaves out a cluster that is still being upgraded, since a former holder of 0.3 doesn't say
-//! what it has saved.
+//! The new holder answers for its seat, so it needs a *floor*: a position that covers all that was saved
+//! with the former holder's help. It names that in its answers, and reaches it before it joins. Once it
+//! has *taken the seat up*, the former holder's disk may be out of date, and stands in for no later disk.
 
 use huddle_wire::replica::{ExclusionStage as Stage, ReplicaMessage, ReplicaStatus};
 use huddle_wire::{Seats, ServerId, Time, probe};
 
 use super::Replica;
+use crate::catch_up::rejoin::Answers;
 use crate::{Event, Seat, third_seat};
 
+/// As a replica that keeps its seat, or has lost it.
 impl Replica {
     /// Whether a seat is waiting for its former holder to hear that it was replaced.
     pub fn awaits_former_holder(&self, server: ServerId) -> bool {
@@ -36,8 +40,12 @@ impl Replica {
     }
 
     pub(super) fn advance_succession(&mut self) {
-        if !self.format_version.is_at_least_0_4() || self.config.trust_own_disk {
+        if self.config.trust_own_disk {
             self.state.contested_by = [None; 3];
+        }
+        // It may have caught up under a release that kept no record of that.
+        if self.state.trusted {
+            self.take_up_seat();
         }
         if self.now < self.succession_timeout() {
             return;
@@ -77,8 +85,48 @@ impl Replica {
         } else if status.trusted {
             self.state.contested_by[peer] = None;
         }
+        if status.trusted {
+            self.note_taken_up_by(self.state.seats.servers[peer]);
+        }
         if !self.is_contested(peer) && self.exclusions.stage(peer) == Stage::Included {
             self.state.contested_by[third_seat(self.seat, peer)] = None;
+        }
+    }
+}
+
+/// As a seat's new holder.
+impl Replica {
+    /// The server that had this seat last, until this replica has first caught up.
+    pub(super) fn wanted_former_holder(&self) -> Option<ServerId> {
+        let change = self.state.seats.change.filter(|change| change.successor == self.config.me)?;
+        let has_left = self.state.seats.seat_left_by(change.former).is_some();
+        (has_left && self.is_seated() && !self.state.trusted).then_some(change.former)
+    }
+
+    pub(super) fn is_seat_taken_up(&self) -> bool {
+        self.state.lineage.taken_up >= self.state.seats.generation
+    }
+
+    pub(super) fn take_up_seat(&mut self) {
+        self.note_taken_up_by(self.config.me);
+    }
+
+    fn note_taken_up_by(&mut self, server: ServerId) {
+        let (seats, lineage) = (self.state.seats, &mut self.state.lineage);
+        if seats.change.is_some_and(|change| change.successor == server) {
+            lineage.taken_up = lineage.taken_up.max(seats.generation);
+        }
+    }
+
+    /// Takes the lowest floor that the answers allow.
+    pub(super) fn learn_floor(&mut self, answers: &Answers) {
+        let is_excluded = |seat: Seat| self.exclusions.stage(seat) == Stage::Excluded;
+        let Some(floor) = answers.floor(self.seat, is_excluded) else { return };
+        let is_first_disk = self.state.floor.is_some() || !self.is_seat_taken_up();
+        if is_first_disk && self.wanted_former_holder().is_some() {
+            // Its answers also stand for the former holder's votes.
+            self.state.term = answers.highest_term().max(self.state.term);
+            self.state.floor = Some(self.state.floor.map_or(floor, |it| it.min(floor)));
         }
     }
 }

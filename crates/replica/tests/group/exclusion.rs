@@ -34,6 +34,10 @@ fn either_survivor_or_both_may_restart_again_and_again() {
         let [first, second] = [(dead + 1) % 3, (dead + 2) % 3];
         for restarted in [&[first][..], &[second], &[first, second], &[second], &[first]] {
             restarted.iter().for_each(|server| group.start(*server));
+            // Both disks may be old, so the third gets the time to say that it isn't excluded.
+            if restarted.len() == 2 {
+                group.run(group.timing.exclude_after.as_millis() as u64);
+            }
             assert_serves_within_two_seconds(&mut group);
         }
         group.start(dead);
@@ -167,11 +171,10 @@ fn a_replaced_survivor_does_not_pair_with_the_readmitted_server() {
     group.isolate(2);
     group.run(DEAD_MILLIS);
     group.isolate(1);
-    let spare = group.replace_while_upgrading(1);
+    let spare = group.replace_by_override(1);
     group.isolate(1);
     group.isolate(2);
     group.wait_until("the spare joins", |group| group.joined(spare));
-    group.end_upgrade();
     group.write(5);
 
     // Server 2 is readmitted, and then meets only the former holder of seat 1.

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use huddle_replica::{Config, Position, ProposeError, ReadCheck, Replica, Timing};
 use huddle_wire::replica::ReplicaMessage;
-use huddle_wire::version::{FormatVersion, Supported};
+use huddle_wire::version::{FormatVersion, WIRE_VERSION};
 use huddle_wire::{SeatChange, Seats, ServerId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -37,6 +37,8 @@ pub struct Group {
     pub swallowed: Vec<Packet>,
     /// What spares are started with.
     pub timing: Timing,
+    /// What every server is started with.
+    pub format_version: FormatVersion,
     under_way: BTreeMap<u64, Vec<Packet>>,
     /// The term and the true end of the last promise to a third party.
     promise: (u64, u64),
@@ -63,6 +65,7 @@ impl Group {
             cuts: BTreeSet::new(),
             swallowed: Vec::new(),
             timing: Timing::default(),
+            format_version: WIRE_VERSION,
             under_way: BTreeMap::new(),
             promise: (0, 0),
         }
@@ -70,7 +73,13 @@ impl Group {
 
     /// A group that server 0 leads, in which all three may read.
     pub fn started() -> Self {
+        Self::started_in(WIRE_VERSION)
+    }
+
+    /// The same, in a cluster that uses this format.
+    pub fn started_in(format_version: FormatVersion) -> Self {
         let mut group = Self::unstarted(1);
+        group.format_version = format_version;
         (0..3).for_each(|server| group.start(server));
         group.settle();
         assert_eq!(group.leader(), Some(0));
@@ -78,7 +87,7 @@ impl Group {
     }
 
     pub fn start(&mut self, server: usize) {
-        self.servers[server].start(self.random.random());
+        self.servers[server].start(self.random.random(), self.format_version);
     }
 
     pub fn crash(&mut self, server: usize) {
@@ -104,20 +113,13 @@ impl Group {
         self.start_spare(seat, None)
     }
 
-    /// The same during an upgrade from 0.3, when nobody waits for the former holder to hear of it.
-    pub fn replace_while_upgrading(&mut self, seat: usize) -> usize {
-        self.set_format_version(Supported::by_this_build().oldest);
-        self.replace(seat)
-    }
-
-    /// Until then, the replicas that have run since before it make no read checks.
-    pub fn end_upgrade(&mut self) {
-        self.set_format_version(Supported::by_this_build().newest);
-    }
-
-    fn set_format_version(&mut self, version: FormatVersion) {
-        let replicas = self.servers.iter_mut().filter_map(|server| server.replica.as_mut());
-        replicas.for_each(|replica| replica.set_format_version(version));
+    /// The same, but server 0 restarts with the override, so nobody waits for the former holder.
+    pub fn replace_by_override(&mut self, seat: usize) -> usize {
+        let spare = self.replace(seat);
+        self.servers[0].config.trust_own_disk = true;
+        self.start(0);
+        self.servers[0].config.trust_own_disk = false;
+        spare
     }
 
     /// The same, as the coordinator changes its own seats: by the last entry that was applied.
@@ -227,10 +229,21 @@ impl Group {
     pub fn wait_until(&mut self, what: &str, holds: impl Fn(&Self) -> bool) -> u64 {
         let began = self.millis;
         while !holds(self) {
-            assert!(self.millis < began + 60_000, "stuck: waited a minute until {what}");
+            let is_stuck = self.millis >= began + 60_000;
+            assert!(!is_stuck, "stuck: waited a minute until {what}: {}", self.describe());
             self.run(1);
         }
         self.millis - began
+    }
+
+    fn describe(&self) -> String {
+        let running =
+            self.servers.iter().filter_map(|it| Some((it.config.me, it.replica.as_ref()?)));
+        let line = |(id, it): (_, &Replica)| {
+            let (last, wait, exclusions) = (it.last(), it.wait(), Vec::from_iter(it.exclusions()));
+            format!("\n{id}: joined {}, {last:?}, {wait:?}, {exclusions:?}", it.joined())
+        };
+        format!("{:?}{}", self.seats, running.map(line).collect::<String>())
     }
 
     pub fn run(&mut self, millis: u64) {

@@ -3,6 +3,7 @@
 
 use huddle_replica::READ_CHECK_TIMEOUT;
 use huddle_wire::replica::{Body, ReplicaMessage};
+use huddle_wire::version::FormatVersion;
 
 use crate::group::Group;
 
@@ -128,17 +129,16 @@ fn an_answer_to_a_check_from_before_a_restart_passes_none_after_it() {
     assert!(!group.replica(2).has_passed(check));
 }
 
-/// Server 1 is replaced during an upgrade from 0.3, and doesn't hear so. Then server 0 comes back with a disk from before that,
-/// and meets only server 1. That is two old disks, by `docs/promises.md`, so it rejoins without five writes.
+/// Server 1 is replaced by the override, and doesn't hear so. Then server 0 comes back with a disk from before that,
+/// and meets only server 1. The override gave up the promises, and it rejoins without five writes.
 fn with_old_disk_beside_replaced_server() -> Group {
     let mut group = Group::started();
     group.crash(2);
     group.run(10_000);
     let old_disk = group.servers[0].disk.image();
-    let spare = group.replace_while_upgrading(1);
+    let spare = group.replace_by_override(1);
     group.isolate(1);
     group.wait_until("the spare joins", |group| group.joined(spare));
-    group.end_upgrade();
     group.write(5);
 
     group.heal();
@@ -163,9 +163,30 @@ fn a_replica_that_has_known_no_leader_since_it_started_neither_reads_nor_vouches
     group.settle();
 }
 
-/// Pins the limit that `docs/promises.md` states under "Replaced servers". No check is made here.
 #[test]
-#[should_panic(expected = "lost write")]
-fn until_an_upgrade_ends_an_old_disk_and_a_replaced_server_can_elect_a_leader_and_lose_writes() {
-    with_old_disk_beside_replaced_server().run(5000);
+fn during_an_upgrade_an_old_disk_and_a_replaced_server_lose_no_write() {
+    for format_version in [5, 6].map(FormatVersion) {
+        let mut group = Group::started_in(format_version);
+        group.crash(2);
+        group.run(10_000);
+        let old_disk = group.servers[0].disk.image();
+        let spare = group.replace(1);
+        group.isolate(1);
+        group.run(5000);
+        if group.leader().is_some() {
+            group.write(5);
+        }
+
+        group.heal();
+        group.isolate(spare);
+        group.crash(0);
+        group.servers[0].disk.restore(old_disk);
+        group.start(0);
+        group.run(5000);
+
+        group.heal();
+        group.start(2);
+        group.settle();
+        group.write(1);
+    }
 }

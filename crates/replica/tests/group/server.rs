@@ -3,7 +3,7 @@
 use huddle_replica::{Config, Event, ReadCheck, Replica};
 use huddle_store::memory_disk::{MemoryDisk, Writes};
 use huddle_wire::replica::ReplicaMessage;
-use huddle_wire::version::WIRE_VERSION;
+use huddle_wire::version::FormatVersion;
 use huddle_wire::{ServerId, Time};
 
 use crate::checker::{Checker, apply};
@@ -48,11 +48,11 @@ impl Server {
         }
     }
 
-    pub fn start(&mut self, seed: u64) {
+    pub fn start(&mut self, seed: u64, format_version: FormatVersion) {
         self.crash();
         (self.config.seed, self.config.defers_leader_syncs) = (seed, true);
         let mut replica = Replica::new(self.config.clone(), self.disk.open(), self.now);
-        replica.set_format_version(WIRE_VERSION);
+        replica.set_format_version(format_version);
         self.replica = Some(replica);
     }
 

@@ -1,0 +1,62 @@
+//! Confirms the seats of replicas whose disks are empty, and says what the server is waiting for.
+
+use huddle_wire::founding::Affiliation;
+use huddle_wire::peer::PeerMessage;
+use huddle_wire::{Group, Time};
+
+use super::Node;
+use crate::witnesses::{self, VERSION_THAT_ASKS, Witnesses};
+
+impl Node {
+    /// Why its replicas take no part, a sentence for each. An operator may have to act.
+    pub fn waits(&self, now: Time) -> Vec<String> {
+        let waits = self.replicas.each().filter_map(|(group, replica)| {
+            let wait = replica.wait()?;
+            Some(match group {
+                Group::Cell(cell) => format!("its replica of cell {cell} waits: {wait}"),
+                Group::Coordinator => format!("its replica of the coordinator waits: {wait}"),
+            })
+        });
+        let uninvited = self.membership.identity.uninvited(now).map(|server| {
+            format!(
+                "server {server} has an empty folder, and isn't invited: no other server has \
+                 answered this one, so its folder may be old"
+            )
+        });
+        waits.chain(uninvited).collect()
+    }
+
+    /// The coordinator's leader has just said that this server's map is the latest.
+    pub(super) fn confirm_seats(&mut self) {
+        if let Some(cell) = self.cell_mut() {
+            cell.replica_mut().confirm_seats();
+        }
+        if let Some(coordinator) = &mut self.replicas.coordinator {
+            coordinator.replica_mut().confirm_seats();
+        }
+    }
+
+    /// A cell's replica asks the coordinator, and the coordinator's asks all other servers.
+    pub(super) fn seek_confirmation(&mut self, now: Time) {
+        let is_needed = self.cell().is_some_and(|cell| cell.replica().needs_confirmation());
+        self.membership.want_reply(is_needed);
+        // Before the founding no seat has ever changed hands.
+        let is_founding = matches!(self.affiliation(), Affiliation::Founding(_));
+        let coordinator = self.replicas.coordinator.as_mut().map(|it| it.replica_mut());
+        let Some(replica) = coordinator.filter(|it| it.needs_confirmation()) else {
+            self.witnesses = Witnesses::default();
+            return;
+        };
+        let (me, map) = (self.membership.me().id, self.membership.map());
+        let servers = witnesses::servers_to_ask(me, replica.seats(), map.map(|map| &**map));
+        if is_founding || self.witnesses.confirm(&servers) {
+            replica.confirm_seats();
+            self.witnesses = Witnesses::default();
+            return;
+        }
+        for to in self.witnesses.advance(now, servers) {
+            let server = self.membership.me().clone();
+            self.send(to, PeerMessage::Greeting { server, map_version: VERSION_THAT_ASKS });
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Claiming a life, and comparing a peer's past with this replica's. The rules are in
+//! [`crate::lineage`].
+//!
+//! Invariant: a replica votes, acknowledges and leads only over a token that came in a welcome. So
+//! it has compared pasts with a peer since that peer last greeted another process in its seat.
+
+use huddle_wire::replica::{Body, ExclusionStage as Stage, Lineage};
+use huddle_wire::{Time, probe};
+
+use super::Replica;
+use crate::catch_up::rejoin::{Answers, Phase};
+use crate::exclusion::Records;
+use crate::{Seat, lineage};
+
+/// Until lives can be claimed, a replica that has heard no peer for this many leases rejoins. Derived:
+/// less than the 3 s after which its peers listen to another machine with its id.
+const SOLITUDE_LEASES: u32 = 4;
+
+impl Replica {
+    /// Whether it must still claim a life, before answers count.
+    pub(super) fn must_claim(&self) -> bool {
+        self.format_version.is_at_least_0_5() && self.life.is_none()
+    }
+
+    /// Supersedes every earlier process of its seat, and asks again. Until the peers know of that,
+    /// such a process could still save a write that their answers lack.
+    pub(super) fn claim_life(&mut self, answers: Answers) {
+        let own = self.status();
+        let known = &mut self.state.lineage;
+        let life = lineage::next_life(known.lives[self.seat], &mut self.random);
+        (known.lives[self.seat], self.life) = (life, Some(life));
+        if answers.could_be_from_an_old_group(own) {
+            known.era = lineage::next_era(known.era, self.state.seats.generation, &mut self.random);
+        }
+        self.take_up_seat();
+        self.phase = Phase::Asking(answers.without_any());
+        self.peers().into_iter().chain([self.seat]).for_each(|peer| self.send_claim(peer));
+    }
+
+    /// A seat's new holder saves its claim first, or it would later take it for another disk's.
+    pub(super) fn send_claim(&mut self, peer: Seat) {
+        let claim = self.address(peer, self.state.term, Body::Claim(Box::new(self.state.lineage)));
+        match claim {
+            Some(claim) if !self.state.trusted => self.writer.hold(claim),
+            claim => self.events.extend(claim),
+        }
+    }
+
+    pub(super) fn handle_claim(&mut self, peer: Seat, lineage: Lineage) {
+        if self.compare_pasts(self.exclusions.records(), Some(lineage)) {
+            self.welcome(peer);
+        }
+    }
+
+    /// A replica that has forked only keeps track of lives, so that its answers still count.
+    pub(super) fn handle_after_fork(&mut self, peer: Seat, body: &Body) {
+        if let Body::Claim(theirs) | Body::ExclusionsWithLineage { lineage: theirs, .. } = body {
+            self.state.lineage.lives = lineage::merge(&self.state.lineage, theirs).lives;
+        }
+        if let Body::Claim(_) = body {
+            self.welcome(peer);
+        }
+    }
+
+    /// Whether a peer that says this may have forked. Nothing is then taken from it until it has
+    /// compared pasts itself, and has either stopped or taken over this replica's.
+    pub(super) fn may_have_forked(&self, records: Records, lineage: Option<Lineage>) -> bool {
+        let (theirs, own) = (records[self.seat], self.exclusions.records()[self.seat]);
+        (theirs.stage == Stage::Excluded && theirs.readmissions < own.readmissions)
+            || lineage.is_some_and(|it| lineage::is_left_behind(it.era, &it, &self.state.lineage))
+    }
+
+    /// Takes in what a peer knows of the group's past. False if that has ended this incarnation.
+    pub(super) fn compare_pasts(&mut self, records: Records, lineage: Option<Lineage>) -> bool {
+        // A readmission is on both partners' disks before it counts, so this one has missed it.
+        let has_missed_readmission = self.peers().into_iter().any(|seat| {
+            let own = self.exclusions.records()[seat];
+            own.stage == Stage::Excluded && own.readmissions < records[seat].readmissions
+        });
+        if self.is_seated() && self.has_forked(has_missed_readmission, lineage) {
+            probe::hit("replica: it has forked, and stops");
+            self.state.is_forked = true;
+            self.begin_incarnation();
+            return false;
+        }
+        let is_superseded = lineage.is_some_and(|theirs| self.merge_lineage(theirs));
+        let has_begun = self.life.is_some() || !matches!(self.phase, Phase::Asking(_));
+        let must_rejoin =
+            (is_superseded || has_missed_readmission) && has_begun && self.is_seated();
+        if must_rejoin {
+            probe::hit("replica: it has been left behind, and rejoins");
+            self.adopt_exclusions(records);
+            self.begin_incarnation();
+        }
+        !must_rejoin
+    }
+
+    /// Says whether the peer knows of a later life in this replica's seat.
+    fn merge_lineage(&mut self, theirs: Lineage) -> bool {
+        let own = self.state.lineage;
+        self.state.lineage = lineage::merge(&own, &theirs);
+        let has_later_life = theirs.lives[self.seat] > own.lives[self.seat];
+        if theirs.taken_up >= self.state.seats.generation
+            && (has_later_life || own.taken_up < theirs.taken_up)
+        {
+            // Another disk has taken this seat up, and may have saved more than the former holder's.
+            self.state.floor = None;
+        }
+        has_later_life
+    }
+
+    fn has_forked(&self, has_missed_readmission: bool, lineage: Option<Lineage>) -> bool {
+        let era = self.state.written_era;
+        let is_unknown = |theirs: Lineage| {
+            (has_missed_readmission && !lineage::leads_up_to(era, theirs.era))
+                || lineage::is_left_behind(era, &self.state.lineage, &theirs)
+        };
+        // Without a life it began no era. If it went on by its partner's word, both had missed it.
+        let went_on_unchecked = self.is_unchecked() && self.has_known_leader;
+        (has_missed_readmission && went_on_unchecked) || lineage.is_some_and(is_unknown)
+    }
+
+    /// Whether it joined during an upgrade, beside a seat that it still takes for excluded.
+    fn is_unchecked(&self) -> bool {
+        matches!(self.phase, Phase::Joined { had_both_answers: false })
+            && self.life.is_none()
+            && self.peers().into_iter().any(|peer| self.exclusions.stage(peer) == Stage::Excluded)
+    }
+
+    /// An upgrade ends only while all three are up, so such a disk is likely to be from before that.
+    pub(super) fn rejoin_if_unchecked(&mut self) {
+        if self.format_version.is_at_least_0_5() && self.is_unchecked() {
+            self.begin_incarnation();
+        }
+    }
+
+    pub(super) fn note_peer_heard(&mut self) {
+        self.solitude_ends = match self.format_version.is_at_least_0_5() {
+            true => Time::NEVER,
+            false => self.now + self.config.timing.lease * SOLITUDE_LEASES,
+        };
+    }
+
+    /// During an upgrade no peer could tell it of a stand-in, so it assumes one.
+    pub(super) fn rejoin_after_solitude(&mut self) {
+        if self.now >= self.solitude_ends {
+            self.solitude_ends = Time::NEVER;
+            if self.is_seated() {
+                probe::hit("replica: it rejoins, as a stand-in may have had its seat");
+                self.begin_incarnation();
+            }
+        }
+    }
+}

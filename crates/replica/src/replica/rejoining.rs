@@ -1,0 +1,209 @@
+//! Takes a replica from its start to joining. The rules are in [`crate::catch_up::rejoin`].
+
+use huddle_wire::planted::{self, Bug};
+use huddle_wire::probe;
+use huddle_wire::replica::{ExclusionStage as Stage, Position, ReplicaStatus};
+
+use super::Replica;
+use crate::catch_up::rejoin::{Answers, OVERRIDE_TERM_GAP, Phase, Plan};
+use crate::exclusion::Exclusions;
+use crate::fencing::Fencing;
+use crate::log::recovery::FIRST_CALLER_KEY;
+use crate::{Seat, Wait, consensus};
+
+impl Replica {
+    /// Leaves every quorum, and begins to rejoin as if the process had just started.
+    pub(super) fn begin_incarnation(&mut self) {
+        self.leave_quorums();
+        self.fencing = Fencing::new(&mut self.random);
+        self.exclusions = Exclusions::new(self.now, self.config.timing, self.exclusions.records());
+        match self.state.seats.seat_of(self.config.me) {
+            Some(seat) if self.state.is_forked => (self.seat, self.phase) = (seat, Phase::Forked),
+            Some(seat) => (self.seat, self.phase) = (seat, Phase::Asking(Answers::none(self.now))),
+            None => {
+                probe::hit("replica: it has lost its seat");
+                self.seat = self.state.seats.seat_left_by(self.config.me).unwrap_or(self.seat);
+            }
+        }
+    }
+
+    fn leave_quorums(&mut self) {
+        self.phase = Phase::Unseated;
+        (self.has_known_leader, self.life) = (false, None);
+        self.leader_leases = None;
+        self.follower_leases.drop_read_lease();
+        self.sender.forget_all();
+        self.receiver.stop(&mut *self.table);
+    }
+
+    pub(super) fn advance_rejoin(&mut self) {
+        // The override lapses once the group serves. Left on, it would let a peer that later loses
+        // its disk rejoin with this replica's answer alone.
+        if self.config.trust_own_disk && self.may_read(self.now) {
+            self.config.trust_own_disk = false;
+        }
+        if let Phase::Asking(answers) = self.phase {
+            self.judge_answers(answers);
+        }
+        let Phase::CatchingUp { answers, source, target, needed } = self.phase else { return };
+        if !self.receiver.is_idle() {
+            return;
+        }
+        if self.log().last() < target {
+            probe::hit("replica: it pulls entries");
+            self.receiver.request_entries(self.now, source, self.consensus.log().last());
+            return self.advance_receiver();
+        }
+        if self.lacks(needed) {
+            return self.ask_again();
+        }
+        (self.state.trusted, self.state.floor) = (true, None);
+        // It may have voted in this term and forgotten for whom. A vote for itself prevents another.
+        self.state.vote = consensus::vote_for(self.seat);
+        self.write_log();
+        if self.writer.is_synced() && !self.has_unwritten() {
+            let had_both_answers = self.peers().into_iter().all(|peer| answers.has_answered(peer));
+            self.phase = Phase::Joined { had_both_answers };
+            self.restart_consensus();
+            if self.campaigns_first() {
+                self.election_timer.campaign_now(self.now);
+            } else {
+                self.election_timer.wait_one_lease(self.now, &mut self.random);
+            }
+        }
+    }
+
+    /// What this replica tells a peer that is rejoining.
+    pub(super) fn status(&self) -> ReplicaStatus {
+        let mut table_is_empty = true;
+        self.table.scan(FIRST_CALLER_KEY, &mut |_, _| {
+            table_is_empty = false;
+            false
+        });
+        ReplicaStatus {
+            term: self.state.term,
+            last: self.log().last(),
+            trusted: self.state.trusted,
+            is_blank: table_is_empty && self.unapplied(0).all(|entry| entry.command.is_empty()),
+            overrides: self.config.trust_own_disk,
+            leads: self.is_leader() && self.may_read(self.now),
+            saw_seat_change: false,
+        }
+    }
+
+    /// What keeps it from taking part, once its peers have had time to answer.
+    pub fn wait(&self) -> Option<Wait> {
+        let answers = match &self.phase {
+            Phase::Forked => return Some(Wait::Forked),
+            Phase::Asking(answers) if answers.are_overdue(self.now, self.config.timing) => answers,
+            Phase::Joined { .. } if self.leader().is_none() => {
+                return self
+                    .state
+                    .contested_by
+                    .into_iter()
+                    .flatten()
+                    .next()
+                    .map(Wait::FormerHolder);
+            }
+            _ => return None,
+        };
+        let silent = self.peers().into_iter().find(|&peer| !answers.has_answered(peer));
+        let silent = silent.map(|peer| Wait::Answer(self.server(peer)));
+        self.reason_to_keep_quiet().or(silent).or(Some(Wait::SoundDisk))
+    }
+
+    /// Whether it can't go on before [`Replica::confirm_seats`], unless a leader answers it.
+    pub fn needs_confirmation(&self) -> bool {
+        self.reason_to_keep_quiet() == Some(Wait::Confirmation)
+    }
+
+    fn judge_answers(&mut self, answers: Answers) {
+        self.learn_floor(&answers);
+        if self.reason_to_keep_quiet().is_some() {
+            return;
+        }
+        let own = self.status();
+        if planted::is_on(Bug::VoteFromOldDisk) && own.trusted {
+            return self.follow_plan(Answers::none(self.now).plan(own.term), Position::default());
+        }
+        let safe_plan = self.safe_plan(answers, own);
+        if safe_plan.is_none() && !answers.are_overridden(self.now, own, self.config.timing) {
+            return;
+        }
+        if self.must_claim() {
+            return self.claim_life(answers);
+        }
+        if let Some(plan) = safe_plan {
+            return self.follow_plan(plan, self.seat_change_entry());
+        }
+        // The override also does without the missing replica's consent to a readmission.
+        for seat in 0..3 {
+            let is_present = seat == self.seat || answers.has_answered(seat);
+            if is_present && self.exclusions.stage(seat) != Stage::Included {
+                self.set_exclusion_stage(seat, Stage::Included);
+            }
+        }
+        let plan = answers.plan(own.term);
+        self.follow_plan(Plan { term: plan.term + OVERRIDE_TERM_GAP, ..plan }, Position::default());
+    }
+
+    fn safe_plan(&self, answers: Answers, own: ReplicaStatus) -> Option<Plan> {
+        // A log that lacks the entry which made these seats is old, whatever its disk says.
+        // A later term doesn't prove that a peer's log has it, so this is checked again on joining.
+        let (entry, floor) = (self.seat_change_entry(), self.state.floor.unwrap_or_default());
+        let is_recent = |plan: &Plan| {
+            plan.target.max(own.last) >= floor
+                && if plan.target > own.last { plan.target >= entry } else { !self.lacks(entry) }
+        };
+        let timing = self.config.timing;
+        let has_lives = self.format_version.is_at_least_0_5();
+        // Only with lives would the peers have said that an earlier disk took the seat up.
+        let is_first_disk = has_lives && self.state.floor.is_some();
+        // If both partners have restarted, both disks may be old, and the third may no longer be excluded.
+        let has_waited =
+            answers.is_any_joined() || answers.have_waited(self.now, timing.exclude_after);
+        // Two disks must record that a seat is taken up, or one empty disk could hide it.
+        let may_do_without = !has_lives || (has_waited && (!is_first_disk || answers.has_former()));
+        let is_excluded = |peer: &Seat| self.exclusions.stage(*peer) == Stage::Excluded;
+        let excluded_peers =
+            self.peers().into_iter().filter(|it| may_do_without && is_excluded(it));
+        let suffice = answers.suffice(own, self.config.may_bootstrap, excluded_peers);
+        if let Some(plan) = suffice.then(|| answers.plan(own.term)).filter(is_recent) {
+            return Some(plan);
+        }
+        let with_earlier = answers.plan_with_earlier(own, self.config.may_bootstrap);
+        if let Some(plan) = with_earlier.filter(is_recent) {
+            probe::hit("replica: it relies on an answer from before it asked again");
+            return Some(plan);
+        }
+        let are_overdue = answers.are_overdue(self.now, timing);
+        let stands_in = answers.suffice_with_former(own, is_first_disk, are_overdue);
+        let with_former = answers.plan_with_former(own, self.seat).filter(|_| suffice || stands_in);
+        let plan = with_former.filter(is_recent)?;
+        probe::hit("replica: it relies on the disk of its seat's former holder");
+        Some(plan)
+    }
+
+    fn seat_change_entry(&self) -> Position {
+        self.state.seats.change.map(|change| change.entry).unwrap_or_default()
+    }
+
+    fn follow_plan(&mut self, Plan { term, target, source }: Plan, needed: Position) {
+        let Phase::Asking(answers) = self.phase else {
+            unreachable!("a plan follows from answers")
+        };
+        self.state.term = term;
+        // Counted from now, not from the start: a former holder could promise until it was fenced.
+        // In term zero there has never been a leader to promise anything to.
+        if term > 0 {
+            self.promise_for_one_lease();
+        }
+        let source = source.unwrap_or(self.seat);
+        self.phase = Phase::CatchingUp { answers, source, target, needed };
+    }
+
+    pub(super) fn restart_consensus(&mut self) {
+        let (term, vote) = (self.state.term, self.state.vote);
+        self.consensus.restart(&self.config, self.seat, term, vote, self.applied.index);
+    }
+}

@@ -1,0 +1,52 @@
+//! Why a replica takes no part in its group, in words for an operator.
+
+use std::fmt;
+
+use huddle_wire::ServerId;
+
+/// What a replica is waiting for. Going on without it could lose saved writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wait {
+    /// It has restarted, and this peer hasn't answered.
+    Answer(ServerId),
+    /// Its peers have answered, and between them lack a disk that can be relied on.
+    SoundDisk,
+    /// It is a seat's new holder, and can't tell what this former holder had saved.
+    FormerDisk(ServerId),
+    /// A peer's seat has changed hands, and this former holder may not know.
+    FormerHolder(ServerId),
+    /// Its disk is empty, and nobody has confirmed that it still has its seat.
+    Confirmation,
+    /// It went on in a group of old disks, and has met the proof. It never joins again.
+    Forked,
+}
+
+impl fmt::Display for Wait {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Answer(server) => write!(
+                formatter,
+                "it can't tell whether its disk is old until server {server} answers"
+            ),
+            Self::SoundDisk => formatter.write_str(
+                "two of the group's disks are empty or old, or lack what a missing server had saved",
+            ),
+            Self::FormerDisk(server) => write!(
+                formatter,
+                "server {server} had this seat, may have the only copy of a write, and doesn't answer"
+            ),
+            Self::FormerHolder(server) => write!(
+                formatter,
+                "server {server} may not know that it has lost its seat, and doesn't answer"
+            ),
+            Self::Confirmation => formatter.write_str(
+                "its disk is empty, its group has no leader, and no server outside the group has \
+                 confirmed that it wasn't replaced",
+            ),
+            Self::Forked => formatter.write_str(
+                "its disk went on from an old state, and another server has saved writes that it \
+                 lacks: move this server's folder aside, and start it on an empty one",
+            ),
+        }
+    }
+}
