@@ -224,6 +224,7 @@ impl World {
             let (term, exclusions) = (it.term(), Vec::from_iter(it.exclusions()));
             state +=
                 &format!("; {group:?} {generation}:{holders:?} {role}, term {term} {exclusions:?}");
+            state.extend(it.wait().map(|wait| format!(" waits for {wait:?}")));
             logs.push((it.last().term, it.last().index));
         }
         if state != self.servers[server].traced {

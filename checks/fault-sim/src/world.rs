@@ -203,7 +203,12 @@ impl World {
         }
         self.check_survival()?;
         self.bring_dead_server_back();
-        self.await_quiescence()?;
+        match self.await_quiescence() {
+            Err(it) if it.promise == Promise::Rest && self.is_in_lasting_wait() => {
+                return self.check_answers_so_far();
+            }
+            result => result?,
+        }
         self.await_drains()?;
         self.await_quiescence()?;
         if self.commands.is_some() {
@@ -216,6 +221,14 @@ impl World {
         self.check_histories()?;
         let surges = self.ends_with_surge && !self.scenario.empties_first_hosts;
         if surges { self.run_surge() } else { Ok(()) }
+    }
+
+    fn check_answers_so_far(&mut self) -> Checked {
+        if self.commands.is_some() {
+            return self.check_command_histories();
+        }
+        self.try_reading_everything()?;
+        self.check_histories()
     }
 
     fn await_quiescence(&mut self) -> Checked {

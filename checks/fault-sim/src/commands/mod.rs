@@ -344,6 +344,10 @@ impl World {
         }
         let is_whole = self.commands().is_idle() && self.commands().keys_unreachable == 0;
         ensure(is_whole, Promise::Rest, || "some keys can't be read with everything up".into())?;
+        self.check_command_histories()
+    }
+
+    pub fn check_command_histories(&mut self) -> Checked {
         self.commands().histories.iter().enumerate().try_for_each(|(key, history)| {
             let is_sound = search(history).expect("few enough calls overlap to be checked");
             ensure(is_sound, Promise::Latest, || format!("key {key}'s history isn't linearizable"))

@@ -8,8 +8,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use huddle_wire::replica::ReplicaStatus;
 use huddle_wire::{Group, Map, Seats, ServerId, probe};
 
+use crate::checks::entries::replicas;
 use crate::checks::survival::{groups, holders};
 use crate::folder::{Backup, Folder};
 use crate::world::{MILLISECOND, Micros, World};
@@ -26,6 +28,8 @@ pub(super) struct BadDisks {
     emptied_without_seat: BTreeSet<(usize, Group)>,
     /// For two servers that were restored at once, their group's third, until they have joined.
     thirds: BTreeMap<(usize, Group), usize>,
+    /// Whether each server's last answer to a hello said that its disk had ever caught up.
+    said_trusted: BTreeMap<(usize, Group), bool>,
     /// The folders of two servers that were emptied at once.
     set_aside: Vec<(usize, Folder)>,
 }
@@ -41,7 +45,7 @@ impl World {
             return;
         };
         let disks = &mut wide.bad_disks;
-        for (group, replica) in crate::checks::entries::replicas(node).filter(|it| it.1.joined()) {
+        for (group, replica) in replicas(node).filter(|it| it.1.joined()) {
             let generation = disks.joined.entry((server, group)).or_default();
             *generation = replica.seats().generation.max(*generation);
             let needed = disks.lacking.get(&(server, group)).copied().unwrap_or(0);
@@ -52,6 +56,10 @@ impl World {
                 disks.thirds.remove(&(server, group));
             }
         }
+    }
+
+    pub(super) fn note_answer(&mut self, server: usize, group: Group, status: ReplicaStatus) {
+        self.wide_mut().bad_disks.said_trusted.insert((server, group), status.trusted);
     }
 
     /// Replaces a server's folder, if no other disk of its groups is bad.
@@ -173,6 +181,13 @@ impl World {
         self.wide().bad_disks.spoilt.contains(&(server, group))
     }
 
+    /// Whether its disk went bad, and was then one that had never taken part in the group.
+    pub(super) fn is_still_empty(&self, server: usize, group: Group) -> bool {
+        let said_trusted = self.wide().bad_disks.said_trusted.get(&(server, group));
+        let has_no_log = self.replica(server, group).is_some_and(|it| it.last_index() == 0);
+        self.went_bad(server, group) && (has_no_log || said_trusted == Some(&false))
+    }
+
     /// Whether the server was emptied after its successor had caught up.
     pub(super) fn was_emptied_without_seat(&self, server: usize, group: Group) -> bool {
         self.wide().bad_disks.emptied_without_seat.contains(&(server, group))
@@ -222,7 +237,7 @@ impl World {
             && !others.any(|it| self.is_spoilt(it, group))
     }
 
-    fn took_part_in_last_seats(&self, former: usize, group: Group) -> bool {
+    pub(super) fn took_part_in_last_seats(&self, former: usize, group: Group) -> bool {
         let joined = self.wide().bad_disks.joined.get(&(former, group));
         joined.is_some_and(|&it| it >= self.seated_since(former, group).map_or(0, |it| it.0))
     }
@@ -235,7 +250,7 @@ impl World {
     }
 
     /// The former holder and the successor of a seat, until the successor has caught up.
-    fn seat_in_transit(&self, group: Group) -> Option<(usize, usize)> {
+    pub(super) fn seat_in_transit(&self, group: Group) -> Option<(usize, usize)> {
         self.holders_of(group)?.into_iter().find_map(|holder| {
             let (_, former) = self.seated_since(holder, group)?;
             (!self.took_part_in_last_seats(holder, group)).then_some((former, holder))

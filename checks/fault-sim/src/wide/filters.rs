@@ -6,7 +6,7 @@ use huddle_wire::probe;
 use huddle_wire::replica::{Body, ReplicaMessage};
 
 use super::plots::Roles;
-use crate::checks::survival::{answered_incarnation, replica_message};
+use crate::checks::survival::{answer_in, replica_message};
 use crate::world::{Event, World};
 
 /// Later ones are lost.
@@ -54,7 +54,7 @@ impl Kind {
             | (Self::Hellos, Some(Hello { .. }))
             | (Self::Pongs, Some(Linked { body: Body::Pong { .. }, .. })) => true,
             (Self::Grants, Some(Linked { body: Body::Ping(ping), .. })) => ping.grant.is_some(),
-            (Self::Welcomes, Some(message)) => answered_incarnation(message).is_some(),
+            (Self::Welcomes, Some(message)) => answer_in(message).is_some(),
             (Self::Maps, _) => matches!(message, PeerMessage::Map(_)),
             (Self::News, _) => {
                 matches!(message, PeerMessage::Map(_) | PeerMessage::HeartbeatReply(_))

@@ -8,6 +8,7 @@
 mod acts;
 mod bad_disks;
 mod filters;
+mod lasting_waits;
 mod plots;
 mod revivals;
 mod stand_in;

@@ -18,7 +18,7 @@ use huddle_wire::replica::ExclusionStage;
 use huddle_wire::{Group, Map, Seats, probe};
 
 use crate::checks::entries::replicas;
-use crate::checks::survival::{answered_incarnation, groups, holders, replica_message};
+use crate::checks::survival::{answer_in, groups, holders, replica_message};
 use crate::checks::{Checked, Promise, ensure};
 use crate::world::{Micros, SECOND, World};
 
@@ -64,7 +64,9 @@ impl World {
             return;
         };
         let asker = self.replica(to, group).map(Replica::incarnation);
-        if answered_incarnation(message).is_some_and(|it| Some(it) == asker) {
+        let Some((incarnation, status)) = answer_in(message) else { return };
+        self.note_answer(from, group, status);
+        if asker == Some(incarnation) {
             self.wide_mut().revivals.answered.insert((to, group, from));
         }
     }
@@ -155,6 +157,10 @@ impl World {
         if !revival.map.format_version.is_at_least_0_5() {
             return Ok(());
         }
+        if revival.forked.iter().any(|&(server, group)| self.has_replaced_third(server, group)) {
+            probe::hit("sim: two old disks had the third replaced before they heard it");
+            return Ok(());
+        }
         for (server, group, entry) in &revival.sound_copies {
             let is_kept = self
                 .replica(*server, *group)
@@ -170,6 +176,14 @@ impl World {
                 format!("server {server} still takes part in {group:?}, after it followed an older group")
             })
         })
+    }
+
+    /// Whether one of two old disks has lost the only peer that could prove it wrong.
+    fn has_replaced_third(&self, server: usize, group: Group) -> bool {
+        let third = self.third_beside_two_old_disks(server, group);
+        let seats = self.nodes().filter_map(|(it, _)| Some(self.replica(it, group)?.seats()));
+        let latest = seats.max_by_key(|it| it.generation);
+        third.zip(latest).is_some_and(|(third, seats)| !holders(seats).contains(&third))
     }
 
     /// Whether the true coordinator has given the server's seat away since.

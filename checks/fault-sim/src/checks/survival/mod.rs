@@ -4,14 +4,16 @@
 //! Whether a group may wait is judged from what happened to it: which servers restarted, and which
 //! answers were delivered. A replica's own account of what it still needs is not asked for.
 
+mod waits;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use huddle_node::Node;
 use huddle_replica::Replica;
 use huddle_wire::peer::{CellMessage, PeerMessage};
-use huddle_wire::replica::{ExclusionStage, Incarnation, ReplicaMessage, ReplicaStatus};
-use huddle_wire::{CellStage, Group, Map, SeatChange, Seats, ServerId, probe};
+use huddle_wire::replica::{Incarnation, ReplicaMessage, ReplicaStatus};
+use huddle_wire::{Group, Map, Seats, probe};
 
 use super::{Checked, Promise, Violation};
 use crate::world::{MILLISECOND, Micros, SECOND, World};
@@ -25,6 +27,8 @@ pub(crate) struct Survival {
     started_at: BTreeMap<usize, Micros>,
     /// Since when a server's present process has taken part in a group, or did until it was replaced.
     joined_at: BTreeMap<(usize, Group), Micros>,
+    /// The latest generation of seats in which any of its processes has.
+    joined_in: BTreeMap<(usize, Group), u64>,
     /// The latest answer to a hello, by asker, group and answerer: to whom, and what it said.
     answers: BTreeMap<(usize, Group, usize), (Incarnation, ReplicaStatus)>,
     seat_moves: BTreeMap<Group, SeatMove>,
@@ -35,15 +39,6 @@ struct SeatMove {
     former: usize,
     successor: usize,
     at: Micros,
-}
-
-/// Why a group may wait for its dead server.
-#[derive(Clone, Copy)]
-enum Wait {
-    NewCell,
-    RestartBeforeExclusion,
-    Readmission,
-    TwoBadDisks,
 }
 
 impl World {
@@ -59,8 +54,17 @@ impl World {
         let Some(death) = &mut self.death else { return };
         let Some((group, message)) = replica_message(message) else { return };
         let asker = self.servers[to].node.as_ref().and_then(|node| replica_of(node, group));
-        if let ReplicaMessage::Welcome { incarnation, status, seats, .. } = *message
+        // With lives, only the answer to a claim counts.
+        let shows_life = |asker: &Replica| match message {
+            ReplicaMessage::WelcomeWithLineage { lineage, .. } => {
+                asker.life().is_some_and(|life| lineage.lives.contains(&life))
+            }
+            _ => true,
+        };
+        if let ReplicaMessage::Welcome { incarnation, status, seats, .. }
+        | ReplicaMessage::WelcomeWithLineage { incarnation, status, seats, .. } = *message
             && asker.is_some_and(|it| (it.incarnation(), it.seats()) == (incarnation, seats))
+            && asker.is_some_and(shows_life)
         {
             death.survival.answers.insert((to, group, from), (incarnation, status));
         }
@@ -76,6 +80,7 @@ impl World {
             let Some(replica) = replica_of(node, group) else { continue };
             if replica.joined() {
                 survival.joined_at.entry((server, group)).or_insert(self.now);
+                survival.joined_in.insert((server, group), replica.seats().generation);
             } else if holders(replica.seats()).contains(&server) {
                 survival.joined_at.remove(&(server, group));
             }
@@ -155,76 +160,16 @@ impl World {
             probe::hit("sim: a roll call waits for a cell without a leader");
             return Ok(());
         }
-        match self.named_wait(map, group, seats, dead) {
-            Some(Wait::NewCell) => probe::hit("sim: a new cell waits for a dead server"),
-            Some(Wait::RestartBeforeExclusion) => {
-                probe::hit("sim: a restart waits for a dead server")
-            }
-            Some(Wait::Readmission) => probe::hit("sim: a readmission waits for a dead server"),
-            Some(Wait::TwoBadDisks) => probe::hit("sim: two bad disks wait for a dead server"),
-            None => {
-                let states = holders(seats).map(|server| {
-                    let it = self.replica(server, group)?;
-                    Some((it.joined(), it.last(), Vec::from_iter(it.exclusions())))
-                });
-                let why =
-                    format!("{group:?} stays down without server {dead}: {seats:?}, {states:?}");
-                return Err(Violation::new(Promise::Survival, why));
-            }
+        if let Some(wait) = self.named_wait(map, group, seats, dead) {
+            probe::hit(wait.probe());
+            return Ok(());
         }
-        Ok(())
-    }
-
-    fn named_wait(&self, map: &Map, group: Group, seats: Seats, dead: usize) -> Option<Wait> {
-        if let Group::Cell(cell) = group
-            && map.cell(cell).is_some_and(|entry| entry.stage == CellStage::New)
-        {
-            return Some(Wait::NewCell);
-        }
-        if self.has_two_bad_disks(group, seats, dead) {
-            return Some(Wait::TwoBadDisks);
-        }
-        let seat = seats.seat_of(ServerId(dead as u32))?;
-        let survivors = [1, 2].map(|step| holders(seats)[(seat + step) % 3]);
-        let replicas = || survivors.into_iter().filter_map(|server| self.replica(server, group));
-        let exclusions = Vec::from_iter(replicas().flat_map(Replica::exclusions));
-        if exclusions.iter().any(|(holder, _)| holder.0 as usize != dead) {
-            return Some(Wait::Readmission);
-        }
-        if exclusions.iter().any(|&(_, stage)| stage == ExclusionStage::Excluded) {
-            return None;
-        }
-        let survival = &self.death.as_ref()?.survival;
-        if exclusions.is_empty() && survival.is_handed_over(group, survivors) {
-            return None;
-        }
-        // The dead server never answered a survivor's latest start, or took entries with it.
-        let longest = replicas().map(Replica::last).max()?;
-        let still_needs_dead = |server| {
-            let Some(replica) = self.replica(server, group) else { return true };
-            let answer = survival.answers.get(&(server, group, dead));
-            !replica.joined()
-                && answer
-                    .is_none_or(|&(to, said)| to != replica.incarnation() || said.last > longest)
-        };
-        survivors.into_iter().any(still_needs_dead).then_some(Wait::RestartBeforeExclusion)
-    }
-
-    /// Whether the dead server was needed because two of the group's disks were empty or old, and
-    /// hadn't caught up. An empty survivor goes by what the dead server's disk was when it answered.
-    fn has_two_bad_disks(&self, group: Group, seats: Seats, dead: usize) -> bool {
-        let is_bad = |&server: &usize| !self.checks.current_disks.contains(&(server, group));
-        let bad = Vec::from_iter(holders(seats).into_iter().filter(is_bad));
-        let heard_dead_is_empty = |&server: &usize| {
-            let answers = self.death.as_ref().map(|death| &death.survival.answers);
-            let answer = answers.and_then(|answers| answers.get(&(server, group, dead)));
-            answer.is_some_and(|(_, said)| !said.trusted)
-        };
-        let stood_in = |change: SeatChange| {
-            change.former.0 as usize == dead && is_bad(&(change.successor.0 as usize))
-        };
-        let is_needed = holders(seats).contains(&dead) || seats.change.is_some_and(stood_in);
-        is_needed && (bad.len() >= 2 || bad.iter().any(heard_dead_is_empty))
+        let states = holders(seats).map(|server| {
+            let it = self.replica(server, group)?;
+            Some((it.joined(), it.last(), Vec::from_iter(it.exclusions()), it.wait()))
+        });
+        let why = format!("{group:?} stays down without server {dead}: {seats:?}, {states:?}");
+        Err(Violation::new(Promise::Survival, why))
     }
 
     pub fn replica(&self, server: usize, group: Group) -> Option<&Replica> {
@@ -250,19 +195,6 @@ impl Survival {
         });
         moved.collect()
     }
-
-    /// Whether one survivor took its seat from a running server, and no fault has met either of them
-    /// or the other survivor since.
-    fn is_handed_over(&self, group: Group, survivors: [usize; 2]) -> bool {
-        let Some(&SeatMove { former, successor, at }) = self.seat_moves.get(&group) else {
-            return false;
-        };
-        let took_part = |server| self.joined_at.get(&(server, group)).is_some_and(|&it| it < at);
-        survivors.contains(&successor)
-            && self.started_at[&successor] < at
-            && took_part(former)
-            && survivors.into_iter().all(|server| server == successor || took_part(server))
-    }
 }
 
 /// What one replica says to another, and in which group.
@@ -276,10 +208,13 @@ pub(crate) fn replica_message(message: &PeerMessage) -> Option<(Group, &ReplicaM
     }
 }
 
-/// Whose hello a message answers, if it is an answer.
-pub(crate) fn answered_incarnation(message: &ReplicaMessage) -> Option<Incarnation> {
+/// If a message answers a hello: whose, and what it says.
+pub(crate) fn answer_in(message: &ReplicaMessage) -> Option<(Incarnation, ReplicaStatus)> {
     match *message {
-        ReplicaMessage::Welcome { incarnation, .. } => Some(incarnation),
+        ReplicaMessage::Welcome { incarnation, status, .. }
+        | ReplicaMessage::WelcomeWithLineage { incarnation, status, .. } => {
+            Some((incarnation, status))
+        }
         _ => None,
     }
 }

@@ -1,0 +1,43 @@
+//! The waits that `docs/promises.md` names and that last with every server up. A wide run that
+//! ends in one needn't become quiescent, but its answers must still be right.
+//!
+//! As in `checks::survival`, a wait is judged from what happened, and not from what a replica says.
+
+use huddle_wire::{Group, probe};
+
+use crate::checks::survival::groups;
+use crate::world::World;
+
+impl World {
+    /// Whether some group is in such a wait, and every other has a leader or waits because of it.
+    pub fn is_in_lasting_wait(&self) -> bool {
+        let Some(map) = self.newest_map().filter(|_| self.wide.is_some()) else { return false };
+        let is_led = |group| {
+            self.nodes().any(|(it, _)| self.replica(it, group).is_some_and(|it| it.leads()))
+        };
+        let waits =
+            groups(&map).map(|it| it.0).filter(|&it| !is_led(it)).map(|it| self.lasting_wait(it));
+        let Some(waits) = waits.collect::<Option<Vec<_>>>() else { return false };
+        waits.iter().for_each(|name| probe::hit(name));
+        !waits.is_empty()
+    }
+
+    fn lasting_wait(&self, group: Group) -> Option<&'static str> {
+        let holders = self.holders_of(group)?;
+        let in_transit = self.seat_in_transit(group);
+        let stayers = holders
+            .into_iter()
+            .filter(|&it| in_transit.is_none_or(|(_, successor)| it != successor));
+        let empty = stayers.filter(|&it| self.is_still_empty(it, group)).count();
+        // A successor's disk is an empty one only if its former holder's can't stand in.
+        let lacks_former = in_transit.is_some_and(|(former, _)| {
+            self.went_bad(former, group) || !self.took_part_in_last_seats(former, group)
+        });
+        if empty + usize::from(lacks_former) >= 2 {
+            return Some("sim: two empty disks wait for good");
+        }
+        let needs_confirmation = group != Group::Coordinator && (in_transit.is_some() || empty > 0);
+        let waits_too = needs_confirmation && self.lasting_wait(Group::Coordinator).is_some();
+        waits_too.then_some("sim: an empty disk waits for a coordinator that waits")
+    }
+}
