@@ -1,21 +1,24 @@
 # 05. A lapsed `--trust-own-disk` acts again when the server restarts
 
-**Fixed.**
+**Fixed in part.**
 
 **How it showed.** `override_comes_back_by_itself`: a server found damage, started itself again with the same words, and overrode on its empty disk.
 A confirmed write was lost.
 
 **Cause.** The option acted at every start that had it. And it acted on a disk that held nothing, which made a stale peer's the trusted one.
 
-**Fix.** Three rules (`server/src/overriding.rs`, `Replica::new`):
+**Fix.** Four rules (`server/src/overriding.rs`, `Replica::new`):
 
 - A start with the option first syncs a file, `override-used`. While that is there, the option is ignored, with a warning. A start without the option removes it.
+- It is ignored if an earlier release was the last to use a disk, since that may have run with it. Those empty the disk's `lock` file, and 0.5 gives it a length.
 - A server that has started itself again ignores the option, whatever its folder holds.
 - The option does nothing in a folder without disks, or for a disk that has never caught up. So an emptied folder can't use it, and has the file before it has data.
 
-Two starts can't be told from a first use on purpose, since the command and the folder are the same: one on a backup from before the option was given,
-and the first start of 0.5 after an earlier release ran with it.
+**What is left.** If the option stays in the command, and a backup from before it was given is restored, it acts again. The command and the folder are then
+exactly those of an operator who trusts that backup on purpose, and peers that are empty or were away know no more. Noticing that the files are copies would miss
+a snapshot, and refuse that operator. It would take an option that names its one occasion, and scripts rely on the option as it is.
 
 **Test.** `huddle/tests/cluster/overriding.rs`, and `rejoining::the_override_on_an_empty_disk_does_not_make_a_stale_peer_the_source` in `crates/replica/tests/group`.
+In the first, `the_override_is_not_used_again_on_a_backup_from_before_it_was_given` is expected to fail.
 
-**Cost.** If the server stops before its cell serves, the operator must start it once without the option, and then with it. One more file, which earlier releases ignore.
+**Cost.** If the server stops before its cell serves, the operator must start it once without the option, and then with it. So too on a folder that an earlier release used last. One more file, which earlier releases ignore.

@@ -36,7 +36,7 @@ pub use context::Options;
 pub use error::DiskError;
 pub use folder::{
     delete, give_up, has_kept_disk, is_foreign, note_caught_up, open, open_with_log_files_of,
-    sync_names,
+    sync_names, take_over,
 };
 pub use salvage::{Applied, salvage};
 pub use table::check_table_file;

@@ -1,6 +1,7 @@
 //! `--trust-own-disk` acts at one start only.
 
 use std::fs;
+use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -36,12 +37,7 @@ fn assert_waits(cluster: &mut TestCluster) {
     assert!(!cluster.is_ready(Process::Server(0)), "the override acted again");
 }
 
-#[test]
-fn a_supervisors_restart_does_not_use_the_override_again_but_an_operator_can() {
-    let mut cluster = after_an_override();
-    cluster.restart(Process::Server(0)).unwrap();
-    assert_waits(&mut cluster);
-
+fn use_the_override_again(cluster: &mut TestCluster) {
     let note = cluster.manifest.servers[0].dir.join("override-used");
     cluster.manifest.servers[0].command.pop();
     cluster.restart(Process::Server(0)).unwrap();
@@ -49,6 +45,14 @@ fn a_supervisors_restart_does_not_use_the_override_again_but_an_operator_can() {
     cluster.manifest.servers[0].command.push(OVERRIDE.into());
     cluster.restart(Process::Server(0)).unwrap();
     wait_until("it serves", || cluster.is_ready(Process::Server(0)));
+}
+
+#[test]
+fn a_supervisors_restart_does_not_use_the_override_again_but_an_operator_can() {
+    let mut cluster = after_an_override();
+    cluster.restart(Process::Server(0)).unwrap();
+    assert_waits(&mut cluster);
+    use_the_override_again(&mut cluster);
 }
 
 #[test]
@@ -72,4 +76,45 @@ fn the_override_is_not_used_again_on_a_folder_that_was_emptied() {
     (0..3).for_each(|id| cluster.kill(Process::Server(id)));
     cluster.restart(Process::Server(0)).unwrap();
     assert_waits(&mut cluster);
+}
+
+#[test]
+fn the_override_is_not_used_again_after_an_earlier_release_ran_with_it() {
+    let mut cluster = after_an_override();
+    cluster.kill(Process::Server(0));
+    // As 0.3 and 0.4 leave a folder, also one that 0.5 has used before.
+    let dir = &cluster.manifest.servers[0].dir;
+    fs::remove_file(dir.join("override-used")).unwrap();
+    for disk in ["cell-0", "coordinator"] {
+        fs::File::create(dir.join(disk).join("lock")).unwrap();
+    }
+    // The first start must also keep the second from using it.
+    for _ in 0..2 {
+        cluster.restart(Process::Server(0)).unwrap();
+        assert_waits(&mut cluster);
+    }
+    use_the_override_again(&mut cluster);
+}
+
+// Expected to fail: bug 5.
+#[test]
+#[should_panic(expected = "the override acted again")]
+fn the_override_is_not_used_again_on_a_backup_from_before_it_was_given() {
+    let mut cluster = TestCluster::start(3);
+    fill(&mut cluster.redis(), &keys("item", 20));
+    let dir = cluster.manifest.servers[0].dir.clone();
+    let backup = dir.with_extension("backup");
+    cluster.kill(Process::Server(0));
+    assert!(Command::new("cp").arg("-a").args([&dir, &backup]).status().unwrap().success());
+    cluster.manifest.servers[0].command.push(OVERRIDE.into());
+    cluster.restart(Process::Server(0)).unwrap();
+    cluster.wait_ready().unwrap();
+
+    (0..3).for_each(|id| cluster.kill(Process::Server(id)));
+    fs::remove_dir_all(&dir).unwrap();
+    fs::rename(&backup, &dir).unwrap();
+    cluster.restart(Process::Server(0)).unwrap();
+    let starts = || log_of_server_0(&cluster).matches("--trust-own-disk ").count();
+    wait_until("it has decided", || starts() == 2);
+    assert!(log_of_server_0(&cluster).contains("is ignored"), "the override acted again");
 }
