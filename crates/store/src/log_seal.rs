@@ -4,8 +4,9 @@
 //! if the record was never synced. A *seal* says how many appends had been synced, so it may be
 //! behind the truth, but never ahead. A log that opens with fewer than any seal says is damaged.
 //!
-//! Seals are in two places. After each sync one goes to a small file, which is not synced, so a
-//! power cut may take it back. And each append holds one, which is looked for in what was cut off.
+//! Seals are in two places. After each sync one goes to a small file, which is synced in turn before
+//! anything is acknowledged: nothing else tells a damaged last record from a torn one. In case that
+//! file is damaged too, each append holds one, which is looked for in what was cut off.
 //! Earlier releases ignore both, and their logs have none.
 
 use std::fs::{self, File};
@@ -16,7 +17,7 @@ use std::path::Path;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::context::{decode_numbers, encode_numbers};
+use crate::context::{decode_numbers, encode_numbers, sync_folder};
 use crate::log::LOG_FOLDER;
 use crate::log_io::CUT_FILE;
 
@@ -63,11 +64,14 @@ impl SealFile {
     pub fn open(folder: &Path) -> io::Result<Self> {
         let mut options = File::options();
         options.write(true).create(true).truncate(false).mode(0o600);
-        options.open(folder.join(FILE)).map(Self)
+        let file = options.open(folder.join(FILE))?;
+        sync_folder(folder).map(|()| Self(file))
     }
 
+    /// Returns once it is synced.
     pub fn write(&self, seal: &[u8]) -> io::Result<()> {
-        self.0.write_all_at(seal, 0)
+        self.0.write_all_at(seal, 0)?;
+        self.0.sync_data()
     }
 }
 

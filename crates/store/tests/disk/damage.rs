@@ -341,9 +341,9 @@ fn a_flipped_bit_in_a_synced_record_does_not_pass_for_a_torn_write() {
     }
 }
 
-/// A power cut may take the file that counts the syncs, but the later records count them too.
+/// The later records count the syncs too.
 #[test]
-fn a_flipped_bit_before_the_last_sync_is_noticed_after_a_power_cut() {
+fn a_flipped_bit_before_the_last_sync_is_noticed_without_the_file_that_counts_syncs() {
     for index in 1..=4 {
         let mut files = log_with_a_flipped_bit(index);
         files.0.remove(Path::new("current/log-synced"));
