@@ -12,3 +12,7 @@ since they would strike all three disks of a cell together.
 **Test.** `a_header_that_rots_while_the_disk_is_open_is_damage_and_no_failure`, in `crates/store/tests/disk/damage.rs`.
 
 **Cost.** None.
+
+**Review.** A review flipped 1,356 single bits in an open table's headers and pages, and then wrote to it. Seven still ended the process: five failed an assertion in LMDB,
+and two gave `MDB_NOTFOUND` or "out of memory". Now an abort that is no panic starts the server again (`restarting::an_abort_starts_it_again_too`), and after
+any other error of LMDB's own the file is checked (a test in `file.rs`). One flip kept a checkpoint from ending within 5 s. The cell treats that as a disk that hangs, and a restart checks the file.

@@ -2,8 +2,8 @@
 //! rest of the cluster that is a crash and a restart. It follows damage to a disk, or a memory fault.
 //!
 //! The table is a memory map, and its engine trusts its pages. If the file is damaged or cut short
-//! under a running server, an access can fault before any checksum is compared. Starting again makes
-//! the store check the whole file, and give it up if need be.
+//! under a running server, an access can fault, or the engine abort, before any checksum is compared.
+//! Starting again makes the store check the whole file, and give it up if need be.
 //!
 //! It can't tell such a fault from a bug, so a bug restarts the server too, as a supervisor would.
 
@@ -13,7 +13,7 @@ use std::ffi::{CString, OsString, c_int};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::Path;
 use std::sync::OnceLock;
-use std::{env, fs, io, ptr};
+use std::{env, fs, io, ptr, thread};
 
 const MESSAGE: &[u8] = b"a memory fault, perhaps from a damaged table file: starting again\n";
 /// Bounds the rate of restarts, should the fault come back every time. Guessed.
@@ -92,7 +92,7 @@ pub fn start_again() -> io::Error {
     io::Error::last_os_error()
 }
 
-/// From now on, a memory fault starts the process again.
+/// From now on, a memory fault, or an abort that is no panic, starts the process again.
 pub fn on_memory_fault() -> io::Result<()> {
     // SAFETY: all zeroes are a valid `sigaction`, and the handler is safe to run at any point.
     unsafe {
@@ -100,7 +100,7 @@ pub fn on_memory_fault() -> io::Result<()> {
         action.sa_sigaction = handle_fault as *const () as libc::sighandler_t;
         // A blocked signal would stay blocked after the `exec`.
         action.sa_flags = libc::SA_ONSTACK | libc::SA_NODEFER;
-        for signal in [libc::SIGSEGV, libc::SIGBUS] {
+        for signal in [libc::SIGSEGV, libc::SIGBUS, libc::SIGABRT] {
             if libc::sigaction(signal, &action, ptr::null_mut()) != 0 {
                 return Err(io::Error::last_os_error());
             }
@@ -109,7 +109,11 @@ pub fn on_memory_fault() -> io::Result<()> {
     Ok(())
 }
 
-extern "C" fn handle_fault(_: c_int) {
+extern "C" fn handle_fault(signal: c_int) {
+    // A panic ends the process, as `abort` does once this returns.
+    if signal == libc::SIGABRT && thread::panicking() {
+        return;
+    }
     // SAFETY: these calls are all allowed in a signal handler.
     unsafe {
         libc::write(libc::STDERR_FILENO, MESSAGE.as_ptr().cast(), MESSAGE.len());

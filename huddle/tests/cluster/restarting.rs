@@ -12,9 +12,9 @@ use crate::support::*;
 const SERVER: Process = Process::Server(1);
 
 /// Makes the server start itself again, and waits until it is back.
-fn fault(cluster: &mut TestCluster) {
+fn fault(cluster: &mut TestCluster, signal: Signal) {
     let log = cluster.log_path(SERVER);
-    cluster.signal(SERVER, Signal::BUS);
+    cluster.signal(SERVER, signal);
     wait_until("the server has started again", || {
         assert!(cluster.reap().is_empty(), "the server has ended");
         let log = fs::read_to_string(&log).unwrap();
@@ -35,7 +35,7 @@ fn it_runs_the_same_program_though_an_upgrade_has_replaced_the_file() {
     cluster.restart(SERVER).unwrap();
     cluster.wait_ready().unwrap();
     fs::remove_file(program).unwrap();
-    fault(&mut cluster);
+    fault(&mut cluster, Signal::BUS);
 }
 
 #[test]
@@ -49,6 +49,12 @@ fn it_keeps_no_file_of_its_former_life_open() {
         descriptors.filter(|it| fs::read_link(it.path()).is_ok_and(|path| path == table)).count()
     };
     let before = count_openings();
-    fault(&mut cluster);
+    fault(&mut cluster, Signal::BUS);
     wait_until("only the new life has the table open", || count_openings() <= before);
+}
+
+/// LMDB aborts when a damaged page fails one of its assertions.
+#[test]
+fn an_abort_starts_it_again_too() {
+    fault(&mut TestCluster::start(3), Signal::ABORT);
 }

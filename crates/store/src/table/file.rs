@@ -7,12 +7,14 @@
 #![allow(unsafe_code, reason = "opening LMDB maps a file")]
 
 use std::fs::{self, File};
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use heed::types::Bytes as Raw;
 use heed::{Database, Env, EnvFlags, EnvOpenOptions, MdbError, WithoutTls};
+use rustix::io::Errno;
 
 use super::commit::{Commit, Contents, HashedKeys};
 use super::inspect::inspect;
@@ -105,6 +107,27 @@ impl TableFile {
         commits: Commits,
         make_changes: impl FnOnce(&mut Commit) -> Result<(), DiskError>,
     ) -> Result<HashedKeys, DiskError> {
+        self.try_commit(commits, make_changes).map_err(|error| self.diagnose(error))
+    }
+
+    /// A bad page can make LMDB give any error of its own, or ask for absurd amounts of memory.
+    /// Those have other causes too, so the file decides. A failing disk isn't read again.
+    fn diagnose(&self, error: DiskError) -> DiskError {
+        let no_memory = io::Error::from(Errno::NOMEM).to_string();
+        if let DiskError::Failed(reason) = &error
+            && (reason.contains("MDB_") || reason.contains(&no_memory))
+            && let Err(damage @ DiskError::Damaged(_)) = inspect(self.environment.path())
+        {
+            return damage;
+        }
+        error
+    }
+
+    fn try_commit(
+        &mut self,
+        commits: Commits,
+        make_changes: impl FnOnce(&mut Commit) -> Result<(), DiskError>,
+    ) -> Result<HashedKeys, DiskError> {
         let (before, digest) = (self.view.as_ref(), self.contents.digest);
         let transaction = self.environment.write_txn()?;
         let mut commit = Commit::new(transaction, self.tree, &mut self.contents, before);
@@ -166,5 +189,39 @@ impl From<heed::Error> for DiskError {
             ) => damaged(&format!("the table: {error}")),
             other => Self::Failed(format!("the table: {other}")),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+    use crate::Options;
+
+    #[test]
+    fn an_error_that_has_other_causes_too_is_damage_only_if_the_file_is_damaged() {
+        let folder = tempfile::tempdir().unwrap();
+        let options = Options {
+            folder: folder.path().into(),
+            owner: 0,
+            table_bytes_max: 0,
+            on_progress: Arc::new(|| {}),
+            on_failure: Arc::new(|error| panic!("{error}")),
+        };
+        let lock = crate::folder::lock(folder.path()).unwrap();
+        let context = Context::new(options, folder.path().into(), lock);
+        let manifest = Manifest { table_generation: 1, owner: 0 };
+        let mut table = TableFile::create(&context, manifest).unwrap();
+        let mut errors = || {
+            [heed::Error::Mdb(MdbError::NotFound), heed::Error::Io(Errno::NOMEM.into())]
+                .map(|error| table.commit(context.commits(), |_| Err(error.into())).err())
+        };
+        assert!(errors().iter().all(|error| matches!(error, Some(DiskError::Failed(_)))));
+
+        let file = File::options().write(true).open(manifest.table_path(folder.path())).unwrap();
+        let past_the_header = 2 * rustix::param::page_size() as u64;
+        file.write_all_at(&[0xff; 16], past_the_header).unwrap();
+        assert!(errors().iter().all(|error| matches!(error, Some(DiskError::Damaged(_)))));
     }
 }
