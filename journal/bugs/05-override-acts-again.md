@@ -22,3 +22,6 @@ a snapshot, and refuse that operator. It would take an option that names its one
 In the first, `the_override_is_not_used_again_on_a_backup_from_before_it_was_given` is expected to fail.
 
 **Cost.** If the server stops before its cell serves, the operator must start it once without the option, and then with it. So too on a folder that an earlier release used last. One more file, which earlier releases ignore.
+
+**Review.** A review ran a folder with 0.5, then with 0.4 and the option, and then with 0.5 and the option. It acted again, which led to the rule on earlier releases.
+The override still worked in eleven recoveries of the guide, on real processes: beside dead servers and empty folders, with kept disks, without a log, an identity or a coordinator, and in a cell that waits for others.

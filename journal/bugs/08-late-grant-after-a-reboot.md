@@ -30,7 +30,7 @@ That found [bug 88](88-mirrors-late-message.md). The rest is by argument only:
 | `Exclusions`, `Unseated` | records and generations only rise, and what a peer reported is forgotten at its next hello |
 | `Heartbeat` | not tied to a life. A late one says that the server had caught up under these very seats, and the server could as well fail just after a timely one |
 | `Report`, `Directive` | running totals of committed state |
-| `Invitation`, `Greeting`, `Map`, `CoordinatorLeads` | they say nothing about the receiver, and maps only rise |
+| `Invitation`, `Greeting`, `Map`, `CoordinatorLeads` | they say nothing about the receiver, and maps only rise; but see the review |
 | `Ask`, `Invite`, `Offer`, `Declined` | they promise nothing, and ids hold the term |
 | `Staged`, `Settle`, `Settled`, `Repoint`, `Repointed`, `HomesMoved`, `Noted` | committed state, named by a move's number, an epoch or a recovery's serial |
 | `CopyLease`, `Revoke`, `Revoked`, `Refilled` | a router's or a mirror's id is random in each process, a mirror drops what names another, and stamps hold the term |
@@ -38,3 +38,7 @@ That found [bug 88](88-mirrors-late-message.md). The rest is by argument only:
 | `Feed`, `Relayed`, `Hints`, `Evidence`, `LeaderUnreachable` | hints, on which no answer depends |
 
 The override and a rebuilt coordinator take committed state back, and so break "only rise". Those are bugs 30, 31 and 36 to 38.
+
+**Review.** A review read the messages that 0.5 adds. `SharedPass` and `WelcomeWithLineage` name the asker's incarnation, and a `Claim` carries a token. One doesn't: an empty host takes any
+`Greeting` for a witness's answer (`node/src/witnesses.rs`). A harmful one would have to be under way from before the host lost its seat until after it was emptied and invited.
+A link drops its messages when it breaks or can't connect, so the review found no way to show that on real processes.

@@ -23,3 +23,6 @@ a write that the cut tore. Only a second sync, after the record's own, tells the
 In one run each of `scripts/writes.py`, on a busy machine, the median write went from 2.2 to 2.5 ms, and its p99 from 11 to 19 ms. Three disks with syncs of 200 ms took 2.7 MiB/s, from 4.0.
 Each append has about 35 more bytes. A disk has one more file, and the log one more key.
 0.3 and 0.4 ignore both, so they wait for no format version. A copy of a running server's folder is now more often found damaged than old.
+
+**Review.** A review showed the case of the very last sync, and added the second sync. It also moved folders back and forth between 0.5 and 0.3, and 0.5 and 0.4,
+with kills under writes, in 14 rounds each. No write was lost, and no disk was called damaged.

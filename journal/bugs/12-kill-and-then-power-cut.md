@@ -12,3 +12,5 @@ deleted the old table first. A power cut could keep the deletion, and undo the r
 **Test.** `two_crashes::replacing_the_table`, in `crates/store/tests/crash`.
 
 **Cost.** One more sync at each start.
+
+**Review.** A review read the other renames and deletions of a start, and found none that comes before its sync.

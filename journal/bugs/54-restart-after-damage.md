@@ -12,3 +12,5 @@ A failure on a disk with under 4 MiB free says that the disk is full.
 **Test.** `huddle/tests/cluster/restarting.rs`, and `a_failure_on_a_full_disk_says_that_it_is_full` in `crates/store/src/folder.rs`.
 
 **Cost.** None.
+
+**Review.** A review reran the three cases, and read what a second restart inherits. It found nothing here; see [bug 79](79-damaged-header-ends-a-server.md).

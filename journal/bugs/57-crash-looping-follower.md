@@ -12,3 +12,5 @@ latest end. Each life got a lease before the last one's had ended, so the limit 
 **Test.** `reboots::a_follower_in_a_crash_loop_does_not_stop_writes`, in `crates/replica/tests/group`.
 
 **Cost.** None. During such a loop a write may still wait for one lease, 0.6 s.
+
+**Review.** A review reran both cases with the new rules for rejoining, and read how the list of fenced leases is bounded. It found nothing.

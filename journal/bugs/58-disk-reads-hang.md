@@ -13,3 +13,6 @@ when the last one ends, and it doesn't campaign. After 1 s a leader hands over, 
 `a_leader_stays_when_the_reads_of_all_three_disks_are_slow`.
 
 **Cost.** A follower whose one fetch takes over 0.7 s or so loses its lease meanwhile. A leader whose one fetch takes over a second, beside two quicker followers, costs an election.
+
+**Review.** A review reran both cases. By reading, a leader whose reads hang stays while a follower is down, since it then can't tell that from slow reads everywhere.
+That takes two faults.

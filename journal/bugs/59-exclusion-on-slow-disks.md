@@ -15,3 +15,5 @@ is missing, and go on when that has finished, however long it took (`LogWriter::
 `slow_disks::a_dead_server_is_excluded_within_ten_seconds_on_slow_disks`, and `…_at_last_on_very_slow_disks`.
 
 **Cost.** An exclusion begins later, by two syncs and two pings: about 0.2 s on sound disks. With syncs of 250 ms it still ends within 10 s.
+
+**Review.** A review cut the case's wait from 20 s to the promised 10 s. It passed three times of three, also with the second sync of [bug 11](11-flipped-bit-in-the-log.md).

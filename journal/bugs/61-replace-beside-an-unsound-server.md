@@ -14,3 +14,5 @@ in vain for a second. The last covers a mute follower before it is excluded.
 
 **Cost.** A checkpoint that is only large counts too. So under heavy writes a `REPLACE` may have to be given again, and
 a spare's takeover, or the deletion of a former holder's disk, waits for a moment with no such checkpoint. `/ready` is as before.
+
+**Review.** A review reran the case with the new rules for rejoining, and looked for an unsound server that asks for no lease. Its late sync, checkpoint or read gives it away.

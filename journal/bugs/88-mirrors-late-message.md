@@ -12,3 +12,5 @@ were equal, the mirror could extend the wrong lease or confirm the wrong revocat
 **Test.** `mirrors::a_late_message_for_a_servers_former_cell_does_not_relabel_what_its_present_cell_says`, in `crates/node/tests/cluster`.
 
 **Cost.** None.
+
+**Review.** A review read the path again, also for a server that returns to a former cell. It found nothing.

@@ -18,3 +18,6 @@ To close that, each leaf would have to be copied for each look-up. We haven't tr
 
 **Cost.** Reads are no longer sent straight from the file: each takes one allocation, and one more copy of its values. Backups, copies of the table, moves, and writes
 that read their item copy each value and hash it twice. We haven't measured either.
+
+**Review.** A review read the uses of a value that is still borrowed from the file. None stores or sends it. They take its size, its expiry for a copy, or whether it is a watch's placeholder,
+which belongs with what is left.
