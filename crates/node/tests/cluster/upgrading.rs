@@ -2,13 +2,15 @@
 #![cfg(debug_assertions)]
 
 use huddle_router::{Change, Options, Router, Want};
+use huddle_wire::coordination::Order;
 use huddle_wire::item::{Operation, Projection};
 use huddle_wire::version::rehearsal::{self, NEXT_VERSION};
 use huddle_wire::version::{FormatVersion, WIRE_VERSION};
 use huddle_wire::{Map, RouterId, ServerId};
 
+use crate::harness::Cluster;
 use crate::seconds;
-use crate::shop::{ITEMS, Shop};
+use crate::shop::{ITEMS, Shop, hashed};
 
 fn open_with_a_spare(founders: u32) -> Shop {
     rehearsal::switch(false);
@@ -96,4 +98,28 @@ fn an_idle_thread_uses_the_new_formats_as_soon_as_its_gateway_has_heard_of_them(
     let add = Change::run("set", vec![Operation::AddMembers(vec!["member".into()])]);
     idle[0].write(shop.now, vec![add]).unwrap();
     idle[1].project(shop.now, vec![("set".into(), Projection::Members)], Want::Values).unwrap();
+}
+
+#[test]
+fn during_an_upgrade_only_a_silent_server_loses_its_seat() {
+    let mut shop = Shop::stock({
+        let mut cluster = Cluster::unfounded(8, 6, hashed());
+        cluster.servers[6].node = None;
+        rehearsal::support_at_most(Some(FormatVersion(6)));
+        cluster.start(6);
+        rehearsal::support_at_most(None);
+        cluster.found();
+        cluster
+    });
+    shop.run(seconds(2));
+    assert_eq!(shop.map().format_version, FormatVersion(6));
+    let reason = shop.order(Order::Replace(ServerId(4))).unwrap_err();
+    assert!(reason.contains("upgrade"), "{reason}");
+
+    shop.kill(4);
+    shop.run(seconds(4));
+    shop.order(Order::Replace(ServerId(4))).unwrap();
+    assert!(shop.map().cell_of(ServerId(7)).is_some(), "the spare that is upgraded takes it");
+    shop.wait_until_ready();
+    shop.read(ITEMS);
 }

@@ -22,6 +22,8 @@ pub type Packet = (usize, usize, ReplicaMessage);
 pub struct Group {
     /// Indexed by id.
     pub servers: Vec<Server>,
+    /// A machine that is paused, while another has its id.
+    pub absent: Option<Server>,
     pub seats: Seats,
     pub checker: Checker,
     pub random: SmallRng,
@@ -55,6 +57,7 @@ impl Group {
         };
         Self {
             servers: seats.servers.map(config).map(Server::new).into(),
+            absent: None,
             seats,
             checker: Checker::default(),
             random: SmallRng::seed_from_u64(seed),
@@ -106,6 +109,19 @@ impl Group {
     pub fn wipe(&mut self, server: usize) {
         self.crash(server);
         self.servers[server].disk.wipe();
+    }
+
+    /// Pauses a server, and starts another machine with its id, at its address, on an empty disk.
+    pub fn start_stand_in(&mut self, server: usize) {
+        let config = Config { seats: self.seats, ..self.servers[server].config.clone() };
+        self.absent = Some(Server::new(config));
+        self.swap_machines(server);
+        self.start(server);
+    }
+
+    /// Pauses the machine that has this id, and wakes the other.
+    pub fn swap_machines(&mut self, server: usize) {
+        std::mem::swap(&mut self.servers[server], self.absent.as_mut().expect("there are two"));
     }
 
     /// Starts a new server in a seat. Nobody else is told.
@@ -249,7 +265,7 @@ impl Group {
     pub fn run(&mut self, millis: u64) {
         for _ in 0..millis {
             self.millis += 1;
-            self.servers.iter_mut().for_each(Server::tick);
+            self.servers.iter_mut().chain(&mut self.absent).for_each(Server::tick);
             for packet in self.under_way.remove(&self.millis).unwrap_or_default() {
                 self.deliver(packet);
             }
@@ -311,7 +327,7 @@ impl Group {
 
     /// Paused servers are checked too: they might wake at any instant.
     fn check(&mut self) {
-        for server in &self.servers {
+        for server in self.servers.iter().chain(&self.absent).filter(|it| !it.is_unchecked) {
             if let Some(replica) = &server.replica {
                 self.checker.check_replica(server.config.me, replica, server.now);
             }

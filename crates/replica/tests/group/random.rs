@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::panic::catch_unwind;
 use std::time::Duration;
 
-use huddle_replica::Config;
+use huddle_replica::{Config, Position};
 use huddle_store::memory_disk::{Image, Writes};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::probe;
@@ -25,10 +25,16 @@ struct Run {
     write_chance: f64,
     /// A seat's former holder, and its successor, which hasn't joined yet.
     handover: Option<(usize, usize)>,
+    /// A server whose machine has changed, and the time by which its former lease is over.
+    swapped: Option<(usize, u64)>,
 }
 
+/// What happens beside the usual faults, with its chance in each millisecond.
+type Extra = Option<(fn(&mut Run), f64)>;
+const DEPARTURES: Extra = Some((Run::depart, 0.002));
+
 fn run(seed: u64) -> u64 {
-    run_group(Group::unstarted(seed), seed, 0.0)
+    run_group(Group::unstarted(seed), seed, None)
 }
 
 /// Faults here last about a second, so only a short wait makes exclusions common.
@@ -36,14 +42,14 @@ fn run_with_quick_exclusion(seed: u64) -> u64 {
     let mut group = Group::unstarted(seed);
     group.timing.exclude_after = Duration::from_millis([150, 400][seed as usize / 54 % 2]);
     group.servers.iter_mut().for_each(|server| server.config.timing = group.timing);
-    run_group(group, seed, 0.0)
+    run_group(group, seed, None)
 }
 
 fn run_with_stops_and_handovers(seed: u64) -> u64 {
     let mut group = Group::unstarted(seed);
     group.timing.exclude_after = Duration::from_millis([400, 6000][seed as usize / 54 % 2]);
     group.servers.iter_mut().for_each(|server| server.config.timing = group.timing);
-    run_group(group, seed, 0.002)
+    run_group(group, seed, DEPARTURES)
 }
 
 fn run_with_reads(seed: u64) -> u64 {
@@ -51,16 +57,31 @@ fn run_with_reads(seed: u64) -> u64 {
     group.timing.exclude_after = Duration::from_millis([150, 400, 6000][seed as usize / 54 % 3]);
     group.servers.iter_mut().for_each(|server| server.config.timing = group.timing);
     group.read_chance = 0.1;
-    run_group(group, seed, [0.0, 0.002][seed as usize / 162 % 2])
+    run_group(group, seed, [None, DEPARTURES][seed as usize / 162 % 2])
 }
 
-fn run_group(mut group: Group, seed: u64, departure_chance: f64) -> u64 {
+fn run_with_stand_ins_and_successors(seed: u64) -> u64 {
+    let mut group = Group::unstarted(seed);
+    group.timing.exclude_after = Duration::from_millis([400, 6000][seed as usize / 54 % 2]);
+    group.servers.iter_mut().for_each(|server| server.config.timing = group.timing);
+    group.read_chance = 0.1;
+    run_group(group, seed, Some((Run::change_machine, 0.002)))
+}
+
+fn run_group(mut group: Group, seed: u64, extra: Extra) -> u64 {
     group.delay_millis = 1..=[1, 5, 40][seed as usize % 3];
     group.mishap_chance = [0.0, 0.01, 0.1][seed as usize / 3 % 3];
     (0..3).for_each(|server| group.start(server));
     group.settle();
     let write_chance = [0.005, 0.05, 0.2][seed as usize / 9 % 3];
-    let mut run = Run { group, bad_disk: None, backups: Vec::new(), write_chance, handover: None };
+    let mut run = Run {
+        group,
+        bad_disk: None,
+        backups: Vec::new(),
+        write_chance,
+        handover: None,
+        swapped: None,
+    };
     let fault_chance = [0.001, 0.004][seed as usize / 27 % 2];
     for _ in 0..FAULTY_MILLIS {
         if run.group.random.random_bool(fault_chance) {
@@ -69,8 +90,10 @@ fn run_group(mut group: Group, seed: u64, departure_chance: f64) -> u64 {
         if run.group.random.random_bool(0.001) {
             run.mend();
         }
-        if departure_chance > 0.0 && run.group.random.random_bool(departure_chance) {
-            run.depart();
+        if let Some((act, chance)) = extra
+            && run.group.random.random_bool(chance)
+        {
+            act(&mut run);
         }
         run.work();
     }
@@ -101,7 +124,9 @@ impl Run {
             }
         }
         group.run(1);
-        self.bad_disk.take_if(|server| group.joined(*server));
+        // A machine that wakes still calls itself joined.
+        self.swapped.take_if(|&mut (server, at)| group.millis > at && group.may_read(server));
+        self.bad_disk.take_if(|server| group.joined(*server) && self.swapped.is_none());
         self.handover.take_if(|(_, successor)| group.joined(*successor));
     }
 
@@ -128,6 +153,35 @@ impl Run {
             4..8 if group.servers[server].replica.is_none() => group.start(server),
             _ => {}
         }
+    }
+
+    /// Another machine takes a server's id or gives it back, or takes its seat beside an old disk.
+    fn change_machine(&mut self) {
+        let group = &mut self.group;
+        let seat = group.random.random_range(0..3);
+        let (server, other) = (group.seated()[seat], group.seated()[(seat + 1) % 3]);
+        if self.bad_disk.is_some_and(|bad| bad != server) || self.handover.is_some() {
+            return;
+        }
+        let has_twin = group.absent.as_ref().is_some_and(|it| it.config.me.0 as usize == server);
+        let is_whole =
+            self.bad_disk.is_none() && group.seated().iter().all(|&it| group.may_read(it));
+        match group.random.random_range(0..3) {
+            0 if is_whole => {
+                let successor = group.hand_over_by(seat, Position::default());
+                (self.handover, self.bad_disk) = (Some((server, successor)), Some(other));
+                let backup = self.backups.iter().rfind(|(owner, _)| *owner == other);
+                group.crash(other);
+                group.servers[other]
+                    .disk
+                    .restore(backup.map(|it| it.1.clone()).unwrap_or_default());
+                return group.start(other);
+            }
+            1 => group.start_stand_in(server),
+            _ if has_twin => group.swap_machines(server),
+            _ => return,
+        }
+        (self.bad_disk, self.swapped) = (Some(server), Some((server, group.millis + 1000)));
     }
 
     fn inject_fault(&mut self) {
@@ -175,7 +229,7 @@ impl Run {
             _ => disk.restore(backup),
         }
         group.start(server);
-        self.bad_disk = Some(server);
+        (self.bad_disk, self.swapped) = (Some(server), None);
     }
 
     /// While another seat is excluded, a group waits until a replaced server has heard of its replacement.
@@ -246,6 +300,20 @@ fn the_same_holds_while_servers_stop_and_hand_their_seats_over() {
     for probe in [
         "replica: it relies on the disk of its seat's former holder",
         "replica: it answers a hello though its disk hangs",
+    ] {
+        assert!(probes.contains_key(probe) || !cfg!(debug_assertions), "never ran: {probe}");
+    }
+}
+
+#[test]
+fn the_same_holds_beside_stand_ins_and_with_old_disks_beside_successors() {
+    let fails = |seed: &u64| catch_unwind(|| run_with_stand_ins_and_successors(*seed)).is_err();
+    assert_eq!(seeds().filter(fails).collect::<Vec<_>>(), [], "these seeds failed");
+    let probes = probe::take();
+    println!("{probes:#?}");
+    for probe in [
+        "replica: it has been left behind, and rejoins",
+        "replica: an empty disk gives no answer yet",
     ] {
         assert!(probes.contains_key(probe) || !cfg!(debug_assertions), "never ran: {probe}");
     }

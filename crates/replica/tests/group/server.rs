@@ -16,6 +16,8 @@ pub struct Server {
     /// Reads that wait for a check, each with what had been applied anywhere when it arrived.
     pub reads: Vec<(ReadCheck, u64)>,
     pub paused: bool,
+    /// Whether it is known to have another history than the checker's.
+    pub is_unchecked: bool,
     pub sync_millis: u64,
     pub table_stalled: bool,
     /// Microseconds on its clock for each true millisecond.
@@ -37,6 +39,7 @@ impl Server {
             inbox: Vec::new(),
             reads: Vec::new(),
             paused: false,
+            is_unchecked: false,
             sync_millis: 2,
             table_stalled: false,
             clock_rate: 1000,
@@ -98,7 +101,9 @@ impl Server {
         }
         replica.advance(now);
         while let Some(entry) = replica.next_to_apply(now, u64::MAX) {
-            checker.note_applied(&entry);
+            if !self.is_unchecked {
+                checker.note_applied(&entry);
+            }
             apply(replica.table_mut(), &entry);
         }
         replica.advance(now);
@@ -108,8 +113,8 @@ impl Server {
         while let Some(event) = replica.poll_event() {
             match event {
                 Event::Send(to, message) => sent.push((to, message)),
-                Event::TableReplaced => checker.check_table(replica),
-                Event::Truncated => {}
+                Event::TableReplaced if !self.is_unchecked => checker.check_table(replica),
+                Event::TableReplaced | Event::Truncated => {}
             }
         }
         assert!(replica.poll_timeout() > now, "a replica would spin");

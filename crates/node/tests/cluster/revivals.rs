@@ -1,0 +1,142 @@
+//! A restored backup meets a former member whose folder was emptied, and which has so forgotten that it
+//! was replaced. The two must not go on as their old group.
+
+use huddle_node::memory_folder::Folder;
+use huddle_router::{Found, Options, Want};
+use huddle_store::memory_disk::MemoryDisk;
+use huddle_wire::coordination::Order;
+use huddle_wire::peer::PeerMessage;
+use huddle_wire::{CellId, ServerId};
+
+use crate::harness::Packet;
+use crate::seconds;
+use crate::shop::{ITEMS, Shop};
+
+fn back_up(shop: &Shop, server: u32) -> Folder {
+    let folder = shop.servers[server as usize].folder.borrow();
+    let mut backup = Folder::default();
+    (backup.affiliation, backup.format_version) = (folder.affiliation, folder.format_version);
+    (backup.map, backup.synced_map) = (folder.map.clone(), folder.map.clone());
+    for (&group, disk) in &folder.disks {
+        backup.disks.entry(group).or_insert_with(MemoryDisk::instant).restore(disk.image());
+    }
+    backup
+}
+
+fn replace(shop: &mut Shop, server: u32) {
+    shop.order(Order::Replace(ServerId(server))).unwrap();
+    shop.wait_until_ready();
+    shop.run(seconds(2));
+}
+
+/// A cold start, in which the first of `early` has the backup, and all others boot much later.
+#[track_caller]
+fn assert_nothing_old_is_served(shop: &mut Shop, backup: Folder, early: &[u32]) {
+    let all = 0..shop.servers.len() as u32;
+    all.clone().for_each(|server| shop.kill(server));
+    shop.servers[early[0] as usize].folder.replace(backup);
+    early.iter().for_each(|&server| shop.start(server));
+    shop.run(seconds(30));
+    let leads = |node: &huddle_node::Node| node.cell().is_some_and(|it| it.replica().leads());
+    assert!(!shop.nodes().any(|(_, node)| leads(node)), "the old group has a leader");
+    shop.restart_router(Options::default());
+    assert!(shop.query(ITEMS, Want::Values).found.iter().all(|it| *it == Found::Unreachable));
+
+    all.filter(|server| !early.contains(server)).for_each(|server| shop.start(server));
+    shop.wait_until_ready();
+    shop.restart_router(Options::default());
+    shop.read(ITEMS);
+}
+
+#[test]
+fn a_backup_from_during_an_exclusion_meets_an_emptied_former_member() {
+    for (founders, [restored, former, third]) in [(3, [0, 1, 2]), (6, [3, 4, 5])] {
+        let mut shop = Shop::open(founders + 1, founders);
+        shop.kill(third);
+        shop.run(seconds(10));
+        let backup = back_up(&shop, restored);
+        shop.start(third);
+        shop.wait_until_ready();
+        replace(&mut shop, former);
+        shop.write(ITEMS);
+        shop.wipe(former);
+        assert_nothing_old_is_served(&mut shop, backup, &[restored, former]);
+    }
+}
+
+#[test]
+fn a_backup_meets_two_former_members_of_which_one_is_empty() {
+    for (founders, [restored, dead, emptied]) in [(3, [0, 1, 2]), (6, [3, 4, 5])] {
+        let mut shop = Shop::open(founders + 2, founders);
+        shop.run(seconds(2));
+        let backup = back_up(&shop, restored);
+        shop.kill(dead);
+        replace(&mut shop, dead);
+        shop.wipe(emptied);
+        replace(&mut shop, emptied);
+        shop.write(ITEMS);
+        assert_nothing_old_is_served(&mut shop, backup, &[restored, dead, emptied]);
+    }
+}
+
+#[test]
+fn a_confirmation_from_before_its_peer_was_restored_does_not_count() {
+    let (mut shop, [restored, former, third]) = (Shop::open(7, 6), [3, 4, 5]);
+    shop.kill(third);
+    shop.run(seconds(10));
+    let backup = back_up(&shop, restored);
+    shop.start(third);
+    shop.wait_until_ready();
+
+    // It comes back empty, and reaches only the coordinator, and then nobody.
+    let cut_off_but_for = |shop: &mut Shop, friends: &'static [u32]| {
+        shop.loses = Box::new(move |packet| {
+            let Packet::Peer { from, to, .. } = packet else { return false };
+            let is_near = |server: &ServerId| server.0 == former || friends.contains(&server.0);
+            (from.0 == former || to.0 == former) && !(is_near(from) && is_near(to))
+        });
+    };
+    shop.wipe(former);
+    cut_off_but_for(&mut shop, &[0, 1, 2]);
+    shop.start(former);
+    shop.run(seconds(3));
+    cut_off_but_for(&mut shop, &[]);
+    shop.order(Order::Replace(ServerId(former))).unwrap();
+    shop.run(seconds(5));
+    shop.write(ITEMS);
+
+    shop.kill(restored);
+    shop.servers[restored as usize].folder.replace(backup);
+    shop.loses = Box::new(move |packet| {
+        let is_old = |server: &ServerId| [restored, former].contains(&server.0);
+        matches!(packet, Packet::Peer { from, to, .. } if is_old(from) != is_old(to))
+    });
+    shop.start(restored);
+    shop.run(seconds(20));
+    assert!(!shop.node(restored).cell().unwrap().replica().joined());
+}
+
+#[test]
+fn an_empty_disk_beside_a_leader_needs_no_coordinator() {
+    let mut shop = Shop::open(6, 6);
+    shop.loses =
+        Box::new(|it| matches!(it, Packet::Peer { message: PeerMessage::HeartbeatReply(_), .. }));
+    let leader = shop.leader_of(CellId(1)).unwrap();
+    shop.wipe(leader);
+    shop.start(leader);
+    shop.wait_until_ready();
+    shop.read(ITEMS);
+}
+
+#[test]
+fn no_server_takes_a_map_from_hosts_that_were_replaced() {
+    let mut shop = Shop::open(4, 3);
+    shop.run(seconds(2));
+    let mut revived = huddle_wire::Map::clone(&shop.map());
+    replace(&mut shop, 1);
+    let map = shop.map();
+    revived.version = map.version + 1;
+    let message = PeerMessage::Map(revived.into());
+    shop.deliver(Packet::Peer { from: ServerId(0), to: ServerId(3), message });
+    assert_eq!(shop.node(3).map(), Some(&map));
+}

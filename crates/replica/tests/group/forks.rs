@@ -1,0 +1,134 @@
+//! Old disks go on as a group that has moved on, and then meet a disk that knows better.
+
+use huddle_replica::{Position, Wait};
+use huddle_store::memory_disk::Image;
+use huddle_wire::version::{FormatVersion, WIRE_VERSION};
+
+use crate::group::Group;
+
+/// Servers 0 and 1 have disks from when server 2 was excluded. It has since saved writes with them.
+fn with_two_old_disks(format_version: FormatVersion) -> Group {
+    let mut group = Group::started_in(format_version);
+    group.crash(2);
+    group.run(10_000);
+    let backups = [0, 1].map(|server| group.servers[server].disk.image());
+    group.start(2);
+    group.settle();
+    group.write(5);
+    group.settle();
+    group.isolate(2);
+    backups.into_iter().enumerate().for_each(|(server, image)| restore(&mut group, server, image));
+    group
+}
+
+fn restore(group: &mut Group, server: usize, image: Image) {
+    group.crash(server);
+    group.servers[server].disk.restore(image);
+    group.start(server);
+}
+
+/// Lets the revived servers save writes of their own. Nothing is checked of them from now on.
+fn go_on_apart(group: &mut Group, revived: &[usize]) {
+    revived.iter().for_each(|&server| group.servers[server].is_unchecked = true);
+    group.wait_until("one of them leads", |group| group.leader().is_some());
+    for _ in 0..30 {
+        group.propose(group.leader().unwrap()).unwrap();
+        group.run(10);
+    }
+}
+
+fn start_empty(group: &mut Group, server: usize) {
+    group.wipe(server);
+    group.servers[server].is_unchecked = false;
+    group.start(server);
+}
+
+fn last_on_disk(group: &Group, server: usize) -> u64 {
+    group.servers[server].disk.last_synced_index()
+}
+
+#[test]
+fn two_old_disks_wait_for_a_third_that_is_cut_off_for_a_moment() {
+    let mut group = with_two_old_disks(WIRE_VERSION);
+    group.run(5000);
+    group.heal();
+    group.settle();
+    group.write(1);
+}
+
+#[test]
+fn two_old_disks_that_went_on_stop_when_the_third_returns_and_it_keeps_its_log() {
+    for (format_version, restarts) in
+        [(WIRE_VERSION, false), (WIRE_VERSION, true), (FormatVersion(6), false)]
+    {
+        let mut group = with_two_old_disks(format_version);
+        group.crash(2);
+        let sound_last = last_on_disk(&group, 2);
+        go_on_apart(&mut group, &[0, 1]);
+        if restarts {
+            (0..2).for_each(|server| group.start(server));
+        }
+        group.heal();
+        group.start(2);
+        for _ in 0..2 {
+            group.run(20_000);
+            assert!((0..2).all(|server| group.replica(server).wait() == Some(Wait::Forked)));
+            assert_eq!((group.leader(), last_on_disk(&group, 2)), (None, sound_last));
+            (0..3).for_each(|server| group.start(server));
+        }
+
+        (0..2).for_each(|server| start_empty(&mut group, server));
+        group.servers[2].config.trust_own_disk = true;
+        group.start(2);
+        group.write(1);
+        group.settle();
+    }
+}
+
+#[test]
+fn one_old_disk_from_a_restart_beside_an_exclusion_is_not_taken_for_a_fork() {
+    let mut group = Group::started();
+    group.crash(2);
+    group.run(10_000);
+    (0..2).for_each(|server| group.start(server));
+    group.write(5);
+    let backup = group.servers[0].disk.image();
+    group.start(2);
+    group.settle();
+    for _ in 0..12 {
+        (0..3).for_each(|server| group.start(server));
+        group.write(1);
+        restore(&mut group, 0, backup.clone());
+        group.settle();
+    }
+}
+
+#[test]
+fn the_successors_take_nothing_from_a_revived_group_and_go_on() {
+    let mut group = Group::started();
+    group.write(5);
+    let backup = group.servers[0].disk.image();
+    let successors = [1, 2].map(|seat| {
+        group.crash(seat);
+        let successor = group.hand_over_by(seat, Position::default());
+        group.settle();
+        successor
+    });
+    group.write(5);
+    group.settle();
+
+    // Server 1 never heard that it was replaced, and server 2 has forgotten it.
+    successors.into_iter().for_each(|server| group.crash(server));
+    group.wipe(2);
+    restore(&mut group, 0, backup);
+    (1..3).for_each(|server| group.start(server));
+    go_on_apart(&mut group, &[0, 1, 2]);
+
+    successors.into_iter().for_each(|server| group.start(server));
+    group.run(1000);
+    group.write(1);
+    assert_eq!(group.replica(0).wait(), Some(Wait::Forked));
+
+    start_empty(&mut group, 0);
+    group.settle();
+}

@@ -1,0 +1,71 @@
+//! A server is paused, another machine takes over with its id, and the first wakes.
+
+use huddle_wire::version::{FormatVersion, WIRE_VERSION};
+
+use crate::group::Group;
+
+const FORMATS: [FormatVersion; 3] = [FormatVersion(5), FormatVersion(6), WIRE_VERSION];
+
+/// Server 0 and the stand-in for server 2 have saved writes that server 1 and the first machine lack.
+fn with_writes_by_a_stand_in(format_version: FormatVersion) -> Group {
+    let mut group = Group::started_in(format_version);
+    group.write(5);
+    group.start_stand_in(2);
+    group.settle();
+    group.isolate(1);
+    group.write(5);
+    group
+}
+
+/// The first machine wakes, and meets only server 1.
+#[track_caller]
+fn assert_it_waits_for_server_0(mut group: Group) {
+    group.swap_machines(2);
+    group.heal();
+    group.isolate(0);
+    group.run(5000);
+    assert!(!group.joined(2));
+
+    group.heal();
+    group.settle();
+    group.write(1);
+}
+
+#[test]
+fn a_paused_server_rejoins_before_it_votes() {
+    FORMATS.map(with_writes_by_a_stand_in).into_iter().for_each(assert_it_waits_for_server_0);
+}
+
+#[test]
+fn it_does_so_even_if_its_peers_have_restarted_since() {
+    for format_version in FORMATS {
+        let mut group = Group::started_in(format_version);
+        group.start_stand_in(2);
+        group.settle();
+        (0..2).for_each(|server| group.start(server));
+        group.settle();
+        // During an upgrade only the first machine's clock can tell it.
+        group.run(if format_version == WIRE_VERSION { 0 } else { 3000 });
+        group.isolate(1);
+        group.write(5);
+        assert_it_waits_for_server_0(group);
+    }
+}
+
+#[test]
+fn a_paused_server_learns_of_its_stand_in_together_with_a_readmission() {
+    let mut group = Group::started();
+    group.isolate(1);
+    group.run(10_000);
+    group.start_stand_in(2);
+    group.wait_until("the stand-in joins", |group| group.joined(2));
+
+    // Server 1 is readmitted, and never hears from the stand-in.
+    group.heal();
+    group.cut(1, 2);
+    group.cuts.remove(&(1, 2));
+    group.run(3000);
+    group.isolate(1);
+    group.write(5);
+    assert_it_waits_for_server_0(group);
+}
