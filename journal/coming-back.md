@@ -37,6 +37,8 @@ So Raft's ids are the three seats, for ever. A spare takes a seat exactly as a w
 back, and the rare path is the one that every start runs. The price is that the fencing and the
 pulling are ours to get right, and the cost below.
 
+Since 0.5 it also [claims a life](rejoining.md) between steps 2 and 3. The figures below are from before that.
+
 ## What it costs
 
 In simulated time, with 1 ms links and 2 ms syncs:

@@ -36,7 +36,7 @@ away and C excluded. That is the wait that [an exclusion already had](exclusion.
 
 ## What is left
 
-- A change of seats before an upgrade from 0.3 has ended. A former holder of 0.3 doesn't say what it has saved, so waiting for it would make one death an outage.
+- In 0.4, a change of seats before an upgrade from 0.3 had ended. [Since 0.5](rejoining.md#during-an-upgrade) the rule holds then too.
 - A former holder whose own disk is old, beside another bad disk. That is two bad disks.
 
 ## How it is checked

@@ -81,8 +81,6 @@ has grown from three depends on the listening, so later starts in the simulation
 - Two servers with folders from the *same* earlier cluster vouch for each other. They can't harm the
   real cluster's disks, but can recruit an empty server or a new gateway. Three that formed a cell
   would serve that cell's old values to such a gateway.
-- A foreign folder whose disk says that one peer is excluded can recruit its other peer, if that is empty and the real cluster
-  doesn't reach it for 6 s. Without this, [three machines couldn't recover](one-death.md) from one death and one empty disk.
 - Two runs of `init` at once, with the first host emptied between them, could leave two ids. `init`
   then says which folders differ. They hold nothing yet. No seed has reached this.
 - At first the id was only on the folder. The independent audit then stopped a cell with a foreign `cell-N`

@@ -15,7 +15,7 @@ so a group that needed its dead server back looked healthy.
 Writing the tests showed a sixth. A server that died just as a cell's seat moved never answered the successor. The coordinator's seats
 [had a rule for that](seats.md#a-seat-of-the-coordinator-moves): the former holder keeps its replica running, and answers in the dead
 one's place. Cells now use the same rule. It needed no change in `replica`, only that the map names the former holder. One part doesn't carry over: a cell's
-change of seats is in no entry of its own log, so an *old* disk beside the successor still goes unnoticed there.
+change of seats is in no entry of its own log, so an *old* disk beside the successor went unnoticed there [until 0.5](rejoining.md#floors), which also took the invitation of the last peer out again.
 
 ## What "ready" should mean
 

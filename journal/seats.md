@@ -26,7 +26,7 @@ That needs only disks, and survives any restart or lost message.
 **B may also be dead.** N then needs proof that A's disk isn't old, and that no earlier incarnation of N took
 part. A gives the first if it was taking part when it lost the seat, and hasn't restarted. For the second, A, B and C
 each tell only the *first* incarnation that greets them that it is the first, and N needs that from A and one more.
-Any earlier one that joined was welcomed by two of the three, so one of those would now refuse.
+Any earlier one that joined was welcomed by two of the three, so one of those would now refuse. (Not so beside an exclusion: [0.5 mends that](rejoining.md#floors), and the first and last points below.)
 
 **B's disk may also be old.** Reading the code for this, we found that B and C could then go on without E, if C had
 missed it. The seats now name E's position, and nobody joins with a log that lacks it. After E,

@@ -5,8 +5,8 @@
 //! at the same address isn't delayed. A server that has had no chance to listen, because it has just
 //! started, been paused or begun to coordinate, counts the silence of the map's addresses from then.
 //!
-//! It leaves out a machine that falls silent without stopping, and is heard again once its successor
-//! has fallen silent too. `docs/promises.md` lists that among the assumptions.
+//! This only keeps the two from taking turns. A replica that is heard again after another has had
+//! its seat rejoins by itself, which is what keeps writes safe.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -79,6 +79,25 @@ fn a_backup_meets_two_former_members_of_which_one_is_empty() {
     }
 }
 
+// Expected to fail: bug 3.
+#[test]
+#[should_panic(expected = "the old group has a leader")]
+fn a_backup_from_before_any_spare_was_added_meets_two_former_members() {
+    let mut shop = Shop::open(3, 3);
+    let backup = back_up(&shop, 0);
+    shop.kill(1);
+    for spare in [3, 4] {
+        shop.servers.push(Default::default());
+        shop.start(spare);
+    }
+    shop.run(seconds(3));
+    replace(&mut shop, 1);
+    shop.wipe(2);
+    replace(&mut shop, 2);
+    shop.write(ITEMS);
+    assert_nothing_old_is_served(&mut shop, backup, &[0, 1, 2]);
+}
+
 #[test]
 fn a_confirmation_from_before_its_peer_was_restored_does_not_count() {
     let (mut shop, [restored, former, third]) = (Shop::open(7, 6), [3, 4, 5]);

@@ -56,6 +56,13 @@ fn two_old_disks_wait_for_a_third_that_is_cut_off_for_a_moment() {
     group.write(1);
 }
 
+// Expected to fail: bug 9.
+#[test]
+#[should_panic(expected = "lost write")]
+fn two_old_disks_serve_no_old_value_while_the_third_is_away() {
+    with_two_old_disks(WIRE_VERSION).run(10_000);
+}
+
 #[test]
 fn two_old_disks_that_went_on_stop_when_the_third_returns_and_it_keeps_its_log() {
     for (format_version, restarts) in

@@ -1,0 +1,16 @@
+# 1. One old disk during a planned `REPLACE` loses a write, and the sound copy is deleted
+
+**Fixed.**
+
+**How it showed.** `old_disk_beside_a_successor`, and the check's `replace_then_old`.
+
+**Cause.** The successor answered a restarted peer as an empty disk, though its seat had saved writes. It also ignored the former holder whenever both peers had answered.
+
+**Fix.** It answers only with [a floor](../rejoining.md#floors) that covers the former holder, and reaches that before it joins. A cell's former holder opens its replica again after a restart.
+A server that gets its own seat back counts as a successor.
+
+**Test.** In `crates/replica/tests/group`: `successors::an_old_disk_beside_a_successor_waits_for_the_former_holder`, `…gets_its_seat_back…`, and the seeded
+`random::the_same_holds_beside_stand_ins_and_with_old_disks_beside_successors`.
+
+**Cost.** A group waits for a former holder that is down and wasn't excluded, if another holder restarts before the successor has heard from both.
+The floor is saved behind the rest of the replica's state, where earlier releases ignore it.

@@ -1,0 +1,16 @@
+# 3. A restored backup and two former members revive their cell
+
+**Fixed in part.**
+
+**How it showed.** `old_disk_beside_two_former_members`, which passes now.
+
+**Cause.** One former member had never heard, and the other was emptied. To the three it looked like a power cut with one lost disk. Their leader's term then outranked the real log.
+
+**Fix.** The empty disk waits for the coordinator, or in the coordinator's own group for [a server outside it](../rejoining.md#confirmation). If the old group goes on even so,
+it [stops when it meets a successor](../rejoining.md#eras), and the sound disks take neither its log nor its map.
+It still serves old values until then, if it is the coordinator's group and no server that is up has a later map: [none can know](../rejoining.md#what-no-running-server-can-know). Below format 7 it isn't stopped.
+
+**Test.** `revivals::a_backup_meets_two_former_members_of_which_one_is_empty` in `crates/node/tests/cluster`, and `forks::the_successors_take_nothing_from_a_revived_group_and_go_on` in
+`crates/replica/tests/group`. `revivals::a_backup_from_before_any_spare_was_added_meets_two_former_members` is expected to fail.
+
+**Cost.** A coordinator with an empty disk and no leader waits up to 2 s for the other servers, and for the override if the map lists some and none is up. Format 7 carries the eras.

@@ -1,0 +1,14 @@
+# 6. A `REPLACE` during an upgrade splits the cell in two
+
+**Fixed.**
+
+**How it showed.** `replace_during_an_upgrade`, and the check's `former_holder_in_upgrade`.
+
+**Cause.** Below format 6 no seat was [contested](../former-holders.md), since a former holder of 0.3 doesn't say what it has saved.
+
+**Fix.** A seat is contested in every format. Until the upgrade has ended, the coordinator moves only a silent server's seat, and only among servers that run 0.5.
+
+**Test.** `read_checks::during_an_upgrade_an_old_disk_and_a_replaced_server_lose_no_write` in `crates/replica/tests/group`, which was expected to fail, and
+`upgrading::during_an_upgrade_only_a_silent_server_loses_its_seat` in `crates/node/tests/cluster`.
+
+**Cost.** During an upgrade `REPLACE` of a running server is refused, a drain doesn't move the coordinator's seats, and a dead server is replaced only once its peers and a spare are upgraded.

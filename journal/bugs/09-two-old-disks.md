@@ -1,0 +1,15 @@
+# 9. Two old disks overrule a sound one, and reads alternate for good
+
+**Fixed in part.**
+
+**How it showed.** `two_old_disks_split_a_cell_for_good`, and the check's `two_old_disks`. Both pass now.
+
+**Cause.** Both backups said that the third was excluded, so the two went on. When it returned, they took over its later record, and nothing compared the two histories.
+
+**Fix.** Two survivors that have both restarted wait 6 s for the third. If they have gone on, [they stop when it returns](../rejoining.md#eras), and it takes nothing from them.
+Until then they serve old values: [none can know](../rejoining.md#what-no-running-server-can-know).
+Still open: if they give its seat away first, its disk is deleted. During an upgrade they don't wait, and they stop only if they haven't restarted again.
+
+**Test.** In `crates/replica/tests/group`: `forks::`. There `two_old_disks_serve_no_old_value_while_the_third_is_away` is expected to fail.
+
+**Cost.** If both survivors of a death restart together, their cell is down for 6 s more. After a fork the cell waits until the operator has chosen a history.

@@ -1,0 +1,119 @@
+# The rules for rejoining, as a whole
+
+## The problem
+
+[Rejoining](coming-back.md) rests on one argument: whatever a seat helped to save is also on one of the other two disks. In 0.4
+that failed in nine ways, bugs 1 to 4, 6, 7, 9, 10 and 60. Our last two cures had each caused one of them, so we designed these together.
+Each came from an answer that said less than its seat had done, or from a group that no longer existed.
+
+A and C stay, and B's seat goes to N. A disk is *empty* until it has first caught up.
+
+| the answer came from | rule | in `crates/replica/src` |
+|---|---|---|
+| a process whose id another had taken meanwhile | a start claims a *life* | `lineage.rs` |
+| a successor, which had not yet seen what B saved | it answers with a *floor* | `replica/succession.rs` |
+| B's disk, long after N had taken over | a seat is *taken up* once | the same |
+| a former member that was emptied | an empty disk needs its seat *confirmed* | `replica/greetings.rs` |
+| a group of old disks that had gone on | each start without a leader begins an *era* | `lineage.rs` |
+
+## Lives
+
+Once its answers suffice, a replica claims a number above all that its seat has had, and asks again. Only answers that show its own number count.
+So both peers, or the one partner beside an exclusion, have saved the claim before it joins, and no earlier process can save anything that those answers lack.
+Lives travel with every welcome and every exclusion record. A process that sees a later life of its own seat rejoins, as the old disk that it is.
+
+That needs it to see a welcome. In 0.4 a peer's *hello* also gave it a token. Now votes, entries and pings are sent and taken only over a token that came in a welcome.
+
+| option | why not |
+|---|---|
+| Peers ban the earlier process | They forget at a restart, and a late hello would ban the living one. |
+| The hello carries the claim, which saves a round | A late hello of a dead process could then unseat the living one. A claim needs a token. |
+| Count lives in the exclusion record, which every release passes on | A later count there ends an exclusion without both partners' consent. |
+
+## Floors
+
+N's answer stands for its seat, so it must cover what B helped to save. N gives none until it knows such a position, saves it, and names it in its answers.
+Any of these gives one, and it takes the lowest:
+
+- B's log, which is final once B has left. B opens its replica again after a restart. If B has no disk, that is the group's one bad disk, and the floor is zero.
+- The log of a leader that holds its lease, or the longer log of two peers that have both joined. Neither can be old.
+- Zero, if both peers have answered and B was excluded. That is the usual case of a dead server, so a power cut during its successor's copy needs nothing from it.
+
+N's claim also marks the seat as taken up, on two of the three disks of A, B and C. Beside an excluded C that takes B's answer. A later disk of N hears
+of the mark, and is then an ordinary empty disk, for which B's doesn't stand in.
+
+With C dead, N [may join on the word of A and B](seats.md#a-seat-of-the-coordinator-moves) if it is its seat's first incarnation. A peer's word for that now counts only
+if B still counted that peer when it left. 0.4 looked at the present records, which a readmission had reset (bug 7) and a half-done exclusion had spoilt (bug 60).
+
+## Confirmation
+
+An emptied former member takes the map of whoever invites it. If that is a restored backup, the two are the old group. So an empty disk neither answers nor joins
+until one of these has happened *since it met its peers' present processes*:
+
+- A peer answers that it leads, under a lease. That is the usual case, and needs nobody else.
+- The coordinator's leader says that its map is the latest.
+- In the coordinator's own group, which has nobody above it: it has asked every other server of the map, and one at least has answered, with no later map
+  (`crates/node/src/witnesses.rs`). A map that lists no others confirms itself.
+
+And a server that no member has answered invites nobody. 0.4 made [an exception](one-death.md) for three machines, of which one is dead, one restarts and one is empty.
+The one that restarts can't tell that from being a backup beside an emptied former member: its disk and all that it hears are the same. So it now waits for the override.
+
+## Eras
+
+Old disks can only go on by a start without a leader, so each such start draws a random name. The group remembers its last eight. A disk has *forked* if it took
+entries in an era that a peer doesn't know, and that peer is provably further: it knows of a later seat that was taken up, or of a readmission that this disk has missed.
+
+A forked replica stops for good, and keeps its disk. It answers as an empty one, so two sound peers go on, and one waits for the override. A sound replica takes nothing from
+a peer that may have forked until that one has compared pasts itself. And no server takes a map whose coordinator is of an earlier generation than its own map's.
+
+Two survivors that have *both* restarted first wait 6 s for the excluded third. Their disks may both be old, and it may only be cut off.
+
+## During an upgrade
+
+Below format 7 no message carries lives or eras. Floors, confirmation and [contested seats](former-holders.md) need none, and hold. Earlier releases ignore what is saved for them.
+
+- A seat moves only if its holder is silent, and the other two and the successor run 0.5. Refusing that too would let one death hold the upgrade back for ever.
+  A coordinator whose leader is still of an earlier release doesn't know this rule.
+- A replica that has heard neither peer for 2.4 s rejoins, since a stand-in at another address is heard after 3 s. One that greets again after another has is
+  told so by a mark in its token, which a peer forgets when it restarts.
+- B's disk stands in only for N's first incarnation.
+
+## What no running server can know
+
+In each case two histories give every server that is up the same disk and the same messages. In one we promise to serve.
+
+**Bug 3.** The coordinator's hosts are A, B and C, and its map lists no other server.
+
+1. The power fails, and C's disk with it.
+2. A is backed up, and B dies. Two servers are added, and take B's seat and C's. C is emptied. They save a write, and stop. A is restored, and A, B and C start.
+
+Waiting in both would make one lost disk in a power cut an outage of every cluster of three. Nor would it close the class: with a backup in C's folder too, it is a plain power cut.
+The same holds if the map lists others, and only one with an old map is up. A cell is exposed only through a coordinator that was so revived.
+
+**Bug 9.** A's and B's disks say that C is excluded, and C is silent.
+
+1. C is dead, and A and B have restarted.
+2. C came back, all three saved a write, C went away, and A and B were restored.
+
+A witness outside the group would narrow this for cells, but not for the coordinator, and no such cell could then restart while the coordinator is down.
+
+In both, the old group serves old values until a sound disk returns, and then stops. What it confirmed meanwhile stays on its disks, and the operator chooses a history.
+**Left open:** if the old pair of bug 9 gives C's seat away first, nobody compares pasts with C, and its disk is deleted.
+
+**Bug 60's wait.** B's seat has moved, B is dead and hasn't heard, and C is excluded, or being excluded or readmitted. B's disk may say that C is excluded: B may have
+finished the exclusion as leader, or not saved the readmission. If A, C and N went on, and A were restored, A and B would be a group by their disks, with one old disk. So they wait for B.
+
+## What it costs
+
+A start takes one more round trip, and one more sync at each peer. The new waits are in [the promises](../docs/promises.md#one-server-is-dead-and-another-restarts).
+Each is in the server's log and in `huddle status`, and the override ends it. Format 7 adds a welcome, two linked messages and a question for the status.
+
+## How it is checked
+
+    cargo test -p huddle-replica --test group -- stand_ins:: successors:: forks::
+    cargo test -p huddle-node --test cluster -- successors:: revivals::
+    HUDDLE_SEEDS=0..5000 cargo test -p huddle-replica --test group beside_stand_ins
+    cargo run --profile checked -p huddle-fault-sim -- --wide --seeds 4000
+
+The wide simulation broke our first draft in five ways, among them a leader that sent a woken process what its stand-in had acknowledged, and a confirmation
+from before the peer was restored.
