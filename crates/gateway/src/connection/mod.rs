@@ -73,28 +73,10 @@ impl Login {
 pub async fn serve(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     record: Arc<Record>,
-    mut login: Login,
+    login: Login,
     worker: &Worker,
 ) {
-    let session = Session::new(record.clone(), &worker.gateway);
-    login.stranger.take_if(|_| !session.is_unauthenticated());
-    let mut connection = Connection {
-        stream,
-        worker,
-        reservation: join_budget(worker, &session),
-        session,
-        activity: Activity::new(worker),
-        input: Input::new(record.id),
-        queue: Queue::default(),
-        pacing: Pacing::default(),
-        lacks_room: false,
-        reads_only_after_sending: false,
-        outbox: Outbox::default(),
-        is_flushed: true,
-        history: ChunkHistory::default(),
-        login,
-        setbacks: Arc::default(),
-    };
+    let mut connection = Connection::new(stream, &record, login, worker);
     if let Some(Err(error)) = worker.gateway.connections.list_while(&record, connection.run()).await
     {
         tracing::debug!(record.id, %error, "closed a client's connection");
@@ -123,11 +105,36 @@ struct Connection<'a, S> {
     is_flushed: bool,
     history: ChunkHistory,
     setbacks: Arc<Setbacks>,
+    /// Since when a doubt has been left open, because the network was holding the input back.
+    held_back_since: Option<Instant>,
     reservation: Reservation<'a>,
     login: Login,
 }
 
-impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
+impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
+    fn new(stream: S, record: &Arc<Record>, mut login: Login, worker: &'a Worker) -> Self {
+        let session = Session::new(record.clone(), &worker.gateway);
+        login.stranger.take_if(|_| !session.is_unauthenticated());
+        Self {
+            stream,
+            worker,
+            reservation: join_budget(worker, &session),
+            session,
+            activity: Activity::new(worker),
+            input: Input::new(record.id),
+            queue: Queue::default(),
+            pacing: Pacing::default(),
+            lacks_room: false,
+            reads_only_after_sending: false,
+            outbox: Outbox::default(),
+            is_flushed: true,
+            history: ChunkHistory::default(),
+            login,
+            setbacks: Arc::default(),
+            held_back_since: None,
+        }
+    }
+
     async fn run(&mut self) -> io::Result<()> {
         loop {
             let is_drained = self.run_chunks().await?;
