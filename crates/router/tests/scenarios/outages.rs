@@ -1,7 +1,7 @@
 //! A cell that is down costs a pipeline one deadline, and other queries nothing.
 
 use bytes::Bytes;
-use huddle_router::{Change, Found, Options, Want, Written};
+use huddle_router::{Answered, Change, Found, Options, Want, Written};
 use huddle_wire::CellId;
 
 use crate::fake_cluster::{FakeCluster, keys, millis, seats};
@@ -66,4 +66,28 @@ fn queries_that_wait_for_it_give_up_their_memory_before_others_are_refused() {
     let unreachable = stranded.found.iter().filter(|it| **it == Found::Unreachable);
     assert!(unreachable.count() == 1 && !stranded.too_large);
     assert_eq!(cluster.router.value_bytes(), 0);
+}
+
+/// Two queries that don't fit side by side. The first waits for a cell that is only slow. One that has a
+/// limit of its own can be asked again in parts.
+fn crowd_beside_a_slow_cell(bytes_max: [usize; 2]) -> [Answered; 2] {
+    let (mut cluster, well, slow) = with_a_frozen_cell(Options { value_bytes_max: 300, ..plain() });
+    let waiting = cluster.begin_read(&[&well[..], &[slow]].concat(), Want::Values);
+    // A limit is only looked at when a reply comes, so the first query keeps what it has.
+    cluster.wait(millis(150));
+    cluster.router.limit_values(waiting, bytes_max[0]);
+    cluster.delays.extend(seats(CellId(2)).map(|server| (server, millis(5))));
+    let crowded = cluster.begin_read(&well, Want::Values);
+    cluster.router.limit_values(crowded, bytes_max[1]);
+    let crowded = cluster.end_read(crowded);
+    cluster.paused.clear();
+    [cluster.end_read(waiting), crowded]
+}
+
+#[test]
+fn none_fails_for_a_slow_cell_while_one_can_be_asked_again_in_parts() {
+    let [waiting, crowded] = crowd_beside_a_slow_cell([usize::MAX, 1000]);
+    assert!(crowded.too_large && !waiting.found.contains(&Found::Unreachable));
+    let [waiting, crowded] = crowd_beside_a_slow_cell([1000, usize::MAX]);
+    assert!(waiting.too_large && !crowded.too_large);
 }

@@ -50,6 +50,7 @@ pub(crate) struct Query {
     unanswered: usize,
     /// Those of them that are no longer searched for.
     given_up: usize,
+    has_given_way: bool,
     /// The positions of those that wait for a refill of their copy.
     awaiting_refills: Vec<u32>,
     has_awaited_refill: bool,
@@ -95,6 +96,7 @@ impl Query {
             projections,
             unanswered: 0,
             given_up: 0,
+            has_given_way: false,
             awaiting_refills: Vec::new(),
             has_awaited_refill: false,
             hashed_fanout,
@@ -139,9 +141,14 @@ impl Query {
         self.search.per_key.iter().any(|key_search| matches!(key_search.stage, Stage::Sent(_)))
     }
 
-    /// Whether it is too large only because of what other queries hold.
+    /// Whether it has a limit of its own, and so can be asked again in parts.
+    fn can_be_cut(&self) -> bool {
+        self.value_bytes_max < usize::MAX
+    }
+
+    /// Whether it would fail for good, since all queries' values are too many.
     pub fn is_crowded_out(&self) -> bool {
-        self.too_large && self.value_bytes <= self.value_bytes_max
+        self.too_large && !self.can_be_cut()
     }
 
     /// Ends it now if it holds values, and waits only for cells that have answered nothing for a while.
@@ -156,7 +163,7 @@ impl Query {
                 .all(|it| shared.outages.silence(now, it.cell, Service::Reads) >= STRANDED_AFTER);
         if is_stranded {
             shared.value_bytes -= std::mem::take(&mut self.value_bytes);
-            self.search.deadline = now;
+            (self.search.deadline, self.has_given_way) = (now, true);
         }
         is_stranded
     }
@@ -167,6 +174,8 @@ impl Query {
 
     pub fn end(mut self, now: Time, shared: &mut Shared) -> Output {
         self.search.note_misses(now, Service::Reads, shared);
+        // Its cell may only have been slow.
+        self.too_large |= self.has_given_way && self.can_be_cut();
         if self.unanswered > 0 && planted::is_on(Bug::OmitKey) {
             let omitted = self.found.iter_mut().filter(|found| **found == Found::Unreachable);
             omitted.for_each(|found| *found = Found::Absent(CellId(0)));

@@ -156,8 +156,7 @@ impl Query {
     pub fn check_size(&mut self, shared: &Shared) {
         // A query with a limit of its own can be asked again in parts, so it gives way to the
         // others.
-        let all_bytes_max =
-            shared.options.value_bytes_max >> u8::from(self.value_bytes_max < usize::MAX);
+        let all_bytes_max = shared.options.value_bytes_max >> u8::from(self.can_be_cut());
         self.too_large = self.unanswered > self.given_up
             && (shared.value_bytes > all_bytes_max || self.value_bytes > self.value_bytes_max);
     }
